@@ -1,0 +1,1 @@
+//! Client endpoints for accounts, devices and encryption keys.

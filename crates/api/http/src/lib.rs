@@ -1,0 +1,1 @@
+//! What every HTTP endpoint shares: decoding, authentication and errors.

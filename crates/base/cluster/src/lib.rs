@@ -1,0 +1,1 @@
+//! How a node reaches the log and the partitions.

@@ -1,0 +1,55 @@
+//! Changes to one account that its devices, or the workers serving them, must learn of.
+
+use std::collections::BTreeMap;
+
+use ruma::{OwnedDeviceId, OwnedRoomId, OwnedUserId};
+use serde::{Deserialize, Serialize};
+
+use crate::Json;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AccountCommit {
+    pub user: OwnedUserId,
+    pub changes: Vec<AccountChange>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum AccountChange {
+    Data(AccountData),
+    ToDevice(OwnedDeviceId, ToDeviceMessage),
+    KeyCounts(OwnedDeviceId, KeyCounts),
+    /// A login. It replaces the device's earlier session, if there was one.
+    SessionStarted(Session),
+    SessionEnded(OwnedDeviceId),
+    /// The user's own device or cross-signing keys changed.
+    KeysChanged,
+}
+
+/// Tags, read markers, push rules and the ignore list are account data too.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccountData {
+    pub room: Option<OwnedRoomId>,
+    pub kind: String,
+    pub content: Json,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ToDeviceMessage {
+    /// Grows with each message to this user, across all devices, so that a device id which is
+    /// deleted and used again never repeats a number. A token's cursor is one of these.
+    pub number: u64,
+    /// The whole event: `type`, `sender` and `content`.
+    pub event: Json,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyCounts {
+    pub one_time: BTreeMap<String, u32>,
+    pub unused_fallback: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Session {
+    pub device: OwnedDeviceId,
+    pub token_hash: [u8; 32],
+}

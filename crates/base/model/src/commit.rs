@@ -1,0 +1,115 @@
+//! The body of a commit: everything that sync learns about one position.
+
+use std::sync::Arc;
+
+use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId};
+use serde::{Deserialize, Serialize};
+
+use crate::{AccountCommit, Audience, Event, Json, Membership, StateKey};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Commit {
+    Room(Arc<RoomCommit>),
+    Account(Arc<AccountCommit>),
+    /// Bookkeeping that no device is told about.
+    Silent,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RoomCommit {
+    pub room: OwnedRoomId,
+    /// Parents before children. An event's place here is its cursor's index.
+    pub timeline: Vec<TimelineEvent>,
+    /// History is missing just before this commit's timeline.
+    pub gap: bool,
+    /// The change to current state: at most one delta for each key.
+    pub deltas: Vec<Delta>,
+    /// Earlier events that this commit redacts, as they now read. Caches must take these in.
+    pub redacted: Vec<Arc<Event>>,
+    pub receipts: Vec<Receipt>,
+    /// Members whose device or cross-signing keys changed. Only in encrypted rooms.
+    pub key_changes: Vec<OwnedUserId>,
+    /// Local members whose unread baseline this commit moved.
+    pub read_marks: Vec<(OwnedUserId, ReadMark)>,
+    /// The room's totals just after this commit.
+    pub totals: RoomTotals,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TimelineEvent {
+    pub event: Arc<Event>,
+    pub audience: Audience,
+    /// It arrived after a descendant had been shown: `/messages` has it, and sync does not.
+    pub backfill: bool,
+}
+
+/// One key of current state changing. `old` and `new` never name the same event.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Delta {
+    pub key: StateKey,
+    pub old: Option<Replaced>,
+    /// `None` is a deletion.
+    pub new: Option<Arc<Event>>,
+}
+
+/// Enough of a replaced event to tell what changed, and to build a tombstone for it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replaced {
+    pub id: OwnedEventId,
+    pub sender: OwnedUserId,
+    pub origin_server_ts: u64,
+    pub membership: Option<Membership>,
+}
+
+impl From<&Event> for Replaced {
+    fn from(event: &Event) -> Self {
+        Self {
+            id: event.id.clone(),
+            sender: event.sender.clone(),
+            origin_server_ts: event.origin_server_ts,
+            membership: event.membership,
+        }
+    }
+}
+
+/// A user has one receipt for each kind and thread; a newer one replaces it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub user: OwnedUserId,
+    /// `m.read.private`, which only its owner sees, as opposed to `m.read`.
+    pub private: bool,
+    pub thread: Option<String>,
+    pub event: OwnedEventId,
+    pub ts: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoomTotals {
+    pub joined: u32,
+    pub invited: u32,
+    pub encrypted: bool,
+    pub tally: Tally,
+}
+
+/// Running counts over a room's whole timeline. A member's unread counts are the room's tally
+/// less the tally at their mark, so an event costs the same however many members there are.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    pub notifying: u64,
+    pub room_mentions: u64,
+}
+
+/// Where a member has read up to, by receipt, by speaking or by joining.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadMark {
+    pub tally: Tally,
+    /// Events after the mark that mention this member.
+    pub mentions: u32,
+}
+
+/// An event in the signed form that servers exchange.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SignedEvent {
+    pub id: OwnedEventId,
+    pub pdu: Json,
+}

@@ -1,0 +1,52 @@
+//! Why a request failed, in the terms that a client is told.
+
+use serde::{Deserialize, Serialize};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Error {
+    /// The request is wrong or not allowed. It had no effect, and a retry would fare no better.
+    #[error("{code}: {message}")]
+    Refused { status: u16, code: String, message: String },
+    /// No answer can be given yet. A write may or may not have taken effect.
+    #[error("unavailable: {0}")]
+    Unavailable(String),
+    /// A queue is full or a rate limit was reached. The request had no effect.
+    #[error("too many requests; retry in {retry_after_ms} ms")]
+    Overloaded { retry_after_ms: u64 },
+}
+
+impl Error {
+    pub fn refused(status: u16, code: &str, message: impl ToString) -> Self {
+        Self::Refused { status, code: code.to_owned(), message: message.to_string() }
+    }
+
+    pub fn forbidden(message: impl ToString) -> Self {
+        Self::refused(403, "M_FORBIDDEN", message)
+    }
+
+    pub fn not_found(message: impl ToString) -> Self {
+        Self::refused(404, "M_NOT_FOUND", message)
+    }
+
+    pub fn invalid_param(message: impl ToString) -> Self {
+        Self::refused(400, "M_INVALID_PARAM", message)
+    }
+
+    pub fn bad_json(message: impl ToString) -> Self {
+        Self::refused(400, "M_BAD_JSON", message)
+    }
+
+    pub fn too_large(message: impl ToString) -> Self {
+        Self::refused(413, "M_TOO_LARGE", message)
+    }
+
+    pub fn unavailable(cause: impl ToString) -> Self {
+        Self::Unavailable(cause.to_string())
+    }
+
+    pub fn is_refusal(&self) -> bool {
+        matches!(self, Self::Refused { .. })
+    }
+}

@@ -1,0 +1,80 @@
+//! An event as clients see it. Parents, auth events and signatures stay in the store.
+
+use ruma::{OwnedDeviceId, OwnedEventId, OwnedUserId};
+use serde::{Deserialize, Serialize};
+
+use crate::Json;
+
+pub const MEMBER: &str = "m.room.member";
+
+/// One slot of a room's state.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct StateKey {
+    pub kind: String,
+    pub key: String,
+}
+
+impl StateKey {
+    pub fn new(kind: impl Into<String>, key: impl Into<String>) -> Self {
+        Self { kind: kind.into(), key: key.into() }
+    }
+
+    pub fn member(user: impl AsRef<str>) -> Self {
+        Self::new(MEMBER, user.as_ref())
+    }
+
+    pub fn is_member(&self) -> bool {
+        self.kind == MEMBER
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Membership {
+    Join,
+    Invite,
+    Knock,
+    Leave,
+    Ban,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Event {
+    pub id: OwnedEventId,
+    pub sender: OwnedUserId,
+    pub kind: String,
+    pub state_key: Option<String>,
+    pub origin_server_ts: u64,
+    pub content: Json,
+    /// From the content of a member event, so that readers need not parse it.
+    pub membership: Option<Membership>,
+    /// The target of a redaction, wherever the room's version keeps it.
+    pub redacts: Option<OwnedEventId>,
+    pub unsigned: Unsigned,
+}
+
+impl Event {
+    /// The slot that this event fills, if it is a state event.
+    pub fn slot(&self) -> Option<StateKey> {
+        self.state_key.as_ref().map(|key| StateKey::new(&self.kind, key))
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unsigned {
+    /// The event that held this slot in the event's own state.
+    pub replaces_state: Option<OwnedEventId>,
+    pub prev_content: Option<Json>,
+    /// The redaction, in client format.
+    pub redacted_because: Option<Json>,
+    /// Shown only to the device that sent the event.
+    pub transaction: Option<Transaction>,
+    /// On an invite or knock in a room whose state we lack: the stripped events that came with it.
+    pub stripped_state: Option<Json>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Transaction {
+    pub device: OwnedDeviceId,
+    pub id: String,
+}

@@ -1,0 +1,100 @@
+//! Each kind of position and identity, under one name.
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+macro_rules! number {
+    ($(#[$doc:meta])* $name:ident($inner:ty)) => {
+        $(#[$doc])*
+        #[derive(
+            Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+        )]
+        pub struct $name(pub $inner);
+
+        impl std::fmt::Display for $name {
+            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+    };
+}
+
+number! {
+    /// A place in the one ordered log. Records count from 1 without holes; 0 is before them all.
+    Position(u64)
+}
+number! {
+    /// A commit's place in its own partition. Commits count from 1 without holes.
+    CommitNo(u64)
+}
+number! {
+    /// Names one unbroken history of the log. A restore picks a new one at random.
+    Epoch(u64)
+}
+number! {
+    /// One of the fixed number of Raft groups that rooms and accounts hash onto.
+    PartitionId(u16)
+}
+number! {
+    /// A short hash of a room or user id. Hints collide, so a match only means "maybe".
+    Hint(u32)
+}
+number! {
+    /// The group of users that a load balancer keeps on one worker.
+    Shard(u16)
+}
+
+impl Position {
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+
+    pub fn previous(self) -> Self {
+        Self(self.0.saturating_sub(1))
+    }
+}
+
+impl CommitNo {
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
+impl PartitionId {
+    /// The partition that keeps `owner`: a room id, a user id, an alias or a server name.
+    pub fn of(owner: &str, partitions: u16) -> Self {
+        Self(((xxh3_64(owner.as_bytes()) >> 32) % u64::from(partitions)) as u16)
+    }
+}
+
+impl Hint {
+    pub fn of(id: &str) -> Self {
+        Self(xxh3_64(id.as_bytes()) as u32)
+    }
+}
+
+impl Shard {
+    pub const COUNT: u16 = 4096;
+
+    pub fn of(user: &ruma::UserId) -> Self {
+        Self((Hint::of(user.as_str()).0 % u32::from(Self::COUNT)) as u16)
+    }
+}
+
+/// An event's place in its room's timeline.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Cursor {
+    pub position: Position,
+    /// The event's place in its commit. History fetched from before we joined counts down from
+    /// -1 at position 0.
+    pub index: i64,
+}
+
+impl Cursor {
+    pub const START: Self = Self { position: Position(0), index: i64::MIN };
+
+    /// After every event up to `position`, and before every later one.
+    pub fn end_of(position: Position) -> Self {
+        Self { position, index: i64::MAX }
+    }
+}

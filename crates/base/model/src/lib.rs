@@ -1,0 +1,28 @@
+//! The vocabulary that every role shares: positions, commits, thin records and the cluster's map.
+//!
+//! These types are stored and sent with `postcard`, which writes no field names. Changing one
+//! changes the disk and wire formats.
+
+mod access_token;
+mod account;
+mod commit;
+mod error;
+mod event;
+mod frontier;
+mod ids;
+mod json;
+mod map;
+mod record;
+mod visibility;
+
+pub use access_token::*;
+pub use account::*;
+pub use commit::*;
+pub use error::*;
+pub use event::*;
+pub use frontier::*;
+pub use ids::*;
+pub use json::*;
+pub use map::*;
+pub use record::*;
+pub use visibility::*;

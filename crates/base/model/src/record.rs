@@ -1,0 +1,37 @@
+//! The thin records that the log orders and every worker reads.
+
+use std::sync::Arc;
+
+use ruma::{OwnedRoomId, OwnedUserId};
+use serde::{Deserialize, Serialize};
+
+use crate::{ClusterMap, CommitNo, Hint, PartitionId};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Record {
+    Commit(CommitRecord),
+    Typing(TypingRecord),
+    Map(Arc<ClusterMap>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommitRecord {
+    pub partition: PartitionId,
+    pub commit: CommitNo,
+    /// A replica that has applied this commit knows the position of every commit up to here.
+    pub recorded: CommitNo,
+    pub room: Option<Hint>,
+    /// Local users whose account, or whose own membership of the room, this commit changes.
+    pub users: Vec<Hint>,
+    /// The commit queued something for other homeservers.
+    pub outgoing: bool,
+}
+
+/// Typing has no body in any partition, so its record carries full ids.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TypingRecord {
+    pub room: OwnedRoomId,
+    pub user: OwnedUserId,
+    /// How long the user counts as typing; 0 means that they stopped.
+    pub timeout_ms: u32,
+}

@@ -1,0 +1,50 @@
+//! Who may see a timeline event. It follows the event's own state, not the room's current state.
+
+use ruma::{OwnedUserId, UserId};
+use serde::{Deserialize, Serialize};
+
+use crate::Membership;
+
+/// Ordered from the most open to the most closed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Visibility {
+    WorldReadable,
+    #[default]
+    Shared,
+    Invited,
+    Joined,
+}
+
+/// What a reader needs of an event's own state, as a difference from current state.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Audience {
+    /// For a change of visibility, the more open of before and after.
+    pub visibility: Visibility,
+    /// Local users whose membership at the event differs from current state just after the
+    /// event's commit, sorted by user. For a user's own member event, the more permissive of
+    /// before and after. It may be left empty under `WorldReadable`.
+    pub exceptions: Vec<(OwnedUserId, Option<Membership>)>,
+}
+
+impl Audience {
+    /// `after_commit` is the user's membership in current state just after the event's commit,
+    /// and `joined_later` says whether a later commit has them joined.
+    pub fn includes(
+        &self,
+        user: &UserId,
+        after_commit: Option<Membership>,
+        joined_later: bool,
+    ) -> bool {
+        let at_event = match self.exceptions.binary_search_by(|(other, _)| (**other).cmp(user)) {
+            Ok(found) => self.exceptions[found].1,
+            Err(_) => after_commit,
+        };
+        match (self.visibility, at_event) {
+            (Visibility::WorldReadable, _) | (_, Some(Membership::Join)) => true,
+            (Visibility::Shared, _) => joined_later || after_commit == Some(Membership::Join),
+            (Visibility::Invited, membership) => membership == Some(Membership::Invite),
+            (Visibility::Joined, _) => false,
+        }
+    }
+}

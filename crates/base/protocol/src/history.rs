@@ -1,0 +1,182 @@
+//! Reading a room's timeline and deltas, and the writes that need no event graph.
+//!
+//! A query sees nothing after its horizon, except that events read as redacted once they are.
+//! It does not check who is asking. Ranges exclude `after` and include `upto`.
+
+use std::sync::Arc;
+
+use halyard_model::{
+    Cursor, Delta, Event, Membership, Position, ReadMark, Receipt, Replaced, RoomTotals, StateKey,
+    TimelineEvent,
+};
+use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId};
+use serde::{Deserialize, Serialize};
+
+use crate::{At, request};
+
+/// Each user's rooms on one partition, in the order asked for. It includes rooms that they left.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RoomsOf {
+    pub users: Vec<OwnedUserId>,
+}
+request!(Query RoomsOf -> Vec<Vec<MemberRoom>>);
+
+/// One local user's standing in one room, if they ever had any.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RoomOf {
+    pub room: OwnedRoomId,
+    pub user: OwnedUserId,
+}
+request!(Query RoomOf by room -> Option<MemberRoom>);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MemberRoom {
+    pub room: OwnedRoomId,
+    /// Each change of the user's membership in current state, oldest first. `None` is a deleted
+    /// key. A new member event with the same membership is not a change.
+    pub memberships: Vec<At<Option<Membership>>>,
+    /// The user forgot the room since their membership last changed.
+    pub forgotten: bool,
+    pub read_mark: ReadMark,
+    /// The room's totals, with the position of its newest commit.
+    pub latest: At<RoomTotals>,
+}
+
+/// Current state as it was at `at`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadState {
+    pub room: OwnedRoomId,
+    pub at: Position,
+    /// Every event that is not a member event.
+    pub non_members: bool,
+    /// Every member event.
+    pub members: bool,
+    /// These keys as well.
+    pub keys: Vec<StateKey>,
+    /// Also list the selected keys that once had an event and have none at `at`.
+    pub deleted: bool,
+}
+request!(Query ReadState by room -> State);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct State {
+    pub events: Vec<Arc<Event>>,
+    /// Each with the last event that it held.
+    pub deleted: Vec<(StateKey, Replaced)>,
+}
+
+/// Everything but the timeline that changed in a range.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadChanges {
+    pub room: OwnedRoomId,
+    pub after: Position,
+    pub upto: Position,
+}
+request!(Query ReadChanges by room -> Changes);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Changes {
+    /// Every delta in the range, oldest first and not folded.
+    pub deltas: Vec<At<Delta>>,
+    pub key_changes: Vec<OwnedUserId>,
+    /// The totals at `upto`.
+    pub totals: RoomTotals,
+}
+
+/// Receipts last written in a range. One that was overwritten later is left to a later range.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadReceipts {
+    pub room: OwnedRoomId,
+    pub after: Position,
+    pub upto: Position,
+}
+request!(Query ReadReceipts by room -> Vec<Receipt>);
+
+/// Up to `limit` events strictly between two cursors, from the newest if `backwards`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadTimeline {
+    pub room: OwnedRoomId,
+    pub after: Cursor,
+    pub before: Cursor,
+    pub backwards: bool,
+    pub limit: u32,
+}
+request!(Query ReadTimeline by room -> Page);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Page {
+    pub entries: Vec<Entry>,
+    /// The range holds further events.
+    pub more: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Entry {
+    pub cursor: Cursor,
+    pub event: TimelineEvent,
+    /// History is missing just before this event.
+    pub gap: bool,
+}
+
+/// An event of the timeline. One that only ever entered current state has the cursor of the
+/// commit that brought it in, with the audience `Joined`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadEvent {
+    pub room: OwnedRoomId,
+    pub event: OwnedEventId,
+}
+request!(Query ReadEvent by room -> Option<Entry>);
+
+/// Like `range`, but only over the events that relate to `parent`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadRelations {
+    pub room: OwnedRoomId,
+    pub parent: OwnedEventId,
+    pub rel_type: Option<String>,
+    pub event_type: Option<String>,
+    pub after: Cursor,
+    pub before: Cursor,
+    pub backwards: bool,
+    pub limit: u32,
+}
+request!(Query ReadRelations by room -> Page);
+
+/// The member events of the first six joined or invited members at `at`, by stream order, or else
+/// of those who left: enough for five heroes besides the reader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadHeroes {
+    pub room: OwnedRoomId,
+    pub at: Position,
+}
+request!(Query ReadHeroes by room -> Vec<Arc<Event>>);
+
+/// The servers that have a joined member, ours included.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadServers {
+    pub room: OwnedRoomId,
+}
+request!(Query ReadServers by room -> Vec<OwnedServerName>);
+
+/// Refused unless the user is joined. A local user's public receipt goes to the room's servers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetReceipt {
+    pub room: OwnedRoomId,
+    pub receipt: Receipt,
+}
+request!(Command SetReceipt by room -> ());
+
+/// Does nothing unless the room is encrypted and the user is joined or invited.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NoteKeyChange {
+    pub room: OwnedRoomId,
+    pub user: OwnedUserId,
+}
+request!(Command NoteKeyChange by room -> ());
+
+/// Refused unless the user has left.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Forget {
+    pub room: OwnedRoomId,
+    pub user: OwnedUserId,
+}
+request!(Command Forget by room -> ());

@@ -1,0 +1,12 @@
+//! The requests that nodes send to partitions.
+//!
+//! A [`Command`] is decided by its partition's leader. A [`Query`] is answered by any replica, as
+//! of a position. Nothing here names the event graph's logic, so the sync side can depend on it.
+
+pub mod accounts;
+pub mod history;
+pub mod outgoing;
+mod request;
+pub mod rooms;
+
+pub use request::*;

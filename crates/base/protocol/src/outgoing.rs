@@ -1,0 +1,1 @@
+//! What other homeservers are owed.

@@ -1,0 +1,117 @@
+//! Commands, queries, and the envelopes in which they reach a partition.
+
+use halyard_model::{Commit, CommitNo, Error, Horizon, PartitionId, Position};
+use halyard_wire::{Lane, Message};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+/// A type that can travel between nodes.
+pub trait Portable: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {}
+impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Portable for T {}
+
+/// A request about one room, account, alias or remote server.
+pub trait Owned {
+    /// The id that picks the partition. One owner's commands are decided in turn.
+    fn owner(&self) -> &str;
+}
+
+pub trait Command: Owned + Portable {
+    const NAME: &'static str;
+    const LANE: Lane = Lane::Quick;
+    type Reply: Portable;
+}
+
+/// A query that is not [`Owned`] is put to every partition.
+pub trait Query: Portable {
+    const NAME: &'static str;
+    const LANE: Lane = Lane::Quick;
+    type Reply: Portable;
+}
+
+/// Declares a [`Command`] or [`Query`]: `request!(Command Send by room -> OwnedEventId)`.
+#[macro_export]
+macro_rules! request {
+    ($kind:ident $name:ident $(in $lane:ident)? $(by $owner:ident)? -> $reply:ty) => {
+        impl $crate::$kind for $name {
+            const NAME: &'static str = concat!(stringify!($kind), ".", stringify!($name));
+            $(const LANE: halyard_wire::Lane = halyard_wire::Lane::$lane;)?
+            type Reply = $reply;
+        }
+        $(impl $crate::Owned for $name {
+            fn owner(&self) -> &str {
+                self.$owner.as_ref()
+            }
+        })?
+    };
+}
+
+/// Why a node gave no answer for a partition.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Declined {
+    /// Ask another replica: this one does not lead, lacks the data or is catching up. It names
+    /// the leader's address if it knows it.
+    Elsewhere {
+        leader: Option<String>,
+    },
+    Failed(Error),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Write<C> {
+    pub partition: PartitionId,
+    /// Random, and the same in every attempt, so that a resent command has no second effect.
+    pub request: u128,
+    pub command: C,
+}
+
+impl<C: Command> Message for Write<C> {
+    const NAME: &'static str = C::NAME;
+    const LANE: Lane = C::LANE;
+    /// Sent only once every commit that the command made or read has a position.
+    type Reply = Result<C::Reply, Declined>;
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Read<Q> {
+    pub partition: PartitionId,
+    pub horizon: Horizon,
+    pub query: Q,
+}
+
+impl<Q: Query> Message for Read<Q> {
+    const NAME: &'static str = Q::NAME;
+    const LANE: Lane = Q::LANE;
+    type Reply = Result<Q::Reply, Declined>;
+}
+
+/// Fetches the bodies of commits that the log has ordered. The replica waits briefly for those
+/// that it has not yet applied.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchBodies {
+    pub partition: PartitionId,
+    pub commits: Vec<CommitNo>,
+}
+
+impl Message for FetchBodies {
+    const NAME: &'static str = "FetchBodies";
+    /// In the order asked for. `None` stands for a body too large for the quick lane.
+    type Reply = Result<Vec<Option<Commit>>, Declined>;
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchLargeBody {
+    pub partition: PartitionId,
+    pub commit: CommitNo,
+}
+
+impl Message for FetchLargeBody {
+    const NAME: &'static str = "FetchLargeBody";
+    const LANE: Lane = Lane::Bulk;
+    type Reply = Result<Commit, Declined>;
+}
+
+/// A value, and the position of the commit that wrote it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct At<T> {
+    pub position: Position,
+    pub value: T,
+}

@@ -1,0 +1,134 @@
+//! Writes to a room's event graph, and what other homeservers may ask about it.
+
+use halyard_model::{Json, SignedEvent, Transaction};
+use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId, RoomVersionId};
+use serde::{Deserialize, Serialize};
+
+use crate::request;
+
+/// An event before it has a place in the graph.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Draft {
+    pub sender: OwnedUserId,
+    pub kind: String,
+    pub state_key: Option<String>,
+    /// A redaction names its target in `redacts` here, in every room version.
+    pub content: Json,
+}
+
+/// Creates a room in one commit, or not at all.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CreateRoom {
+    pub room: OwnedRoomId,
+    pub version: RoomVersionId,
+    /// Made by the caller, because from version 12 its hash is the room's id.
+    pub create: SignedEvent,
+    pub drafts: Vec<Draft>,
+}
+request!(Command CreateRoom by room -> ());
+
+/// Adds a local user's event. State equal to the current, from the same sender, is a no-op.
+/// A join to a restricted room is authorised here. Refused with `M_NOT_FOUND` if we have never
+/// held the room's state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SendEvent {
+    pub room: OwnedRoomId,
+    pub draft: Draft,
+    /// A repeat, from the same sender with the same event type, returns the first event's id.
+    pub transaction: Option<Transaction>,
+    /// Refuse unless the draft's target has one of these memberships now. Empty means any.
+    pub target_is: Vec<halyard_model::Membership>,
+}
+request!(Command SendEvent by room -> OwnedEventId);
+
+/// Places a draft on the tips and checks it, without adding it: the template for `make_join` and
+/// its kin, or a signed invite that a remote server must sign too.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PrepareEvent {
+    pub room: OwnedRoomId,
+    pub draft: Draft,
+}
+request!(Command PrepareEvent by room -> (RoomVersionId, Json));
+
+/// Adds events whose signatures and hashes the caller has checked, in any order, as one commit.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReceiveEvents {
+    pub room: OwnedRoomId,
+    pub events: Vec<SignedEvent>,
+    /// Auth and state events that have no place in the timeline.
+    pub outliers: Vec<SignedEvent>,
+    /// The state before each event whose parents could not be fetched.
+    pub state_before: Vec<(OwnedEventId, Vec<OwnedEventId>)>,
+    pub source: Source,
+}
+request!(Command ReceiveEvents in Bulk by room -> Received);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Source {
+    /// Pushed in a transaction, or fetched because of one.
+    Transaction,
+    /// The result of a handshake that we hosted or an invite that we made. It is refused rather
+    /// than soft-failed, and we send it on to the room's other servers.
+    Handshake,
+    /// A local user's join through another server. The given state replaces ours, if we had any.
+    RemoteJoin(RoomVersionId),
+    /// History from before our timeline starts.
+    Backfill,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Received {
+    /// Committed. These events were rejected, each for this reason.
+    Done { rejected: Vec<(OwnedEventId, String)> },
+    /// Nothing was committed. Fetch these, or the state before their children, and ask again.
+    Missing { parents: Vec<OwnedEventId>, outliers: Vec<OwnedEventId>, tips: Vec<OwnedEventId> },
+}
+
+/// A local user's invite, knock or leave in a room that no local user is joined to.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecordMembership {
+    pub room: OwnedRoomId,
+    pub version: RoomVersionId,
+    pub event: SignedEvent,
+    pub stripped_state: Option<Json>,
+}
+request!(Command RecordMembership by room -> ());
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadRoomVersion {
+    pub room: OwnedRoomId,
+}
+request!(Query ReadRoomVersion by room -> Option<RoomVersionId>);
+
+/// Signed events from the graph. Refused unless `server` is entitled to them, and redacted where
+/// history visibility hides them from it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadGraph {
+    pub room: OwnedRoomId,
+    pub server: OwnedServerName,
+    pub walk: Walk,
+}
+request!(Query ReadGraph in Bulk by room -> GraphEvents);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Walk {
+    Event(OwnedEventId),
+    Missing { earliest: Vec<OwnedEventId>, latest: Vec<OwnedEventId>, limit: u32, min_depth: u64 },
+    Backfill { from: Vec<OwnedEventId>, limit: u32 },
+    StateBefore(OwnedEventId),
+    AuthChain(OwnedEventId),
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct GraphEvents {
+    pub events: Vec<SignedEvent>,
+    /// Only for [`Walk::StateBefore`].
+    pub auth_chain: Vec<SignedEvent>,
+}
+
+/// Which room on this partition holds an event. `GET /event/{id}` does not name the room.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindEvent {
+    pub event: OwnedEventId,
+}
+request!(Query FindEvent -> Option<OwnedRoomId>);

@@ -1,0 +1,5 @@
+//! Authenticated calls between nodes.
+
+mod message;
+
+pub use message::{Lane, Message};

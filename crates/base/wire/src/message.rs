@@ -1,0 +1,17 @@
+//! What makes a type a call between nodes.
+
+use serde::{Serialize, de::DeserializeOwned};
+
+pub trait Message: Serialize + DeserializeOwned + Send + 'static {
+    /// Unique among all messages, and part of the wire format.
+    const NAME: &'static str;
+    const LANE: Lane = Lane::Quick;
+    type Reply: Serialize + DeserializeOwned + Send + 'static;
+}
+
+/// Each lane has its own connection, so that large transfers never queue ahead of small ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Lane {
+    Quick,
+    Bulk,
+}

@@ -1,0 +1,1 @@
+//! The server-server API, and joining rooms on other servers.

@@ -1,0 +1,1 @@
+//! Reaching other homeservers and checking their signatures.

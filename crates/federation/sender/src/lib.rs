@@ -1,0 +1,1 @@
+//! Delivers our events to other homeservers.

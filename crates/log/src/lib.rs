@@ -1,0 +1,1 @@
+//! The one ordered log, and the cluster's map.

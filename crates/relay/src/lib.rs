@@ -1,0 +1,1 @@
+//! Repeats the log downward and merges requests upward.

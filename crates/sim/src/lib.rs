@@ -1,0 +1,1 @@
+//! Simulated remote servers and devices that check every promise.

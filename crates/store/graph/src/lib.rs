@@ -1,0 +1,1 @@
+//! A room's event graph, tips, state sets and deltas, without IO.

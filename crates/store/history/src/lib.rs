@@ -1,0 +1,1 @@
+//! Each room's timeline and deltas, indexed by position.

@@ -1,0 +1,1 @@
+//! Durable queues of what other homeservers are owed.

@@ -1,0 +1,1 @@
+//! A partition: decides writes in turn, replicates them and has them ordered.

@@ -1,0 +1,1 @@
+//! Turns room writes into commits.

@@ -1,0 +1,1 @@
+//! Works out what changed for a device and renders it, without IO.

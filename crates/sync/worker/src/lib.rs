@@ -1,0 +1,1 @@
+//! Follows the log and answers long polls.
