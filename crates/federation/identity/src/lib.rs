@@ -1,0 +1,145 @@
+//! This server's name and signing key, and the ids of events. No IO happens here.
+
+use std::sync::Arc;
+
+use halyard_model::{Error, Json, Result, SignedEvent};
+use ruma::{
+    CanonicalJsonObject, OwnedEventId, OwnedServerName, OwnedServerSigningKeyId, RoomVersionId,
+    ServerName,
+    room_version_rules::RoomVersionRules,
+    serde::Base64,
+    signatures::{self, Ed25519KeyPair, JsonError},
+};
+
+/// The room versions that we can take part in.
+pub const ROOM_VERSIONS: [RoomVersionId; 3] =
+    [RoomVersionId::V10, RoomVersionId::V11, RoomVersionId::V12];
+
+/// The spec's limit on an event's canonical JSON, signatures included.
+pub const MAX_EVENT_BYTES: usize = 65_536;
+
+/// Clones share the key.
+#[derive(Clone, Debug)]
+pub struct Identity {
+    pub server_name: OwnedServerName,
+    key: Arc<Ed25519KeyPair>,
+}
+
+impl Identity {
+    /// The key's id comes from the key itself, so a new seed never reuses an id that other servers
+    /// have cached.
+    pub fn new(server_name: OwnedServerName, seed: &[u8; 32]) -> Self {
+        let public = ed25519_dalek::SigningKey::from_bytes(seed).verifying_key().to_bytes();
+        let version = public[..4].iter().map(|byte| format!("{byte:02x}")).collect();
+        let key = Ed25519KeyPair::new(ed25519_dalek::pkcs8::ALGORITHM_OID, seed, None, version)
+            .expect("any 32 bytes are an ed25519 seed");
+        Self { server_name, key: Arc::new(key) }
+    }
+
+    pub fn is_ours(&self, server: &ServerName) -> bool {
+        server == self.server_name
+    }
+
+    pub fn key_pair(&self) -> &Ed25519KeyPair {
+        &self.key
+    }
+
+    pub fn key_id(&self) -> OwnedServerSigningKeyId {
+        format!("ed25519:{}", self.key.version()).try_into().expect("hex digits make a key id")
+    }
+
+    pub fn public_key(&self) -> Base64 {
+        Base64::new(self.key.public_key().to_vec())
+    }
+
+    pub fn sign_json(&self, object: &mut CanonicalJsonObject) -> Result<()> {
+        signatures::sign_json(self.server_name.as_str(), &*self.key, object).map_err(refusal)
+    }
+
+    /// Hashes, signs and names an event of our own.
+    pub fn sign_event(
+        &self,
+        mut event: CanonicalJsonObject,
+        rules: &RoomVersionRules,
+    ) -> Result<SignedEvent> {
+        signatures::add_content_hash_to_event(&mut event).map_err(refusal)?;
+        self.countersign(event, rules)
+    }
+
+    /// Adds our signature to an event that is already hashed: an invite for one of our users, or a
+    /// restricted join that we vouch for.
+    pub fn countersign(
+        &self,
+        mut event: CanonicalJsonObject,
+        rules: &RoomVersionRules,
+    ) -> Result<SignedEvent> {
+        signatures::sign_event(self.server_name.as_str(), &*self.key, &mut event, &rules.redaction)
+            .map_err(refusal)?;
+        named(&event, rules)
+    }
+}
+
+/// The rules of a room version that we support.
+pub fn rules_of(version: &RoomVersionId) -> Result<RoomVersionRules> {
+    version.rules().filter(|_| ROOM_VERSIONS.contains(version)).ok_or_else(|| {
+        let message = format!("room version {version} is not supported; 10, 11 and 12 are");
+        Error::refused(400, "M_UNSUPPORTED_ROOM_VERSION", message)
+    })
+}
+
+pub fn event_id(event: &CanonicalJsonObject, rules: &RoomVersionRules) -> Result<OwnedEventId> {
+    let hash = signatures::reference_hash(event, rules).map_err(refusal)?;
+    Ok(format!("${hash}").try_into().expect("a reference hash makes an event id"))
+}
+
+/// Pairs a finished event with its id, unless it is too large.
+pub fn named(event: &CanonicalJsonObject, rules: &RoomVersionRules) -> Result<SignedEvent> {
+    let pdu = Json::of(event);
+    if pdu.as_str().len() > MAX_EVENT_BYTES {
+        return Err(refusal(JsonError::PduTooLarge));
+    }
+    Ok(SignedEvent { id: event_id(event, rules)?, pdu })
+}
+
+fn refusal(error: JsonError) -> Error {
+    match error {
+        JsonError::PduTooLarge => {
+            Error::too_large(format!("an event may have at most {MAX_EVENT_BYTES} bytes"))
+        }
+        error => Error::bad_json(error),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ruma::serde::base64::Standard;
+    use serde_json::json;
+
+    use super::*;
+
+    /// The key of the spec's cryptographic test vectors.
+    fn spec_identity() -> Identity {
+        let seed =
+            Base64::<Standard>::parse("YJDBA9Xnr2sVqXD9Vj7XVUnmFZcZrlw8Md7kMW+3XA1").unwrap();
+        Identity::new("domain".try_into().unwrap(), seed.as_bytes().try_into().unwrap())
+    }
+
+    #[test]
+    fn signs_json_as_the_spec_does() {
+        let identity = spec_identity();
+        let mut object = CanonicalJsonObject::new();
+        identity.sign_json(&mut object).unwrap();
+        assert_eq!(
+            json!(object)["signatures"]["domain"][identity.key_id().as_str()],
+            "K8280/U9SSy9IVtjBuVeLr+HpOB4BQFWbg+UZaADMtTdGYI7Geitb76LTrr5QV/7Xg4ahLwYGYZzuHGZKM5ZAQ"
+        );
+    }
+
+    #[test]
+    fn refuses_an_event_that_its_signature_makes_too_large() {
+        let event = json!({"type": "m", "content": {"body": "x".repeat(MAX_EVENT_BYTES - 100)}});
+        let event = serde_json::from_value(event).unwrap();
+        let error = spec_identity().sign_event(event, &RoomVersionRules::V11).unwrap_err();
+        assert!(matches!(error, Error::Refused { status: 413, .. }));
+    }
+}
