@@ -1,1 +1,17 @@
 //! What every HTTP endpoint shares: decoding, authentication and errors.
+//!
+//! A handler is an `async fn(Ctx, X) -> ApiResult<impl Reply>`. `X` is an [`Extract`], which
+//! names the endpoint by its `ruma` request type and says who may call it.
+
+mod error;
+mod extract;
+mod limiter;
+mod routes;
+mod services;
+mod signed;
+
+pub use error::{ApiError, ApiResult};
+pub use extract::{Client, Extract, Incoming, Open, access_token};
+pub use limiter::Limiter;
+pub use routes::{JsonReply, PeerAddress, Reply, Routes};
+pub use services::{Ctx, Services, Settings};

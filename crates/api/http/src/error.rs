@@ -1,0 +1,61 @@
+//! Turns a failure into the response that Matrix clients expect.
+
+use std::time::Duration;
+
+use axum::response::{IntoResponse, Response};
+use halyard_model::Error;
+use http::{StatusCode, header::RETRY_AFTER};
+use serde_json::{Value, json};
+use tokio::time::Instant;
+
+/// Some clients retry a 503 without pause, so none is sent sooner than this.
+const UNAVAILABLE_HOLD: Duration = Duration::from_secs(1);
+
+pub type ApiResult<T> = Result<T, ApiError>;
+
+#[derive(Debug)]
+pub enum ApiError {
+    Standard(Error),
+    /// A refusal with more in its body than a code and a message, such as an authentication
+    /// challenge.
+    Detailed(StatusCode, Value),
+}
+
+impl From<Error> for ApiError {
+    fn from(error: Error) -> Self {
+        Self::Standard(error)
+    }
+}
+
+impl ApiError {
+    pub async fn respond(self, request_arrived: Instant) -> Response {
+        match self {
+            Self::Detailed(status, body) => (status, axum::Json(body)).into_response(),
+            Self::Standard(Error::Refused { status, code, message }) => {
+                let status = StatusCode::from_u16(status).unwrap_or(StatusCode::BAD_REQUEST);
+                (status, axum::Json(json!({ "errcode": code, "error": message }))).into_response()
+            }
+            Self::Standard(Error::Overloaded { retry_after_ms }) => {
+                let body = json!({
+                    "errcode": "M_LIMIT_EXCEEDED",
+                    "error": "Too many requests",
+                    "retry_after_ms": retry_after_ms,
+                });
+                retry_later(StatusCode::TOO_MANY_REQUESTS, retry_after_ms.div_ceil(1000), body)
+            }
+            Self::Standard(Error::Unavailable(cause)) => {
+                tracing::debug!(cause, "cannot answer yet");
+                tokio::time::sleep_until(request_arrived + UNAVAILABLE_HOLD).await;
+                let message = format!("The server cannot answer yet: {cause}");
+                let body = json!({ "errcode": "M_UNKNOWN", "error": message });
+                retry_later(StatusCode::SERVICE_UNAVAILABLE, 1, body)
+            }
+        }
+    }
+}
+
+fn retry_later(status: StatusCode, seconds: u64, body: Value) -> Response {
+    metrics::counter!("halyard_refusals_total", "status" => status.as_u16().to_string())
+        .increment(1);
+    (status, [(RETRY_AFTER, seconds)], axum::Json(body)).into_response()
+}

@@ -1,0 +1,133 @@
+//! Decodes a request and establishes who sent it.
+
+use std::net::{IpAddr, Ipv4Addr};
+
+use bytes::Bytes;
+use halyard_model::{Error, Result};
+use http::Method;
+use ruma::{
+    OwnedDeviceId, OwnedUserId,
+    api::{
+        IncomingRequest, IncomingRequestExt,
+        auth_scheme::extract_bearer_or_query_token,
+        error::{DeserializationError, FromHttpRequestError},
+    },
+};
+use serde_json::Value;
+
+use crate::{ApiResult, PeerAddress, Services};
+
+/// Clients' parsers stop at 128 levels, and a sync response wraps content in a few more.
+const MAX_NESTING: usize = 100;
+
+/// A request whose body has been read.
+pub struct Incoming {
+    pub request: http::Request<Bytes>,
+    pub path_args: Vec<String>,
+}
+
+pub trait Extract: Sized + Send + 'static {
+    type Request: IncomingRequest;
+    const BODY_LIMIT: usize = 4 << 20;
+
+    fn extract(
+        services: &Services,
+        incoming: Incoming,
+    ) -> impl Future<Output = ApiResult<Self>> + Send;
+}
+
+impl Incoming {
+    pub fn decode<R: IncomingRequest>(self) -> Result<R> {
+        let (parts, body) = self.request.into_parts();
+        let mut path_args: Vec<_> = self.path_args.iter().map(String::as_str).collect();
+        // A path may leave off a last, empty parameter, such as a state key.
+        path_args.resize(path_args.len().max(R::_path_parameters().len()), "");
+        R::try_from_http_request(http::Request::from_parts(parts, &body[..]), &path_args).map_err(
+            |error| match error {
+                FromHttpRequestError::Deserialization(DeserializationError::Json(error)) => {
+                    json_error(&error)
+                }
+                other => Error::invalid_param(other),
+            },
+        )
+    }
+
+    fn check_nesting(&self) -> Result<()> {
+        let body = self.request.body();
+        if body.iter().filter(|byte| matches!(byte, b'{' | b'[')).count() <= MAX_NESTING {
+            return Ok(());
+        }
+        let value = serde_json::from_slice(body).map_err(|error| json_error(&error))?;
+        if depth(&value) > MAX_NESTING {
+            return Err(Error::bad_json(format!("JSON may nest at most {MAX_NESTING} levels")));
+        }
+        Ok(())
+    }
+
+    fn client_address(&self, trusted_proxies: &[IpAddr]) -> IpAddr {
+        let peer = self.request.extensions().get::<PeerAddress>();
+        let peer = peer.map_or(Ipv4Addr::LOCALHOST.into(), |peer| peer.0);
+        let forwarded = || {
+            let header = self.request.headers().get_all("x-forwarded-for").iter().next_back()?;
+            header.to_str().ok()?.rsplit(',').next()?.trim().parse().ok()
+        };
+        trusted_proxies.contains(&peer).then(forwarded).flatten().unwrap_or(peer)
+    }
+}
+
+fn json_error(error: &serde_json::Error) -> Error {
+    if error.is_data() { Error::bad_json(error) } else { Error::refused(400, "M_NOT_JSON", error) }
+}
+
+fn depth(value: &Value) -> usize {
+    match value {
+        Value::Array(items) => 1 + items.iter().map(depth).max().unwrap_or(0),
+        Value::Object(fields) => 1 + fields.values().map(depth).max().unwrap_or(0),
+        _ => 0,
+    }
+}
+
+/// From the `Authorization` header or the `access_token` parameter.
+pub fn access_token<B>(request: &http::Request<B>) -> Result<String> {
+    let missing = |message: String| Error::refused(401, "M_MISSING_TOKEN", message);
+    extract_bearer_or_query_token(request)
+        .map_err(|error| missing(error.to_string()))?
+        .ok_or_else(|| missing("This request needs an access token".into()))
+}
+
+/// A request that anyone may make.
+pub struct Open<R> {
+    pub address: IpAddr,
+    pub body: R,
+}
+
+impl<R: IncomingRequest + Send + 'static> Extract for Open<R> {
+    type Request = R;
+    const BODY_LIMIT: usize = 64 << 10;
+
+    async fn extract(services: &Services, incoming: Incoming) -> ApiResult<Self> {
+        let address = incoming.client_address(&services.settings.trusted_proxies);
+        Ok(Self { address, body: incoming.decode()? })
+    }
+}
+
+/// A request from a logged-in device.
+pub struct Client<R> {
+    pub user: OwnedUserId,
+    pub device: OwnedDeviceId,
+    pub body: R,
+}
+
+impl<R: IncomingRequest + Send + 'static> Extract for Client<R> {
+    type Request = R;
+
+    async fn extract(services: &Services, incoming: Incoming) -> ApiResult<Self> {
+        let token = halyard_model::AccessToken::parse(&access_token(&incoming.request)?)?;
+        let (user, device) = (token.user, "".into());
+        if R::METHOD != Method::GET {
+            services.write_limiter.check(user.as_str())?;
+        }
+        incoming.check_nesting()?;
+        Ok(Self { user, device, body: incoming.decode()? })
+    }
+}

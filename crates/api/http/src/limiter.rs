@@ -1,0 +1,51 @@
+//! A rate limit for each of many keys, in bounded memory.
+
+use std::{convert::Infallible, num::NonZeroU32, sync::Arc, time::Duration};
+
+use governor::{DefaultDirectRateLimiter, Quota, clock::Clock};
+use halyard_model::{Error, Result};
+use quick_cache::sync::Cache;
+
+const KEYS_REMEMBERED: usize = 100_000;
+
+pub struct Limiter {
+    quota: Option<Quota>,
+    buckets: Cache<String, Arc<DefaultDirectRateLimiter>>,
+}
+
+impl Limiter {
+    /// Allows `burst` requests at once, then one each `interval`.
+    pub fn new(burst: u32, interval: Duration) -> Self {
+        let burst = NonZeroU32::new(burst).expect("a burst is at least one request");
+        let quota = Quota::with_period(interval).expect("the interval is not zero");
+        Self { quota: Some(quota.allow_burst(burst)), buckets: Cache::new(KEYS_REMEMBERED) }
+    }
+
+    pub fn unlimited() -> Self {
+        Self { quota: None, buckets: Cache::new(0) }
+    }
+
+    pub fn check(&self, key: &str) -> Result<()> {
+        let Some(quota) = self.quota else { return Ok(()) };
+        let Ok(bucket) = self.buckets.get_or_insert_with(key, || {
+            Ok::<_, Infallible>(Arc::new(DefaultDirectRateLimiter::direct(quota)))
+        });
+        bucket.check().map_err(|until| {
+            let wait = until.wait_time_from(bucket.clock().now());
+            Error::Overloaded { retry_after_ms: wait.as_millis() as u64 + 1 }
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_that_used_its_burst_waits_and_others_do_not() {
+        let limiter = Limiter::new(2, Duration::from_secs(3600));
+        assert_eq!((limiter.check("ann"), limiter.check("ann")), (Ok(()), Ok(())));
+        assert!(matches!(limiter.check("ann"), Err(Error::Overloaded { retry_after_ms: 1.. })));
+        assert_eq!(limiter.check("bob"), Ok(()));
+    }
+}

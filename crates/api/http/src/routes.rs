@@ -1,0 +1,120 @@
+//! Mounts handlers on every path that `ruma` knows for their endpoint, `/r0` included.
+
+use std::{net::IpAddr, time::Duration};
+
+use axum::{
+    Router,
+    body::Body,
+    extract::{FromRequestParts, Path, Request, State},
+    response::{IntoResponse, Response},
+    routing::{MethodFilter, on},
+};
+use bytes::BytesMut;
+use halyard_model::Error;
+use ruma::api::{Metadata, OutgoingResponse, OutgoingResponseExt, path_builder::PathBuilder};
+use serde::Serialize;
+use tokio::time::{Instant, timeout};
+
+use crate::{ApiError, ApiResult, Ctx, Extract, Incoming};
+
+const BODY_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The other end of a request's connection. The server puts it in the request's extensions.
+#[derive(Clone, Copy)]
+pub struct PeerAddress(pub IpAddr);
+
+/// What a handler returns: the endpoint's `ruma` response, or a [`JsonReply`].
+pub trait Reply {
+    fn into_reply(self) -> ApiResult<Response>;
+}
+
+impl<T: OutgoingResponse> Reply for T {
+    fn into_reply(self) -> ApiResult<Response> {
+        let response = self
+            .try_into_http_response::<BytesMut>()
+            .map_err(|error| Error::refused(500, "M_UNKNOWN", error))?;
+        Ok(response.map(|body| Body::from(body.freeze())))
+    }
+}
+
+pub struct JsonReply<T>(pub T);
+
+impl<T: Serialize> Reply for JsonReply<T> {
+    fn into_reply(self) -> ApiResult<Response> {
+        Ok(axum::Json(self.0).into_response())
+    }
+}
+
+#[derive(Default)]
+pub struct Routes(Router<Ctx>);
+
+impl Routes {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Serves the endpoint that the handler's extractor names.
+    pub fn ruma<X, F, Fut, R>(self, handler: F) -> Self
+    where
+        X: Extract,
+        F: Fn(Ctx, X) -> Fut + Copy + Send + Sync + 'static,
+        Fut: Future<Output = ApiResult<R>> + Send + 'static,
+        R: Reply,
+    {
+        let paths: Vec<_> = X::Request::PATH_BUILDER.all_paths().collect();
+        paths.into_iter().fold(self, |routes, path| routes.ruma_at(path, handler))
+    }
+
+    /// Serves the endpoint at one further spelling of its path.
+    pub fn ruma_at<X, F, Fut, R>(self, path: &str, handler: F) -> Self
+    where
+        X: Extract,
+        F: Fn(Ctx, X) -> Fut + Copy + Send + Sync + 'static,
+        Fut: Future<Output = ApiResult<R>> + Send + 'static,
+        R: Reply,
+    {
+        let method = MethodFilter::try_from(X::Request::METHOD).expect("a standard method");
+        let serve = move |State(ctx): State<Ctx>, request: Request| async move {
+            let arrived = Instant::now();
+            let answer = async {
+                let incoming = read(request, X::BODY_LIMIT).await?;
+                let extracted = X::extract(&ctx, incoming).await?;
+                handler(ctx, extracted).await?.into_reply()
+            };
+            match answer.await {
+                Ok(response) => response,
+                Err(error) => error.respond(arrived).await,
+            }
+        };
+        Self(self.0.route(path, on(method, serve)))
+    }
+
+    pub fn merge(self, other: Self) -> Self {
+        Self(self.0.merge(other.0))
+    }
+
+    pub fn into_router(self, ctx: Ctx) -> Router {
+        let unrecognized = |status, message| {
+            move || {
+                let error = Error::refused(status, "M_UNRECOGNIZED", message);
+                ApiError::from(error).respond(Instant::now())
+            }
+        };
+        self.0
+            .fallback(unrecognized(404, "This endpoint is not served"))
+            .method_not_allowed_fallback(unrecognized(405, "This endpoint has no such method"))
+            .with_state(ctx)
+    }
+}
+
+async fn read(request: Request, limit: usize) -> ApiResult<Incoming> {
+    let (mut parts, body) = request.into_parts();
+    let Path(path_args) = Path::<Vec<String>>::from_request_parts(&mut parts, &())
+        .await
+        .map_err(|error| Error::invalid_param(error.body_text()))?;
+    let body = timeout(BODY_TIMEOUT, axum::body::to_bytes(body, limit))
+        .await
+        .map_err(|_| Error::refused(408, "M_UNKNOWN", "The body did not arrive within 30 s"))?
+        .map_err(|_| Error::too_large(format!("The body is cut short or over {limit} bytes")))?;
+    Ok(Incoming { request: http::Request::from_parts(parts, body), path_args })
+}
