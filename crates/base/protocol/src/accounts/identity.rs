@@ -1,0 +1,151 @@
+//! Accounts, their passwords, profiles and devices, and the tokens that allow registration.
+
+use halyard_model::Session;
+use ruma::{OwnedDeviceId, OwnedUserId};
+use serde::{Deserialize, Serialize};
+
+use crate::request;
+
+/// Refused with `M_USER_IN_USE` if the name was ever taken.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct CreateAccount {
+    pub user: OwnedUserId,
+    pub password_hash: Option<String>,
+    pub login: Option<Login>,
+}
+request!(Command CreateAccount by user -> ());
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Login {
+    pub session: Session,
+    /// Ignored if the device exists.
+    pub display_name: Option<String>,
+    pub ts: u64,
+}
+
+/// `None` if there is no such account.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadCredentials {
+    pub user: OwnedUserId,
+}
+request!(Query ReadCredentials by user -> Option<Credentials>);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Credentials {
+    pub password_hash: Option<String>,
+    pub deactivated: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct StartSession {
+    pub user: OwnedUserId,
+    /// The hash that the password was checked against. The login is refused if it has changed.
+    pub password_hash: String,
+    pub login: Login,
+}
+request!(Command StartSession by user -> ());
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Devices {
+    These(Vec<OwnedDeviceId>),
+    All,
+    AllBut(OwnedDeviceId),
+}
+
+/// Ends the devices' sessions and deletes their keys and inboxes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeleteDevices {
+    pub user: OwnedUserId,
+    pub devices: Devices,
+}
+request!(Command DeleteDevices by user -> ());
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SetPassword {
+    pub user: OwnedUserId,
+    pub password_hash: String,
+    pub log_out: Devices,
+}
+request!(Command SetPassword by user -> ());
+
+/// Deletes the account's devices and profile, and makes it leave its rooms. The name stays taken.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Deactivate {
+    pub user: OwnedUserId,
+}
+request!(Command Deactivate by user -> ());
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListDevices {
+    pub user: OwnedUserId,
+}
+request!(Query ListDevices by user -> Vec<DeviceInfo>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeviceInfo {
+    pub device: OwnedDeviceId,
+    pub display_name: Option<String>,
+    pub last_login_ts: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RenameDevice {
+    pub user: OwnedUserId,
+    pub device: OwnedDeviceId,
+    /// `None` keeps the name.
+    pub display_name: Option<String>,
+}
+request!(Command RenameDevice by user -> ());
+
+/// `None` if there is no such account.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadProfile {
+    pub user: OwnedUserId,
+}
+request!(Query ReadProfile by user -> Option<Profile>);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Profile {
+    pub displayname: Option<String>,
+    pub avatar_url: Option<String>,
+}
+
+/// The change reaches each joined room afterwards, as a new member event.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetProfile {
+    pub user: OwnedUserId,
+    pub field: ProfileField,
+}
+request!(Command SetProfile by user -> ());
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ProfileField {
+    DisplayName(Option<String>),
+    AvatarUrl(Option<String>),
+}
+
+/// Registration tokens are known to the store only by their hashes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CreateRegistrationToken {
+    pub token_hash: String,
+    pub uses: u32,
+    pub expires_ts: u64,
+}
+request!(Command CreateRegistrationToken by token_hash -> ());
+
+/// Replies whether the token admits `user`. Spending it twice on one user costs one use.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SpendRegistrationToken {
+    pub token_hash: String,
+    pub user: OwnedUserId,
+    pub now_ts: u64,
+}
+request!(Command SpendRegistrationToken by token_hash -> bool);
+
+/// Whether one partition holds a usable token: this one, or any if none is named.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindRegistrationToken {
+    pub token_hash: Option<String>,
+    pub now_ts: u64,
+}
+request!(Query FindRegistrationToken -> bool);

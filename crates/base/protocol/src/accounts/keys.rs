@@ -1,0 +1,99 @@
+//! Device keys, one-time keys and cross-signing.
+
+use std::collections::BTreeMap;
+
+use halyard_model::{Json, KeyCounts};
+use ruma::{OwnedDeviceId, OwnedUserId};
+use serde::{Deserialize, Serialize};
+
+use crate::request;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UploadKeys {
+    pub user: OwnedUserId,
+    pub device: OwnedDeviceId,
+    pub device_keys: Option<Json>,
+    pub one_time: Vec<PreKey>,
+    pub fallback: Vec<PreKey>,
+}
+request!(Command UploadKeys by user -> KeyCounts);
+
+/// A one-time or fallback key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PreKey {
+    pub algorithm: String,
+    pub name: String,
+    pub key: Json,
+}
+
+/// Takes the oldest one-time key of each device and algorithm, or else its fallback key.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClaimKeys {
+    pub user: OwnedUserId,
+    pub algorithms: BTreeMap<OwnedDeviceId, String>,
+}
+request!(Command ClaimKeys by user -> Vec<(OwnedDeviceId, PreKey)>);
+
+/// Each user's keys, in the order asked for. All must be on one partition.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadKeys {
+    pub users: Vec<OwnedUserId>,
+}
+request!(Query ReadKeys in Bulk -> Vec<UserKeys>);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct UserKeys {
+    /// Counts the changes to the user's devices, so that other servers can notice a missed one.
+    pub stream_id: u64,
+    pub devices: BTreeMap<OwnedDeviceId, Json>,
+    pub signing: SigningKeys,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SigningKeys {
+    pub master: Option<Json>,
+    pub self_signing: Option<Json>,
+    /// Shown only to its owner.
+    pub user_signing: Option<Json>,
+}
+
+/// Replies false, and does nothing, if the keys would add to or replace an existing identity and
+/// the user has not just proved who they are.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UploadSigningKeys {
+    pub user: OwnedUserId,
+    pub keys: SigningKeys,
+    pub reauthenticated: bool,
+}
+request!(Command UploadSigningKeys by user -> bool);
+
+/// Replies with the signatures that were not taken.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UploadSignatures {
+    pub user: OwnedUserId,
+    pub signed: Vec<(KeyName, Json)>,
+}
+request!(Command UploadSignatures by user -> Vec<(KeyName, halyard_model::Error)>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyName {
+    pub owner: OwnedUserId,
+    /// A device id, or the public part of a master key.
+    pub id: String,
+}
+
+/// Adds to other users' master keys the signatures that `user` made, which only they may see.
+/// The reply has the keys that gained one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AddOwnSignatures {
+    pub user: OwnedUserId,
+    pub master_keys: Vec<(OwnedUserId, Json)>,
+}
+request!(Query AddOwnSignatures in Bulk by user -> Vec<(OwnedUserId, Json)>);
+
+/// Another server said that its user's keys changed. Each of their encrypted rooms will be told.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NoteRemoteKeys {
+    pub user: OwnedUserId,
+}
+request!(Command NoteRemoteKeys by user -> ());

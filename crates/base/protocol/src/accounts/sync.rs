@@ -1,0 +1,67 @@
+//! What a worker asks about an account. Each query is answered exactly as of its horizon.
+
+use halyard_model::{AccountData, Json, KeyCounts, Position, Session, ToDeviceMessage};
+use ruma::{OwnedDeviceId, OwnedUserId};
+use serde::{Deserialize, Serialize};
+
+use crate::{At, request};
+
+/// What a worker keeps of each account, in the order asked for. All must be on one partition.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LoadAccounts {
+    pub users: Vec<OwnedUserId>,
+}
+request!(Query LoadAccounts -> Vec<Option<Account>>);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Account {
+    pub devices: Vec<DeviceStatus>,
+    /// The ignore list and the push rules, which shape every sync.
+    pub settings: Vec<AccountData>,
+    /// No account data changed after this position.
+    pub data_changed: Position,
+    /// When the user's own keys last changed.
+    pub keys_changed: Position,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeviceStatus {
+    pub session: Session,
+    pub key_counts: At<KeyCounts>,
+    /// The number of the newest message stored for this device, or 0.
+    pub last_to_device: u64,
+}
+
+/// Account data last written after `after`, global and for every room.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadAccountData {
+    pub user: OwnedUserId,
+    pub after: Position,
+}
+request!(Query ReadAccountData by user -> Vec<At<AccountData>>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadToDevice {
+    pub user: OwnedUserId,
+    pub device: OwnedDeviceId,
+    pub after: u64,
+    pub limit: u32,
+}
+request!(Query ReadToDevice by user -> Vec<ToDeviceMessage>);
+
+/// Deletes the messages that a device has shown it holds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AcknowledgeToDevice {
+    pub user: OwnedUserId,
+    pub device: OwnedDeviceId,
+    pub upto: u64,
+}
+request!(Command AcknowledgeToDevice by user -> ());
+
+/// A stored filter never changes, so it may be cached for good.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadFilter {
+    pub user: OwnedUserId,
+    pub id: String,
+}
+request!(Query ReadFilter by user -> Option<Json>);
