@@ -1,5 +1,20 @@
 //! Authenticated calls between nodes.
+//!
+//! Calls to one address share one TLS connection for each [`Lane`]. A call is delivered at most
+//! once, and nothing here retries: after an error, its handler may or may not have run. A handler
+//! that has started runs to its end, even if the caller has gone.
 
+mod error;
+mod frame;
+mod handlers;
+mod inbound;
 mod message;
+mod network;
+mod outbound;
+mod tls;
 
+pub use error::WireError;
+pub use frame::MAX_FRAME_BYTES;
+pub use handlers::Handler;
 pub use message::{Lane, Message};
+pub use network::Network;

@@ -1,0 +1,174 @@
+//! The bytes on a connection.
+//!
+//! Each side first sends the format version. Then come frames: a big-endian `u32` length, a
+//! `postcard` header and a `postcard` body. Frames that gather during one write leave together
+//! in the next, so a busy connection makes few system calls and an idle one adds no delay.
+
+use std::io;
+
+use bytes::{Buf, BytesMut};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    sync::Notify,
+};
+use tokio_util::codec::{Decoder, LengthDelimitedCodec};
+
+use crate::WireError;
+
+const FORMAT_VERSION: u32 = 1;
+pub const MAX_FRAME_BYTES: usize = 128 << 20;
+/// A connection takes no further call or reply while this much waits to be written.
+const MAX_QUEUED_BYTES: usize = 64 << 20;
+const BUFFER_BYTES: usize = 32 << 10;
+const LENGTH_BYTES: usize = size_of::<u32>();
+
+#[derive(Serialize, Deserialize)]
+pub enum Header {
+    Call { id: u64, method: u64 },
+    Reply { id: u64 },
+    Failure { id: u64, error: WireError },
+    Ping,
+    Pong,
+}
+
+pub async fn agree_on_format(stream: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> io::Result<()> {
+    stream.write_u32(FORMAT_VERSION).await?;
+    stream.flush().await?;
+    match stream.read_u32().await? {
+        FORMAT_VERSION => Ok(()),
+        other => Err(io::Error::other(format!(
+            "the peer speaks wire format {other} and this node speaks {FORMAT_VERSION}; \
+             run the same release on both"
+        ))),
+    }
+}
+
+pub fn encode(header: &Header, body: &impl Serialize) -> Result<Vec<u8>, WireError> {
+    let mut frame = Vec::with_capacity(256);
+    frame.extend([0; LENGTH_BYTES]);
+    postcard::to_io(&(header, body), &mut frame)?;
+    let length = frame.len() - LENGTH_BYTES;
+    if length > MAX_FRAME_BYTES {
+        return Err(WireError::TooLarge(length));
+    }
+    frame[..LENGTH_BYTES].copy_from_slice(&(length as u32).to_be_bytes());
+    Ok(frame)
+}
+
+/// Frames that wait for the socket.
+#[derive(Default)]
+pub struct Outbox {
+    queued: Mutex<Vec<u8>>,
+    filled: Notify,
+}
+
+impl Outbox {
+    pub fn push(&self, frame: &[u8]) -> Result<(), WireError> {
+        self.push_within(frame, MAX_QUEUED_BYTES)
+    }
+
+    /// Sends a frame with no body. These have room beyond the bound, to say that it was reached.
+    pub fn signal(&self, header: &Header) -> Result<(), WireError> {
+        self.push_within(&encode(header, &())?, 2 * MAX_QUEUED_BYTES + MAX_FRAME_BYTES)
+    }
+
+    fn push_within(&self, frame: &[u8], bound: usize) -> Result<(), WireError> {
+        let mut queued = self.queued.lock();
+        if queued.len() > bound {
+            return Err(WireError::Overloaded);
+        }
+        if queued.is_empty() {
+            self.filled.notify_one();
+        }
+        queued.extend_from_slice(frame);
+        Ok(())
+    }
+
+    /// Returns only when the socket fails.
+    pub async fn drain_into(&self, mut socket: impl AsyncWrite + Unpin) -> Result<(), WireError> {
+        let sent = metrics::counter!("halyard_wire_sent_bytes_total");
+        let mut writing = Vec::new();
+        loop {
+            self.filled.notified().await;
+            // Tasks that are ready to run get to add their frames to this write.
+            tokio::task::yield_now().await;
+            std::mem::swap(&mut writing, &mut *self.queued.lock());
+            socket.write_all(&writing).await?;
+            socket.flush().await?;
+            sent.increment(writing.len() as u64);
+            writing.clear();
+            writing.shrink_to(4 * BUFFER_BYTES);
+        }
+    }
+}
+
+/// Splits what a socket receives into frames. Unlike `FramedRead`, it lets its user see that
+/// bytes are arriving while a large frame is incomplete, which tells a slow peer from a dead one.
+pub struct Inbox<R> {
+    socket: R,
+    buffer: BytesMut,
+    codec: LengthDelimitedCodec,
+}
+
+impl<R: AsyncRead + Unpin> Inbox<R> {
+    pub fn new(socket: R) -> Self {
+        let codec = LengthDelimitedCodec::builder().max_frame_length(MAX_FRAME_BYTES).new_codec();
+        Self { socket, buffer: BytesMut::with_capacity(BUFFER_BYTES), codec }
+    }
+
+    pub async fn receive_bytes(&mut self) -> Result<(), WireError> {
+        if self.buffer.capacity() == self.buffer.len() {
+            self.buffer.reserve(BUFFER_BYTES);
+        }
+        match self.socket.read_buf(&mut self.buffer).await? {
+            0 => Err(WireError::Disconnected("closed by the peer".into())),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn next_frame(&mut self) -> Result<Option<(Header, BytesMut)>, WireError> {
+        let Some(mut frame) = self.codec.decode(&mut self.buffer)? else { return Ok(None) };
+        if frame.len() > 16 * BUFFER_BYTES {
+            // Otherwise the connection would keep the large frame's allocation for good.
+            self.buffer = BytesMut::from(&self.buffer[..]);
+        }
+        let (header, body) = postcard::take_from_bytes(&frame)?;
+        frame.advance(frame.len() - body.len());
+        Ok(Some((header, frame)))
+    }
+
+    pub fn is_within_frame(&self) -> bool {
+        !self.buffer.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn another_format_version_is_refused_by_name() {
+        let (mut ours, mut theirs) = tokio::io::duplex(64);
+        theirs.write_u32(2).await.unwrap();
+        let error = agree_on_format(&mut ours).await.unwrap_err();
+        assert!(error.to_string().contains("wire format 2"), "{error}");
+    }
+
+    #[tokio::test]
+    async fn an_oversized_frame_is_refused_before_it_is_read() {
+        let length = (MAX_FRAME_BYTES as u32 + 1).to_be_bytes();
+        let mut inbox = Inbox::new(&length[..]);
+        inbox.receive_bytes().await.unwrap();
+        assert!(inbox.next_frame().is_err());
+    }
+
+    #[test]
+    fn a_full_outbox_refuses_frames_but_can_still_say_so() {
+        let outbox = Outbox::default();
+        outbox.push(&vec![0; MAX_QUEUED_BYTES + 1]).unwrap();
+        assert_eq!(outbox.push(&[0]), Err(WireError::Overloaded));
+        assert_eq!(outbox.signal(&Header::Failure { id: 1, error: WireError::Overloaded }), Ok(()));
+    }
+}

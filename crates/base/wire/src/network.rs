@@ -1,0 +1,158 @@
+//! A node's handle for making and serving calls.
+
+use std::{io, sync::Arc, time::Duration};
+
+use parking_lot::RwLock;
+use rustc_hash::FxHashMap;
+use tokio::{net::TcpListener, task::JoinHandle};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    Handler, Lane, Message, WireError,
+    handlers::Handlers,
+    inbound,
+    outbound::{Connection, Pending, SILENCE_LIMIT},
+    tls::Tls,
+};
+
+#[derive(Clone)]
+pub struct Network(Arc<Shared>);
+
+struct Shared {
+    address: String,
+    tls: Tls,
+    handlers: Handlers,
+    quick: Connections,
+    bulk: Connections,
+    closed: CancellationToken,
+}
+
+type Connections = RwLock<FxHashMap<String, Arc<Connection>>>;
+
+enum Started<Reply> {
+    Local(JoinHandle<Reply>),
+    Remote(Pending),
+}
+
+impl Network {
+    /// `own_address` is where other nodes reach this one. Calls to it use no socket or encoding.
+    pub fn new(secret: &[u8; 32], own_address: impl Into<String>) -> Self {
+        Self(Arc::new(Shared {
+            address: own_address.into(),
+            tls: Tls::new(secret),
+            handlers: Handlers::default(),
+            quick: Connections::default(),
+            bulk: Connections::default(),
+            closed: CancellationToken::new(),
+        }))
+    }
+
+    pub fn address(&self) -> &str {
+        &self.0.address
+    }
+
+    /// Serves `M`. The closure is called in the order in which one connection's calls were made,
+    /// and must not block; the futures that it returns run side by side.
+    pub fn on<M: Message>(&self, handler: impl Handler<M>) {
+        self.0.handlers.insert(handler);
+    }
+
+    /// Queues the call at once, and waits for as long as the peer shows signs of life.
+    pub fn call<M: Message>(
+        &self,
+        address: &str,
+        message: M,
+    ) -> impl Future<Output = Result<M::Reply, WireError>> + Send + use<M> {
+        self.call_unless_silent(address, message, SILENCE_LIMIT)
+    }
+
+    /// Like [`Self::call`], for a caller that has somewhere else to turn: fails once the peer has
+    /// answered nothing, not even a ping, for `patience`. If that is so already, it fails at once.
+    pub fn call_unless_silent<M: Message>(
+        &self,
+        address: &str,
+        message: M,
+        patience: Duration,
+    ) -> impl Future<Output = Result<M::Reply, WireError>> + Send + use<M> {
+        let started = if address == self.0.address {
+            self.0.handlers.answer_locally(message).map(tokio::spawn).map(Started::Local)
+        } else {
+            self.connection(address, M::LANE).send(&message, patience).map(Started::Remote)
+        };
+        async move {
+            match started? {
+                Started::Local(task) => task.await.map_err(|error| io::Error::from(error).into()),
+                Started::Remote(pending) => pending.reply::<M>().await,
+            }
+        }
+    }
+
+    /// Accepts other nodes' connections until [`Self::close`].
+    pub fn serve(&self, listener: TcpListener) -> impl Future<Output = ()> + Send + use<> {
+        let network = self.clone();
+        async move {
+            while let Some(accepted) = network.0.closed.run_until_cancelled(listener.accept()).await
+            {
+                match accepted {
+                    Ok((socket, peer)) => {
+                        let shared = network.0.clone();
+                        network.spawn(async move {
+                            let ended = inbound::serve(socket, &shared.tls, &shared.handlers).await;
+                            tracing::debug!(%peer, ?ended, "an inbound connection ended");
+                        });
+                    }
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot accept a connection from another node");
+                        tokio::time::sleep(Duration::from_millis(100)).await;
+                    }
+                }
+            }
+        }
+    }
+
+    /// Runs a background task of this node, which ends at [`Self::close`].
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.0.closed.clone().run_until_cancelled_owned(task));
+    }
+
+    /// Drops every connection, handler and background task. Later calls fail.
+    pub fn close(&self) {
+        self.0.closed.cancel();
+        self.0.handlers.clear();
+    }
+
+    fn connection(&self, address: &str, lane: Lane) -> Arc<Connection> {
+        let connections = self.0.connections(lane);
+        if let Some(connection) = connections.read().get(address) {
+            return connection.clone();
+        }
+        let mut connections = connections.write();
+        let entry = connections.entry(address.to_owned()).or_insert_with(|| {
+            let connection = Arc::new(Connection::default());
+            tokio::spawn(self.0.clone().maintain(address.to_owned(), lane, connection.clone()));
+            connection
+        });
+        entry.clone()
+    }
+}
+
+impl Shared {
+    fn connections(&self, lane: Lane) -> &Connections {
+        match lane {
+            Lane::Quick => &self.quick,
+            Lane::Bulk => &self.bulk,
+        }
+    }
+
+    /// When the connection ends its calls fail, and the next call opens a new one.
+    async fn maintain(self: Arc<Self>, address: String, lane: Lane, connection: Arc<Connection>) {
+        let ended = self.closed.run_until_cancelled(connection.run(&address, &self.tls)).await;
+        self.connections(lane).write().remove(&address);
+        let Some(Err(error)) = ended else {
+            return connection.close(WireError::Disconnected("closed by this node".into()));
+        };
+        metrics::counter!("halyard_wire_connection_failures_total").increment(1);
+        tracing::debug!(address, %error, "an outbound connection failed");
+        connection.close(error);
+    }
+}

@@ -1,0 +1,102 @@
+//! Calls over real sockets.
+
+use std::time::Duration;
+
+use halyard_wire::{Message, Network, WireError};
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpListener;
+
+const SECRET: [u8; 32] = [7; 32];
+const PATIENCE: Duration = Duration::from_millis(300);
+
+#[derive(Serialize, Deserialize)]
+struct Echo {
+    text: String,
+    delay_ms: u64,
+}
+
+impl Message for Echo {
+    const NAME: &'static str = "Echo";
+    type Reply = String;
+}
+
+fn echo(text: impl ToString) -> Echo {
+    Echo { text: text.to_string(), delay_ms: 0 }
+}
+
+async fn echo_server(address: &str) -> Network {
+    let listener = TcpListener::bind(address).await.unwrap();
+    let network = Network::new(&SECRET, listener.local_addr().unwrap().to_string());
+    network.on::<Echo>(|echo| async move {
+        tokio::time::sleep(Duration::from_millis(echo.delay_ms)).await;
+        echo.text
+    });
+    tokio::spawn(network.serve(listener));
+    network
+}
+
+fn caller() -> Network {
+    Network::new(&SECRET, "caller")
+}
+
+#[tokio::test]
+async fn concurrent_calls_each_get_their_own_reply() {
+    let (server, caller) = (echo_server("127.0.0.1:0").await, caller());
+    let calls = (0..5_000_u64)
+        .map(|n| caller.call(server.address(), Echo { text: n.to_string(), delay_ms: n % 7 }));
+    for (n, reply) in futures::future::join_all(calls).await.into_iter().enumerate() {
+        assert_eq!(reply, Ok(n.to_string()));
+    }
+}
+
+#[tokio::test]
+async fn a_large_message_arrives_whole() {
+    let server = echo_server("127.0.0.1:0").await;
+    let text = "x".repeat(10 << 20);
+    assert!(caller().call(server.address(), echo(&text)).await == Ok(text));
+}
+
+#[tokio::test]
+async fn a_call_to_oneself_needs_no_listener() {
+    let network = caller();
+    assert_eq!(network.call("caller", echo("hi")).await, Err(WireError::Unhandled));
+    network.on::<Echo>(|echo| async { echo.text });
+    assert_eq!(network.call("caller", echo("hi")).await, Ok("hi".into()));
+}
+
+#[tokio::test]
+async fn another_cluster_is_refused() {
+    let server = echo_server("127.0.0.1:0").await;
+    let stranger = Network::new(&[8; 32], "stranger");
+    let error = stranger.call(server.address(), echo("hi")).await.unwrap_err();
+    assert!(error.to_string().contains("not a node of this cluster"), "{error}");
+}
+
+#[tokio::test]
+async fn a_slow_answer_from_a_live_peer_is_waited_for() {
+    let (server, caller) = (echo_server("127.0.0.1:0").await, caller());
+    caller.call(server.address(), echo("connect")).await.unwrap();
+    let slow = Echo { text: "late".into(), delay_ms: 1_000 };
+    let reply = caller.call_unless_silent(server.address(), slow, PATIENCE).await;
+    assert_eq!(reply, Ok("late".into()));
+}
+
+#[tokio::test]
+async fn a_peer_that_accepts_and_says_nothing_is_given_up_on() {
+    let paused = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = paused.local_addr().unwrap().to_string();
+    let reply = caller().call_unless_silent(&address, echo("hi"), PATIENCE).await;
+    assert_eq!(reply, Err(WireError::Silent));
+}
+
+#[tokio::test]
+async fn calls_fail_when_the_peer_stops_and_work_when_it_returns() {
+    let (server, caller) = (echo_server("127.0.0.1:0").await, caller());
+    let stuck = caller.call(server.address(), Echo { text: String::new(), delay_ms: 600_000 });
+    caller.call(server.address(), echo("connected")).await.unwrap();
+    server.close();
+    assert!(matches!(stuck.await, Err(WireError::Disconnected(_))));
+
+    let server = echo_server(server.address()).await;
+    assert_eq!(caller.call(server.address(), echo("back")).await, Ok("back".into()));
+}
