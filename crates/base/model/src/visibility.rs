@@ -23,7 +23,7 @@ pub struct Audience {
     pub visibility: Visibility,
     /// Local users whose membership at the event differs from current state just after the
     /// event's commit, sorted by user. For a user's own member event, the more permissive of
-    /// before and after. It may be left empty under `WorldReadable`.
+    /// before and after. Those that cannot change the answer of `includes` are left out.
     pub exceptions: Vec<(OwnedUserId, Option<Membership>)>,
 }
 

@@ -28,8 +28,8 @@ pub struct CreateRoom {
 request!(Command CreateRoom by room -> ());
 
 /// Adds a local user's event. State equal to the current, from the same sender, is a no-op.
-/// A join to a restricted room is authorised here. Refused with `M_NOT_FOUND` if we have never
-/// held the room's state.
+/// Refused with `M_NOT_FOUND` if we have never held the room's state, and for a user's own join,
+/// knock or leave if only other servers are in the room, since our state is then stale.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SendEvent {
     pub room: OwnedRoomId,
@@ -38,6 +38,9 @@ pub struct SendEvent {
     pub transaction: Option<Transaction>,
     /// Refuse unless the draft's target has one of these memberships now. Empty means any.
     pub target_is: Vec<halyard_model::Membership>,
+    /// For a join: those of [`ReadAllowedRooms`] that the sender is joined to. The store alone
+    /// sets `join_authorised_via_users_server`.
+    pub member_of: Vec<OwnedRoomId>,
 }
 request!(Command SendEvent by room -> OwnedEventId);
 
@@ -47,8 +50,17 @@ request!(Command SendEvent by room -> OwnedEventId);
 pub struct PrepareEvent {
     pub room: OwnedRoomId,
     pub draft: Draft,
+    /// As in [`SendEvent`].
+    pub member_of: Vec<OwnedRoomId>,
 }
 request!(Command PrepareEvent by room -> (RoomVersionId, Json));
+
+/// The rooms whose members may join this one. Empty unless its join rule is restricted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadAllowedRooms {
+    pub room: OwnedRoomId,
+}
+request!(Query ReadAllowedRooms by room -> Vec<OwnedRoomId>);
 
 /// Adds events whose signatures and hashes the caller has checked, in any order, as one commit.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -99,6 +111,14 @@ pub struct ReadRoomVersion {
     pub room: OwnedRoomId,
 }
 request!(Query ReadRoomVersion by room -> Option<RoomVersionId>);
+
+/// Like [`ReadRoomVersion`], but refused if the room's server ACL denies `server`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AdmitServer {
+    pub room: OwnedRoomId,
+    pub server: OwnedServerName,
+}
+request!(Query AdmitServer by room -> Option<RoomVersionId>);
 
 /// Signed events from the graph. Refused unless `server` is entitled to them, and redacted where
 /// history visibility hides them from it.
