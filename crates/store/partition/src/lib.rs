@@ -1,1 +1,21 @@
 //! A partition: decides writes in turn, replicates them and has them ordered.
+//!
+//! Other store crates declare tables and register plain functions with a [`Builder`]. A command
+//! runs against a [`Txn`] on the leader, and whatever it writes becomes one commit with one
+//! position. A query runs against a [`View`] on any replica, as of a position. Neither sees Raft
+//! or the log.
+//!
+//! Table ids: 0-15 this crate, 16-63 history, 64-111 rooms, 112-175 accounts, 176-207 outgoing.
+
+mod builder;
+mod ledger;
+mod memo;
+mod rows;
+pub mod testing;
+mod txn;
+mod view;
+
+pub use builder::{Builder, Job};
+pub use rows::{AsKey, Key, Recent, Row, Rows, StartsWith, THIS_COMMIT, Table, Versioned};
+pub use txn::Txn;
+pub use view::View;

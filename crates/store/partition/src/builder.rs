@@ -1,0 +1,81 @@
+//! Where store crates register their commands, queries and jobs.
+
+use std::{any::Any, collections::HashMap, sync::Arc};
+
+use halyard_model::{Commit, CommitNo, Result, RoomCommit};
+use halyard_protocol::{Command, Portable, Query};
+
+use crate::{Rows, Txn, View, ledger::COMMITS, rows::decode};
+
+/// Work that a commit leaves to be done afterwards, such as a write to another partition.
+pub trait Job: Portable {
+    /// Unique among jobs, and part of the disk format.
+    const NAME: &'static str;
+}
+
+pub(crate) type Decide<C> = Arc<dyn Fn(&mut Txn, C) -> Result<<C as Command>::Reply> + Send + Sync>;
+pub(crate) type Answer<Q> = Arc<dyn Fn(&View, Q) -> Result<<Q as Query>::Reply> + Send + Sync>;
+type FillRoom = fn(&Rows, CommitNo, &mut RoomCommit);
+
+#[derive(Default)]
+pub struct Builder {
+    handlers: HashMap<&'static str, Box<dyn Any + Send + Sync>>,
+    fill_room: Option<FillRoom>,
+}
+
+impl Builder {
+    /// `decide` runs in its owner's turn, on an async thread unless it calls [`Txn::need_time`].
+    /// An error discards what it wrote.
+    pub fn command<C: Command>(
+        &mut self,
+        decide: impl Fn(&mut Txn, C) -> Result<C::Reply> + Send + Sync + 'static,
+    ) -> &mut Self {
+        self.register::<Decide<C>>(C::NAME, Arc::new(decide))
+    }
+
+    /// For a command that always needs time.
+    pub fn slow_command<C: Command>(
+        &mut self,
+        decide: impl Fn(&mut Txn, C) -> Result<C::Reply> + Send + Sync + 'static,
+    ) -> &mut Self {
+        self.command(move |txn, command| {
+            txn.need_time()?;
+            decide(txn, command)
+        })
+    }
+
+    /// `answer` runs off the async threads, so it may read as much as its answer needs.
+    pub fn query<Q: Query>(
+        &mut self,
+        answer: impl Fn(&View, Q) -> Result<Q::Reply> + Send + Sync + 'static,
+    ) -> &mut Self {
+        self.register::<Answer<Q>>(Q::NAME, Arc::new(answer))
+    }
+
+    /// `fill` puts a commit's timeline and deltas back into its body. Bodies are stored without
+    /// them, so that each event is kept once and a redaction has one place to change.
+    pub fn room_events(&mut self, fill: FillRoom) -> &mut Self {
+        self.fill_room = Some(fill);
+        self
+    }
+
+    fn register<H: Any + Send + Sync>(&mut self, name: &'static str, handler: H) -> &mut Self {
+        let earlier = self.handlers.insert(name, Box::new(handler));
+        assert!(earlier.is_none(), "{name} is registered twice");
+        self
+    }
+
+    pub(crate) fn handler<H: Any + Clone>(&self, name: &str) -> H {
+        let handler = self.handlers.get(name).and_then(|handler| handler.downcast_ref::<H>());
+        handler.unwrap_or_else(|| panic!("{name} is not registered")).clone()
+    }
+
+    /// `None` if the commit is too old to have a body.
+    pub(crate) fn body(&self, rows: &Rows, commit: CommitNo) -> Option<Commit> {
+        let mut body = decode(&COMMITS.get(rows, commit)?.outline);
+        if let (Commit::Room(room), Some(fill)) = (&mut body, self.fill_room) {
+            fill(rows, commit, Arc::make_mut(room));
+        }
+        Some(body)
+    }
+}

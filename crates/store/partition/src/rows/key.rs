@@ -1,0 +1,213 @@
+//! Keys whose bytes sort as their values do.
+//!
+//! Every part is self-delimiting, so the first parts of a tuple encode to a prefix that no other
+//! value shares, whatever characters its strings hold.
+
+use halyard_model::{CommitNo, Position};
+
+/// In a key that a command writes, stands for the number that its commit will get. It sorts after
+/// every real number, as that commit will.
+pub const THIS_COMMIT: CommitNo = CommitNo(u64::MAX);
+
+/// A command that writes a longer key is refused.
+pub(crate) const KEY_BYTES_MAX: usize = 4096;
+
+#[doc(hidden)]
+pub struct Encoded {
+    pub(crate) bytes: Vec<u8>,
+    /// Where [`THIS_COMMIT`] stands.
+    pub(crate) blank: Option<u16>,
+}
+
+impl Encoded {
+    pub(crate) fn new(table: [u8; 2], key: &impl AsKey) -> Self {
+        let mut encoded = Self { bytes: Vec::with_capacity(128), blank: None };
+        encoded.bytes.extend(table);
+        key.encode(&mut encoded);
+        // Still too long to name a row, and still in the same place among those that exist.
+        encoded.bytes.truncate(KEY_BYTES_MAX + 1);
+        encoded
+    }
+
+    /// The first key after all those that start with this one.
+    pub(crate) fn successor(mut self) -> Vec<u8> {
+        while self.bytes.pop_if(|last| *last == u8::MAX).is_some() {}
+        *self.bytes.last_mut().expect("the table's own bytes are below 255") += 1;
+        self.bytes
+    }
+}
+
+/// A key, or a borrowed form of one: `(&RoomId, &str)` stands for `(OwnedRoomId, String)`.
+pub trait AsKey {
+    type Key;
+    #[doc(hidden)]
+    fn encode(&self, out: &mut Encoded);
+}
+
+/// What a table can be keyed by: strings, Matrix ids, integers, byte arrays, and tuples of them.
+pub trait Key: AsKey<Key = Self> + Sized + 'static {
+    #[doc(hidden)]
+    fn decode(bytes: &mut &[u8]) -> Self;
+}
+
+/// `P` is the first parts of this key: `()`, `(A,)`, `(A, B)` and so on, up to the whole key.
+pub trait StartsWith<P> {}
+
+impl<T: AsKey + ?Sized> AsKey for &T {
+    type Key = T::Key;
+    fn encode(&self, out: &mut Encoded) {
+        (**self).encode(out);
+    }
+}
+
+impl AsKey for str {
+    type Key = String;
+    /// UTF-8 never uses the byte 255, so adding one to each byte frees 0 to end the string.
+    fn encode(&self, out: &mut Encoded) {
+        out.bytes.extend(self.bytes().map(|byte| byte + 1).chain([0]));
+    }
+}
+
+impl Key for String {
+    fn decode(bytes: &mut &[u8]) -> Self {
+        let text: Vec<u8> = bytes.iter().map_while(|byte| byte.checked_sub(1)).collect();
+        *bytes = &bytes[text.len() + 1..];
+        Self::from_utf8(text).expect("a key holds the string that was written")
+    }
+}
+
+impl<const N: usize> AsKey for [u8; N] {
+    type Key = Self;
+    fn encode(&self, out: &mut Encoded) {
+        out.bytes.extend(self);
+    }
+}
+
+impl<const N: usize> Key for [u8; N] {
+    fn decode(bytes: &mut &[u8]) -> Self {
+        let (array, rest) = bytes.split_first_chunk().expect("a key holds all its parts");
+        *bytes = rest;
+        *array
+    }
+}
+
+impl AsKey for CommitNo {
+    type Key = Self;
+    fn encode(&self, out: &mut Encoded) {
+        if *self == THIS_COMMIT {
+            out.blank = u16::try_from(out.bytes.len()).ok();
+        }
+        self.0.encode(out);
+    }
+}
+
+impl Key for CommitNo {
+    fn decode(bytes: &mut &[u8]) -> Self {
+        Self(u64::decode(bytes))
+    }
+}
+
+/// Encodes a type as another that sorts the same way.
+macro_rules! key_through {
+    ($($kind:ty: $to:expr, $from:expr;)*) => {$(
+        impl AsKey for $kind {
+            type Key = Self;
+            fn encode(&self, out: &mut Encoded) {
+                ($to)(*self).encode(out);
+            }
+        }
+        impl Key for $kind {
+            fn decode(bytes: &mut &[u8]) -> Self {
+                ($from)(Key::decode(bytes))
+            }
+        }
+    )*};
+}
+
+key_through! {
+    u8: u8::to_be_bytes, u8::from_be_bytes;
+    u16: u16::to_be_bytes, u16::from_be_bytes;
+    u32: u32::to_be_bytes, u32::from_be_bytes;
+    u64: u64::to_be_bytes, u64::from_be_bytes;
+    u128: u128::to_be_bytes, u128::from_be_bytes;
+    i64: |signed: i64| (signed ^ i64::MIN) as u64, |shifted: u64| shifted as i64 ^ i64::MIN;
+    bool: u8::from, |byte: u8| byte == 1;
+    Position: |position: Position| position.0, Position;
+}
+
+macro_rules! as_text {
+    ($($kind:ty => $key:ty),*) => {$(
+        impl AsKey for $kind {
+            type Key = $key;
+            fn encode(&self, out: &mut Encoded) {
+                self.as_str().encode(out);
+            }
+        }
+    )*};
+}
+
+as_text!(String => String);
+
+macro_rules! matrix_ids {
+    ($($borrowed:ident $owned:ident),*) => {$(
+        as_text!(ruma::$borrowed => ruma::$owned, ruma::$owned => ruma::$owned);
+        impl Key for ruma::$owned {
+            fn decode(bytes: &mut &[u8]) -> Self {
+                String::decode(bytes).as_str().try_into().expect("a key holds a valid id")
+            }
+        }
+    )*};
+}
+
+matrix_ids!(
+    RoomId OwnedRoomId, UserId OwnedUserId, EventId OwnedEventId, ServerName OwnedServerName,
+    RoomAliasId OwnedRoomAliasId
+);
+as_text!(ruma::DeviceId => ruma::OwnedDeviceId, ruma::OwnedDeviceId => ruma::OwnedDeviceId);
+
+impl Key for ruma::OwnedDeviceId {
+    fn decode(bytes: &mut &[u8]) -> Self {
+        String::decode(bytes).into()
+    }
+}
+
+impl AsKey for () {
+    type Key = ();
+    fn encode(&self, _: &mut Encoded) {}
+}
+
+impl Key for () {
+    fn decode(_: &mut &[u8]) {}
+}
+
+impl<K: Key> StartsWith<()> for K {}
+
+macro_rules! tuple {
+    ($($part:ident $place:tt),*) => {
+        impl<$($part: AsKey),*> AsKey for ($($part,)*) {
+            type Key = ($($part::Key,)*);
+            fn encode(&self, out: &mut Encoded) {
+                $(self.$place.encode(out);)*
+            }
+        }
+        impl<$($part: Key),*> Key for ($($part,)*) {
+            fn decode(bytes: &mut &[u8]) -> Self {
+                ($($part::decode(bytes),)*)
+            }
+        }
+        tuple!(@prefixes [] $($part)*);
+    };
+    (@prefixes [$($first:ident)*] $next:ident $($rest:ident)*) => {
+        impl<$($first,)* $next, $($rest),*> StartsWith<($($first,)* $next,)>
+            for ($($first,)* $next, $($rest,)*) {}
+        tuple!(@prefixes [$($first)* $next] $($rest)*);
+    };
+    (@prefixes [$($first:ident)*]) => {};
+}
+
+tuple!(A 0);
+tuple!(A 0, B 1);
+tuple!(A 0, B 1, C 2);
+tuple!(A 0, B 1, C 2, D 3);
+tuple!(A 0, B 1, C 2, D 3, E 4);
+tuple!(A 0, B 1, C 2, D 3, E 4, F 5);

@@ -1,0 +1,130 @@
+//! Rows in layers: a command's own writes, over commits not yet applied, over the disk.
+//!
+//! Every row carries the number of the commit that wrote it, which is what lets a reader leave
+//! out whatever came after its horizon.
+
+mod key;
+mod merge;
+mod table;
+mod versioned;
+
+use std::{collections::BTreeMap, ops::Bound, sync::Arc};
+
+use bytes::Bytes;
+use halyard_model::CommitNo;
+pub(crate) use key::KEY_BYTES_MAX;
+pub use key::{AsKey, Key, StartsWith, THIS_COMMIT};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+pub use table::{Row, Table};
+pub use versioned::{Recent, Versioned};
+
+use self::merge::Merge;
+
+pub(crate) fn encode(value: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(value).expect("stored types have a binary form").into()
+}
+
+pub(crate) fn decode<V: DeserializeOwned>(bytes: &[u8]) -> V {
+    postcard::from_bytes(bytes).expect("a checksummed row holds what its table wrote")
+}
+
+/// A value, and the commit that wrote it.
+pub(crate) type Stamped = (CommitNo, Bytes);
+pub(crate) type Scan<'a, V> = Box<dyn DoubleEndedIterator<Item = (Bytes, V)> + 'a>;
+/// Rows by key, where `None` is a deletion. Clones share structure.
+pub(crate) type Overlay = imbl::OrdMap<Bytes, Option<Stamped>>;
+
+/// The rows that a replica has applied.
+pub(crate) trait Applied: Send + Sync {
+    fn get(&self, key: &[u8]) -> Option<Stamped>;
+    fn range(&self, start: &[u8], end: &[u8]) -> Scan<'_, Stamped>;
+}
+
+fn bounds<'a>(start: &'a [u8], end: &'a [u8]) -> (Bound<&'a [u8]>, Bound<&'a [u8]>) {
+    (Bound::Included(start), Bound::Excluded(end))
+}
+
+impl Applied for Overlay {
+    fn get(&self, key: &[u8]) -> Option<Stamped> {
+        self.get(key)?.clone()
+    }
+
+    fn range(&self, start: &[u8], end: &[u8]) -> Scan<'_, Stamped> {
+        let rows = self.range::<_, [u8]>(bounds(start, end));
+        Box::new(rows.filter_map(|(key, row)| Some((key.clone(), row.clone()?))))
+    }
+}
+
+/// One row put or deleted by a commit that may not have a number yet.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Change {
+    pub key: Bytes,
+    /// Where in the key the commit's number goes.
+    pub blank: Option<u16>,
+    pub value: Option<Bytes>,
+}
+
+impl Change {
+    pub fn size(&self) -> usize {
+        self.key.len() + self.value.as_ref().map_or(0, Bytes::len)
+    }
+
+    pub fn numbered(&self, commit: CommitNo) -> (Bytes, Option<Stamped>) {
+        let key = match self.blank {
+            None => self.key.clone(),
+            Some(blank) => {
+                let mut key = self.key.to_vec();
+                key[blank.into()..][..8].copy_from_slice(&commit.0.to_be_bytes());
+                key.into()
+            }
+        };
+        (key, self.value.clone().map(|value| (commit, value)))
+    }
+
+    fn unnumbered(&self) -> Option<Stamped> {
+        Some((THIS_COMMIT, self.value.clone()?))
+    }
+}
+
+/// What tables read from. [`Txn`](crate::Txn) and [`View`](crate::View) both dereference to it,
+/// so a function that takes `&Rows` serves commands and queries alike.
+pub struct Rows {
+    pub(crate) own: BTreeMap<Bytes, Change>,
+    pending: Overlay,
+    applied: Arc<dyn Applied>,
+    upto: CommitNo,
+}
+
+impl Rows {
+    pub(crate) fn new(applied: Arc<dyn Applied>, pending: Overlay, upto: CommitNo) -> Self {
+        Self { own: BTreeMap::new(), pending, applied, upto }
+    }
+
+    /// The newest commit that the reader is meant to see: its horizon's in a query, and
+    /// [`THIS_COMMIT`] in a command.
+    pub fn upto(&self) -> CommitNo {
+        self.upto
+    }
+
+    fn get(&self, key: &[u8]) -> Option<Stamped> {
+        if let Some(change) = self.own.get(key) {
+            return change.unnumbered();
+        }
+        self.pending.get(key).cloned().unwrap_or_else(|| self.applied.get(key))
+    }
+
+    fn range(&self, start: &[u8], end: &[u8]) -> Scan<'_, Stamped> {
+        if start >= end {
+            return Box::new(std::iter::empty());
+        }
+        let applied = self.applied.range(start, end);
+        if self.own.is_empty() && self.pending.is_empty() {
+            return applied;
+        }
+        let pending = self.pending.range::<_, [u8]>(bounds(start, end));
+        let pending = pending.map(|(key, row)| (key.clone(), row.clone()));
+        let own = self.own.range::<[u8], _>(bounds(start, end));
+        let own = own.map(|(key, change)| (key.clone(), change.unnumbered()));
+        Box::new(Merge::new(own, Merge::new(pending, applied)))
+    }
+}

@@ -1,0 +1,129 @@
+//! A typed, ordered table that keeps only the newest value of each key.
+
+use std::{
+    marker::PhantomData,
+    ops::{Bound, RangeBounds},
+};
+
+use bytes::Bytes;
+use halyard_model::CommitNo;
+use serde::{Serialize, de::DeserializeOwned};
+
+use super::{AsKey, Change, Key, Rows, StartsWith, decode, encode, key::Encoded};
+use crate::Txn;
+
+/// Values are stored with `postcard`, so JSON goes in as a `Json`, and `#[serde(flatten)]`,
+/// `untagged` and `skip_serializing_if` cannot be used.
+///
+/// A query reads a table as its replica has it, which may be later than its horizon. Where that
+/// matters, compare [`Row::commit`] with [`Rows::upto`], or use [`Versioned`](super::Versioned)
+/// or [`Recent`](super::Recent).
+pub struct Table<K, V> {
+    name: [u8; 2],
+    types: PhantomData<fn(K) -> V>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Row<K, V> {
+    pub key: K,
+    pub value: V,
+    /// The commit that wrote it.
+    pub commit: CommitNo,
+}
+
+impl<K, V> Table<K, V> {
+    pub const fn new(id: u8) -> Self {
+        Self::part(id, 0)
+    }
+
+    pub(super) const fn part(id: u8, part: u8) -> Self {
+        Self { name: [id, part], types: PhantomData }
+    }
+}
+
+impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
+    pub fn get(&self, rows: &Rows, key: impl AsKey<Key = K>) -> Option<V> {
+        Some(self.stamped(rows, key)?.1)
+    }
+
+    /// The value, with the commit that wrote it.
+    pub fn stamped(&self, rows: &Rows, key: impl AsKey<Key = K>) -> Option<(CommitNo, V)> {
+        let (commit, value) = rows.get(&Encoded::new(self.name, &key).bytes)?;
+        Some((commit, decode(&value)))
+    }
+
+    pub fn contains(&self, rows: &Rows, key: impl AsKey<Key = K>) -> bool {
+        rows.get(&Encoded::new(self.name, &key).bytes).is_some()
+    }
+
+    /// The rows whose keys start with `prefix`, such as `(room,)`, in order. It is lazy, and
+    /// `.rev()` reads from the end.
+    pub fn scan<'a, P: AsKey>(
+        &self,
+        rows: &'a Rows,
+        prefix: P,
+    ) -> impl DoubleEndedIterator<Item = Row<K, V>> + use<'a, K, V, P>
+    where
+        K: StartsWith<P::Key>,
+    {
+        let prefix = Encoded::new(self.name, &prefix);
+        Self::between(rows, prefix.bytes.clone(), prefix.successor())
+    }
+
+    /// The rows whose keys' first parts lie in `range`, such as `(room, from)..=(room, to)`.
+    /// An open end runs to the end of the whole table.
+    pub fn range<'a, P: AsKey, R: RangeBounds<P>>(
+        &self,
+        rows: &'a Rows,
+        range: R,
+    ) -> impl DoubleEndedIterator<Item = Row<K, V>> + use<'a, K, V, P, R>
+    where
+        K: StartsWith<P::Key>,
+    {
+        let start = match range.start_bound() {
+            Bound::Included(key) => Encoded::new(self.name, key).bytes,
+            Bound::Excluded(key) => Encoded::new(self.name, key).successor(),
+            Bound::Unbounded => self.name.to_vec(),
+        };
+        let end = match range.end_bound() {
+            Bound::Included(key) => Encoded::new(self.name, key).successor(),
+            Bound::Excluded(key) => Encoded::new(self.name, key).bytes,
+            Bound::Unbounded => Encoded::new(self.name, &()).successor(),
+        };
+        Self::between(rows, start, end)
+    }
+
+    fn between(
+        rows: &Rows,
+        start: Vec<u8>,
+        end: Vec<u8>,
+    ) -> impl DoubleEndedIterator<Item = Row<K, V>> + use<'_, K, V> {
+        rows.range(&start, &end).map(|(key, (commit, value))| Row {
+            key: K::decode(&mut &key[2..]),
+            value: decode(&value),
+            commit,
+        })
+    }
+
+    pub fn put(&self, txn: &mut Txn, key: impl AsKey<Key = K>, value: &V) {
+        txn.write(self.change(key, Some(value)));
+    }
+
+    pub fn delete(&self, txn: &mut Txn, key: impl AsKey<Key = K>) {
+        txn.write(self.change(key, None));
+    }
+
+    /// Deletes every row whose key starts with `prefix`.
+    pub fn clear<P: AsKey>(&self, txn: &mut Txn, prefix: P)
+    where
+        K: StartsWith<P::Key>,
+    {
+        let keys: Vec<K> = self.scan(txn, prefix).map(|row| row.key).collect();
+        keys.into_iter().for_each(|key| self.delete(txn, key));
+    }
+
+    pub(crate) fn change(&self, key: impl AsKey<Key = K>, value: Option<&V>) -> Change {
+        let Encoded { bytes, blank } = Encoded::new(self.name, &key);
+        Change { key: Bytes::from(bytes), blank, value: value.map(encode) }
+    }
+}

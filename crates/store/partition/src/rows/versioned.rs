@@ -1,0 +1,178 @@
+//! Tables that a query reads as of its horizon.
+//!
+//! Both keep the newest value in a row of its own, so the usual read is one point lookup and a
+//! scan costs the number of keys, however often they changed.
+
+use halyard_model::CommitNo;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use super::{AsKey, Key, Row, Rows, StartsWith, THIS_COMMIT, Table};
+use crate::Txn;
+
+/// Keeps every value that each key ever had.
+pub struct Versioned<K, V> {
+    newest: Table<K, Option<V>>,
+    /// Superseded values, by the commit that first wrote them.
+    past: Table<(K, CommitNo), Option<V>>,
+}
+
+impl<K, V> Versioned<K, V> {
+    pub const fn new(id: u8) -> Self {
+        Self { newest: Table::part(id, 1), past: Table::part(id, 2) }
+    }
+}
+
+impl<K: Key, V: Serialize + DeserializeOwned> Versioned<K, V> {
+    pub fn get(&self, rows: &Rows, key: impl AsKey<Key = K>) -> Option<V> {
+        Some(self.stamped(rows, key)?.1)
+    }
+
+    /// The value, with the commit that wrote it.
+    pub fn stamped(&self, rows: &Rows, key: impl AsKey<Key = K>) -> Option<(CommitNo, V)> {
+        self.stamped_at(rows, key, rows.upto())
+    }
+
+    /// The value just after commit `at`.
+    pub fn stamped_at(
+        &self,
+        rows: &Rows,
+        key: impl AsKey<Key = K>,
+        at: CommitNo,
+    ) -> Option<(CommitNo, V)> {
+        let newest = self.newest.stamped(rows, &key)?;
+        self.wind_back(rows, &key, newest, at)
+    }
+
+    pub fn scan<'a, P: AsKey>(
+        &'a self,
+        rows: &'a Rows,
+        prefix: P,
+    ) -> impl DoubleEndedIterator<Item = Row<K, V>>
+    where
+        K: StartsWith<P::Key>,
+    {
+        self.scan_at(rows, prefix, rows.upto())
+    }
+
+    pub fn scan_at<'a, P: AsKey>(
+        &'a self,
+        rows: &'a Rows,
+        prefix: P,
+        at: CommitNo,
+    ) -> impl DoubleEndedIterator<Item = Row<K, V>>
+    where
+        K: StartsWith<P::Key>,
+    {
+        self.newest.scan(rows, prefix).filter_map(move |Row { key, value, commit }| {
+            let (commit, value) = self.wind_back(rows, &key, (commit, value), at)?;
+            Some(Row { key, value, commit })
+        })
+    }
+
+    fn wind_back(
+        &self,
+        rows: &Rows,
+        key: &impl AsKey<Key = K>,
+        (commit, value): (CommitNo, Option<V>),
+        at: CommitNo,
+    ) -> Option<(CommitNo, V)> {
+        if commit <= at {
+            return Some((commit, value?));
+        }
+        let row = self.past.range(rows, (key, CommitNo(0))..=(key, at)).next_back()?;
+        Some((row.key.1, row.value?))
+    }
+
+    pub fn put(&self, txn: &mut Txn, key: impl AsKey<Key = K>, value: V) {
+        self.replace(txn, key, Some(value));
+    }
+
+    pub fn delete(&self, txn: &mut Txn, key: impl AsKey<Key = K>) {
+        self.replace(txn, key, None);
+    }
+
+    fn replace(&self, txn: &mut Txn, key: impl AsKey<Key = K>, value: Option<V>) {
+        match self.newest.stamped(txn, &key) {
+            None | Some((_, None)) if value.is_none() => return,
+            None | Some((THIS_COMMIT, _)) => {}
+            Some((commit, superseded)) => self.past.put(txn, (&key, commit), &superseded),
+        }
+        self.newest.put(txn, &key, &value);
+    }
+}
+
+/// Keeps each key's last few values, for small values that are overwritten without end. A query
+/// whose horizon is older than all of them gets the oldest that is left.
+pub struct Recent<K, V>(Table<K, Versions<V>>);
+
+const SUPERSEDED_KEPT: usize = 7;
+
+#[derive(Serialize, Deserialize)]
+struct Versions<V> {
+    newest: V,
+    /// Oldest first. Commit 0 has `None`, for the time before the first write.
+    superseded: Vec<(CommitNo, Option<V>)>,
+}
+
+impl<V> Versions<V> {
+    fn at(mut self, written: CommitNo, at: CommitNo) -> Option<(CommitNo, V)> {
+        if written <= at {
+            return Some((written, self.newest));
+        }
+        let place = self.superseded.iter().rposition(|(commit, _)| *commit <= at).unwrap_or(0);
+        let (commit, value) = self.superseded.swap_remove(place);
+        Some((commit.min(at), value?))
+    }
+}
+
+impl<K, V> Recent<K, V> {
+    pub const fn new(id: u8) -> Self {
+        Self(Table::part(id, 3))
+    }
+}
+
+impl<K: Key, V: Serialize + DeserializeOwned> Recent<K, V> {
+    pub fn get(&self, rows: &Rows, key: impl AsKey<Key = K>) -> Option<V> {
+        Some(self.stamped(rows, key)?.1)
+    }
+
+    /// The value, with the commit that wrote it. That is never after the horizon.
+    pub fn stamped(&self, rows: &Rows, key: impl AsKey<Key = K>) -> Option<(CommitNo, V)> {
+        let (written, versions) = self.0.stamped(rows, key)?;
+        versions.at(written, rows.upto())
+    }
+
+    pub fn scan<'a, P: AsKey>(
+        &self,
+        rows: &'a Rows,
+        prefix: P,
+    ) -> impl DoubleEndedIterator<Item = Row<K, V>> + use<'a, K, V, P>
+    where
+        K: StartsWith<P::Key>,
+    {
+        self.0.scan(rows, prefix).filter_map(|row| {
+            let (commit, value) = row.value.at(row.commit, rows.upto())?;
+            Some(Row { key: row.key, value, commit })
+        })
+    }
+
+    pub fn put(&self, txn: &mut Txn, key: impl AsKey<Key = K>, value: V) {
+        let superseded = match self.0.stamped(txn, &key) {
+            None => vec![(CommitNo(0), None)],
+            Some((THIS_COMMIT, versions)) => versions.superseded,
+            Some((written, Versions { newest, mut superseded })) => {
+                if superseded.len() == SUPERSEDED_KEPT {
+                    superseded.remove(0);
+                }
+                superseded.push((written, Some(newest)));
+                superseded
+            }
+        };
+        self.0.put(txn, &key, &Versions { newest: value, superseded });
+    }
+
+    /// Removes the key with its past, so that queries of any horizon stop seeing it.
+    pub fn delete(&self, txn: &mut Txn, key: impl AsKey<Key = K>) {
+        self.0.delete(txn, key);
+    }
+}

@@ -1,0 +1,134 @@
+//! A partition in memory, with no Raft and no log, for testing commands and queries.
+//!
+//! It applies entries with the code that real replicas use. Commit `n` is at position `10 * n`,
+//! so that code which confuses the two fails. A query as of an earlier position runs on the
+//! newest rows, as it does on a replica that is ahead of its reader.
+
+use std::{collections::HashMap, sync::Arc};
+
+use halyard_model::{
+    Commit, CommitNo, CommitRecord, Horizon, Ordered, PartitionId, Position, Result,
+};
+use halyard_protocol::{Command, Query};
+
+use crate::{
+    Builder, Job, Rows, THIS_COMMIT, Txn, View,
+    builder::{Answer, Decide},
+    ledger::{COMMITS, Entry, Head, JOBS, Sealed, outline},
+    memo::Memo,
+    rows::{Overlay, decode, encode},
+    txn::{Pace, Verdict},
+};
+
+const POSITIONS_APART: u64 = 10;
+
+pub struct MemoryPartition {
+    builder: Builder,
+    applied: Overlay,
+    head: Head,
+    memos: HashMap<String, Memo>,
+}
+
+impl MemoryPartition {
+    /// `MemoryPartition::new(|builder| halyard_history::register(builder, server_name))`
+    pub fn new(register: impl FnOnce(&mut Builder)) -> Self {
+        let mut builder = Builder::default();
+        register(&mut builder);
+        Self { builder, applied: Overlay::new(), head: Head::default(), memos: HashMap::new() }
+    }
+
+    pub fn write<C: Command>(&mut self, command: C) -> Result<C::Reply> {
+        let decide: Decide<C> = self.builder.handler(C::NAME);
+        self.transact(command.owner(), |txn| decide(txn, decode(&encode(&command))))
+    }
+
+    /// Runs `decide` as if it were one of `owner`'s commands.
+    pub fn transact<R>(
+        &mut self,
+        owner: &str,
+        decide: impl Fn(&mut Txn) -> Result<R>,
+    ) -> Result<R> {
+        let mut pace = Pace::Quick;
+        loop {
+            let memo = self.memos.remove(owner).unwrap_or_default();
+            let (verdict, memo) =
+                Txn::run(self.rows(THIS_COMMIT), owner.into(), pace, memo, &decide);
+            self.memos.insert(owner.to_owned(), memo);
+            match verdict {
+                Verdict::NeedsTime => pace = Pace::Slow,
+                Verdict::Reply(reply) => return reply,
+                Verdict::Commit(draft, reply) => {
+                    self.apply(Sealed {
+                        request: None,
+                        notice: draft.notice,
+                        outline: outline(&draft.body),
+                        changes: draft.changes,
+                        adopts: None,
+                    });
+                    return Ok(reply);
+                }
+            }
+        }
+    }
+
+    fn apply(&mut self, commit: Sealed) {
+        let positions = (self.head.commit > self.head.recorded).then(|| self.position());
+        let positions = positions.into_iter().collect();
+        let entry = Entry { positions, commits: vec![commit], ..Entry::default() };
+        let rows = self.rows(THIS_COMMIT);
+        self.head.apply(entry, &rows, |key, row| drop(self.applied.insert(key, row)));
+    }
+
+    fn rows(&self, upto: CommitNo) -> Rows {
+        Rows::new(Arc::new(self.applied.clone()), Overlay::new(), upto)
+    }
+
+    /// The position of the newest commit.
+    pub fn position(&self) -> Position {
+        Position(self.head.commit.0 * POSITIONS_APART)
+    }
+
+    pub fn read<Q: Query>(&self, query: Q) -> Result<Q::Reply> {
+        self.read_at(self.position(), query)
+    }
+
+    pub fn read_at<Q: Query>(&self, position: Position, query: Q) -> Result<Q::Reply> {
+        let answer: Answer<Q> = self.builder.handler(Q::NAME);
+        answer(&self.view_at(position), query).map(|reply| decode(&encode(&reply)))
+    }
+
+    pub fn view_at(&self, position: Position) -> View {
+        let commit = CommitNo(position.0 / POSITIONS_APART).min(self.head.commit);
+        let unrecorded = vec![(commit, Position(commit.0 * POSITIONS_APART))];
+        let ordered = Arc::new(Ordered { commit, unrecorded });
+        View { rows: self.rows(commit), horizon: Horizon { position, ordered } }
+    }
+
+    /// Each commit after `after`, as a worker would learn of it now.
+    pub fn commits(&self, after: Position) -> Vec<(Position, CommitRecord, Commit)> {
+        let rows = self.rows(THIS_COMMIT);
+        let commit = |commit: CommitNo| {
+            let summary = COMMITS.get(&rows, commit)?;
+            let record = summary.notice.record(PartitionId(0), commit, summary.recorded);
+            Some((Position(commit.0 * POSITIONS_APART), record, self.builder.body(&rows, commit)?))
+        };
+        (after.0 / POSITIONS_APART + 1..=self.head.commit.0)
+            .map(CommitNo)
+            .filter_map(commit)
+            .collect()
+    }
+
+    /// Every job of this kind that was ever enqueued, oldest first.
+    pub fn jobs<J: Job>(&self) -> Vec<J> {
+        let rows = self.rows(THIS_COMMIT);
+        let mut jobs: Vec<_> =
+            JOBS.scan(&rows, ()).filter(|row| row.value.name == J::NAME).collect();
+        jobs.sort_by_key(|row| row.commit);
+        jobs.iter().map(|row| decode(&row.value.job)).collect()
+    }
+
+    /// What a change of leader does.
+    pub fn drop_memos(&mut self) {
+        self.memos.clear();
+    }
+}

@@ -1,0 +1,166 @@
+//! One command's view of its partition, and what it decided.
+//!
+//! An owner's commands run one at a time, and each sees all that the earlier ones wrote, applied
+//! or not. Other owners' commands may run meanwhile, so rows that several owners share must be
+//! written blind, under keys that hold [`THIS_COMMIT`], and never read, changed and put back.
+
+use std::{any::Any, ops::Deref, sync::Arc};
+
+use halyard_model::{AccountChange, AccountCommit, Commit, Error, Hint, Result, RoomCommit};
+use ruma::UserId;
+
+use crate::{
+    Job, Rows, THIS_COMMIT,
+    ledger::{JOBS, Notice, QueuedJob},
+    memo::Memo,
+    rows::{Change, KEY_BYTES_MAX, encode},
+};
+
+pub struct Txn {
+    rows: Rows,
+    owner: Arc<str>,
+    pace: Pace,
+    memo: Memo,
+    body: Commit,
+    notice: Notice,
+    jobs: u32,
+    awaits_jobs: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Pace {
+    Quick,
+    /// A quick run asked to be repeated as a slow one.
+    Abandoned,
+    Slow,
+}
+
+/// All that one command decided. It becomes a commit when it is given a number.
+pub(crate) struct Draft {
+    pub changes: Vec<Change>,
+    pub body: Commit,
+    pub notice: Notice,
+    pub has_jobs: bool,
+    pub awaits_jobs: bool,
+}
+
+pub(crate) enum Verdict<R> {
+    Commit(Draft, R),
+    /// A refusal, or a success that changed nothing.
+    Reply(Result<R>),
+    NeedsTime,
+}
+
+impl Deref for Txn {
+    type Target = Rows;
+
+    fn deref(&self) -> &Rows {
+        &self.rows
+    }
+}
+
+impl Txn {
+    /// Runs `decide`, and returns its verdict with the memo to keep.
+    pub(crate) fn run<R>(
+        rows: Rows,
+        owner: Arc<str>,
+        pace: Pace,
+        memo: Memo,
+        decide: impl FnOnce(&mut Self) -> Result<R>,
+    ) -> (Verdict<R>, Memo) {
+        let notice = Notice::default();
+        let mut txn = Self {
+            rows,
+            owner,
+            pace,
+            memo,
+            body: Commit::Silent,
+            notice,
+            jobs: 0,
+            awaits_jobs: false,
+        };
+        let mut reply = decide(&mut txn);
+        let Self { rows, pace, memo, body, notice, jobs, awaits_jobs, .. } = txn;
+        if rows.own.keys().any(|key| key.len() > KEY_BYTES_MAX) {
+            reply = Err(Error::too_large("An identifier in the request is too long"));
+        }
+        let wrote = !rows.own.is_empty() || !matches!(body, Commit::Silent);
+        let verdict = match reply {
+            _ if pace == Pace::Abandoned => Verdict::NeedsTime,
+            Ok(reply) if wrote => {
+                let changes = rows.own.into_values().collect();
+                let draft = Draft { changes, body, notice, has_jobs: jobs > 0, awaits_jobs };
+                return (Verdict::Commit(draft, reply), memo);
+            }
+            reply => Verdict::Reply(reply),
+        };
+        (verdict, if wrote { Memo::default() } else { memo })
+    }
+
+    pub(crate) fn write(&mut self, change: Change) {
+        self.rows.own.insert(change.key.clone(), change);
+    }
+
+    /// Call with `?` before work that may take more than a millisecond or so. In a quick run it
+    /// fails, and the command is run again from the start, off the async threads.
+    pub fn need_time(&mut self) -> Result<()> {
+        if self.pace == Pace::Slow {
+            return Ok(());
+        }
+        self.pace = Pace::Abandoned;
+        Err(Error::unavailable("the command needs more time"))
+    }
+
+    /// Takes what this owner's last command kept, unless it has been dropped since.
+    pub fn take_memo<T: Any>(&mut self) -> Option<Box<T>> {
+        self.memo.value.take()?.downcast().ok()
+    }
+
+    /// Keeps `value`, of about `bytes`, for this owner's next command. It is dropped if this
+    /// command fails after writing a row, if leadership is lost, or to make room.
+    pub fn keep_memo<T: Any + Send>(&mut self, value: Box<T>, bytes: usize) {
+        self.memo = Memo { value: Some(value), bytes };
+    }
+
+    /// Adds `change` to this commit's body. A commit is about one account or one room.
+    pub fn publish_account(&mut self, user: &UserId, change: AccountChange) {
+        match &mut self.body {
+            Commit::Silent => {
+                let body = AccountCommit { user: user.to_owned(), changes: vec![change] };
+                self.body = Commit::Account(Arc::new(body));
+                self.notice.users.push(Hint::of(user.as_str()));
+            }
+            Commit::Account(body) if body.user == user => Arc::make_mut(body).changes.push(change),
+            _ => panic!("a commit has one body"),
+        }
+    }
+
+    /// Sets this commit's body. `users` are the local users whose own membership it changes.
+    ///
+    /// Its timeline and deltas are not stored: see [`Builder::room_events`](crate::Builder).
+    pub fn publish_room(&mut self, body: RoomCommit, users: Vec<Hint>) {
+        assert!(matches!(self.body, Commit::Silent), "a commit has one body");
+        self.notice.room = Some(Hint::of(body.room.as_str()));
+        self.notice.users = users;
+        self.body = Commit::Room(Arc::new(body));
+    }
+
+    /// Says in the log that this commit queued something for other homeservers.
+    pub fn mark_outgoing(&mut self) {
+        self.notice.outgoing = true;
+    }
+
+    /// Has `job` run at least once after this commit is ordered, and after this owner's earlier
+    /// jobs have succeeded.
+    pub fn enqueue<J: Job>(&mut self, job: &J) {
+        let queued = QueuedJob { name: J::NAME.to_owned(), job: encode(job) };
+        self.write(JOBS.change((&*self.owner, THIS_COMMIT, self.jobs), Some(&queued)));
+        self.jobs += 1;
+    }
+
+    /// Like [`enqueue`](Self::enqueue), but this command's reply waits until the job is done.
+    pub fn enqueue_awaited<J: Job>(&mut self, job: &J) {
+        self.enqueue(job);
+        self.awaits_jobs = true;
+    }
+}

@@ -1,0 +1,60 @@
+//! One query's view of a replica, and the translation between commit numbers and positions.
+
+use std::ops::Deref;
+
+use halyard_model::{CommitNo, Horizon, Position};
+use halyard_protocol::At;
+
+use crate::{
+    Rows,
+    ledger::{COMMITS_BY_POSITION, POSITIONS},
+};
+
+/// A snapshot of a replica that has applied at least its horizon's commit.
+pub struct View {
+    pub(crate) rows: Rows,
+    pub horizon: Horizon,
+}
+
+impl Deref for View {
+    type Target = Rows;
+
+    fn deref(&self) -> &Rows {
+        &self.rows
+    }
+}
+
+impl View {
+    /// `None` if the commit comes after the horizon. Commit 0 is at position 0.
+    pub fn position_of(&self, commit: CommitNo) -> Option<Position> {
+        if commit > self.upto() {
+            return None;
+        }
+        if commit == CommitNo(0) {
+            return Some(Position(0));
+        }
+        let unrecorded = &self.horizon.ordered.unrecorded;
+        Some(match unrecorded.binary_search_by_key(&commit, |(commit, _)| *commit) {
+            Ok(found) => unrecorded[found].1,
+            Err(_) => POSITIONS.get(self, commit).expect("the log keeps unrecorded positions"),
+        })
+    }
+
+    /// A stamped value with its position, unless it comes after the horizon.
+    pub fn at<T>(&self, (commit, value): (CommitNo, T)) -> Option<At<T>> {
+        Some(At { position: self.position_of(commit)?, value })
+    }
+
+    /// The newest commit at or before `position`, and within the horizon.
+    pub fn commit_at(&self, position: Position) -> CommitNo {
+        let position = position.min(self.horizon.position);
+        let unrecorded = &self.horizon.ordered.unrecorded;
+        match unrecorded[..unrecorded.partition_point(|(_, at)| *at <= position)].last() {
+            Some((commit, _)) => *commit,
+            None => COMMITS_BY_POSITION
+                .range(self, ..=(position,))
+                .next_back()
+                .map_or(CommitNo(0), |row| row.value),
+        }
+    }
+}
