@@ -1,0 +1,153 @@
+//! Events in the client format, and the tombstones that stand for deleted state.
+
+use std::sync::{Arc, OnceLock};
+
+use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
+use halyard_model::{Event, Json, Membership, Replaced, StateKey, Unsigned};
+use ruma::{DeviceId, RoomId, UserId};
+use serde_json::value::RawValue;
+
+use crate::json::JsonText;
+
+/// An event that is rendered at most once, however many devices it goes to.
+#[derive(Debug)]
+pub struct Shown {
+    pub event: Arc<Event>,
+    /// The event is a tombstone.
+    deleted: bool,
+    json: OnceLock<Box<[u8]>>,
+}
+
+impl Shown {
+    pub fn new(event: Arc<Event>) -> Arc<Self> {
+        Arc::new(Self { event, deleted: false, json: OnceLock::new() })
+    }
+
+    /// A complete event, because stock clients cannot delete a key and break on a partial one. Its
+    /// id follows from the event that was deleted, so every worker makes the same tombstone.
+    pub fn tombstone(key: &StateKey, last: &Replaced) -> Arc<Self> {
+        let hash = blake3::derive_key("halyard tombstone id 1", last.id.as_bytes());
+        let id = format!("${}", URL_SAFE_NO_PAD.encode(hash));
+        let member = key.is_member().then(|| UserId::parse(&key.key).ok()).flatten();
+        let content = match key.is_member() {
+            true => Json::of(&serde_json::json!({"membership": "leave"})),
+            false => Json::empty_object(),
+        };
+        let event = Event {
+            id: id.try_into().expect("a sigil and base64 make an event id"),
+            // From the member themself, or clients would report a kick.
+            sender: member.unwrap_or_else(|| last.sender.clone()),
+            kind: key.kind.clone(),
+            state_key: Some(key.key.clone()),
+            origin_server_ts: last.origin_server_ts,
+            content,
+            membership: key.is_member().then_some(Membership::Leave),
+            redacts: None,
+            unsigned: Unsigned::default(),
+        };
+        Arc::new(Self { event: Arc::new(event), deleted: true, json: OnceLock::new() })
+    }
+
+    pub fn is_tombstone(&self) -> bool {
+        self.deleted
+    }
+
+    /// Roughly the memory that the event and its rendering take.
+    pub fn weight(&self) -> usize {
+        let before =
+            self.event.unsigned.prev_content.as_ref().map_or(0, |json| json.as_str().len());
+        900 + 2 * (self.event.content.as_str().len() + before)
+    }
+
+    /// The event as every device but its sender's is shown it.
+    pub(crate) fn json(&self) -> &[u8] {
+        self.json.get_or_init(|| {
+            let mut out = Vec::with_capacity(256 + self.event.content.as_str().len());
+            self.write(&mut out, None, None);
+            out.into()
+        })
+    }
+
+    pub(crate) fn write(
+        &self,
+        out: &mut Vec<u8>,
+        room: Option<&RoomId>,
+        transaction: Option<&str>,
+    ) {
+        write_event(out, &self.event, room, transaction, self.deleted);
+    }
+}
+
+/// `event` in the client format. Sync leaves `room` out; `reader` is who it is for.
+pub fn render_event(
+    event: &Event,
+    room: Option<&RoomId>,
+    reader: Option<(&UserId, &DeviceId)>,
+) -> Box<RawValue> {
+    let transaction = reader.and_then(|(user, device)| own_transaction(event, user, device));
+    let mut out = Vec::new();
+    write_event(&mut out, event, room, transaction, false);
+    serde_json::from_slice(&out).expect("an event is made of valid JSON")
+}
+
+/// The event's transaction id, if this very device sent it.
+pub(crate) fn own_transaction<'a>(
+    event: &'a Event,
+    user: &UserId,
+    device: &DeviceId,
+) -> Option<&'a str> {
+    let transaction = event.unsigned.transaction.as_ref()?;
+    (event.sender == user && transaction.device == device).then_some(&transaction.id)
+}
+
+/// The little of a state event that someone outside the room is shown.
+pub(crate) fn write_stripped(out: &mut Vec<u8>, event: &Event) {
+    out.object(|out| write_core(out, event));
+}
+
+fn write_core(out: &mut Vec<u8>, event: &Event) {
+    out.field("type").value(&event.kind);
+    if let Some(key) = &event.state_key {
+        out.field("state_key").value(key);
+    }
+    out.field("sender").value(&event.sender);
+    out.field("content").raw(event.content.as_str());
+}
+
+fn write_event(
+    out: &mut Vec<u8>,
+    event: &Event,
+    room: Option<&RoomId>,
+    transaction: Option<&str>,
+    deleted: bool,
+) {
+    out.object(|out| {
+        write_core(out, event);
+        out.field("event_id").value(&event.id);
+        out.field("origin_server_ts").value(&event.origin_server_ts);
+        if let Some(room) = room {
+            out.field("room_id").value(room);
+        }
+        if let Some(target) = &event.redacts {
+            out.field("redacts").value(target);
+        }
+        out.field("unsigned").object(|out| {
+            let unsigned = &event.unsigned;
+            if let Some(id) = &unsigned.replaces_state {
+                out.field("replaces_state").value(id);
+            }
+            if let Some(content) = &unsigned.prev_content {
+                out.field("prev_content").raw(content.as_str());
+            }
+            if let Some(redaction) = &unsigned.redacted_because {
+                out.field("redacted_because").raw(redaction.as_str());
+            }
+            if let Some(id) = transaction {
+                out.field("transaction_id").value(id);
+            }
+            if deleted {
+                out.field("org.halyard.deleted").raw("true");
+            }
+        });
+    });
+}

@@ -1,0 +1,62 @@
+//! Writes JSON round pieces that are already text, which a serializer would parse again.
+
+use serde::Serialize;
+
+/// A buffer of JSON in the making. Commas follow from the last byte written.
+pub(crate) trait JsonText: Sized {
+    fn text(&mut self) -> &mut Vec<u8>;
+
+    /// Whether the innermost array or object is still empty.
+    fn is_at_start(&mut self) -> bool {
+        matches!(self.text().last(), Some(b'{' | b'['))
+    }
+
+    fn raw(&mut self, json: impl AsRef<[u8]>) {
+        self.text().extend_from_slice(json.as_ref());
+    }
+
+    fn value(&mut self, value: &(impl Serialize + ?Sized)) {
+        serde_json::to_writer(self.text(), value).expect("the value has a JSON form");
+    }
+
+    /// Starts an array's next element.
+    fn element(&mut self) -> &mut Self {
+        if !self.is_at_start() {
+            self.raw(",");
+        }
+        self
+    }
+
+    /// Starts a member whose name needs no escaping.
+    fn field(&mut self, name: &'static str) -> &mut Self {
+        self.element().raw("\"");
+        self.raw(name);
+        self.raw("\":");
+        self
+    }
+
+    /// Starts a member with any name.
+    fn key(&mut self, name: &str) -> &mut Self {
+        self.element().value(name);
+        self.raw(":");
+        self
+    }
+
+    fn object(&mut self, members: impl FnOnce(&mut Self)) {
+        self.raw("{");
+        members(self);
+        self.raw("}");
+    }
+
+    fn array(&mut self, elements: impl FnOnce(&mut Self)) {
+        self.raw("[");
+        elements(self);
+        self.raw("]");
+    }
+}
+
+impl JsonText for Vec<u8> {
+    fn text(&mut self) -> &mut Vec<u8> {
+        self
+    }
+}

@@ -1,0 +1,200 @@
+//! Sync and pagination tokens.
+//!
+//! A token is a letter for its kind, a digit for its format version, and base64url fields that end
+//! in a checksum keyed with the cluster's secret. So any worker can read any other's tokens, and
+//! one that this server never issued is refused instead of being mistaken for a position.
+
+use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
+use halyard_model::{Cursor, Epoch, Error, Position, Result};
+use ruma::{DeviceId, UserId};
+
+const VERSION: char = '1';
+const SYNC: char = 's';
+const PAGE: char = 't';
+const CHECKSUM_BYTES: usize = 8;
+
+/// What a device has been given so far.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SyncToken {
+    pub epoch: Epoch,
+    pub position: Position,
+    /// The number of the last to-device message that `device` was sent.
+    pub to_device: u64,
+    pub device: DeviceTag,
+}
+
+/// A hash of a user and a device, so that a borrowed token acknowledges no to-device message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DeviceTag(u64);
+
+impl DeviceTag {
+    pub fn of(user: &UserId, device: &DeviceId) -> Self {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(user.as_bytes()).update(&[0]).update(device.as_bytes());
+        Self(number(hasher.finalize().as_bytes(), 0))
+    }
+}
+
+/// A point between two events of a timeline: just after the cursor that it holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PageToken(Cursor);
+
+impl PageToken {
+    pub fn after(cursor: Cursor) -> Self {
+        Self(cursor)
+    }
+
+    pub fn before(cursor: Cursor) -> Self {
+        Self(Cursor { index: cursor.index.saturating_sub(1), ..cursor })
+    }
+
+    /// The exclusive bound of a read of what follows this point.
+    pub fn lower_bound(self) -> Cursor {
+        self.0
+    }
+
+    /// The exclusive bound of a read of what precedes this point.
+    pub fn upper_bound(self) -> Cursor {
+        Cursor { index: self.0.index.saturating_add(1), ..self.0 }
+    }
+
+    /// The last commit that has begun at this point.
+    pub fn position(self) -> Position {
+        if self.0.index < 0 { self.0.position.previous() } else { self.0.position }
+    }
+}
+
+/// Prints and reads this cluster's tokens.
+#[derive(Clone)]
+pub struct Tokens {
+    key: [u8; 32],
+}
+
+type Fields = [u64; 4];
+
+impl Tokens {
+    pub fn new(cluster_secret: &[u8; 32]) -> Self {
+        Self { key: blake3::derive_key("halyard token checksum 1", cluster_secret) }
+    }
+
+    pub fn print_sync(&self, token: SyncToken) -> String {
+        self.print(SYNC, [token.epoch.0, token.position.0, token.to_device, token.device.0])
+    }
+
+    pub fn parse_sync(&self, text: &str) -> Result<SyncToken> {
+        let [epoch, position, to_device, device] = self.parse(SYNC, text)?;
+        let (epoch, position, device) = (Epoch(epoch), Position(position), DeviceTag(device));
+        Ok(SyncToken { epoch, position, to_device, device })
+    }
+
+    pub fn print_page(&self, token: PageToken, epoch: Epoch) -> String {
+        self.print(PAGE, [epoch.0, token.0.position.0, token.0.index.cast_unsigned(), 0])
+    }
+
+    /// Reads a pagination token, or a sync token as the point after all that it covers.
+    pub fn parse_page(&self, text: &str, epoch: Epoch) -> Result<PageToken> {
+        let (issued_in, cursor) = if text.starts_with(SYNC) {
+            let token = self.parse_sync(text)?;
+            (token.epoch, Cursor::end_of(token.position))
+        } else {
+            let [epoch, position, index, _] = self.parse(PAGE, text)?;
+            (Epoch(epoch), Cursor { position: Position(position), index: index.cast_signed() })
+        };
+        if issued_in != epoch {
+            return Err(Error::invalid_param(
+                "The token is from before this server was restored from a backup; sync for a new one",
+            ));
+        }
+        Ok(PageToken(cursor))
+    }
+
+    fn print(&self, kind: char, fields: Fields) -> String {
+        let mut bytes = [0; size_of::<Fields>() + CHECKSUM_BYTES];
+        let numbers = fields.into_iter().chain([self.checksum(kind, fields)]);
+        for (place, value) in bytes.chunks_exact_mut(8).zip(numbers) {
+            place.copy_from_slice(&value.to_be_bytes());
+        }
+        let mut text = String::with_capacity(64);
+        text.extend([kind, VERSION]);
+        URL_SAFE_NO_PAD.encode_string(bytes, &mut text);
+        text
+    }
+
+    fn parse(&self, kind: char, text: &str) -> Result<Fields> {
+        let malformed = || Error::invalid_param("The token is malformed, or not a Halyard token");
+        let (version, encoded) = text
+            .strip_prefix(kind)
+            .and_then(|rest| rest.split_at_checked(1))
+            .ok_or_else(malformed)?;
+        let mut bytes = [0; size_of::<Fields>() + CHECKSUM_BYTES];
+        if URL_SAFE_NO_PAD.decode_slice(encoded, &mut bytes) != Ok(bytes.len()) {
+            return Err(malformed());
+        }
+        if !version.starts_with(VERSION) {
+            return Err(Error::invalid_param(format!(
+                "The token has format version {version}, and this server reads only {VERSION}"
+            )));
+        }
+        let fields = [0, 1, 2, 3].map(|index| number(&bytes, index));
+        if number(&bytes, fields.len()) != self.checksum(kind, fields) {
+            return Err(Error::invalid_param("The token is another server's, or was altered"));
+        }
+        Ok(fields)
+    }
+
+    fn checksum(&self, kind: char, fields: Fields) -> u64 {
+        let numbers = [kind.into(), fields[0], fields[1], fields[2], fields[3]];
+        let hash = blake3::keyed_hash(&self.key, numbers.map(u64::to_be_bytes).as_flattened());
+        number(hash.as_bytes(), 0)
+    }
+}
+
+fn number(bytes: &[u8], index: usize) -> u64 {
+    u64::from_be_bytes(bytes.as_chunks().0[index])
+}
+
+#[cfg(test)]
+mod tests {
+    use ruma::user_id;
+
+    use super::*;
+
+    fn token() -> SyncToken {
+        let device = DeviceTag::of(user_id!("@ann:here"), "PHONE".into());
+        SyncToken { epoch: Epoch(7), position: Position(41), to_device: 3, device }
+    }
+
+    #[test]
+    fn a_sync_token_reads_back_and_bounds_a_page() {
+        let tokens = Tokens::new(&[1; 32]);
+        let text = tokens.print_sync(token());
+        assert_eq!(tokens.parse_sync(&text), Ok(token()));
+        let page = tokens.parse_page(&text, Epoch(7)).unwrap();
+        assert_eq!(page.lower_bound(), Cursor::end_of(Position(41)));
+        assert_eq!(page.position(), Position(41));
+    }
+
+    #[test]
+    fn a_page_token_lies_between_two_events() {
+        let tokens = Tokens::new(&[1; 32]);
+        let event = Cursor { position: Position(9), index: 0 };
+        let text = tokens.print_page(PageToken::before(event), Epoch(7));
+        let page = tokens.parse_page(&text, Epoch(7)).unwrap();
+        assert_eq!(page.upper_bound(), event);
+        assert!(page.lower_bound() < event);
+        assert_eq!(page.position(), Position(8));
+    }
+
+    #[test]
+    fn each_refusal_names_its_cause() {
+        let tokens = Tokens::new(&[1; 32]);
+        let ours = tokens.print_sync(token());
+        let cause = |text: &str| tokens.parse_sync(text).unwrap_err().to_string();
+        for text in ["", "s", "sé", "s72594_4483_1934", &ours[..20], &format!("{ours}AAAA")] {
+            assert!(cause(text).contains("malformed"), "{text}");
+        }
+        assert!(cause(&ours.replacen('1', "2", 1)).contains("format version 2"));
+        assert!(cause(&Tokens::new(&[2; 32]).print_sync(token())).contains("another server's"));
+        assert!(tokens.parse_page(&ours, Epoch(8)).unwrap_err().to_string().contains("restored"));
+    }
+}

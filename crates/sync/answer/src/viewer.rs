@@ -1,0 +1,58 @@
+//! One user's standing in one room over time, and the history that it lets them see.
+
+use halyard_model::{MEMBER, Membership, Position, TimelineEvent};
+use halyard_protocol::{At, history::Entry};
+use ruma::UserId;
+
+#[derive(Clone, Copy)]
+pub struct Viewer<'a> {
+    pub user: &'a UserId,
+    /// Each change of the user's membership in current state, oldest first.
+    pub memberships: &'a [At<Option<Membership>>],
+}
+
+impl Viewer<'_> {
+    /// The same viewer, knowing nothing after `position`.
+    pub fn upto(self, position: Position) -> Self {
+        let known = self.memberships.partition_point(|change| change.position <= position);
+        Self { memberships: &self.memberships[..known], ..self }
+    }
+
+    pub fn membership_at(self, position: Position) -> Option<Membership> {
+        self.upto(position).memberships.last()?.value
+    }
+
+    pub fn first_join(self) -> Option<Position> {
+        Some(self.memberships.iter().find(|change| is_join(change))?.position)
+    }
+
+    /// The commit that last ended a stay as a joined member.
+    pub fn last_stay_end(self) -> Option<Position> {
+        let mut pairs = self.memberships.windows(2);
+        Some(pairs.rfind(|pair| is_join(&pair[0]) && !is_join(&pair[1]))?[1].position)
+    }
+
+    pub fn can_see(self, entry: &Entry) -> bool {
+        self.can_see_at(entry.cursor.position, &entry.event)
+    }
+
+    pub(crate) fn can_see_at(self, position: Position, entry: &TimelineEvent) -> bool {
+        let (earlier, later) = self.memberships.split_at(self.upto(position).memberships.len());
+        let after_commit = earlier.last().and_then(|change| change.value);
+        let event = &entry.event;
+        // Someone who declines an invite never saw the room, but must see that they are out of it.
+        let own_departure = || {
+            matches!(after_commit, Some(Membership::Leave | Membership::Ban))
+                && earlier.last().is_some_and(|change| change.position == position)
+                && event.membership == after_commit
+                && event.kind == MEMBER
+                && event.state_key.as_deref() == Some(self.user.as_str())
+        };
+        entry.audience.includes(self.user, after_commit, later.iter().any(is_join))
+            || own_departure()
+    }
+}
+
+fn is_join(change: &At<Option<Membership>>) -> bool {
+    change.value == Some(Membership::Join)
+}
