@@ -1,0 +1,10 @@
+//! The client side: a device's requests, and the state that it accumulates from `/sync`.
+
+mod device;
+pub(crate) mod response;
+mod syncer;
+mod view;
+
+pub use device::Device;
+pub use syncer::Syncer;
+pub use view::{Dialect, HeldEvent, RoomView, Section, View};

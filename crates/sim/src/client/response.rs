@@ -1,0 +1,97 @@
+//! A `/sync` response, parsed no further than the checks need and borrowed from its bytes.
+
+use std::{borrow::Cow, collections::BTreeMap};
+
+use serde::Deserialize;
+use serde_json::value::RawValue;
+
+use super::Section;
+
+#[derive(Deserialize)]
+pub struct Response<'a> {
+    #[serde(borrow)]
+    pub next_batch: Cow<'a, str>,
+    #[serde(borrow, default)]
+    rooms: Rooms<'a>,
+    #[serde(default, rename = "org.halyard.reset")]
+    pub reset: bool,
+}
+
+impl<'a> Response<'a> {
+    pub fn rooms(&self) -> impl Iterator<Item = (&'a str, Section, &Room<'a>)> {
+        let Rooms { join, invite, knock, leave } = &self.rooms;
+        let sections = [
+            (Section::Leave, leave),
+            (Section::Knock, knock),
+            (Section::Invite, invite),
+            (Section::Join, join),
+        ];
+        sections
+            .into_iter()
+            .flat_map(|(section, rooms)| rooms.iter().map(move |(id, room)| (*id, section, room)))
+    }
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Rooms<'a> {
+    #[serde(borrow)]
+    join: BTreeMap<&'a str, Room<'a>>,
+    #[serde(borrow)]
+    invite: BTreeMap<&'a str, Room<'a>>,
+    #[serde(borrow)]
+    knock: BTreeMap<&'a str, Room<'a>>,
+    #[serde(borrow)]
+    leave: BTreeMap<&'a str, Room<'a>>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub struct Room<'a> {
+    #[serde(borrow)]
+    pub timeline: Timeline<'a>,
+    #[serde(borrow)]
+    pub state: Events<Event<'a>>,
+    #[serde(borrow)]
+    pub state_after: Events<Event<'a>>,
+    #[serde(borrow, rename = "org.matrix.msc4222.state_after")]
+    pub unstable_state_after: Events<Event<'a>>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub struct Timeline<'a> {
+    #[serde(borrow)]
+    pub events: Vec<Event<'a>>,
+}
+
+#[derive(Deserialize)]
+pub struct Events<E> {
+    #[serde(default = "Vec::new")]
+    pub events: Vec<E>,
+}
+
+impl<E> Default for Events<E> {
+    fn default() -> Self {
+        Self { events: Vec::new() }
+    }
+}
+
+#[derive(Deserialize)]
+pub struct Event<'a> {
+    #[serde(borrow)]
+    pub event_id: Cow<'a, str>,
+    #[serde(borrow, rename = "type")]
+    pub kind: Cow<'a, str>,
+    pub state_key: Option<String>,
+    #[serde(borrow)]
+    pub content: &'a RawValue,
+    #[serde(default)]
+    pub unsigned: Unsigned,
+}
+
+#[derive(Default, Deserialize)]
+pub struct Unsigned {
+    #[serde(default, rename = "org.halyard.deleted")]
+    pub deleted: bool,
+}

@@ -1,0 +1,121 @@
+//! The state that a client accumulates from `/sync`, in each dialect.
+//!
+//! It behaves as an exact client does: it merges every response into what it holds, keeps a room's
+//! state after leaving, and drops a key on a tombstone. No IO happens here.
+
+use std::collections::HashMap;
+
+use serde::Deserialize;
+use serde_json::{Value, value::RawValue};
+
+use super::response::{Event, Response, Room};
+use crate::{MEMBER, StateKey, state_key};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Dialect {
+    /// Applies `state`, then the timeline's state events.
+    Classic,
+    /// Asks with `use_state_after`.
+    StateAfter,
+    /// Asks with `org.matrix.msc4222.use_state_after`.
+    Msc4222,
+}
+
+impl Dialect {
+    pub const ALL: [Self; 3] = [Self::Classic, Self::StateAfter, Self::Msc4222];
+
+    pub(crate) fn query(self) -> &'static str {
+        match self {
+            Self::Classic => "",
+            Self::StateAfter => "&use_state_after=true",
+            Self::Msc4222 => "&org.matrix.msc4222.use_state_after=true",
+        }
+    }
+
+    /// The state events that a client of this dialect applies, in order.
+    pub(crate) fn updates<'r, 'a>(
+        self,
+        room: &'r Room<'a>,
+    ) -> impl Iterator<Item = (StateKey, &'r Event<'a>)> {
+        let (state, timeline) = match self {
+            Self::Classic => (&room.state, room.timeline.events.as_slice()),
+            Self::StateAfter => (&room.state_after, [].as_slice()),
+            Self::Msc4222 => (&room.unstable_state_after, [].as_slice()),
+        };
+        let events = state.events.iter().chain(timeline);
+        events.filter_map(|event| Some((state_key(&event.kind, event.state_key.as_ref()?), event)))
+    }
+}
+
+/// The part of the response that last listed a room.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Section {
+    Join,
+    Invite,
+    Knock,
+    Leave,
+}
+
+#[derive(Debug, Clone)]
+pub struct HeldEvent {
+    pub event_id: String,
+    content: Box<RawValue>,
+}
+
+impl HeldEvent {
+    pub fn content(&self) -> Value {
+        serde_json::from_str(self.content.get()).unwrap_or_default()
+    }
+}
+
+#[derive(Debug, Clone)]
+pub struct RoomView {
+    pub section: Section,
+    pub state: HashMap<StateKey, HeldEvent>,
+}
+
+#[derive(Debug, Clone)]
+pub struct View {
+    pub dialect: Dialect,
+    pub rooms: HashMap<String, RoomView>,
+}
+
+impl View {
+    pub fn new(dialect: Dialect) -> Self {
+        Self { dialect, rooms: HashMap::new() }
+    }
+
+    pub(crate) fn apply(&mut self, response: &Response<'_>) {
+        if response.reset {
+            self.rooms.clear();
+        }
+        for (id, section, room) in response.rooms() {
+            let empty = || RoomView { section, state: HashMap::new() };
+            let view = self.rooms.entry(id.to_owned()).or_insert_with(empty);
+            view.section = section;
+            for (key, event) in self.dialect.updates(room) {
+                if event.unsigned.deleted {
+                    view.state.remove(&key);
+                } else {
+                    let event_id = event.event_id.to_string();
+                    view.state
+                        .insert(key, HeldEvent { event_id, content: event.content.to_owned() });
+                }
+            }
+        }
+    }
+
+    pub fn section(&self, room: &str) -> Option<Section> {
+        Some(self.rooms.get(room)?.section)
+    }
+
+    pub fn get(&self, room: &str, kind: &str, key: &str) -> Option<&HeldEvent> {
+        self.rooms.get(room)?.state.get(&state_key(kind, key))
+    }
+
+    /// `None` if the client holds no member event for this user.
+    pub fn membership(&self, room: &str, user: &str) -> Option<String> {
+        crate::text(&self.get(room, MEMBER, user)?.content(), "membership").ok()
+    }
+}

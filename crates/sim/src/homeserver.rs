@@ -1,0 +1,159 @@
+//! The server under test, as seen from outside: a name and some URLs.
+//!
+//! Stands in for the load balancer. A request goes to the URL that its route picks, and moves to
+//! the next when that one fails.
+
+use std::{fmt, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use http::{Method, Request, Uri, header, uri::Authority};
+use http_body_util::{BodyExt, Full};
+use hyper_util::{
+    client::legacy::{Client, connect::HttpConnector},
+    rt::TokioExecutor,
+};
+use parking_lot::RwLock;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use serde_json::Value;
+use tokio::time::{Instant, sleep, timeout_at};
+
+/// How long a request is retried: long enough for a whole cluster to restart on a busy machine.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(180);
+pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// Escapes an id for use in a path or a query.
+pub fn escape(text: &str) -> String {
+    const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.');
+    utf8_percent_encode(text, RESERVED).to_string()
+}
+
+#[derive(Debug, Clone)]
+pub struct Reply {
+    pub status: u16,
+    /// A body that is not JSON is given as a string.
+    pub body: Value,
+}
+
+impl Reply {
+    /// The body of a success, or else a [`Refusal`].
+    pub fn ok(self) -> Result<Value> {
+        if self.status == 200 { Ok(self.body) } else { Err(Refusal(self).into()) }
+    }
+}
+
+/// The server answered, and said no.
+#[derive(Debug)]
+pub struct Refusal(pub Reply);
+
+impl fmt::Display for Refusal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "refused with {}: {}", self.0.status, self.0.body)
+    }
+}
+
+impl std::error::Error for Refusal {}
+
+/// Whether a status asks the caller to try again.
+pub(crate) fn is_transient(status: u16) -> bool {
+    matches!(status, 429 | 502..=504)
+}
+
+pub(crate) struct Call<'a> {
+    pub method: Method,
+    pub path: &'a str,
+    pub authorization: Option<&'a str>,
+    pub body: Option<&'a Value>,
+    pub route: usize,
+}
+
+#[derive(Clone)]
+pub struct Homeserver {
+    name: Arc<str>,
+    addresses: Arc<RwLock<Vec<Authority>>>,
+    client: Client<HttpConnector, Full<Bytes>>,
+}
+
+impl Homeserver {
+    pub fn new(name: &str, urls: &[impl AsRef<str>]) -> Result<Self> {
+        let mut connector = HttpConnector::new();
+        connector.set_nodelay(true);
+        let client =
+            Client::builder(TokioExecutor::new()).pool_max_idle_per_host(1024).build(connector);
+        let server = Self { name: name.into(), addresses: Arc::default(), client };
+        server.set_urls(urls)?;
+        Ok(server)
+    }
+
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    pub fn urls(&self) -> Vec<String> {
+        self.addresses.read().iter().map(|address| format!("http://{address}")).collect()
+    }
+
+    /// Redirects every clone, and so every device and remote server.
+    pub fn set_urls(&self, urls: &[impl AsRef<str>]) -> Result<()> {
+        ensure!(!urls.is_empty(), "a server needs at least one URL");
+        let addresses = urls.iter().map(|url| address_of(url.as_ref()));
+        *self.addresses.write() = addresses.collect::<Result<_>>()?;
+        Ok(())
+    }
+
+    pub(crate) fn address(&self, route: usize) -> Authority {
+        let addresses = self.addresses.read();
+        addresses[route % addresses.len()].clone()
+    }
+
+    /// One attempt at a request without credentials. `path` starts at the root.
+    pub async fn request(&self, method: Method, path: &str, body: Option<&Value>) -> Result<Reply> {
+        self.attempt(&Call { method, path, authorization: None, body, route: 0 }).await
+    }
+
+    pub(crate) async fn attempt(&self, call: &Call<'_>) -> Result<Reply> {
+        let uri = Uri::builder().scheme("http").authority(self.address(call.route));
+        let mut request = Request::builder()
+            .method(&call.method)
+            .uri(uri.path_and_query(call.path).build()?)
+            .header(header::CONTENT_TYPE, "application/json");
+        if let Some(authorization) = call.authorization {
+            request = request.header(header::AUTHORIZATION, authorization);
+        }
+        let body = call.body.map(serde_json::to_vec).transpose()?.unwrap_or_default();
+        let response = self.client.request(request.body(body.into())?).await?;
+        let status = response.status().as_u16();
+        let bytes = response.into_body().collect().await?.to_bytes();
+        let body = serde_json::from_slice(&bytes)
+            .unwrap_or_else(|_| String::from_utf8_lossy(&bytes).into());
+        Ok(Reply { status, body })
+    }
+
+    /// Repeats the very same request until some node gives a definite answer.
+    pub(crate) async fn insist(&self, mut call: Call<'_>) -> Result<Reply> {
+        let deadline = Instant::now() + PATIENCE;
+        let mut last_failure = anyhow::anyhow!("no answer");
+        while let Ok(outcome) = timeout_at(deadline, self.attempt(&call)).await {
+            last_failure = match outcome {
+                Ok(reply) if !is_transient(reply.status) => return Ok(reply),
+                Ok(reply) => Refusal(reply).into(),
+                Err(error) => error,
+            };
+            call.route += 1;
+            sleep(RETRY_PAUSE).await;
+        }
+        Err(last_failure.context(format!("gave up after {PATIENCE:?}")))
+    }
+
+    /// As [`Self::insist`], for a request that must succeed.
+    pub(crate) async fn demand(&self, call: Call<'_>) -> Result<Value> {
+        let (method, path) = (call.method.clone(), call.path);
+        self.insist(call).await.and_then(Reply::ok).with_context(|| format!("{method} {path}"))
+    }
+}
+
+pub(crate) fn address_of(url: &str) -> Result<Authority> {
+    let uri = url.parse::<Uri>().ok().filter(|uri| uri.scheme_str() == Some("http"));
+    uri.and_then(|uri| uri.into_parts().authority)
+        .with_context(|| format!("`{url}` is not a URL like http://127.0.0.1:8008"))
+}

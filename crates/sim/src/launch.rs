@@ -1,0 +1,231 @@
+//! Starts `halyard serve` or `halyard cluster up` as child processes, for a run or a test.
+//!
+//! Registration is open and rate limits are off. Dropping the handle ends every process.
+
+use std::{
+    fs,
+    net::{SocketAddr, TcpListener},
+    path::{Path, PathBuf},
+    process::{Child, Command, Stdio},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use http::Method;
+use itertools::Itertools;
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
+use serde::Deserialize;
+use sysinfo::{ProcessRefreshKind, ProcessStatus, ProcessesToUpdate, System};
+use tempfile::TempDir;
+
+use crate::{Homeserver, Remotes, homeserver::PATIENCE};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Topology {
+    Serve,
+    Cluster { log: u32, store: u32, relay: u32, sync: u32 },
+}
+
+impl Topology {
+    /// What `cluster up` starts by default.
+    pub const CLUSTER: Self = Self::Cluster { log: 3, store: 3, relay: 0, sync: 2 };
+}
+
+/// One entry of `cluster.json`.
+#[derive(Debug, Clone, Deserialize)]
+pub struct Node {
+    pub name: String,
+    pub roles: Vec<String>,
+    pub pid: u32,
+    pub client_url: Option<String>,
+    pub data_dir: PathBuf,
+    pub command: Vec<String>,
+}
+
+pub struct Launch {
+    pub executable: PathBuf,
+    pub topology: Topology,
+    pub server_name: String,
+    /// By default, a free port on loopback.
+    pub listen: Option<SocketAddr>,
+    /// Further flags, such as `--no-restart`.
+    pub flags: Vec<String>,
+    /// A command to run the server under, such as `taskset -c 0-7`. It must `exec` the server.
+    pub wrapper: Vec<String>,
+}
+
+impl Launch {
+    pub fn new(executable: impl Into<PathBuf>, topology: Topology) -> Self {
+        Self {
+            executable: executable.into(),
+            topology,
+            server_name: "halyard.test".into(),
+            listen: None,
+            flags: Vec::new(),
+            wrapper: Vec::new(),
+        }
+    }
+
+    /// Starts the server in a temporary directory, peered with `remotes`, and waits until it serves.
+    pub async fn start(mut self, remotes: &Remotes) -> Result<Launched> {
+        self.flags.extend(remotes.peers().into_iter().flat_map(|peer| ["--peer".into(), peer]));
+        let listen = match self.listen {
+            Some(address) => address,
+            None => TcpListener::bind("127.0.0.1:0")?.local_addr()?,
+        };
+        let homeserver = Homeserver::new(&self.server_name, &[format!("http://{listen}")])?;
+        remotes.connect(&homeserver);
+        let dir = TempDir::with_prefix("halyard-")?;
+        let mut launched = Launched { launch: self, listen, homeserver, child: None, dir };
+        launched.restart().await?;
+        Ok(launched)
+    }
+}
+
+pub struct Launched {
+    pub homeserver: Homeserver,
+    launch: Launch,
+    listen: SocketAddr,
+    child: Option<Child>,
+    dir: TempDir,
+}
+
+impl Launched {
+    /// What was passed as `--data` or `--dir`.
+    pub fn data_dir(&self) -> PathBuf {
+        self.dir.path().join("data")
+    }
+
+    /// Everything that the server has printed.
+    pub fn log(&self) -> String {
+        String::from_utf8_lossy(&fs::read(self.log_path()).unwrap_or_default()).into_owned()
+    }
+
+    pub(crate) fn log_tail(&self) -> String {
+        self.log().lines().tail(30).join("\n")
+    }
+
+    fn log_path(&self) -> PathBuf {
+        self.dir.path().join("server.log")
+    }
+
+    fn manifest_path(&self) -> PathBuf {
+        self.data_dir().join("cluster.json")
+    }
+
+    /// The nodes in `cluster.json`.
+    pub fn nodes(&self) -> Result<Vec<Node>> {
+        #[derive(Deserialize)]
+        struct Manifest {
+            nodes: Vec<Node>,
+        }
+        Ok(serde_json::from_slice::<Manifest>(&fs::read(self.manifest_path())?)?.nodes)
+    }
+
+    /// The started process and its children.
+    pub fn pids(&self) -> Vec<u32> {
+        let Some(root) = self.child.as_ref().map(Child::id) else { return Vec::new() };
+        let system = processes(ProcessesToUpdate::All);
+        let children = system
+            .processes()
+            .values()
+            .filter(|process| process.parent().is_some_and(|parent| parent.as_u32() == root));
+        [root].into_iter().chain(children.map(|process| process.pid().as_u32())).collect()
+    }
+
+    /// Sends SIGKILL to every process, and waits until they are gone.
+    pub fn kill_all(&mut self) {
+        // A signal fails only if the process has already ended.
+        let signal =
+            |pid: u32, signal| kill(Pid::from_raw(pid.cast_signed()), signal).unwrap_or(());
+        let Some(child) = &self.child else { return };
+        // Frozen first, so that it cannot restart a node behind our back.
+        signal(child.id(), Signal::SIGSTOP);
+        let pids = self.pids();
+        pids.iter().for_each(|&pid| signal(pid, Signal::SIGKILL));
+        self.child.take().map(|mut child| child.wait());
+        let pids = pids.into_iter().map(sysinfo::Pid::from_u32).collect_vec();
+        let is_running = |process: &sysinfo::Process| process.status() != ProcessStatus::Zombie;
+        while processes(ProcessesToUpdate::Some(&pids)).processes().values().any(is_running) {
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+
+    /// Kills whatever still runs, starts again on the same data, and waits until every URL serves.
+    pub async fn restart(&mut self) -> Result<()> {
+        self.kill_all();
+        if self.manifest_path().exists() {
+            fs::remove_file(self.manifest_path())?;
+        }
+        let log = fs::File::options().create(true).append(true).open(self.log_path())?;
+        let mut command = self.command(&self.data_dir());
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        self.child = Some(command.spawn().with_context(|| format!("cannot run {command:?}"))?);
+
+        let deadline = Instant::now() + PATIENCE;
+        while !self.is_ready().await? {
+            if let Some(status) = self.child.as_mut().and_then(|child| child.try_wait().ok()?) {
+                self.child = None;
+                bail!("the server ended with {status}:\n{}", self.log_tail());
+            }
+            ensure!(Instant::now() < deadline, "the server never got ready:\n{}", self.log_tail());
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    fn command(&self, dir: &Path) -> Command {
+        let Launch { executable, topology, server_name, flags, wrapper, .. } = &self.launch;
+        let mut words = wrapper.iter().map(Path::new).chain([executable.as_path()]);
+        let mut command = Command::new(words.next().expect("the executable is always there"));
+        command.args(words);
+        match topology {
+            Topology::Serve => command.args(["serve", "--data"]).arg(dir),
+            Topology::Cluster { log, store, relay, sync } => {
+                let counts = [("log", log), ("store", store), ("relay", relay), ("sync", sync)];
+                command.args(["cluster", "up", "--dir"]).arg(dir);
+                command.args(counts.map(|(role, count)| format!("--{role}={count}")))
+            }
+        };
+        command.args(["--listen", &self.listen.to_string(), "--server-name", server_name]);
+        command.args(["--open-registration", "--no-rate-limits"]).args(flags);
+        command
+    }
+
+    async fn is_ready(&self) -> Result<bool> {
+        if self.launch.topology != Topology::Serve {
+            let Ok(nodes) = self.nodes() else { return Ok(false) };
+            let urls = nodes.into_iter().filter_map(|node| node.client_url).collect_vec();
+            self.homeserver.set_urls(&urls)?;
+        }
+        for url in self.homeserver.urls() {
+            let node = Homeserver::new(self.homeserver.name(), &[url])?;
+            let health = node.request(Method::GET, "/health", None);
+            let health = tokio::time::timeout(Duration::from_secs(5), health).await;
+            if !matches!(health, Ok(Ok(reply)) if reply.status == 200) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}
+
+impl Drop for Launched {
+    fn drop(&mut self) {
+        self.kill_all();
+        if std::thread::panicking() {
+            eprintln!("The end of the server's log:\n{}", self.log_tail());
+        }
+    }
+}
+
+fn processes(which: ProcessesToUpdate<'_>) -> System {
+    let mut system = System::new().expect("this platform can list processes");
+    system.refresh_processes_specifics(which, true, ProcessRefreshKind::nothing().without_tasks());
+    system
+}

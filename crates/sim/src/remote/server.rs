@@ -1,0 +1,298 @@
+//! What one remote server does of its own accord: build events, deliver them, join and invite.
+
+use std::{
+    collections::{HashMap, VecDeque},
+    net::SocketAddr,
+    sync::{Arc, atomic::AtomicBool},
+};
+
+use anyhow::{Context, Result, bail};
+use http::Method;
+use parking_lot::Mutex;
+use ruma::{
+    CanonicalJsonObject, MilliSecondsSinceUnixEpoch, OwnedServerName,
+    signatures::{Ed25519KeyPair, hash_and_sign_event, sign_json},
+};
+use serde_json::{Value, from_value, json};
+
+use super::{
+    Draft, Pdu, Shared,
+    graph::{Graph, State},
+};
+use crate::{Homeserver, MEMBER, Reply, escape, homeserver::Call, text};
+
+/// Events and rooms are named by their ids, and users by their full ids.
+#[derive(Clone)]
+pub struct RemoteServer(pub(super) Arc<Inner>);
+
+pub(super) struct Inner {
+    name: OwnedServerName,
+    address: SocketAddr,
+    pub key: Ed25519KeyPair,
+    pub shared: Arc<Shared>,
+    pub offline: AtomicBool,
+    pub received_pdus: Mutex<VecDeque<Arc<Pdu>>>,
+    pub received_edus: Mutex<VecDeque<Value>>,
+    pub canned: Mutex<HashMap<String, Value>>,
+}
+
+impl RemoteServer {
+    pub(super) fn new(name: &str, address: SocketAddr, shared: Arc<Shared>) -> Result<Self> {
+        // A new key id each time, in case the homeserver remembers an earlier run's key.
+        let key_id = format!("{:x}", rand::random::<u32>());
+        Ok(Self(Arc::new(Inner {
+            name: name.try_into().with_context(|| format!("`{name}` is not a server name"))?,
+            address,
+            key: Ed25519KeyPair::from_der(&Ed25519KeyPair::generate(), key_id)?,
+            shared,
+            offline: AtomicBool::new(false),
+            received_pdus: Mutex::default(),
+            received_edus: Mutex::default(),
+            canned: Mutex::default(),
+        })))
+    }
+
+    pub fn name(&self) -> &str {
+        self.0.name.as_str()
+    }
+
+    pub fn url(&self) -> String {
+        format!("http://{}", self.0.address)
+    }
+
+    /// The full id of a user of this server.
+    pub fn user(&self, localpart: &str) -> String {
+        format!("@{localpart}:{}", self.name())
+    }
+
+    pub(super) fn homeserver(&self) -> Result<&Homeserver> {
+        self.0.shared.homeserver.get().context("the remote servers are not connected yet")
+    }
+
+    pub(crate) fn graph(&self, room: &str) -> Result<Arc<Mutex<Graph>>> {
+        let graph = self.0.shared.rooms.lock().get(room).cloned();
+        graph.with_context(|| format!("no remote server has joined {room}"))
+    }
+
+    /// Adds this server's signature to a JSON object.
+    pub fn sign(&self, object: Value) -> Result<Value> {
+        let mut object: CanonicalJsonObject = from_value(object)?;
+        sign_json(self.name(), &self.0.key, &mut object)?;
+        Ok(serde_json::to_value(object)?)
+    }
+
+    fn sign_event(&self, graph: &mut Graph, mut event: CanonicalJsonObject) -> Result<Arc<Pdu>> {
+        hash_and_sign_event(self.name(), &self.0.key, &mut event, &graph.rules.redaction)?;
+        graph.remember(&event)
+    }
+
+    /// A signed request, retried until it gets a definite answer. `path` is relative to
+    /// `/_matrix/federation`.
+    pub async fn request(&self, method: Method, path: &str, body: Option<&Value>) -> Result<Reply> {
+        let homeserver = self.homeserver()?;
+        let (origin, destination) = (self.name(), homeserver.name());
+        let path = &format!("/_matrix/federation{path}");
+        let signed = self.sign(request_json(&method, path, origin, destination, body))?;
+        let key = format!("ed25519:{}", self.0.key.version());
+        let sig = text(&signed["signatures"][origin], &key)?;
+        let header = format!(
+            r#"X-Matrix origin="{origin}",destination="{destination}",key="{key}",sig="{sig}""#
+        );
+        let route = self.0.address.port().into();
+        homeserver.insist(Call { method, path, authorization: Some(&header), body, route }).await
+    }
+
+    async fn demand(&self, method: Method, path: &str, body: Option<&Value>) -> Result<Value> {
+        let reply = self.request(method, path, body).await;
+        reply.and_then(Reply::ok).with_context(|| format!("{} asking for {path}", self.name()))
+    }
+
+    /// Joins a room of the homeserver's by `make_join` and `send_join`. Returns the join's id.
+    pub async fn join(&self, room: &str, user: &str) -> Result<String> {
+        let path = format!("/v1/make_join/{}/{}?ver=10&ver=11&ver=12", escape(room), escape(user));
+        let offer = self.demand(Method::GET, &path, None).await?;
+        let fresh = Arc::new(Mutex::new(Graph::new(room, &text(&offer, "room_version")?)?));
+        let graph = self.0.shared.rooms.lock().entry(room.to_owned()).or_insert(fresh).clone();
+        let mut event = offer["event"].clone();
+        event["origin_server_ts"] = json!(MilliSecondsSinceUnixEpoch::now());
+        let join = self.sign_event(&mut graph.lock(), from_value(event)?)?;
+
+        let path = format!("/v2/send_join/{}/{}", escape(room), escape(join.id.as_str()));
+        let mut answer = self.demand(Method::PUT, &path, Some(&json!(join.json))).await?;
+        let mut graph = graph.lock();
+        let mut remember_all = |field: &str| -> Result<Vec<Arc<Pdu>>> {
+            let events: Vec<CanonicalJsonObject> = from_value(answer[field].take())?;
+            events.iter().map(|event| graph.remember(event)).collect()
+        };
+        remember_all("auth_chain")?;
+        let state = remember_all("state")?;
+        if join.prev_events.iter().all(|parent| graph.is_placed(parent.as_str())) {
+            graph.place(&join)?;
+        } else {
+            let entries = state.into_iter().filter_map(|pdu| Some((Arc::new(pdu.key()?), pdu)));
+            graph.place_on(&join, entries.collect::<State>());
+        }
+        Ok(join.id.to_string())
+    }
+
+    /// An event in federation format. Fetches it and its ancestors from the homeserver if need be.
+    pub async fn pdu(&self, room: &str, id: &str) -> Result<Arc<Pdu>> {
+        let graph = self.graph(room)?;
+        let mut pending = vec![id.to_owned()];
+        while let Some(id) = pending.last() {
+            let pdu = self.known_or_fetched(&graph, id).await?;
+            let unplaced = {
+                let graph = graph.lock();
+                let parents = pdu.prev_events.iter().map(ToString::to_string);
+                let mut unplaced = parents.filter(|parent| !graph.is_placed(parent));
+                unplaced.next().filter(|_| !graph.is_placed(id))
+            };
+            if let Some(parent) = unplaced {
+                pending.push(parent);
+            } else {
+                graph.lock().place(&pdu)?;
+                pending.pop();
+            }
+        }
+        graph.lock().known(id).cloned()
+    }
+
+    async fn known_or_fetched(&self, graph: &Mutex<Graph>, id: &str) -> Result<Arc<Pdu>> {
+        if let Some(pdu) = graph.lock().event(id) {
+            return Ok(pdu.clone());
+        }
+        let mut found =
+            self.demand(Method::GET, &format!("/v1/event/{}", escape(id)), None).await?;
+        let mut graph = graph.lock();
+        graph.remember(&from_value(found["pdus"][0].take())?)?;
+        graph.known(id).cloned().context("the homeserver sent another event than was asked for")
+    }
+
+    /// Builds and signs an event without telling the homeserver, which can still fetch it.
+    /// Its auth events come from the state at its parents. It need not pass the auth rules.
+    pub async fn build(&self, room: &str, draft: Draft) -> Result<String> {
+        for parent in &draft.parents {
+            self.pdu(room, parent).await?;
+        }
+        Ok(self.build_in(&mut self.graph(room)?.lock(), &draft)?.id.to_string())
+    }
+
+    pub(crate) fn build_in(&self, graph: &mut Graph, draft: &Draft) -> Result<Arc<Pdu>> {
+        let (event, before) = graph.template(draft)?;
+        let pdu = self.sign_event(graph, event)?;
+        graph.place_on(&pdu, before);
+        Ok(pdu)
+    }
+
+    /// Builds an event and delivers it. Returns its id.
+    pub async fn send(&self, room: &str, draft: Draft) -> Result<String> {
+        let id = self.build(room, draft).await?;
+        self.deliver(room, &[&id]).await?;
+        Ok(id)
+    }
+
+    /// Sends built events in one transaction, and fails if the homeserver refuses any.
+    pub async fn deliver(&self, room: &str, ids: &[impl AsRef<str>]) -> Result<()> {
+        let pdus = {
+            let graph = self.graph(room)?;
+            let graph = graph.lock();
+            let pdus = ids.iter().map(|id| Ok(json!(graph.known(id.as_ref())?.json)));
+            pdus.collect::<Result<_>>()?
+        };
+        let answer = self.transaction(pdus, Vec::new()).await?;
+        let mut verdicts = answer["pdus"].as_object().into_iter().flatten();
+        match verdicts.find(|(_, verdict)| !verdict["error"].is_null()) {
+            Some((id, verdict)) => bail!("the homeserver refused {id}: {}", verdict["error"]),
+            None => Ok(()),
+        }
+    }
+
+    /// Sends any PDUs and EDUs, and returns the homeserver's answer.
+    pub async fn transaction(&self, pdus: Vec<Value>, edus: Vec<Value>) -> Result<Value> {
+        let now = MilliSecondsSinceUnixEpoch::now();
+        let body =
+            json!({"origin": self.name(), "origin_server_ts": now, "pdus": pdus, "edus": edus});
+        self.demand(Method::PUT, &format!("/v1/send/{:x}", rand::random::<u64>()), Some(&body))
+            .await
+    }
+
+    /// Makes every remote server deny having this event, or admit to it again.
+    pub fn set_hidden(&self, room: &str, id: &str, hidden: bool) -> Result<()> {
+        let graph = self.graph(room)?;
+        let events = &mut graph.lock().hidden;
+        if hidden {
+            events.insert(id.to_owned());
+        } else {
+            events.remove(id);
+        }
+        Ok(())
+    }
+
+    /// The events that nothing in the remote servers' record cites.
+    pub fn tips(&self, room: &str) -> Result<Vec<String>> {
+        Ok(self.graph(room)?.lock().tips())
+    }
+
+    /// Makes a room that the homeserver knows nothing of. Returns its id.
+    pub fn create_room(&self, creator: &str, version: &str, join_rule: &str) -> Result<String> {
+        let mut graph = Graph::new("", version)?;
+        let rules = graph.rules.authorization.clone();
+        let mut create = json!({"room_version": version});
+        let mut power = json!({"users": {}});
+        if !rules.room_create_event_id_as_room_id {
+            graph.room_id = format!("!{:x}:{}", rand::random::<u64>(), self.name());
+        }
+        if !rules.use_room_create_sender {
+            create["creator"] = creator.into();
+        }
+        if !rules.explicitly_privilege_room_creators {
+            power["users"][creator] = 100.into();
+        }
+        let create =
+            self.build_in(&mut graph, &Draft::state(creator, "m.room.create", "", create))?;
+        if rules.room_create_event_id_as_room_id {
+            graph.room_id = create.id.as_str().replacen('$', "!", 1);
+        }
+        let power = Draft::state(creator, "m.room.power_levels", "", power);
+        for draft in [Draft::join(creator), power, Draft::join_rule(creator, join_rule)] {
+            self.build_in(&mut graph, &draft)?;
+        }
+        let room = graph.room_id.clone();
+        self.0.shared.rooms.lock().insert(room.clone(), Arc::new(Mutex::new(graph)));
+        Ok(room)
+    }
+
+    /// Invites a user of the homeserver by `/invite`. Returns the invitation's id.
+    pub async fn invite(&self, room: &str, sender: &str, invitee: &str) -> Result<String> {
+        let graph = self.graph(room)?;
+        let id = self.build(room, Draft::member(sender, invitee, "invite")).await?;
+        let body = {
+            let graph = graph.lock();
+            let shown = graph.placement(&id)?.before.iter();
+            let shown = shown.filter(|(key, _)| key.0 != MEMBER || key.1 == sender);
+            json!({
+                "room_version": graph.version,
+                "event": graph.known(&id)?.json,
+                "invite_room_state": shown.map(|(_, pdu)| &pdu.json).collect::<Vec<_>>(),
+            })
+        };
+        let path = format!("/v2/invite/{}/{}", escape(room), escape(&id));
+        self.demand(Method::PUT, &path, Some(&body)).await?;
+        Ok(id)
+    }
+}
+
+/// What a request's `X-Matrix` signature covers.
+pub(super) fn request_json(
+    method: &Method,
+    uri: &str,
+    origin: &str,
+    destination: &str,
+    body: Option<&Value>,
+) -> Value {
+    let mut request = json!({"method": method.as_str(), "uri": uri, "origin": origin, "destination": destination});
+    if let Some(body) = body {
+        request["content"] = body.clone();
+    }
+    request
+}
