@@ -1,1 +1,168 @@
-//! What other homeservers are owed.
+//! What other homeservers are owed, and what we remember about them.
+//!
+//! Each partition has one queue, with one row for each commit that owes something. Destinations
+//! hash onto a few [`Slots`], and each slot is served by one sync node, so the number of nodes that
+//! read a queue does not grow with the cluster.
+
+use halyard_model::{CommitNo, Hint, Json};
+use ruma::{OwnedRoomId, OwnedServerName, ServerName};
+use serde::{Deserialize, Serialize};
+
+use crate::request;
+
+/// A set of sender slots, one bit each.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slots(u8);
+
+impl Slots {
+    pub const ALL: Self = Self(u8::MAX);
+
+    pub fn of(destination: &ServerName) -> u8 {
+        (Hint::of(destination.as_str()).0 % u8::BITS) as u8
+    }
+
+    pub fn serves(self, destination: &ServerName) -> bool {
+        self.0 & (1 << Self::of(destination)) != 0
+    }
+
+    pub fn iter(self) -> impl Iterator<Item = u8> {
+        (0..u8::BITS as u8).filter(move |slot| self.0 & (1 << slot) != 0)
+    }
+}
+
+impl FromIterator<u8> for Slots {
+    fn from_iter<I: IntoIterator<Item = u8>>(slots: I) -> Self {
+        Self(slots.into_iter().fold(0, |bits, slot| bits | (1 << slot)))
+    }
+}
+
+/// Canonical JSON, so that a transaction is put together and signed without parsing it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Payload {
+    Pdu(Json),
+    Edu(Json),
+}
+
+impl Payload {
+    pub fn json(&self) -> &Json {
+        let (Self::Pdu(json) | Self::Edu(json)) = self;
+        json
+    }
+}
+
+/// Payloads that all go to the same servers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Parcel {
+    pub destinations: Vec<OwnedServerName>,
+    pub payloads: Vec<Payload>,
+    pub queued_at_ms: u64,
+}
+
+/// Queues an EDU, `{"edu_type": .., "content": ..}`. EDUs with one `owner` arrive in order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct QueueEdu {
+    pub owner: String,
+    pub destinations: Vec<OwnedServerName>,
+    pub edu: Json,
+}
+request!(Command QueueEdu by owner -> ());
+
+/// One page of a partition's queue, cut down to some destinations.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadQueue {
+    pub after: CommitNo,
+    pub addressed_to: Addressees,
+}
+request!(Query ReadQueue in Bulk -> QueuePage);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Addressees {
+    Slots(Slots),
+    One(OwnedServerName),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QueuePage {
+    pub rows: Vec<(CommitNo, Vec<Parcel>)>,
+    /// The page is complete up to here.
+    pub upto: CommitNo,
+}
+
+/// How far one destination has got in one partition's queue.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QueueCursor {
+    /// It is owed nothing up to here.
+    pub delivered: CommitNo,
+    /// The newest row that is known to name it.
+    pub newest: CommitNo,
+}
+
+/// Where a sender resumes. Every row up to `scanned` is accounted for in `cursors`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    pub scanned: CommitNo,
+    pub cursors: Vec<(OwnedServerName, QueueCursor)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadProgress {
+    pub slots: Slots,
+}
+request!(Query ReadProgress in Bulk -> Progress);
+
+/// Moves cursors forward, never back, and deletes the rows that nobody is owed any more.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SaveProgress {
+    /// A name that hashes to the queue's partition, and is the same for every sender.
+    pub queue: String,
+    pub slots: Slots,
+    /// Only the cursors that changed.
+    pub progress: Progress,
+    /// The rows that those cursors passed.
+    pub passed: Vec<CommitNo>,
+}
+request!(Command SaveProgress by queue -> ());
+
+/// One of another server's signing keys.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServerKey {
+    pub id: String,
+    pub public: Vec<u8>,
+    /// It vouches for events dated up to here.
+    pub valid_until_ms: u64,
+    /// A retired key vouches for no requests.
+    pub retired: bool,
+}
+
+/// Keeps a server's keys, so that its events can be checked while it is out of reach.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SaveServerKeys {
+    pub server: OwnedServerName,
+    pub keys: Vec<ServerKey>,
+}
+request!(Command SaveServerKeys by server -> ());
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadServerKeys {
+    pub server: OwnedServerName,
+}
+request!(Query ReadServerKeys by server -> Vec<ServerKey>);
+
+/// Tells every node that a join through another server is under way, so that events which arrive
+/// before its state are put off and not dropped.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MarkJoining {
+    pub room: OwnedRoomId,
+    /// Names this attempt among others on the same room.
+    pub attempt: u64,
+    /// When to give up on a node that died while joining. `None` ends the attempt.
+    pub until_ms: Option<u64>,
+}
+request!(Command MarkJoining by room -> ());
+
+/// The latest deadline among the room's attempts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadJoining {
+    pub room: OwnedRoomId,
+}
+request!(Query ReadJoining by room -> Option<u64>);

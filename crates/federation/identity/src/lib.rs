@@ -101,6 +101,14 @@ pub fn named(event: &CanonicalJsonObject, rules: &RoomVersionRules) -> Result<Si
     Ok(SignedEvent { id: event_id(event, rules)?, pdu })
 }
 
+/// JSON in the form that signatures cover. Unlike an event, it may hold fractions.
+pub fn canonical(json: &[u8]) -> Result<String> {
+    let mut value: serde_json::Value =
+        serde_json::from_slice(json).map_err(|error| Error::refused(400, "M_NOT_JSON", error))?;
+    value.sort_all_objects();
+    Ok(serde_json::to_string(&value).expect("a value has a JSON form"))
+}
+
 fn refusal(error: JsonError) -> Error {
     match error {
         JsonError::PduTooLarge => {

@@ -1,1 +1,97 @@
-//! Reaching other homeservers and checking their signatures.
+//! Talks to other homeservers: finds them, signs what we send, and checks what they signed.
+//!
+//! Failures that may pass (no connection, a timeout, 401, 429, 502 to 504) are
+//! [`Error::Unavailable`]. Any other failure is a refusal, which a retry would only repeat.
+
+mod address;
+mod discovery;
+mod dns;
+mod events;
+mod keyring;
+mod keys;
+mod requests;
+mod transport;
+
+use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
+
+pub use events::{Checked, Pdu};
+use halyard_identity::Identity;
+#[cfg(doc)]
+use halyard_model::Error;
+pub use keyring::KeyArchive;
+use ruma::{MilliSecondsSinceUnixEpoch, OwnedServerName};
+use tokio::sync::{Semaphore, broadcast};
+pub use transport::{Limits, bad_answer};
+
+use crate::{keyring::Keyring, transport::Transport};
+
+#[derive(Clone, Debug, Default)]
+pub struct PeerSettings {
+    /// Servers that are reached at a given URL instead of by discovery. These alone may have a
+    /// private address or use plain HTTP. A URL may have a path prefix.
+    pub peers: BTreeMap<OwnedServerName, String>,
+    /// A PEM file of certificate authorities to trust besides the system's.
+    pub private_ca: Option<PathBuf>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum SetupError {
+    #[error("the URL of peer {0} must be http://HOST[:PORT][/PREFIX], or the same with https")]
+    PeerUrl(OwnedServerName),
+    #[error("cannot read the federation CA file {0}: {1}")]
+    PrivateCa(PathBuf, String),
+    #[error("cannot set up TLS for federation; are the system's CA certificates installed?")]
+    Tls(#[from] reqwest::Error),
+}
+
+/// Clones share connections and keys.
+#[derive(Clone)]
+pub struct Peers(Arc<Shared>);
+
+struct Shared {
+    identity: Identity,
+    transport: Transport,
+    keyring: Keyring,
+    /// One permit a core for checking signatures in bulk.
+    cores: Arc<Semaphore>,
+    heard: broadcast::Sender<OwnedServerName>,
+}
+
+impl Peers {
+    /// `archive` is normally the `Cluster`.
+    pub fn new(
+        identity: Identity,
+        settings: &PeerSettings,
+        archive: impl KeyArchive,
+    ) -> Result<Self, SetupError> {
+        let transport = Transport::new(settings, Arc::new(dns::System::new()), address::is_public)?;
+        Ok(Self(Arc::new(Shared {
+            identity,
+            transport,
+            keyring: Keyring::new(archive),
+            cores: Arc::new(Semaphore::new(
+                std::thread::available_parallelism().map_or(1, usize::from),
+            )),
+            heard: broadcast::Sender::new(1024),
+        })))
+    }
+
+    pub fn identity(&self) -> &Identity {
+        &self.0.identity
+    }
+
+    /// The origin of each request that this node verifies: a sign that the server is up.
+    pub fn heard(&self) -> broadcast::Receiver<OwnedServerName> {
+        self.0.heard.subscribe()
+    }
+}
+
+pub fn now_ms() -> u64 {
+    MilliSecondsSinceUnixEpoch::now().0.into()
+}
+
+/// How long to leave a failing server alone. Its return is noticed within a quarter of the time
+/// that it was away.
+pub fn back_off(failing_for: Duration) -> Duration {
+    (failing_for / 4).clamp(Duration::from_millis(200), Duration::from_secs(600))
+}

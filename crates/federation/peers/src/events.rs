@@ -1,0 +1,217 @@
+//! The first checks on a received event: its form, its signatures and its content hash.
+//!
+//! An event that fails the first two is dropped, and one with a wrong hash is redacted. The auth
+//! rules are the room's business. Large batches are checked on every core, off the async threads.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
+
+use futures::{StreamExt, future::join_all, stream};
+use halyard_identity::named;
+use halyard_model::{Error, Json, Result, SignedEvent};
+use halyard_protocol::outgoing::ServerKey;
+use ruma::{
+    CanonicalJsonObject, OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId, RoomId,
+    canonical_json::redact_in_place,
+    room_version_rules::RoomVersionRules,
+    serde::Base64,
+    signatures::{self, PublicKeyMap, Verified},
+};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+
+use crate::{Peers, keys::Need};
+
+/// A batch this small is checked sooner than it is handed to another thread.
+const CHECKED_IN_PLACE: usize = 2;
+const EVENTS_A_TASK: usize = 64;
+const KEY_FETCHES_AT_ONCE: usize = 64;
+
+/// An event that passed, with the fields that federation needs.
+#[derive(Clone, Debug)]
+pub struct Pdu {
+    pub signed: SignedEvent,
+    pub sender: OwnedUserId,
+    pub kind: String,
+    pub state_key: Option<String>,
+    pub prev_events: Vec<OwnedEventId>,
+    pub auth_events: Vec<OwnedEventId>,
+}
+
+#[derive(Debug, Default)]
+pub struct Checked {
+    /// In the order given.
+    pub passed: Vec<Pdu>,
+    /// With the id, if the event is sound enough to have one.
+    pub dropped: Vec<(Option<OwnedEventId>, Error)>,
+    /// Set if some were dropped for want of a key that may yet be had.
+    pub postponed: Option<Error>,
+}
+
+impl Checked {
+    /// For callers that would rather try again than do without an event.
+    pub fn settled(mut self) -> Result<Self> {
+        self.postponed.take().map_or(Ok(self), Err)
+    }
+}
+
+#[derive(Deserialize)]
+struct Fields {
+    room_id: Option<OwnedRoomId>,
+    sender: OwnedUserId,
+    #[serde(rename = "type")]
+    kind: String,
+    state_key: Option<String>,
+    origin_server_ts: u64,
+    prev_events: Vec<OwnedEventId>,
+    auth_events: Vec<OwnedEventId>,
+    signatures: BTreeMap<String, BTreeMap<String, serde::de::IgnoredAny>>,
+}
+
+/// A well-formed event, and the signatures that it must have.
+struct Unverified {
+    pdu: Pdu,
+    needs: Vec<(OwnedServerName, Need)>,
+}
+
+type Dropped = (Option<OwnedEventId>, Error);
+type Keys = HashMap<OwnedServerName, Arc<[ServerKey]>>;
+
+impl Peers {
+    pub async fn check_events(
+        &self,
+        room: &RoomId,
+        rules: &RoomVersionRules,
+        events: Vec<Box<RawValue>>,
+    ) -> Checked {
+        let mut checked = Checked::default();
+        let (room, its_rules) = (room.to_owned(), rules.clone());
+        let mut sound = Vec::new();
+        for outcome in self.on_cores(events, move |raw| parse(&raw, &room, &its_rules)).await {
+            match outcome {
+                Ok(event) => sound.push(event),
+                Err(dropped) => checked.dropped.push(dropped),
+            }
+        }
+        let (keys, postponed) = self.keys_for(&sound).await;
+        checked.postponed = postponed;
+        let rules = rules.clone();
+        for outcome in self.on_cores(sound, move |event| verify(event, &keys, &rules)).await {
+            match outcome {
+                Ok(pdu) => checked.passed.push(pdu),
+                Err(dropped) => checked.dropped.push(dropped),
+            }
+        }
+        metrics::counter!("halyard_federation_events_dropped_total")
+            .increment(checked.dropped.len() as u64);
+        checked
+    }
+
+    pub async fn check_event(
+        &self,
+        room: &RoomId,
+        rules: &RoomVersionRules,
+        event: Box<RawValue>,
+    ) -> Result<Pdu> {
+        let mut checked = self.check_events(room, rules, vec![event]).await.settled()?;
+        checked.passed.pop().ok_or_else(|| checked.dropped.remove(0).1)
+    }
+
+    async fn keys_for(&self, events: &[Unverified]) -> (Keys, Option<Error>) {
+        let mut needs = HashMap::<_, Vec<_>>::new();
+        for (server, need) in events.iter().flat_map(|event| &event.needs) {
+            needs.entry(server.clone()).or_default().push(need.clone());
+        }
+        let mut lookups = stream::iter(needs)
+            .map(|(server, needs)| async move { (self.keys(&server, &needs).await, server) })
+            .buffer_unordered(KEY_FETCHES_AT_ONCE);
+        let (mut keys, mut postponed) = (Keys::new(), None);
+        while let Some((found, server)) = lookups.next().await {
+            let found = found.unwrap_or_else(|error| {
+                postponed = Some(error);
+                self.keys_at_hand(&server)
+            });
+            keys.insert(server, found);
+        }
+        (keys, postponed)
+    }
+
+    /// Maps `items` in order. A batch waits for cores one task at a time, so that batches take
+    /// turns and a huge one delays a small one by a single task.
+    async fn on_cores<T: Send + 'static, U: Send + 'static>(
+        &self,
+        items: Vec<T>,
+        work: impl Fn(T) -> U + Send + Sync + 'static,
+    ) -> Vec<U> {
+        if items.len() <= CHECKED_IN_PLACE {
+            return items.into_iter().map(work).collect();
+        }
+        let (work, mut items, mut tasks) = (Arc::new(work), items.into_iter(), Vec::new());
+        while items.len() > 0 {
+            let core = self.0.cores.clone().acquire_owned().await.expect("never closed");
+            let (work, chunk): (_, Vec<T>) =
+                (work.clone(), items.by_ref().take(EVENTS_A_TASK).collect());
+            tasks.push(tokio::task::spawn_blocking(move || {
+                let _core = core;
+                chunk.into_iter().map(&*work).collect::<Vec<U>>()
+            }));
+        }
+        let done = join_all(tasks).await;
+        done.into_iter().flat_map(|chunk| chunk.expect("checking does not panic")).collect()
+    }
+}
+
+fn parse(raw: &RawValue, room: &RoomId, rules: &RoomVersionRules) -> Result<Unverified, Dropped> {
+    let mut object: CanonicalJsonObject =
+        serde_json::from_str(raw.get()).map_err(|error| (None, Error::bad_json(error)))?;
+    // Nothing vouches for it, so it is neither kept nor passed on.
+    object.remove("unsigned");
+    let signed = named(&object, rules).map_err(|error| (None, error))?;
+    let malformed = |why: String| (Some(signed.id.clone()), Error::bad_json(why));
+    let mut fields: Fields = signed.pdu.parse().map_err(|error| malformed(error.to_string()))?;
+    let in_room = match &fields.room_id {
+        Some(id) => id == room,
+        // From version 12, a room is named after its create event.
+        None => fields.kind == "m.room.create" && signed.id.as_str()[1..] == room.as_str()[1..],
+    };
+    if !in_room {
+        return Err(malformed(format!("the event is not in {room}")));
+    }
+    let signers = signatures::required_server_signatures_to_verify_event(&object, &rules.signatures)
+        .map_err(|error| malformed(error.to_string()))?;
+    let needs = signers.into_iter().map(|server| {
+        let keys = fields.signatures.remove(server.as_str()).unwrap_or_default();
+        if keys.is_empty() {
+            let unsigned = Error::forbidden(format!("{server} has not signed the event"));
+            return Err((Some(signed.id.clone()), unsigned));
+        }
+        let need = Need::Event { keys: keys.into_keys().collect(), at_ms: fields.origin_server_ts };
+        Ok((server, need))
+    });
+    let needs = needs.collect::<Result<_, _>>()?;
+    let Fields { sender, kind, state_key, prev_events, auth_events, .. } = fields;
+    Ok(Unverified { pdu: Pdu { signed, sender, kind, state_key, prev_events, auth_events }, needs })
+}
+
+fn verify(event: Unverified, keys: &Keys, rules: &RoomVersionRules) -> Result<Pdu, Dropped> {
+    let Unverified { mut pdu, needs } = event;
+    let valid_keys = needs.iter().map(|(server, need)| {
+        let valid = keys[server].iter().filter(|key| need.is_met_by(key));
+        let valid = valid.map(|key| (key.id.clone(), Base64::new(key.public.clone())));
+        (server.to_string(), valid.collect())
+    });
+    let valid_keys: PublicKeyMap = valid_keys.collect();
+    // Parsed again, because 80,000 parsed events would take ten times the memory of their text.
+    let mut object: CanonicalJsonObject = pdu.signed.pdu.parse().expect("we wrote it");
+    let dropped = |why: String| (Some(pdu.signed.id.clone()), Error::forbidden(why));
+    let verified = signatures::verify_event(&valid_keys, &object, rules)
+        .map_err(|error| dropped(format!("the event's signature does not hold: {error}")))?;
+    if verified == Verified::Signatures {
+        redact_in_place(&mut object, &rules.redaction, None)
+            .map_err(|error| dropped(error.to_string()))?;
+        pdu.signed.pdu = Json::of(&object);
+    }
+    Ok(pdu)
+}

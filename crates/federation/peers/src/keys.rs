@@ -1,0 +1,89 @@
+//! What a server's published keys vouch for, and for how long. No IO happens here.
+
+use halyard_identity::Identity;
+use halyard_model::Result;
+use halyard_protocol::outgoing::ServerKey;
+use ruma::{
+    CanonicalJsonObject, CanonicalJsonValue, ServerName,
+    api::federation::discovery::ServerSigningKeys,
+    serde::Raw,
+    signatures::{PublicKeyMap, verify_json},
+};
+
+use crate::bad_answer;
+
+/// The spec's limit on how far ahead a key may be trusted.
+const LONGEST_TRUST_MS: u64 = 7 * 24 * 3600 * 1000;
+const MAX_KEYS_A_SERVER: usize = 64;
+
+/// A signature that is to be checked.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Need {
+    Request { key: String, at_ms: u64 },
+    /// Any one of the keys will do.
+    Event { keys: Vec<String>, at_ms: u64 },
+}
+
+impl Need {
+    pub fn is_met_by(&self, key: &ServerKey) -> bool {
+        match self {
+            Self::Request { key: id, at_ms } => {
+                key.id == *id && !key.retired && key.valid_until_ms >= *at_ms
+            }
+            Self::Event { keys, at_ms } => keys.contains(&key.id) && key.valid_until_ms >= *at_ms,
+        }
+    }
+}
+
+pub fn all_met(needs: &[Need], keys: &[ServerKey]) -> bool {
+    needs.iter().all(|need| keys.iter().any(|key| need.is_met_by(key)))
+}
+
+pub fn own_key(identity: &Identity) -> ServerKey {
+    let (id, public) = (identity.key_id().to_string(), identity.public_key().into_inner());
+    ServerKey { id, public, valid_until_ms: u64::MAX, retired: false }
+}
+
+/// The keys in a `/key/v2/server` document, which one of its current keys must have signed.
+pub fn published(
+    server: &ServerName,
+    document: &Raw<ServerSigningKeys>,
+    now_ms: u64,
+) -> Result<Vec<ServerKey>> {
+    let invalid = |why: &str| bad_answer(format!("{server}'s key document {why}"));
+    let listed = document.deserialize().map_err(|_| invalid("is malformed"))?;
+    let mut object: CanonicalJsonObject =
+        serde_json::from_str(document.json().get()).map_err(|_| invalid("is malformed"))?;
+    if listed.server_name != server || !listed.signatures.contains_key(server) {
+        return Err(invalid("is not its own"));
+    }
+    if let Some(CanonicalJsonValue::Object(signatures)) = object.get_mut("signatures") {
+        signatures.retain(|signer, _| signer == server.as_str());
+    }
+    let current = listed.verify_keys.iter().map(|(id, key)| (id.to_string(), key.key.clone()));
+    verify_json(&PublicKeyMap::from([(server.to_string(), current.collect())]), &object)
+        .map_err(|_| invalid("has a wrong signature"))?;
+
+    let current = listed.verify_keys.into_iter();
+    let current = current.map(|(id, key)| (id, key.key, listed.valid_until_ts, false));
+    let old = listed.old_verify_keys.into_iter();
+    let old = old.map(|(id, key)| (id, key.key, key.expired_ts, true));
+    let keys = current.chain(old).map(|(id, public, until, retired)| ServerKey {
+        id: id.to_string(),
+        public: public.into_inner(),
+        valid_until_ms: u64::from(until.0).min(now_ms + LONGEST_TRUST_MS),
+        retired,
+    });
+    Ok(keys.collect())
+}
+
+/// A key that its server no longer lists still vouches for the events that it vouched for.
+pub fn merge(known: &[ServerKey], mut published: Vec<ServerKey>) -> Vec<ServerKey> {
+    for key in known {
+        if !published.iter().any(|listed| listed.id == key.id) {
+            published.push(ServerKey { retired: true, ..key.clone() });
+        }
+    }
+    published.truncate(MAX_KEYS_A_SERVER);
+    published
+}

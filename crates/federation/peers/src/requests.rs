@@ -1,0 +1,142 @@
+//! Signs the requests that we send, and verifies those that we get.
+
+use bytes::{Bytes, BytesMut};
+use halyard_identity::{Identity, canonical};
+use halyard_model::{Error, Result};
+use halyard_protocol::outgoing::Payload;
+use http::{Method, header::AUTHORIZATION};
+use ruma::{
+    OwnedServerName, ServerName, SigningKeyAlgorithm,
+    api::{
+        IncomingResponse, OutgoingBody, OutgoingRequest, federation::authentication::XMatrix,
+        path_builder::SinglePath,
+    },
+    signatures::{KeyPair, verify_canonical_json_bytes},
+};
+use serde_json::json;
+
+use crate::{Limits, Peers, bad_answer, keys::Need, now_ms};
+
+/// A peer may need a while to fetch the parents of what we sent.
+const TRANSACTION: Limits =
+    Limits { time: std::time::Duration::from_secs(90), response_bytes: 1 << 20 };
+
+impl Peers {
+    pub async fn send<R>(&self, server: &ServerName, request: R) -> Result<R::IncomingResponse>
+    where
+        R: OutgoingRequest<PathBuilder = SinglePath>,
+    {
+        self.send_within(server, request, Limits::USUAL).await
+    }
+
+    pub async fn send_within<R>(
+        &self,
+        server: &ServerName,
+        request: R,
+        limits: Limits,
+    ) -> Result<R::IncomingResponse>
+    where
+        R: OutgoingRequest<PathBuilder = SinglePath>,
+    {
+        let (uri, body) = encode(request)?;
+        let request = (R::METHOD, uri.as_str(), body);
+        let response = self.0.transport.exchange(self.identity(), server, request, limits).await?;
+        let (parts, body) = response.into_parts();
+        let response = http::Response::from_parts(parts, &body[..]);
+        R::IncomingResponse::try_from_http_response_inner(response)
+            .map_err(|error| bad_answer(format!("{server}'s answer is malformed: {error}")))
+    }
+
+    /// Payloads are canonical already, so a copy for each destination is all that they cost.
+    pub async fn send_transaction(
+        &self,
+        server: &ServerName,
+        id: u128,
+        payloads: &[Payload],
+    ) -> Result<()> {
+        let list = |pdus: bool| {
+            let chosen = payloads.iter().filter(|each| matches!(each, Payload::Pdu(_)) == pdus);
+            chosen.map(|each| each.json().as_str()).collect::<Vec<_>>().join(",")
+        };
+        let body = format!(
+            r#"{{"edus":[{}],"origin":"{}","origin_server_ts":{},"pdus":[{}]}}"#,
+            list(false),
+            self.identity().server_name,
+            now_ms(),
+            list(true),
+        );
+        let uri = format!("/_matrix/federation/v1/send/{id:x}");
+        let request = (Method::PUT, uri.as_str(), body.into());
+        self.0.transport.exchange(self.identity(), server, request, TRANSACTION).await.map(drop)
+    }
+
+    /// The server that signed `request`.
+    pub async fn verify_request(&self, request: &http::Request<Bytes>) -> Result<OwnedServerName> {
+        let unauthorized = |message: String| Error::refused(401, "M_UNAUTHORIZED", message);
+        let header = request.headers().get(AUTHORIZATION);
+        let header = header.ok_or_else(|| unauthorized("The request is not signed".into()))?;
+        let XMatrix { origin, destination, key, sig, .. } =
+            XMatrix::try_from(header).map_err(|error| unauthorized(error.to_string()))?;
+        let us = &self.identity().server_name;
+        if *us == origin || destination.is_some_and(|destination| destination != *us) {
+            return Err(unauthorized(format!("The request is not from another server to {us}")));
+        }
+        let body = match &request.body()[..] {
+            [] => String::new(),
+            body => canonical(body)?,
+        };
+        let need = Need::Request { key: key.to_string(), at_ms: now_ms() };
+        let keys = self.keys(&origin, std::slice::from_ref(&need)).await?;
+        let key = keys.iter().find(|key| need.is_met_by(key));
+        let key = key.ok_or_else(|| unauthorized(format!("{origin} has no such key in use")))?;
+        let uri = request.uri().path_and_query().map_or("", |uri| uri.as_str());
+        let signed = signed_bytes(&origin, us, request.method(), uri, body.as_bytes());
+        let algorithm = SigningKeyAlgorithm::Ed25519;
+        verify_canonical_json_bytes(&algorithm, &key.public, sig.as_bytes(), &signed)
+            .map_err(|_| unauthorized("The request's signature is wrong".into()))?;
+        // Nobody may be listening.
+        let _ = self.0.heard.send(origin.clone());
+        Ok(origin)
+    }
+}
+
+fn encode<R: OutgoingRequest<PathBuilder = SinglePath>>(request: R) -> Result<(String, Bytes)> {
+    let request = request.try_into_http_request_inner("", ()).map_err(Error::invalid_param)?;
+    let uri = request.uri().to_string();
+    let body: BytesMut =
+        request.into_body().try_into_buf().map_err(|error| Error::bad_json(error.into()))?;
+    Ok((uri, if body.is_empty() { Bytes::new() } else { canonical(&body)?.into() }))
+}
+
+/// The value of a request's `Authorization` header.
+pub fn authorization(
+    identity: &Identity,
+    destination: &ServerName,
+    method: &Method,
+    uri: &str,
+    body: &[u8],
+) -> String {
+    let origin = &identity.server_name;
+    let signature = identity.key_pair().sign(&signed_bytes(origin, destination, method, uri, body));
+    let (key, sig) = (signature.id(), signature.base64());
+    format!(r#"X-Matrix origin="{origin}",destination="{destination}",key="{key}",sig="{sig}""#)
+}
+
+/// The canonical JSON that a request's signature covers. `ruma` would parse the body to build it,
+/// and refuse a whole transaction for one fraction in one to-device message.
+fn signed_bytes(
+    origin: &ServerName,
+    destination: &ServerName,
+    method: &Method,
+    uri: &str,
+    body: &[u8],
+) -> Vec<u8> {
+    let rest = json!({
+        "destination": destination, "method": method.as_str(), "origin": origin, "uri": uri,
+    })
+    .to_string();
+    if body.is_empty() {
+        return rest.into();
+    }
+    [br#"{"content":"#, body, b",", &rest.as_bytes()[1..]].concat()
+}

@@ -1,0 +1,190 @@
+//! Carries one signed request to a server name, within limits of time and size.
+
+use std::{collections::HashMap, error::Error as _, path::Path, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use halyard_identity::Identity;
+use halyard_model::{Error, Result};
+use http::{
+    Method,
+    header::{AUTHORIZATION, CONTENT_TYPE},
+};
+use http_body_util::{BodyExt, LengthLimitError, Limited};
+use reqwest::{Certificate, Client, Url, redirect::Policy};
+use ruma::{OwnedServerName, ServerName};
+use serde::Deserialize;
+
+use crate::{
+    PeerSettings, SetupError,
+    address::{Guard, permits},
+    discovery::Discovery,
+    dns::{Dns, FEDERATION_PORT, Resolver},
+    requests::authorization,
+};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_REDIRECTS: usize = 5;
+
+/// What one exchange may cost.
+#[derive(Clone, Copy)]
+pub struct Limits {
+    pub time: Duration,
+    pub response_bytes: usize,
+}
+
+impl Limits {
+    pub const USUAL: Self = Self { time: Duration::from_secs(30), response_bytes: 16 << 20 };
+    /// For a room's whole state.
+    pub const BULK: Self = Self { time: Duration::from_secs(180), response_bytes: 256 << 20 };
+}
+
+pub struct Transport {
+    listed: HashMap<OwnedServerName, Url>,
+    /// For the operator's URLs, which the guard does not apply to.
+    trusting: Client,
+    by_port: Client,
+    by_service: Client,
+    discovery: Discovery,
+    guard: Guard,
+}
+
+impl Transport {
+    pub fn new(
+        settings: &PeerSettings,
+        dns: Arc<dyn Dns>,
+        guard: Guard,
+    ) -> Result<Self, SetupError> {
+        let authorities = settings.private_ca.as_deref().map(read_authorities).transpose()?;
+        let client = || {
+            Client::builder()
+                .user_agent(concat!("Halyard/", env!("CARGO_PKG_VERSION")))
+                .tls_certs_merge(authorities.clone().unwrap_or_default())
+                .connect_timeout(CONNECT_TIMEOUT)
+                .redirect(Policy::none())
+                // A proxy would resolve names itself, out of the guard's sight.
+                .no_proxy()
+        };
+        let guarded = |by_service| {
+            client().https_only(true).dns_resolver(Resolver { dns: dns.clone(), guard, by_service })
+        };
+        let redirects = Policy::custom(move |attempt| {
+            if attempt.previous().len() <= MAX_REDIRECTS && permits(guard, attempt.url()) {
+                attempt.follow()
+            } else {
+                attempt.stop()
+            }
+        });
+        let listed = settings.peers.iter().map(|(name, url)| {
+            let url = Url::parse(url).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
+            Ok((name.clone(), url.ok_or_else(|| SetupError::PeerUrl(name.clone()))?))
+        });
+        Ok(Self {
+            listed: listed.collect::<Result<_, SetupError>>()?,
+            trusting: client().build()?,
+            by_port: guarded(false).build()?,
+            by_service: guarded(true).build()?,
+            discovery: Discovery::new(guarded(false).redirect(redirects).build()?, guard),
+            guard,
+        })
+    }
+
+    async fn route(&self, server: &ServerName) -> Result<(&Client, Url)> {
+        if let Some(url) = self.listed.get(server) {
+            return Ok((&self.trusting, url.clone()));
+        }
+        let host = self.discovery.delegate(server).await;
+        let (client, url) = match host.port() {
+            Some(_) => (&self.by_port, format!("https://{host}")),
+            None if host.is_ip_literal() => {
+                (&self.by_port, format!("https://{host}:{FEDERATION_PORT}"))
+            }
+            None => (&self.by_service, format!("https://{host}")),
+        };
+        let url = Url::parse(&url).ok().filter(|url| permits(self.guard, url));
+        let unlisted = || Error::forbidden(format!("{server} has no public address"));
+        Ok((client, url.ok_or_else(unlisted)?))
+    }
+
+    /// `body` is canonical JSON, or empty. Only a successful response is returned.
+    pub async fn exchange(
+        &self,
+        identity: &Identity,
+        server: &ServerName,
+        (method, uri, body): (Method, &str, Bytes),
+        limits: Limits,
+    ) -> Result<http::Response<Bytes>> {
+        let (client, base) = self.route(server).await?;
+        let url = Url::parse(&format!("{}{uri}", base.as_str().trim_end_matches('/')))
+            .map_err(Error::invalid_param)?;
+        // Sign the path as the URL parser spells it, less the prefix that a proxy takes off.
+        let uri = url[url::Position::BeforePath..].strip_prefix(base.path().trim_end_matches('/'));
+        let uri = uri.ok_or_else(|| Error::invalid_param("an id may not be a relative path"))?;
+        let signature = authorization(identity, server, &method, uri, &body);
+        let mut request = client.request(method, url).header(AUTHORIZATION, signature);
+        if !body.is_empty() {
+            request = request.header(CONTENT_TYPE, "application/json").body(body);
+        }
+        let response = request.timeout(limits.time).send().await.map_err(|error| {
+            let causes = std::iter::successors(error.source(), |&cause| cause.source());
+            let cause = causes.last().map_or("no answer".to_owned(), ToString::to_string);
+            Error::unavailable(format!("cannot reach {server}: {cause}"))
+        })?;
+        let response = read_body(response, limits.response_bytes).await?;
+        if response.status().is_success() { Ok(response) } else { Err(failure(server, &response)) }
+    }
+}
+
+fn read_authorities(path: &Path) -> Result<Vec<Certificate>, SetupError> {
+    let failed = |cause: String| SetupError::PrivateCa(path.to_owned(), cause);
+    let pem = std::fs::read(path).map_err(|error| failed(error.to_string()))?;
+    let found = Certificate::from_pem_bundle(&pem).ok().filter(|found| !found.is_empty());
+    found.ok_or_else(|| failed("it holds no PEM certificate".into()))
+}
+
+pub async fn read_body(response: reqwest::Response, limit: usize) -> Result<http::Response<Bytes>> {
+    let (parts, body) = http::Response::from(response).into_parts();
+    match Limited::new(body, limit).collect().await {
+        Ok(body) => Ok(http::Response::from_parts(parts, body.to_bytes())),
+        Err(error) if error.is::<LengthLimitError>() => {
+            Err(bad_answer(format!("a remote server's answer is over {limit} bytes")))
+        }
+        Err(_) => Err(Error::unavailable("a remote server's answer was cut short")),
+    }
+}
+
+/// Another server answered, but not as the spec says.
+pub fn bad_answer(message: impl ToString) -> Error {
+    Error::refused(502, "M_UNKNOWN", message)
+}
+
+/// The result may be shown to one of our clients, so the remote server cannot choose a status or
+/// a code that would log the client out.
+fn failure(server: &ServerName, response: &http::Response<Bytes>) -> Error {
+    #[derive(Default, Deserialize)]
+    #[serde(default)]
+    struct Body {
+        errcode: String,
+        error: String,
+    }
+
+    let body: Body = serde_json::from_slice(response.body()).unwrap_or_default();
+    let status = response.status().as_u16();
+    let said: String = body.error.chars().take(200).collect();
+    let message = format!("{server} answered {status}: {said}");
+    let code = match body.errcode.as_str() {
+        code @ ("M_FORBIDDEN"
+        | "M_NOT_FOUND"
+        | "M_UNRECOGNIZED"
+        | "M_INCOMPATIBLE_ROOM_VERSION"
+        | "M_UNSUPPORTED_ROOM_VERSION"
+        | "M_UNABLE_TO_AUTHORISE_JOIN"
+        | "M_UNABLE_TO_GRANT_JOIN") => code,
+        _ => "M_UNKNOWN",
+    };
+    match status {
+        // A 401 usually means that the server could not fetch our key just now.
+        401 | 408 | 429 | 502..=504 => Error::Unavailable(message),
+        400 | 403 | 404 | 413 => Error::refused(status, code, message),
+        _ => bad_answer(message),
+    }
+}
