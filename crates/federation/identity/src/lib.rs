@@ -102,11 +102,11 @@ pub fn named(event: &CanonicalJsonObject, rules: &RoomVersionRules) -> Result<Si
 }
 
 /// JSON in the form that signatures cover. Unlike an event, it may hold fractions.
-pub fn canonical(json: &[u8]) -> Result<String> {
+pub fn canonical(json: &[u8]) -> Result<Json> {
     let mut value: serde_json::Value =
         serde_json::from_slice(json).map_err(|error| Error::refused(400, "M_NOT_JSON", error))?;
     value.sort_all_objects();
-    Ok(serde_json::to_string(&value).expect("a value has a JSON form"))
+    Ok(Json::of(&value))
 }
 
 fn refusal(error: JsonError) -> Error {

@@ -81,16 +81,13 @@ impl Peers {
         if *us == origin || destination.is_some_and(|destination| destination != *us) {
             return Err(unauthorized(format!("The request is not from another server to {us}")));
         }
-        let body = match &request.body()[..] {
-            [] => String::new(),
-            body => canonical(body)?,
-        };
+        let body = canonical_body(request.body())?;
         let need = Need::Request { key: key.to_string(), at_ms: now_ms() };
         let keys = self.keys(&origin, std::slice::from_ref(&need)).await?;
         let key = keys.iter().find(|key| need.is_met_by(key));
         let key = key.ok_or_else(|| unauthorized(format!("{origin} has no such key in use")))?;
         let uri = request.uri().path_and_query().map_or("", |uri| uri.as_str());
-        let signed = signed_bytes(&origin, us, request.method(), uri, body.as_bytes());
+        let signed = signed_bytes(&origin, us, request.method(), uri, &body);
         let algorithm = SigningKeyAlgorithm::Ed25519;
         verify_canonical_json_bytes(&algorithm, &key.public, sig.as_bytes(), &signed)
             .map_err(|_| unauthorized("The request's signature is wrong".into()))?;
@@ -105,7 +102,14 @@ fn encode<R: OutgoingRequest<PathBuilder = SinglePath>>(request: R) -> Result<(S
     let uri = request.uri().to_string();
     let body: BytesMut =
         request.into_body().try_into_buf().map_err(|error| Error::bad_json(error.into()))?;
-    Ok((uri, if body.is_empty() { Bytes::new() } else { canonical(&body)?.into() }))
+    Ok((uri, canonical_body(&body)?))
+}
+
+fn canonical_body(body: &[u8]) -> Result<Bytes> {
+    if body.is_empty() {
+        return Ok(Bytes::new());
+    }
+    Ok(Bytes::copy_from_slice(canonical(body)?.as_str().as_bytes()))
 }
 
 /// The value of a request's `Authorization` header.

@@ -1,1 +1,21 @@
-//! Durable queues of what other homeservers are owed.
+//! A partition's durable queue of what other homeservers are owed, and its notes about them.
+//!
+//! What a commit owes is written by that commit, so a crash can lose neither without the other.
+
+mod queue;
+mod servers;
+
+use halyard_partition::Builder;
+pub use queue::{send_edu, send_pdus};
+
+pub fn register(builder: &mut Builder) {
+    builder
+        .command(queue::queue_edu)
+        .query(queue::read_queue)
+        .query(queue::read_progress)
+        .slow_command(queue::save_progress)
+        .command(servers::save_keys)
+        .query(servers::read_keys)
+        .command(servers::mark_joining)
+        .query(servers::read_joining);
+}

@@ -1,0 +1,115 @@
+//! The queue: one row a commit, however many servers it goes to, and one cursor a server.
+//!
+//! A row is deleted once every server that it names has a cursor at or past it.
+
+use std::{collections::HashMap, ops::Bound};
+
+use halyard_identity::canonical;
+use halyard_model::{CommitNo, Json, Result};
+use halyard_partition::{THIS_COMMIT, Table, Txn, View};
+use halyard_protocol::outgoing::{
+    Addressees, Parcel, Payload, Progress, QueueCursor, QueueEdu, QueuePage, ReadProgress,
+    ReadQueue, SaveProgress, Slots,
+};
+use ruma::{MilliSecondsSinceUnixEpoch, OwnedServerName};
+
+const QUEUE: Table<(CommitNo,), Vec<Parcel>> = Table::new(176);
+/// By slot and destination.
+const CURSORS: Table<(u8, OwnedServerName), QueueCursor> = Table::new(177);
+/// For each slot, how far its cursors account for the queue.
+const SCANNED: Table<u8, CommitNo> = Table::new(178);
+
+const ROWS_A_PAGE: usize = 2048;
+const BYTES_A_PAGE: usize = 256 << 10;
+
+/// Queues signed events, in canonical JSON. `destinations` does not hold our own name.
+pub fn send_pdus(txn: &mut Txn, destinations: Vec<OwnedServerName>, pdus: Vec<Json>) {
+    push(txn, destinations, pdus.into_iter().map(Payload::Pdu).collect());
+}
+
+/// Queues `{"edu_type": .., "content": ..}`. It is refused if it nests too deeply to be signed.
+pub fn send_edu(txn: &mut Txn, destinations: Vec<OwnedServerName>, edu: &Json) -> Result<()> {
+    if !destinations.is_empty() {
+        push(txn, destinations, vec![Payload::Edu(canonical(edu.as_str().as_bytes())?)]);
+    }
+    Ok(())
+}
+
+fn push(txn: &mut Txn, destinations: Vec<OwnedServerName>, payloads: Vec<Payload>) {
+    if destinations.is_empty() || payloads.is_empty() {
+        return;
+    }
+    let mut parcels = QUEUE.get(txn, (THIS_COMMIT,)).unwrap_or_default();
+    let queued_at_ms = MilliSecondsSinceUnixEpoch::now().0.into();
+    parcels.push(Parcel { destinations, payloads, queued_at_ms });
+    QUEUE.put(txn, (THIS_COMMIT,), &parcels);
+    txn.mark_outgoing();
+}
+
+pub fn queue_edu(txn: &mut Txn, queue: QueueEdu) -> Result<()> {
+    send_edu(txn, queue.destinations, &queue.edu)
+}
+
+pub fn read_queue(view: &View, read: ReadQueue) -> Result<QueuePage> {
+    let mut page = QueuePage { rows: Vec::new(), upto: view.upto().max(read.after) };
+    if page.upto == read.after {
+        return Ok(page);
+    }
+    let range = (Bound::Excluded((read.after,)), Bound::Included((page.upto,)));
+    let mut bytes = 0;
+    for (count, row) in (1..).zip(QUEUE.range(view, range)) {
+        let mut parcels = row.value;
+        parcels.retain_mut(|parcel| {
+            parcel.destinations.retain(|destination| match &read.addressed_to {
+                Addressees::Slots(slots) => slots.serves(destination),
+                Addressees::One(server) => server == destination,
+            });
+            !parcel.destinations.is_empty()
+        });
+        let payloads = parcels.iter().flat_map(|parcel| &parcel.payloads);
+        bytes += payloads.map(|payload| payload.json().as_str().len()).sum::<usize>();
+        if !parcels.is_empty() {
+            page.rows.push((row.key.0, parcels));
+        }
+        if count == ROWS_A_PAGE || bytes >= BYTES_A_PAGE {
+            page.upto = row.key.0;
+            break;
+        }
+    }
+    Ok(page)
+}
+
+pub fn read_progress(view: &View, read: ReadProgress) -> Result<Progress> {
+    let scanned = read.slots.iter().map(|slot| SCANNED.get(view, slot).unwrap_or_default()).min();
+    let cursors = read.slots.iter().flat_map(|slot| CURSORS.scan(view, (slot,)));
+    let cursors = cursors.map(|row| (row.key.1, row.value)).collect();
+    Ok(Progress { scanned: scanned.unwrap_or_default(), cursors })
+}
+
+pub fn save_progress(txn: &mut Txn, save: SaveProgress) -> Result<()> {
+    for (server, cursor) in &save.progress.cursors {
+        let key = (Slots::of(server), server);
+        let old = CURSORS.get(txn, key).unwrap_or_default();
+        let delivered = old.delivered.max(cursor.delivered);
+        CURSORS.put(txn, key, &QueueCursor { delivered, newest: old.newest.max(cursor.newest) });
+    }
+    for slot in save.slots.iter() {
+        if SCANNED.get(txn, slot).unwrap_or_default() < save.progress.scanned {
+            SCANNED.put(txn, slot, &save.progress.scanned);
+        }
+    }
+    let mut delivered = HashMap::new();
+    for commit in save.passed {
+        let Some(parcels) = QUEUE.get(txn, (commit,)) else { continue };
+        let done = parcels.into_iter().flat_map(|parcel| parcel.destinations).all(|server| {
+            let cursor = delivered.entry(server).or_insert_with_key(|server| {
+                CURSORS.get(txn, (Slots::of(server), server)).unwrap_or_default().delivered
+            });
+            *cursor >= commit
+        });
+        if done {
+            QUEUE.delete(txn, (commit,));
+        }
+    }
+    Ok(())
+}
