@@ -179,8 +179,9 @@ fn parse(raw: &RawValue, room: &RoomId, rules: &RoomVersionRules) -> Result<Unve
     if !in_room {
         return Err(malformed(format!("the event is not in {room}")));
     }
-    let signers = signatures::required_server_signatures_to_verify_event(&object, &rules.signatures)
-        .map_err(|error| malformed(error.to_string()))?;
+    let signers =
+        signatures::required_server_signatures_to_verify_event(&object, &rules.signatures)
+            .map_err(|error| malformed(error.to_string()))?;
     let needs = signers.into_iter().map(|server| {
         let keys = fields.signatures.remove(server.as_str()).unwrap_or_default();
         if keys.is_empty() {

@@ -5,9 +5,8 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use futures::future::BoxFuture;
-use halyard_cluster::Cluster;
 use halyard_model::{Error, Result};
-use halyard_protocol::outgoing::{ReadServerKeys, SaveServerKeys, ServerKey};
+use halyard_protocol::outgoing::ServerKey;
 use quick_cache::sync::Cache;
 use ruma::{OwnedServerName, ServerName, api::federation::discovery::get_server_keys};
 use tokio::time::Instant;
@@ -30,19 +29,6 @@ const PATIENCE: Duration = Duration::from_secs(120);
 pub trait KeyArchive: Send + Sync + 'static {
     fn load(&self, server: OwnedServerName) -> BoxFuture<'_, Result<Vec<ServerKey>>>;
     fn save(&self, server: OwnedServerName, keys: Vec<ServerKey>) -> BoxFuture<'_, Result<()>>;
-}
-
-impl KeyArchive for Cluster {
-    fn load(&self, server: OwnedServerName) -> BoxFuture<'_, Result<Vec<ServerKey>>> {
-        Box::pin(async {
-            let frontier = self.frontier().await?;
-            self.read(&frontier, ReadServerKeys { server }).await
-        })
-    }
-
-    fn save(&self, server: OwnedServerName, keys: Vec<ServerKey>) -> BoxFuture<'_, Result<()>> {
-        Box::pin(self.write(SaveServerKeys { server, keys }))
-    }
 }
 
 pub struct Keyring {

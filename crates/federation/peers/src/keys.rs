@@ -19,9 +19,15 @@ const MAX_KEYS_A_SERVER: usize = 64;
 /// A signature that is to be checked.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Need {
-    Request { key: String, at_ms: u64 },
+    Request {
+        key: String,
+        at_ms: u64,
+    },
     /// Any one of the keys will do.
-    Event { keys: Vec<String>, at_ms: u64 },
+    Event {
+        keys: Vec<String>,
+        at_ms: u64,
+    },
 }
 
 impl Need {
