@@ -1,1 +1,21 @@
 //! How a node reaches the log and the partitions.
+//!
+//! [`Cluster`] makes requests and [`Feed`] follows the log. Both hide failover: they find the
+//! node that can answer, and give up with `Unavailable` only after several seconds.
+
+pub mod admin;
+mod batcher;
+mod bodies;
+pub mod calls;
+mod cluster;
+mod feed;
+mod links;
+mod route;
+mod tail;
+mod topology;
+
+pub use batcher::Batcher;
+pub use calls::Appended;
+pub use cluster::Cluster;
+pub use feed::{Batch, Feed, Subscription, Update};
+pub use tail::Tail;

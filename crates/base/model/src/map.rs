@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::PartitionId;
 
@@ -22,6 +23,7 @@ pub struct ClusterMap {
     pub nodes: BTreeMap<String, Node>,
     /// One entry for each partition. The number of them never changes.
     pub partitions: Vec<Placement>,
+    pub log: Placement,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,11 +38,45 @@ pub struct Node {
     pub draining: bool,
 }
 
-/// Where a partition should be. Its Raft group moves towards this.
+/// Where a Raft group should be. The group moves towards this.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
     /// Node names, with the preferred leader first.
     pub replicas: Vec<String>,
+    /// Nodes that keep their copy until the group reports that it has moved off them.
+    pub leaving: Vec<String>,
+    /// `replicas` changed, and the group has not yet reported them as its voters.
+    pub moving: bool,
+    /// The group's first members. Any other node waits to be added to it.
+    pub founders: Vec<String>,
+}
+
+impl Node {
+    pub fn new(address: impl Into<String>, roles: impl IntoIterator<Item = Role>) -> Self {
+        let (address, roles) = (address.into(), roles.into_iter().collect());
+        Self { address, roles, client_url: None, live: true, draining: false }
+    }
+
+    /// Whether it should be given work of this role.
+    pub fn serves(&self, role: Role) -> bool {
+        self.live && !self.draining && self.roles.contains(&role)
+    }
+}
+
+impl Placement {
+    pub fn founded_by(replicas: Vec<String>) -> Self {
+        Self { founders: replicas.clone(), replicas, ..Self::default() }
+    }
+
+    /// Every node that should have a copy now. Any other node may delete its own.
+    pub fn holders(&self) -> impl Iterator<Item = &String> {
+        self.replicas.iter().chain(&self.leaving)
+    }
+}
+
+/// How strongly `key` is drawn to `node`, for rendezvous hashing.
+pub fn affinity(node: &str, key: &str) -> u64 {
+    xxh3_64_with_seed(key.as_bytes(), xxh3_64(node.as_bytes()))
 }
 
 impl ClusterMap {
@@ -50,5 +86,14 @@ impl ClusterMap {
 
     pub fn partition_ids(&self) -> impl Iterator<Item = PartitionId> + use<> {
         (0..self.partitions.len() as u16).map(PartitionId)
+    }
+
+    /// The node of this role that `key` belongs to. When a node comes or goes, only its own keys
+    /// move. Two nodes can disagree for a moment, so ownership must never be needed for safety.
+    pub fn owner_among(&self, role: Role, key: &str) -> Option<(&str, &Node)> {
+        let serving = self.nodes.iter().filter(|(_, node)| node.serves(role));
+        serving
+            .map(|(name, node)| (name.as_str(), node))
+            .max_by_key(|(name, _)| affinity(name, key))
     }
 }

@@ -1,0 +1,42 @@
+//! An operator's view of the cluster, and the changes that an operator can ask for.
+
+use std::sync::Arc;
+
+use halyard_model::{Frontier, Result};
+use halyard_protocol::Declined;
+use halyard_wire::{Message, Network};
+use serde::{Deserialize, Serialize};
+
+use crate::route::{Route, Search};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    Status,
+    /// Moves the node's replicas, shards and readers to others.
+    Drain(String),
+    /// Takes back a drain.
+    Undrain(String),
+    /// Forgets a node that has stopped and holds no replica.
+    Remove(String),
+}
+
+impl Message for Request {
+    const NAME: &'static str = "log.Admin";
+    type Reply = Result<Status, Declined>;
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    /// Holds the map, and how far each partition has been ordered.
+    pub frontier: Arc<Frontier>,
+    pub log_leader: String,
+    /// For each partition, the node that last reported leading it.
+    pub partition_leaders: Vec<Option<String>>,
+}
+
+/// Puts `request` to the log's leader, and returns the status after it. The caller need not be a
+/// node of the cluster, only know its secret.
+pub async fn ask(network: &Network, log_addresses: &[String], request: Request) -> Result<Status> {
+    let search = Search::for_leader("the log");
+    Route::default().ask(network, search, || log_addresses.to_vec(), request).await
+}

@@ -1,0 +1,100 @@
+//! Fetches commits' bodies.
+//!
+//! Small bodies come straight from a replica, with concurrent requests for one partition merged.
+//! Large ones come compressed through a relay, in the bulk lane and outside any batch, so that
+//! they neither hold up small ones nor leave a store once for every worker.
+
+use std::{
+    collections::BTreeMap,
+    io::{Read, Write},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use flate2::{Compression, read::DeflateDecoder, write::DeflateEncoder};
+use halyard_model::{Commit, CommitNo, Error, PartitionId, Result};
+use halyard_protocol::{FetchBodies, FetchLargeBody};
+use itertools::Itertools;
+use tokio::task::spawn_blocking;
+
+use crate::{Batcher, calls::FetchPackedBody, links::Links};
+
+const BODIES_PER_FETCH: usize = 256;
+const FETCHES_IN_FLIGHT: usize = 2;
+
+/// `None` stands for a large body.
+type Fetched = Arc<BTreeMap<CommitNo, Option<Commit>>>;
+
+pub struct Bodies {
+    links: Arc<Links>,
+    partitions: Vec<Batcher<Vec<CommitNo>, Fetched>>,
+}
+
+impl Bodies {
+    pub fn start(links: Arc<Links>) -> Self {
+        let batcher = |partition| {
+            let owned = links.clone();
+            Batcher::start(&links.network, FETCHES_IN_FLIGHT, BODIES_PER_FETCH, move |commits| {
+                fetch_small(owned.clone(), partition, commits)
+            })
+        };
+        let partitions = links.map.borrow().partition_ids().map(batcher).collect();
+        Self { links, partitions }
+    }
+
+    pub async fn get_small(
+        &self,
+        partition: PartitionId,
+        commits: Vec<CommitNo>,
+    ) -> Result<Vec<Option<Commit>>> {
+        let fetched = self.partitions[usize::from(partition.0)].submit(commits.clone()).await?;
+        Ok(commits.iter().map(|commit| fetched[commit].clone()).collect())
+    }
+
+    pub async fn get_large(&self, partition: PartitionId, commit: CommitNo) -> Result<Commit> {
+        match self.links.ask_relay(FetchPackedBody { partition, commit }).await {
+            Some(packed) => off_thread(move || unpack(&packed)).await,
+            None => self.links.ask_replica(partition, FetchLargeBody { partition, commit }).await,
+        }
+    }
+
+    pub async fn get_packed(&self, partition: PartitionId, commit: CommitNo) -> Result<Bytes> {
+        if let Some(packed) = self.links.ask_relay(FetchPackedBody { partition, commit }).await {
+            return Ok(packed);
+        }
+        let body = self.links.ask_replica(partition, FetchLargeBody { partition, commit }).await?;
+        off_thread(move || pack(&body)).await
+    }
+}
+
+async fn fetch_small(
+    links: Arc<Links>,
+    partition: PartitionId,
+    wanted: Vec<Vec<CommitNo>>,
+) -> Result<Fetched> {
+    let wanted: Vec<_> = wanted.into_iter().flatten().sorted().dedup().collect();
+    let mut fetched = BTreeMap::new();
+    for commits in wanted.chunks(BODIES_PER_FETCH) {
+        let fetch = FetchBodies { partition, commits: commits.to_vec() };
+        fetched.extend(commits.iter().copied().zip_eq(links.ask_replica(partition, fetch).await?));
+    }
+    Ok(Arc::new(fetched))
+}
+
+async fn off_thread<T: Send + 'static>(
+    work: impl FnOnce() -> std::io::Result<T> + Send + 'static,
+) -> Result<T> {
+    spawn_blocking(work).await.map_err(Error::unavailable)?.map_err(Error::unavailable)
+}
+
+fn pack(body: &Commit) -> std::io::Result<Bytes> {
+    let mut encoder = DeflateEncoder::new(Vec::new(), Compression::fast());
+    encoder.write_all(&postcard::to_stdvec(body).map_err(std::io::Error::other)?)?;
+    Ok(encoder.finish()?.into())
+}
+
+fn unpack(packed: &[u8]) -> std::io::Result<Commit> {
+    let mut encoded = Vec::new();
+    DeflateDecoder::new(packed).read_to_end(&mut encoded)?;
+    postcard::from_bytes(&encoded).map_err(std::io::Error::other)
+}

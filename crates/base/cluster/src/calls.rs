@@ -1,0 +1,114 @@
+//! The calls that the log serves. A relay serves the same ones, so a caller need not know which
+//! of the two it has reached.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use halyard_model::{
+    ClusterMap, CommitNo, Epoch, Frontier, Node, Ordered, PartitionId, Position, Record,
+};
+use halyard_protocol::Declined;
+use halyard_wire::{Lane, Message};
+use serde::{Deserialize, Serialize};
+
+/// Records that the log ordered in one step. Readers only ever stand between runs.
+pub type Run = Arc<[Record]>;
+
+/// A position, and the history that it belongs to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    pub epoch: Epoch,
+    pub position: Position,
+}
+
+impl From<&Frontier> for Mark {
+    fn from(frontier: &Frontier) -> Self {
+        Self { epoch: frontier.epoch, position: frontier.position }
+    }
+}
+
+/// Orders the records. One that is not its partition's next commit is left out.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Append(pub Vec<Record>);
+
+impl Message for Append {
+    const NAME: &'static str = "log.Append";
+    type Reply = Result<Arc<Appended>, Declined>;
+}
+
+/// The log just after an append.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Appended {
+    pub position: Position,
+    /// Every partition that the append named, whether or not its records were taken.
+    pub partitions: BTreeMap<PartitionId, Arc<Ordered>>,
+}
+
+/// Asks for a position at or after everything that was ordered before the call.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fence;
+
+impl Message for Fence {
+    const NAME: &'static str = "log.Fence";
+    type Reply = Result<Mark, Declined>;
+}
+
+/// A [`Fence`] that brings the log's whole state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetFrontier;
+
+impl Message for GetFrontier {
+    const NAME: &'static str = "log.GetFrontier";
+    type Reply = Result<Arc<Frontier>, Declined>;
+}
+
+/// Waits for records after a mark.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Follow(pub Mark);
+
+impl Message for Follow {
+    const NAME: &'static str = "log.Follow";
+    type Reply = Result<Followed, Declined>;
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Followed {
+    /// No runs at all is a beat: a quorum has just confirmed that there is nothing new.
+    Runs(Vec<Run>),
+    /// The log no longer has what follows the mark.
+    Trimmed,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub reports: Vec<Report>,
+    pub map_version: u64,
+}
+
+impl Message for Heartbeat {
+    const NAME: &'static str = "log.Heartbeat";
+    /// The map, if it is newer than the caller's.
+    type Reply = Result<Option<Arc<ClusterMap>>, Declined>;
+}
+
+/// What one node says about itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub name: String,
+    pub node: Node,
+    /// The partitions that it leads, each with the names of its voters.
+    pub leading: BTreeMap<PartitionId, Vec<String>>,
+}
+
+/// Asks a relay for a large body, which it fetches and compresses once for all who want it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchPackedBody {
+    pub partition: PartitionId,
+    pub commit: CommitNo,
+}
+
+impl Message for FetchPackedBody {
+    const NAME: &'static str = "relay.FetchPackedBody";
+    const LANE: Lane = Lane::Bulk;
+    type Reply = Result<Bytes, Declined>;
+}

@@ -1,0 +1,196 @@
+//! Follows the log, and knows whether it is still in touch with it.
+//!
+//! Subscribers see every record once and in order, or an explicit [`Update::Restart`].
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use halyard_model::{Error, Frontier, Position, Record, Result};
+use parking_lot::Mutex;
+use tokio::{sync::watch, time::timeout};
+
+use crate::{
+    Batcher, Cluster, Tail,
+    calls::{Follow, Followed, Mark},
+};
+
+/// A feed that has had neither records nor a beat for this long is stalled.
+const STALLED_AFTER: Duration = Duration::from_millis(1500);
+/// How long a request waits for a feed that is moving, but behind.
+const CATCH_UP_LIMIT: Duration = Duration::from_secs(5);
+
+#[derive(Clone)]
+pub struct Feed(Arc<Shared>);
+
+struct Shared {
+    tail: Tail,
+    last_progress: Mutex<Instant>,
+    stalled: watch::Sender<bool>,
+    fresh: Batcher<(), Arc<Frontier>>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Update {
+    Batch(Batch),
+    /// Records were missed, or the epoch changed. Whatever was built from earlier ones is stale.
+    Restart(Arc<Frontier>),
+}
+
+#[derive(Clone, Debug)]
+pub struct Batch {
+    /// Never empty. The last has the position of `frontier_after`.
+    pub records: Vec<Record>,
+    pub frontier_after: Arc<Frontier>,
+}
+
+impl Batch {
+    pub fn positioned(&self) -> impl Iterator<Item = (Position, &Record)> {
+        let first = self.frontier_after.position.0 + 1 - self.records.len() as u64;
+        (first..).map(Position).zip(&self.records)
+    }
+}
+
+/// A reader's place in the feed. It holds nothing back: a slow reader gets a restart.
+pub struct Subscription {
+    tail: Tail,
+    frontier: Arc<Frontier>,
+}
+
+impl Subscription {
+    /// Where the next update starts from.
+    pub fn frontier(&self) -> &Arc<Frontier> {
+        &self.frontier
+    }
+
+    /// Everything since the last update. Safe to cancel.
+    pub async fn next(&mut self) -> Update {
+        let (frontier, runs) = self.tail.after(Mark::from(&*self.frontier)).await;
+        self.frontier = frontier.clone();
+        match runs {
+            Some(runs) => Update::Batch(Batch { records: runs.concat(), frontier_after: frontier }),
+            None => Update::Restart(frontier),
+        }
+    }
+}
+
+impl Feed {
+    /// Waits for the log's present state, and follows it from there until the network closes.
+    pub async fn start(cluster: Cluster) -> Self {
+        let tail = Tail::new(first_frontier(&cluster).await);
+        let stalled = watch::Sender::new(false);
+        let fresh = Batcher::start(cluster.network(), 2, usize::MAX, {
+            let (cluster, tail, stalled) = (cluster.clone(), tail.clone(), stalled.clone());
+            move |_| fence_and_reach(cluster.clone(), tail.clone(), stalled.subscribe())
+        });
+        let last_progress = Mutex::new(Instant::now());
+        let feed = Self(Arc::new(Shared { tail, last_progress, stalled, fresh }));
+        cluster.network().spawn(feed.clone().follow(cluster.clone()));
+        feed
+    }
+
+    pub fn current(&self) -> Arc<Frontier> {
+        self.0.tail.frontier()
+    }
+
+    /// A frontier that includes everything ordered before this call. Concurrent calls share one
+    /// fence. It waits out an election, and fails once the feed is stalled.
+    pub async fn fresh(&self) -> Result<Arc<Frontier>> {
+        self.0.fresh.submit(()).await
+    }
+
+    pub fn subscribe(&self) -> Subscription {
+        Subscription { tail: self.0.tail.clone(), frontier: self.current() }
+    }
+
+    /// When records or a beat last arrived.
+    pub fn last_progress(&self) -> Instant {
+        *self.0.last_progress.lock()
+    }
+
+    /// Whether this node has lost touch with the log, and so must not say "nothing changed".
+    pub fn is_stalled(&self) -> bool {
+        self.last_progress().elapsed() >= STALLED_AFTER
+    }
+
+    pub fn watch_stalled(&self) -> watch::Receiver<bool> {
+        self.0.stalled.subscribe()
+    }
+
+    pub fn tail(&self) -> &Tail {
+        &self.0.tail
+    }
+
+    async fn follow(self, cluster: Cluster) {
+        loop {
+            let mut step = std::pin::pin!(self.step_until_progress(&cluster));
+            if timeout(STALLED_AFTER, &mut step).await.is_err() {
+                tracing::warn!("out of touch with the log; refusing requests until it is back");
+                metrics::counter!("halyard_feed_stalls_total").increment(1);
+                self.0.stalled.send_replace(true);
+                step.await;
+                tracing::info!("in touch with the log again");
+            }
+            *self.0.last_progress.lock() = Instant::now();
+            self.0.stalled.send_if_modified(std::mem::take);
+        }
+    }
+
+    async fn step_until_progress(&self, cluster: &Cluster) {
+        while let Err(error) = self.step(cluster).await {
+            tracing::warn!(%error, "cannot follow the log");
+            tokio::time::sleep(STALLED_AFTER / 10).await;
+        }
+        let frontier = self.current();
+        cluster.links().adopt(&frontier.map);
+        metrics::gauge!("halyard_feed_position").set(frontier.position.0 as f64);
+    }
+
+    async fn step(&self, cluster: &Cluster) -> Result<()> {
+        let (tail, mut frontier) = (&self.0.tail, self.current());
+        match cluster.links().ask_log(Follow(Mark::from(&*frontier))).await? {
+            Followed::Runs(runs) if runs.is_empty() => tail.beat(),
+            Followed::Runs(runs) => {
+                let advancing = Arc::make_mut(&mut frontier);
+                runs.iter().flat_map(|run| &run[..]).for_each(|record| advancing.advance(record));
+                tail.extend(runs, frontier);
+            }
+            Followed::Trimmed => {
+                tail.restart(cluster.frontier().await?);
+                tracing::warn!(from = %frontier.position, "fell behind the log's tail; reloading");
+                metrics::counter!("halyard_feed_restarts_total").increment(1);
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn first_frontier(cluster: &Cluster) -> Arc<Frontier> {
+    loop {
+        match cluster.frontier().await {
+            Ok(frontier) => return frontier,
+            Err(error) => tracing::warn!(%error, "waiting for the log"),
+        }
+        tokio::time::sleep(STALLED_AFTER / 10).await;
+    }
+}
+
+async fn fence_and_reach(
+    cluster: Cluster,
+    tail: Tail,
+    mut stalled: watch::Receiver<bool>,
+) -> Result<Arc<Frontier>> {
+    let reach = async {
+        let mark = cluster.fence_mark().await?;
+        let reached = timeout(CATCH_UP_LIMIT, tail.reach(mark)).await;
+        reached.map_err(|_| Error::unavailable("this node is too far behind the log"))
+    };
+    tokio::select! {
+        biased;
+        _ = stalled.wait_for(|stalled| *stalled) => {
+            Err(Error::unavailable("this node is out of touch with the log"))
+        }
+        reached = reach => reached,
+    }
+}

@@ -1,0 +1,115 @@
+//! This node's copy of the map, and its routes to the log and to each partition.
+
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use halyard_model::{ClusterMap, Error, Node, PartitionId, Result};
+use halyard_wire::Network;
+use parking_lot::RwLock;
+use tokio::sync::watch;
+
+use crate::{
+    route::{Repeatable, Route, SILENCE, Search},
+    topology,
+};
+
+const READ_HEDGE: Duration = Duration::from_millis(50);
+
+pub struct Links {
+    pub network: Network,
+    pub name: String,
+    pub node: Node,
+    pub map: watch::Sender<Arc<ClusterMap>>,
+    configured_log: Vec<String>,
+    /// Worked out once for each map, because it looks at every node.
+    relays: RwLock<Vec<String>>,
+    upstream: Route,
+    partitions: OnceLock<Vec<PartitionRoutes>>,
+}
+
+#[derive(Default)]
+struct PartitionRoutes {
+    leader: Route,
+    replica: Route,
+}
+
+impl Links {
+    pub fn new(network: Network, configured_log: Vec<String>, name: String, node: Node) -> Self {
+        Self {
+            network,
+            name,
+            node,
+            map: watch::Sender::default(),
+            configured_log,
+            relays: RwLock::default(),
+            upstream: Route::default(),
+            partitions: OnceLock::new(),
+        }
+    }
+
+    pub fn adopt(&self, map: &Arc<ClusterMap>) {
+        self.map.send_if_modified(|held| {
+            let newer = map.version > held.version;
+            if newer {
+                let routes = || map.partition_ids().map(|_| PartitionRoutes::default()).collect();
+                self.partitions.get_or_init(routes);
+                *self.relays.write() = topology::relays_for(map, &self.name, &self.node);
+                *held = map.clone();
+            }
+            newer
+        });
+    }
+
+    fn has_relays(&self) -> bool {
+        !self.relays.read().is_empty()
+    }
+
+    /// Asks the log, through a relay if there is one.
+    pub async fn ask_log<T>(&self, message: impl Repeatable<T>) -> Result<T> {
+        let search = Search { leader_only: !self.has_relays(), ..Search::for_leader("the log") };
+        let candidates = || {
+            let map = self.map.borrow();
+            let members = topology::leader_candidates(&map, &map.log);
+            [&self.relays.read()[..], &members, &self.configured_log].concat()
+        };
+        self.upstream.ask(&self.network, search, candidates, message).await
+    }
+
+    /// Asks each of this node's relays in turn, and gives up after one round.
+    pub async fn ask_relay<T>(&self, message: impl Repeatable<T>) -> Option<T> {
+        let relays = self.relays.read().clone();
+        for relay in relays {
+            if let Ok(Ok(answer)) =
+                self.network.call_unless_silent(&relay, message.clone(), SILENCE).await
+            {
+                return Some(answer);
+            }
+        }
+        None
+    }
+
+    pub async fn ask_leader<T>(&self, id: PartitionId, message: impl Repeatable<T>) -> Result<T> {
+        let search = Search::for_leader("the partition's leader");
+        let candidates = || {
+            let map = self.map.borrow();
+            topology::leader_candidates(&map, &map.partitions[usize::from(id.0)])
+        };
+        self.routes(id)?.leader.ask(&self.network, search, candidates, message).await
+    }
+
+    pub async fn ask_replica<T>(&self, id: PartitionId, message: impl Repeatable<T>) -> Result<T> {
+        let search = Search { what: "the partition", hedge_after: READ_HEDGE, leader_only: false };
+        let candidates = || {
+            let map = self.map.borrow();
+            topology::read_candidates(&map, &map.partitions[usize::from(id.0)], &self.name)
+        };
+        self.routes(id)?.replica.ask(&self.network, search, candidates, message).await
+    }
+
+    fn routes(&self, id: PartitionId) -> Result<&PartitionRoutes> {
+        let routes = self.partitions.get().and_then(|routes| routes.get(usize::from(id.0)));
+        routes.ok_or_else(|| Error::invalid_param(format!("there is no partition {id}")))
+    }
+}

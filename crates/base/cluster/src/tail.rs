@@ -1,0 +1,130 @@
+//! The newest stretch of the log, in memory, and the frontier at its end.
+//!
+//! The log, a relay and a worker each keep one. It is bounded, so a reader that is too far behind
+//! is told so and starts again from a frontier.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use halyard_model::{Frontier, Position, Record};
+use tokio::{sync::watch, time::timeout};
+
+use crate::calls::{Followed, Mark, Run};
+
+/// About 20 s of the design's peak load.
+const KEPT_BYTES: usize = 32 << 20;
+/// Keeps a reader that is catching up from filling the quick lane.
+const REPLY_BYTES: usize = 1 << 20;
+/// A source that has had no beat for this long sends its readers elsewhere.
+const BEAT_WAIT: Duration = Duration::from_secs(1);
+
+#[derive(Clone)]
+pub struct Tail(watch::Sender<Stretch>);
+
+struct Stretch {
+    frontier: Arc<Frontier>,
+    /// Each run with the position just before it.
+    runs: VecDeque<(Position, Run)>,
+    bytes: usize,
+    beats: u64,
+}
+
+impl Tail {
+    pub fn new(frontier: Arc<Frontier>) -> Self {
+        Self(watch::Sender::new(Stretch { frontier, runs: VecDeque::new(), bytes: 0, beats: 0 }))
+    }
+
+    pub fn frontier(&self) -> Arc<Frontier> {
+        self.0.borrow().frontier.clone()
+    }
+
+    /// Jumps to `frontier`, forgetting all records.
+    pub fn restart(&self, frontier: Arc<Frontier>) {
+        self.0.send_modify(|stretch| {
+            *stretch = Stretch { frontier, runs: VecDeque::new(), bytes: 0, beats: stretch.beats };
+        });
+    }
+
+    /// Adds `runs`, which lead from the present frontier to `frontier`.
+    pub fn extend(&self, runs: impl IntoIterator<Item = Run>, frontier: Arc<Frontier>) {
+        self.0.send_modify(|stretch| {
+            let mut before = stretch.frontier.position;
+            for run in runs.into_iter().filter(|run| !run.is_empty()) {
+                let after = Position(before.0 + run.len() as u64);
+                stretch.bytes += bytes_of(&run);
+                stretch.runs.push_back((before, run));
+                before = after;
+            }
+            assert_eq!(before, frontier.position, "the records do not lead to the frontier");
+            stretch.frontier = frontier;
+            while stretch.bytes > KEPT_BYTES
+                && let Some((_, oldest)) = stretch.runs.pop_front()
+            {
+                stretch.bytes -= bytes_of(&oldest);
+            }
+        });
+    }
+
+    /// Tells waiting readers that a quorum has just confirmed that there is nothing new.
+    pub fn beat(&self) {
+        self.0.send_modify(|stretch| stretch.beats += 1);
+    }
+
+    /// Waits for records after `mark`, or for a beat that comes after this call. `None` means
+    /// neither came, so this source may be cut off and must not say "nothing changed".
+    pub async fn follow(&self, mark: Mark) -> Option<Followed> {
+        let mut watching = self.0.subscribe();
+        let beats = watching.borrow().beats;
+        let news = watching.wait_for(|stretch| stretch.beats != beats || stretch.is_past(mark));
+        let stretch = timeout(BEAT_WAIT, news).await.ok()?.ok()?;
+        let Some(runs) = stretch.runs_after(mark) else { return Some(Followed::Trimmed) };
+        let mut bytes = 0;
+        let fitting = runs.take_while(|run| {
+            let fits = bytes < REPLY_BYTES;
+            bytes += bytes_of(run);
+            fits
+        });
+        Some(Followed::Runs(fitting.cloned().collect()))
+    }
+
+    /// Waits until the tail has moved on from `mark`. Returns the frontier and the runs up to it,
+    /// if they are still kept.
+    pub(crate) async fn after(&self, mark: Mark) -> (Arc<Frontier>, Option<Vec<Run>>) {
+        let mut watching = self.0.subscribe();
+        let moved = watching.wait_for(|stretch| Mark::from(&*stretch.frontier) != mark);
+        let stretch = moved.await.expect("this tail holds the sender");
+        (stretch.frontier.clone(), stretch.runs_after(mark).map(|runs| runs.cloned().collect()))
+    }
+
+    pub(crate) async fn reach(&self, mark: Mark) -> Arc<Frontier> {
+        let mut watching = self.0.subscribe();
+        let reached = watching.wait_for(|Stretch { frontier, .. }| {
+            frontier.epoch == mark.epoch && frontier.position >= mark.position
+        });
+        reached.await.expect("this tail holds the sender").frontier.clone()
+    }
+}
+
+impl Stretch {
+    fn is_past(&self, mark: Mark) -> bool {
+        self.frontier.epoch == mark.epoch && self.frontier.position > mark.position
+    }
+
+    fn runs_after(&self, mark: Mark) -> Option<impl Iterator<Item = &Run>> {
+        let first = if self.is_past(mark) {
+            self.runs.binary_search_by_key(&mark.position, |(before, _)| *before).ok()?
+        } else {
+            (self.frontier.epoch == mark.epoch).then_some(self.runs.len())?
+        };
+        Some(self.runs.range(first..).map(|(_, run)| run))
+    }
+}
+
+/// Roughly the memory that a run takes.
+fn bytes_of(run: &Run) -> usize {
+    let owned = |record: &Record| match record {
+        Record::Commit(commit) => size_of_val(&commit.users[..]),
+        Record::Typing(typing) => typing.room.as_str().len() + typing.user.as_str().len(),
+        Record::Map(map) => 256 * (map.nodes.len() + map.partitions.len()),
+    };
+    size_of_val(&run[..]) + run.iter().map(owned).sum::<usize>()
+}
