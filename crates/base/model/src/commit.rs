@@ -31,6 +31,8 @@ pub struct RoomCommit {
     pub key_changes: Vec<OwnedUserId>,
     /// Local members whose unread baseline this commit moved.
     pub read_marks: Vec<(OwnedUserId, ReadMark)>,
+    /// A local user who forgot the room.
+    pub forgotten_by: Option<OwnedUserId>,
     /// The room's totals just after this commit.
     pub totals: RoomTotals,
 }

@@ -14,14 +14,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::{At, request};
 
-/// Each user's rooms on one partition, in the order asked for. It includes rooms that they left.
+/// Each user's rooms on one partition, in the order asked for. It includes rooms that they left,
+/// and answers for remote users too.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RoomsOf {
     pub users: Vec<OwnedUserId>,
 }
 request!(Query RoomsOf -> Vec<Vec<MemberRoom>>);
 
-/// One local user's standing in one room, if they ever had any.
+/// One user's standing in one room, if they ever had any.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RoomOf {
     pub room: OwnedRoomId,
@@ -38,7 +39,7 @@ pub struct MemberRoom {
     /// The user forgot the room since their membership last changed.
     pub forgotten: bool,
     pub read_mark: ReadMark,
-    /// The room's totals, with the position of its newest commit.
+    /// The room's totals, with a position since which the room has not changed.
     pub latest: At<RoomTotals>,
 }
 
@@ -141,8 +142,8 @@ pub struct ReadRelations {
 }
 request!(Query ReadRelations by room -> Page);
 
-/// The member events of the first six joined or invited members at `at`, by stream order, or else
-/// of those who left: enough for five heroes besides the reader.
+/// The member events of the first six joined or invited members at `at`, by stream order:
+/// enough for five heroes besides the reader. If there is at most one, those who left follow.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadHeroes {
     pub room: OwnedRoomId,

@@ -1,25 +1,39 @@
 //! Each room's timeline and deltas, indexed by position.
+//!
+//! [`commit`] indexes what the room's graph decided, and the queries read it back as of any
+//! position, at a cost that follows their answer. Nothing here knows of parents, tips or
+//! resolution.
 
-use std::sync::Arc;
+mod commit;
+mod events;
+mod members;
+mod notifying;
+mod receipts;
+mod state;
+mod timeline;
+mod totals;
+mod unread;
 
-use halyard_model::{Delta, Event, TimelineEvent};
-use halyard_partition::{Builder, Rows, Txn};
-use ruma::{OwnedServerName, RoomId, ServerName};
+pub use commit::{RoomChange, commit};
+use halyard_partition::Builder;
+pub use members::servers;
+use ruma::ServerName;
 
-/// What one commit does to a room.
-#[derive(Clone, Debug, Default)]
-pub struct RoomChange {
-    pub timeline: Vec<TimelineEvent>,
-    pub gap: bool,
-    pub deltas: Vec<Delta>,
-    pub redacted: Vec<Arc<Event>>,
-    pub earlier: Vec<TimelineEvent>,
-}
-
-pub fn register(_builder: &mut Builder, _server_name: &ServerName) {}
-
-pub fn commit(_txn: &mut Txn, _server_name: &ServerName, _room: &RoomId, _change: RoomChange) {}
-
-pub fn servers(_rows: &Rows, _room: &RoomId) -> Vec<OwnedServerName> {
-    Vec::new()
+pub fn register(builder: &mut Builder, server_name: &ServerName) {
+    let server_name = server_name.to_owned();
+    builder
+        .room_events(commit::fill_body)
+        .command(move |txn, command| receipts::set(txn, &server_name, command))
+        .command(commit::note_key_change)
+        .command(commit::forget)
+        .query(members::rooms_of)
+        .query(members::room_of)
+        .query(members::read_heroes)
+        .query(members::read_servers)
+        .query(receipts::read)
+        .query(state::read_state)
+        .query(state::read_changes)
+        .query(timeline::read_timeline)
+        .query(timeline::read_event)
+        .query(timeline::read_relations);
 }

@@ -2,6 +2,8 @@
 
 use std::{any::Any, collections::HashMap, sync::Arc};
 
+use futures::{FutureExt, future::BoxFuture};
+use halyard_cluster::Cluster;
 use halyard_model::{Commit, CommitNo, Result, RoomCommit};
 use halyard_protocol::{Command, Portable, Query};
 
@@ -15,11 +17,13 @@ pub trait Job: Portable {
 
 pub(crate) type Decide<C> = Arc<dyn Fn(&mut Txn, C) -> Result<<C as Command>::Reply> + Send + Sync>;
 pub(crate) type Answer<Q> = Arc<dyn Fn(&View, Q) -> Result<<Q as Query>::Reply> + Send + Sync>;
+type RunJob = Box<dyn Fn(Cluster, &[u8]) -> BoxFuture<'static, Result<()>> + Send + Sync>;
 type FillRoom = fn(&Rows, CommitNo, &mut RoomCommit);
 
 #[derive(Default)]
 pub struct Builder {
     handlers: HashMap<&'static str, Box<dyn Any + Send + Sync>>,
+    pub(crate) jobs: HashMap<&'static str, RunJob>,
     fill_room: Option<FillRoom>,
 }
 
@@ -50,6 +54,15 @@ impl Builder {
         answer: impl Fn(&View, Q) -> Result<Q::Reply> + Send + Sync + 'static,
     ) -> &mut Self {
         self.register::<Answer<Q>>(Q::NAME, Arc::new(answer))
+    }
+
+    /// `run` is retried until it succeeds or is refused, and may be repeated after a failover.
+    pub fn job<J: Job, F: Future<Output = Result<()>> + Send + 'static>(
+        &mut self,
+        run: impl Fn(Cluster, J) -> F + Send + Sync + 'static,
+    ) -> &mut Self {
+        self.jobs.insert(J::NAME, Box::new(move |cluster, job| run(cluster, decode(job)).boxed()));
+        self
     }
 
     /// `fill` puts a commit's timeline and deltas back into its body. Bodies are stored without

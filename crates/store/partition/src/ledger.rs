@@ -106,6 +106,7 @@ pub(crate) fn outline(body: &Commit) -> Bytes {
         receipts: room.receipts.clone(),
         key_changes: room.key_changes.clone(),
         read_marks: room.read_marks.clone(),
+        forgotten_by: room.forgotten_by.clone(),
         ..**room
     })))
 }

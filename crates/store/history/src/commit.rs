@@ -1,0 +1,168 @@
+//! Turns a change to a room into rows, and into the body that workers are given.
+
+use std::{collections::HashSet, sync::Arc};
+
+use halyard_model::{
+    CommitNo, Delta, Error, Event, Hint, Membership, Result, RoomCommit, RoomTotals, StateKey,
+    Tally, TimelineEvent,
+};
+use halyard_partition::{Rows, THIS_COMMIT, Txn};
+use halyard_protocol::history::{Forget, NoteKeyChange};
+use ruma::{RoomId, ServerName, UserId};
+
+use crate::{
+    events::{self, Place, Stored},
+    members::{self, Move},
+    notifying::{self, Highlights},
+    state, timeline, totals,
+    unread::Marks,
+};
+
+/// What one commit does to a room.
+#[derive(Clone, Debug, Default)]
+pub struct RoomChange {
+    /// Parents before children.
+    pub timeline: Vec<TimelineEvent>,
+    /// History is missing just before `timeline`.
+    pub gap: bool,
+    pub deltas: Vec<Delta>,
+    /// Earlier events that are now redacted, already pruned. Unknown ones are skipped.
+    pub redacted: Vec<Arc<Event>>,
+    /// History from before our timeline starts, oldest first.
+    pub earlier: Vec<TimelineEvent>,
+}
+
+/// Indexes `change` and publishes it. Call it at most once in a command.
+pub fn commit(txn: &mut Txn, server_name: &ServerName, room: &RoomId, change: RoomChange) {
+    let RoomChange { timeline, gap, deltas, redacted, earlier } = change;
+    timeline::prepend(txn, room, earlier);
+    let mut body = RoomCommit { gap, ..empty_body(txn, room) };
+    let before = body.totals;
+    let is_local = |user: &UserId| user.server_name() == server_name;
+
+    body.deltas = state::apply(txn, room, deltas);
+    let encryption = StateKey::new("m.room.encryption", "");
+    if let Some(delta) = body.deltas.iter().find(|delta| delta.key == encryption) {
+        body.totals.encrypted = delta.new.is_some();
+    }
+    let mut moves: Vec<_> = body.deltas.iter().filter_map(Move::of).collect();
+    members::apply(txn, room, &moves, &mut body.totals);
+    moves.retain(|change| is_local(&change.user));
+
+    let joined = moves.iter().filter(|change| change.gain(Membership::Join) > 0);
+    let mut counter = Counter {
+        room,
+        server_name,
+        tally: before.tally,
+        marks: Marks::new(room),
+        joiners: joined.map(|change| &*change.user).collect(),
+    };
+    counter.joiners.iter().for_each(|user| counter.marks.join(txn, user, before.tally));
+    let first_in_sync = timeline.iter().position(|shown| !shown.backfill);
+    for (index, shown) in timeline.into_iter().enumerate() {
+        if !shown.backfill {
+            counter.count(txn, &shown.event);
+        }
+        let place = Place { commit: THIS_COMMIT, index: index as i64 };
+        let gap = gap && (index == 0 || Some(index) == first_in_sync);
+        let stored = Stored { shown, place, in_timeline: true, gap, tally: counter.tally };
+        body.timeline.push(timeline::add(txn, room, stored));
+    }
+    body.totals.tally = counter.tally;
+    body.read_marks = counter.marks.save(txn);
+
+    for pruned in redacted {
+        if let Some(stored) = events::find(txn, room, &pruned.id) {
+            timeline::drop_relation(txn, room, &stored);
+            body.redacted.extend(events::redact(txn, room, stored, &pruned));
+        }
+    }
+    if !(body.timeline.is_empty() && body.deltas.is_empty() && body.redacted.is_empty()) {
+        let users = moves.iter().map(|change| Hint::of(change.user.as_str())).collect();
+        publish(txn, before, body, users);
+    }
+}
+
+/// Follows a commit's timeline, moving the room's tally and its local members' marks.
+struct Counter<'a> {
+    room: &'a RoomId,
+    server_name: &'a ServerName,
+    tally: Tally,
+    marks: Marks<'a>,
+    /// Local users whom this commit makes members.
+    joiners: HashSet<&'a UserId>,
+}
+
+impl Counter<'_> {
+    fn count(&mut self, txn: &mut Txn, event: &Event) {
+        let state =
+            |kind: &str| state::event_at(txn, self.room, &StateKey::new(kind, ""), THIS_COMMIT);
+        let highlights = notifying::judge(event, state);
+        self.tally.notifying += u64::from(highlights.is_some());
+        match &highlights {
+            None => {}
+            Some(Highlights::Room) => self.tally.room_mentions += 1,
+            Some(Highlights::Users(users)) => {
+                for user in users.iter().filter(|user| user.server_name() == self.server_name) {
+                    if state::membership(txn, self.room, user) == Some(Membership::Join) {
+                        self.marks.mention(txn, user, self.tally);
+                    }
+                }
+            }
+        }
+        let speaks = event.state_key.is_none() || highlights.is_some();
+        let joins =
+            event.membership == Some(Membership::Join) && self.joiners.contains(&*event.sender);
+        if (speaks || joins) && event.sender.server_name() == self.server_name {
+            self.marks.read_upto(txn, &event.sender, self.tally);
+        }
+    }
+}
+
+/// The body of a commit that changes nothing.
+pub fn empty_body(rows: &Rows, room: &RoomId) -> RoomCommit {
+    RoomCommit {
+        room: room.to_owned(),
+        timeline: Vec::new(),
+        gap: false,
+        deltas: Vec::new(),
+        redacted: Vec::new(),
+        receipts: Vec::new(),
+        key_changes: Vec::new(),
+        read_marks: Vec::new(),
+        forgotten_by: None,
+        totals: totals::at(rows, room, THIS_COMMIT),
+    }
+}
+
+pub fn publish(txn: &mut Txn, before: RoomTotals, body: RoomCommit, users: Vec<Hint>) {
+    totals::put(txn, &body.room, before, body.totals);
+    txn.publish_room(body, users);
+}
+
+pub fn fill_body(rows: &Rows, commit: CommitNo, body: &mut RoomCommit) {
+    body.timeline = timeline::of_commit(rows, &body.room, commit);
+    let deltas = state::deltas(rows, &body.room, CommitNo(commit.0 - 1), commit);
+    body.deltas = deltas.map(|(_, delta)| delta).collect();
+}
+
+pub fn note_key_change(txn: &mut Txn, NoteKeyChange { room, user }: NoteKeyChange) -> Result<()> {
+    let body = empty_body(txn, &room);
+    if body.totals.encrypted && members::is_present(state::membership(txn, &room, &user)) {
+        state::note_key_change(txn, &room, &user);
+        publish(txn, body.totals, RoomCommit { key_changes: vec![user], ..body }, Vec::new());
+    }
+    Ok(())
+}
+
+pub fn forget(txn: &mut Txn, Forget { room, user }: Forget) -> Result<()> {
+    let membership = state::membership(txn, &room, &user);
+    if members::is_present(membership) || membership == Some(Membership::Knock) {
+        return Err(Error::refused(400, "M_UNKNOWN", "Leave the room before forgetting it"));
+    }
+    if members::forget(txn, &room, &user) {
+        let (body, users) = (empty_body(txn, &room), vec![Hint::of(user.as_str())]);
+        publish(txn, body.totals, RoomCommit { forgotten_by: Some(user), ..body }, users);
+    }
+    Ok(())
+}

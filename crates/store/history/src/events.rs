@@ -1,0 +1,99 @@
+//! The one stored copy of each event. Every other table holds only ids, so a redaction has one
+//! row to change, and old bodies show it too.
+
+use std::sync::Arc;
+
+use halyard_model::{Audience, CommitNo, Event, Json, Tally, TimelineEvent, Visibility};
+use halyard_partition::{Rows, THIS_COMMIT, Table, Txn};
+use ruma::{EventId, OwnedEventId, OwnedRoomId, RoomId};
+use serde::{Deserialize, Serialize};
+
+const EVENTS: Table<(OwnedRoomId, OwnedEventId), Stored> = Table::new(16);
+/// For each state event, those that repeat its content as their `prev_content`.
+const SUCCESSORS: Table<(OwnedRoomId, OwnedEventId, OwnedEventId), ()> = Table::new(17);
+
+/// A cursor, in terms that are known before the commit has a position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Place {
+    pub commit: CommitNo,
+    pub index: i64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Stored {
+    pub shown: TimelineEvent,
+    pub place: Place,
+    /// Otherwise it has only ever entered current state.
+    pub in_timeline: bool,
+    pub gap: bool,
+    /// The room's tally just after this event.
+    pub tally: Tally,
+}
+
+pub fn find(rows: &Rows, room: &RoomId, id: &EventId) -> Option<Stored> {
+    let (written, mut stored) = EVENTS.stamped(rows, (room, id))?;
+    if stored.place.commit == THIS_COMMIT {
+        stored.place.commit = written;
+    }
+    Some(stored)
+}
+
+/// For an id taken from one of this crate's tables.
+pub fn indexed(rows: &Rows, room: &RoomId, id: &EventId) -> Stored {
+    find(rows, room, id).expect("an event is stored with its index rows")
+}
+
+pub fn event(rows: &Rows, room: &RoomId, id: &EventId) -> Arc<Event> {
+    indexed(rows, room, id).shown.event
+}
+
+pub fn put(txn: &mut Txn, room: &RoomId, stored: &Stored) {
+    let event = &stored.shown.event;
+    if let (Some(replaced), Some(_)) =
+        (&event.unsigned.replaces_state, &event.unsigned.prev_content)
+    {
+        SUCCESSORS.put(txn, (room, replaced, &event.id), &());
+    }
+    EVENTS.put(txn, (room, &event.id), stored);
+}
+
+/// Stores an event that enters current state, unless it is known. Returns it as it now reads.
+pub fn keep_for_state(txn: &mut Txn, room: &RoomId, event: Arc<Event>) -> Arc<Event> {
+    if let Some(stored) = find(txn, room, &event.id) {
+        return stored.shown.event;
+    }
+    let audience = Audience { visibility: Visibility::Joined, exceptions: Vec::new() };
+    let shown = TimelineEvent { event, audience, backfill: true };
+    let place = Place { commit: THIS_COMMIT, index: 0 };
+    let stored = Stored { shown, place, in_timeline: false, gap: false, tally: Tally::default() };
+    put(txn, room, &stored);
+    stored.shown.event
+}
+
+/// Replaces `stored` by its `pruned` form. Returns every event that now reads differently.
+pub fn redact(txn: &mut Txn, room: &RoomId, stored: Stored, pruned: &Event) -> Vec<Arc<Event>> {
+    let mut changed = vec![rewrite(txn, room, stored, |event| {
+        event.content = pruned.content.clone();
+        event.redacts = pruned.redacts.clone();
+        event.unsigned.redacted_because = pruned.unsigned.redacted_because.clone();
+    })];
+    let successors: Vec<_> =
+        SUCCESSORS.scan(txn, (room, &pruned.id)).map(|row| row.key.2).collect();
+    for id in successors {
+        changed.push(rewrite(txn, room, indexed(txn, room, &id), |event| {
+            event.unsigned.prev_content = Some(Json::clone(&pruned.content));
+        }));
+    }
+    changed
+}
+
+fn rewrite(
+    txn: &mut Txn,
+    room: &RoomId,
+    mut stored: Stored,
+    edit: impl FnOnce(&mut Event),
+) -> Arc<Event> {
+    edit(Arc::make_mut(&mut stored.shown.event));
+    put(txn, room, &stored);
+    stored.shown.event
+}

@@ -1,0 +1,79 @@
+//! Read receipts. Each user has one for each kind and thread, and a newer one replaces it.
+
+use halyard_model::{CommitNo, Error, Json, Membership, Receipt, Result};
+use halyard_partition::{THIS_COMMIT, Table, Txn, View};
+use halyard_protocol::history::{ReadReceipts, SetReceipt};
+use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, ServerName};
+use serde_json::json;
+
+use crate::{commit, events, members, state, unread::Marks};
+
+/// By whether it is private, and by thread. The row's commit finds it in `BY_COMMIT`.
+const RECEIPTS: Table<(OwnedRoomId, OwnedUserId, bool, String), OwnedEventId> = Table::new(33);
+const BY_COMMIT: Table<(OwnedRoomId, CommitNo), Receipt> = Table::new(34);
+
+pub fn set(txn: &mut Txn, server_name: &ServerName, command: SetReceipt) -> Result<()> {
+    let SetReceipt { room, receipt } = command;
+    if state::membership(txn, &room, &receipt.user) != Some(Membership::Join) {
+        return Err(Error::forbidden("Only a joined member can send a receipt"));
+    }
+    let is_local = receipt.user.server_name() == server_name;
+    // Another server's receipt may arrive before the event that it names.
+    let target = events::find(txn, &room, &receipt.event);
+    if is_local && target.is_none() {
+        return Err(Error::not_found("The room has no such event"));
+    }
+
+    let key =
+        (&room, &receipt.user, receipt.private, receipt.thread.as_deref().unwrap_or_default());
+    if let Some((written, event)) = RECEIPTS.stamped(txn, key) {
+        let places = target.as_ref().zip(events::find(txn, &room, &event));
+        if event == receipt.event || places.is_some_and(|(new, old)| new.place < old.place) {
+            return Ok(());
+        }
+        BY_COMMIT.delete(txn, (&room, written));
+    }
+    RECEIPTS.put(txn, key, &receipt.event);
+    BY_COMMIT.put(txn, (&room, THIS_COMMIT), &receipt);
+
+    let mut body = commit::empty_body(txn, &room);
+    // Counts are kept for the room as a whole, so a receipt within a thread leaves them.
+    let in_main = receipt.thread.as_deref().is_none_or(|thread| thread == "main");
+    if let Some(target) = target.filter(|_| is_local && in_main) {
+        let mut marks = Marks::new(&room);
+        marks.read_upto(txn, &receipt.user, target.tally);
+        body.read_marks = marks.save(txn);
+    }
+    if is_local && !receipt.private {
+        tell_other_servers(txn, server_name, &room, &receipt)?;
+    }
+    body.receipts.push(receipt);
+    commit::publish(txn, body.totals, body, Vec::new());
+    Ok(())
+}
+
+fn tell_other_servers(
+    txn: &mut Txn,
+    server_name: &ServerName,
+    room: &RoomId,
+    receipt: &Receipt,
+) -> Result<()> {
+    let mut servers = members::servers(txn, room);
+    servers.retain(|server| server != server_name);
+    if servers.is_empty() {
+        return Ok(());
+    }
+    let mut data = json!({ "ts": receipt.ts });
+    if let Some(thread) = &receipt.thread {
+        data["thread_id"] = json!(thread);
+    }
+    let read = json!({ receipt.user.as_str(): { "event_ids": [receipt.event], "data": data } });
+    let edu = json!({ "edu_type": "m.receipt", "content": { room.as_str(): { "m.read": read } } });
+    halyard_outgoing::send_edu(txn, servers, &Json::of(&edu))
+}
+
+pub fn read(view: &View, query: ReadReceipts) -> Result<Vec<Receipt>> {
+    let range =
+        state::between(&query.room, view.commit_at(query.after), view.commit_at(query.upto));
+    Ok(BY_COMMIT.range(view, range).map(|row| row.value).collect())
+}

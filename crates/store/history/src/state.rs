@@ -1,0 +1,152 @@
+//! A room's current state at any position, and the deltas between two.
+
+use std::{ops::Bound, sync::Arc};
+
+use halyard_model::{CommitNo, Delta, Event, MEMBER, Membership, Replaced, Result, StateKey};
+use halyard_partition::{Rows, THIS_COMMIT, Table, Txn, Versioned, View};
+use halyard_protocol::history::{Changes, ReadChanges, ReadState, State};
+use itertools::Itertools;
+use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, UserId};
+use serde::{Deserialize, Serialize};
+
+use crate::{events, totals};
+
+/// By whether the key is a member's, so that reading the rest never passes over the members.
+const STATE: Versioned<(OwnedRoomId, bool, String, String), Slot> = Versioned::new(20);
+/// Each commit's deltas, in runs.
+const DELTAS: Table<(OwnedRoomId, CommitNo, u32), Vec<StoredDelta>> = Table::new(21);
+const KEY_CHANGES: Table<(OwnedRoomId, CommitNo), OwnedUserId> = Table::new(22);
+
+const DELTAS_PER_ROW: usize = 128;
+
+#[derive(Serialize, Deserialize)]
+pub struct Slot {
+    /// The event that the key holds or, once deleted, last held.
+    pub event: Replaced,
+    pub deleted: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredDelta {
+    key: StateKey,
+    old: Option<Replaced>,
+    new: Option<OwnedEventId>,
+}
+
+fn row_key<'a>(room: &'a RoomId, key: &'a StateKey) -> (&'a RoomId, bool, &'a str, &'a str) {
+    (room, key.is_member(), &key.kind, &key.key)
+}
+
+fn holder(rows: &Rows, room: &RoomId, key: &StateKey, at: CommitNo) -> Option<Replaced> {
+    let (_, slot) = STATE.stamped_at(rows, row_key(room, key), at)?;
+    (!slot.deleted).then_some(slot.event)
+}
+
+pub fn event_at(rows: &Rows, room: &RoomId, key: &StateKey, at: CommitNo) -> Option<Arc<Event>> {
+    Some(events::event(rows, room, &holder(rows, room, key, at)?.id))
+}
+
+pub fn membership(rows: &Rows, room: &RoomId, user: &UserId) -> Option<Membership> {
+    holder(rows, room, &StateKey::member(user), rows.upto())?.membership
+}
+
+pub fn members_at<'a>(
+    rows: &'a Rows,
+    room: &'a RoomId,
+    at: CommitNo,
+) -> impl Iterator<Item = Replaced> {
+    let slots = STATE.scan_at(rows, (room, true, MEMBER), at).map(|row| row.value);
+    slots.filter(|slot| !slot.deleted).map(|slot| slot.event)
+}
+
+/// Writes `deltas` to state. Returns them as readers will see them: with `old` as it was stored
+/// here, and without those that change nothing.
+pub fn apply(txn: &mut Txn, room: &RoomId, deltas: Vec<Delta>) -> Vec<Delta> {
+    let mut applied = Vec::with_capacity(deltas.len());
+    for Delta { key, new, .. } in deltas {
+        let old = holder(txn, room, &key, THIS_COMMIT);
+        let slot = match (&old, &new) {
+            (Some(old), Some(new)) if old.id == new.id => continue,
+            (None, None) => continue,
+            (_, Some(new)) => Slot { event: Replaced::from(&**new), deleted: false },
+            (Some(old), None) => Slot { event: old.clone(), deleted: true },
+        };
+        STATE.put(txn, row_key(room, &key), slot);
+        applied.push(Delta {
+            key,
+            old,
+            new: new.map(|new| events::keep_for_state(txn, room, new)),
+        });
+    }
+    for (run, deltas) in (0_u32..).zip(applied.chunks(DELTAS_PER_ROW)) {
+        let stored = deltas.iter().map(|Delta { key, old, new }| StoredDelta {
+            key: key.clone(),
+            old: old.clone(),
+            new: new.as_ref().map(|new| new.id.clone()),
+        });
+        DELTAS.put(txn, (room, THIS_COMMIT, run), &stored.collect());
+    }
+    applied
+}
+
+pub fn note_key_change(txn: &mut Txn, room: &RoomId, user: &OwnedUserId) {
+    KEY_CHANGES.put(txn, (room, THIS_COMMIT), user);
+}
+
+/// The deltas of the commits in `(after, upto]`.
+pub fn deltas<'a>(
+    rows: &'a Rows,
+    room: &'a RoomId,
+    after: CommitNo,
+    upto: CommitNo,
+) -> impl Iterator<Item = (CommitNo, Delta)> {
+    DELTAS.range(rows, between(room, after, upto)).flat_map(move |row| {
+        row.value.into_iter().map(move |StoredDelta { key, old, new }| {
+            (row.commit, Delta { key, old, new: new.map(|id| events::event(rows, room, &id)) })
+        })
+    })
+}
+
+type CommitBound<'a> = Bound<(&'a RoomId, CommitNo)>;
+
+pub fn between(
+    room: &RoomId,
+    after: CommitNo,
+    upto: CommitNo,
+) -> (CommitBound<'_>, CommitBound<'_>) {
+    (Bound::Excluded((room, after)), Bound::Included((room, upto)))
+}
+
+pub fn read_changes(view: &View, query: ReadChanges) -> Result<Changes> {
+    let (room, after, upto) =
+        (&query.room, view.commit_at(query.after), view.commit_at(query.upto));
+    let key_changes = KEY_CHANGES.range(view, between(room, after, upto));
+    Ok(Changes {
+        deltas: deltas(view, room, after, upto).filter_map(|delta| view.at(delta)).collect(),
+        key_changes: key_changes.map(|row| row.value).unique().collect(),
+        totals: totals::at(view, room, upto),
+    })
+}
+
+pub fn read_state(view: &View, query: ReadState) -> Result<State> {
+    let (room, at) = (&*query.room, view.commit_at(query.at));
+    let is_whole = |members| if members { query.members } else { query.non_members };
+    let whole =
+        [false, true].into_iter().filter(|members| is_whole(*members)).flat_map(|members| {
+            let rows = STATE.scan_at(view, (room, members), at);
+            rows.map(|row| (StateKey::new(row.key.2, row.key.3), row.value))
+        });
+    let named = query.keys.iter().filter(|key| !is_whole(key.is_member())).unique();
+    let named = named
+        .filter_map(|key| Some((key.clone(), STATE.stamped_at(view, row_key(room, key), at)?.1)));
+
+    let mut state = State::default();
+    for (key, slot) in whole.chain(named) {
+        if !slot.deleted {
+            state.events.push(events::event(view, room, &slot.event.id));
+        } else if query.deleted {
+            state.deleted.push((key, slot.event));
+        }
+    }
+    Ok(state)
+}

@@ -1,0 +1,151 @@
+//! The order of a room's events, and of the events that relate to each.
+//!
+//! History from before our timeline starts is kept under commit 0, counting down from -1.
+
+use std::ops::Bound;
+
+use halyard_model::{CommitNo, Cursor, Event, Result, Tally, TimelineEvent};
+use halyard_partition::{Rows, Table, Txn, View};
+use halyard_protocol::history::{Entry, Page, ReadEvent, ReadRelations, ReadTimeline};
+use ruma::{OwnedEventId, OwnedRoomId, RoomId};
+use serde::{Deserialize, Serialize};
+
+use crate::events::{self, Place, Stored};
+
+const TIMELINE: Table<(OwnedRoomId, CommitNo, i64), OwnedEventId> = Table::new(18);
+/// By parent, then by `rel_type`. Each event is also listed under `ANY_RELATION`.
+const RELATIONS: Table<(OwnedRoomId, OwnedEventId, String, CommitNo, i64), Child> = Table::new(19);
+
+const ANY_RELATION: &str = "";
+const EARLIER: CommitNo = CommitNo(0);
+/// Longer names come only from nonsense, and would not fit in a key.
+const RELATION_BYTES_MAX: usize = 255;
+
+#[derive(Serialize, Deserialize)]
+struct Child {
+    id: OwnedEventId,
+    kind: String,
+}
+
+#[derive(Deserialize)]
+pub struct Relation {
+    pub rel_type: String,
+    event_id: OwnedEventId,
+}
+
+pub fn relation(event: &Event) -> Option<Relation> {
+    #[derive(Deserialize)]
+    struct Content {
+        #[serde(rename = "m.relates_to")]
+        relation: Relation,
+    }
+    let relation = event.content.parse::<Content>().ok()?.relation;
+    let longest = relation.rel_type.len().max(relation.event_id.as_str().len());
+    (longest <= RELATION_BYTES_MAX).then_some(relation)
+}
+
+/// Puts an event in the timeline. A copy that is already stored wins, since it may be redacted.
+pub fn add(txn: &mut Txn, room: &RoomId, mut stored: Stored) -> TimelineEvent {
+    if let Some(known) = events::find(txn, room, &stored.shown.event.id) {
+        stored.shown.event = known.shown.event;
+    }
+    let (event, Place { commit, index }) = (&stored.shown.event, stored.place);
+    TIMELINE.put(txn, (room, commit, index), &event.id);
+    if let Some(Relation { rel_type, event_id }) = relation(event) {
+        let child = Child { id: event.id.clone(), kind: event.kind.clone() };
+        for rel_type in [ANY_RELATION, &rel_type] {
+            RELATIONS.put(txn, (room, &event_id, rel_type, commit, index), &child);
+        }
+    }
+    events::put(txn, room, &stored);
+    stored.shown
+}
+
+/// Puts `earlier`, oldest first, before everything that the timeline holds.
+pub fn prepend(txn: &mut Txn, room: &RoomId, earlier: Vec<TimelineEvent>) {
+    if earlier.is_empty() {
+        return;
+    }
+    let mut index = TIMELINE.scan(txn, (room, EARLIER)).next().map_or(0, |row| row.key.2);
+    for shown in earlier.into_iter().rev() {
+        if events::find(txn, room, &shown.event.id).is_some_and(|known| known.in_timeline) {
+            continue;
+        }
+        index -= 1;
+        let shown = TimelineEvent { backfill: true, ..shown };
+        let place = Place { commit: EARLIER, index };
+        add(
+            txn,
+            room,
+            Stored { shown, place, in_timeline: true, gap: false, tally: Tally::default() },
+        );
+    }
+}
+
+/// A redaction removes `m.relates_to`, so the event stops being anyone's child.
+pub fn drop_relation(txn: &mut Txn, room: &RoomId, stored: &Stored) {
+    let Some(Relation { rel_type, event_id }) = relation(&stored.shown.event) else { return };
+    let Place { commit, index } = stored.place;
+    for rel_type in [ANY_RELATION, &rel_type].into_iter().filter(|_| stored.in_timeline) {
+        RELATIONS.delete(txn, (room, &event_id, rel_type, commit, index));
+    }
+}
+
+pub fn of_commit(rows: &Rows, room: &RoomId, commit: CommitNo) -> Vec<TimelineEvent> {
+    let ids = TIMELINE.scan(rows, (room, commit));
+    ids.map(|row| events::indexed(rows, room, &row.value).shown).collect()
+}
+
+pub fn read_timeline(view: &View, query: ReadTimeline) -> Result<Page> {
+    let bound = |cursor| {
+        let Place { commit, index } = place_of(view, cursor);
+        Bound::Excluded((&query.room, commit, index))
+    };
+    let rows = TIMELINE.range(view, (bound(query.after), bound(query.before)));
+    let ids = rows.filter(|row| row.commit <= view.upto()).map(|row| row.value);
+    Ok(page(view, &query.room, ids, query.backwards, query.limit))
+}
+
+pub fn read_relations(view: &View, query: ReadRelations) -> Result<Page> {
+    let rel_type = query.rel_type.as_deref().unwrap_or(ANY_RELATION);
+    let bound = |cursor| {
+        let Place { commit, index } = place_of(view, cursor);
+        Bound::Excluded((&query.room, &query.parent, rel_type, commit, index))
+    };
+    let ids = RELATIONS
+        .range(view, (bound(query.after), bound(query.before)))
+        .filter(|row| row.commit <= view.upto())
+        .filter(|row| query.event_type.as_ref().is_none_or(|kind| *kind == row.value.kind))
+        .map(|row| row.value.id);
+    Ok(page(view, &query.room, ids, query.backwards, query.limit))
+}
+
+pub fn read_event(view: &View, query: ReadEvent) -> Result<Option<Entry>> {
+    Ok(events::find(view, &query.room, &query.event).and_then(|stored| entry(view, stored)))
+}
+
+/// A cursor between commits, or past the horizon, falls at the end of the commit before it.
+fn place_of(view: &View, cursor: Cursor) -> Place {
+    let commit = view.commit_at(cursor.position);
+    let inside = view.position_of(commit) == Some(cursor.position);
+    Place { commit, index: if inside { cursor.index } else { i64::MAX } }
+}
+
+fn entry(view: &View, stored: Stored) -> Option<Entry> {
+    let position = view.position_of(stored.place.commit)?;
+    let cursor = Cursor { position, index: stored.place.index };
+    Some(Entry { cursor, event: stored.shown, gap: stored.gap })
+}
+
+fn page(
+    view: &View,
+    room: &RoomId,
+    mut ids: impl DoubleEndedIterator<Item = OwnedEventId>,
+    backwards: bool,
+    limit: u32,
+) -> Page {
+    let mut ids = std::iter::from_fn(|| if backwards { ids.next_back() } else { ids.next() });
+    let listed = ids.by_ref().take(limit as usize);
+    let entries = listed.filter_map(|id| entry(view, events::indexed(view, room, &id))).collect();
+    Page { entries, more: ids.next().is_some() }
+}

@@ -1,0 +1,32 @@
+//! Each room's running totals, and which commit touched it last.
+
+use halyard_model::{CommitNo, RoomTotals};
+use halyard_partition::{Rows, THIS_COMMIT, Table, Txn};
+use ruma::{OwnedRoomId, RoomId};
+
+/// Rewritten by every commit of the room.
+const NEWEST: Table<OwnedRoomId, RoomTotals> = Table::new(23);
+/// Written only by commits that change the totals, so that receipts leave nothing behind.
+const CHANGED: Table<(OwnedRoomId, CommitNo), RoomTotals> = Table::new(24);
+
+pub fn at(rows: &Rows, room: &RoomId, at: CommitNo) -> RoomTotals {
+    stamped_at(rows, room, at).1
+}
+
+/// The totals just after `at`, and a commit up to `at` since which the room has not changed.
+pub fn stamped_at(rows: &Rows, room: &RoomId, at: CommitNo) -> (CommitNo, RoomTotals) {
+    match NEWEST.stamped(rows, room).unwrap_or_default() {
+        (commit, totals) if commit <= at => (commit, totals),
+        _ => {
+            let changed = CHANGED.range(rows, (room, CommitNo(0))..=(room, at)).next_back();
+            (at, changed.map(|row| row.value).unwrap_or_default())
+        }
+    }
+}
+
+pub fn put(txn: &mut Txn, room: &RoomId, before: RoomTotals, after: RoomTotals) {
+    NEWEST.put(txn, room, &after);
+    if before != after {
+        CHANGED.put(txn, (room, THIS_COMMIT), &after);
+    }
+}

@@ -1,0 +1,71 @@
+//! Local members' read marks.
+//!
+//! A member's unread counts are the room's tally less the tally at their mark. So an event writes
+//! a mark only for its sender and for those whom it mentions, however many members there are.
+
+use std::collections::BTreeMap;
+
+use halyard_model::{ReadMark, Tally};
+use halyard_partition::{Recent, Rows, Table, Txn};
+use ruma::{OwnedRoomId, OwnedUserId, RoomId, UserId};
+
+const MARKS: Recent<(OwnedUserId, OwnedRoomId), ReadMark> = Recent::new(31);
+/// Unread mentions, by the room's count of notifying events at each.
+const MENTIONS: Table<(OwnedUserId, OwnedRoomId, u64), ()> = Table::new(32);
+
+pub fn mark(rows: &Rows, room: &RoomId, user: &UserId) -> ReadMark {
+    MARKS.get(rows, (user, room)).unwrap_or_default()
+}
+
+/// The marks that one commit moves.
+pub struct Marks<'a> {
+    room: &'a RoomId,
+    moved: BTreeMap<OwnedUserId, ReadMark>,
+}
+
+impl<'a> Marks<'a> {
+    pub fn new(room: &'a RoomId) -> Self {
+        Self { room, moved: BTreeMap::new() }
+    }
+
+    fn get(&self, rows: &Rows, user: &UserId) -> ReadMark {
+        self.moved.get(user).copied().unwrap_or_else(|| mark(rows, self.room, user))
+    }
+
+    /// Unlike other moves, a join is published even if the mark stays: workers start from it.
+    pub fn join(&mut self, txn: &mut Txn, user: &UserId, tally: Tally) {
+        self.moved.insert(user.to_owned(), self.get(txn, user));
+        self.read_upto(txn, user, tally);
+    }
+
+    /// A mark never moves back.
+    pub fn read_upto(&mut self, txn: &mut Txn, user: &UserId, tally: Tally) {
+        let ReadMark { tally: before, mut mentions } = self.get(txn, user);
+        if tally.notifying <= before.notifying {
+            return;
+        }
+        if mentions > 0 {
+            let passed = (user, self.room, before.notifying)..=(user, self.room, tally.notifying);
+            for key in MENTIONS.range(txn, passed).map(|row| row.key).collect::<Vec<_>>() {
+                MENTIONS.delete(txn, key);
+                mentions -= 1;
+            }
+        }
+        self.moved.insert(user.to_owned(), ReadMark { tally, mentions });
+    }
+
+    /// `tally` includes the event that mentions `user`.
+    pub fn mention(&mut self, txn: &mut Txn, user: &UserId, tally: Tally) {
+        let mut mark = self.get(txn, user);
+        mark.mentions += 1;
+        MENTIONS.put(txn, (user, self.room, tally.notifying), &());
+        self.moved.insert(user.to_owned(), mark);
+    }
+
+    pub fn save(self, txn: &mut Txn) -> Vec<(OwnedUserId, ReadMark)> {
+        for (user, mark) in &self.moved {
+            MARKS.put(txn, (user, self.room), *mark);
+        }
+        self.moved.into_iter().collect()
+    }
+}
