@@ -2,6 +2,11 @@
 
 use std::{net::IpAddr, sync::Arc};
 
+use halyard_cluster::{Cluster, Feed};
+use halyard_identity::Identity;
+use halyard_model::Result;
+use halyard_peers::Peers;
+use halyard_protocol::{Owned, Query};
 use ruma::{OwnedServerName, UserId};
 
 use crate::Limiter;
@@ -10,6 +15,11 @@ pub type Ctx = Arc<Services>;
 
 pub struct Services {
     pub server_name: OwnedServerName,
+    pub identity: Identity,
+    pub cluster: Cluster,
+    /// By the time a [`crate::Client`] is extracted, its current frontier has passed the fence.
+    pub feed: Feed,
+    pub peers: Peers,
     pub settings: Settings,
     /// Paces each user's writes.
     pub write_limiter: Limiter,
@@ -27,5 +37,11 @@ pub struct Settings {
 impl Services {
     pub fn is_local(&self, user: &UserId) -> bool {
         user.server_name() == self.server_name
+    }
+
+    /// Answers `query` as of everything committed before this call.
+    pub async fn read<Q: Query + Owned>(&self, query: Q) -> Result<Q::Reply> {
+        let frontier = self.feed.fresh().await?;
+        self.cluster.read(&frontier, query).await
     }
 }
