@@ -1,1 +1,29 @@
-//! Raft groups on one disk.
+//! Many Raft groups on one disk.
+//!
+//! A [`Host`] opens a [`Group`] for each [`Machine`] that the node replicates. All groups share
+//! one [`Disk`], and so one fsync. On top of what Raft promises, a group survives a replica that
+//! comes back with an old, empty or damaged disk: see `recovery`, and `docs/recovery.md`.
+
+mod backup;
+mod disk;
+mod group;
+mod host;
+mod leading;
+mod machine;
+mod net;
+mod plan;
+mod proposals;
+mod recovery;
+mod replica;
+mod starting;
+mod storage;
+mod types;
+
+pub use disk::{Disk, DiskConfig, OpenError, Scan, View};
+pub use fjall::Slice;
+pub use group::{Group, NotLeader};
+pub use host::Host;
+pub use machine::{Batch, Machine};
+pub use proposals::{Leadership, LeadershipLost, Pending, ProposeError};
+pub use replica::{Phase, Status};
+pub use types::{GroupId, Member, Members};

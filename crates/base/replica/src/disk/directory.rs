@@ -1,0 +1,273 @@
+//! The files around the database, which say whose it is and whether it is whole.
+//!
+//! | Name | Holds |
+//! |---|---|
+//! | `identity` | the format version, the cluster and the node |
+//! | `db/` | the database |
+//! | `syncs` | how many syncs the database has completed |
+//! | `damage` | why the database is not to be trusted, if a read found it damaged |
+//! | `set-aside-N/` | a damaged database, which only an operator deletes |
+//!
+//! fjall takes a journal that it cannot parse for one torn by a crash, and silently drops the rest.
+//! `syncs` and the lengths of the older journals show when that cut off more than a torn tail.
+
+use std::{
+    cell::RefCell,
+    fs::{self, File, TryLockError},
+    io::{self, Write},
+    os::unix::fs::FileExt,
+    panic::{self, AssertUnwindSafe},
+    path::{Path, PathBuf},
+    sync::{Arc, Once},
+};
+
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use super::DiskConfig;
+use crate::types::{decode, encode};
+
+const FORMAT_VERSION: u32 = 1;
+const SET_ASIDE: &str = "set-aside-";
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error("{} is in use by another process", .0.display())]
+    InUse(PathBuf),
+    #[error("{} has format version {found}, but this build reads only version {FORMAT_VERSION}", dir.display())]
+    UnknownFormat { dir: PathBuf, found: u32 },
+    #[error("{} belongs to another cluster: check the cluster secret and the data directory", .0.display())]
+    OtherCluster(PathBuf),
+    #[error("{} belongs to the node {owner}: check the node's name and the data directory", dir.display())]
+    OtherNode { dir: PathBuf, owner: String },
+    #[error("the database in {} is damaged ({reason}) and may be the only copy: restore a backup into an empty directory", dir.display())]
+    Damaged { dir: PathBuf, reason: String },
+    #[error("cannot open the data directory: {0}")]
+    Io(#[from] io::Error),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Identity {
+    /// First in every version.
+    version: u32,
+    cluster: [u8; 32],
+    node: String,
+    /// False while the database is being created, so that a crash then is not taken for damage.
+    has_database: bool,
+}
+
+#[derive(Clone)]
+pub struct Directory {
+    path: PathBuf,
+    identity: Identity,
+    locked: Arc<File>,
+}
+
+impl Directory {
+    pub fn lock(config: &DiskConfig) -> Result<Self, OpenError> {
+        fs::create_dir_all(&config.dir)?;
+        let locked = File::open(&config.dir)?;
+        locked.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => OpenError::InUse(config.dir.clone()),
+            TryLockError::Error(error) => error.into(),
+        })?;
+        let identity = Identity {
+            version: FORMAT_VERSION,
+            cluster: config.cluster,
+            node: config.node.clone(),
+            has_database: false,
+        };
+        Ok(Self { path: config.dir.clone(), identity, locked: Arc::new(locked) })
+    }
+
+    pub fn database(&self) -> PathBuf {
+        self.path.join("db")
+    }
+
+    /// Runs `open`, with the checks that go before and after it.
+    pub fn open_with<T>(
+        &self,
+        open: impl FnOnce() -> Result<T, OpenError>,
+    ) -> Result<T, OpenError> {
+        if let Some(reason) = read_if_present(&self.path.join("damage"))? {
+            return Err(self.damaged(String::from_utf8_lossy(&reason)));
+        }
+        if !self.has_database()? {
+            self.write_identity(false)?;
+            ignore_absence(fs::remove_dir_all(self.database()))?;
+            ignore_absence(fs::remove_file(self.path.join("syncs")))?;
+            let created = open()?;
+            self.write_identity(true)?;
+            return Ok(created);
+        }
+
+        let journals = self.older_journals()?;
+        let opened = self.with_panic_as_damage(open)?;
+        for (journal, written) in journals {
+            if fs::metadata(&journal).is_ok_and(|now| now.len() < written) {
+                // Recorded, because the evidence has just been cut off.
+                let reason = format!("{} is unreadable in the middle", journal.display());
+                self.mark_damaged(&reason);
+                return Err(self.damaged(reason));
+            }
+        }
+        Ok(opened)
+    }
+
+    fn has_database(&self) -> Result<bool, OpenError> {
+        let dir = self.path.clone();
+        let file = match read_if_present(&self.path.join("identity"))? {
+            Some(file) => file,
+            None if self.database().exists() => return Err(self.damaged("`identity` is missing")),
+            None => return Ok(false),
+        };
+        let found = unseal(&file).ok_or_else(|| self.damaged("`identity` fails its checksum"))?;
+        if found != FORMAT_VERSION {
+            return Err(OpenError::UnknownFormat { dir, found });
+        }
+        let stored: Identity = decode(&file[4..])?;
+        if stored.cluster != self.identity.cluster {
+            Err(OpenError::OtherCluster(dir))
+        } else if stored.node != self.identity.node {
+            Err(OpenError::OtherNode { dir, owner: stored.node })
+        } else if stored.has_database && !self.database().exists() {
+            Err(self.damaged("`db` is missing"))
+        } else {
+            Ok(stored.has_database)
+        }
+    }
+
+    fn write_identity(&self, has_database: bool) -> io::Result<()> {
+        let draft = self.path.join("identity.new");
+        let mut file = File::create(&draft)?;
+        file.write_all(&seal(&Identity { has_database, ..self.identity.clone() }))?;
+        file.sync_all()?;
+        fs::rename(draft, self.path.join("identity"))?;
+        self.locked.sync_all()
+    }
+
+    /// Each journal but the newest, with its length before the padding.
+    fn older_journals(&self) -> io::Result<Vec<(PathBuf, u64)>> {
+        let mut journals = Vec::new();
+        for file in fs::read_dir(self.database())? {
+            let path = file?.path();
+            let name = path.file_name().and_then(|name| name.to_str()?.strip_suffix(".jnl"));
+            if let Some(number) = name.and_then(|name| name.parse::<u64>().ok()) {
+                journals.push((number, path));
+            }
+        }
+        journals.sort();
+        journals.pop();
+        let measure = |(_, path)| {
+            let written = fs::read(&path)?.iter().rposition(|&byte| byte != 0);
+            Ok((path, written.map_or(0, |last| last as u64 + 1)))
+        };
+        journals.into_iter().map(measure).collect()
+    }
+
+    /// fjall panics on some damaged files. Release builds abort on a panic, so the hook leaves the
+    /// note for the next start.
+    fn with_panic_as_damage<T>(
+        &self,
+        open: impl FnOnce() -> Result<T, OpenError>,
+    ) -> Result<T, OpenError> {
+        thread_local!(static OPENING: RefCell<Option<Directory>> = const { RefCell::new(None) });
+        static HOOK: Once = Once::new();
+        const REASON: &str = "it could not be parsed";
+        HOOK.call_once(|| {
+            let previous = panic::take_hook();
+            panic::set_hook(Box::new(move |panic| {
+                if let Ok(Some(directory)) = OPENING.try_with(RefCell::take) {
+                    directory.mark_damaged(REASON);
+                }
+                previous(panic);
+            }));
+        });
+        OPENING.set(Some(self.clone()));
+        let opened = panic::catch_unwind(AssertUnwindSafe(open));
+        OPENING.set(None);
+        opened.unwrap_or_else(|_| Err(self.damaged(REASON)))
+    }
+
+    pub fn damaged(&self, reason: impl Into<String>) -> OpenError {
+        OpenError::Damaged { dir: self.path.clone(), reason: reason.into() }
+    }
+
+    pub fn mark_damaged(&self, reason: &str) {
+        if let Err(error) = fs::write(self.path.join("damage"), reason) {
+            tracing::error!(%error, "cannot record that the database is damaged");
+        }
+    }
+
+    pub fn set_aside(&self, reason: &str) -> io::Result<()> {
+        let mut places = (1..).map(|number| self.path.join(format!("{SET_ASIDE}{number}")));
+        let place = places.find(|place| !place.exists()).expect("the numbers do not end");
+        fs::create_dir(&place)?;
+        for name in ["db", "syncs", "identity", "damage"] {
+            ignore_absence(fs::rename(self.path.join(name), place.join(name)))?;
+        }
+        tracing::error!(
+            "the database is damaged ({reason}). It was moved to {}, and this node will copy its \
+             groups from the others. Delete that directory once they have caught up.",
+            place.display()
+        );
+        metrics::counter!("halyard_disk_set_aside_total").increment(1);
+        self.locked.sync_all()
+    }
+
+    pub fn has_set_aside(&self) -> io::Result<bool> {
+        let mut files = fs::read_dir(&self.path)?.flatten();
+        Ok(files.any(|file| file.file_name().to_string_lossy().starts_with(SET_ASIDE)))
+    }
+}
+
+/// A count that goes into the database with each sync, and into `syncs` after it. The file is never
+/// synced, so it may lag; but if it is ahead, the database has lost something that was synced.
+pub struct SyncCount {
+    count: u64,
+    file: File,
+}
+
+impl SyncCount {
+    pub fn open(directory: &Directory, in_database: u64) -> Result<Self, OpenError> {
+        let path = directory.path.join("syncs");
+        let in_file = read_if_present(&path)?.and_then(|file| unseal(&file));
+        if in_file.map(u64::from_le_bytes) > Some(in_database) {
+            return Err(directory.damaged("its journal has lost writes that were synced"));
+        }
+        let file = File::options().create(true).write(true).truncate(false).open(path)?;
+        let syncs = Self { count: in_database, file };
+        // Takes the file's block now, while there is room.
+        syncs.record()?;
+        Ok(syncs)
+    }
+
+    pub fn advance(&mut self) -> u64 {
+        self.count += 1;
+        self.count
+    }
+
+    pub fn record(&self) -> io::Result<()> {
+        self.file.write_all_at(&seal(&self.count.to_le_bytes()), 0)
+    }
+}
+
+fn seal(value: &impl Serialize) -> Vec<u8> {
+    let body = encode(value);
+    [&crc32fast::hash(&body).to_le_bytes()[..], &body].concat()
+}
+
+fn unseal<T: DeserializeOwned>(file: &[u8]) -> Option<T> {
+    let (checksum, body) = file.split_first_chunk()?;
+    (u32::from_le_bytes(*checksum) == crc32fast::hash(body)).then(|| decode(body).ok())?
+}
+
+fn read_if_present(path: &Path) -> io::Result<Option<Vec<u8>>> {
+    ignore_absence(fs::read(path))
+}
+
+fn ignore_absence<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}

@@ -1,0 +1,140 @@
+//! Whether the disk has failed, and whether it has room.
+
+use std::{
+    fs, io,
+    os::unix::fs::MetadataExt,
+    path::Path,
+    sync::atomic::{AtomicU8, Ordering},
+};
+
+use fjall::LsmError;
+use tokio::sync::watch;
+
+use super::{DiskConfig, OpenError, directory::Directory};
+
+/// Compaction needs this much room to work in, or a quarter of a smaller disk.
+const RESERVE_BYTES: u64 = 512 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Space {
+    Enough,
+    /// No proposals. Entries from leaders are still taken, so that groups can elect and be read.
+    Low,
+    /// No entries or snapshots either.
+    Exhausted,
+}
+
+pub struct Health {
+    config: DiskConfig,
+    directory: Directory,
+    failure: watch::Sender<Option<String>>,
+    space: AtomicU8,
+}
+
+impl Health {
+    pub fn new(config: DiskConfig, directory: Directory) -> Self {
+        Self { config, directory, failure: watch::Sender::new(None), space: AtomicU8::new(0) }
+    }
+
+    pub fn check<T>(&self, result: fjall::Result<T>) -> io::Result<T> {
+        result.map_err(|error| self.report(error))
+    }
+
+    pub fn report(&self, error: fjall::Error) -> io::Error {
+        let cause = format!("the disk at {} failed: {error}", self.config.dir.display());
+        if is_damage(&error) && self.config.replicated {
+            self.directory.mark_damaged(&cause);
+        }
+        self.fail(cause.clone());
+        io::Error::other(cause)
+    }
+
+    pub fn fail(&self, cause: String) {
+        self.failure.send_if_modified(|failure| {
+            let is_first = failure.is_none();
+            if is_first {
+                tracing::error!("{cause}");
+                *failure = Some(cause);
+            }
+            is_first
+        });
+    }
+
+    pub fn status(&self) -> io::Result<()> {
+        self.failure.borrow().clone().map_or(Ok(()), |cause| Err(io::Error::other(cause)))
+    }
+
+    pub async fn failed(&self) -> String {
+        let mut failure = self.failure.subscribe();
+        let cause = failure.wait_for(Option::is_some).await.expect("we hold the sender");
+        cause.clone().unwrap_or_default()
+    }
+
+    pub fn space(&self) -> Space {
+        [Space::Enough, Space::Low, Space::Exhausted][self.space.load(Ordering::Relaxed) as usize]
+    }
+
+    pub fn measure_space(&self) {
+        let (free, size) = match self.free_and_total_bytes() {
+            Ok(measured) => measured,
+            Err(error) => return tracing::warn!(%error, "cannot measure the disk's free space"),
+        };
+        let space = match RESERVE_BYTES.min(size / 4) {
+            reserve if free < reserve / 2 => Space::Exhausted,
+            reserve if free < reserve => Space::Low,
+            _ => Space::Enough,
+        };
+        metrics::gauge!("halyard_disk_free_bytes").set(free as f64);
+        if self.space.swap(space as u8, Ordering::Relaxed) != space as u8 {
+            match space {
+                Space::Enough => tracing::info!(free, "the disk has room again"),
+                _ => tracing::warn!(free, "the disk is nearly full: writes are refused"),
+            }
+        }
+    }
+
+    // The widths of these fields differ between systems.
+    #[allow(clippy::unnecessary_cast)]
+    fn free_and_total_bytes(&self) -> io::Result<(u64, u64)> {
+        let disk = nix::sys::statvfs::statvfs(&self.config.dir)?;
+        let block = disk.fragment_size() as u64;
+        let (free, size) = (disk.blocks_available() as u64 * block, disk.blocks() as u64 * block);
+        Ok(match self.config.quota_bytes {
+            Some(quota) => {
+                (free.min(quota.saturating_sub(used_bytes(&self.config.dir))), size.min(quota))
+            }
+            None => (free, size),
+        })
+    }
+}
+
+/// Skips files that vanish meanwhile.
+fn used_bytes(dir: &Path) -> u64 {
+    let files = fs::read_dir(dir).into_iter().flatten().flatten();
+    let bytes = |file: fs::DirEntry| match file.metadata() {
+        Ok(metadata) if metadata.is_dir() => used_bytes(&file.path()),
+        Ok(metadata) => metadata.blocks() * 512,
+        Err(_) => 0,
+    };
+    files.map(bytes).sum()
+}
+
+/// Whether the stored bytes are wrong, as opposed to out of reach for now.
+fn is_damage(error: &fjall::Error) -> bool {
+    use io::ErrorKind::{AlreadyExists, InvalidData, NotFound, UnexpectedEof};
+    match error {
+        fjall::Error::Io(error) | fjall::Error::Storage(LsmError::Io(error)) => {
+            matches!(error.kind(), AlreadyExists | InvalidData | NotFound | UnexpectedEof)
+        }
+        fjall::Error::Poisoned | fjall::Error::Locked | fjall::Error::KeyspaceDeleted => false,
+        _ => true,
+    }
+}
+
+pub fn open_error(dir: &Path, error: fjall::Error) -> OpenError {
+    if is_damage(&error) {
+        OpenError::Damaged { dir: dir.to_owned(), reason: error.to_string() }
+    } else {
+        OpenError::Io(io::Error::other(error))
+    }
+}

@@ -1,0 +1,156 @@
+//! The one thread that writes. Whatever gathered during the last fsync shares the next one.
+//!
+//! fjall holds its journal's lock while it syncs, so any other thread that wrote would stall behind
+//! the disk. This thread also takes the snapshots that readers use: one taken elsewhere can show
+//! half of a batch, because a finishing flush advances fjall's visible sequence number too.
+
+use std::{
+    io,
+    sync::{
+        Arc,
+        mpsc::{self, RecvTimeoutError},
+    },
+    thread::{self, JoinHandle},
+    time::{Duration, Instant},
+};
+
+use arc_swap::ArcSwap;
+use fjall::{Database, Keyspace, OwnedWriteBatch, PersistMode, Snapshot};
+
+use super::{Kind, directory::SyncCount, health::Health};
+use crate::types::encode;
+
+const SPACE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Durability {
+    /// Done once readers see it. A crash may undo it.
+    Visible,
+    /// Done once it, and every earlier write, is on the disk.
+    Synced,
+}
+
+type Done = Box<dyn FnOnce(io::Result<()>) + Send>;
+
+enum Job {
+    Write(OwnedWriteBatch, Durability, Done),
+    Delete(Keyspace),
+    Stop,
+}
+
+pub struct Writer {
+    // Bounded by its callers: each awaits its write, or is within a group's budget of proposals.
+    jobs: mpsc::Sender<Job>,
+    snapshot: Arc<ArcSwap<Snapshot>>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Writer {
+    pub fn start(
+        db: Database,
+        raft: Keyspace,
+        health: Arc<Health>,
+        syncs: SyncCount,
+    ) -> io::Result<Self> {
+        health.measure_space();
+        let (jobs, queue) = mpsc::channel();
+        let snapshot = Arc::new(ArcSwap::from_pointee(db.snapshot()));
+        let rounds = Rounds { db, raft, health, syncs, snapshot: snapshot.clone() };
+        let thread = thread::Builder::new().name("disk".into()).spawn(move || rounds.run(queue))?;
+        Ok(Self { jobs, snapshot, thread: Some(thread) })
+    }
+
+    pub fn submit(&self, batch: OwnedWriteBatch, durability: Durability, done: Done) {
+        self.send(Job::Write(batch, durability, done));
+    }
+
+    pub fn delete(&self, keyspace: Keyspace) {
+        self.send(Job::Delete(keyspace));
+    }
+
+    pub fn snapshot(&self) -> Arc<Snapshot> {
+        self.snapshot.load_full()
+    }
+
+    fn send(&self, job: Job) {
+        self.jobs.send(job).expect("the disk's thread runs until the disk is dropped");
+    }
+}
+
+impl Drop for Writer {
+    fn drop(&mut self) {
+        if self.jobs.send(Job::Stop).is_ok() {
+            self.thread.take().map(JoinHandle::join);
+        }
+    }
+}
+
+struct Rounds {
+    db: Database,
+    raft: Keyspace,
+    health: Arc<Health>,
+    syncs: SyncCount,
+    snapshot: Arc<ArcSwap<Snapshot>>,
+}
+
+impl Rounds {
+    fn run(mut self, queue: mpsc::Receiver<Job>) {
+        let sync_seconds = metrics::histogram!("halyard_disk_sync_seconds");
+        let mut space_checked = Instant::now();
+        let mut stopping = false;
+        while !stopping {
+            let first = match queue.recv_timeout(SPACE_CHECK_INTERVAL) {
+                Err(RecvTimeoutError::Disconnected) => return,
+                first => first.ok(),
+            };
+            // Gathered first, so that a steady stream of writes cannot put off the sync.
+            let jobs: Vec<Job> = first.into_iter().chain(queue.try_iter()).collect();
+            let (mut visible, mut synced) = (Vec::new(), Vec::new());
+            for job in jobs {
+                match job {
+                    Job::Write(batch, durability, done) => {
+                        self.attempt(|| batch.commit());
+                        match durability {
+                            Durability::Visible => visible.push(done),
+                            Durability::Synced => synced.push(done),
+                        }
+                    }
+                    Job::Delete(keyspace) => self.attempt(|| self.db.delete_keyspace(keyspace)),
+                    Job::Stop => stopping = true,
+                }
+            }
+            if self.health.status().is_ok() {
+                self.snapshot.store(Arc::new(self.db.snapshot()));
+            }
+            visible.into_iter().for_each(|done| done(self.health.status()));
+
+            if !synced.is_empty() {
+                let started = Instant::now();
+                self.sync();
+                sync_seconds.record(started.elapsed());
+                synced.into_iter().for_each(|done| done(self.health.status()));
+            }
+            if space_checked.elapsed() >= SPACE_CHECK_INTERVAL {
+                self.health.measure_space();
+                space_checked = Instant::now();
+            }
+        }
+    }
+
+    fn sync(&mut self) {
+        let count = self.syncs.advance();
+        let mut batch = self.db.batch().durability(Some(PersistMode::SyncData));
+        batch.insert(&self.raft, [Kind::SyncCount as u8], encode(&count));
+        self.attempt(|| batch.commit());
+        self.attempt(|| Ok(self.syncs.record()?));
+    }
+
+    /// After one failure nothing more is written, since what reached the disk is unknown.
+    fn attempt(&self, write: impl FnOnce() -> fjall::Result<()>) {
+        if self.health.status().is_ok()
+            && let Err(error) = write()
+        {
+            self.health.report(error);
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! The handle through which a group is used.
+
+use std::{io, sync::Arc, time::Duration};
+
+use openraft::ReadPolicy;
+use tokio::{sync::watch, time::sleep};
+use tokio_util::sync::DropGuard;
+
+use crate::{
+    disk::View,
+    host::Host,
+    machine::Machine,
+    proposals::{Leadership, Pending, Proposals, ProposeError},
+    recovery::is_removed,
+    replica::{Replica, Status},
+    types::{Member, Members},
+};
+
+const REMOVAL_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("this replica is not the leader")]
+pub struct NotLeader;
+
+/// This node's replica of a group. It stops when the last clone is dropped.
+pub struct Group<M: Machine>(Arc<Shared<M>>);
+
+struct Shared<M: Machine> {
+    replica: Arc<Replica>,
+    proposals: Arc<Proposals<M>>,
+    host: Host,
+    _stop: DropGuard,
+}
+
+impl<M: Machine> Clone for Group<M> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl<M: Machine> Group<M> {
+    pub(crate) fn new(host: Host, replica: Arc<Replica>, proposals: Arc<Proposals<M>>) -> Self {
+        let _stop = replica.stop.clone().drop_guard();
+        Self(Arc::new(Shared { replica, proposals, host, _stop }))
+    }
+
+    /// The rows as of some committed entry, which on a follower may be an old one.
+    pub fn view(&self) -> View {
+        self.0.replica.storage.rows.view()
+    }
+
+    /// `Some` while this replica leads. On any change, drop whatever was built on pending proposals.
+    pub fn leadership(&self) -> watch::Receiver<Option<Leadership>> {
+        self.0.proposals.leadership().subscribe()
+    }
+
+    /// Queues the entry at once. Those of one leadership take effect in order and without gaps.
+    pub fn propose(
+        &self,
+        leadership: Leadership,
+        entry: M::Entry,
+    ) -> Result<Pending<M::Outcome>, ProposeError> {
+        if self.0.replica.disk.is_full() {
+            return Err(ProposeError::DiskFull);
+        }
+        self.0.proposals.propose(leadership, entry)
+    }
+
+    /// Returns once everything committed before the call is applied here. It asks a quorum each
+    /// time, so it does not depend on clocks.
+    pub async fn read_barrier(&self) -> Result<(), NotLeader> {
+        let mut leadership = self.leadership();
+        leadership.borrow_and_update().ok_or(NotLeader)?;
+        let raft = self.0.replica.raft.load_full().ok_or(NotLeader)?;
+        tokio::select! {
+            passed = raft.ensure_linearizable(ReadPolicy::ReadIndex) => {
+                passed.map(drop).or(Err(NotLeader))
+            }
+            _ = leadership.changed() => Err(NotLeader),
+        }
+    }
+
+    /// Where to send a write. It names this node only while that can take proposals.
+    pub fn leader(&self) -> Option<Member> {
+        let leads = self.0.proposals.leadership().borrow().is_some();
+        self.0.replica.leader().filter(|leader| leads || leader.name != self.0.replica.name())
+    }
+
+    /// Whether the replica has recovered and caught up. Until then it must not serve reads.
+    pub fn is_ready(&self) -> bool {
+        self.0.replica.is_ready()
+    }
+
+    pub async fn ready(&self) {
+        self.0.replica.reach(crate::Phase::Ready).await;
+    }
+
+    /// To be called on every replica, also on one that is no longer wanted. The leader acts on it.
+    pub fn set_members(&self, members: Members) {
+        self.0.replica.members.send_replace(members);
+    }
+
+    /// Resolves once this node is not wanted and the group has let it go, so that
+    /// [`Self::delete`] loses nothing.
+    pub async fn removed(&self) {
+        let replica = &self.0.replica;
+        let mut members = replica.members.subscribe();
+        loop {
+            let unwanted = members.wait_for(|members| !members.wants(replica.name())).await;
+            let wanted = unwanted.map(|members| members.wanted.clone()).expect("we hold the sender");
+            let peers = replica.ask(&wanted).await;
+            if let Ok(own) = replica.report().await
+                && peers.values().any(|peer| is_removed(&own, peer))
+                && !members.borrow().wants(replica.name())
+            {
+                return;
+            }
+            sleep(REMOVAL_CHECK_INTERVAL).await;
+        }
+    }
+
+    pub fn status(&self) -> Status {
+        self.0.replica.status()
+    }
+
+    /// Hands over the lead if another replica can take it, then stops this one.
+    pub async fn close(&self) {
+        self.0.replica.close().await;
+    }
+
+    /// Closes the replica and erases it from the disk. Opening the group again makes a new one.
+    pub async fn delete(&self) -> io::Result<()> {
+        self.close().await;
+        self.0.host.delete(&self.0.replica).await
+    }
+}

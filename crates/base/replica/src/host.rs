@@ -1,0 +1,129 @@
+//! A node's replicas, and the routing of calls to them.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{Arc, Weak},
+};
+
+use futures::future::join_all;
+use halyard_wire::Network;
+use parking_lot::RwLock;
+
+use crate::{
+    disk::Disk,
+    group::Group,
+    machine::Machine,
+    net::{self, Probe, Refusal},
+    proposals::{Applier, Proposals},
+    recovery::Report,
+    replica::{Phase, Replica, Status, StopGuard, stored_report},
+    starting,
+    storage::{StateMachine, Storage},
+    types::{GroupId, Members},
+};
+
+/// There is one for each node, however many roles the node has.
+#[derive(Clone)]
+pub struct Host(Arc<Replicas>);
+
+pub struct Replicas {
+    disk: Disk,
+    network: Network,
+    open: RwLock<BTreeMap<GroupId, Weak<Replica>>>,
+    /// Keeps the opening and deleting of a replica apart from reports read from its disk.
+    changing: tokio::sync::RwLock<()>,
+}
+
+impl Host {
+    pub fn new(disk: Disk, network: Network) -> Self {
+        let (open, changing) = Default::default();
+        let replicas = Arc::new(Replicas { disk, network: network.clone(), open, changing });
+        net::register(&network, &Arc::downgrade(&replicas));
+        Self(replicas)
+    }
+
+    pub fn name(&self) -> &str {
+        self.0.disk.node()
+    }
+
+    pub fn disk(&self) -> &Disk {
+        &self.0.disk
+    }
+
+    /// Loads or creates this node's replica, and returns while it recovers in the background.
+    pub async fn open<M: Machine>(
+        &self,
+        group: GroupId,
+        machine: M,
+        members: Members,
+    ) -> io::Result<Group<M>> {
+        let Replicas { disk, network, open, changing } = &*self.0;
+        let _changing = changing.write().await;
+        if let Some(earlier) = self.0.get(group) {
+            assert!(earlier.stop.is_cancelled(), "{group} is already open");
+            earlier.reach(Phase::Stopped).await;
+        }
+        let storage = Storage::load_or_create(disk, group).await?;
+        let proposals = Arc::new(Proposals::new());
+        let applier = Box::new(Applier::new(machine, proposals.clone()));
+        let machine = StateMachine::new(storage.rows.clone(), applier)?;
+        let replica = Arc::new(Replica::new(group, disk.clone(), network.clone(), storage, members));
+        open.write().insert(group, Arc::downgrade(&replica));
+        network.spawn(starting::run(StopGuard(replica.clone()), machine, proposals.clone()));
+        Ok(Group::new(self.clone(), replica, proposals))
+    }
+
+    pub fn statuses(&self) -> Vec<Status> {
+        self.0.all().iter().map(|replica| replica.status()).collect()
+    }
+
+    /// Lets the replicas that are waiting go on with the peers that answer, and returns their
+    /// groups. If this disk is an old copy, writes that only the silent peers hold are lost, so
+    /// only an operator may ask for this.
+    pub fn force_recovery(&self) -> Vec<GroupId> {
+        let forced = self.0.all().into_iter().filter(|replica| replica.force());
+        let groups: Vec<_> = forced.map(|replica| replica.group).collect();
+        tracing::warn!(?groups, "an operator ended the wait for peers");
+        groups
+    }
+
+    /// Hands over every lead that another node can take, and stops every replica.
+    pub async fn shutdown(&self) {
+        join_all(self.0.all().iter().map(|replica| replica.close())).await;
+    }
+
+    pub(crate) async fn delete(&self, replica: &Arc<Replica>) -> io::Result<()> {
+        let _changing = self.0.changing.write().await;
+        if self.0.get(replica.group).is_some_and(|open| Arc::ptr_eq(&open, replica)) {
+            replica.storage.delete().await?;
+            self.0.open.write().remove(&replica.group);
+        }
+        Ok(())
+    }
+}
+
+impl Replicas {
+    pub fn get(&self, group: GroupId) -> Option<Arc<Replica>> {
+        self.open.read().get(&group)?.upgrade()
+    }
+
+    fn all(&self) -> Vec<Arc<Replica>> {
+        self.open.read().values().filter_map(Weak::upgrade).collect()
+    }
+
+    /// Answered in every phase, so that a cluster which restarts whole comes back.
+    pub async fn report(&self, Probe { group, node }: Probe) -> Result<Report, Refusal> {
+        if node != self.disk.node() {
+            return Err(Refusal::NoSuchReplica);
+        }
+        if let Some(replica) = self.get(group) {
+            return Ok(replica.report().await?);
+        }
+        let _changing = self.changing.read().await;
+        match self.get(group) {
+            Some(replica) => Ok(replica.report().await?),
+            None => Ok(stored_report(&self.disk, Storage::load(&self.disk, group)?.as_ref()).await?),
+        }
+    }
+}

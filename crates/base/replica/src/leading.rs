@@ -1,0 +1,184 @@
+//! What a replica does while it leads: pass proposals to Raft, notice when its quorum is gone, and
+//! steer the group towards the wanted members.
+
+use std::{convert::Infallible, io, pin::pin, time::Duration};
+
+use futures::{StreamExt, stream::FuturesOrdered};
+use openraft::{
+    ChangeMembers, Instant, ServerState, async_runtime::WatchReceiver, impls::ProgressResponder,
+    raft::WriteOption,
+};
+use tokio::{
+    sync::mpsc,
+    time::{sleep, timeout},
+};
+
+use crate::{
+    machine::Machine,
+    plan::{Step, next_step},
+    proposals::Proposals,
+    replica::{Phase, Replica},
+    types::{LogId, Proposal, Raft, ReplicaId},
+};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(5);
+const STEER_INTERVAL: Duration = Duration::from_millis(200);
+/// By then the followers will have elected another, if they can.
+const QUORUM_SILENCE: Duration = Duration::from_millis(700);
+/// How long a handover waits for proposals in flight, and then for the successor.
+const HANDOVER_PATIENCE: Duration = Duration::from_millis(300);
+const PROPOSALS_AT_ONCE: usize = 1024;
+
+/// Runs until Raft fails.
+pub async fn lead<M: Machine>(
+    replica: &Replica,
+    raft: &Raft,
+    proposals: &Proposals<M>,
+) -> io::Result<Infallible> {
+    loop {
+        until_leading_is(raft, true).await?;
+        replica.reach(Phase::Ready).await;
+        // Once this is applied, so is everything that any earlier leadership will ever commit.
+        let Ok(opening) = raft.write_blank().await else {
+            sleep(RETRY_INTERVAL).await;
+            continue;
+        };
+        let LogId { leader_id, index } = opening.log_id;
+        tracing::info!(group = %replica.group, term = leader_id.term, "leading");
+        metrics::counter!("halyard_replica_leaderships_total").increment(1);
+
+        let (run, proposed) = proposals.begin(leader_id.term, index);
+        let mut forwarding = pin!(forward(raft, opening.log_id, proposed));
+        let successor = tokio::select! {
+            () = &mut forwarding => continue,
+            () = quorum_silence(raft) => continue,
+            _ = until_deposed(raft, leader_id.term) => continue,
+            successor = steer(replica, raft) => successor?,
+        };
+        proposals.wind_down();
+        drop(timeout(HANDOVER_PATIENCE, forwarding).await);
+        drop(run);
+        raft.trigger().transfer_leader(successor).await.map_err(io::Error::other)?;
+        drop(timeout(HANDOVER_PATIENCE, until_leading_is(raft, false)).await);
+    }
+}
+
+async fn until_leading_is(raft: &Raft, leading: bool) -> io::Result<()> {
+    let mut server = raft.server_metrics();
+    loop {
+        let state = server.borrow_watched().state;
+        if (state == ServerState::Leader) == leading {
+            return Ok(());
+        }
+        if state == ServerState::Shutdown || server.changed().await.is_err() {
+            let cause = raft.metrics().borrow_watched().running_state.clone().err();
+            return Err(cause.map_or_else(|| io::Error::other("Raft stopped"), io::Error::other));
+        }
+    }
+}
+
+async fn until_deposed(raft: &Raft, term: u64) {
+    let mut server = raft.server_metrics();
+    loop {
+        let leads = {
+            let now = server.borrow_watched();
+            now.state == ServerState::Leader && now.vote.leader_id.term <= term
+        };
+        if !leads || server.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+/// Ends when Raft refuses a proposal, or when the queue is closed and all have been applied.
+async fn forward(raft: &Raft, opening: LogId, mut proposed: mpsc::UnboundedReceiver<Proposal>) {
+    let mut in_flight = FuturesOrdered::new();
+    let (mut gathered, mut is_open) = (Vec::new(), true);
+    loop {
+        tokio::select! {
+            count = proposed.recv_many(&mut gathered, PROPOSALS_AT_ONCE), if is_open => {
+                is_open = count > 0;
+                let Some(last) = gathered.pop() else { continue };
+                // Raft takes or refuses them together, so the last one's answer speaks for all.
+                let (responder, answer) = ProgressResponder::complete_only();
+                let earlier = gathered.drain(..).map(|proposal| (proposal, None));
+                let writes: Vec<_> = earlier.chain([(last, Some(responder))]).collect();
+                let in_this_term = WriteOption::default().with_leader(opening.leader_id);
+                if raft.write_many(writes).with_option(in_this_term).await.is_err() {
+                    return;
+                }
+                in_flight.push_back(answer);
+            }
+            Some(answer) = in_flight.next() => {
+                if !matches!(answer, Ok(Ok(_))) {
+                    return;
+                }
+            }
+            else => return,
+        }
+    }
+}
+
+async fn quorum_silence(raft: &Raft) {
+    loop {
+        sleep(QUORUM_SILENCE / 7).await;
+        let acked = raft.metrics().borrow_watched().last_quorum_acked;
+        let is_silent = acked.is_none_or(|at| at.into_inner().elapsed() > QUORUM_SILENCE);
+        if is_silent && raft.voter_ids().count() > 1 {
+            return;
+        }
+    }
+}
+
+/// Changes the members one step at a time, and returns when another replica should lead.
+async fn steer(replica: &Replica, raft: &Raft) -> io::Result<ReplicaId> {
+    let mut is_closing = false;
+    loop {
+        tokio::select! {
+            () = sleep(STEER_INTERVAL) => {}
+            () = replica.closing.cancelled(), if !is_closing => is_closing = true,
+        }
+        if is_settled(replica, raft) {
+            continue;
+        }
+        let members = replica.members.borrow().clone();
+        let mut reports = replica.own_report().await?;
+        reports.extend(replica.ask(&members.wanted).await);
+        let stored = raft.metrics().borrow_watched().membership_config.clone();
+        let change = match next_step(replica.name(), stored.membership(), &members, &reports) {
+            Some(Step::HandOver(successor)) => return Ok(successor),
+            _ if is_closing => {
+                replica.stop.cancel();
+                continue;
+            }
+            Some(Step::AddLearner(id, node)) => ChangeMembers::AddNodes([(id, node)].into()),
+            Some(Step::RemoveLearner(id)) => ChangeMembers::RemoveNodes([id].into()),
+            Some(Step::SetVoters(voters)) => ChangeMembers::ReplaceAllVoters(voters),
+            None => continue,
+        };
+        tracing::info!(group = %replica.group, ?change, "changing members");
+        if let Err(error) = raft.change_membership(change, false).await {
+            tracing::debug!(group = %replica.group, %error, "the change will be tried again");
+        }
+    }
+}
+
+/// Whether there is surely nothing to do, which spares a healthy group all probes.
+fn is_settled(replica: &Replica, raft: &Raft) -> bool {
+    if !replica.can_lead() {
+        return false;
+    }
+    let metrics = raft.metrics();
+    let now = metrics.borrow_watched();
+    let membership = now.membership_config.membership();
+    let answers = |id: &ReplicaId| {
+        let acked = now.heartbeat.as_ref().and_then(|acks| *acks.get(id)?);
+        *id == replica.storage.id || acked.is_some_and(|at| at.elapsed() < STEER_INTERVAL)
+    };
+    let members = replica.members.borrow();
+    members.wanted.first().is_some_and(|first| first.name == replica.name())
+        && membership.get_joint_config().len() == 1
+        && membership.voter_ids().count() == members.wanted.len()
+        && membership.nodes().count() == members.wanted.len()
+        && membership.nodes().all(|(id, node)| members.wants(&node.name) && answers(id))
+}

@@ -1,0 +1,67 @@
+//! What a group replicates: a deterministic machine over the group's own rows.
+
+use std::io;
+
+use fjall::Slice;
+use rustc_hash::FxHashMap;
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::disk::{RESERVED, View};
+
+/// Every replica applies the same entries in the same order. An error stops the node.
+pub trait Machine: Send + 'static {
+    type Entry: Serialize + DeserializeOwned + Send + 'static;
+    type Outcome: Send + 'static;
+
+    /// Rebuilds whatever is kept in memory: at the start, and after a snapshot replaced the rows.
+    fn load(&mut self, view: &View) -> io::Result<()>;
+
+    /// Several entries may share a batch. Readers see none of it until [`Self::applied`].
+    fn apply(&mut self, term: u64, entry: Self::Entry, batch: &mut Batch)
+    -> io::Result<Self::Outcome>;
+
+    /// The batch is now readable. Runs before its outcomes are handed to their proposers.
+    fn applied(&mut self, _view: &View) {}
+}
+
+/// Writes that become visible together. A key has 1 to 65,535 bytes and does not start with 0xFF.
+pub struct Batch {
+    before: View,
+    writes: FxHashMap<Slice, Option<Slice>>,
+}
+
+impl Batch {
+    pub(crate) fn new(before: View) -> Self {
+        Self { before, writes: FxHashMap::default() }
+    }
+
+    pub fn put(&mut self, key: impl Into<Slice>, value: impl Into<Slice>) {
+        self.write(key.into(), Some(value.into()));
+    }
+
+    pub fn delete(&mut self, key: impl Into<Slice>) {
+        self.write(key.into(), None);
+    }
+
+    /// Sees this batch's own writes.
+    pub fn get(&self, key: &[u8]) -> io::Result<Option<Slice>> {
+        match self.writes.get(key) {
+            Some(written) => Ok(written.clone()),
+            None => self.before.get(key),
+        }
+    }
+
+    /// The rows without this batch's writes, including those of earlier entries in it.
+    pub fn before(&self) -> &View {
+        &self.before
+    }
+
+    fn write(&mut self, key: Slice, value: Option<Slice>) {
+        assert!(key.first().is_some_and(|&first| first != RESERVED[0]), "a reserved key");
+        self.writes.insert(key, value);
+    }
+
+    pub(crate) fn into_writes(self) -> impl Iterator<Item = (Slice, Option<Slice>)> {
+        self.writes.into_iter()
+    }
+}

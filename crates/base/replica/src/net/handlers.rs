@@ -1,0 +1,127 @@
+//! The answering side, which keeps a recovering replica out of elections.
+
+use std::{
+    fmt::Display,
+    sync::{Arc, Weak},
+};
+
+use halyard_wire::{Message, Network};
+use openraft::raft::{AppendResult, SnapshotResponse, TransferLeaderResponse, VoteResponse};
+
+use super::{
+    Append, AskVote, InstallSnapshot, LargeAppend, Probe, Refusal, SnapshotPiece, TakeOver, To,
+};
+use crate::{
+    disk::{Draft, Durability, Space, blocking},
+    host::Replicas,
+    replica::Replica,
+    storage::SnapshotRows,
+    types::{Raft, Types},
+};
+
+/// The pieces of a snapshot that have arrived so far.
+pub struct Incoming {
+    transfer: u64,
+    draft: Draft,
+}
+
+pub fn register(network: &Network, host: &Weak<Replicas>) {
+    on(network, host, async |host, probe: Probe| host.report(probe).await);
+    on(network, host, append);
+    on(network, host, |host, LargeAppend(large)| append(host, large));
+    on(network, host, vote);
+    on(network, host, take_over);
+    on(network, host, store_piece);
+    on(network, host, install_snapshot);
+}
+
+fn on<M, T, F>(network: &Network, host: &Weak<Replicas>, answer: fn(Arc<Replicas>, M) -> F)
+where
+    M: Message<Reply = Result<T, Refusal>>,
+    F: Future<Output = M::Reply> + Send + 'static,
+{
+    let host = host.clone();
+    network.on::<M>(move |message| {
+        let answering = host.upgrade().map(|host| answer(host, message));
+        async move { answering.ok_or(Refusal::NoSuchReplica)?.await }
+    });
+}
+
+fn running(host: &Replicas, to: To) -> Result<(Arc<Replica>, Arc<Raft>), Refusal> {
+    let replica = host.get(to.group).filter(|replica| replica.storage.id == to.replica);
+    let replica = replica.ok_or(Refusal::NoSuchReplica)?;
+    let raft = replica.raft.load_full().ok_or(Refusal::Recovering)?;
+    Ok((replica, raft))
+}
+
+fn failed(error: impl Display) -> Refusal {
+    Refusal::Failed(error.to_string())
+}
+
+async fn append(
+    host: Arc<Replicas>,
+    Append(to, request): Append,
+) -> Result<AppendResult<Types>, Refusal> {
+    let (replica, raft) = running(&host, to)?;
+    let has_data = |entry: &crate::types::Entry| {
+        matches!(entry.payload, openraft::EntryPayload::Normal(_))
+    };
+    if replica.disk.space() == Space::Exhausted && request.entries.iter().any(has_data) {
+        return Err(Refusal::DiskFull);
+    }
+    raft.append_entries(request).await.map_err(failed)
+}
+
+async fn vote(host: Arc<Replicas>, ask: AskVote) -> Result<VoteResponse<Types>, Refusal> {
+    let (replica, raft) = running(&host, ask.to)?;
+    // Raft would compare the candidate's log with ours, which may have lost its end.
+    if ask.request.last_log_id < *replica.floor.lock() {
+        return Err(Refusal::Recovering);
+    }
+    match ask.is_pre_vote {
+        true => raft.pre_vote(ask.request).await.map_err(failed),
+        false => raft.vote(ask.request).await.map_err(failed),
+    }
+}
+
+async fn take_over(
+    host: Arc<Replicas>,
+    TakeOver(to, request): TakeOver,
+) -> Result<TransferLeaderResponse<Types>, Refusal> {
+    let (replica, raft) = running(&host, to)?;
+    if replica.floor.lock().is_some() {
+        return Err(Refusal::Recovering);
+    }
+    raft.handle_transfer_leader(request).await.map_err(failed)
+}
+
+async fn store_piece(host: Arc<Replicas>, message: SnapshotPiece) -> Result<(), Refusal> {
+    let SnapshotPiece { to, transfer, is_first, piece } = message;
+    let (replica, _) = running(&host, to)?;
+    let disk = &replica.disk;
+    let mut incoming = replica.incoming.lock().await;
+    if disk.is_full() {
+        *incoming = None;
+        return Err(Refusal::DiskFull);
+    }
+    if is_first {
+        let disk = disk.clone();
+        *incoming = Some(Incoming { transfer, draft: blocking(move || disk.draft(to.group)).await? });
+    }
+    let current = incoming.as_ref().filter(|incoming| incoming.transfer == transfer);
+    let keyspace = current.ok_or(Refusal::TransferReplaced)?.draft.keyspace();
+    // Synced piece by piece, so that no other group's sync has a whole snapshot to wait for.
+    Ok(disk.write(piece.into_batch(disk, keyspace), Durability::Synced).await?)
+}
+
+async fn install_snapshot(
+    host: Arc<Replicas>,
+    InstallSnapshot { to, transfer, vote }: InstallSnapshot,
+) -> Result<SnapshotResponse<Types>, Refusal> {
+    let (replica, raft) = running(&host, to)?;
+    let arrived = replica.incoming.lock().await.take_if(|incoming| incoming.transfer == transfer);
+    let draft = arrived.ok_or(Refusal::TransferReplaced)?.draft;
+    let view = replica.disk.view_of(draft.keyspace().clone());
+    let snapshot = SnapshotRows { view, draft: Some(draft) }.described()?;
+    raft.install_full_snapshot(vote, snapshot).await.map_err(failed)
+}

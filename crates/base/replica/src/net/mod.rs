@@ -1,0 +1,110 @@
+//! The calls between replicas.
+//!
+//! Each names the replica that it is for, so a node that lost its disk does not answer for the
+//! member that it used to be.
+
+mod handlers;
+mod peer;
+
+use std::io;
+
+use halyard_wire::{Lane, Message};
+use openraft::raft::{
+    AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use serde::{Deserialize, Serialize};
+
+pub use self::{
+    handlers::{Incoming, register},
+    peer::Peers,
+};
+use crate::{
+    recovery::Report,
+    storage::Piece,
+    types::{GroupId, ReplicaId, Types, Vote},
+};
+
+#[derive(Debug, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("the node does not have that replica")]
+    NoSuchReplica,
+    #[error("the replica is still recovering")]
+    Recovering,
+    #[error("the node's disk is full")]
+    DiskFull,
+    #[error("another transfer has replaced this one")]
+    TransferReplaced,
+    #[error("the replica failed: {0}")]
+    Failed(String),
+}
+
+impl From<io::Error> for Refusal {
+    fn from(error: io::Error) -> Self {
+        Self::Failed(error.to_string())
+    }
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct To {
+    group: GroupId,
+    replica: ReplicaId,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Probe {
+    pub group: GroupId,
+    pub node: String,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Append(To, AppendEntriesRequest<Types>);
+
+/// In the other lane, so that heartbeats do not queue behind it.
+#[derive(Serialize, Deserialize)]
+struct LargeAppend(Append);
+
+#[derive(Serialize, Deserialize)]
+struct AskVote {
+    to: To,
+    request: VoteRequest<Types>,
+    is_pre_vote: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct TakeOver(To, TransferLeaderRequest<Types>);
+
+#[derive(Serialize, Deserialize)]
+struct SnapshotPiece {
+    to: To,
+    transfer: u64,
+    is_first: bool,
+    piece: Piece,
+}
+
+#[derive(Serialize, Deserialize)]
+struct InstallSnapshot {
+    to: To,
+    transfer: u64,
+    vote: Vote,
+}
+
+macro_rules! messages {
+    ($($message:ty: $name:literal, $lane:ident -> $reply:ty;)*) => {$(
+        impl Message for $message {
+            const NAME: &'static str = $name;
+            const LANE: Lane = Lane::$lane;
+            type Reply = Result<$reply, Refusal>;
+        }
+    )*};
+}
+
+messages! {
+    Probe: "replica.probe", Quick -> Report;
+    Append: "replica.append", Quick -> AppendResult<Types>;
+    LargeAppend: "replica.large_append", Bulk -> AppendResult<Types>;
+    AskVote: "replica.vote", Quick -> VoteResponse<Types>;
+    TakeOver: "replica.take_over", Quick -> TransferLeaderResponse<Types>;
+    SnapshotPiece: "replica.snapshot_piece", Bulk -> ();
+    InstallSnapshot: "replica.install_snapshot", Quick -> SnapshotResponse<Types>;
+}

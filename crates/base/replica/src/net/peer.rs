@@ -1,0 +1,156 @@
+//! The calling side. One append to each follower is in flight, and takes all that has gathered.
+
+use std::{error::Error, time::Duration};
+
+use halyard_wire::{Message, Network};
+use openraft::{
+    RaftNetworkFactory, RaftNetworkV2,
+    alias::SnapshotOf,
+    errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
+    network::RPCOption,
+    raft::{
+        AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
+        TransferLeaderResponse, VoteRequest, VoteResponse,
+    },
+};
+use tokio::{sync::watch, time::timeout};
+
+use super::{Append, AskVote, InstallSnapshot, LargeAppend, Refusal, SnapshotPiece, TakeOver, To};
+use crate::{
+    disk::{View, blocking},
+    replica::Replica,
+    storage::{Pieces, SnapshotRows},
+    types::{GroupId, Member, Members, ReplicaId, Types, Vote, entry_bytes},
+};
+
+const LARGE_APPEND_BYTES: usize = 128 << 10;
+/// For calls that carry no data. A slow answer is still worth having, so this is generous.
+const SMALL_CALL_TIMEOUT: Duration = Duration::from_secs(1);
+const DATA_CALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// A call with data is given up sooner if the node does not even answer pings for this long.
+const SILENCE: Duration = Duration::from_secs(1);
+
+#[derive(Clone)]
+pub struct Peers {
+    group: GroupId,
+    network: Network,
+    members: watch::Receiver<Members>,
+}
+
+impl Peers {
+    pub fn new(replica: &Replica) -> Self {
+        let (network, members) = (replica.network.clone(), replica.members.subscribe());
+        Self { group: replica.group, network, members }
+    }
+}
+
+impl RaftNetworkFactory<Types> for Peers {
+    type Network = Peer;
+
+    async fn new_client(&mut self, replica: ReplicaId, node: &Member) -> Peer {
+        Peer { to: To { group: self.group, replica }, node: node.clone(), peers: self.clone() }
+    }
+}
+
+pub struct Peer {
+    to: To,
+    node: Member,
+    peers: Peers,
+}
+
+fn unreachable(error: impl Error + 'static) -> Unreachable<Types> {
+    Unreachable::new(&error)
+}
+
+impl Peer {
+    async fn call<M, T>(&self, message: M, limit: Duration) -> Result<T, Unreachable<Types>>
+    where
+        M: Message<Reply = Result<T, Refusal>>,
+    {
+        let address = self.peers.members.borrow().locate(&self.node).address.clone();
+        let call = self.peers.network.call_unless_silent(&address, message, SILENCE);
+        timeout(limit, call).await.map_err(unreachable)?.map_err(unreachable)?.map_err(unreachable)
+    }
+
+    async fn ask_vote(
+        &self,
+        request: VoteRequest<Types>,
+        is_pre_vote: bool,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        Ok(self.call(AskVote { to: self.to, request, is_pre_vote }, SMALL_CALL_TIMEOUT).await?)
+    }
+
+    async fn send_snapshot(
+        &self,
+        vote: Vote,
+        view: View,
+    ) -> Result<SnapshotResponse<Types>, Unreachable<Types>> {
+        let (to, transfer) = (self.to, rand::random());
+        tracing::info!(group = %to.group, to = self.node.name, "sending a snapshot");
+        let (mut pieces, mut is_first) = (Pieces::of_snapshot(&view), true);
+        loop {
+            let read = blocking(move || Ok((pieces.read()?, pieces)));
+            let (piece, rest) = read.await.map_err(unreachable)?;
+            if piece.is_empty() {
+                return self.call(InstallSnapshot { to, transfer, vote }, DATA_CALL_TIMEOUT).await;
+            }
+            self.call(SnapshotPiece { to, transfer, is_first, piece }, DATA_CALL_TIMEOUT).await?;
+            (pieces, is_first) = (rest, false);
+        }
+    }
+}
+
+impl RaftNetworkV2<Types> for Peer {
+    type SnapshotData = SnapshotRows;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        let bytes: usize = request.entries.iter().map(entry_bytes).sum();
+        let append = Append(self.to, request);
+        Ok(match bytes {
+            0 => self.call(append, SMALL_CALL_TIMEOUT).await?,
+            ..LARGE_APPEND_BYTES => self.call(append, DATA_CALL_TIMEOUT).await?,
+            _ => self.call(LargeAppend(append), DATA_CALL_TIMEOUT).await?,
+        })
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.ask_vote(request, false).await
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.ask_vote(request, true).await
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        Ok(self.call(TakeOver(self.to, request), SMALL_CALL_TIMEOUT).await?)
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: SnapshotOf<Types, SnapshotRows>,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        tokio::select! {
+            sent = self.send_snapshot(vote, snapshot.snapshot.view) => Ok(sent?),
+            closed = cancel => Err(closed.into()),
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! Decides, from what its peers report, whether a replica that has just started may take part.
+//!
+//! Its disk may be an old copy, so it may have forgotten votes and acknowledgements. Each of those
+//! mattered only as part of a quorum. Once it has heard from another member of every quorum, the
+//! highest term that they report bounds its forgotten votes, and the most recent log that they
+//! report holds every entry that it helped to commit.
+//!
+//! Only the newest membership needs covering. Nothing newer was committed, or one of the peers
+//! heard would have it; and a change always passes through a joint membership that names both sides.
+//!
+//! No IO happens here; the caller supplies the reports.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::types::{LogId, Member, Members, Membership, ReplicaId, StoredMembership};
+
+/// What a node says about its replica of one group.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    /// `None` if it has no replica.
+    pub id: Option<ReplicaId>,
+    pub history: Option<History>,
+    /// The members that it has been told to aim for.
+    pub wanted: Vec<String>,
+    /// It has imported rows to found the group from.
+    pub has_seed: bool,
+    /// It keeps a damaged database, which may hold the group's history.
+    pub has_set_aside: bool,
+    /// It has recovered and caught up.
+    pub is_ready: bool,
+    /// It is ready, has room on its disk and is not shutting down.
+    pub can_lead: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct History {
+    pub term: u64,
+    pub last: Option<LogId>,
+    pub applied: Option<LogId>,
+    /// The newest in its log, committed or not.
+    pub membership: StoredMembership,
+}
+
+/// By node name, and including the asker's own.
+pub type Reports = BTreeMap<String, Report>;
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// These nodes have not answered, or no longer have the replica that matters.
+    Wait(Vec<Member>),
+    /// No node has any history, and this one is to start it.
+    Found(Membership),
+    /// Vote in no term up to `term`, and for no log (one's own included) that is behind `floor`.
+    Join { term: u64, floor: Option<LogId> },
+}
+
+/// With `forced`, an operator has accepted that those who do not answer may know more.
+pub fn judge(me: &str, members: &Members, reports: &Reports, forced: bool) -> Verdict {
+    let histories = || reports.values().filter_map(|report| report.history.as_ref());
+    let with_members = histories().filter(|history| history.membership.log_id().is_some());
+    let Some(newest) = with_members.max_by_key(|history| history.last) else {
+        return judge_founding(me, members, reports, forced);
+    };
+    let membership = newest.membership.membership();
+    let node = |id: &ReplicaId| membership.get_node(id).expect("every voter has a node");
+    let report = |id: &ReplicaId| reports.get(&node(id).name).filter(|it| it.id == Some(*id));
+    let own_id = reports[me].id;
+
+    let mut missing = BTreeSet::new();
+    for voters in membership.get_joint_config() {
+        let unheard: Vec<_> = voters.iter().filter(|id| report(id).is_none()).collect();
+        let unvouched = unheard.len() + usize::from(own_id.is_some_and(|id| voters.contains(&id)));
+        // A group of one has no one to ask, and trusts its disk.
+        if unvouched > voters.len() / 2 {
+            missing.extend(unheard);
+        }
+    }
+    if !missing.is_empty() && !forced {
+        return Verdict::Wait(missing.into_iter().map(node).cloned().collect());
+    }
+
+    // Only voters: an entry that no candidate has must not become a condition for being elected.
+    let voters = membership.voter_ids().filter_map(|id| report(&id)?.history.as_ref());
+    let (term, floor) = voters.fold((0, None), |(term, floor), history| {
+        (history.term.max(term), history.last.max(floor))
+    });
+    Verdict::Join { term, floor }
+}
+
+fn judge_founding(me: &str, members: &Members, reports: &Reports, forced: bool) -> Verdict {
+    let wanted = members.wanted_names();
+    let is_blank = |report: &Report| report.history.is_none() && (forced || !report.has_set_aside);
+    let is_founder = |report: &Report| is_blank(report) && report.wanted == wanted;
+    let failing = |nodes: &[Member], test: &dyn Fn(Option<&Report>) -> bool| -> Vec<Member> {
+        nodes.iter().filter(|node| !test(reports.get(&node.name))).cloned().collect()
+    };
+
+    let mut missing = failing(&members.wanted, &|report| report.is_some_and(is_founder));
+    missing.extend(failing(&members.others, &|report| report.map_or(forced, is_blank)));
+    if !missing.is_empty() {
+        return Verdict::Wait(missing);
+    }
+    let seeded = members.wanted.iter().find(|member| reports[&member.name].has_seed);
+    match seeded.or(members.wanted.first()) {
+        Some(founder) if founder.name == me => {
+            let with_id = |member: &Member| Some((reports[&member.name].id?, member.clone()));
+            let voters: BTreeMap<_, _> = members.wanted.iter().filter_map(with_id).collect();
+            Verdict::Found(voters.into())
+        }
+        founder => Verdict::Wait(founder.into_iter().cloned().collect()),
+    }
+}
+
+/// Whether `peer` shows that the group has let go of the replica that `own` describes.
+pub fn is_removed(own: &Report, peer: &Report) -> bool {
+    let (Some(id), Some(theirs)) = (own.id, &peer.history) else { return false };
+    let own_membership = own.history.as_ref().and_then(|history| *history.membership.log_id());
+    let is_committed = *theirs.membership.log_id() <= theirs.applied;
+    peer.is_ready
+        && is_committed
+        && theirs.applied >= own_membership
+        && theirs.membership.get_node(&id).is_none()
+}

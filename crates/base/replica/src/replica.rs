@@ -1,0 +1,215 @@
+//! What a replica's tasks, its handlers and its handle share.
+
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use arc_swap::ArcSwapOption;
+use futures::future::join_all;
+use halyard_wire::Network;
+use openraft::async_runtime::WatchReceiver;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::{sync::watch, time::timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    disk::Disk,
+    net::{Incoming, Probe},
+    recovery::{Report, Reports},
+    storage::{Applied, Storage},
+    types::{GroupId, LogId, Member, Members, Raft},
+};
+
+const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Phase {
+    /// It takes no part until it has heard from these nodes.
+    Waiting(Vec<String>),
+    CatchingUp,
+    Ready,
+    Stopped,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    pub group: GroupId,
+    pub phase: Phase,
+    pub term: u64,
+    pub leader: Option<String>,
+    pub voters: Vec<String>,
+    pub learners: Vec<String>,
+    /// Indexes in the group's Raft log.
+    pub last_index: u64,
+    pub applied_index: u64,
+}
+
+pub struct Replica {
+    pub group: GroupId,
+    pub disk: Disk,
+    pub network: Network,
+    pub storage: Storage,
+    pub members: watch::Sender<Members>,
+    pub phase: watch::Sender<Phase>,
+    /// Absent while waiting, which is what keeps the replica out of every quorum.
+    pub raft: ArcSwapOption<Raft>,
+    /// While catching up, the log that a candidate must have to get this replica's vote.
+    pub floor: Mutex<Option<LogId>>,
+    pub incoming: tokio::sync::Mutex<Option<Incoming>>,
+    pub forced: AtomicBool,
+    pub closing: CancellationToken,
+    pub stop: CancellationToken,
+}
+
+impl Replica {
+    pub fn new(
+        group: GroupId,
+        disk: Disk,
+        network: Network,
+        storage: Storage,
+        members: Members,
+    ) -> Self {
+        Self {
+            group,
+            disk,
+            network,
+            storage,
+            members: watch::Sender::new(members),
+            phase: watch::Sender::new(Phase::Waiting(Vec::new())),
+            raft: ArcSwapOption::empty(),
+            floor: Mutex::new(None),
+            incoming: tokio::sync::Mutex::new(None),
+            forced: AtomicBool::new(false),
+            closing: CancellationToken::new(),
+            stop: CancellationToken::new(),
+        }
+    }
+
+    pub fn name(&self) -> &str {
+        self.disk.node()
+    }
+
+    pub fn is_ready(&self) -> bool {
+        *self.phase.borrow() == Phase::Ready
+    }
+
+    pub fn can_lead(&self) -> bool {
+        self.is_ready() && !self.disk.is_full() && !self.closing.is_cancelled()
+    }
+
+    pub async fn reach(&self, phase: Phase) {
+        self.phase.subscribe().wait_for(|now| *now == phase).await.expect("we hold the sender");
+    }
+
+    pub async fn report(&self) -> io::Result<Report> {
+        let stored = stored_report(&self.disk, Some(&self.storage)).await?;
+        Ok(Report {
+            wanted: self.members.borrow().wanted_names(),
+            is_ready: self.is_ready(),
+            can_lead: self.can_lead(),
+            ..stored
+        })
+    }
+
+    pub async fn own_report(&self) -> io::Result<Reports> {
+        Ok(Reports::from([(self.name().to_owned(), self.report().await?)]))
+    }
+
+    /// The reports of those among `nodes` that answer in time.
+    pub async fn ask(&self, nodes: &[Member]) -> Reports {
+        let peers = nodes.iter().filter(|node| node.name != self.name());
+        let calls = peers.map(|node| async move {
+            let address = self.members.borrow().locate(node).address.clone();
+            let probe = Probe { group: self.group, node: node.name.clone() };
+            let answer = timeout(PROBE_TIMEOUT, self.network.call(&address, probe)).await;
+            Some((node.name.clone(), answer.ok()?.ok()?.ok()?))
+        });
+        join_all(calls).await.into_iter().flatten().collect()
+    }
+
+    /// The leader as far as this replica knows, even one that has lost its quorum.
+    pub fn leader(&self) -> Option<Member> {
+        let server = self.raft.load().as_ref()?.server_metrics();
+        let server = server.borrow_watched();
+        let leader = server.membership_config.get_node(&server.current_leader?)?;
+        Some(self.members.borrow().locate(leader).clone())
+    }
+
+    pub fn status(&self) -> Status {
+        let applied = Applied::of(&self.storage.rows.view()).unwrap_or_default();
+        let membership = applied.membership.membership();
+        let names = |ids: Vec<_>| {
+            let nodes = ids.iter().filter_map(|id| membership.get_node(id));
+            let mut names: Vec<_> = nodes.map(|node| node.name.clone()).collect();
+            names.sort();
+            names
+        };
+        let phase = self.phase.borrow().clone();
+        Status {
+            group: self.group,
+            phase,
+            term: self.storage.log.vote().map_or(0, |vote| vote.leader_id.term),
+            leader: self.leader().map(|leader| leader.name),
+            voters: names(membership.voter_ids().collect()),
+            learners: names(membership.learner_ids().collect()),
+            last_index: self.storage.log.last().map_or(0, |last| last.index),
+            applied_index: applied.last.map_or(0, |last| last.index),
+        }
+    }
+
+    pub fn force(&self) -> bool {
+        let is_waiting = matches!(*self.phase.borrow(), Phase::Waiting(_));
+        self.forced.fetch_or(is_waiting, Ordering::Relaxed);
+        is_waiting
+    }
+
+    /// Hands over the lead if another replica can take it, then stops.
+    pub async fn close(&self) {
+        self.closing.cancel();
+        if let Some(raft) = self.raft.load_full()
+            && raft.is_leader()
+            && raft.voter_ids().count() > 1
+        {
+            let id = Some(self.storage.id);
+            let waiting = raft.wait(Some(HANDOVER_TIMEOUT));
+            // The successor may need our vote, so we stay until it has won.
+            let succeeded = waiting
+                .metrics(|now| now.current_leader.is_some() && now.current_leader != id, "handover");
+            tokio::select! {
+                _ = succeeded => {}
+                () = self.stop.cancelled() => {}
+            }
+        }
+        self.stop.cancel();
+        self.reach(Phase::Stopped).await;
+    }
+}
+
+/// What the disk alone can say, whether or not the group is open.
+pub async fn stored_report(disk: &Disk, storage: Option<&Storage>) -> io::Result<Report> {
+    let mut report = Report { has_set_aside: disk.has_set_aside(), ..Report::default() };
+    if let Some(storage) = storage {
+        report.id = Some(storage.id);
+        // In this order, because founding turns the seed into history.
+        report.has_seed = storage.has_seed()?;
+        report.history = storage.history().await?;
+    }
+    Ok(report)
+}
+
+/// Marks the replica as stopped however its task ends, even if the task is dropped.
+pub struct StopGuard(pub Arc<Replica>);
+
+impl Drop for StopGuard {
+    fn drop(&mut self) {
+        self.0.raft.store(None);
+        self.0.phase.send_replace(Phase::Stopped);
+    }
+}

@@ -1,0 +1,212 @@
+//! A replica's life: wait for its peers, start Raft, catch up, and serve until it is stopped.
+
+use std::{
+    collections::BTreeSet,
+    convert::Infallible,
+    io,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use openraft::{Config, SnapshotPolicy, async_runtime::WatchReceiver};
+use tokio::time::sleep;
+
+use crate::{
+    leading::lead,
+    machine::Machine,
+    net::Peers,
+    proposals::Proposals,
+    recovery::{Verdict, judge},
+    replica::{Phase, Replica, StopGuard},
+    storage::StateMachine,
+    types::{LogId, Raft},
+};
+
+const ASK_INTERVAL: Duration = Duration::from_millis(50);
+const CATCH_UP_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+/// Once in so many tries, a replica that is stuck asks more widely or afresh.
+const WIDER_TRY: u64 = 20;
+const COMPLAINING_TRY: u64 = 200;
+
+/// A follower campaigns after the upper bound plus a random time between the bounds.
+const ELECTION_TIMEOUT_MS: (u64, u64) = (150, 350);
+/// A follower further behind than this gets a snapshot.
+const KEPT_ENTRIES: u64 = 20_000;
+
+fn raft_config(replica: &Replica) -> Config {
+    let (min, max) = ELECTION_TIMEOUT_MS;
+    Config {
+        cluster_name: replica.group.to_string(),
+        election_timeout_min: min,
+        election_timeout_max: max,
+        heartbeat_interval: 60,
+        heartbeat_min_interval: Some(30),
+        enable_pre_vote: Some(true),
+        // A leader that can send but not hear falls silent, so that its followers elect another.
+        quorum_loss_probe_interval: Some(3 * max),
+        // Until it has caught up.
+        enable_elect: false,
+        enable_leader_restore: Some(false),
+        // Recovery is what makes a follower with a shortened log safe.
+        allow_log_reversion: Some(true),
+        max_payload_entries: 4096,
+        // Building a snapshot costs nothing here; it only lets the log be purged.
+        snapshot_policy: SnapshotPolicy::LogsSinceLast(500),
+        max_in_snapshot_log_to_keep: KEPT_ENTRIES,
+        install_snapshot_timeout: 60_000,
+        backoff: Some("50ms 50ms 50ms".into()),
+        ..Config::default()
+    }
+}
+
+pub async fn run<M: Machine>(guard: StopGuard, machine: StateMachine, proposals: Arc<Proposals<M>>) {
+    let replica = &guard.0;
+    tokio::select! {
+        biased;
+        () = replica.stop.cancelled() => {}
+        _ = replica.disk.failed() => {}
+        Err(error) = serve(replica, machine, &proposals) => {
+            replica.disk.fail(format!("the replica of {} failed: {error}", replica.group));
+        }
+    }
+    if let Some(raft) = replica.raft.swap(None)
+        && let Err(error) = raft.shutdown().await
+    {
+        tracing::warn!(group = %replica.group, %error, "Raft did not stop cleanly");
+    }
+}
+
+async fn serve<M: Machine>(
+    replica: &Replica,
+    mut machine: StateMachine,
+    proposals: &Proposals<M>,
+) -> io::Result<Infallible> {
+    let storage = &replica.storage;
+    let (floor, is_founder) = match wait_for_peers(replica).await? {
+        Admission::Founded { from_seed } => {
+            if from_seed {
+                machine.load()?;
+            }
+            (None, true)
+        }
+        Admission::Joined { floor } => (floor, false),
+    };
+    *replica.floor.lock() = floor;
+
+    let config = raft_config(replica).validate().expect("the settings are constants");
+    let peers = Peers::new(replica);
+    let raft = Raft::new(storage.id, Arc::new(config), peers, storage.log.clone(), machine).await;
+    let raft = Arc::new(raft.map_err(io::Error::other)?);
+    replica.raft.store(Some(raft.clone()));
+    replica.phase.send_replace(Phase::CatchingUp);
+
+    let leading = lead(replica, &raft, proposals);
+    let (_, never) = tokio::try_join!(catch_up(replica, &raft, floor, is_founder), leading)?;
+    Ok(never)
+}
+
+enum Admission {
+    Founded { from_seed: bool },
+    Joined { floor: Option<LogId> },
+}
+
+async fn wait_for_peers(replica: &Replica) -> io::Result<Admission> {
+    let (group, storage) = (replica.group, &replica.storage);
+    let mut tries = 0;
+    loop {
+        tries += 1;
+        match survey(replica, tries % WIDER_TRY == 0).await? {
+            Verdict::Found(membership) => {
+                tracing::info!(%group, "founding the group");
+                let from_seed = storage.has_seed()?;
+                storage.found(membership).await?;
+                return Ok(Admission::Founded { from_seed });
+            }
+            Verdict::Join { term, floor } => {
+                storage.drop_seed().await?;
+                storage.adopt_term(term).await?;
+                return Ok(Admission::Joined { floor });
+            }
+            Verdict::Wait(nodes) => {
+                let names: Vec<_> = nodes.into_iter().map(|node| node.name).collect();
+                if tries % COMPLAINING_TRY == 2 * WIDER_TRY {
+                    tracing::warn!(
+                        "{} is not voting in {group} yet: it needs {names:?} to confirm that its \
+                         disk is up to date, and voting from an old disk could lose acknowledged \
+                         writes. Start them, or see \"When a group waits\" in docs/recovery.md.",
+                        replica.name()
+                    );
+                }
+                replica.phase.send_replace(Phase::Waiting(names));
+                sleep(ASK_INTERVAL).await;
+            }
+        }
+    }
+}
+
+/// Asks the wanted members, then whichever nodes their answers show to matter.
+async fn survey(replica: &Replica, widely: bool) -> io::Result<Verdict> {
+    let members = replica.members.borrow().clone();
+    let mut reports = replica.own_report().await?;
+    let mut asked = BTreeSet::new();
+    let mut next = members.wanted.clone();
+    if widely {
+        next.extend(members.others.iter().cloned());
+    }
+    loop {
+        next.retain(|node| asked.insert(node.name.clone()));
+        reports.extend(replica.ask(&next).await);
+        match judge(replica.name(), &members, &reports, false) {
+            Verdict::Wait(nodes) if nodes.iter().any(|node| !asked.contains(&node.name)) => {
+                next = nodes;
+            }
+            Verdict::Wait(_) if replica.forced.load(Ordering::Relaxed) => {
+                return Ok(judge(replica.name(), &members, &reports, true));
+            }
+            verdict => return Ok(verdict),
+        }
+    }
+}
+
+/// Lets the replica campaign once its log has reached `floor`, and serve once its rows have.
+async fn catch_up(
+    replica: &Replica,
+    raft: &Raft,
+    mut floor: Option<LogId>,
+    is_founder: bool,
+) -> io::Result<()> {
+    let mut may_campaign = false;
+    for tries in 1.. {
+        let (applied, is_member, is_led) = {
+            let metrics = raft.metrics();
+            let now = metrics.borrow_watched();
+            let is_member = now.membership_config.get_node(&replica.storage.id).is_some();
+            (now.last_applied, is_member, now.last_leader_contact.is_some())
+        };
+        if !may_campaign && replica.storage.log.last() >= floor {
+            may_campaign = true;
+            *replica.floor.lock() = None;
+            raft.runtime_config().elect(true);
+            let first = replica.members.borrow().wanted.first().map(|first| first.name.clone());
+            if !is_led && (is_founder || first.as_deref() == Some(replica.name())) {
+                raft.trigger().elect(true).await.map_err(io::Error::other)?;
+            }
+        }
+        if may_campaign && is_member && applied.is_some() && applied >= floor {
+            break;
+        }
+        // The floor may be an entry that its only holder has since lost in a crash, unsynced.
+        if !may_campaign
+            && !is_led
+            && tries % WIDER_TRY == 0
+            && let Verdict::Join { floor: fresh, .. } = survey(replica, false).await?
+        {
+            floor = floor.min(fresh);
+            *replica.floor.lock() = floor;
+        }
+        sleep(CATCH_UP_CHECK_INTERVAL).await;
+    }
+    tracing::debug!(group = %replica.group, "caught up");
+    replica.phase.send_replace(Phase::Ready);
+    Ok(())
+}

@@ -1,0 +1,131 @@
+//! One replica's share of the disk: its id, its log and its rows.
+
+mod log;
+mod rows;
+mod state_machine;
+#[cfg(test)]
+mod tests;
+
+use std::io;
+
+use openraft::{EntryPayload, RaftLogReader, storage::RaftLogStorage};
+
+pub use self::{
+    log::Log,
+    rows::{Applied, Piece, Pieces, Rows},
+    state_machine::{Apply, SnapshotRows, StateMachine},
+};
+use crate::{
+    disk::{Disk, Draft, Durability, Kind, RESERVED, blocking},
+    recovery::History,
+    types::{Entry, GroupId, LogId, Membership, NOBODY, ReplicaId, StoredMembership, Vote, encode},
+};
+
+#[derive(Clone)]
+pub struct Storage {
+    pub id: ReplicaId,
+    pub log: Log,
+    pub rows: Rows,
+    disk: Disk,
+    group: GroupId,
+}
+
+impl Storage {
+    pub fn load(disk: &Disk, group: GroupId) -> io::Result<Option<Self>> {
+        let id = disk.raft_view().decoded(&Kind::ReplicaId.key(group))?;
+        let Some((id, keyspace)) = id.zip(disk.keyspace(Kind::Rows, group)?) else {
+            return Ok(None);
+        };
+        let log = Log::load(disk.clone(), group)?;
+        let rows = Rows::new(disk.clone(), group, keyspace);
+        Ok(Some(Self { id, log, rows, disk: disk.clone(), group }))
+    }
+
+    pub async fn load_or_create(disk: &Disk, group: GroupId) -> io::Result<Self> {
+        if let Some(storage) = Self::load(disk, group)? {
+            return Ok(storage);
+        }
+        let drafting = disk.clone();
+        let rows = blocking(move || drafting.draft(group)).await?.keep();
+        let id: ReplicaId = rand::random_range(NOBODY + 1..=ReplicaId::MAX);
+        let mut batch = disk.batch();
+        batch.insert(disk.raft(), Kind::ReplicaId.key(group), encode(&id));
+        batch.insert(disk.raft(), Kind::Rows.key(group), encode(&&**rows.name()));
+        disk.write(batch, Durability::Synced).await?;
+        Ok(Self::load(disk, group)?.expect("it was just written"))
+    }
+
+    /// `None` until the replica has taken part in anything. Includes what is not yet synced: a
+    /// leader may already have sent that to others, and may yet count their acknowledgements.
+    pub async fn history(&self) -> io::Result<Option<History>> {
+        let term = self.log.vote().map(|vote| vote.leader_id.term);
+        let Applied { last: applied, mut membership, .. } = Applied::of(&self.rows.view())?;
+        let unapplied = applied.map_or(0, |applied| applied.index + 1)..;
+        let mut last = applied;
+        for entry in self.log.clone().try_get_log_entries(unapplied).await? {
+            last = last.max(Some(entry.log_id));
+            if let EntryPayload::Membership(newer) = entry.payload {
+                membership = StoredMembership::new(Some(entry.log_id), newer);
+            }
+        }
+        // A snapshot may have been installed since the rows were read.
+        let last = last.max(self.log.last());
+        Ok((term.is_some() || last.is_some()).then(|| History {
+            term: term.max(last.map(|last| last.leader_id.term)).unwrap_or_default(),
+            last,
+            applied,
+            membership,
+        }))
+    }
+
+    /// Refuses leaders of earlier terms from now on, and votes for no one in this one.
+    pub async fn adopt_term(&self, term: u64) -> io::Result<()> {
+        if self.log.vote().is_none_or(|vote| vote.leader_id.term < term) {
+            self.log.clone().save_vote(&Vote::new(term, NOBODY)).await?;
+        }
+        Ok(())
+    }
+
+    pub fn has_seed(&self) -> io::Result<bool> {
+        Ok(self.disk.raft_view().get(&Kind::Seed.key(self.group))?.is_some())
+    }
+
+    /// Starts the group's history, from the imported rows if there are any.
+    pub async fn found(&self, membership: Membership) -> io::Result<()> {
+        let first = LogId::new_term_index(0, 0);
+        let Some(seed) = self.disk.keyspace(Kind::Seed, self.group)? else {
+            let entry = Entry { log_id: first, payload: EntryPayload::Membership(membership) };
+            return self.log.append_synced(entry).await;
+        };
+        // With the first entry applied but not in the log, the others are sent a snapshot.
+        let membership = StoredMembership::new(Some(first), membership);
+        let applied = Applied { last: Some(first), membership, ..Applied::default() };
+        let mut batch = self.disk.batch();
+        batch.insert(&seed, RESERVED, encode(&applied));
+        self.disk.write(batch, Durability::Visible).await?;
+        self.rows.replace(seed).await
+    }
+
+    /// Forgets imported rows that the group was not founded from.
+    pub async fn drop_seed(&self) -> io::Result<()> {
+        let Some(seed) = self.disk.keyspace(Kind::Seed, self.group)? else { return Ok(()) };
+        let mut batch = self.disk.batch();
+        batch.remove(self.disk.raft(), Kind::Seed.key(self.group));
+        self.disk.write(batch, Durability::Synced).await?;
+        if seed.name() != self.rows.view().keyspace().name() {
+            drop(Draft::new(self.disk.clone(), seed));
+        }
+        Ok(())
+    }
+
+    pub async fn delete(&self) -> io::Result<()> {
+        let mut batch = self.disk.batch();
+        for kind in [Kind::ReplicaId, Kind::Rows, Kind::Seed, Kind::Vote, Kind::Purged] {
+            batch.remove(self.disk.raft(), kind.key(self.group));
+        }
+        self.log.remove_all(&mut batch);
+        self.disk.write(batch, Durability::Synced).await?;
+        drop(Draft::new(self.disk.clone(), self.rows.view().keyspace().clone()));
+        Ok(())
+    }
+}

@@ -1,0 +1,139 @@
+//! Applies committed entries to the rows, and swaps the rows for a snapshot's.
+
+use std::{io, mem};
+
+use futures::{Stream, StreamExt};
+use openraft::{
+    EntryPayload, RaftSnapshotBuilder, Snapshot, SnapshotMeta,
+    alias::{SnapshotMetaOf, SnapshotOf},
+    storage::{ApplyResponder, EntryResponder, RaftStateMachine},
+};
+
+use super::{Applied, Rows};
+use crate::{
+    disk::{Draft, View},
+    machine::Batch,
+    types::{LogId, Proposal, StoredMembership, Types, entry_bytes},
+};
+
+/// A batch is written once its entries reach this.
+const BATCH_BYTES: usize = 1 << 20;
+
+/// A [`crate::Machine`] with its types erased.
+pub trait Apply: Send + 'static {
+    fn load(&mut self, view: &View) -> io::Result<()>;
+    fn apply(&mut self, term: u64, proposal: &Proposal, batch: &mut Batch) -> io::Result<()>;
+    fn applied(&mut self, view: &View);
+}
+
+pub struct SnapshotRows {
+    pub view: View,
+    /// Set on the receiving side, so that rows which Raft turns down are deleted.
+    pub draft: Option<Draft>,
+}
+
+pub struct StateMachine {
+    rows: Rows,
+    applied: Applied,
+    // Never contended: openraft wants `Sync`, which machines need not be.
+    machine: parking_lot::Mutex<Box<dyn Apply>>,
+}
+
+impl StateMachine {
+    pub fn new(rows: Rows, machine: Box<dyn Apply>) -> io::Result<Self> {
+        let mut this = Self { rows, applied: Applied::default(), machine: machine.into() };
+        this.load()?;
+        Ok(this)
+    }
+
+    pub fn load(&mut self) -> io::Result<()> {
+        let view = self.rows.view();
+        self.applied = Applied::of(&view)?;
+        self.machine.get_mut().load(&view)
+    }
+
+    async fn finish(&mut self, batch: Batch, waiting: Vec<ApplyResponder<Types>>) -> io::Result<()> {
+        self.rows.write(batch, &self.applied).await?;
+        self.machine.get_mut().applied(&self.rows.view());
+        waiting.into_iter().for_each(|responder| responder.send(()));
+        Ok(())
+    }
+}
+
+impl RaftStateMachine<Types> for StateMachine {
+    type SnapshotData = SnapshotRows;
+    type SnapshotBuilder = Rows;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembership)> {
+        Ok((self.applied.last, self.applied.membership.clone()))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        let (mut open, mut waiting, mut bytes) = (None, Vec::new(), 0);
+        while let Some(next) = entries.next().await {
+            let (entry, responder) = next?;
+            let batch = open.get_or_insert_with(|| Batch::new(self.rows.view()));
+            bytes += entry_bytes(&entry);
+            self.applied.last = Some(entry.log_id);
+            match entry.payload {
+                EntryPayload::Normal(proposal) if proposal.turn.follows(self.applied.turn) => {
+                    self.applied.turn = proposal.turn;
+                    self.machine.get_mut().apply(entry.log_id.leader_id.term, &proposal, batch)?;
+                }
+                // Raft refused an earlier proposal of this run, on which this one may build.
+                EntryPayload::Normal(_) | EntryPayload::Blank => {}
+                EntryPayload::Membership(membership) => {
+                    self.applied.membership = StoredMembership::new(Some(entry.log_id), membership);
+                }
+            }
+            waiting.extend(responder);
+            if let Some(full) = open.take_if(|_| bytes >= BATCH_BYTES) {
+                self.finish(full, mem::take(&mut waiting)).await?;
+                bytes = 0;
+            }
+        }
+        match open {
+            Some(batch) => self.finish(batch, waiting).await,
+            None => Ok(()),
+        }
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Rows {
+        self.rows.clone()
+    }
+
+    async fn install_snapshot(
+        &mut self,
+        _: &SnapshotMetaOf<Types>,
+        snapshot: SnapshotRows,
+    ) -> io::Result<()> {
+        snapshot.draft.map(Draft::keep);
+        self.rows.replace(snapshot.view.keyspace().clone()).await?;
+        metrics::counter!("halyard_replica_snapshots_installed_total").increment(1);
+        self.load()
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<SnapshotOf<Types, SnapshotRows>>> {
+        let snapshot = self.rows.build_snapshot().await?;
+        Ok(snapshot.meta.last_log_id.is_some().then_some(snapshot))
+    }
+}
+
+impl RaftSnapshotBuilder<Types> for Rows {
+    type SnapshotData = SnapshotRows;
+
+    async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, SnapshotRows>> {
+        SnapshotRows { view: self.view(), draft: None }.described()
+    }
+}
+
+impl SnapshotRows {
+    pub fn described(self) -> io::Result<SnapshotOf<Types, Self>> {
+        let Applied { last, membership, .. } = Applied::of(&self.view)?;
+        let meta = SnapshotMeta { last_log_id: last, last_membership: membership };
+        Ok(Snapshot { meta, snapshot: self })
+    }
+}
