@@ -107,7 +107,8 @@ impl<M: Machine> Group<M> {
         let mut members = replica.members.subscribe();
         loop {
             let unwanted = members.wait_for(|members| !members.wants(replica.name())).await;
-            let wanted = unwanted.map(|members| members.wanted.clone()).expect("we hold the sender");
+            let wanted =
+                unwanted.map(|members| members.wanted.clone()).expect("we hold the sender");
             let peers = replica.ask(&wanted).await;
             if let Ok(own) = replica.report().await
                 && peers.values().any(|peer| is_removed(&own, peer))

@@ -68,7 +68,8 @@ impl Host {
         let proposals = Arc::new(Proposals::new());
         let applier = Box::new(Applier::new(machine, proposals.clone()));
         let machine = StateMachine::new(storage.rows.clone(), applier)?;
-        let replica = Arc::new(Replica::new(group, disk.clone(), network.clone(), storage, members));
+        let replica =
+            Arc::new(Replica::new(group, disk.clone(), network.clone(), storage, members));
         open.write().insert(group, Arc::downgrade(&replica));
         network.spawn(starting::run(StopGuard(replica.clone()), machine, proposals.clone()));
         Ok(Group::new(self.clone(), replica, proposals))
@@ -123,7 +124,9 @@ impl Replicas {
         let _changing = self.changing.read().await;
         match self.get(group) {
             Some(replica) => Ok(replica.report().await?),
-            None => Ok(stored_report(&self.disk, Storage::load(&self.disk, group)?.as_ref()).await?),
+            None => {
+                Ok(stored_report(&self.disk, Storage::load(&self.disk, group)?.as_ref()).await?)
+            }
         }
     }
 }

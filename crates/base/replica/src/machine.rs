@@ -17,8 +17,12 @@ pub trait Machine: Send + 'static {
     fn load(&mut self, view: &View) -> io::Result<()>;
 
     /// Several entries may share a batch. Readers see none of it until [`Self::applied`].
-    fn apply(&mut self, term: u64, entry: Self::Entry, batch: &mut Batch)
-    -> io::Result<Self::Outcome>;
+    fn apply(
+        &mut self,
+        term: u64,
+        entry: Self::Entry,
+        batch: &mut Batch,
+    ) -> io::Result<Self::Outcome>;
 
     /// The batch is now readable. Runs before its outcomes are handed to their proposers.
     fn applied(&mut self, _view: &View) {}

@@ -88,7 +88,7 @@ impl Group<'_> {
             let id = self.current_id(&member.name)?;
             self.membership.get_node(&id).is_none().then(|| Step::AddLearner(id, member.clone()))
         };
-        let obsolete = self.membership.learner_ids().find(is_obsolete);
+        let obsolete = self.membership.non_write_voter_ids().find(is_obsolete);
         obsolete.map(Step::RemoveLearner).or_else(|| self.members.wanted.iter().find_map(newcomer))
     }
 

@@ -103,7 +103,11 @@ impl<M: Machine> Proposals<M> {
     }
 
     /// `run` must differ from that of every earlier leadership in the group.
-    pub fn begin(&self, term: u64, run: u64) -> (RunGuard<'_, M>, mpsc::UnboundedReceiver<Proposal>) {
+    pub fn begin(
+        &self,
+        term: u64,
+        run: u64,
+    ) -> (RunGuard<'_, M>, mpsc::UnboundedReceiver<Proposal>) {
         let leadership = Leadership { term, run };
         let (queue, proposed) = mpsc::unbounded_channel();
         *self.run.lock() = Some(Run {

@@ -158,7 +158,7 @@ impl Replica {
             term: self.storage.log.vote().map_or(0, |vote| vote.leader_id.term),
             leader: self.leader().map(|leader| leader.name),
             voters: names(membership.voter_ids().collect()),
-            learners: names(membership.learner_ids().collect()),
+            learners: names(membership.non_write_voter_ids().collect()),
             last_index: self.storage.log.last().map_or(0, |last| last.index),
             applied_index: applied.last.map_or(0, |last| last.index),
         }
@@ -180,8 +180,10 @@ impl Replica {
             let id = Some(self.storage.id);
             let waiting = raft.wait(Some(HANDOVER_TIMEOUT));
             // The successor may need our vote, so we stay until it has won.
-            let succeeded = waiting
-                .metrics(|now| now.current_leader.is_some() && now.current_leader != id, "handover");
+            let succeeded = waiting.metrics(
+                |now| now.current_leader.is_some() && now.current_leader != id,
+                "handover",
+            );
             tokio::select! {
                 _ = succeeded => {}
                 () = self.stop.cancelled() => {}

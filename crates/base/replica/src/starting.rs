@@ -59,7 +59,11 @@ fn raft_config(replica: &Replica) -> Config {
     }
 }
 
-pub async fn run<M: Machine>(guard: StopGuard, machine: StateMachine, proposals: Arc<Proposals<M>>) {
+pub async fn run<M: Machine>(
+    guard: StopGuard,
+    machine: StateMachine,
+    proposals: Arc<Proposals<M>>,
+) {
     let replica = &guard.0;
     tokio::select! {
         biased;

@@ -6,10 +6,11 @@ use std::{
 };
 
 use halyard_wire::{Message, Network};
-use openraft::raft::{AppendResult, SnapshotResponse, TransferLeaderResponse, VoteResponse};
+use openraft::raft::{SnapshotResponse, TransferLeaderResponse, VoteResponse};
 
 use super::{
-    Append, AskVote, InstallSnapshot, LargeAppend, Probe, Refusal, SnapshotPiece, TakeOver, To,
+    Append, Appended, AskVote, InstallSnapshot, LargeAppend, Probe, Refusal, SnapshotPiece,
+    TakeOver, To,
 };
 use crate::{
     disk::{Draft, Durability, Space, blocking},
@@ -26,7 +27,7 @@ pub struct Incoming {
 }
 
 pub fn register(network: &Network, host: &Weak<Replicas>) {
-    on(network, host, async |host, probe: Probe| host.report(probe).await);
+    on(network, host, |host, probe: Probe| async move { host.report(probe).await });
     on(network, host, append);
     on(network, host, |host, LargeAppend(large)| append(host, large));
     on(network, host, vote);
@@ -58,18 +59,14 @@ fn failed(error: impl Display) -> Refusal {
     Refusal::Failed(error.to_string())
 }
 
-async fn append(
-    host: Arc<Replicas>,
-    Append(to, request): Append,
-) -> Result<AppendResult<Types>, Refusal> {
+async fn append(host: Arc<Replicas>, Append(to, request): Append) -> Result<Appended, Refusal> {
     let (replica, raft) = running(&host, to)?;
-    let has_data = |entry: &crate::types::Entry| {
-        matches!(entry.payload, openraft::EntryPayload::Normal(_))
-    };
+    let has_data =
+        |entry: &crate::types::Entry| matches!(entry.payload, openraft::EntryPayload::Normal(_));
     if replica.disk.space() == Space::Exhausted && request.entries.iter().any(has_data) {
         return Err(Refusal::DiskFull);
     }
-    raft.append_entries(request).await.map_err(failed)
+    raft.append_entries(request).await.map(Appended::from).map_err(failed)
 }
 
 async fn vote(host: Arc<Replicas>, ask: AskVote) -> Result<VoteResponse<Types>, Refusal> {
@@ -106,7 +103,8 @@ async fn store_piece(host: Arc<Replicas>, message: SnapshotPiece) -> Result<(), 
     }
     if is_first {
         let disk = disk.clone();
-        *incoming = Some(Incoming { transfer, draft: blocking(move || disk.draft(to.group)).await? });
+        *incoming =
+            Some(Incoming { transfer, draft: blocking(move || disk.draft(to.group)).await? });
     }
     let current = incoming.as_ref().filter(|incoming| incoming.transfer == transfer);
     let keyspace = current.ok_or(Refusal::TransferReplaced)?.draft.keyspace();

@@ -10,8 +10,8 @@ use std::io;
 
 use halyard_wire::{Lane, Message};
 use openraft::raft::{
-    AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
-    TransferLeaderResponse, VoteRequest, VoteResponse,
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
+    TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use serde::{Deserialize, Serialize};
 
@@ -22,7 +22,7 @@ pub use self::{
 use crate::{
     recovery::Report,
     storage::Piece,
-    types::{GroupId, ReplicaId, Types, Vote},
+    types::{GroupId, LogId, ReplicaId, Types, Vote},
 };
 
 #[derive(Debug, Serialize, Deserialize, thiserror::Error)]
@@ -64,6 +64,39 @@ struct Append(To, AppendEntriesRequest<Types>);
 #[derive(Serialize, Deserialize)]
 struct LargeAppend(Append);
 
+/// An [`AppendResult`], which openraft does not serialise.
+#[derive(Serialize, Deserialize)]
+enum Appended {
+    Upto(Option<LogId>),
+    Conflict(LogId, Option<Vec<LogId>>),
+    HigherVote(Vote),
+}
+
+impl From<AppendResult<Types>> for Appended {
+    fn from(result: AppendResult<Types>) -> Self {
+        match result {
+            Ok(last) => Self::Upto(last),
+            Err(AppendError::Conflict { log_id, hint }) => {
+                Self::Conflict(log_id, hint.map(|hint| hint.log_ids))
+            }
+            Err(AppendError::HigherVote(vote)) => Self::HigherVote(vote),
+        }
+    }
+}
+
+impl From<Appended> for AppendResult<Types> {
+    fn from(appended: Appended) -> Self {
+        match appended {
+            Appended::Upto(last) => Ok(last),
+            Appended::Conflict(log_id, hint) => {
+                let hint = hint.map(ConflictHint::new);
+                Err(AppendError::Conflict { log_id, hint })
+            }
+            Appended::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+        }
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 struct AskVote {
     to: To,
@@ -101,8 +134,8 @@ macro_rules! messages {
 
 messages! {
     Probe: "replica.probe", Quick -> Report;
-    Append: "replica.append", Quick -> AppendResult<Types>;
-    LargeAppend: "replica.large_append", Bulk -> AppendResult<Types>;
+    Append: "replica.append", Quick -> Appended;
+    LargeAppend: "replica.large_append", Bulk -> Appended;
     AskVote: "replica.vote", Quick -> VoteResponse<Types>;
     TakeOver: "replica.take_over", Quick -> TransferLeaderResponse<Types>;
     SnapshotPiece: "replica.snapshot_piece", Bulk -> ();

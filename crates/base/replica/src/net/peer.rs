@@ -5,13 +5,13 @@ use std::{error::Error, time::Duration};
 use halyard_wire::{Message, Network};
 use openraft::{
     RaftNetworkFactory, RaftNetworkV2,
-    alias::SnapshotOf,
     errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
     network::RPCOption,
     raft::{
         AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
         TransferLeaderResponse, VoteRequest, VoteResponse,
     },
+    type_config::alias::SnapshotOf,
 };
 use tokio::{sync::watch, time::timeout};
 
@@ -110,11 +110,12 @@ impl RaftNetworkV2<Types> for Peer {
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         let bytes: usize = request.entries.iter().map(entry_bytes).sum();
         let append = Append(self.to, request);
-        Ok(match bytes {
+        let appended = match bytes {
             0 => self.call(append, SMALL_CALL_TIMEOUT).await?,
             ..LARGE_APPEND_BYTES => self.call(append, DATA_CALL_TIMEOUT).await?,
             _ => self.call(LargeAppend(append), DATA_CALL_TIMEOUT).await?,
-        })
+        };
+        Ok(appended.into())
     }
 
     async fn vote(

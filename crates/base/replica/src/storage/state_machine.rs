@@ -5,8 +5,8 @@ use std::{io, mem};
 use futures::{Stream, StreamExt};
 use openraft::{
     EntryPayload, RaftSnapshotBuilder, Snapshot, SnapshotMeta,
-    alias::{SnapshotMetaOf, SnapshotOf},
     storage::{ApplyResponder, EntryResponder, RaftStateMachine},
+    type_config::alias::{SnapshotMetaOf, SnapshotOf},
 };
 
 use super::{Applied, Rows};
@@ -52,7 +52,11 @@ impl StateMachine {
         self.machine.get_mut().load(&view)
     }
 
-    async fn finish(&mut self, batch: Batch, waiting: Vec<ApplyResponder<Types>>) -> io::Result<()> {
+    async fn finish(
+        &mut self,
+        batch: Batch,
+        waiting: Vec<ApplyResponder<Types>>,
+    ) -> io::Result<()> {
         self.rows.write(batch, &self.applied).await?;
         self.machine.get_mut().applied(&self.rows.view());
         waiting.into_iter().for_each(|responder| responder.send(()));
@@ -116,7 +120,9 @@ impl RaftStateMachine<Types> for StateMachine {
         self.load()
     }
 
-    async fn get_current_snapshot(&mut self) -> io::Result<Option<SnapshotOf<Types, SnapshotRows>>> {
+    async fn get_current_snapshot(
+        &mut self,
+    ) -> io::Result<Option<SnapshotOf<Types, SnapshotRows>>> {
         let snapshot = self.rows.build_snapshot().await?;
         Ok(snapshot.meta.last_log_id.is_some().then_some(snapshot))
     }
