@@ -16,6 +16,18 @@ pub enum Visibility {
     Joined,
 }
 
+impl Visibility {
+    /// Whether an event is shown to a user who had this membership at it.
+    pub fn admits(self, at_event: Option<Membership>, joined_since: bool) -> bool {
+        match (self, at_event) {
+            (Self::WorldReadable, _) | (_, Some(Membership::Join)) => true,
+            (Self::Shared, _) => joined_since,
+            (Self::Invited, membership) => membership == Some(Membership::Invite),
+            (Self::Joined, _) => false,
+        }
+    }
+}
+
 /// What a reader needs of an event's own state, as a difference from current state.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Audience {
@@ -40,11 +52,6 @@ impl Audience {
             Ok(found) => self.exceptions[found].1,
             Err(_) => after_commit,
         };
-        match (self.visibility, at_event) {
-            (Visibility::WorldReadable, _) | (_, Some(Membership::Join)) => true,
-            (Visibility::Shared, _) => joined_later || after_commit == Some(Membership::Join),
-            (Visibility::Invited, membership) => membership == Some(Membership::Invite),
-            (Visibility::Joined, _) => false,
-        }
+        self.visibility.admits(at_event, joined_later || after_commit == Some(Membership::Join))
     }
 }

@@ -152,3 +152,20 @@ pub struct FindEvent {
     pub event: OwnedEventId,
 }
 request!(Query FindEvent -> Option<OwnedRoomId>);
+
+/// Those of `events` that the room does not hold. A rejected event counts as held.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindUnknown {
+    pub room: OwnedRoomId,
+    pub events: Vec<OwnedEventId>,
+    /// Count outliers as unknown too, since they have no state to give a child.
+    pub as_parents: bool,
+}
+request!(Query FindUnknown by room -> Vec<OwnedEventId>);
+
+/// The absent parents of the oldest events in the timeline. Empty once it reaches the room's start.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadBackfillPoints {
+    pub room: OwnedRoomId,
+}
+request!(Query ReadBackfillPoints by room -> Vec<OwnedEventId>);

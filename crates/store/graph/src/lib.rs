@@ -1,1 +1,33 @@
-//! A room's event graph, tips, state sets and deltas, without IO.
+//! A room's event graph: which events count, what current state is, and how it changed.
+//!
+//! Open a [`Graph`] on a room's [`Head`], add events with [`Graph::send`] or [`Graph::receive`],
+//! and call [`Graph::finish`]. It returns the rows to write and the [`Change`] that sync will see.
+//! No IO happens here: rows are read through [`Storage`], and the caller supplies the time.
+//!
+//! Current state is always the resolution of the states at all tips. Its cost follows what the
+//! tips disagree about, not the size of the room: see `trie` and `conflict`.
+
+mod audience;
+mod auth;
+mod batch;
+mod chain;
+mod change;
+mod conflict;
+mod graph;
+mod local;
+mod pdu;
+mod receive;
+mod redaction;
+mod resolver;
+mod serve;
+mod storage;
+#[cfg(feature = "testing")]
+pub mod testing;
+mod tips;
+mod trie;
+
+pub use change::Change;
+pub use graph::{Graph, Server};
+pub use resolver::{Conflict, Resolver, StandardResolver};
+pub use storage::{EventNo, Head, Marks, Node, SlotNo, Storage, Writes};
+pub use trie::Page;

@@ -1,1 +1,50 @@
-//! Turns room writes into commits.
+//! Runs each room's graph on its partition.
+//!
+//! A command opens the room's [`halyard_graph::Graph`] on the partition's rows. Whatever it adds is
+//! written, indexed for sync and queued for other servers in the same commit.
+
+mod cache;
+mod commands;
+mod queries;
+mod tables;
+mod turn;
+
+use std::sync::Arc;
+
+pub use halyard_graph::{Resolver, Server};
+use halyard_model::Result;
+use halyard_partition::{Builder, Txn, View};
+
+/// `Server::new(identity)` resolves state as the spec says.
+pub fn register(builder: &mut Builder, server: Server) {
+    let server = Arc::new(server);
+    builder
+        .command(command(&server, commands::create_room))
+        .command(command(&server, commands::send_event))
+        .command(command(&server, commands::prepare_event))
+        .command(command(&server, commands::receive_events))
+        .command(command(&server, commands::record_membership))
+        .query(queries::read_room_version)
+        .query(queries::find_event)
+        .query(query(&server, queries::admit_server))
+        .query(query(&server, queries::read_allowed_rooms))
+        .query(query(&server, queries::read_graph))
+        .query(query(&server, queries::find_unknown))
+        .query(query(&server, queries::read_backfill_points));
+}
+
+fn command<C, R>(
+    server: &Arc<Server>,
+    decide: fn(&Server, &mut Txn, C) -> Result<R>,
+) -> impl Fn(&mut Txn, C) -> Result<R> + use<C, R> {
+    let server = server.clone();
+    move |txn, command| decide(&server, txn, command)
+}
+
+fn query<Q, R>(
+    server: &Arc<Server>,
+    answer: fn(&Server, &View, Q) -> Result<R>,
+) -> impl Fn(&View, Q) -> Result<R> + use<Q, R> {
+    let server = server.clone();
+    move |view, query| answer(&server, view, query)
+}

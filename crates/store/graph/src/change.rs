@@ -1,0 +1,199 @@
+//! Says what a turn did, in the terms that sync understands: timeline events and deltas.
+
+use std::sync::Arc;
+
+use halyard_model::{
+    Delta, Event, Json, Membership, Replaced, TimelineEvent, Transaction, Unsigned,
+};
+use ruma::OwnedServerName;
+use rustc_hash::FxHashMap;
+use serde_json::json;
+
+use crate::{EventNo, Graph, Node, audience::Audiences, pdu::Pdu, storage::Verdict};
+
+#[derive(Debug, Default)]
+pub struct Change {
+    /// No event that is not backfill comes before one that it references, here or in an earlier
+    /// change.
+    pub timeline: Vec<TimelineEvent>,
+    /// History is missing just before `timeline`.
+    pub gap: bool,
+    /// The difference from the state that earlier changes add up to.
+    pub deltas: Vec<Delta>,
+    /// Events that were redacted, as they now read.
+    pub redacted: Vec<Arc<Event>>,
+    /// History from before the timeline starts, oldest first.
+    pub earlier: Vec<TimelineEvent>,
+    /// The events that we must send to the room's other servers.
+    pub outgoing: Vec<Json>,
+    /// Servers that must get `outgoing` even if it takes their last member out of the room.
+    pub departing: Vec<OwnedServerName>,
+}
+
+/// An event that got its place in the graph during this turn.
+pub(crate) struct Placement {
+    pub event: EventNo,
+    pub shown: Shown,
+    /// It has parents that we lack.
+    pub gap: bool,
+    /// It falls to us to send it to other servers.
+    pub ours: bool,
+    pub transaction: Option<Transaction>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Shown {
+    Live,
+    /// After an event that references it, so only `/messages` has it.
+    Late,
+    BeforeTimeline,
+    Never,
+}
+
+impl Graph<'_> {
+    pub(crate) fn describe_change(&mut self) -> Change {
+        self.publish_current();
+        let mut change = Change::default();
+        let mut rendered = FxHashMap::default();
+        let placed = std::mem::take(&mut self.placed);
+        let mut audiences = Audiences::new(self);
+        for Placement { event, shown, gap, ours, transaction } in placed {
+            let node = self.node(event);
+            audiences.follow(&node);
+            change.gap |= gap && matches!(shown, Shown::Live | Shown::Never);
+            if ours {
+                change.outgoing.push(node.pdu.signed.pdu.clone());
+                change.departing.extend(self.departing_server(&node));
+            }
+            let list = match shown {
+                Shown::Live | Shown::Late => &mut change.timeline,
+                Shown::BeforeTimeline => &mut change.earlier,
+                Shown::Never => continue,
+            };
+            let mut event = self.render(&node);
+            event.unsigned.transaction = transaction;
+            let event = Arc::new(event);
+            rendered.insert(node.no, event.clone());
+            list.push(TimelineEvent {
+                event,
+                audience: audiences.of(&node),
+                backfill: shown != Shown::Live,
+            });
+        }
+        change.gap &= change.timeline.iter().any(|entry| !entry.backfill);
+        let redacted_earlier = self.redacted.iter().filter(|event| !rendered.contains_key(event));
+        change.redacted =
+            redacted_earlier.map(|event| Arc::new(self.render(&self.node(*event)))).collect();
+
+        for slot in self.forest.diff(self.published_at_start, self.head.published) {
+            let (old, new) = (self.node_if(slot.old), self.node_if(slot.new));
+            self.count_joined(old.as_deref(), -1);
+            self.count_joined(new.as_deref(), 1);
+            // An out-of-band event gets a new number when it arrives in the graph.
+            if old.as_ref().map(|old| old.id()) == new.as_ref().map(|new| new.id()) {
+                continue;
+            }
+            let key = new.as_ref().or(old.as_ref()).and_then(|event| event.pdu.key());
+            change.deltas.push(Delta {
+                key: key.expect("only state events are in a state"),
+                old: old.map(|old| replaced(&old.pdu)),
+                new: new.map(|new| {
+                    rendered.remove(&new.no).unwrap_or_else(|| Arc::new(self.render(&new)))
+                }),
+            });
+        }
+        change
+    }
+
+    /// Out-of-band memberships stay laid over current state until a local user is joined again.
+    fn publish_current(&mut self) {
+        let current = self.head.current;
+        if self.head.published == self.current_at_start {
+            self.head.published = current;
+            return;
+        }
+        let changes = self.forest.diff(self.current_at_start, current);
+        let mut added = changes.iter().filter_map(|slot| self.node_if(slot.new));
+        self.head.published = match added.any(|event| self.joins_local_user(&event) == Some(true)) {
+            true => current,
+            false => self
+                .forest
+                .with(self.head.published, changes.iter().map(|slot| (slot.key, slot.new))),
+        };
+    }
+
+    /// `None` unless the event is a join.
+    fn joins_local_user(&self, event: &Node) -> Option<bool> {
+        let user = event.pdu.member().filter(|_| event.pdu.membership == Some(Membership::Join))?;
+        Some(self.is_local(user))
+    }
+
+    fn count_joined(&mut self, event: Option<&Node>, by: i32) {
+        let count = match event.and_then(|event| self.joins_local_user(event)) {
+            Some(true) => &mut self.head.joined_local,
+            Some(false) => &mut self.head.joined_remote,
+            None => return,
+        };
+        *count = count.checked_add_signed(by).expect("each join that ends was counted");
+    }
+
+    fn departing_server(&self, event: &Node) -> Option<OwnedServerName> {
+        let user = event.pdu.member().filter(|user| !self.is_local(user))?;
+        let was = self.membership_at(event.states?.before, event.slot?)?;
+        let departs = matches!(event.pdu.membership?, Membership::Leave | Membership::Ban)
+            && matches!(was, Membership::Join | Membership::Invite | Membership::Knock);
+        departs.then(|| user.server_name().to_owned())
+    }
+
+    fn render(&self, node: &Node) -> Event {
+        let pdu = self.readable(node);
+        let previous =
+            node.states.zip(node.slot).and_then(|(states, slot)| self.at_slot(states.before, slot));
+        Event {
+            id: pdu.id().clone(),
+            sender: pdu.fields.sender.clone(),
+            kind: pdu.fields.kind.to_string(),
+            state_key: pdu.fields.state_key.clone(),
+            origin_server_ts: pdu.fields.origin_server_ts.get().into(),
+            content: Json::from(&*pdu.fields.content),
+            membership: pdu.membership,
+            redacts: pdu.redacts(&self.rules),
+            unsigned: Unsigned {
+                replaces_state: previous.as_ref().map(|previous| previous.id().clone()),
+                prev_content: previous
+                    .map(|previous| Json::from(&*self.readable(&previous).fields.content)),
+                redacted_because: node
+                    .redacted_by
+                    .map(|redaction| self.as_cause(&self.node(redaction), node)),
+                transaction: None,
+                stripped_state: self
+                    .stripped_state
+                    .clone()
+                    .filter(|_| node.verdict == Verdict::OutOfBand),
+            },
+        }
+    }
+
+    /// A redaction in client format, for its target's `redacted_because`.
+    fn as_cause(&self, redaction: &Node, target: &Node) -> Json {
+        let pdu = self.readable(redaction);
+        Json::of(&json!({
+            "event_id": pdu.id(),
+            "room_id": self.room,
+            "sender": pdu.fields.sender,
+            "type": pdu.fields.kind,
+            "origin_server_ts": pdu.fields.origin_server_ts,
+            "content": pdu.fields.content,
+            "redacts": target.id(),
+        }))
+    }
+}
+
+fn replaced(pdu: &Pdu) -> Replaced {
+    Replaced {
+        id: pdu.id().clone(),
+        sender: pdu.fields.sender.clone(),
+        origin_server_ts: pdu.fields.origin_server_ts.get().into(),
+        membership: pdu.membership,
+    }
+}

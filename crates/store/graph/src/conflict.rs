@@ -1,0 +1,138 @@
+//! Works out what several states disagree about, and has the resolver settle only that.
+//!
+//! The result equals a resolution of the whole states with their whole auth chains, which
+//! `tests/resolution.rs` checks. Nothing here visits the keys on which the states agree, apart from
+//! the few that the conflicted events need for their auth checks.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use fixedbitset::FixedBitSet;
+use halyard_model::{Error, Result};
+use ruma_state_res::Event;
+use rustc_hash::FxHashSet;
+
+use crate::{
+    Conflict, EventNo, Graph, Node, SlotNo, chain::Counts, graph::POWER_LEVELS, storage::State,
+};
+
+/// Events, each with the states that hold or reach it.
+type Reach = BTreeMap<EventNo, FixedBitSet>;
+
+impl Graph<'_> {
+    /// Resolves two or more distinct states. The result shares all that it can with `near`.
+    pub(crate) fn resolve_distinct(&mut self, states: &[State], near: State) -> Result<State> {
+        let base = states[0];
+        let mut contested = FxHashSet::default();
+        let mut conflicted = Reach::new();
+        for (slot, events) in self.forest.disagreements(states) {
+            contested.insert(slot);
+            conflicted.extend(events.into_iter().filter(|(event, _)| *event != 0));
+        }
+        if contested.is_empty() {
+            return Ok(base);
+        }
+
+        self.move_chain_to(base);
+        let mut candidates = BTreeSet::from_iter(conflicted.keys().copied());
+        let v2_rules = self.rules.state_res.v2_rules().expect("room versions from 2 have them");
+        if v2_rules.consider_conflicted_state_subgraph {
+            candidates.extend(self.conflicted_subgraph(&candidates));
+        }
+        candidates.extend(self.auth_difference(base, &contested, conflicted));
+        self.resolutions.work += candidates.len();
+
+        let agreed = |slot| match contested.contains(&slot) {
+            true => None,
+            false => self.at_slot(base, slot),
+        };
+        let candidates = candidates.into_iter().map(|no| self.node(no)).collect();
+        let winners = self.ask_resolver(candidates, agreed)?;
+        let winners = winners.iter().filter_map(|winner| Some((winner.slot?, winner.no)));
+        let winners = Vec::from_iter(winners.filter(|(slot, _)| agreed(*slot).is_none()));
+
+        let to_base = self.forest.diff(near, base).into_iter().map(|slot| (slot.key, slot.new));
+        let cleared = contested.into_iter().map(|slot| (slot, 0));
+        Ok(self.forest.with(near, to_base.chain(cleared).chain(winners)))
+    }
+
+    /// The events in some states' auth chains but not in all.
+    fn auth_difference(
+        &self,
+        base: State,
+        contested: &FxHashSet<SlotNo>,
+        mut frontier: Reach,
+    ) -> Vec<EventNo> {
+        let mut agreed_chain = Counts::new(self);
+        for slot in contested {
+            agreed_chain.release(self.forest.get(base, *slot));
+        }
+        let mut difference = Vec::new();
+        // Highest number first, so that an event comes after all that cite it.
+        while let Some((event, reached_by)) = frontier.pop_last() {
+            if agreed_chain.contains(event) {
+                continue;
+            }
+            if !reached_by.is_full() {
+                difference.push(event);
+            }
+            for cited in &self.node(event).auth {
+                frontier.entry(*cited).or_default().union_with(&reached_by);
+            }
+        }
+        difference
+    }
+
+    /// The events on auth paths from one conflicted event to another.
+    fn conflicted_subgraph(&self, conflicted: &BTreeSet<EventNo>) -> FxHashSet<EventNo> {
+        let lowest = conflicted.first().copied().unwrap_or_default();
+        let mut frontier = conflicted.clone();
+        let mut ancestors = Vec::new();
+        while let Some(event) = frontier.pop_last() {
+            let node = self.node(event);
+            frontier.extend(node.auth.iter().filter(|cited| **cited > lowest));
+            ancestors.push(node);
+        }
+        let mut subgraph = FxHashSet::from_iter(conflicted.iter().copied());
+        for node in ancestors.iter().rev() {
+            if node.auth.iter().any(|cited| subgraph.contains(cited)) {
+                subgraph.insert(node.no);
+            }
+        }
+        subgraph
+    }
+
+    fn ask_resolver(
+        &self,
+        candidates: Vec<Arc<Node>>,
+        agreed: impl Fn(SlotNo) -> Option<Arc<Node>>,
+    ) -> Result<Vec<Arc<Node>>> {
+        let mut needed = BTreeSet::from([POWER_LEVELS]);
+        for event in &candidates {
+            self.remember(event);
+            event.auth.iter().for_each(|cited| self.remember(&self.node(*cited)));
+            let keys = self.auth_keys(
+                event.event_type(),
+                event.sender(),
+                event.state_key(),
+                event.content(),
+            );
+            for key in keys.unwrap_or_default() {
+                let is_own =
+                    key.is_member() && event.pdu.member().is_some_and(|user| user == &key.key);
+                needed.extend(if is_own { event.slot } else { self.slot(&key) });
+            }
+        }
+        let conflict = Conflict {
+            rules: &self.rules,
+            candidates,
+            agreed: needed.into_iter().filter_map(agreed).collect(),
+            fetch: &|id| self.find(id),
+        };
+        self.server.resolver.resolve(&conflict).map_err(|cause| {
+            Error::refused(500, "M_UNKNOWN", format!("state resolution failed: {cause}"))
+        })
+    }
+}

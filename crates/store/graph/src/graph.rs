@@ -1,0 +1,233 @@
+//! One turn's view of a room: its stored rows, overlaid with what the turn has added.
+
+use std::{
+    cell::RefCell,
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+};
+
+use halyard_identity::{Identity, rules_of};
+use halyard_model::{Json, Membership, Result, StateKey, Visibility};
+use ruma::{EventId, OwnedEventId, RoomId, UserId, room_version_rules::RoomVersionRules};
+use rustc_hash::FxHashMap;
+
+use crate::{
+    Change, Resolver, StandardResolver,
+    change::Placement,
+    pdu::Pdu,
+    storage::{EventNo, Head, Marks, Node, SlotNo, State, Storage, Verdict, Writes},
+    tips::Resolutions,
+    trie::Forest,
+};
+
+/// Every room gives these types, with the empty state key, the first slots. They need no lookup.
+const FIXED_SLOTS: [&str; 5] = [
+    "m.room.create",
+    "m.room.power_levels",
+    "m.room.join_rules",
+    "m.room.history_visibility",
+    "m.room.server_acl",
+];
+pub(crate) const CREATE: SlotNo = 0;
+pub(crate) const POWER_LEVELS: SlotNo = 1;
+pub(crate) const JOIN_RULES: SlotNo = 2;
+const HISTORY_VISIBILITY: SlotNo = 3;
+pub(crate) const SERVER_ACL: SlotNo = 4;
+
+/// What is the same for all of a homeserver's rooms.
+#[derive(Clone)]
+pub struct Server {
+    pub identity: Identity,
+    pub resolver: Arc<dyn Resolver>,
+}
+
+impl Server {
+    pub fn new(identity: Identity) -> Self {
+        Self { identity, resolver: Arc::new(StandardResolver) }
+    }
+}
+
+/// After an error, drop it: it may hold half of the failed step.
+pub struct Graph<'a> {
+    pub(crate) server: &'a Server,
+    pub(crate) room: &'a RoomId,
+    pub(crate) rules: RoomVersionRules,
+    pub(crate) storage: &'a dyn Storage,
+    pub(crate) head: Head,
+    pub(crate) forest: Forest<'a>,
+    pub(crate) resolutions: Resolutions,
+    /// The events given a place in this turn, parents first.
+    pub(crate) placed: Vec<Placement>,
+    /// The events redacted in this turn.
+    pub(crate) redacted: Vec<EventNo>,
+    /// What came with this turn's out-of-band membership.
+    pub(crate) stripped_state: Option<Json>,
+    pub(crate) current_at_start: State,
+    pub(crate) published_at_start: State,
+    nodes: RefCell<FxHashMap<EventNo, Arc<Node>>>,
+    numbers: RefCell<HashMap<OwnedEventId, EventNo>>,
+    written_nodes: BTreeSet<EventNo>,
+    written_marks: HashMap<OwnedEventId, Marks>,
+    written_slots: HashMap<StateKey, SlotNo>,
+}
+
+impl<'a> Graph<'a> {
+    pub fn open(
+        server: &'a Server,
+        room: &'a RoomId,
+        head: Head,
+        storage: &'a dyn Storage,
+    ) -> Result<Self> {
+        Ok(Self {
+            server,
+            room,
+            rules: rules_of(&head.version)?,
+            storage,
+            forest: Forest::new(storage, head.pages),
+            resolutions: Resolutions::default(),
+            placed: Vec::new(),
+            redacted: Vec::new(),
+            stripped_state: None,
+            current_at_start: head.current,
+            published_at_start: head.published,
+            head,
+            nodes: RefCell::default(),
+            numbers: RefCell::default(),
+            written_nodes: BTreeSet::new(),
+            written_marks: HashMap::new(),
+            written_slots: HashMap::new(),
+        })
+    }
+
+    /// Ends the turn. `None` means that it changed nothing.
+    pub fn finish(mut self) -> Result<Option<(Writes, Change)>> {
+        if self.written_nodes.is_empty() {
+            return Ok(None);
+        }
+        self.settle()?;
+        self.keep_chain_near_current();
+        let change = self.describe_change();
+        let nodes = self.written_nodes.iter().map(|no| self.node(*no)).collect();
+        let pages = self.forest.into_pages();
+        self.head.pages += pages.len() as u32;
+        let marks = self.written_marks.into_iter().collect();
+        let slots = self.written_slots.into_iter().collect();
+        Ok(Some((Writes { head: self.head, nodes, pages, marks, slots }, change)))
+    }
+
+    pub(crate) fn node(&self, no: EventNo) -> Arc<Node> {
+        self.nodes.borrow_mut().entry(no).or_insert_with(|| self.storage.node(no)).clone()
+    }
+
+    /// `None` for the number 0, which is how tries say "absent".
+    pub(crate) fn node_if(&self, no: EventNo) -> Option<Arc<Node>> {
+        (no != 0).then(|| self.node(no))
+    }
+
+    /// Any event that we hold, even out of band.
+    pub(crate) fn number(&self, id: &EventId) -> Option<EventNo> {
+        if let Some(no) = self.numbers.borrow().get(id) {
+            return Some(*no);
+        }
+        let no = self.storage.find(id)?;
+        self.numbers.borrow_mut().insert(id.to_owned(), no);
+        Some(no)
+    }
+
+    /// Saves [`Self::find`] a read.
+    pub(crate) fn remember(&self, node: &Node) {
+        let mut numbers = self.numbers.borrow_mut();
+        if !numbers.contains_key(node.id()) {
+            numbers.insert(node.id().clone(), node.no);
+        }
+    }
+
+    pub(crate) fn find(&self, id: &EventId) -> Option<Arc<Node>> {
+        Some(self.node(self.number(id)?)).filter(|node| node.verdict != Verdict::OutOfBand)
+    }
+
+    /// The state after an event, unless it is absent or an outlier.
+    pub(crate) fn state_after(&self, id: &EventId) -> Option<State> {
+        Some(self.find(id)?.states?.after)
+    }
+
+    /// An outlier that has no number yet, for the caller to judge and [`Self::store`].
+    pub(crate) fn unstored(pdu: Arc<Pdu>, auth: &[Arc<Node>]) -> Node {
+        let auth = auth.iter().map(|node| node.no).collect();
+        let verdict = Verdict::Accepted;
+        Node { no: 0, pdu, auth, slot: None, verdict, states: None, redacted_by: None }
+    }
+
+    /// Gives a new event its number, and its slot if it may ever fill one.
+    pub(crate) fn assign_number(&mut self, node: &mut Node) {
+        self.head.last_event += 1;
+        node.no = self.head.last_event;
+        self.numbers.get_mut().insert(node.id().clone(), node.no);
+        if !matches!(node.verdict, Verdict::Rejected(_)) {
+            node.slot =
+                node.pdu.key().map(|key| self.slot(&key).unwrap_or_else(|| self.add_slot(key)));
+        }
+    }
+
+    pub(crate) fn store(&mut self, node: Node) -> Arc<Node> {
+        let node = Arc::new(node);
+        self.written_nodes.insert(node.no);
+        self.nodes.get_mut().insert(node.no, node.clone());
+        node
+    }
+
+    pub(crate) fn marks(&self, id: &EventId) -> Marks {
+        self.written_marks.get(id).cloned().unwrap_or_else(|| self.storage.marks(id))
+    }
+
+    /// Returns whether `change` changed anything.
+    pub(crate) fn mark(&mut self, id: &EventId, change: impl FnOnce(&mut Marks)) -> bool {
+        let old = self.marks(id);
+        let mut new = old.clone();
+        change(&mut new);
+        let changed = new != old;
+        if changed {
+            self.written_marks.insert(id.to_owned(), new);
+        }
+        changed
+    }
+
+    pub(crate) fn slot(&self, key: &StateKey) -> Option<SlotNo> {
+        match FIXED_SLOTS.iter().position(|kind| key.key.is_empty() && key.kind == *kind) {
+            Some(fixed) => Some(fixed as SlotNo),
+            None => self.written_slots.get(key).copied().or_else(|| self.storage.slot(key)),
+        }
+    }
+
+    fn add_slot(&mut self, key: StateKey) -> SlotNo {
+        let slot = FIXED_SLOTS.len() as SlotNo + self.head.slots;
+        self.head.slots += 1;
+        self.written_slots.insert(key, slot);
+        slot
+    }
+
+    pub(crate) fn at_slot(&self, state: State, slot: SlotNo) -> Option<Arc<Node>> {
+        self.node_if(self.forest.get(state, slot))
+    }
+
+    pub(crate) fn at_key(&self, state: State, key: &StateKey) -> Option<Arc<Node>> {
+        self.at_slot(state, self.slot(key)?)
+    }
+
+    pub(crate) fn membership_at(&self, state: State, slot: SlotNo) -> Option<Membership> {
+        self.at_slot(state, slot)?.pdu.membership
+    }
+
+    pub(crate) fn membership_of(&self, state: State, user: &str) -> Option<Membership> {
+        self.membership_at(state, self.slot(&StateKey::member(user))?)
+    }
+
+    pub(crate) fn visibility(&self, state: State) -> Visibility {
+        let event = self.at_slot(state, HISTORY_VISIBILITY);
+        event.and_then(|event| event.pdu.content_field("history_visibility")).unwrap_or_default()
+    }
+
+    pub(crate) fn is_local(&self, user: &UserId) -> bool {
+        self.server.identity.is_ours(user.server_name())
+    }
+}

@@ -1,0 +1,258 @@
+//! Turns drafts into events on the tips.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use halyard_identity::named;
+use halyard_model::{Error, Json, MEMBER, Membership, Result, SignedEvent, StateKey, Transaction};
+use halyard_protocol::rooms::Draft;
+use ruma::{
+    CanonicalJsonObject, CanonicalJsonValue, ID_MAX_BYTES, Int, OwnedEventId, OwnedRoomId,
+    OwnedUserId, UserId,
+    events::{TimelineEventType, room::join_rules::RoomJoinRulesEventContent},
+    room::{AllowRule, JoinRule},
+};
+use ruma_state_res::events::RoomPowerLevelsIntField;
+
+use crate::{
+    Graph, Node,
+    change::{Placement, Shown},
+    graph::JOIN_RULES,
+    pdu::Pdu,
+    storage::State,
+};
+
+/// The spec's limit on `prev_events`.
+pub(crate) const MAX_PARENTS: usize = 20;
+const AUTHORISED_VIA: &str = "join_authorised_via_users_server";
+
+/// A draft that has passed the auth rules at its place.
+struct Composed {
+    node: Node,
+    parents: Vec<Arc<Node>>,
+    before: State,
+}
+
+impl Graph<'_> {
+    /// Starts a room of our own.
+    pub fn create(&mut self, create: &SignedEvent) -> Result<()> {
+        let pdu = Pdu::check(create, self.room, &self.rules).map_err(Error::bad_json)?;
+        let node = Self::unstored(Arc::new(pdu), &[]);
+        self.check_own_auth(&node, &[]).map_err(Error::bad_json)?;
+        self.add_local(Composed { node, parents: Vec::new(), before: State::EMPTY }, None)?;
+        Ok(())
+    }
+
+    /// Adds a local user's event, unless it would only repeat current state. `member_of` lists
+    /// rooms that the sender is joined to, for a restricted join.
+    pub fn send(
+        &mut self,
+        draft: &Draft,
+        member_of: &[OwnedRoomId],
+        transaction: Option<Transaction>,
+        now_ms: u64,
+    ) -> Result<OwnedEventId> {
+        let content = self.content_of(draft, member_of)?;
+        if let Some(repeated) = self.repeated_state(draft, &content) {
+            return Ok(repeated.id().clone());
+        }
+        let composed = self.compose(draft, content, now_ms)?;
+        self.add_local(composed, transaction)
+    }
+
+    /// Places and checks a draft without adding it. It is signed if its sender is local.
+    pub fn prepare(
+        &mut self,
+        draft: &Draft,
+        member_of: &[OwnedRoomId],
+        now_ms: u64,
+    ) -> Result<Json> {
+        if self.head.joined_local == 0 {
+            return Err(Error::not_found("this server is not in the room"));
+        }
+        self.admit(draft.sender.server_name())?;
+        let content = self.content_of(draft, member_of)?;
+        Ok(self.compose(draft, content, now_ms)?.node.pdu.signed.pdu.clone())
+    }
+
+    /// A user's membership in current state.
+    pub fn membership(&self, user: &str) -> Option<Membership> {
+        self.membership_of(self.head.current, user)
+    }
+
+    /// The rooms whose members may join this one.
+    pub fn allowed_rooms(&self) -> Vec<OwnedRoomId> {
+        let event = self.at_slot(self.head.current, JOIN_RULES);
+        let content = event.and_then(|event| {
+            serde_json::from_str::<RoomJoinRulesEventContent>(event.pdu.fields.content.get()).ok()
+        });
+        let Some(JoinRule::Restricted(restricted) | JoinRule::KnockRestricted(restricted)) =
+            content.map(|content| content.join_rule)
+        else {
+            return Vec::new();
+        };
+        let rooms = restricted.allow.into_iter().filter_map(|rule| match rule {
+            AllowRule::RoomMembership(membership) => Some(membership.room_id),
+            _ => None,
+        });
+        rooms.collect()
+    }
+
+    fn add_local(
+        &mut self,
+        Composed { node, parents, before }: Composed,
+        transaction: Option<Transaction>,
+    ) -> Result<OwnedEventId> {
+        let node = self.place(node, Some(before));
+        self.advance_tips(&node, &parents, true);
+        self.settle()?;
+        self.apply_redaction(&node);
+        let shown = Shown::Live;
+        self.placed.push(Placement { event: node.no, shown, gap: false, ours: true, transaction });
+        Ok(node.id().clone())
+    }
+
+    fn content_of(&self, draft: &Draft, member_of: &[OwnedRoomId]) -> Result<CanonicalJsonObject> {
+        if draft.kind.len().max(draft.state_key.as_ref().map_or(0, String::len)) > ID_MAX_BYTES {
+            let message =
+                format!("an event's type and state key may have {ID_MAX_BYTES} bytes each");
+            return Err(Error::too_large(message));
+        }
+        let mut content: CanonicalJsonObject = draft.content.parse().map_err(|cause| {
+            Error::bad_json(format!("the content is not a canonical JSON object: {cause}"))
+        })?;
+        let is_own_membership =
+            draft.kind == MEMBER && draft.state_key.as_deref() == Some(draft.sender.as_str());
+        let is_stale = self.head.joined_local == 0 && self.head.has_remote_members();
+        if is_own_membership && (is_stale || !self.head.has_state()) {
+            return Err(Error::not_found("this server is not in the room"));
+        }
+        if draft.kind == MEMBER {
+            // Our signature vouches for this field, so no client may set it.
+            content.remove(AUTHORISED_VIA);
+        }
+        if is_own_membership
+            && content.get("membership").and_then(CanonicalJsonValue::as_str) == Some("join")
+            && let Some(authoriser) = self.authoriser_for(&draft.sender, member_of)?
+        {
+            content.insert(AUTHORISED_VIA.into(), authoriser.as_str().into());
+        }
+        Ok(content)
+    }
+
+    /// A local user who can vouch for a restricted join, if the join needs and deserves one.
+    fn authoriser_for(
+        &self,
+        user: &UserId,
+        member_of: &[OwnedRoomId],
+    ) -> Result<Option<OwnedUserId>> {
+        if member_of.is_empty()
+            || matches!(self.membership(user.as_str()), Some(Membership::Join | Membership::Invite))
+            || !self.allowed_rooms().iter().any(|room| member_of.contains(room))
+        {
+            return Ok(None);
+        }
+        let current = self.head.current;
+        let slots = self.storage.member_slots(&self.server.identity.server_name);
+        let authoriser = slots
+            .into_iter()
+            .filter_map(|slot| self.at_slot(current, slot))
+            .filter(|member| member.pdu.membership == Some(Membership::Join))
+            .filter_map(|member| member.pdu.member().map(ToOwned::to_owned))
+            .find(|member| self.has_power(current, member, RoomPowerLevelsIntField::Invite));
+        authoriser.map(Some).ok_or_else(|| {
+            Error::refused(400, "M_UNABLE_TO_GRANT_JOIN", "no user of this server may invite")
+        })
+    }
+
+    fn repeated_state(&self, draft: &Draft, content: &CanonicalJsonObject) -> Option<Arc<Node>> {
+        let key = StateKey::new(&draft.kind, draft.state_key.as_ref()?);
+        let current = self.at_key(self.head.current, &key)?;
+        let may_know = key.key == draft.sender.as_str()
+            || self.membership(draft.sender.as_str()) == Some(Membership::Join);
+        let is_same = current.pdu.fields.sender == draft.sender
+            && current.redacted_by.is_none()
+            && current.pdu.fields.content.get() == Json::of(content).as_str();
+        (may_know && is_same).then_some(current)
+    }
+
+    fn compose(
+        &mut self,
+        draft: &Draft,
+        mut content: CanonicalJsonObject,
+        now_ms: u64,
+    ) -> Result<Composed> {
+        let kind = TimelineEventType::from(draft.kind.as_str());
+        if kind == TimelineEventType::RoomCreate {
+            return Err(Error::forbidden("the room already has a create event"));
+        }
+        // Only a member event's auth keys depend on its content.
+        let relevant = if draft.kind == MEMBER { Json::of(&content) } else { Json::empty_object() };
+        let auth_keys = self
+            .auth_keys(&kind, &draft.sender, draft.state_key.as_deref(), &relevant.to_raw())
+            .map_err(Error::bad_json)?;
+        let parents = self.choose_parents(&auth_keys);
+        let before =
+            self.resolve(Vec::from_iter(parents.iter().map(|tip| self.head.tips[&tip.no])))?;
+        let auth = Vec::from_iter(auth_keys.iter().filter_map(|key| self.at_key(before, key)));
+
+        let depth = parents.iter().map(|tip| tip.pdu.fields.depth).max().unwrap_or(0) + 1;
+        let integer = |value: u64| Int::try_from(value).unwrap_or(Int::MAX).into();
+        let ids = |events: &[Arc<Node>]| {
+            CanonicalJsonValue::Array(
+                events.iter().map(|event| event.id().as_str().into()).collect(),
+            )
+        };
+        let redacts = (kind == TimelineEventType::RoomRedaction
+            && !self.rules.redaction.content_field_redacts)
+            .then(|| content.remove("redacts"));
+        let fields = [
+            ("auth_events", Some(ids(&auth))),
+            ("content", Some(content.into())),
+            ("depth", Some(integer(depth))),
+            ("origin_server_ts", Some(integer(now_ms))),
+            ("prev_events", Some(ids(&parents))),
+            ("redacts", redacts.flatten()),
+            ("room_id", Some(self.room.as_str().into())),
+            ("sender", Some(draft.sender.as_str().into())),
+            ("state_key", draft.state_key.as_deref().map(Into::into)),
+            ("type", Some(draft.kind.as_str().into())),
+        ];
+        let object =
+            fields.into_iter().filter_map(|(name, value)| Some((name.into(), value?))).collect();
+        let signed = match self.is_local(&draft.sender) {
+            true => self.server.identity.sign_event(object, &self.rules)?,
+            false => named(&object, &self.rules)?,
+        };
+
+        let node = Self::unstored(Arc::new(Pdu::parse(signed).map_err(Error::bad_json)?), &auth);
+        self.check_against(&node, before).map_err(Error::forbidden)?;
+        if before != self.head.current {
+            self.check_against(&node, self.head.current).map_err(Error::forbidden)?;
+        }
+        if kind == TimelineEventType::RoomRedaction {
+            self.check_local_redaction(&node, before)?;
+        }
+        Ok(Composed { node, parents, before })
+    }
+
+    /// All tips if they fit. Otherwise first those that hold the current auth events, without which
+    /// the event could be refused at its own place, and then the newest.
+    fn choose_parents(&self, auth_keys: &[StateKey]) -> Vec<Arc<Node>> {
+        let tips = || self.head.tips.iter().rev();
+        let mut chosen = BTreeSet::new();
+        if self.head.tips.len() > MAX_PARENTS {
+            for slot in auth_keys.iter().filter_map(|key| self.slot(key)) {
+                let current = self.forest.get(self.head.current, slot);
+                let holder = tips().find(|(_, state)| self.forest.get(**state, slot) == current);
+                chosen.extend(holder.map(|(tip, _)| *tip));
+            }
+        }
+        for (tip, _) in tips() {
+            if chosen.len() == MAX_PARENTS {
+                break;
+            }
+            chosen.insert(*tip);
+        }
+        chosen.into_iter().map(|tip| self.node(tip)).collect()
+    }
+}

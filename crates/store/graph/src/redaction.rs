@@ -1,0 +1,93 @@
+//! Decides which redactions take effect, whichever of redaction and target comes first.
+//!
+//! The auth rules let any member send one. It counts only if its sender has the power to redact or
+//! shares a server with the target's sender. Clients obey every redaction that they see, so the
+//! others are withheld.
+
+use std::sync::Arc;
+
+use halyard_model::{Error, Result};
+use ruma_state_res::{Event, events::RoomPowerLevelsIntField::Redact};
+
+use crate::{Graph, Node, graph::CREATE, pdu::Pdu, storage::State};
+
+/// How many redactions without power may wait for one absent event.
+const MAX_WAITING: usize = 16;
+
+impl Graph<'_> {
+    /// Our own users are held to more than the spec asks: without power, only their own events.
+    pub(crate) fn check_local_redaction(&self, redaction: &Node, before: State) -> Result<()> {
+        let target = redaction.pdu.redacts(&self.rules);
+        let target =
+            target.ok_or_else(|| Error::bad_json("a redaction must name an event in `redacts`"))?;
+        let target =
+            self.find(&target).ok_or_else(|| Error::not_found("the room has no such event"))?;
+        if target.slot == Some(CREATE) {
+            Err(Error::forbidden("the create event cannot be redacted"))
+        } else if target.sender() == redaction.sender()
+            || self.has_power(before, redaction.sender(), Redact)
+        {
+            Ok(())
+        } else {
+            Err(Error::forbidden("you lack the power to redact other users' events"))
+        }
+    }
+
+    /// Acts on an accepted event if it is a redaction. Returns whether clients may see the event.
+    pub(crate) fn apply_redaction(&mut self, event: &Node) -> bool {
+        let Some(id) = event.pdu.redacts(&self.rules) else { return true };
+        if let Some(target) = self.find(&id) {
+            return self.redact(&target, event);
+        }
+        let has_power = self.redacts_with_power(event);
+        self.mark(&id, |marks| {
+            if has_power {
+                marks.redactions = vec![event.no];
+            } else if marks.redactions.len() < MAX_WAITING {
+                marks.redactions.push(event.no);
+            }
+        });
+        has_power
+    }
+
+    pub(crate) fn apply_earlier_redactions(&mut self, target: &Node) {
+        for redaction in self.marks(target.id()).redactions {
+            if self.redact(target, &self.node(redaction)) {
+                break;
+            }
+        }
+    }
+
+    /// The event as it may now be shown to anyone.
+    pub(crate) fn readable(&self, event: &Node) -> Arc<Pdu> {
+        match event.redacted_by {
+            Some(_) => Arc::new(event.pdu.pruned(&self.rules)),
+            None => event.pdu.clone(),
+        }
+    }
+
+    fn redacts_with_power(&self, redaction: &Node) -> bool {
+        redaction
+            .states
+            .is_some_and(|states| self.has_power(states.before, redaction.sender(), Redact))
+    }
+
+    /// Returns whether the redaction is authorised.
+    fn redact(&mut self, target: &Node, redaction: &Node) -> bool {
+        let same_server = target.sender().server_name() == redaction.sender().server_name();
+        if target.slot == Some(CREATE) || !(same_server || self.redacts_with_power(redaction)) {
+            return false;
+        }
+        if target.redacted_by.is_none() {
+            let mut redacted = Node { redacted_by: Some(redaction.no), ..target.clone() };
+            // A state event keeps its content for auth checks and resolution, whose results must
+            // not depend on when a redaction arrived. It is pruned whenever it is read out.
+            if target.state_key().is_none() {
+                redacted.pdu = self.readable(&redacted);
+            }
+            self.redacted.push(target.no);
+            self.store(redacted);
+        }
+        true
+    }
+}

@@ -1,0 +1,150 @@
+//! Answers other servers' questions about the graph, as far as each is entitled to know.
+
+use std::{
+    collections::{BinaryHeap, HashSet},
+    sync::Arc,
+};
+
+use halyard_model::{Error, Membership, Result, SignedEvent, Visibility};
+use halyard_protocol::rooms::{GraphEvents, Walk};
+use ruma::{
+    EventId, OwnedEventId, ServerName, events::room::server_acl::RoomServerAclEventContent,
+};
+use ruma_state_res::Event;
+use rustc_hash::FxHashSet;
+
+use crate::{EventNo, Graph, Node, SlotNo, graph::SERVER_ACL, storage::State};
+
+const MAX_WALK_EVENTS: u32 = 1_000;
+
+impl Graph<'_> {
+    /// Refuses a server that the room's ACL denies.
+    pub fn admit(&self, server: &ServerName) -> Result<()> {
+        let acl = self
+            .at_slot(self.head.current, SERVER_ACL)
+            .filter(|_| !self.server.identity.is_ours(server));
+        let Some(acl) = acl else { return Ok(()) };
+        // The spec gives each malformed field its default, and ignores entries that are not strings.
+        let list = |name| {
+            let entries: Vec<serde_json::Value> = acl.pdu.content_field(name).unwrap_or_default();
+            entries.iter().filter_map(|entry| Some(entry.as_str()?.to_owned())).collect()
+        };
+        let ip_literals = acl.pdu.content_field("allow_ip_literals").unwrap_or(true);
+        match RoomServerAclEventContent::new(ip_literals, list("allow"), list("deny"))
+            .is_allowed(server)
+        {
+            true => Ok(()),
+            false => Err(Error::forbidden(format!("the room's server ACL denies {server}"))),
+        }
+    }
+
+    pub fn serve(&self, server: &ServerName, walk: &Walk) -> Result<GraphEvents> {
+        self.admit(server)?;
+        let members = self.storage.member_slots(server);
+        let current = self.head.current;
+        if !self.server.identity.is_ours(server)
+            && self.visibility(current) != Visibility::WorldReadable
+            && !self.has_member(current, &members, Visibility::Joined)
+        {
+            return Err(Error::forbidden(format!("{server} is not in the room")));
+        }
+        let whole = |events: Vec<EventNo>| {
+            events
+                .into_iter()
+                .map(|event| self.readable(&self.node(event)).signed.clone())
+                .collect()
+        };
+        let events = match walk {
+            Walk::Event(id) => vec![self.served(id)?],
+            Walk::Backfill { from, limit } => self.ancestors(from, &[], *limit, 0),
+            Walk::Missing { earliest, latest, limit, min_depth } => {
+                let children = latest.iter().filter_map(|id| self.find(id));
+                let parents =
+                    Vec::from_iter(children.flat_map(|child| child.pdu.fields.prev_events.clone()));
+                let known = [earliest.as_slice(), latest].concat();
+                self.ancestors(&parents, &known, *limit, *min_depth).into_iter().rev().collect()
+            }
+            Walk::AuthChain(id) => {
+                let events = whole(self.auth_chain(&[self.served(id)?.no]));
+                return Ok(GraphEvents { events, auth_chain: Vec::new() });
+            }
+            Walk::StateBefore(id) => {
+                let states = self.served(id)?.states;
+                let states =
+                    states.ok_or_else(|| Error::not_found("the state at that event is unknown"))?;
+                let state = Vec::from_iter(self.forest.values(states.before));
+                // A joining server needs the chain of the event itself too.
+                let citing = [state.as_slice(), &[self.served(id)?.no]].concat();
+                return Ok(GraphEvents {
+                    auth_chain: whole(self.auth_chain(&citing)),
+                    events: whole(state),
+                });
+            }
+        };
+        let events = events.iter().map(|event| self.as_seen_by(event, &members)).collect();
+        Ok(GraphEvents { events, auth_chain: Vec::new() })
+    }
+
+    fn served(&self, id: &EventId) -> Result<Arc<Node>> {
+        let event = self.find(id).filter(|event| !event.rejected());
+        event.ok_or_else(|| Error::not_found("the room has no such event"))
+    }
+
+    /// `from` and their ancestors, deepest first, without passing through `known`.
+    fn ancestors(
+        &self,
+        from: &[OwnedEventId],
+        known: &[OwnedEventId],
+        limit: u32,
+        min_depth: u64,
+    ) -> Vec<Arc<Node>> {
+        let mut seen: HashSet<_> = known.iter().cloned().collect();
+        let mut frontier = BinaryHeap::new();
+        let mut found = Vec::new();
+        let mut next = from.to_vec();
+        for _ in 0..limit.min(MAX_WALK_EVENTS) {
+            let unseen = next.into_iter().filter(|id| seen.insert(id.clone()));
+            let placed =
+                unseen.filter_map(|id| self.find(&id)).filter(|event| event.states.is_some());
+            frontier.extend(placed.map(|event| (event.pdu.fields.depth, event.no)));
+            let Some((_, event)) = frontier.pop().filter(|(depth, _)| *depth >= min_depth) else {
+                break;
+            };
+            let event = self.node(event);
+            next = event.pdu.fields.prev_events.clone();
+            found.extend(Some(event).filter(|event| !event.rejected()));
+        }
+        found
+    }
+
+    /// All that these events cite as auth events, directly or not, oldest first.
+    fn auth_chain(&self, events: &[EventNo]) -> Vec<EventNo> {
+        // From version 12 no event cites the create event, but every check needs it.
+        let mut chain = FxHashSet::from_iter(self.head.create);
+        let mut pending = events.to_vec();
+        while let Some(event) = pending.pop() {
+            pending.extend(self.node(event).auth.iter().filter(|cited| chain.insert(**cited)));
+        }
+        let mut chain = Vec::from_iter(chain);
+        chain.sort_unstable();
+        chain
+    }
+
+    /// Pruned if history visibility hides it from all of a server's users. An outlier's visibility
+    /// is unknown, but outliers are state that any server in the room may fetch.
+    fn as_seen_by(&self, event: &Node, members: &[SlotNo]) -> SignedEvent {
+        let sees = |state| match self.visibility(state) {
+            Visibility::WorldReadable | Visibility::Shared => true,
+            closed => self.has_member(state, members, closed),
+        };
+        match event.states.is_none_or(|states| sees(states.before) || sees(states.after)) {
+            true => self.readable(event).signed.clone(),
+            false => event.pdu.pruned(&self.rules).signed,
+        }
+    }
+
+    fn has_member(&self, state: State, members: &[SlotNo], under: Visibility) -> bool {
+        let admits = |membership: Option<Membership>| under.admits(membership, false);
+        members.iter().any(|slot| admits(self.membership_at(state, *slot)))
+    }
+}

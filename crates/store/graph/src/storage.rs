@@ -1,0 +1,214 @@
+//! What is kept of a room's graph, and how it is read.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use halyard_model::StateKey;
+use ruma::{
+    EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, RoomId, RoomVersionId, ServerName, UserId,
+    events::TimelineEventType,
+};
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use smallvec::SmallVec;
+
+use crate::{
+    chain::Chain,
+    pdu::Pdu,
+    trie::{Page, Trie},
+};
+
+/// An event's number in its room, from 1. Its auth events have lower numbers.
+pub type EventNo = u32;
+
+/// A state key's number in its room.
+pub type SlotNo = u32;
+
+/// A map from [`SlotNo`] to [`EventNo`].
+pub(crate) type State = Trie;
+
+/// One room's rows, as earlier [`Writes`] left them.
+pub trait Storage {
+    fn node(&self, no: EventNo) -> Arc<Node>;
+    fn page(&self, no: u32) -> Arc<Page>;
+    fn find(&self, id: &EventId) -> Option<EventNo>;
+    fn marks(&self, id: &EventId) -> Marks;
+    fn slot(&self, key: &StateKey) -> Option<SlotNo>;
+    /// The member slot of each of a server's users who ever had one.
+    fn member_slots(&self, server: &ServerName) -> Vec<SlotNo>;
+}
+
+/// The rows that one commit adds or replaces. They must be written all together or not at all.
+pub struct Writes {
+    pub head: Head,
+    pub nodes: Vec<Arc<Node>>,
+    pub pages: Vec<(u32, Arc<Page>)>,
+    pub marks: Vec<(OwnedEventId, Marks)>,
+    pub slots: Vec<(StateKey, SlotNo)>,
+}
+
+/// The root of a room's graph.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Head {
+    pub version: RoomVersionId,
+    pub(crate) create: Option<EventNo>,
+    pub(crate) last_event: EventNo,
+    pub(crate) slots: u32,
+    pub(crate) pages: u32,
+    /// The accepted events that have no accepted descendant, each with the state after it.
+    pub(crate) tips: BTreeMap<EventNo, State>,
+    /// The resolution of the tips' states.
+    pub(crate) current: State,
+    /// The sum of all deltas so far: `current`, plus out-of-band memberships.
+    pub(crate) published: State,
+    pub(crate) chain: Chain,
+    pub(crate) joined_local: u32,
+    pub(crate) joined_remote: u32,
+    /// Absent parents of the oldest events in the timeline.
+    pub(crate) backfill_points: Vec<OwnedEventId>,
+}
+
+impl Head {
+    pub fn new(version: RoomVersionId) -> Self {
+        Self {
+            version,
+            create: None,
+            last_event: 0,
+            slots: 0,
+            pages: 0,
+            tips: BTreeMap::new(),
+            current: State::EMPTY,
+            published: State::EMPTY,
+            chain: Chain::default(),
+            joined_local: 0,
+            joined_remote: 0,
+            backfill_points: Vec::new(),
+        }
+    }
+
+    /// False for a room known only through out-of-band memberships.
+    pub fn has_state(&self) -> bool {
+        !self.tips.is_empty()
+    }
+
+    pub fn has_remote_members(&self) -> bool {
+        self.joined_remote > 0
+    }
+
+    /// Whether the tips have different states, so that a new event may need a resolution.
+    pub fn is_forked(&self) -> bool {
+        self.tips.values().any(|state| *state != self.current)
+    }
+
+    pub fn tip_count(&self) -> usize {
+        self.tips.len()
+    }
+}
+
+/// An event in the graph.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Node {
+    pub no: EventNo,
+    pub(crate) pdu: Arc<Pdu>,
+    pub(crate) auth: SmallVec<[EventNo; 4]>,
+    pub(crate) slot: Option<SlotNo>,
+    pub(crate) verdict: Verdict,
+    /// An outlier has none.
+    pub(crate) states: Option<States>,
+    pub(crate) redacted_by: Option<EventNo>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Verdict {
+    Accepted,
+    /// Allowed by its own state but not by current state: it counts once something cites it.
+    SoftFailed,
+    Rejected(String),
+    /// An invite, knock or leave that we could not check, and that is no part of the graph.
+    OutOfBand,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct States {
+    pub before: State,
+    pub after: State,
+}
+
+impl Node {
+    pub fn id(&self) -> &OwnedEventId {
+        self.pdu.id()
+    }
+
+    pub fn is_state(&self) -> bool {
+        self.pdu.fields.state_key.is_some()
+    }
+
+    /// Roughly the memory that it holds.
+    pub fn bytes(&self) -> usize {
+        256 + 2 * self.pdu.signed.pdu.as_str().len()
+    }
+
+    /// Accepted at its own place in the graph, as opposed to an outlier or a failed event.
+    pub(crate) fn is_established(&self) -> bool {
+        self.verdict == Verdict::Accepted && self.states.is_some()
+    }
+}
+
+/// What other events have said about one, which may not have arrived yet.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Marks {
+    /// An event that references it, directly or not, is in the timeline.
+    pub(crate) late: bool,
+    /// It has an accepted descendant, so it can never be a tip.
+    pub(crate) superseded: bool,
+    /// Redactions that came before it.
+    pub(crate) redactions: Vec<EventNo>,
+}
+
+impl ruma_state_res::Event for Node {
+    type Id = OwnedEventId;
+
+    fn event_id(&self) -> &OwnedEventId {
+        self.id()
+    }
+
+    fn room_id(&self) -> Option<&RoomId> {
+        self.pdu.fields.room_id.as_deref()
+    }
+
+    fn sender(&self) -> &UserId {
+        &self.pdu.fields.sender
+    }
+
+    fn origin_server_ts(&self) -> MilliSecondsSinceUnixEpoch {
+        self.pdu.fields.origin_server_ts
+    }
+
+    fn event_type(&self) -> &TimelineEventType {
+        &self.pdu.fields.kind
+    }
+
+    fn content(&self) -> &RawValue {
+        &self.pdu.fields.content
+    }
+
+    fn state_key(&self) -> Option<&str> {
+        self.pdu.fields.state_key.as_deref()
+    }
+
+    fn prev_events(&self) -> Box<dyn DoubleEndedIterator<Item = &OwnedEventId> + '_> {
+        Box::new(self.pdu.fields.prev_events.iter())
+    }
+
+    fn auth_events(&self) -> Box<dyn DoubleEndedIterator<Item = &OwnedEventId> + '_> {
+        Box::new(self.pdu.fields.auth_events.iter())
+    }
+
+    /// Only the auth rules of room versions 1 and 2 ask.
+    fn redacts(&self) -> Option<&OwnedEventId> {
+        None
+    }
+
+    fn rejected(&self) -> bool {
+        matches!(self.verdict, Verdict::Rejected(_))
+    }
+}

@@ -1,0 +1,1 @@
+//! Rooms held in memory, and random histories to play into them.

@@ -1,0 +1,123 @@
+//! What a leader keeps of a room between commands, so that a message reads no graph rows.
+//!
+//! It holds only what the rows hold. The partition bounds the total over all rooms.
+
+use std::{cell::RefCell, collections::HashMap, sync::Arc};
+
+use halyard_graph::{EventNo, Head, Marks, Node, Page, SlotNo, Storage, Writes};
+use halyard_model::StateKey;
+use ruma::{EventId, ServerName};
+use rustc_hash::FxHashMap;
+
+use crate::tables::RoomRows;
+
+/// A room that needs more starts afresh. This fits the conflict between 5,000 tips.
+const MAX_BYTES: usize = 24 << 20;
+const ENTRY_BYTES: usize = 64;
+
+pub struct RoomCache {
+    pub head: Head,
+    entries: RefCell<Entries>,
+}
+
+#[derive(Default)]
+struct Entries {
+    state_events: FxHashMap<EventNo, Arc<Node>>,
+    /// Most likely the next event's parent. Older messages are seldom read again.
+    last_written: Option<Arc<Node>>,
+    pages: FxHashMap<u32, Arc<Page>>,
+    slots: HashMap<StateKey, SlotNo>,
+    bytes: usize,
+}
+
+impl RoomCache {
+    pub fn new(head: Head) -> Self {
+        Self { head, entries: RefCell::default() }
+    }
+
+    pub fn absorb(&mut self, Writes { head, nodes, pages, slots, .. }: Writes) {
+        self.head = head;
+        let entries = self.entries.get_mut();
+        nodes.iter().for_each(|node| entries.keep_node(node));
+        entries.last_written = nodes.last().cloned();
+        pages.iter().for_each(|(no, page)| entries.keep_page(*no, page));
+        slots.into_iter().for_each(|(key, slot)| entries.keep_slot(key, slot));
+    }
+
+    /// Enforces the room's limit, and returns roughly the bytes that remain.
+    pub fn trim(&mut self) -> usize {
+        let entries = self.entries.get_mut();
+        if entries.bytes > MAX_BYTES {
+            *entries = Entries::default();
+        }
+        let last_written = entries.last_written.as_ref().map_or(0, |node| node.bytes());
+        size_of::<Self>() + ENTRY_BYTES * self.head.tip_count() + entries.bytes + last_written
+    }
+}
+
+impl Entries {
+    fn keep_node(&mut self, node: &Arc<Node>) {
+        if node.is_state() && self.state_events.insert(node.no, node.clone()).is_none() {
+            self.bytes += ENTRY_BYTES + node.bytes();
+        }
+    }
+
+    fn keep_page(&mut self, no: u32, page: &Arc<Page>) {
+        self.bytes += ENTRY_BYTES + page.bytes();
+        self.pages.insert(no, page.clone());
+    }
+
+    fn keep_slot(&mut self, key: StateKey, slot: SlotNo) {
+        self.bytes += ENTRY_BYTES + key.kind.len() + key.key.len();
+        self.slots.insert(key, slot);
+    }
+}
+
+pub struct CachedRows<'a> {
+    pub cache: &'a RoomCache,
+    pub rows: RoomRows<'a>,
+}
+
+impl Storage for CachedRows<'_> {
+    fn node(&self, no: EventNo) -> Arc<Node> {
+        let mut entries = self.cache.entries.borrow_mut();
+        let last_written = entries.last_written.as_ref().filter(|node| node.no == no);
+        last_written.or(entries.state_events.get(&no)).cloned().unwrap_or_else(|| {
+            let node = self.rows.node(no);
+            entries.keep_node(&node);
+            node
+        })
+    }
+
+    fn page(&self, no: u32) -> Arc<Page> {
+        let mut entries = self.cache.entries.borrow_mut();
+        entries.pages.get(&no).cloned().unwrap_or_else(|| {
+            let page = self.rows.page(no);
+            entries.keep_page(no, &page);
+            page
+        })
+    }
+
+    fn find(&self, id: &EventId) -> Option<EventNo> {
+        let entries = self.cache.entries.borrow();
+        let last_written = entries.last_written.as_ref().filter(|node| node.id() == id);
+        last_written.map(|node| node.no).or_else(|| self.rows.find(id))
+    }
+
+    fn marks(&self, id: &EventId) -> Marks {
+        self.rows.marks(id)
+    }
+
+    fn slot(&self, key: &StateKey) -> Option<SlotNo> {
+        let mut entries = self.cache.entries.borrow_mut();
+        entries.slots.get(key).copied().or_else(|| {
+            let slot = self.rows.slot(key)?;
+            entries.keep_slot(key.clone(), slot);
+            Some(slot)
+        })
+    }
+
+    fn member_slots(&self, server: &ServerName) -> Vec<SlotNo> {
+        self.rows.member_slots(server)
+    }
+}

@@ -1,0 +1,106 @@
+//! The writes to a room. Those that may need a resolution, or are bulky, ask for time first.
+
+use halyard_graph::{Head, Server};
+use halyard_model::{Error, Json, Result};
+use halyard_partition::Txn;
+use halyard_protocol::rooms::{
+    CreateRoom, PrepareEvent, ReceiveEvents, Received, RecordMembership, SendEvent, Source,
+};
+use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, RoomVersionId};
+
+use crate::{
+    tables::TRANSACTIONS,
+    turn::{Turn, unknown_room},
+};
+
+/// About a millisecond of signing.
+const MAX_QUICK_DRAFTS: usize = 16;
+
+pub fn create_room(server: &Server, txn: &mut Txn, command: CreateRoom) -> Result<()> {
+    let CreateRoom { room, version, create, drafts } = command;
+    if drafts.len() > MAX_QUICK_DRAFTS {
+        txn.need_time()?;
+    }
+    let turn = Turn::new(server, txn, &room);
+    if turn.head().is_some_and(Head::has_state) {
+        return Err(Error::refused(400, "M_ROOM_IN_USE", "a room with this id exists"));
+    }
+    turn.with_version(&version)?.run(|graph| {
+        graph.create(&create)?;
+        drafts.iter().try_for_each(|draft| graph.send(draft, &[], None, now_ms()).map(drop))
+    })
+}
+
+pub fn send_event(server: &Server, txn: &mut Txn, command: SendEvent) -> Result<OwnedEventId> {
+    let SendEvent { room, draft, transaction, target_is, member_of } = command;
+    let key = transaction.as_ref().map(|transaction| {
+        (&room, &draft.sender, &transaction.device, &draft.kind, &transaction.id)
+    });
+    if let Some(first) = key.and_then(|key| TRANSACTIONS.get(txn, key)) {
+        return Ok(first);
+    }
+    let mut turn = draft_turn(server, txn, &room, !member_of.is_empty())?;
+    let event = turn.run(|graph| {
+        if !target_is.is_empty() {
+            let target = draft.state_key.as_ref().and_then(|user| graph.membership(user));
+            if !target.is_some_and(|membership| target_is.contains(&membership)) {
+                return Err(Error::forbidden("the user's membership does not allow this change"));
+            }
+        }
+        graph.send(&draft, &member_of, transaction.clone(), now_ms())
+    })?;
+    if let Some(key) = key {
+        TRANSACTIONS.put(turn.txn, key, &event);
+    }
+    Ok(event)
+}
+
+pub fn prepare_event(
+    server: &Server,
+    txn: &mut Txn,
+    PrepareEvent { room, draft, member_of }: PrepareEvent,
+) -> Result<(RoomVersionId, Json)> {
+    let mut turn = draft_turn(server, txn, &room, !member_of.is_empty())?;
+    let version = turn.head().ok_or_else(unknown_room)?.version.clone();
+    Ok((version, turn.run(|graph| graph.prepare(&draft, &member_of, now_ms()))?))
+}
+
+pub fn receive_events(server: &Server, txn: &mut Txn, command: ReceiveEvents) -> Result<Received> {
+    let mut turn = Turn::new(server, txn, &command.room);
+    if let Source::RemoteJoin(version) = &command.source {
+        turn = turn.with_version(version)?;
+    }
+    if !turn.run(|graph| Ok(graph.is_plain_continuation(&command)))? {
+        turn.txn.need_time()?;
+    }
+    let received = turn.run(|graph| graph.receive(&command))?;
+    if let Received::Done { rejected } = &received {
+        metrics::counter!("halyard_room_events_rejected_total").increment(rejected.len() as u64);
+    }
+    Ok(received)
+}
+
+pub fn record_membership(server: &Server, txn: &mut Txn, command: RecordMembership) -> Result<()> {
+    let RecordMembership { room, version, event, stripped_state } = command;
+    let mut turn = Turn::new(server, txn, &room).with_version(&version)?;
+    turn.run(|graph| graph.record_membership(&event, stripped_state))
+}
+
+/// A restricted join may search all our members for one who can vouch for it.
+fn draft_turn<'a>(
+    server: &'a Server,
+    txn: &'a mut Txn,
+    room: &'a ruma::RoomId,
+    is_restricted_join: bool,
+) -> Result<Turn<'a>> {
+    let turn = Turn::new(server, txn, room);
+    let head = turn.head().filter(|head| head.has_state()).ok_or_else(unknown_room)?;
+    if head.is_forked() || is_restricted_join {
+        turn.txn.need_time()?;
+    }
+    Ok(turn)
+}
+
+fn now_ms() -> u64 {
+    MilliSecondsSinceUnixEpoch::now().get().into()
+}

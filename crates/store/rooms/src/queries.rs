@@ -1,0 +1,74 @@
+//! Questions about a room's graph. They serve other homeservers and the checks before a write, so
+//! they read the newest rows that the replica has. Clients read history, as of a position.
+
+use halyard_graph::{Graph, Server};
+use halyard_model::Result;
+use halyard_partition::View;
+use halyard_protocol::rooms::{
+    AdmitServer, FindEvent, FindUnknown, GraphEvents, ReadAllowedRooms, ReadBackfillPoints,
+    ReadGraph, ReadRoomVersion,
+};
+use ruma::{OwnedEventId, OwnedRoomId, RoomId, RoomVersionId};
+
+use crate::{
+    tables::{EVENT_NUMBERS, HEADS, RoomRows},
+    turn::unknown_room,
+};
+
+pub fn read_room_version(view: &View, query: ReadRoomVersion) -> Result<Option<RoomVersionId>> {
+    Ok(HEADS.get(view, (&query.room,)).map(|head| head.version))
+}
+
+pub fn find_event(view: &View, query: FindEvent) -> Result<Option<OwnedRoomId>> {
+    Ok(EVENT_NUMBERS.scan(view, (&query.event,)).next().map(|row| row.key.1))
+}
+
+pub fn admit_server(
+    server: &Server,
+    view: &View,
+    query: AdmitServer,
+) -> Result<Option<RoomVersionId>> {
+    read(server, view, &query.room, |graph| graph.admit(&query.server))?;
+    read_room_version(view, ReadRoomVersion { room: query.room })
+}
+
+pub fn read_allowed_rooms(
+    server: &Server,
+    view: &View,
+    query: ReadAllowedRooms,
+) -> Result<Vec<OwnedRoomId>> {
+    Ok(read(server, view, &query.room, |graph| Ok(graph.allowed_rooms()))?.unwrap_or_default())
+}
+
+pub fn read_graph(server: &Server, view: &View, query: ReadGraph) -> Result<GraphEvents> {
+    read(server, view, &query.room, |graph| graph.serve(&query.server, &query.walk))?
+        .ok_or_else(unknown_room)
+}
+
+pub fn find_unknown(server: &Server, view: &View, query: FindUnknown) -> Result<Vec<OwnedEventId>> {
+    let FindUnknown { room, mut events, as_parents } = query;
+    read(server, view, &room, |graph| {
+        events.retain(|event| !graph.holds(event, as_parents));
+        Ok(())
+    })?;
+    Ok(events)
+}
+
+pub fn read_backfill_points(
+    server: &Server,
+    view: &View,
+    query: ReadBackfillPoints,
+) -> Result<Vec<OwnedEventId>> {
+    Ok(read(server, view, &query.room, |graph| Ok(graph.backfill_points()))?.unwrap_or_default())
+}
+
+/// `None` if the room is unknown.
+fn read<R>(
+    server: &Server,
+    view: &View,
+    room: &RoomId,
+    answer: impl FnOnce(&Graph) -> Result<R>,
+) -> Result<Option<R>> {
+    let Some(head) = HEADS.get(view, (room,)) else { return Ok(None) };
+    answer(&Graph::open(server, room, head, &RoomRows { rows: view, room })?).map(Some)
+}

@@ -1,0 +1,70 @@
+//! The rows of the rooms' graphs. A message adds a node and its id, and replaces the head.
+
+use std::sync::Arc;
+
+use halyard_graph::{EventNo, Head, Marks, Node, Page, SlotNo, Storage, Writes};
+use halyard_model::{MEMBER, StateKey};
+use halyard_partition::{Rows, Table, Txn};
+use ruma::{EventId, OwnedDeviceId, OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, ServerName};
+
+pub const HEADS: Table<(OwnedRoomId,), Head> = Table::new(64);
+const NODES: Table<(OwnedRoomId, EventNo), Arc<Node>> = Table::new(65);
+/// Keyed by event first, because `GET /event/{id}` does not name the room.
+pub const EVENT_NUMBERS: Table<(OwnedEventId, OwnedRoomId), EventNo> = Table::new(66);
+const PAGES: Table<(OwnedRoomId, u32), Arc<Page>> = Table::new(67);
+const MARKS: Table<(OwnedRoomId, OwnedEventId), Marks> = Table::new(68);
+/// By type, then a member's server, then state key.
+const SLOTS: Table<(OwnedRoomId, String, String, String), SlotNo> = Table::new(69);
+/// By sender, device, event type and transaction id.
+pub const TRANSACTIONS: Table<
+    (OwnedRoomId, OwnedUserId, OwnedDeviceId, String, String),
+    OwnedEventId,
+> = Table::new(70);
+
+pub struct RoomRows<'a> {
+    pub rows: &'a Rows,
+    pub room: &'a RoomId,
+}
+
+impl Storage for RoomRows<'_> {
+    fn node(&self, no: EventNo) -> Arc<Node> {
+        NODES.get(self.rows, (self.room, no)).expect("a numbered event is stored")
+    }
+
+    fn page(&self, no: u32) -> Arc<Page> {
+        PAGES.get(self.rows, (self.room, no)).expect("a numbered page is stored")
+    }
+
+    fn find(&self, id: &EventId) -> Option<EventNo> {
+        EVENT_NUMBERS.get(self.rows, (id, self.room))
+    }
+
+    fn marks(&self, id: &EventId) -> Marks {
+        MARKS.get(self.rows, (self.room, id)).unwrap_or_default()
+    }
+
+    fn slot(&self, key: &StateKey) -> Option<SlotNo> {
+        SLOTS.get(self.rows, slot_key(self.room, key))
+    }
+
+    fn member_slots(&self, server: &ServerName) -> Vec<SlotNo> {
+        SLOTS.scan(self.rows, (self.room, MEMBER, server.as_str())).map(|row| row.value).collect()
+    }
+}
+
+pub fn write(txn: &mut Txn, room: &RoomId, writes: &Writes) {
+    HEADS.put(txn, (room,), &writes.head);
+    for node in &writes.nodes {
+        NODES.put(txn, (room, node.no), node);
+        EVENT_NUMBERS.put(txn, (node.id(), room), &node.no);
+    }
+    writes.pages.iter().for_each(|(no, page)| PAGES.put(txn, (room, *no), page));
+    writes.marks.iter().for_each(|(id, marks)| MARKS.put(txn, (room, id), marks));
+    writes.slots.iter().for_each(|(key, slot)| SLOTS.put(txn, slot_key(room, key), slot));
+}
+
+fn slot_key<'a>(room: &'a RoomId, key: &'a StateKey) -> (&'a RoomId, &'a str, &'a str, &'a str) {
+    let server =
+        key.key.split_once(':').filter(|_| key.is_member()).map_or("", |(_, server)| server);
+    (room, &key.kind, server, &key.key)
+}

@@ -1,0 +1,100 @@
+//! One command's turn at a room: opens its graph, and commits what was added to it.
+
+use halyard_graph::{Change, Graph, Head, Server};
+use halyard_history::RoomChange;
+use halyard_model::{Error, Result};
+use halyard_partition::Txn;
+use ruma::{RoomId, RoomVersionId};
+
+use crate::{
+    cache::{CachedRows, RoomCache},
+    tables::{self, HEADS, RoomRows},
+};
+
+pub struct Turn<'a> {
+    server: &'a Server,
+    pub txn: &'a mut Txn,
+    room: &'a RoomId,
+    /// `None` for a room that has no rows yet.
+    cache: Option<Box<RoomCache>>,
+    /// A head that no row holds yet, for a room whose state we have never held.
+    new_head: Option<Head>,
+}
+
+impl<'a> Turn<'a> {
+    pub fn new(server: &'a Server, txn: &'a mut Txn, room: &'a RoomId) -> Self {
+        let stored = |txn: &Txn| HEADS.get(txn, (room,)).map(RoomCache::new).map(Box::new);
+        let cache = txn.take_memo().or_else(|| stored(txn));
+        Self { server, txn, room, cache, new_head: None }
+    }
+
+    pub fn head(&self) -> Option<&Head> {
+        self.new_head.as_ref().or(self.cache.as_ref().map(|cache| &cache.head))
+    }
+
+    /// Starts the room if it is new. Until we hold its state, its version is only another server's
+    /// claim, and a later claim replaces it.
+    pub fn with_version(mut self, version: &RoomVersionId) -> Result<Self> {
+        match self.head() {
+            Some(head) if head.version == *version => {}
+            Some(head) if head.has_state() => {
+                let message = format!("the room has version {}, not {version}", head.version);
+                return Err(Error::invalid_param(message));
+            }
+            head => {
+                let mut head = head.cloned().unwrap_or_else(|| Head::new(version.clone()));
+                head.version = version.clone();
+                self.new_head = Some(head);
+            }
+        }
+        Ok(self)
+    }
+
+    /// Runs `work` on the room's graph, and commits what it added unless it fails.
+    pub fn run<R>(&mut self, work: impl FnOnce(&mut Graph) -> Result<R>) -> Result<R> {
+        let head = self.head().cloned().ok_or_else(unknown_room)?;
+        let had_remote_members = head.has_remote_members();
+        let unkept = RoomCache::new(Head::new(head.version.clone()));
+        let cache = self.cache.as_deref().unwrap_or(&unkept);
+        let storage = CachedRows { cache, rows: RoomRows { rows: self.txn, room: self.room } };
+        let mut graph = Graph::open(self.server, self.room, head, &storage)?;
+        let reply = work(&mut graph)?;
+        if let Some((writes, change)) = graph.finish()? {
+            tables::write(self.txn, self.room, &writes);
+            self.publish(change, had_remote_members || writes.head.has_remote_members());
+            self.cache.get_or_insert_with(|| Box::new(unkept)).absorb(writes);
+            self.new_head = None;
+        }
+        Ok(reply)
+    }
+
+    fn publish(&mut self, change: Change, is_federated: bool) {
+        let Change { timeline, gap, deltas, redacted, earlier, outgoing, departing } = change;
+        let ours = &self.server.identity.server_name;
+        metrics::counter!("halyard_room_events_total").increment(timeline.len() as u64);
+        let change = RoomChange { timeline, gap, deltas, redacted, earlier };
+        halyard_history::commit(self.txn, ours, self.room, change);
+
+        let mut destinations = departing;
+        if is_federated && !outgoing.is_empty() {
+            destinations.extend(halyard_history::servers(self.txn, self.room));
+        }
+        destinations.retain(|server| server != ours);
+        destinations.sort_unstable();
+        destinations.dedup();
+        halyard_outgoing::send_pdus(self.txn, destinations, outgoing);
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        if let Some(mut cache) = self.cache.take() {
+            let bytes = cache.trim();
+            self.txn.keep_memo(cache, bytes);
+        }
+    }
+}
+
+pub fn unknown_room() -> Error {
+    Error::not_found("this server does not know the room")
+}
