@@ -7,7 +7,12 @@ use halyard_cluster::Cluster;
 use halyard_model::{Commit, CommitNo, Result, RoomCommit};
 use halyard_protocol::{Command, Portable, Query};
 
-use crate::{Rows, Txn, View, ledger::COMMITS, rows::decode};
+use crate::{
+    Rows, Txn, View,
+    engine::{Store, serve_command, serve_query},
+    ledger::Summary,
+    rows::decode,
+};
 
 /// Work that a commit leaves to be done afterwards, such as a write to another partition.
 pub trait Job: Portable {
@@ -25,6 +30,8 @@ pub struct Builder {
     handlers: HashMap<&'static str, Box<dyn Any + Send + Sync>>,
     pub(crate) jobs: HashMap<&'static str, RunJob>,
     fill_room: Option<FillRoom>,
+    /// Each puts one command or query on the network.
+    pub(crate) mounts: Vec<fn(&Store)>,
 }
 
 impl Builder {
@@ -34,6 +41,7 @@ impl Builder {
         &mut self,
         decide: impl Fn(&mut Txn, C) -> Result<C::Reply> + Send + Sync + 'static,
     ) -> &mut Self {
+        self.mounts.push(serve_command::<C>);
         self.register::<Decide<C>>(C::NAME, Arc::new(decide))
     }
 
@@ -53,6 +61,7 @@ impl Builder {
         &mut self,
         answer: impl Fn(&View, Q) -> Result<Q::Reply> + Send + Sync + 'static,
     ) -> &mut Self {
+        self.mounts.push(serve_query::<Q>);
         self.register::<Answer<Q>>(Q::NAME, Arc::new(answer))
     }
 
@@ -83,12 +92,11 @@ impl Builder {
         handler.unwrap_or_else(|| panic!("{name} is not registered")).clone()
     }
 
-    /// `None` if the commit is too old to have a body.
-    pub(crate) fn body(&self, rows: &Rows, commit: CommitNo) -> Option<Commit> {
-        let mut body = decode(&COMMITS.get(rows, commit)?.outline);
+    pub(crate) fn body(&self, rows: &Rows, commit: CommitNo, summary: &Summary) -> Commit {
+        let mut body = decode(&summary.outline);
         if let (Commit::Room(room), Some(fill)) = (&mut body, self.fill_room) {
             fill(rows, commit, Arc::make_mut(room));
         }
-        Some(body)
+        body
     }
 }

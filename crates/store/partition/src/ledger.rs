@@ -11,8 +11,9 @@ use halyard_model::{Commit, CommitNo, CommitRecord, Hint, PartitionId, Position,
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Rows, Table,
-    rows::{Change, Stamped, encode},
+    Table,
+    rows::{Change, Written, encode},
+    txn::Draft,
 };
 
 pub(crate) const HEAD: Table<(), Head> = Table::new(0);
@@ -21,7 +22,7 @@ pub(crate) const COMMITS: Table<CommitNo, Summary> = Table::new(1);
 pub(crate) const POSITIONS: Table<CommitNo, Position> = Table::new(2);
 pub(crate) const COMMITS_BY_POSITION: Table<(Position,), CommitNo> = Table::new(3);
 /// The replies of the recent commits, by request id.
-pub(crate) const REPLIES: Table<u128, Bytes> = Table::new(4);
+pub(crate) const REPLIES: Table<u128, Reply> = Table::new(4);
 pub(crate) const JOBS: Table<(String, CommitNo, u32), QueuedJob> = Table::new(5);
 /// The pieces of large commits, which mean nothing until a commit adopts them.
 pub(crate) const STAGED: Table<(u64, u32), Vec<Change>> = Table::new(6);
@@ -46,25 +47,36 @@ pub(crate) struct Notice {
     pub outgoing: bool,
 }
 
-#[derive(Serialize, Deserialize)]
+/// What is kept of a commit besides its rows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Summary {
     pub request: Option<u128>,
+    /// [`Head::recorded`] once this commit is applied.
     pub recorded: CommitNo,
     pub notice: Notice,
     /// An encoded [`Commit`], without the events that history's tables hold.
     pub outline: Bytes,
+    /// About how large the whole body is.
+    pub body_bytes: usize,
 }
 
-impl Notice {
-    pub fn record(
-        self,
-        partition: PartitionId,
-        commit: CommitNo,
-        recorded: CommitNo,
-    ) -> CommitRecord {
-        let Self { room, users, outgoing } = self;
-        CommitRecord { partition, commit, recorded, room, users, outgoing }
+impl Summary {
+    pub fn new(draft: &Draft, request: Option<u128>, recorded: CommitNo) -> Self {
+        let outline = outline(&draft.body);
+        let body_bytes = outline.len() + event_bytes(&draft.body);
+        Self { request, recorded, notice: draft.notice.clone(), outline, body_bytes }
     }
+
+    pub fn record(&self, partition: PartitionId, commit: CommitNo) -> CommitRecord {
+        let Notice { room, users, outgoing } = self.notice.clone();
+        CommitRecord { partition, commit, recorded: self.recorded, room, users, outgoing }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Reply {
+    pub encoded: Bytes,
+    pub awaits_jobs: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -88,15 +100,21 @@ pub(crate) struct Entry {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Sealed {
-    pub request: Option<u128>,
-    pub notice: Notice,
-    pub outline: Bytes,
+    pub summary: Summary,
     pub changes: Vec<Change>,
-    /// The staged pieces that hold the rest of its changes.
-    pub adopts: Option<u64>,
+    /// The keys of the staged pieces that hold the rest of its changes.
+    pub adopts: Vec<(u64, u32)>,
 }
 
-pub(crate) fn outline(body: &Commit) -> Bytes {
+fn event_bytes(body: &Commit) -> usize {
+    const ENVELOPE_BYTES: usize = 300;
+    let Commit::Room(room) = body else { return 0 };
+    let timeline = room.timeline.iter().map(|shown| Some(&shown.event));
+    let events = timeline.chain(room.deltas.iter().map(|delta| delta.new.as_ref()));
+    events.map(|event| ENVELOPE_BYTES + event.map_or(0, |event| event.content.as_str().len())).sum()
+}
+
+fn outline(body: &Commit) -> Bytes {
     let Commit::Room(room) = body else { return encode(body) };
     encode(&Commit::Room(Arc::new(RoomCommit {
         room: room.room.clone(),
@@ -111,48 +129,52 @@ pub(crate) fn outline(body: &Commit) -> Bytes {
     })))
 }
 
+/// Where an entry is applied. It reads its own writes.
+pub(crate) trait Target {
+    fn get(&self, key: &[u8]) -> Option<Bytes>;
+    fn set(&mut self, key: Bytes, row: Written);
+}
+
 impl Head {
-    /// Passes each row that `entry` changes to `write`, unless the entry is refused.
-    pub fn apply(
-        &mut self,
-        entry: Entry,
-        rows: &Rows,
-        mut write: impl FnMut(Bytes, Option<Stamped>),
-    ) -> bool {
+    /// Returns false, having changed nothing, if the entry is refused.
+    pub fn apply(&mut self, entry: Entry, target: &mut impl Target) -> bool {
         if entry.follows != self.entry {
             return false;
         }
         self.entry = entry.id;
-        let mut write = |change: &Change, commit| {
-            let (key, row) = change.numbered(commit);
-            write(key, row);
-        };
         for position in entry.positions {
             self.recorded = self.recorded.next();
-            write(&POSITIONS.change(self.recorded, Some(&position)), self.commit);
-            write(&COMMITS_BY_POSITION.change((position,), Some(&self.recorded)), self.commit);
+            self.write(target, POSITIONS.change(self.recorded, Some(&position)));
+            self.write(target, COMMITS_BY_POSITION.change((position,), Some(&self.recorded)));
         }
-        entry.staging.iter().for_each(|change| write(change, self.commit));
-        for Sealed { request, notice, outline, changes, adopts } in entry.commits {
+        entry.staging.into_iter().for_each(|change| self.write(target, change));
+        for Sealed { summary, changes, adopts } in entry.commits {
             self.commit = self.commit.next();
-            let mut write = |change: &Change| write(change, self.commit);
-            for piece in adopts.into_iter().flat_map(|staged| STAGED.scan(rows, (staged,))) {
-                piece.value.iter().for_each(&mut write);
-                write(&STAGED.change(piece.key, None));
+            for piece in adopts {
+                let staged = STAGED.get_with(piece, |key| target.get(key));
+                let staged = staged.expect("pieces are replicated before their commit");
+                staged.into_iter().for_each(|change| self.write(target, change));
+                self.write(target, STAGED.change(piece, None));
             }
-            changes.iter().for_each(&mut write);
-            let summary = Summary { request, recorded: self.recorded, notice, outline };
-            write(&COMMITS.change(self.commit, Some(&summary)));
-            self.expired(rows).for_each(|change| write(&change));
+            changes.into_iter().for_each(|change| self.write(target, change));
+            self.write(target, COMMITS.change(self.commit, Some(&summary)));
+            self.expire_oldest(target);
         }
-        write(&HEAD.change((), Some(self)), self.commit);
+        self.write(target, HEAD.change((), Some(self)));
         true
     }
 
-    fn expired(&self, rows: &Rows) -> impl Iterator<Item = Change> {
-        let commit = self.commit.0.checked_sub(COMMITS_KEPT).map(CommitNo);
-        let request = commit.and_then(|commit| COMMITS.get(rows, commit)?.request);
-        let summary = commit.map(|commit| COMMITS.change(commit, None));
-        summary.into_iter().chain(request.map(|request| REPLIES.change(request, None)))
+    fn write(&self, target: &mut impl Target, change: Change) {
+        let (key, row) = change.numbered(self.commit);
+        target.set(key, row);
+    }
+
+    fn expire_oldest(&self, target: &mut impl Target) {
+        let Some(oldest) = self.commit.0.checked_sub(COMMITS_KEPT).map(CommitNo) else { return };
+        let Some(summary) = COMMITS.get_with(oldest, |key| target.get(key)) else { return };
+        self.write(target, COMMITS.change(oldest, None));
+        if let Some(request) = summary.request {
+            self.write(target, REPLIES.change(request, None));
+        }
     }
 }

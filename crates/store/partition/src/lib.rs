@@ -8,6 +8,7 @@
 //! Table ids: 0-15 this crate, 16-63 history, 64-111 rooms, 112-175 accounts, 176-207 outgoing.
 
 mod builder;
+mod engine;
 mod ledger;
 mod memo;
 mod rows;
@@ -16,6 +17,7 @@ mod txn;
 mod view;
 
 pub use builder::{Builder, Job};
+pub use engine::Store;
 pub use rows::{AsKey, Key, Recent, Row, Rows, StartsWith, THIS_COMMIT, Table, Versioned};
 pub use txn::Txn;
 pub use view::View;

@@ -6,6 +6,7 @@
 
 use std::{collections::HashMap, sync::Arc};
 
+use bytes::Bytes;
 use halyard_model::{
     Commit, CommitNo, CommitRecord, Horizon, Ordered, PartitionId, Position, Result,
 };
@@ -14,10 +15,10 @@ use halyard_protocol::{Command, Query};
 use crate::{
     Builder, Job, Rows, THIS_COMMIT, Txn, View,
     builder::{Answer, Decide},
-    ledger::{COMMITS, Entry, Head, JOBS, Sealed, outline},
+    ledger::{COMMITS, Entry, Head, JOBS, Sealed, Summary, Target},
     memo::Memo,
-    rows::{Overlay, decode, encode},
-    txn::{Pace, Verdict},
+    rows::{Applied, Overlay, Written, decode, encode},
+    txn::{Draft, Pace, Verdict},
 };
 
 const POSITIONS_APART: u64 = 10;
@@ -27,6 +28,16 @@ pub struct MemoryPartition {
     applied: Overlay,
     head: Head,
     memos: HashMap<String, Memo>,
+}
+
+impl Target for Overlay {
+    fn get(&self, key: &[u8]) -> Option<Bytes> {
+        Some(Applied::get(self, key)?.1)
+    }
+
+    fn set(&mut self, key: Bytes, row: Written) {
+        self.insert(key, row);
+    }
 }
 
 impl MemoryPartition {
@@ -58,25 +69,20 @@ impl MemoryPartition {
                 Verdict::NeedsTime => pace = Pace::Slow,
                 Verdict::Reply(reply) => return reply,
                 Verdict::Commit(draft, reply) => {
-                    self.apply(Sealed {
-                        request: None,
-                        notice: draft.notice,
-                        outline: outline(&draft.body),
-                        changes: draft.changes,
-                        adopts: None,
-                    });
+                    self.apply(draft);
                     return Ok(reply);
                 }
             }
         }
     }
 
-    fn apply(&mut self, commit: Sealed) {
+    fn apply(&mut self, draft: Draft) {
         let positions = (self.head.commit > self.head.recorded).then(|| self.position());
-        let positions = positions.into_iter().collect();
-        let entry = Entry { positions, commits: vec![commit], ..Entry::default() };
-        let rows = self.rows(THIS_COMMIT);
-        self.head.apply(entry, &rows, |key, row| drop(self.applied.insert(key, row)));
+        let summary = Summary::new(&draft, None, self.head.commit);
+        let commits = vec![Sealed { summary, changes: draft.changes, adopts: Vec::new() }];
+        let entry =
+            Entry { positions: positions.into_iter().collect(), commits, ..Entry::default() };
+        self.head.apply(entry, &mut self.applied);
     }
 
     fn rows(&self, upto: CommitNo) -> Rows {
@@ -109,8 +115,12 @@ impl MemoryPartition {
         let rows = self.rows(THIS_COMMIT);
         let commit = |commit: CommitNo| {
             let summary = COMMITS.get(&rows, commit)?;
-            let record = summary.notice.record(PartitionId(0), commit, summary.recorded);
-            Some((Position(commit.0 * POSITIONS_APART), record, self.builder.body(&rows, commit)?))
+            let record = summary.record(PartitionId(0), commit);
+            Some((
+                Position(commit.0 * POSITIONS_APART),
+                record,
+                self.builder.body(&rows, commit, &summary),
+            ))
         };
         (after.0 / POSITIONS_APART + 1..=self.head.commit.0)
             .map(CommitNo)

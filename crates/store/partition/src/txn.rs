@@ -6,12 +6,13 @@
 
 use std::{any::Any, ops::Deref, sync::Arc};
 
+use bytes::Bytes;
 use halyard_model::{AccountChange, AccountCommit, Commit, Error, Hint, Result, RoomCommit};
 use ruma::UserId;
 
 use crate::{
     Job, Rows, THIS_COMMIT,
-    ledger::{JOBS, Notice, QueuedJob},
+    ledger::{JOBS, Notice, QueuedJob, REPLIES, Reply},
     memo::Memo,
     rows::{Change, KEY_BYTES_MAX, encode},
 };
@@ -41,7 +42,6 @@ pub(crate) struct Draft {
     pub body: Commit,
     pub notice: Notice,
     pub has_jobs: bool,
-    pub awaits_jobs: bool,
 }
 
 pub(crate) enum Verdict<R> {
@@ -80,21 +80,41 @@ impl Txn {
             awaits_jobs: false,
         };
         let mut reply = decide(&mut txn);
-        let Self { rows, pace, memo, body, notice, jobs, awaits_jobs, .. } = txn;
+        let wrote = txn.wrote();
+        let Self { rows, pace, memo, body, notice, jobs, .. } = txn;
         if rows.own.keys().any(|key| key.len() > KEY_BYTES_MAX) {
             reply = Err(Error::too_large("An identifier in the request is too long"));
         }
-        let wrote = !rows.own.is_empty() || !matches!(body, Commit::Silent);
         let verdict = match reply {
             _ if pace == Pace::Abandoned => Verdict::NeedsTime,
             Ok(reply) if wrote => {
                 let changes = rows.own.into_values().collect();
-                let draft = Draft { changes, body, notice, has_jobs: jobs > 0, awaits_jobs };
+                let draft = Draft { changes, body, notice, has_jobs: jobs > 0 };
                 return (Verdict::Commit(draft, reply), memo);
             }
             reply => Verdict::Reply(reply),
         };
         (verdict, if wrote { Memo::default() } else { memo })
+    }
+
+    /// Runs `decide`, unless `request` has already had its effect. Then the first reply stands.
+    pub(crate) fn once(
+        &mut self,
+        request: u128,
+        decide: impl FnOnce(&mut Self) -> Result<Bytes>,
+    ) -> Result<Reply> {
+        if let Some(first) = REPLIES.get(self, request) {
+            return Ok(first);
+        }
+        let reply = Reply { encoded: decide(self)?, awaits_jobs: self.awaits_jobs };
+        if self.wrote() {
+            REPLIES.put(self, request, &reply);
+        }
+        Ok(reply)
+    }
+
+    fn wrote(&self) -> bool {
+        !self.rows.own.is_empty() || !matches!(self.body, Commit::Silent)
     }
 
     pub(crate) fn write(&mut self, change: Change) {

@@ -31,8 +31,14 @@ pub(crate) fn decode<V: DeserializeOwned>(bytes: &[u8]) -> V {
 /// A value, and the commit that wrote it.
 pub(crate) type Stamped = (CommitNo, Bytes);
 pub(crate) type Scan<'a, V> = Box<dyn DoubleEndedIterator<Item = (Bytes, V)> + 'a>;
-/// Rows by key, where `None` is a deletion. Clones share structure.
-pub(crate) type Overlay = imbl::OrdMap<Bytes, Option<Stamped>>;
+/// What a commit did to a row, where `None` is a deletion.
+pub(crate) type Written = (CommitNo, Option<Bytes>);
+/// Clones share structure.
+pub(crate) type Overlay = imbl::OrdMap<Bytes, Written>;
+
+fn surviving((commit, value): &Written) -> Option<Stamped> {
+    Some((*commit, value.clone()?))
+}
 
 /// The rows that a replica has applied.
 pub(crate) trait Applied: Send + Sync {
@@ -40,18 +46,18 @@ pub(crate) trait Applied: Send + Sync {
     fn range(&self, start: &[u8], end: &[u8]) -> Scan<'_, Stamped>;
 }
 
-fn bounds<'a>(start: &'a [u8], end: &'a [u8]) -> (Bound<&'a [u8]>, Bound<&'a [u8]>) {
+pub(crate) fn bounds<'a>(start: &'a [u8], end: &'a [u8]) -> (Bound<&'a [u8]>, Bound<&'a [u8]>) {
     (Bound::Included(start), Bound::Excluded(end))
 }
 
 impl Applied for Overlay {
     fn get(&self, key: &[u8]) -> Option<Stamped> {
-        self.get(key)?.clone()
+        surviving(self.get(key)?)
     }
 
     fn range(&self, start: &[u8], end: &[u8]) -> Scan<'_, Stamped> {
         let rows = self.range::<_, [u8]>(bounds(start, end));
-        Box::new(rows.filter_map(|(key, row)| Some((key.clone(), row.clone()?))))
+        Box::new(rows.filter_map(|(key, row)| Some((key.clone(), surviving(row)?))))
     }
 }
 
@@ -69,7 +75,7 @@ impl Change {
         self.key.len() + self.value.as_ref().map_or(0, Bytes::len)
     }
 
-    pub fn numbered(&self, commit: CommitNo) -> (Bytes, Option<Stamped>) {
+    pub fn numbered(&self, commit: CommitNo) -> (Bytes, Written) {
         let key = match self.blank {
             None => self.key.clone(),
             Some(blank) => {
@@ -78,7 +84,7 @@ impl Change {
                 key.into()
             }
         };
-        (key, self.value.clone().map(|value| (commit, value)))
+        (key, (commit, self.value.clone()))
     }
 
     fn unnumbered(&self) -> Option<Stamped> {
@@ -110,7 +116,7 @@ impl Rows {
         if let Some(change) = self.own.get(key) {
             return change.unnumbered();
         }
-        self.pending.get(key).cloned().unwrap_or_else(|| self.applied.get(key))
+        self.pending.get(key).map_or_else(|| self.applied.get(key), surviving)
     }
 
     fn range(&self, start: &[u8], end: &[u8]) -> Scan<'_, Stamped> {
@@ -122,7 +128,7 @@ impl Rows {
             return applied;
         }
         let pending = self.pending.range::<_, [u8]>(bounds(start, end));
-        let pending = pending.map(|(key, row)| (key.clone(), row.clone()));
+        let pending = pending.map(|(key, row)| (key.clone(), surviving(row)));
         let own = self.own.range::<[u8], _>(bounds(start, end));
         let own = own.map(|(key, change)| (key.clone(), change.unnumbered()));
         Box::new(Merge::new(own, Merge::new(pending, applied)))

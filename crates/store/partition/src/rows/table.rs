@@ -122,6 +122,15 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
         keys.into_iter().for_each(|key| self.delete(txn, key));
     }
 
+    /// Reads from a store that has no [`Rows`], such as a batch being applied.
+    pub(crate) fn get_with(
+        &self,
+        key: impl AsKey<Key = K>,
+        get: impl FnOnce(&[u8]) -> Option<Bytes>,
+    ) -> Option<V> {
+        Some(decode(&get(&Encoded::new(self.name, &key).bytes)?))
+    }
+
     pub(crate) fn change(&self, key: impl AsKey<Key = K>, value: Option<&V>) -> Change {
         let Encoded { bytes, blank } = Encoded::new(self.name, &key);
         Change { key: Bytes::from(bytes), blank, value: value.map(encode) }

@@ -1,0 +1,162 @@
+//! Keeps a copy of a partition on this node for exactly as long as the map says so, and leads it
+//! whenever Raft does.
+
+use std::{convert::Infallible, io, sync::Arc, time::Duration};
+
+use halyard_cluster::Cluster;
+use halyard_model::{ClusterMap, CommitNo, PartitionId, Role};
+use halyard_protocol::Declined;
+use halyard_replica::{Group, GroupId, Member, Members};
+use parking_lot::RwLock;
+use tokio::sync::{Semaphore, mpsc, watch};
+
+use super::{
+    Store,
+    leader::Leader,
+    machine::{self, Ledger},
+    turns::Task,
+};
+use crate::Rows;
+
+/// Commands that one partition has taken in and not yet answered.
+const UNANSWERED_MAX: usize = 8192;
+/// How long a reader waits for this replica to catch up, before it is sent to another.
+const CATCH_UP_WAIT: Duration = Duration::from_millis(500);
+const REPORT_EVERY: Duration = Duration::from_millis(250);
+const PAUSE_BEFORE_LEADING_AGAIN: Duration = Duration::from_millis(20);
+
+pub(super) struct Hosted {
+    pub id: PartitionId,
+    pub group: Group<Ledger>,
+    applied: watch::Receiver<CommitNo>,
+    /// Present while this node leads. `unanswered` bounds it.
+    pub inbox: RwLock<Option<mpsc::UnboundedSender<Task>>>,
+    pub unanswered: Semaphore,
+}
+
+impl Hosted {
+    pub fn elsewhere(&self) -> Declined {
+        Declined::Elsewhere { leader: self.group.leader().map(|leader| leader.address) }
+    }
+
+    pub async fn reach(&self, commit: CommitNo) -> Result<(), Declined> {
+        if !self.group.is_ready() {
+            return Err(self.elsewhere());
+        }
+        let mut applied = self.applied.clone();
+        let reached = applied.wait_for(|applied| *applied >= commit);
+        match tokio::time::timeout(CATCH_UP_WAIT, reached).await {
+            Ok(Ok(_)) => Ok(()),
+            _ => Err(self.elsewhere()),
+        }
+    }
+
+    pub fn rows(&self, upto: CommitNo) -> Rows {
+        machine::rows(self.group.view(), upto)
+    }
+}
+
+impl Store {
+    pub(super) fn hosted(&self, partition: PartitionId) -> Result<Arc<Hosted>, Declined> {
+        let hosted = self.0.hosted.get(usize::from(partition.0));
+        hosted.and_then(|hosted| hosted.read().clone()).ok_or(Declined::Elsewhere { leader: None })
+    }
+}
+
+pub(super) async fn follow_map(store: Store, partition: PartitionId) {
+    let Err(error) = hold_when_placed(&store, partition).await;
+    panic!("cannot keep partition {partition} on this node's disk: {error}");
+}
+
+async fn hold_when_placed(store: &Store, partition: PartitionId) -> io::Result<Infallible> {
+    let mut maps = store.0.cluster.watch_map();
+    loop {
+        let has_copy = store.0.host.disk().groups()?.contains(&GroupId(partition.0.into()));
+        let placed = maps.wait_for(|map| has_copy || holds(store, map, partition)).await;
+        let map = placed.map(|map| map.clone()).expect("the cluster holds the sender");
+        hold(store, partition, members(&map, partition)).await?;
+    }
+}
+
+fn holds(store: &Store, map: &ClusterMap, partition: PartitionId) -> bool {
+    map.partitions[usize::from(partition.0)].holders().any(|name| name == store.0.cluster.name())
+}
+
+fn members(map: &ClusterMap, partition: PartitionId) -> Members {
+    let replicas = &map.partitions[usize::from(partition.0)].replicas;
+    let member = |name: &String| {
+        Some(Member { name: name.clone(), address: map.nodes.get(name)?.address.clone() })
+    };
+    let stores = map.nodes.iter().filter(|(_, node)| node.roles.contains(&Role::Store));
+    let others = stores.map(|(name, _)| name).filter(|name| !replicas.contains(name));
+    Members {
+        wanted: replicas.iter().filter_map(member).collect(),
+        others: others.filter_map(member).collect(),
+    }
+}
+
+/// Serves the partition until the map takes it away, then deletes this node's copy.
+async fn hold(store: &Store, id: PartitionId, first: Members) -> io::Result<()> {
+    let (publish, applied) = watch::channel(CommitNo(0));
+    let group = store.0.host.open(GroupId(id.0.into()), Ledger::new(publish), first).await?;
+    let unanswered = Semaphore::new(UNANSWERED_MAX);
+    let hosted = Arc::new(Hosted { id, group, applied, inbox: RwLock::default(), unanswered });
+    let slot = &store.0.hosted[usize::from(id.0)];
+    *slot.write() = Some(hosted.clone());
+
+    tokio::select! {
+        () = steer(store, &hosted) => {}
+        () = lead_when_elected(store, &hosted) => {}
+    }
+    *slot.write() = None;
+    store.0.cluster.report_leading(id, None);
+    tracing::info!(partition = %id, "deleting a replica that has moved to other nodes");
+    hosted.group.delete().await
+}
+
+/// Passes the map to the group and the group's voters to the map. It ends once both agree that
+/// this node's copy is not needed.
+async fn steer(store: &Store, hosted: &Hosted) {
+    let cluster = &store.0.cluster;
+    let mut maps = cluster.watch_map();
+    loop {
+        let map = maps.borrow_and_update().clone();
+        hosted.group.set_members(members(&map, hosted.id));
+        tokio::select! {
+            Ok(()) = maps.changed() => {}
+            () = hosted.group.removed(), if !holds(store, &map, hosted.id) => return,
+            never = report_voters(cluster, hosted) => match never {},
+        }
+    }
+}
+
+async fn report_voters(cluster: &Cluster, hosted: &Hosted) -> Infallible {
+    loop {
+        let leads = hosted.inbox.read().is_some();
+        cluster.report_leading(hosted.id, leads.then(|| hosted.group.status().voters));
+        tokio::time::sleep(REPORT_EVERY).await;
+    }
+}
+
+async fn lead_when_elected(store: &Store, hosted: &Arc<Hosted>) {
+    let mut leaderships = hosted.group.leadership();
+    loop {
+        let Ok(Some(leadership)) = leaderships.wait_for(Option::is_some).await.map(|held| *held)
+        else {
+            // The node is stopping, which is no reason to delete its copy.
+            return std::future::pending().await;
+        };
+        let (inbox, tasks) = mpsc::unbounded_channel();
+        *hosted.inbox.write() = Some(inbox);
+        let deposed = async { drop(leaderships.wait_for(|held| *held != Some(leadership)).await) };
+        let stumbled = tokio::select! {
+            () = deposed => None,
+            stopped = Leader::run(store, hosted, leadership, tasks) => Some(stopped),
+        };
+        *hosted.inbox.write() = None;
+        if let Some(why) = stumbled {
+            tracing::debug!(partition = %hosted.id, why, "dropping unapplied decisions");
+            tokio::time::sleep(PAUSE_BEFORE_LEADING_AGAIN).await;
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! Runs the jobs that ordered commits left behind: one owner's in order, and owners side by side.
+//!
+//! A job stays in its table until a later commit deletes it, so a new leader finds it again.
+
+use std::{
+    collections::{HashMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use halyard_model::CommitNo;
+use tokio::task::JoinSet;
+
+use super::{Store, turns::Caller};
+use crate::{
+    Row, Rows,
+    ledger::{JOBS, QueuedJob},
+    rows::Change,
+};
+
+const OWNERS_RUNNING_MAX: usize = 512;
+const JOBS_PER_RUN: usize = 64;
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+
+/// A reply that waits for its owner's jobs up to a commit.
+pub type Held = (CommitNo, Caller, Bytes);
+
+#[derive(Default)]
+pub struct Jobs {
+    /// Every owner that is due or running.
+    held: HashMap<Arc<str>, Vec<Held>>,
+    due: VecDeque<Arc<str>>,
+    running: JoinSet<(Arc<str>, Vec<Change>)>,
+}
+
+impl Jobs {
+    pub fn wake(&mut self, owner: Arc<str>, reply: Option<Held>) {
+        let held = self.held.entry(owner.clone()).or_insert_with(|| {
+            self.due.push_back(owner);
+            Vec::new()
+        });
+        held.extend(reply);
+    }
+
+    pub fn can_start(&self) -> bool {
+        !self.due.is_empty() && self.running.len() < OWNERS_RUNNING_MAX
+    }
+
+    /// Starts the next owner's jobs, as far as the commit `ordered`.
+    pub fn start_next(&mut self, store: &Store, rows: &Rows, ordered: CommitNo) {
+        let Some(owner) = self.due.pop_front() else { return };
+        let queued = JOBS.range(rows, (&*owner, CommitNo(0))..=(&*owner, ordered));
+        let jobs: Vec<_> = queued.take(JOBS_PER_RUN).collect();
+        let mut held = self.held.remove(&owner).unwrap_or_default();
+        let is_done = |(commit, ..): &mut Held| jobs.first().is_none_or(|job| job.commit > *commit);
+        for (_, caller, reply) in held.extract_if(.., is_done) {
+            drop(caller.send(Ok(reply)));
+        }
+        if !jobs.is_empty() {
+            self.held.insert(owner.clone(), held);
+            let store = store.clone();
+            self.running.spawn(async move { (owner, run(&store, jobs).await) });
+        }
+    }
+
+    /// Waits for a run to end. The caller commits the deletions before it starts another.
+    pub async fn finished(&mut self) -> Option<(Arc<str>, Vec<Change>)> {
+        let (owner, deletions) = self.running.join_next().await?.ok()?;
+        self.due.push_back(owner.clone());
+        Some((owner, deletions))
+    }
+}
+
+async fn run(store: &Store, jobs: Vec<Row<(String, CommitNo, u32), QueuedJob>>) -> Vec<Change> {
+    let mut deletions = Vec::new();
+    for Row { key, value: QueuedJob { name, job }, .. } in jobs {
+        match store.0.builder.jobs[name.as_str()](store.0.cluster.clone(), &job).await {
+            Ok(()) => {}
+            Err(error) if error.is_refusal() => tracing::warn!(name, %error, "a job was refused"),
+            Err(error) => {
+                tracing::debug!(name, %error, "a job will be tried again");
+                metrics::counter!("halyard_partition_job_retries_total").increment(1);
+                tokio::time::sleep(RETRY_PAUSE).await;
+                break;
+            }
+        }
+        deletions.push(JOBS.change(key, None));
+    }
+    deletions
+}

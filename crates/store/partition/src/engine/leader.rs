@@ -1,0 +1,250 @@
+//! One task that owns everything a leader has decided and not yet answered.
+//!
+//! It lasts for one leadership. When that ends, or an entry fails, all of it is dropped: callers
+//! are sent elsewhere, and the next leader starts again from the applied rows.
+
+use std::{
+    collections::VecDeque,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use futures::{
+    FutureExt, StreamExt,
+    future::BoxFuture,
+    stream::{FuturesOrdered, FuturesUnordered},
+};
+use halyard_model::{Commit, CommitNo, Error, Result};
+use halyard_replica::{Leadership, ProposeError};
+use itertools::Itertools;
+use tokio::sync::mpsc;
+
+use super::{
+    Store,
+    hosting::Hosted,
+    jobs::Jobs,
+    outbox::Outbox,
+    pipeline::{Consequences, Owed, Pipeline, Prepared},
+    turns::{Task, Turns},
+};
+use crate::{
+    Rows, THIS_COMMIT, Txn,
+    ledger::{COMMITS, HEAD, JOBS, Notice, Reply, STAGED},
+    memo::{Memo, Memos},
+    rows::Change,
+    txn::{Draft, Pace, Verdict},
+};
+
+/// With one, a commit would wait for the rest of the previous round before starting its own.
+const ENTRIES_IN_FLIGHT: usize = 2;
+/// How long commands may run before the thread is offered to other tasks.
+const SLICE: Duration = Duration::from_micros(500);
+
+/// Why leading stopped.
+type Stumble = &'static str;
+
+struct Decided {
+    task: Task,
+    memo: Memo,
+    /// `None` if a quick run needs time.
+    outcome: Option<Outcome>,
+}
+
+struct Outcome {
+    commit: Option<Prepared>,
+    starts_jobs: bool,
+    reply: Result<Reply>,
+}
+
+pub(super) struct Leader<'a> {
+    store: &'a Store,
+    hosted: &'a Hosted,
+    leadership: Leadership,
+    turns: Turns,
+    memos: Memos,
+    deciding_slowly: FuturesUnordered<BoxFuture<'static, Decided>>,
+    pipeline: Pipeline,
+    /// Each gives `None` if its entry was lost or refused.
+    replicating: FuturesOrdered<BoxFuture<'static, Option<Consequences>>>,
+    outbox: Outbox,
+    awaiting_position: VecDeque<(CommitNo, Owed)>,
+    jobs: Jobs,
+}
+
+impl<'a> Leader<'a> {
+    pub(super) async fn run(
+        store: &'a Store,
+        hosted: &'a Hosted,
+        leadership: Leadership,
+        mut tasks: mpsc::UnboundedReceiver<Task>,
+    ) -> Stumble {
+        let mut leader = Self::resume(store, hosted, leadership);
+        loop {
+            if let Err(stumble) = leader.step(&mut tasks).await {
+                return stumble;
+            }
+        }
+    }
+
+    /// Takes up what earlier leaders left: records to resend, jobs to run and pieces to delete.
+    fn resume(store: &'a Store, hosted: &'a Hosted, leadership: Leadership) -> Self {
+        let rows = hosted.rows(THIS_COMMIT);
+        let head = HEAD.get(&rows, ()).unwrap_or_default();
+        let abandoned = STAGED.scan(&rows, ()).map(|row| row.key).collect();
+        let mut outbox = Outbox::new(store.0.cluster.clone(), hosted.id, head.recorded);
+        outbox.send((head.recorded.0 + 1..=head.commit.0).map(CommitNo).map(|commit| {
+            let summary = COMMITS.get(&rows, commit).expect("unrecorded commits are recent");
+            summary.record(hosted.id, commit)
+        }));
+        let with_jobs = JOBS.scan(&rows, ()).map(|row| row.key.0).dedup();
+        let owed =
+            with_jobs.map(|owner| Owed { owner: owner.into(), starts_jobs: true, reply: None });
+        Self {
+            store,
+            hosted,
+            leadership,
+            turns: Turns::default(),
+            memos: Memos::default(),
+            deciding_slowly: FuturesUnordered::new(),
+            pipeline: Pipeline::new(hosted.id, head, abandoned),
+            replicating: FuturesOrdered::new(),
+            outbox,
+            awaiting_position: owed.map(|owed| (head.commit, owed)).collect(),
+            jobs: Jobs::default(),
+        }
+    }
+
+    async fn step(&mut self, tasks: &mut mpsc::UnboundedReceiver<Task>) -> Result<(), Stumble> {
+        self.pay();
+        std::iter::from_fn(|| tasks.try_recv().ok()).for_each(|task| self.turns.push(task));
+        let slice_ends = Instant::now() + SLICE;
+        while self.has_work() && Instant::now() < slice_ends {
+            self.work();
+        }
+        self.propose()?;
+        let has_work = self.has_work();
+        if has_work {
+            tokio::task::yield_now().await;
+        }
+        tokio::select! {
+            biased;
+            Some(applied) = self.replicating.next() => {
+                self.applied(applied.ok_or("an entry was lost or refused")?);
+            }
+            Some(ordered) = self.outbox.advance() => self.pipeline.record(&ordered.unrecorded),
+            Some(decided) = self.deciding_slowly.next() => self.conclude(decided),
+            Some((owner, deletions)) = self.jobs.finished() => self.forget_jobs(owner, deletions),
+            Some(task) = tasks.recv() => self.turns.push(task),
+            () = std::future::ready(()), if has_work => {}
+        }
+        Ok(())
+    }
+
+    fn rows(&self) -> Rows {
+        Rows::new(Arc::new(self.hosted.group.view()), self.pipeline.overlay.clone(), THIS_COMMIT)
+    }
+
+    fn has_work(&self) -> bool {
+        !self.pipeline.is_full() && (self.turns.has_ready() || self.jobs.can_start())
+    }
+
+    fn work(&mut self) {
+        if self.jobs.can_start() {
+            self.jobs.start_next(self.store, &self.rows(), self.outbox.ordered);
+        }
+        let Some(task) = self.turns.begin() else { return };
+        if self.store.0.host.disk().is_full() {
+            self.turns.end(&task.owner);
+            return drop(task.caller.send(Err(Error::unavailable("the disk is full"))));
+        }
+        let memo = self.memos.take(&task.owner);
+        self.conclude(decide(task, self.rows(), Pace::Quick, memo));
+    }
+
+    fn conclude(&mut self, Decided { task, memo, outcome }: Decided) {
+        let Some(Outcome { commit, starts_jobs, reply }) = outcome else {
+            let rows = self.rows();
+            let slowly = move || decide(task, rows, Pace::Slow, memo);
+            return self.deciding_slowly.push(self.store.0.threads.at_low_priority(slowly).boxed());
+        };
+        self.memos.keep(&task.owner, memo);
+        if !commit.as_ref().is_some_and(Prepared::is_large) {
+            self.turns.end(&task.owner);
+        }
+        let owed = Owed { owner: task.owner, starts_jobs, reply: Some((task.caller, reply)) };
+        match commit {
+            Some(commit) => self.pipeline.commit(commit, owed),
+            None => self.pipeline.owe(owed),
+        }
+    }
+
+    fn propose(&mut self) -> Result<(), Stumble> {
+        while !self.pipeline.is_empty() && self.replicating.len() < ENTRIES_IN_FLIGHT {
+            let (entry, consequences) = self.pipeline.take_entry();
+            let pending =
+                self.hosted.group.propose(self.leadership, entry).map_err(|error| match error {
+                    ProposeError::NotLeader => "this node no longer leads",
+                    ProposeError::Busy => "the group has too many proposals",
+                    ProposeError::DiskFull => "the disk is full",
+                })?;
+            let accepted = pending.map(|accepted| accepted.ok()?.then_some(consequences));
+            self.replicating.push_back(accepted.boxed());
+        }
+        Ok(())
+    }
+
+    fn applied(&mut self, consequences: Consequences) {
+        self.pipeline.applied(&consequences);
+        let Consequences { commits, owed, turns_ended, .. } = consequences;
+        metrics::counter!("halyard_partition_entries_total").increment(1);
+        metrics::counter!("halyard_partition_commits_total").increment(commits.len() as u64);
+        self.outbox.send(commits.into_iter().map(|(record, body)| {
+            self.store.0.bodies.insert(record.partition, record.commit, body);
+            record
+        }));
+        self.awaiting_position.extend(owed);
+        turns_ended.iter().for_each(|owner| self.turns.end(owner));
+    }
+
+    /// Gives the replies, and starts the jobs, whose commits now have positions.
+    fn pay(&mut self) {
+        let is_due = |(commit, _): &mut (CommitNo, Owed)| *commit <= self.outbox.ordered;
+        while let Some((commit, owed)) = self.awaiting_position.pop_front_if(is_due) {
+            let mut held = None;
+            match owed.reply {
+                Some((caller, Ok(reply))) if reply.awaits_jobs => {
+                    held = Some((commit, caller, reply.encoded));
+                }
+                Some((caller, reply)) => drop(caller.send(reply.map(|reply| reply.encoded))),
+                None => {}
+            }
+            if owed.starts_jobs || held.is_some() {
+                self.jobs.wake(owed.owner, held);
+            }
+        }
+    }
+
+    fn forget_jobs(&mut self, owner: Arc<str>, changes: Vec<Change>) {
+        if !changes.is_empty() {
+            let notice = Notice::default();
+            let draft = Draft { changes, body: Commit::Silent, notice, has_jobs: false };
+            let owed = Owed { owner, starts_jobs: false, reply: None };
+            self.pipeline.seal(Prepared::whole(draft, None), owed);
+        }
+    }
+}
+
+fn decide(task: Task, rows: Rows, pace: Pace, memo: Memo) -> Decided {
+    let once = |txn: &mut Txn| txn.once(task.request, &task.decide);
+    let (verdict, memo) = Txn::run(rows, task.owner.clone(), pace, memo, once);
+    let outcome = match verdict {
+        Verdict::NeedsTime => None,
+        Verdict::Reply(reply) => Some(Outcome { commit: None, starts_jobs: false, reply }),
+        Verdict::Commit(draft, reply) => Some(Outcome {
+            starts_jobs: draft.has_jobs,
+            commit: Some(Prepared::whole(draft, Some(task.request)).cut_if_large()),
+            reply: Ok(reply),
+        }),
+    };
+    Decided { task, memo, outcome }
+}

@@ -1,0 +1,70 @@
+//! Runs partitions on Raft and the log.
+//!
+//! ```text
+//! serve ─► turns ─► leader decides ─► pipeline ─► Raft ─► outbox ─► log ─► reply, jobs
+//! ```
+//!
+//! A reply leaves only after an entry proposed since its decision has been applied, and every
+//! commit before it has a position. That holds for refusals and repeats too, so none of them can
+//! come from a deposed leader, or reveal a commit that is not yet in the log.
+
+mod bodies;
+mod hosting;
+mod jobs;
+mod leader;
+mod machine;
+mod outbox;
+mod pipeline;
+mod serve;
+mod threads;
+mod turns;
+
+use std::sync::Arc;
+
+use halyard_cluster::Cluster;
+use halyard_replica::Host;
+use parking_lot::RwLock;
+pub(crate) use serve::{serve_command, serve_query};
+
+use self::{bodies::BodyCache, hosting::Hosted, threads::Threads};
+use crate::Builder;
+
+/// The store role of one node.
+#[derive(Clone)]
+pub struct Store(Arc<Shared>);
+
+struct Shared {
+    builder: Builder,
+    cluster: Cluster,
+    host: Host,
+    /// By partition. Empty where this node holds no copy.
+    hosted: Vec<RwLock<Option<Arc<Hosted>>>>,
+    bodies: BodyCache,
+    threads: Threads,
+}
+
+impl Store {
+    pub fn builder() -> Builder {
+        Builder::default()
+    }
+}
+
+impl Builder {
+    /// Hosts whichever partitions the map places on this node, until its network closes.
+    pub fn start(self, host: &Host, cluster: &Cluster) {
+        let map = cluster.map();
+        let store = Store(Arc::new(Shared {
+            builder: self,
+            cluster: cluster.clone(),
+            host: host.clone(),
+            hosted: map.partition_ids().map(|_| RwLock::default()).collect(),
+            bodies: BodyCache::default(),
+            threads: Threads::default(),
+        }));
+        store.0.builder.mounts.iter().for_each(|mount| mount(&store));
+        bodies::serve(&store);
+        for partition in map.partition_ids() {
+            cluster.network().spawn(hosting::follow_map(store.clone(), partition));
+        }
+    }
+}

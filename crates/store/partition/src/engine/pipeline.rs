@@ -1,0 +1,188 @@
+//! Commits between their decision and their application. No IO happens here.
+//!
+//! A sealed commit's rows go into an overlay at once, so the next command can build on them
+//! without waiting for replication. Commits gather into one Raft entry until it is taken. A large
+//! commit is sent ahead one piece to an entry, between other owners' commits, and gets its number
+//! only after its last piece.
+
+use std::{collections::VecDeque, mem::take, sync::Arc};
+
+use bytes::Bytes;
+use halyard_model::{CommitNo, CommitRecord, PartitionId, Position, Result};
+use itertools::Itertools;
+
+use super::{bodies::Body, turns::Caller};
+use crate::{
+    ledger::{Entry, Head, Reply, STAGED, Sealed, Summary},
+    rows::{Change, Overlay},
+    txn::Draft,
+};
+
+/// The size of a full entry, and of a piece.
+const ENTRY_BYTES: usize = 256 << 10;
+
+/// What is owed once a commit, and so every earlier one, has a position.
+pub struct Owed {
+    pub owner: Arc<str>,
+    pub starts_jobs: bool,
+    pub reply: Option<(Caller, Result<Reply>)>,
+}
+
+/// What follows from one entry being applied.
+#[derive(Default)]
+pub struct Consequences {
+    pub commits: Vec<(CommitRecord, Body)>,
+    pub owed: Vec<(CommitNo, Owed)>,
+    /// Owners of large commits, which are not in the overlay and so keep their turn until now.
+    pub turns_ended: Vec<Arc<str>>,
+    overlaid: Vec<(Bytes, CommitNo)>,
+}
+
+/// A commit that has no number yet, ready to be sealed at small cost.
+pub struct Prepared {
+    summary: Summary,
+    body: Body,
+    changes: Vec<Change>,
+    /// Rows of [`STAGED`] that are still to be sent, last first.
+    pieces: Vec<Change>,
+    adopts: Vec<(u64, u32)>,
+}
+
+impl Prepared {
+    pub fn whole(draft: Draft, request: Option<u128>) -> Self {
+        let summary = Summary::new(&draft, request, CommitNo(0));
+        let body = Body { commit: draft.body, bytes: summary.body_bytes };
+        Self { summary, body, changes: draft.changes, pieces: Vec::new(), adopts: Vec::new() }
+    }
+
+    pub fn cut_if_large(mut self) -> Self {
+        if self.changes.iter().map(Change::size).sum::<usize>() <= ENTRY_BYTES {
+            return self;
+        }
+        let (id, mut offset) = (rand::random::<u64>(), 0);
+        let pieces = take(&mut self.changes).into_iter().chunk_by(|change| {
+            offset += change.size();
+            (offset / ENTRY_BYTES) as u32
+        });
+        for (piece, changes) in &pieces {
+            self.pieces.push(STAGED.change((id, piece), Some(&changes.collect())));
+            self.adopts.push((id, piece));
+        }
+        self.pieces.reverse();
+        self
+    }
+
+    pub fn is_large(&self) -> bool {
+        !self.adopts.is_empty()
+    }
+}
+
+pub struct Pipeline {
+    partition: PartitionId,
+    /// As it will be once everything here is applied.
+    head: Head,
+    pub overlay: Overlay,
+    entry: Entry,
+    entry_bytes: usize,
+    consequences: Consequences,
+    staging: VecDeque<(Prepared, Owed)>,
+}
+
+impl Pipeline {
+    /// `abandoned` are the keys of pieces whose commit an earlier leader never sealed.
+    pub fn new(partition: PartitionId, head: Head, abandoned: Vec<(u64, u32)>) -> Self {
+        let staging = abandoned.into_iter().map(|piece| STAGED.change(piece, None)).collect();
+        Self {
+            partition,
+            head,
+            overlay: Overlay::new(),
+            entry: Entry { staging, ..Entry::default() },
+            entry_bytes: 0,
+            consequences: Consequences::default(),
+            staging: VecDeque::new(),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.consequences.owed.is_empty() && self.staging.is_empty()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.entry_bytes >= ENTRY_BYTES
+    }
+
+    /// Has the next entry record these positions, as far as they carry on from those recorded.
+    pub fn record(&mut self, positions: &[(CommitNo, Position)]) {
+        for (commit, position) in positions {
+            if *commit == self.head.recorded.next() && *commit <= self.head.commit {
+                self.entry.positions.push(*position);
+                self.head.recorded = *commit;
+            }
+        }
+    }
+
+    /// Makes `owed` wait for the next entry, and for every commit sealed so far.
+    pub fn owe(&mut self, owed: Owed) {
+        self.consequences.owed.push((self.head.commit, owed));
+    }
+
+    pub fn commit(&mut self, prepared: Prepared, owed: Owed) {
+        if prepared.is_large() {
+            self.staging.push_back((prepared, owed));
+        } else {
+            self.seal(prepared, owed);
+        }
+    }
+
+    pub fn seal(
+        &mut self,
+        Prepared { mut summary, body, changes, adopts, .. }: Prepared,
+        owed: Owed,
+    ) {
+        let commit = self.head.commit.next();
+        self.head.commit = commit;
+        for change in &changes {
+            let (key, row) = change.numbered(commit);
+            self.overlay.insert(key.clone(), row);
+            self.consequences.overlaid.push((key, commit));
+            self.entry_bytes += change.size();
+        }
+        self.entry_bytes += summary.outline.len();
+        summary.recorded = self.head.recorded;
+        self.consequences.commits.push((summary.record(self.partition, commit), body));
+        self.entry.commits.push(Sealed { summary, changes, adopts });
+        self.owe(owed);
+    }
+
+    pub fn take_entry(&mut self) -> (Entry, Consequences) {
+        if let Some((mut prepared, owed)) = self.staging.pop_front() {
+            self.entry.staging.extend(prepared.pieces.pop());
+            if prepared.pieces.is_empty() {
+                self.consequences.turns_ended.push(owed.owner.clone());
+                self.seal(prepared, owed);
+            } else {
+                if prepared.pieces.len() == prepared.adopts.len() / 2 {
+                    fail::fail_point!("partition.midway_through_staging");
+                }
+                self.staging.push_back((prepared, owed));
+            }
+        }
+        let id = rand::random();
+        let follows = std::mem::replace(&mut self.head.entry, id);
+        self.entry_bytes = 0;
+        (Entry { id, follows, ..take(&mut self.entry) }, take(&mut self.consequences))
+    }
+
+    /// Drops an applied entry's rows from the overlay, unless a later commit has rewritten them.
+    pub fn applied(&mut self, consequences: &Consequences) {
+        let newest = consequences.commits.last().map(|(record, _)| record.commit);
+        if newest == Some(self.head.commit) {
+            return self.overlay.clear();
+        }
+        for (key, commit) in &consequences.overlaid {
+            if self.overlay.get(key).is_some_and(|(written, _)| written == commit) {
+                self.overlay.remove(key);
+            }
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! Takes commands and queries from the network to the partition that they name.
+
+use std::time::Instant;
+
+use halyard_model::Error;
+use halyard_protocol::{Command, Declined, Query, Read, Write};
+use tokio::sync::oneshot;
+
+use super::{Store, turns::Task};
+use crate::{
+    View,
+    builder::{Answer, Decide},
+    rows::{decode, encode},
+};
+
+pub(super) fn overloaded() -> Error {
+    metrics::counter!("halyard_partition_overloaded_total").increment(1);
+    Error::Overloaded { retry_after_ms: rand::random_range(250..750) }
+}
+
+pub(crate) fn serve_command<C: Command>(store: &Store) {
+    let (serving, decide) = (store.clone(), store.0.builder.handler::<Decide<C>>(C::NAME));
+    let took = metrics::histogram!("halyard_partition_command_seconds", "command" => C::NAME);
+    store.0.cluster.network().on(move |write: Write<C>| {
+        let (hosted, decide, took) =
+            (serving.hosted(write.partition), decide.clone(), took.clone());
+        async move {
+            let (hosted, started) = (hosted?, Instant::now());
+            let _admitted =
+                hosted.unanswered.try_acquire().map_err(|_| Declined::Failed(overloaded()))?;
+            let Write { request, command, .. } = write;
+            let (caller, reply) = oneshot::channel();
+            let task = Task {
+                owner: command.owner().into(),
+                request,
+                decide: Box::new(move |txn| Ok(encode(&decide(txn, command.clone())?))),
+                caller,
+            };
+            // A task that no leader takes, or finishes, is dropped with its sender.
+            drop(hosted.inbox.read().as_ref().map(move |inbox| inbox.send(task)));
+            let encoded = reply.await.map_err(|_| hosted.elsewhere())?.map_err(Declined::Failed)?;
+            took.record(started.elapsed());
+            Ok(decode(&encoded))
+        }
+    });
+}
+
+pub(crate) fn serve_query<Q: Query>(store: &Store) {
+    let (serving, answer) = (store.clone(), store.0.builder.handler::<Answer<Q>>(Q::NAME));
+    let took = metrics::histogram!("halyard_partition_query_seconds", "query" => Q::NAME);
+    store.0.cluster.network().on(move |Read { partition, horizon, query }: Read<Q>| {
+        let (store, answer, took) = (serving.clone(), answer.clone(), took.clone());
+        async move {
+            let (hosted, started) = (store.hosted(partition)?, Instant::now());
+            let upto = horizon.ordered.commit;
+            hosted.reach(upto).await?;
+            let read = move || answer(&View { rows: hosted.rows(upto), horizon }, query);
+            let reply = store.0.threads.read(read).await;
+            took.record(started.elapsed());
+            reply.map_err(Declined::Failed)
+        }
+    });
+}

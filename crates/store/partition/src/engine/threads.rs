@@ -1,0 +1,65 @@
+//! Bounded room for work that must stay off the async threads.
+
+use std::{num::NonZero, sync::Arc};
+
+use halyard_model::{Error, Result};
+use tokio::sync::{Semaphore, oneshot};
+
+use super::serve::overloaded;
+
+const READS_WAITING_MAX: usize = 16_384;
+/// Several even on one core, so that a long piece of work does not hold up a short one.
+const THREADS_MIN: usize = 6;
+
+pub struct Threads {
+    reads_admitted: Semaphore,
+    reading: Semaphore,
+    deciding: Arc<Semaphore>,
+}
+
+impl Default for Threads {
+    fn default() -> Self {
+        let threads = std::thread::available_parallelism().map_or(1, NonZero::get).max(THREADS_MIN);
+        Self {
+            reads_admitted: Semaphore::new(READS_WAITING_MAX),
+            reading: Semaphore::new(threads),
+            deciding: Arc::new(Semaphore::new(threads)),
+        }
+    }
+}
+
+impl Threads {
+    pub async fn read<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let _admitted = self.reads_admitted.try_acquire().map_err(|_| overloaded())?;
+        let _running = self.reading.acquire().await.map_err(Error::unavailable)?;
+        tokio::task::spawn_blocking(work).await.map_err(Error::unavailable)?
+    }
+
+    /// Runs `work` on a thread of its own, because a lowered priority cannot be raised again.
+    pub fn at_low_priority<T: Send + 'static, W: FnOnce() -> T + Send + 'static>(
+        &self,
+        work: W,
+    ) -> impl Future<Output = T> + use<T, W> {
+        let deciding = self.deciding.clone();
+        async move {
+            let running = deciding.acquire_owned().await;
+            let (done, result) = oneshot::channel();
+            std::thread::spawn(move || {
+                lower_priority();
+                drop(done.send(work()));
+                drop(running);
+            });
+            result.await.expect("a slow command does not panic")
+        }
+    }
+}
+
+/// Only Linux gives each thread a niceness of its own. This one leaves the thread a quarter of a
+/// core that it shares with a busy one.
+fn lower_priority() {
+    #[cfg(target_os = "linux")]
+    rustix::process::nice(5).expect("a thread may always lower its priority");
+}
