@@ -1,1 +1,79 @@
 //! The one ordered log, and the cluster's map.
+//!
+//! One Raft group gives each thin record its position. Its state is small: the [`Frontier`] on
+//! disk and a recent tail in memory. Only its leader serves, and that leader also keeps the map.
+//!
+//! [`Frontier`]: halyard_model::Frontier
+
+mod leader;
+mod machine;
+mod map;
+mod serve;
+
+use std::{collections::BTreeMap, io, sync::Arc};
+
+use halyard_cluster::Tail;
+use halyard_model::{ClusterMap, Epoch, Frontier, Node, Role};
+use halyard_replica::{Group, GroupId, Host, Member, Members};
+use halyard_wire::Network;
+use tokio::sync::watch;
+
+use crate::{leader::Leader, machine::LogMachine, map::Keeper};
+
+/// What a new cluster starts from. Once the log has a map of its own, that map counts instead.
+#[derive(Clone, Debug)]
+pub struct Bootstrap {
+    /// At least the first log and store nodes, and the same on every node. Others add themselves.
+    pub nodes: BTreeMap<String, Node>,
+    pub partitions: u16,
+}
+
+/// This node's replica of the log.
+#[derive(Clone)]
+pub struct Log {
+    group: Group<LogMachine>,
+}
+
+impl Log {
+    /// Whether this replica has recovered and caught up.
+    pub fn is_ready(&self) -> bool {
+        self.group.is_ready()
+    }
+}
+
+/// Opens this node's replica of the log and serves it on `network`. It does not wait for a quorum.
+pub async fn start(host: &Host, network: &Network, bootstrap: Bootstrap) -> io::Result<Log> {
+    let first_map = map::first(bootstrap)
+        .map_err(|problem| io::Error::new(io::ErrorKind::InvalidInput, problem))?;
+    let first_map = Arc::new(first_map);
+
+    let tail = Tail::new(Arc::new(Frontier::new(Epoch::default(), Arc::default())));
+    let (machine, maps) = LogMachine::new(tail.clone());
+    let group = host.open(GroupId::LOG, machine, members(&first_map)).await?;
+    network.spawn(follow_membership(group.clone(), maps));
+
+    let leader = Arc::new(Leader::start(network, group.clone(), tail));
+    let keeper = Arc::new(Keeper::new(leader.clone(), first_map));
+    serve::register(network, &leader, &keeper);
+    network.spawn(leader.keep_beating());
+    network.spawn(keeper.run());
+    Ok(Log { group })
+}
+
+async fn follow_membership(group: Group<LogMachine>, mut maps: watch::Receiver<Arc<ClusterMap>>) {
+    while maps.changed().await.is_ok() {
+        let map = maps.borrow_and_update().clone();
+        group.set_members(members(&map));
+    }
+}
+
+fn members(map: &ClusterMap) -> Members {
+    let member =
+        |name: &String| Member { name: name.clone(), address: map.nodes[name].address.clone() };
+    let others = (map.nodes.iter())
+        .filter(|(name, node)| node.roles.contains(&Role::Log) && !map.log.replicas.contains(name));
+    Members {
+        wanted: map.log.replicas.iter().map(member).collect(),
+        others: others.map(|(name, _)| member(name)).collect(),
+    }
+}

@@ -101,7 +101,7 @@ mod tests {
     fn a_read_prefers_its_own_node_and_leaves_the_dead_for_last() {
         let mut map = map_of(Role::Store, 3);
         map.nodes.get_mut("node-000").unwrap().live = false;
-        let placement = Placement::founded_by(map.nodes.keys().cloned().collect());
+        let placement = Placement::on(map.nodes.keys().cloned().collect());
         let order = read_candidates(&map, &placement, "node-002");
         assert_eq!(order, ["node-002", "node-001", "node-000"]);
     }

@@ -39,11 +39,17 @@ impl Frontier {
         Self { epoch, position: Position(0), partitions, map }
     }
 
-    /// Whether `record` may come next: the log takes only a partition's next commit.
+    /// Whether `record` may come next: the log takes only a partition's next commit, and only a
+    /// map that was made from the present one.
     pub fn accepts(&self, record: &Record) -> bool {
-        let Record::Commit(record) = record else { return true };
-        let ordered = self.partitions.get(usize::from(record.partition.0));
-        ordered.is_some_and(|ordered| ordered.commit.next() == record.commit)
+        match record {
+            Record::Commit(record) => {
+                let ordered = self.partitions.get(usize::from(record.partition.0));
+                ordered.is_some_and(|ordered| ordered.commit.next() == record.commit)
+            }
+            Record::Map(map) => map.version == self.map.version + 1,
+            Record::Typing(_) => true,
+        }
     }
 
     /// Moves past `record`, which takes the next position.

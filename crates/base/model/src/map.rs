@@ -47,8 +47,6 @@ pub struct Placement {
     pub leaving: Vec<String>,
     /// `replicas` changed, and the group has not yet reported them as its voters.
     pub moving: bool,
-    /// The group's first members. Any other node waits to be added to it.
-    pub founders: Vec<String>,
 }
 
 impl Node {
@@ -64,11 +62,11 @@ impl Node {
 }
 
 impl Placement {
-    pub fn founded_by(replicas: Vec<String>) -> Self {
-        Self { founders: replicas.clone(), replicas, ..Self::default() }
+    pub fn on(replicas: Vec<String>) -> Self {
+        Self { replicas, ..Self::default() }
     }
 
-    /// Every node that should have a copy now. Any other node may delete its own.
+    /// Every node that may have a copy now.
     pub fn holders(&self) -> impl Iterator<Item = &String> {
         self.replicas.iter().chain(&self.leaving)
     }

@@ -1,0 +1,158 @@
+//! Keeps the map, on whichever node leads the log.
+//!
+//! What it has heard is soft state. Each change is a record in the log, taken only if it follows
+//! from the present map, so a deposed keeper's changes are refused.
+
+use std::{sync::Arc, time::Duration};
+
+use halyard_cluster::{
+    admin::{Request, Status},
+    calls::Heartbeat,
+};
+use halyard_model::{ClusterMap, Epoch, Error, Frontier, Record, Role};
+use halyard_protocol::Declined;
+use halyard_replica::Leadership;
+use itertools::Itertools;
+use parking_lot::Mutex;
+use tokio::time::timeout;
+
+use super::{
+    liveness::{Led, Liveness},
+    operator,
+    placement::{self, Facts},
+};
+use crate::{leader::Leader, machine::Entry};
+
+const TICK: Duration = Duration::from_millis(250);
+
+pub struct Keeper {
+    leader: Arc<Leader>,
+    first_map: Arc<ClusterMap>,
+    liveness: Mutex<Liveness>,
+}
+
+impl Keeper {
+    pub fn new(leader: Arc<Leader>, first_map: Arc<ClusterMap>) -> Self {
+        Self { leader, first_map, liveness: Mutex::default() }
+    }
+
+    pub fn hear(&self, heartbeat: Heartbeat) -> Result<Option<Arc<ClusterMap>>, Declined> {
+        self.leader.leadership()?;
+        let map = self.map();
+        let mut liveness = self.liveness.lock();
+        heartbeat.reports.into_iter().for_each(|report| liveness.hear(&map, report));
+        Ok((map.version > heartbeat.map_version).then_some(map))
+    }
+
+    pub async fn obey(&self, request: Request) -> Result<Status, Declined> {
+        let before = self.leader.fence().await?.map.clone();
+        let mut map = (*before).clone();
+        operator::apply(&mut map, &request).map_err(Declined::Failed)?;
+        self.change(&before, map).await?;
+
+        let frontier = self.leader.tail.frontier();
+        let liveness = self.liveness.lock();
+        let leader_of = |id| liveness.led(id).map(|led| led.leader.clone());
+        let partition_leaders = frontier.map.partition_ids().map(leader_of).collect();
+        let log_leader = self.log_as_led().map(|led| led.leader).unwrap_or_default();
+        Ok(Status { frontier, log_leader, partition_leaders })
+    }
+
+    pub async fn run(self: Arc<Self>) {
+        let mut changes = self.leader.group.leadership();
+        loop {
+            let leadership = *changes.borrow_and_update();
+            if let Some(leadership) = leadership
+                && let Err(declined) = self.tend(leadership).await
+            {
+                tracing::debug!(?declined, "the map was not changed");
+            }
+            match timeout(TICK, changes.changed()).await {
+                Ok(Ok(())) => *self.liveness.lock() = Liveness::default(),
+                Ok(Err(_closed)) => return,
+                Err(_elapsed) => self.liveness.lock().tick(TICK),
+            }
+        }
+    }
+
+    async fn tend(&self, leadership: Leadership) -> Result<(), Declined> {
+        if !self.leader.is_founded() {
+            let frontier = Frontier::new(Epoch(rand::random()), self.first_map.clone());
+            return self.leader.propose(leadership, Entry::Found(frontier)).await.map(drop);
+        }
+        let before = self.map();
+        let map = self.plan(&before);
+        publish_metrics(&map);
+        self.change(&before, map).await
+    }
+
+    fn plan(&self, before: &ClusterMap) -> ClusterMap {
+        let mut map = before.clone();
+        let mut liveness = self.liveness.lock();
+        liveness.update_nodes(&mut map);
+        let (nodes, is_lost) = (&map.nodes, &|name: &str| liveness.is_lost(name));
+
+        let led = &before.partition_ids().map(|id| liveness.led(id)).collect_vec();
+        placement::improve(Facts { role: Role::Store, nodes, is_lost, led }, &mut map.partitions);
+
+        let log = self.log_as_led();
+        let facts = Facts { role: Role::Log, nodes, is_lost, led: &[log.as_ref()] };
+        placement::improve(facts, std::slice::from_mut(&mut map.log));
+        map
+    }
+
+    async fn change(&self, before: &ClusterMap, mut map: ClusterMap) -> Result<(), Declined> {
+        if map == *before {
+            return Ok(());
+        }
+        map.version += 1;
+        let map = Arc::new(map);
+        let entry = Entry::Append(vec![Record::Map(map.clone())]);
+        self.leader.propose(self.leader.leadership()?, entry).await?;
+        if self.map() != map {
+            return Err(Declined::Failed(Error::unavailable("the map changed meanwhile")));
+        }
+        log_changes(before, &map);
+        Ok(())
+    }
+
+    fn map(&self) -> Arc<ClusterMap> {
+        self.leader.tail.frontier().map.clone()
+    }
+
+    fn log_as_led(&self) -> Option<Led> {
+        let group = &self.leader.group;
+        Some(Led { leader: group.leader()?.name, voters: group.status().voters })
+    }
+}
+
+fn log_changes(before: &ClusterMap, after: &ClusterMap) {
+    for (name, node) in &after.nodes {
+        match before.nodes.get(name) {
+            None => tracing::info!(node = name, address = node.address, "a node joined"),
+            Some(was) if was.live && !node.live => tracing::warn!(node = name, "a node is down"),
+            Some(was) if !was.live && node.live => tracing::info!(node = name, "a node is back"),
+            Some(_) => {}
+        }
+    }
+    let partitions = after.partition_ids().map(|id| format!("partition {id}"));
+    let names = partitions.chain(["the log".to_owned()]);
+    let before = before.partitions.iter().chain([&before.log]);
+    for (group, was, now) in
+        itertools::izip!(names, before, after.partitions.iter().chain([&after.log]))
+    {
+        if now.moving && was != now {
+            tracing::info!(group, to = ?now.replicas, from = ?now.leaving, "moving a replica");
+        } else if was.moving && !now.moving {
+            tracing::info!(group, on = ?now.replicas, "a move finished");
+        }
+    }
+}
+
+fn publish_metrics(map: &ClusterMap) {
+    let live = map.nodes.values().filter(|node| node.live).count();
+    metrics::gauge!("halyard_map_nodes", "state" => "live").set(live as f64);
+    metrics::gauge!("halyard_map_nodes", "state" => "down").set((map.nodes.len() - live) as f64);
+    let moving = map.partitions.iter().filter(|placement| placement.moving).count();
+    metrics::gauge!("halyard_map_moving_partitions").set(moving as f64);
+}

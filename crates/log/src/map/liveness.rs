@@ -1,0 +1,123 @@
+//! What the keeper has heard from each node, and what that makes of the map's list of nodes.
+//!
+//! Time is counted in the keeper's own ticks, so a jump of the clock or a pause of its process
+//! declares nobody dead. A new leader starts every node's silence from zero.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use halyard_cluster::calls::Report;
+use halyard_model::{ClusterMap, Node, PartitionId};
+
+/// Six missed heartbeats. Callers fail over long before this; it only saves them the detour.
+const DEAD_AFTER: Duration = Duration::from_secs(3);
+/// Long enough for a process to restart, since a rebuild copies all of the node's data.
+const LOST_AFTER: Duration = Duration::from_secs(15);
+
+#[derive(Default)]
+pub struct Liveness {
+    now: Duration,
+    heard: BTreeMap<String, (Node, Duration)>,
+    led: BTreeMap<PartitionId, (Led, Duration)>,
+}
+
+/// A Raft group as its leader described it.
+#[derive(Clone, Debug)]
+pub struct Led {
+    pub leader: String,
+    pub voters: Vec<String>,
+}
+
+impl Liveness {
+    pub fn tick(&mut self, elapsed: Duration) {
+        self.now += elapsed;
+    }
+
+    pub fn hear(&mut self, map: &ClusterMap, Report { name, node, leading }: Report) {
+        // A name passes to another address only once its holder is dead.
+        if map.nodes.get(&name).is_some_and(|held| held.live && held.address != node.address) {
+            return;
+        }
+        for (partition, voters) in leading {
+            self.led.insert(partition, (Led { leader: name.clone(), voters }, self.now));
+        }
+        self.heard.insert(name, (node, self.now));
+    }
+
+    pub fn update_nodes(&mut self, map: &mut ClusterMap) {
+        for (name, (node, _)) in &self.heard {
+            if self.silence(name) < DEAD_AFTER {
+                let draining = map.nodes.get(name).is_some_and(|listed| listed.draining);
+                map.nodes.insert(name.clone(), Node { live: true, draining, ..node.clone() });
+            }
+        }
+        for (name, node) in &mut map.nodes {
+            node.live &= self.silence(name) < DEAD_AFTER;
+        }
+        self.heard.retain(|name, _| map.nodes.contains_key(name));
+    }
+
+    pub fn is_lost(&self, name: &str) -> bool {
+        self.silence(name) >= LOST_AFTER
+    }
+
+    /// `None` if no node has lately claimed to lead the partition.
+    pub fn led(&self, partition: PartitionId) -> Option<&Led> {
+        let (led, at) = self.led.get(&partition)?;
+        (self.now - *at < DEAD_AFTER).then_some(led)
+    }
+
+    fn silence(&self, name: &str) -> Duration {
+        self.now - self.heard.get(name).map_or(Duration::ZERO, |(_, at)| *at)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use halyard_model::Role;
+
+    use super::*;
+
+    fn report(name: &str, address: &str) -> Report {
+        let node = Node::new(address, [Role::Store]);
+        Report { name: name.into(), node, leading: BTreeMap::new() }
+    }
+
+    fn after_hearing(address: &str) -> (Liveness, ClusterMap) {
+        let (mut liveness, mut map) = (Liveness::default(), ClusterMap::default());
+        liveness.hear(&map, report("a", address));
+        liveness.update_nodes(&mut map);
+        (liveness, map)
+    }
+
+    #[test]
+    fn a_silent_node_is_first_dead_and_then_lost() {
+        let (mut liveness, mut map) = after_hearing("here");
+        assert!(map.nodes["a"].live);
+        liveness.tick(DEAD_AFTER);
+        liveness.update_nodes(&mut map);
+        assert!(!map.nodes["a"].live && !liveness.is_lost("a"));
+        liveness.tick(LOST_AFTER);
+        assert!(liveness.is_lost("a"));
+    }
+
+    #[test]
+    fn a_new_leader_neither_kills_nor_revives_nodes_that_it_has_not_heard() {
+        let (_, mut map) = after_hearing("here");
+        map.nodes.insert("b".into(), Node { live: false, ..Node::new("there", [Role::Store]) });
+        let before = map.clone();
+        Liveness::default().update_nodes(&mut map);
+        assert_eq!(map, before);
+    }
+
+    #[test]
+    fn a_name_moves_to_a_new_address_only_after_its_holder_died() {
+        let (mut liveness, mut map) = after_hearing("here");
+        for expected in ["here", "there"] {
+            liveness.hear(&map, report("a", "there"));
+            liveness.update_nodes(&mut map);
+            assert_eq!(map.nodes["a"].address, expected);
+            liveness.tick(DEAD_AFTER);
+            liveness.update_nodes(&mut map);
+        }
+    }
+}

@@ -1,0 +1,202 @@
+//! Decides where each Raft group should be. No IO happens here.
+//!
+//! In order of urgency: replace replicas on lost or draining nodes, bring groups up to three, even
+//! out replicas, and even out leaders. A group changes by one replica at a time, only while it has
+//! a leader, and few groups move at once, since each move copies a partition.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use halyard_model::{ClusterMap, Node, Placement, Role, affinity};
+use itertools::Itertools;
+
+use super::liveness::Led;
+use crate::Bootstrap;
+
+const COPIES: usize = 3;
+
+/// What is known about one kind of group, beyond the map.
+pub struct Facts<'a> {
+    pub role: Role,
+    pub nodes: &'a BTreeMap<String, Node>,
+    pub is_lost: &'a dyn Fn(&str) -> bool,
+    /// One for each group; `None` if it has no leader.
+    pub led: &'a [Option<&'a Led>],
+}
+
+/// The map of a new cluster.
+pub fn first(Bootstrap { nodes, partitions }: Bootstrap) -> Result<ClusterMap, &'static str> {
+    let serving = |role| nodes.iter().filter(move |(_, node)| node.serves(role));
+    let log = Placement::on(serving(Role::Log).map(|(name, _)| name.clone()).collect());
+    if log.replicas.is_empty() || serving(Role::Store).next().is_none() {
+        return Err("a cluster's first nodes must include a log node and a store node");
+    } else if partitions == 0 {
+        return Err("a cluster needs at least one partition");
+    }
+
+    let mut partitions = vec![Placement::default(); partitions.into()];
+    let facts = Facts { role: Role::Store, nodes: &nodes, is_lost: &|_| false, led: &[] };
+    let mut planner = Planner::new(facts, &mut partitions);
+    for group in 0..planner.groups.len() {
+        while planner.groups[group].replicas.len() < COPIES
+            && let Some(node) = planner.emptiest_outside(group)
+        {
+            *planner.load_of(node) += 1;
+            planner.groups[group].replicas.push(node.to_owned());
+        }
+    }
+    while planner.shift_a_leader() {}
+    Ok(ClusterMap { version: 1, nodes, partitions, log })
+}
+
+/// Takes the next few steps towards a whole and even placement.
+pub fn improve(facts: Facts, groups: &mut [Placement]) {
+    for (placement, led) in groups.iter_mut().zip(facts.led) {
+        let wanted = BTreeSet::from_iter(&placement.replicas);
+        if led.is_some_and(|led| BTreeSet::from_iter(&led.voters) == wanted) {
+            placement.moving = false;
+            placement.leaving.clear();
+        }
+    }
+    let mut planner = Planner::new(facts, groups);
+    planner.repair();
+    while planner.moves < planner.move_limit() / 2 && planner.shift_a_replica() {}
+    planner.replace_absent_leaders();
+    planner.shift_a_leader();
+}
+
+struct Planner<'a> {
+    facts: Facts<'a>,
+    groups: &'a mut [Placement],
+    /// How many replicas each serving node has.
+    load: BTreeMap<&'a str, usize>,
+    /// Moves under way. One that is stuck without a leader does not hold up the others.
+    moves: usize,
+}
+
+impl<'a> Planner<'a> {
+    fn new(facts: Facts<'a>, groups: &'a mut [Placement]) -> Self {
+        let held = groups.iter().flat_map(|placement| &placement.replicas).counts();
+        let load = (facts.nodes.iter())
+            .filter(|(_, node)| node.serves(facts.role))
+            .map(|(name, _)| (name.as_str(), held.get(name).copied().unwrap_or(0)))
+            .collect();
+        let moves = groups
+            .iter()
+            .zip(facts.led)
+            .filter(|(group, led)| group.moving && led.is_some())
+            .count();
+        Self { facts, groups, load, moves }
+    }
+
+    fn move_limit(&self) -> usize {
+        (self.load.len() / 2).max(4)
+    }
+
+    fn load_of(&mut self, node: &str) -> &mut usize {
+        self.load.get_mut(node).expect("only serving nodes are given replicas")
+    }
+
+    fn is_serving(&self, node: &str) -> bool {
+        self.load.contains_key(node)
+    }
+
+    fn emptiest_outside(&self, group: usize) -> Option<&'a str> {
+        let holds = |node: &str| self.groups[group].replicas.iter().any(|held| held == node);
+        // Ties differ by group, so that a lost node's replicas are rebuilt from many others.
+        let salt = group.to_string();
+        let outside = self.load.iter().filter(|(node, _)| !holds(node));
+        outside.min_by_key(|(node, load)| (**load, affinity(node, &salt))).map(|(node, _)| *node)
+    }
+
+    fn repair(&mut self) {
+        for group in (0..self.groups.len()).filter(|&group| self.facts.led[group].is_some()) {
+            let Some(target) = self.emptiest_outside(group) else { continue };
+            let Placement { replicas, moving, .. } = &self.groups[group];
+            let lost = replicas.iter().position(|name| (self.facts.is_lost)(name));
+            let unwanted = replicas.iter().position(|name| {
+                let node = &self.facts.nodes[name];
+                node.draining || !node.roles.contains(&self.facts.role)
+            });
+            if *moving {
+                // A move may be waiting for the very node that was lost.
+                if lost.is_some() {
+                    self.move_replica(group, lost, target);
+                }
+            } else if self.moves < self.move_limit()
+                && (lost.or(unwanted).is_some() || replicas.len() < COPIES)
+            {
+                self.move_replica(group, lost.or(unwanted), target);
+            }
+        }
+    }
+
+    /// Puts `target` in place of the replica at `slot`, or beside the others.
+    fn move_replica(&mut self, group: usize, slot: Option<usize>, target: &str) {
+        *self.load_of(target) += 1;
+        let placement = &mut self.groups[group];
+        if let Some(replaced) = slot.map(|slot| placement.replicas.remove(slot)) {
+            if let Some(load) = self.load.get_mut(replaced.as_str()) {
+                *load -= 1;
+            }
+            placement.leaving.push(replaced);
+        }
+        placement.leaving.retain(|leaving| leaving != target);
+        placement.replicas.push(target.to_owned());
+        self.moves += usize::from(!placement.moving);
+        placement.moving = true;
+    }
+
+    fn is_steady(&self, group: usize) -> bool {
+        let placement = &self.groups[group];
+        !placement.moving
+            && self.facts.led[group].is_some()
+            && placement.replicas.iter().all(|name| self.is_serving(name))
+    }
+
+    fn shift_a_replica(&mut self) -> bool {
+        let shifts =
+            (0..self.groups.len()).filter(|&group| self.is_steady(group)).filter_map(|group| {
+                let target = self.emptiest_outside(group)?;
+                let loads = self.groups[group].replicas.iter().map(|name| self.load[name.as_str()]);
+                // Of equals this takes the last, which spares the leader.
+                let (slot, fullest) = loads.enumerate().max_by_key(|(_, load)| *load)?;
+                let gap = fullest.checked_sub(self.load[target]).filter(|gap| *gap > 1)?;
+                Some((gap, slot, group, target))
+            });
+        let Some((_, slot, group, target)) = shifts.max() else { return false };
+        self.move_replica(group, Some(slot), target);
+        true
+    }
+
+    /// Prefers the node that took over, so that a failover is not followed by a second one.
+    fn replace_absent_leaders(&mut self) {
+        for group in 0..self.groups.len() {
+            let replicas = &self.groups[group].replicas;
+            let Some(led) = self.facts.led[group].filter(|_| !self.is_serving(&replicas[0])) else {
+                continue;
+            };
+            let serving = replicas.iter().positions(|name| self.is_serving(name));
+            if let Some(slot) = serving.min_by_key(|&slot| replicas[slot] != led.leader) {
+                self.groups[group].replicas.swap(0, slot);
+            }
+        }
+    }
+
+    fn shift_a_leader(&mut self) -> bool {
+        let leads = self.groups.iter().map(|placement| &placement.replicas[0]).counts();
+        let leads = |name: &String| leads.get(name).copied().unwrap_or(0);
+        let settled = self.groups.iter().enumerate().filter(|(_, placement)| !placement.moving);
+        let shifts = settled.filter_map(|(group, Placement { replicas, .. })| {
+            let serving = replicas.iter().positions(|name| self.is_serving(name));
+            let slot = serving.min_by_key(|&slot| leads(&replicas[slot]))?;
+            let gap = leads(&replicas[0]).checked_sub(leads(&replicas[slot]))?;
+            (gap > 1).then_some((gap, group, slot))
+        });
+        let Some((_, group, slot)) = shifts.max() else { return false };
+        self.groups[group].replicas.swap(0, slot);
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,177 @@
+use proptest::prelude::*;
+
+use super::*;
+
+/// A map whose groups do at once whatever they are told.
+struct World {
+    map: ClusterMap,
+    lost: BTreeSet<String>,
+}
+
+fn store(n: usize) -> String {
+    format!("store-{n}")
+}
+
+impl World {
+    fn new(stores: usize, partitions: u16) -> Self {
+        let stores = (0..stores).map(|n| (store(n), Node::new(store(n), [Role::Store])));
+        let nodes = stores.chain([("log".into(), Node::new("log", [Role::Log]))]).collect();
+        Self { map: first(Bootstrap { nodes, partitions }).unwrap(), lost: BTreeSet::new() }
+    }
+
+    fn add(&mut self, n: usize) {
+        self.map.nodes.insert(store(n), Node::new(store(n), [Role::Store]));
+        self.lost.remove(&store(n));
+    }
+
+    fn node(&mut self, n: usize) -> &mut Node {
+        self.map.nodes.get_mut(&store(n)).unwrap()
+    }
+
+    fn lose(&mut self, n: usize) {
+        self.node(n).live = false;
+        self.lost.insert(store(n));
+    }
+
+    fn as_placed(&self) -> Vec<Option<Led>> {
+        let led = |Placement { replicas, .. }: &Placement| {
+            Some(Led { leader: replicas[0].clone(), voters: replicas.clone() })
+        };
+        self.map.partitions.iter().map(led).collect()
+    }
+
+    fn step(&mut self, led: &[Option<Led>]) {
+        let led = &led.iter().map(Option::as_ref).collect_vec();
+        let is_lost = &|name: &str| self.lost.contains(name);
+        let facts = Facts { role: Role::Store, nodes: &self.map.nodes, is_lost, led };
+        improve(facts, &mut self.map.partitions);
+    }
+
+    /// Steps until nothing changes, and checks that no step takes two replicas from a group.
+    fn settle(&mut self) {
+        for _ in 0..1000 {
+            let before = self.map.partitions.clone();
+            self.step(&self.as_placed());
+            for (before, after) in before.iter().zip(&self.map.partitions) {
+                let taken = before.replicas.iter().filter(|name| !after.replicas.contains(name));
+                assert_eq!(taken.cloned().collect_vec(), after.leaving);
+                assert!(after.leaving.len() <= 1 && after.replicas.iter().all_unique());
+                assert!(after.replicas.len() >= before.replicas.len());
+            }
+            if before == self.map.partitions {
+                return;
+            }
+        }
+        panic!("the placement never settled");
+    }
+
+    fn moving(&self) -> usize {
+        self.map.partitions.iter().filter(|placement| placement.moving).count()
+    }
+
+    fn replicas_on(&self, n: usize) -> usize {
+        self.map.partitions.iter().filter(|group| group.replicas.contains(&store(n))).count()
+    }
+
+    fn leaders_on(&self, n: usize) -> usize {
+        self.map.partitions.iter().filter(|group| group.replicas[0] == store(n)).count()
+    }
+}
+
+#[test]
+fn a_new_cluster_is_even_and_needs_no_move() {
+    let mut world = World::new(4, 16);
+    assert!((0..4).all(|n| world.replicas_on(n) == 12 && world.leaders_on(n) == 4));
+    let before = world.map.clone();
+    world.settle();
+    assert_eq!(world.map, before);
+}
+
+#[test]
+fn a_cluster_without_stores_is_refused() {
+    let nodes = [("log".into(), Node::new("log", [Role::Log]))].into();
+    assert!(first(Bootstrap { nodes, partitions: 16 }).is_err());
+}
+
+#[test]
+fn a_node_that_only_just_died_loses_its_leaders_but_keeps_its_replicas() {
+    let mut world = World::new(4, 16);
+    world.node(0).live = false;
+    world.settle();
+    assert_eq!((world.replicas_on(0), world.leaders_on(0)), (12, 0));
+}
+
+#[test]
+fn a_lost_node_is_rebuilt_a_few_groups_at_a_time() {
+    let mut world = World::new(4, 16);
+    world.lose(0);
+    let unmoved = world.as_placed();
+    world.step(&unmoved);
+    world.step(&unmoved);
+    assert_eq!(world.moving(), 4);
+    world.settle();
+    assert_eq!((0..4).map(|n| world.replicas_on(n)).collect_vec(), [0, 16, 16, 16]);
+}
+
+#[test]
+fn replicas_stay_where_they_are_when_there_is_nowhere_to_go() {
+    let mut world = World::new(3, 16);
+    world.lose(0);
+    world.node(1).draining = true;
+    world.settle();
+    assert!((0..3).all(|n| world.replicas_on(n) == 16));
+}
+
+#[test]
+fn a_group_without_a_leader_is_left_alone() {
+    let mut world = World::new(5, 16);
+    world.lose(0);
+    world.step(&vec![None; 16]);
+    assert_eq!(world.moving(), 0);
+}
+
+#[test]
+fn a_move_whose_target_is_lost_gets_another() {
+    let mut world = World::new(3, 4);
+    let unmoved = world.as_placed();
+    world.add(3);
+    world.step(&unmoved);
+    assert!(world.replicas_on(3) > 0);
+    world.lose(3);
+    world.step(&unmoved);
+    world.step(&unmoved);
+    assert_eq!((world.replicas_on(3), world.moving()), (0, 0));
+}
+
+#[test]
+fn groups_of_one_grow_to_three_as_nodes_are_added() {
+    let mut world = World::new(1, 6);
+    world.add(1);
+    world.add(2);
+    world.settle();
+    assert!((0..3).all(|n| world.replicas_on(n) == 6 && world.leaders_on(n) == 2));
+}
+
+proptest! {
+    #[test]
+    fn any_series_of_additions_losses_and_drains_ends_even(
+        partitions in 1..40_u16,
+        changes in prop::collection::vec((0..3, 3..9_usize), 0..10),
+    ) {
+        let mut world = World::new(9, partitions);
+        for (change, n) in changes {
+            match change {
+                0 => world.add(n),
+                1 => world.lose(n),
+                _ => world.node(n).draining = true,
+            }
+            world.settle();
+        }
+        let (serving, others): (Vec<_>, Vec<_>) =
+            (0..9).partition(|&n| world.map.nodes[&store(n)].serves(Role::Store));
+        prop_assert!(others.iter().all(|&n| world.replicas_on(n) == 0));
+        let loads = serving.iter().map(|&n| world.replicas_on(n));
+        let (least, most) = loads.minmax().into_option().unwrap();
+        prop_assert!(most - least <= 1);
+    }
+}

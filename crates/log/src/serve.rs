@@ -1,0 +1,33 @@
+//! Binds the log's calls to its leader and to the map's keeper.
+
+use std::sync::Arc;
+
+use halyard_cluster::{
+    admin,
+    calls::{Append, Fence, Follow, GetFrontier, Heartbeat, Mark},
+};
+use halyard_wire::{Message, Network};
+
+use crate::{leader::Leader, machine::Entry, map::Keeper};
+
+pub fn register(network: &Network, leader: &Arc<Leader>, keeper: &Arc<Keeper>) {
+    serve(network, leader, async |leader, Append(records)| {
+        leader.propose(leader.leadership()?, Entry::Append(records)).await.map(Arc::new)
+    });
+    serve(network, leader, async |leader, Fence| Ok(Mark::from(&*leader.fence().await?)));
+    serve(network, leader, async |leader, GetFrontier| leader.fence().await);
+    serve(network, leader, async |leader, Follow(mark)| leader.follow(mark).await);
+    serve(network, keeper, async |keeper, heartbeat: Heartbeat| keeper.hear(heartbeat));
+    serve(network, keeper, async |keeper, request: admin::Request| keeper.obey(request).await);
+}
+
+fn serve<S: Send + Sync + 'static, M: Message, Answering>(
+    network: &Network,
+    server: &Arc<S>,
+    answer: impl Fn(Arc<S>, M) -> Answering + Send + Sync + 'static,
+) where
+    Answering: Future<Output = M::Reply> + Send + 'static,
+{
+    let server = server.clone();
+    network.on::<M>(move |message| answer(server.clone(), message));
+}
