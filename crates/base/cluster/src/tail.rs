@@ -128,3 +128,77 @@ fn bytes_of(run: &Run) -> usize {
     };
     size_of_val(&run[..]) + run.iter().map(owned).sum::<usize>()
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::{FutureExt, poll};
+    use halyard_model::{ClusterMap, CommitRecord, Epoch, Hint, PartitionId, Placement};
+
+    use super::*;
+
+    fn empty_tail() -> Tail {
+        let map = ClusterMap { partitions: vec![Placement::default()], ..ClusterMap::default() };
+        Tail::new(Arc::new(Frontier::new(Epoch(1), Arc::new(map))))
+    }
+
+    fn mark(position: u64) -> Mark {
+        Mark { epoch: Epoch(1), position: Position(position) }
+    }
+
+    fn push(tail: &Tail, users: usize) -> Run {
+        let mut frontier = (*tail.frontier()).clone();
+        let recorded = frontier.partitions[0].commit;
+        let record = Record::Commit(CommitRecord {
+            partition: PartitionId(0),
+            commit: recorded.next(),
+            recorded,
+            room: None,
+            users: vec![Hint(0); users],
+            outgoing: false,
+        });
+        frontier.advance(&record);
+        let run = Run::from([record]);
+        tail.extend([run.clone()], Arc::new(frontier));
+        run
+    }
+
+    #[tokio::test]
+    async fn only_a_beat_after_the_call_says_that_nothing_is_new() {
+        let tail = empty_tail();
+        tail.beat();
+        let mut following = tail.follow(mark(0)).boxed();
+        assert!(poll!(&mut following).is_pending());
+        tail.beat();
+        assert_eq!(following.await, Some(Followed::Runs(Vec::new())));
+        assert_eq!(tail.follow(mark(0)).await, None);
+    }
+
+    #[tokio::test]
+    async fn a_reader_ahead_of_its_source_gets_only_what_follows_its_mark() {
+        let tail = empty_tail();
+        let mut following = tail.follow(mark(1)).boxed();
+        push(&tail, 0);
+        assert!(poll!(&mut following).is_pending());
+        let second = push(&tail, 0);
+        assert_eq!(following.await, Some(Followed::Runs(vec![second])));
+    }
+
+    #[tokio::test]
+    async fn a_reader_behind_the_tail_is_told_and_one_within_it_gets_bounded_replies() {
+        let tail = empty_tail();
+        let runs: Vec<_> = (0..40).map(|_| push(&tail, REPLY_BYTES / size_of::<Hint>())).collect();
+        assert_eq!(tail.follow(mark(0)).await, Some(Followed::Trimmed));
+        assert!(tail.after(mark(0)).await.1.is_none());
+        assert!(tail.follow(mark(30)).await == Some(Followed::Runs(vec![runs[30].clone()])));
+    }
+
+    #[tokio::test]
+    async fn a_reader_from_another_epoch_must_start_again() {
+        let tail = empty_tail();
+        push(&tail, 0);
+        let mut following = tail.follow(Mark { epoch: Epoch(2), ..mark(0) }).boxed();
+        assert!(poll!(&mut following).is_pending());
+        tail.beat();
+        assert_eq!(following.await, Some(Followed::Trimmed));
+    }
+}

@@ -1,0 +1,89 @@
+//! Records keep flowing, once each and in order, while nodes die and pause.
+//! With `--nocapture`, each test prints its slowest delivery.
+
+use halyard_model::Error;
+
+use crate::harness::{TestCluster, Traffic, soon};
+
+#[tokio::test]
+async fn the_log_survives_the_death_and_return_of_its_leader() {
+    let mut cluster = TestCluster::with_relays().await;
+    let mut traffic = Traffic::new(&cluster).await;
+    traffic.deliver(20).await;
+    let leader = cluster.log_leader().await;
+    cluster.kill(&leader);
+    println!("leader killed: {:?}", traffic.deliver(20).await);
+
+    cluster.launch(&leader);
+    cluster.node(&leader).await;
+    println!("leader back: {:?}", traffic.deliver(100).await);
+}
+
+#[tokio::test]
+async fn a_paused_leader_is_replaced_and_gives_no_stale_fence_when_it_wakes() {
+    let cluster = TestCluster::with_relays().await;
+    let mut traffic = Traffic::new(&cluster).await;
+    traffic.deliver(20).await;
+    let leader = cluster.log_leader().await;
+    let (on_leader, _) = cluster.node(&leader).await;
+    let (_, feed) = cluster.node("sync-1").await;
+
+    let paused = cluster.pause(&leader);
+    println!("leader paused: {:?}", traffic.deliver(20).await);
+    let delivered = feed.current().position;
+    let (fence, ()) = tokio::join!(on_leader.fence(), async { drop(paused) });
+    assert!(fence.unwrap() >= delivered);
+    println!("leader woke: {:?}", traffic.deliver(100).await);
+}
+
+#[tokio::test]
+async fn readers_and_writers_leave_a_paused_relay() {
+    let cluster = TestCluster::with_relays().await;
+    let mut traffic = Traffic::new(&cluster).await;
+    traffic.deliver(20).await;
+    for relay in ["relay-1", "relay-2"] {
+        let _paused = cluster.pause(relay);
+        println!("{relay} paused: {:?}", traffic.deliver(20).await);
+    }
+}
+
+#[tokio::test]
+async fn with_every_relay_dead_the_log_serves_directly() {
+    let mut cluster = TestCluster::with_relays().await;
+    let mut traffic = Traffic::new(&cluster).await;
+    cluster.kill("relay-1");
+    cluster.kill("relay-2");
+    println!("relays killed: {:?}", traffic.deliver(20).await);
+}
+
+#[tokio::test]
+async fn a_leader_without_a_quorum_stops_beating_so_readers_refuse() {
+    let cluster = TestCluster::with_relays().await;
+    let (_, feed) = cluster.node("sync-1").await;
+    let leader = cluster.log_leader().await;
+    let followers = ["log-1", "log-2", "log-3"].into_iter().filter(|name| *name != leader);
+    let paused: Vec<_> = followers.map(|name| cluster.pause(name)).collect();
+
+    soon(feed.watch_stalled().wait_for(|stalled| *stalled)).await.unwrap();
+    assert!(feed.is_stalled());
+    assert!(matches!(feed.fresh().await, Err(Error::Unavailable(_))));
+
+    drop(paused);
+    soon(feed.watch_stalled().wait_for(|stalled| !stalled)).await.unwrap();
+    Traffic::new(&cluster).await.deliver(5).await;
+}
+
+#[tokio::test]
+async fn the_whole_log_restarts_with_its_epoch_and_positions() {
+    let mut cluster = TestCluster::with_relays().await;
+    Traffic::new(&cluster).await.deliver(20).await;
+    let before = cluster.status_when(|_| true).await.frontier;
+    ["log-1", "log-2", "log-3"].iter().for_each(|name| cluster.kill(name));
+    ["log-1", "log-2", "log-3"].iter().for_each(|name| cluster.launch(name));
+
+    let after = cluster.status_when(|_| true).await.frontier;
+    assert_eq!((after.epoch, &after.partitions), (before.epoch, &before.partitions));
+    let (_, feed) = cluster.node("sync-1").await;
+    soon(feed.watch_stalled().wait_for(|stalled| !stalled)).await.unwrap();
+    Traffic::new(&cluster).await.deliver(20).await;
+}
