@@ -1,1 +1,21 @@
 //! Requests that another homeserver has signed.
+
+use ruma::{OwnedServerName, api::IncomingRequest};
+
+use crate::{ApiResult, Extract, Incoming, Services};
+
+pub struct Signed<R> {
+    pub origin: OwnedServerName,
+    pub body: R,
+}
+
+impl<R: IncomingRequest + Send + 'static> Extract for Signed<R> {
+    type Request = R;
+    /// A full transaction: 50 PDUs and 100 EDUs of 64 KiB each.
+    const BODY_LIMIT: usize = 10 << 20;
+
+    async fn extract(services: &Services, incoming: Incoming) -> ApiResult<Self> {
+        let origin = services.peers.verify_request(&incoming.request).await?;
+        Ok(Self { origin, body: incoming.decode()? })
+    }
+}

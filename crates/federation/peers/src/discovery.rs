@@ -10,12 +10,12 @@ use serde::Deserialize;
 use tokio::{sync::Mutex, time::Instant};
 
 use crate::{
+    SERVERS_REMEMBERED,
     address::{Guard, permits},
-    back_off,
+    back_off, entry,
     transport::read_body,
 };
 
-const SERVERS_REMEMBERED: usize = 20_000;
 const TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_BYTES: usize = 50 << 10;
 const SHORTEST_LIFE: Duration = Duration::from_secs(30);
@@ -45,7 +45,7 @@ impl Discovery {
         if server.is_ip_literal() || server.port().is_some() {
             return server.to_owned();
         }
-        let answer = crate::keyring::entry(&self.answers, server);
+        let answer = entry(&self.answers, server);
         let mut answer = answer.lock().await;
         if answer.expires.is_none_or(|expires| expires <= Instant::now()) {
             let life = if let Some((delegate, life)) = self.ask(server).await {

@@ -10,10 +10,10 @@ use std::{
 
 use futures::{StreamExt, future::join_all, stream};
 use halyard_identity::named;
-use halyard_model::{Error, Json, Result, SignedEvent};
+use halyard_model::{Error, Json, MEMBER, Membership, Result, SignedEvent};
 use halyard_protocol::outgoing::ServerKey;
 use ruma::{
-    CanonicalJsonObject, OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId, RoomId,
+    CanonicalJsonObject, OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, UserId,
     canonical_json::redact_in_place,
     room_version_rules::RoomVersionRules,
     serde::Base64,
@@ -38,6 +38,23 @@ pub struct Pdu {
     pub state_key: Option<String>,
     pub prev_events: Vec<OwnedEventId>,
     pub auth_events: Vec<OwnedEventId>,
+}
+
+impl Pdu {
+    /// Whose membership it sets, and to what, if it is a member event.
+    pub fn membership(&self) -> Option<(&UserId, Membership)> {
+        #[derive(Deserialize)]
+        struct Event {
+            content: Content,
+        }
+        #[derive(Deserialize)]
+        struct Content {
+            membership: Membership,
+        }
+
+        let target = self.state_key.as_deref().filter(|_| self.kind == MEMBER)?.try_into().ok()?;
+        Some((target, self.signed.pdu.parse::<Event>().ok()?.content.membership))
+    }
 }
 
 #[derive(Debug, Default)]

@@ -2,22 +2,22 @@
 //!
 //! One fetch at a time goes to a server, and a failing one is asked less and less often.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use futures::future::BoxFuture;
+use halyard_cluster::Cluster;
 use halyard_model::{Error, Result};
-use halyard_protocol::outgoing::ServerKey;
+use halyard_protocol::outgoing::{ReadServerKeys, SaveServerKeys, ServerKey};
 use quick_cache::sync::Cache;
 use ruma::{OwnedServerName, ServerName, api::federation::discovery::get_server_keys};
 use tokio::time::Instant;
 
 use crate::{
-    Limits, Peers, back_off,
+    Limits, Peers, SERVERS_REMEMBERED, back_off, entry,
     keys::{self, Need, all_met},
     now_ms,
 };
 
-const SERVERS_REMEMBERED: usize = 20_000;
 const FETCH: Limits = Limits { time: Duration::from_secs(10), response_bytes: 64 << 10 };
 /// A server that answered is not asked again sooner than this, whatever keys others cite.
 const REFETCH_AFTER: Duration = Duration::from_secs(1);
@@ -29,6 +29,19 @@ const PATIENCE: Duration = Duration::from_secs(120);
 pub trait KeyArchive: Send + Sync + 'static {
     fn load(&self, server: OwnedServerName) -> BoxFuture<'_, Result<Vec<ServerKey>>>;
     fn save(&self, server: OwnedServerName, keys: Vec<ServerKey>) -> BoxFuture<'_, Result<()>>;
+}
+
+impl KeyArchive for Cluster {
+    fn load(&self, server: OwnedServerName) -> BoxFuture<'_, Result<Vec<ServerKey>>> {
+        Box::pin(async {
+            let frontier = self.frontier().await?;
+            self.read(&frontier, ReadServerKeys { server }).await
+        })
+    }
+
+    fn save(&self, server: OwnedServerName, keys: Vec<ServerKey>) -> BoxFuture<'_, Result<()>> {
+        Box::pin(self.write(SaveServerKeys { server, keys }))
+    }
 }
 
 pub struct Keyring {
@@ -52,12 +65,6 @@ impl Keyring {
     pub fn new(archive: impl KeyArchive) -> Self {
         Self { archive: Box::new(archive), servers: Cache::new(SERVERS_REMEMBERED) }
     }
-}
-
-/// The state that a cache keeps for a server, made on first use.
-pub fn entry<T: Default>(cache: &Cache<OwnedServerName, Arc<T>>, server: &ServerName) -> Arc<T> {
-    let Ok(entry) = cache.get_or_insert_with(server, || Ok::<_, Infallible>(Arc::default()));
-    entry
 }
 
 impl Peers {

@@ -12,18 +12,22 @@ mod keys;
 mod requests;
 mod transport;
 
-use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, path::PathBuf, sync::Arc, time::Duration};
 
 pub use events::{Checked, Pdu};
 use halyard_identity::Identity;
 #[cfg(doc)]
 use halyard_model::Error;
 pub use keyring::KeyArchive;
-use ruma::{MilliSecondsSinceUnixEpoch, OwnedServerName};
-use tokio::sync::{Semaphore, broadcast};
+use quick_cache::sync::Cache;
+use ruma::{MilliSecondsSinceUnixEpoch, OwnedServerName, ServerName};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast};
 pub use transport::{Limits, bad_answer};
 
 use crate::{keyring::Keyring, transport::Transport};
+
+const SERVERS_REMEMBERED: usize = 20_000;
+const FETCHES_AT_ONCE_A_SERVER: usize = 8;
 
 #[derive(Clone, Debug, Default)]
 pub struct PeerSettings {
@@ -55,6 +59,15 @@ struct Shared {
     /// One permit a core for checking signatures in bulk.
     cores: Arc<Semaphore>,
     heard: broadcast::Sender<OwnedServerName>,
+    fetches: Cache<OwnedServerName, Arc<Fetches>>,
+}
+
+struct Fetches(Arc<Semaphore>);
+
+impl Default for Fetches {
+    fn default() -> Self {
+        Self(Arc::new(Semaphore::new(FETCHES_AT_ONCE_A_SERVER)))
+    }
 }
 
 impl Peers {
@@ -73,6 +86,7 @@ impl Peers {
                 std::thread::available_parallelism().map_or(1, usize::from),
             )),
             heard: broadcast::Sender::new(1024),
+            fetches: Cache::new(SERVERS_REMEMBERED),
         })))
     }
 
@@ -84,6 +98,17 @@ impl Peers {
     pub fn heard(&self) -> broadcast::Receiver<OwnedServerName> {
         self.0.heard.subscribe()
     }
+
+    /// Waits for one of the few turns that each server has at making us fetch history from it.
+    pub async fn fetch_turn(&self, server: &ServerName) -> OwnedSemaphorePermit {
+        entry(&self.0.fetches, server).0.clone().acquire_owned().await.expect("never closed")
+    }
+}
+
+/// The state that a cache keeps for a server, made on first use.
+fn entry<T: Default>(cache: &Cache<OwnedServerName, Arc<T>>, server: &ServerName) -> Arc<T> {
+    let Ok(entry) = cache.get_or_insert_with(server, || Ok::<_, Infallible>(Arc::default()));
+    entry
 }
 
 pub fn now_ms() -> u64 {

@@ -20,11 +20,12 @@ use crate::{Limits, Peers, bad_answer, keys::Need, now_ms};
 /// A peer may need a while to fetch the parents of what we sent.
 const TRANSACTION: Limits =
     Limits { time: std::time::Duration::from_secs(90), response_bytes: 1 << 20 };
+const PARSED_IN_PLACE_BYTES: usize = 128 << 10;
 
 impl Peers {
     pub async fn send<R>(&self, server: &ServerName, request: R) -> Result<R::IncomingResponse>
     where
-        R: OutgoingRequest<PathBuilder = SinglePath>,
+        R: OutgoingRequest<PathBuilder = SinglePath, IncomingResponse: Send + 'static>,
     {
         self.send_within(server, request, Limits::USUAL).await
     }
@@ -36,15 +37,17 @@ impl Peers {
         limits: Limits,
     ) -> Result<R::IncomingResponse>
     where
-        R: OutgoingRequest<PathBuilder = SinglePath>,
+        R: OutgoingRequest<PathBuilder = SinglePath, IncomingResponse: Send + 'static>,
     {
         let (uri, body) = encode(request)?;
         let request = (R::METHOD, uri.as_str(), body);
         let response = self.0.transport.exchange(self.identity(), server, request, limits).await?;
         let (parts, body) = response.into_parts();
-        let response = http::Response::from_parts(parts, &body[..]);
-        R::IncomingResponse::try_from_http_response_inner(response)
-            .map_err(|error| bad_answer(format!("{server}'s answer is malformed: {error}")))
+        let decode = by_size(body.len(), move || {
+            let response = http::Response::from_parts(parts, &body[..]);
+            <R::IncomingResponse>::try_from_http_response_inner(response)
+        });
+        decode.await.map_err(|error| bad_answer(format!("{server}'s answer is malformed: {error}")))
     }
 
     /// Payloads are canonical already, so a copy for each destination is all that they cost.
@@ -72,7 +75,6 @@ impl Peers {
 
     /// The server that signed `request`.
     pub async fn verify_request(&self, request: &http::Request<Bytes>) -> Result<OwnedServerName> {
-        let unauthorized = |message: String| Error::refused(401, "M_UNAUTHORIZED", message);
         let header = request.headers().get(AUTHORIZATION);
         let header = header.ok_or_else(|| unauthorized("The request is not signed".into()))?;
         let XMatrix { origin, destination, key, sig, .. } =
@@ -81,20 +83,37 @@ impl Peers {
         if *us == origin || destination.is_some_and(|destination| destination != *us) {
             return Err(unauthorized(format!("The request is not from another server to {us}")));
         }
-        let body = canonical_body(request.body())?;
         let need = Need::Request { key: key.to_string(), at_ms: now_ms() };
         let keys = self.keys(&origin, std::slice::from_ref(&need)).await?;
         let key = keys.iter().find(|key| need.is_met_by(key));
         let key = key.ok_or_else(|| unauthorized(format!("{origin} has no such key in use")))?;
-        let uri = request.uri().path_and_query().map_or("", |uri| uri.as_str());
-        let signed = signed_bytes(&origin, us, request.method(), uri, &body);
-        let algorithm = SigningKeyAlgorithm::Ed25519;
-        verify_canonical_json_bytes(&algorithm, &key.public, sig.as_bytes(), &signed)
-            .map_err(|_| unauthorized("The request's signature is wrong".into()))?;
+        let (request, public) = (request.clone(), key.public.clone());
+        let (from, to) = (origin.clone(), us.clone());
+        let verify = by_size(request.body().len(), move || {
+            let uri = request.uri().path_and_query().map_or("", |uri| uri.as_str());
+            let body = canonical_body(request.body())?;
+            let signed = signed_bytes(&from, &to, request.method(), uri, &body);
+            let algorithm = SigningKeyAlgorithm::Ed25519;
+            verify_canonical_json_bytes(&algorithm, &public, sig.as_bytes(), &signed)
+                .map_err(|_| unauthorized("The request's signature is wrong".into()))
+        });
+        verify.await?;
         // Nobody may be listening.
         let _ = self.0.heard.send(origin.clone());
         Ok(origin)
     }
+}
+
+fn unauthorized(message: String) -> Error {
+    Error::refused(401, "M_UNAUTHORIZED", message)
+}
+
+/// Runs `work` on `bytes` of JSON, off the async threads if that is enough to hold them up.
+async fn by_size<T: Send + 'static>(bytes: usize, work: impl FnOnce() -> T + Send + 'static) -> T {
+    if bytes <= PARSED_IN_PLACE_BYTES {
+        return work();
+    }
+    tokio::task::spawn_blocking(work).await.expect("parsing does not panic")
 }
 
 fn encode<R: OutgoingRequest<PathBuilder = SinglePath>>(request: R) -> Result<(String, Bytes)> {
