@@ -162,10 +162,3 @@ pub struct FindUnknown {
     pub as_parents: bool,
 }
 request!(Query FindUnknown by room -> Vec<OwnedEventId>);
-
-/// The absent parents of the oldest events in the timeline. Empty once it reaches the room's start.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReadBackfillPoints {
-    pub room: OwnedRoomId,
-}
-request!(Query ReadBackfillPoints by room -> Vec<OwnedEventId>);

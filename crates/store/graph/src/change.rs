@@ -28,6 +28,8 @@ pub struct Change {
     pub outgoing: Vec<Json>,
     /// Servers that must get `outgoing` even if it takes their last member out of the room.
     pub departing: Vec<OwnedServerName>,
+    /// Events for one server alone, which has just joined.
+    pub welcome: Option<(OwnedServerName, Vec<Json>)>,
 }
 
 /// An event that got its place in the graph during this turn.
@@ -64,6 +66,7 @@ impl Graph<'_> {
             if ours {
                 change.outgoing.push(node.pdu.signed.pdu.clone());
                 change.departing.extend(self.departing_server(&node));
+                change.welcome = self.welcome(&node);
             }
             let list = match shown {
                 Shown::Live | Shown::Late => &mut change.timeline,

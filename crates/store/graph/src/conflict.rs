@@ -1,7 +1,7 @@
 //! Works out what several states disagree about, and has the resolver settle only that.
 //!
 //! The result equals a resolution of the whole states with their whole auth chains, which
-//! `tests/resolution.rs` checks. Nothing here visits the keys on which the states agree, apart from
+//! `tests/graph/resolution.rs` checks. Nothing here visits the keys on which the states agree, apart from
 //! the few that the conflicted events need for their auth checks.
 
 use std::{

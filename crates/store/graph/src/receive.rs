@@ -21,7 +21,6 @@ use crate::{
 /// done this much resolution work, soft failure is judged by the last resolved state with the
 /// events accepted since laid over it. The commit's current state is resolved in full regardless.
 const EXACT_SOFT_FAILURE_WORK: usize = 5_000;
-const MAX_BACKFILL_POINTS: usize = 10;
 
 /// The progress of one request.
 struct Intake<'b, 'r> {
@@ -60,7 +59,6 @@ impl Graph<'_> {
         let order = batch.in_order().ok_or_else(|| {
             Error::invalid_param("the state given for an event holds one of its descendants")
         })?;
-        let starts_timeline = !self.head.has_state();
         if is_join && self.head.joined_local == 0 && order.iter().any(|next| !next.is_outlier) {
             // We heard nothing while we were away, so our old tips say nothing about the present.
             self.head.tips.clear();
@@ -76,9 +74,6 @@ impl Graph<'_> {
         }
         if is_join || matches!(source, Source::Handshake) {
             request.events.iter().try_for_each(|event| self.require_accepted(event, &rejected))?;
-        }
-        if starts_timeline || matches!(source, Source::Backfill) {
-            self.move_backfill_points();
         }
         Ok(Received::Done { rejected })
     }
@@ -107,12 +102,6 @@ impl Graph<'_> {
     /// Whether the graph has an event: with its state, if it is to be a parent.
     pub fn holds(&self, id: &EventId, as_parent: bool) -> bool {
         self.find(id).is_some_and(|event| !as_parent || event.states.is_some())
-    }
-
-    /// Where to ask other servers for older history.
-    pub fn backfill_points(&self) -> Vec<OwnedEventId> {
-        let points = self.head.backfill_points.iter();
-        points.filter(|id| self.state_after(id).is_none()).cloned().collect()
     }
 
     fn take(&mut self, arrival: &Arrival, intake: &mut Intake) -> Result<Verdict> {
@@ -273,16 +262,5 @@ impl Graph<'_> {
         let reason =
             rejected.iter().find(|(id, _)| *id == event.id).map(|(_, reason)| reason.as_str());
         Err(Error::forbidden(reason.unwrap_or("the room's current state does not allow the event")))
-    }
-
-    fn move_backfill_points(&mut self) {
-        let mut points = Vec::new();
-        for placement in self.placed.iter().filter(|placement| placement.gap) {
-            points.extend(self.node(placement.event).pdu.fields.prev_events.iter().cloned());
-        }
-        points.append(&mut self.head.backfill_points);
-        points.retain(|id| self.state_after(id).is_none());
-        points.truncate(MAX_BACKFILL_POINTS);
-        self.head.backfill_points = points;
     }
 }

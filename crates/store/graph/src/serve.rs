@@ -2,18 +2,20 @@
 
 use std::{
     collections::{BinaryHeap, HashSet},
+    slice,
     sync::Arc,
 };
 
-use halyard_model::{Error, Membership, Result, SignedEvent, Visibility};
+use halyard_model::{Error, Json, Membership, Result, SignedEvent, Visibility};
 use halyard_protocol::rooms::{GraphEvents, Walk};
 use ruma::{
-    EventId, OwnedEventId, ServerName, events::room::server_acl::RoomServerAclEventContent,
+    EventId, OwnedEventId, OwnedServerName, ServerName,
+    events::room::server_acl::RoomServerAclEventContent,
 };
 use ruma_state_res::Event;
 use rustc_hash::FxHashSet;
 
-use crate::{EventNo, Graph, Node, SlotNo, graph::SERVER_ACL, storage::State};
+use crate::{EventNo, Graph, Node, SlotNo, graph::SERVER_ACL, local::MAX_PARENTS, storage::State};
 
 const MAX_WALK_EVENTS: u32 = 1_000;
 
@@ -41,11 +43,7 @@ impl Graph<'_> {
     pub fn serve(&self, server: &ServerName, walk: &Walk) -> Result<GraphEvents> {
         self.admit(server)?;
         let members = self.storage.member_slots(server);
-        let current = self.head.current;
-        if !self.server.identity.is_ours(server)
-            && self.visibility(current) != Visibility::WorldReadable
-            && !self.has_member(current, &members, Visibility::Joined)
-        {
+        if !self.server.identity.is_ours(server) && !self.is_entitled(&members, walk) {
             return Err(Error::forbidden(format!("{server} is not in the room")));
         }
         let whole = |events: Vec<EventNo>| {
@@ -83,6 +81,38 @@ impl Graph<'_> {
         };
         let events = events.iter().map(|event| self.as_seen_by(event, &members)).collect();
         Ok(GraphEvents { events, auth_chain: Vec::new() })
+    }
+
+    /// What a server whose first member has just joined would otherwise miss until somebody speaks:
+    /// the tips that came about between the two halves of its handshake.
+    pub(crate) fn welcome(&self, join: &Node) -> Option<(OwnedServerName, Vec<Json>)> {
+        let user = join.pdu.member().filter(|_| join.pdu.membership == Some(Membership::Join))?;
+        if self.is_local(user) || self.head.tips.len() == 1 {
+            return None;
+        }
+        let members = self.storage.member_slots(user.server_name());
+        if self.has_member(self.current_at_start, &members, Visibility::Joined) {
+            return None;
+        }
+        let tips = self.head.tips.keys().rev().filter(|tip| **tip != join.no).take(MAX_PARENTS);
+        let tips = tips.map(|tip| self.as_seen_by(&self.node(*tip), &members).pdu).collect();
+        Some((user.server_name().to_owned(), tips))
+    }
+
+    /// A server that has left may still ask about the time up to its leave, or it could not check
+    /// the event that removed it.
+    fn is_entitled(&self, members: &[SlotNo], walk: &Walk) -> bool {
+        let anchors = match walk {
+            Walk::Event(id) | Walk::StateBefore(id) | Walk::AuthChain(id) => slice::from_ref(id),
+            Walk::Missing { latest: ids, .. } | Walk::Backfill { from: ids, .. } => ids,
+        };
+        let is_in = |state| self.has_member(state, members, Visibility::Joined);
+        let was_in_at = |id: &OwnedEventId| {
+            self.find(id).and_then(|event| event.states).is_some_and(|states| is_in(states.before))
+        };
+        is_in(self.head.current)
+            || self.visibility(self.head.current) == Visibility::WorldReadable
+            || (1..=MAX_PARENTS).contains(&anchors.len()) && anchors.iter().all(was_in_at)
     }
 
     fn served(&self, id: &EventId) -> Result<Arc<Node>> {

@@ -63,8 +63,6 @@ pub struct Head {
     pub(crate) chain: Chain,
     pub(crate) joined_local: u32,
     pub(crate) joined_remote: u32,
-    /// Absent parents of the oldest events in the timeline.
-    pub(crate) backfill_points: Vec<OwnedEventId>,
 }
 
 impl Head {
@@ -81,7 +79,6 @@ impl Head {
             chain: Chain::default(),
             joined_local: 0,
             joined_remote: 0,
-            backfill_points: Vec::new(),
         }
     }
 

@@ -5,8 +5,7 @@ use halyard_graph::{Graph, Server};
 use halyard_model::Result;
 use halyard_partition::View;
 use halyard_protocol::rooms::{
-    AdmitServer, FindEvent, FindUnknown, GraphEvents, ReadAllowedRooms, ReadBackfillPoints,
-    ReadGraph, ReadRoomVersion,
+    AdmitServer, FindEvent, FindUnknown, GraphEvents, ReadAllowedRooms, ReadGraph, ReadRoomVersion,
 };
 use ruma::{OwnedEventId, OwnedRoomId, RoomId, RoomVersionId};
 
@@ -52,14 +51,6 @@ pub fn find_unknown(server: &Server, view: &View, query: FindUnknown) -> Result<
         Ok(())
     })?;
     Ok(events)
-}
-
-pub fn read_backfill_points(
-    server: &Server,
-    view: &View,
-    query: ReadBackfillPoints,
-) -> Result<Vec<OwnedEventId>> {
-    Ok(read(server, view, &query.room, |graph| Ok(graph.backfill_points()))?.unwrap_or_default())
 }
 
 /// `None` if the room is unknown.

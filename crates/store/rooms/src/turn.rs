@@ -69,7 +69,8 @@ impl<'a> Turn<'a> {
     }
 
     fn publish(&mut self, change: Change, is_federated: bool) {
-        let Change { timeline, gap, deltas, redacted, earlier, outgoing, departing } = change;
+        let Change { timeline, gap, deltas, redacted, earlier, outgoing, departing, welcome } =
+            change;
         let ours = &self.server.identity.server_name;
         metrics::counter!("halyard_room_events_total").increment(timeline.len() as u64);
         let change = RoomChange { timeline, gap, deltas, redacted, earlier };
@@ -83,6 +84,9 @@ impl<'a> Turn<'a> {
         destinations.sort_unstable();
         destinations.dedup();
         halyard_outgoing::send_pdus(self.txn, destinations, outgoing);
+        if let Some((newcomer, tips)) = welcome {
+            halyard_outgoing::send_pdus(self.txn, vec![newcomer], tips);
+        }
     }
 }
 

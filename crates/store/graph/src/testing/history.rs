@@ -1,0 +1,263 @@
+//! A room's whole graph as other servers would make it, with a whole state for each event.
+
+use std::{collections::HashMap, sync::Arc};
+
+use halyard_identity::{named, rules_of};
+use halyard_model::{Json, MEMBER, SignedEvent, StateKey};
+use halyard_protocol::rooms::{Draft, ReceiveEvents, Source};
+use ruma::{
+    CanonicalJsonObject, EventId, OwnedEventId, OwnedRoomId, RoomId, RoomVersionId,
+    room_version_rules::RoomVersionRules,
+};
+use ruma_state_res::{
+    Event, auth_types_for_event, check_state_dependent_auth_rules,
+    check_state_independent_auth_rules,
+};
+use serde_json::{Value, json};
+
+use super::WholeState;
+use crate::{Graph, Node, pdu::Pdu, storage::Verdict};
+
+pub struct History {
+    pub room: OwnedRoomId,
+    pub version: RoomVersionId,
+    /// Parents before children.
+    pub events: Vec<OwnedEventId>,
+    pub(super) rules: RoomVersionRules,
+    entries: HashMap<OwnedEventId, Entry>,
+}
+
+pub(super) struct Entry {
+    pub node: Node,
+    pub before: WholeState,
+    pub after: WholeState,
+}
+
+/// Where an event goes.
+pub struct Place<'a> {
+    pub parents: &'a [OwnedEventId],
+    pub auth: &'a [OwnedEventId],
+    pub depth: u64,
+    pub ts: u64,
+}
+
+pub fn draft(sender: &str, kind: &str, state_key: Option<&str>, content: Value) -> Draft {
+    let sender = sender.try_into().expect("a user id");
+    Draft {
+        sender,
+        kind: kind.into(),
+        state_key: state_key.map(Into::into),
+        content: Json::of(&content),
+    }
+}
+
+pub fn member(sender: &str, target: &str, membership: &str) -> Draft {
+    draft(sender, MEMBER, Some(target), json!({ "membership": membership }))
+}
+
+/// The graph leaves signatures to its caller, so these events have only a hash.
+pub fn unsigned_event(
+    rules: &RoomVersionRules,
+    room: Option<&RoomId>,
+    draft: &Draft,
+    Place { parents, auth, depth, ts }: Place,
+) -> SignedEvent {
+    let content: Value = draft.content.parse().expect("a Json holds valid JSON");
+    let redacts = content.get("redacts").filter(|_| !rules.redaction.content_field_redacts);
+    let event = json!({
+        "room_id": room, "sender": draft.sender, "type": draft.kind, "state_key": draft.state_key,
+        "content": content, "redacts": redacts, "prev_events": parents, "auth_events": auth,
+        "depth": depth, "origin_server_ts": ts, "signatures": {},
+    });
+    let mut event: CanonicalJsonObject = serde_json::from_value(event).expect("canonical content");
+    event.retain(|_, value| *value != ruma::CanonicalJsonValue::Null);
+    ruma::signatures::add_content_hash_to_event(&mut event).expect("a small event");
+    named(&event, rules).expect("a small event")
+}
+
+impl History {
+    /// A public room that `creator` has made and joined, with the power level 100.
+    pub fn new(version: RoomVersionId, creator: &str) -> Self {
+        let rules = rules_of(&version).expect("a supported version");
+        let content = json!({ "room_version": version, "creator": creator });
+        let create = draft(creator, "m.room.create", Some(""), content);
+        let room = format!("!room:{}", create.sender.server_name());
+        let room = Some(OwnedRoomId::try_from(room).expect("a room id"))
+            .filter(|_| !rules.authorization.room_create_event_id_as_room_id);
+        let place = Place { parents: &[], auth: &[], depth: 1, ts: 0 };
+        let create = unsigned_event(&rules, room.as_deref(), &create, place);
+        let room = room.unwrap_or_else(|| {
+            create.id.as_str().replacen('$', "!", 1).try_into().expect("a room id")
+        });
+
+        let mut history =
+            Self { room, version, events: Vec::new(), rules, entries: HashMap::new() };
+        history.record(create, WholeState::new());
+        history.append(member(creator, creator, "join"));
+        history.append(history.power_levels(creator, &[]));
+        history.append(draft(
+            creator,
+            "m.room.join_rules",
+            Some(""),
+            json!({"join_rule": "public"}),
+        ));
+        history
+    }
+
+    /// Power levels that give these users theirs, and keep the creator's.
+    pub fn power_levels(&self, sender: &str, users: &[(&str, u32)]) -> Draft {
+        let mut users = HashMap::<_, _>::from_iter(users.iter().copied());
+        let creator = self.entry(&self.events[0]).node.sender().as_str();
+        match self.rules.authorization.explicitly_privilege_room_creators {
+            true => users.remove(creator),
+            false => users.insert(creator, 100),
+        };
+        draft(sender, "m.room.power_levels", Some(""), json!({ "users": users }))
+    }
+
+    pub fn last(&self) -> OwnedEventId {
+        self.events[self.events.len() - 1].clone()
+    }
+
+    /// Adds an event after the last one added.
+    pub fn append(&mut self, draft: Draft) -> OwnedEventId {
+        self.add(&[&self.last()], draft)
+    }
+
+    pub fn add(&mut self, parents: &[&OwnedEventId], draft: Draft) -> OwnedEventId {
+        let before = self.resolve(parents.iter().copied());
+        let auth = self.auth_events(&draft, &before);
+        let parents = Vec::from_iter(parents.iter().copied().cloned());
+        let event = self.make(&draft, &parents, &auth, self.events.len() as u64);
+        self.record(event, before)
+    }
+
+    pub fn signed(&self, event: &EventId) -> SignedEvent {
+        self.entry(event).node.pdu.signed.clone()
+    }
+
+    pub fn parents(&self, event: &EventId) -> &[OwnedEventId] {
+        &self.entry(event).node.pdu.fields.prev_events
+    }
+
+    /// Parents and auth events.
+    pub fn references(&self, event: &EventId) -> impl Iterator<Item = &OwnedEventId> {
+        self.entry(event).node.pdu.references()
+    }
+
+    pub fn is_rejected(&self, event: &EventId) -> bool {
+        self.entry(event).node.rejected()
+    }
+
+    pub fn state_before(&self, event: &EventId) -> &WholeState {
+        &self.entry(event).before
+    }
+
+    pub fn is_allowed_by(&self, event: &EventId, state: &WholeState) -> bool {
+        self.check(&self.entry(event).node, state).is_ok()
+    }
+
+    /// A field of the content of the event that `state` has for `key`.
+    pub fn field<T: serde::de::DeserializeOwned>(
+        &self,
+        state: &WholeState,
+        key: &StateKey,
+        name: &str,
+    ) -> Option<T> {
+        self.entry(state.get(key)?).node.pdu.content_field(name)
+    }
+
+    /// These events, as a transaction brings them.
+    pub fn push(&self, events: &[&OwnedEventId]) -> ReceiveEvents {
+        ReceiveEvents {
+            room: self.room.clone(),
+            events: events.iter().map(|event| self.signed(event)).collect(),
+            outliers: Vec::new(),
+            state_before: Vec::new(),
+            source: Source::Transaction,
+        }
+    }
+
+    /// Adds the state before `event` to a request, as if its parents could not be fetched.
+    pub fn bridge_gap(&self, request: &mut ReceiveEvents, event: &OwnedEventId) {
+        let state = self.state_before(event);
+        let cited = state.values().chain(&self.entry(event).node.pdu.fields.auth_events);
+        request.outliers.extend(self.with_auth_chain(cited).iter().map(|id| self.signed(id)));
+        request.state_before.push((event.clone(), state.values().cloned().collect()));
+    }
+
+    /// A local user's join, as the handshake brings it.
+    pub fn join(&self, event: &OwnedEventId) -> ReceiveEvents {
+        let source = Source::RemoteJoin(self.version.clone());
+        let mut request = ReceiveEvents { source, ..self.push(&[event]) };
+        self.bridge_gap(&mut request, event);
+        request
+    }
+
+    pub(super) fn entry(&self, event: &EventId) -> &Entry {
+        &self.entries[event]
+    }
+
+    pub(super) fn node(&self, event: &EventId) -> Option<&Node> {
+        self.entries.get(event).map(|entry| &entry.node)
+    }
+
+    pub(super) fn auth_events(&self, draft: &Draft, state: &WholeState) -> Vec<OwnedEventId> {
+        let keys = auth_types_for_event(
+            &draft.kind.as_str().into(),
+            &draft.sender,
+            draft.state_key.as_deref(),
+            &draft.content.to_raw(),
+            &self.rules.authorization,
+        );
+        let keys = keys.expect("a well-formed draft").into_iter();
+        keys.filter_map(|(kind, key)| state.get(&StateKey::new(kind.to_string(), key)).cloned())
+            .collect()
+    }
+
+    pub(super) fn make(
+        &self,
+        draft: &Draft,
+        parents: &[OwnedEventId],
+        auth: &[OwnedEventId],
+        ts: u64,
+    ) -> SignedEvent {
+        let depths = parents.iter().map(|parent| self.entry(parent).node.pdu.fields.depth);
+        let depth = depths.max().unwrap_or(0) + 1;
+        unsigned_event(&self.rules, Some(&self.room), draft, Place { parents, auth, depth, ts })
+    }
+
+    pub(super) fn judge(&self, event: SignedEvent, before: &WholeState) -> Node {
+        let mut node =
+            Graph::unstored(Arc::new(Pdu::parse(event).expect("a well-formed event")), &[]);
+        let cited = node.auth_events().chain(self.events.first());
+        let cited =
+            cited.filter_map(|id| Some((self.entry(id).node.pdu.key()?, id.clone()))).collect();
+        let checked = check_state_independent_auth_rules(&self.rules.authorization, &node, |id| {
+            self.node(id)
+        })
+        .and_then(|()| self.check(&node, &cited))
+        .and_then(|()| self.check(&node, before));
+        if let Err(reason) = checked {
+            node.verdict = Verdict::Rejected(reason);
+        }
+        node
+    }
+
+    pub(super) fn record(&mut self, event: SignedEvent, before: WholeState) -> OwnedEventId {
+        let node = self.judge(event, &before);
+        let id = node.id().clone();
+        let mut after = before.clone();
+        after.extend(node.pdu.key().filter(|_| !node.rejected()).map(|key| (key, id.clone())));
+        if self.entries.insert(id.clone(), Entry { node, before, after }).is_none() {
+            self.events.push(id.clone());
+        }
+        id
+    }
+
+    fn check(&self, event: &Node, state: &WholeState) -> Result<(), String> {
+        check_state_dependent_auth_rules(&self.rules.authorization, event, |kind, key| {
+            self.node(state.get(&StateKey::new(kind.to_string(), key))?)
+        })
+    }
+}

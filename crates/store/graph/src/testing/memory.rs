@@ -1,0 +1,107 @@
+//! One room's graph on rows in memory.
+
+use std::{cell::Cell, collections::HashMap, sync::Arc};
+
+use halyard_model::{Result, StateKey};
+use ruma::{EventId, OwnedEventId, OwnedRoomId, RoomVersionId, ServerName};
+
+use super::WholeState;
+use crate::{
+    Change, EventNo, Graph, Head, Marks, Node, Page, Server, SlotNo, Storage, storage::State,
+};
+
+#[derive(Clone)]
+pub struct MemoryRoom {
+    server: Server,
+    room: OwnedRoomId,
+    pub head: Head,
+    nodes: HashMap<EventNo, Arc<Node>>,
+    pages: HashMap<u32, Arc<Page>>,
+    numbers: HashMap<OwnedEventId, EventNo>,
+    marks: HashMap<OwnedEventId, Marks>,
+    slots: HashMap<StateKey, SlotNo>,
+    /// How many events and pages have been read.
+    pub reads: Cell<usize>,
+}
+
+impl MemoryRoom {
+    pub fn new(server: Server, room: OwnedRoomId, version: RoomVersionId) -> Self {
+        Self {
+            server,
+            room,
+            head: Head::new(version),
+            nodes: HashMap::new(),
+            pages: HashMap::new(),
+            numbers: HashMap::new(),
+            marks: HashMap::new(),
+            slots: HashMap::new(),
+            reads: Cell::new(0),
+        }
+    }
+
+    /// Runs `work`, and keeps what it added unless it fails.
+    pub fn turn<R>(&mut self, work: impl FnOnce(&mut Graph) -> Result<R>) -> Result<(R, Change)> {
+        let mut graph = self.graph();
+        let reply = work(&mut graph)?;
+        let Some((writes, change)) = graph.finish()? else { return Ok((reply, Change::default())) };
+        self.head = writes.head;
+        self.numbers.extend(writes.nodes.iter().map(|node| (node.id().clone(), node.no)));
+        self.nodes.extend(writes.nodes.into_iter().map(|node| (node.no, node)));
+        self.pages.extend(writes.pages);
+        self.marks.extend(writes.marks);
+        self.slots.extend(writes.slots);
+        Ok((reply, change))
+    }
+
+    pub fn graph(&self) -> Graph<'_> {
+        Graph::open(&self.server, &self.room, self.head.clone(), self).expect("a supported version")
+    }
+
+    pub fn tips(&self) -> Vec<OwnedEventId> {
+        self.graph().tip_ids(usize::MAX)
+    }
+
+    pub fn current_state(&self) -> WholeState {
+        self.whole(self.head.current)
+    }
+
+    pub fn state_before(&self, event: &EventId) -> Option<WholeState> {
+        Some(self.whole(self.graph().find(event)?.states?.before))
+    }
+
+    fn whole(&self, state: State) -> WholeState {
+        let events = self.graph().forest.values(state).map(|no| &self.nodes[&no]);
+        events.map(|event| (event.pdu.key().expect("a state event"), event.id().clone())).collect()
+    }
+}
+
+impl Storage for MemoryRoom {
+    fn node(&self, no: EventNo) -> Arc<Node> {
+        self.reads.update(|reads| reads + 1);
+        self.nodes[&no].clone()
+    }
+
+    fn page(&self, no: u32) -> Arc<Page> {
+        self.reads.update(|reads| reads + 1);
+        self.pages[&no].clone()
+    }
+
+    fn find(&self, id: &EventId) -> Option<EventNo> {
+        self.numbers.get(id).copied()
+    }
+
+    fn marks(&self, id: &EventId) -> Marks {
+        self.marks.get(id).cloned().unwrap_or_default()
+    }
+
+    fn slot(&self, key: &StateKey) -> Option<SlotNo> {
+        self.slots.get(key).copied()
+    }
+
+    fn member_slots(&self, server: &ServerName) -> Vec<SlotNo> {
+        let suffix = format!(":{server}");
+        let members =
+            self.slots.iter().filter(|(key, _)| key.is_member() && key.key.ends_with(&suffix));
+        members.map(|(_, slot)| *slot).collect()
+    }
+}

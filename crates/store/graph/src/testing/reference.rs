@@ -1,0 +1,56 @@
+//! Resolution the slow way: ruma's full call on whole states and whole auth chains.
+
+use std::collections::{BTreeSet, HashSet};
+
+use halyard_model::StateKey;
+use ruma::OwnedEventId;
+use ruma_state_res::StateMap;
+
+use super::{History, WholeState};
+
+impl History {
+    /// The resolution of the states after these events.
+    pub fn resolve<'a>(&self, events: impl IntoIterator<Item = &'a OwnedEventId>) -> WholeState {
+        let states = Vec::from_iter(events.into_iter().map(|event| &self.entry(event).after));
+        let as_map = |state: &&WholeState| -> StateMap<OwnedEventId> {
+            let entries = state.iter();
+            entries
+                .map(|(key, id)| ((key.kind.as_str().into(), key.key.clone()), id.clone()))
+                .collect()
+        };
+        let maps = Vec::from_iter(states.iter().map(as_map));
+        let chains =
+            states.iter().map(|state| self.with_auth_chain(state.values()).into_iter().collect());
+        let resolved = ruma_state_res::resolve(
+            &self.rules.authorization,
+            self.rules.state_res.v2_rules().expect("room versions from 2 have them"),
+            &maps,
+            chains.collect(),
+            |id| self.node(id),
+            |conflicted| {
+                let conflicted = HashSet::<&OwnedEventId>::from_iter(conflicted.values().flatten());
+                let reaches_conflicted = |id: &OwnedEventId| {
+                    self.with_auth_chain([id]).iter().any(|cited| conflicted.contains(cited))
+                };
+                let reached = self.with_auth_chain(conflicted.iter().copied());
+                Some(reached.into_iter().filter(reaches_conflicted).collect())
+            },
+        );
+        let resolved = resolved.expect("every event is at hand").into_iter();
+        resolved.map(|((kind, key), id)| (StateKey::new(kind.to_string(), key), id)).collect()
+    }
+
+    pub(super) fn with_auth_chain<'a>(
+        &'a self,
+        events: impl IntoIterator<Item = &'a OwnedEventId>,
+    ) -> BTreeSet<OwnedEventId> {
+        let mut chain = BTreeSet::new();
+        let mut pending = Vec::from_iter(events);
+        while let Some(event) = pending.pop() {
+            if chain.insert(event.clone()) {
+                pending.extend(&self.entry(event).node.pdu.fields.auth_events);
+            }
+        }
+        chain
+    }
+}

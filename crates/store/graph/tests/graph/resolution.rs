@@ -1,0 +1,93 @@
+//! The graph's shortcuts against ruma's full call on whole states, in seeded random histories.
+//!
+//! `HALYARD_SEEDS=5000 cargo test --release -p halyard-graph` runs more of them.
+
+use std::collections::BTreeSet;
+
+use crate::{cases, receive, room_for};
+use halyard_graph::{StandardResolver, testing::History};
+use halyard_protocol::rooms::ReceiveEvents;
+use ruma::OwnedEventId;
+
+/// The tips, straight from their definition.
+fn tips(history: &History, accepted: &BTreeSet<OwnedEventId>) -> BTreeSet<OwnedEventId> {
+    let mut ancestors = BTreeSet::new();
+    let mut pending = Vec::from_iter(accepted.iter().flat_map(|event| history.parents(event)));
+    while let Some(event) = pending.pop() {
+        if ancestors.insert(event.clone()) {
+            pending.extend(history.parents(event));
+        }
+    }
+    accepted - &ancestors
+}
+
+#[test]
+fn verdicts_tips_and_states_match_the_full_call_after_each_event() {
+    let (mut rejections, mut soft_failures, mut merges) = (0, 0, 0);
+    for (seed, version) in cases() {
+        let history = History::random(seed, version, 60);
+        let mut room = room_for(&history, StandardResolver);
+        let mut accepted = BTreeSet::new();
+        let first = &history.deliveries(seed, false)[0];
+        receive(&mut room, first);
+        accepted.insert(first.events[0].id.clone());
+
+        for event in history.events.iter().skip_while(|event| **event != first.events[0].id).skip(1)
+        {
+            let allowed_now = history.is_allowed_by(event, &room.current_state());
+            let (rejected, change) = receive(&mut room, &history.push(&[event]));
+            assert_eq!(
+                !rejected.is_empty(),
+                history.is_rejected(event),
+                "seed {seed}: {rejected:?}"
+            );
+            assert_eq!(
+                room.state_before(event).as_ref(),
+                Some(history.state_before(event)),
+                "seed {seed}"
+            );
+            let is_accepted = allowed_now && rejected.is_empty();
+            assert_eq!(change.timeline.len(), usize::from(is_accepted), "seed {seed}");
+            accepted.extend(is_accepted.then(|| event.clone()));
+
+            let tips = tips(&history, &accepted);
+            assert_eq!(BTreeSet::from_iter(room.tips()), tips, "seed {seed}");
+            assert_eq!(room.current_state(), history.resolve(&tips), "seed {seed}");
+            rejections += rejected.len();
+            soft_failures += usize::from(!allowed_now && rejected.is_empty());
+            merges += usize::from(tips.len() > 1);
+        }
+    }
+    println!("{merges} merges of tips, {rejections} rejections, {soft_failures} soft failures");
+    assert!(rejections > 0 && soft_failures > 0 && merges > 0);
+}
+
+#[test]
+fn a_batch_ends_as_its_events_would_one_by_one() {
+    for (seed, version) in cases() {
+        let history = History::random(seed, version, 60);
+        let mut batched = room_for(&history, StandardResolver);
+        let mut singly = batched.clone();
+        for mut request in history.deliveries(seed, false) {
+            receive(&mut batched, &request);
+            assert_eq!(batched.current_state(), history.resolve(&batched.tips()), "seed {seed}");
+
+            let mut waiting = std::mem::take(&mut request.events);
+            waiting.sort_by_key(|event| {
+                let pdu: serde_json::Value = event.pdu.parse().unwrap();
+                (pdu["depth"].as_u64(), pdu["origin_server_ts"].as_u64(), event.id.clone())
+            });
+            while let Some(next) = waiting.iter().position(|event| {
+                !history
+                    .references(&event.id)
+                    .any(|cited| waiting.iter().any(|other| other.id == *cited))
+            }) {
+                receive(
+                    &mut singly,
+                    &ReceiveEvents { events: vec![waiting.remove(next)], ..request.clone() },
+                );
+            }
+            assert_eq!(batched.tips(), singly.tips(), "seed {seed}");
+        }
+    }
+}
