@@ -1,1 +1,66 @@
-//! Client endpoints for accounts, devices and encryption keys.
+//! The endpoints about accounts: logging in, devices, encryption keys, private data, profiles and
+//! aliases, for our clients and for other homeservers.
+//!
+//! Handlers check who may ask and translate. Whatever must be atomic is one command, decided by
+//! the account's partition.
+
+mod account_data;
+pub mod admin;
+mod aliases;
+mod backup;
+mod cross_signing;
+mod devices;
+mod edus;
+mod key_claims;
+mod key_queries;
+mod passwords;
+mod profiles;
+mod push_rules;
+mod reauthentication;
+mod registration;
+mod remote;
+mod sessions;
+mod switched_off;
+mod to_device;
+
+pub use aliases::resolve_alias;
+pub use edus::receive_edu;
+use halyard_http::Routes;
+use halyard_model::{Error, Result};
+use ruma::{MilliSecondsSinceUnixEpoch, UserId};
+
+/// How many commands one request may have under way at once.
+const FAN_OUT: usize = 256;
+
+pub fn routes() -> Routes {
+    [
+        account_data::routes(),
+        aliases::routes(),
+        backup::routes(),
+        cross_signing::routes(),
+        devices::routes(),
+        key_claims::routes(),
+        key_queries::routes(),
+        profiles::routes(),
+        push_rules::routes(),
+        registration::routes(),
+        sessions::routes(),
+        switched_off::routes(),
+        to_device::routes(),
+    ]
+    .into_iter()
+    .fold(Routes::new(), Routes::merge)
+}
+
+/// For the endpoints whose path repeats the caller's id.
+fn check_own(caller: &UserId, named: &UserId) -> Result<()> {
+    if caller == named {
+        Ok(())
+    } else {
+        Err(Error::forbidden("You can only do this for your own account"))
+    }
+}
+
+fn now_ts() -> u64 {
+    MilliSecondsSinceUnixEpoch::now().get().into()
+}

@@ -1,0 +1,123 @@
+//! Room aliases: making, listing, deleting and resolving them, here or on their own server.
+
+use halyard_http::{ApiResult, Client, Ctx, Open, Routes, Services, Signed};
+use halyard_model::{Error, Json, Membership, Result};
+use halyard_protocol::{
+    accounts::{CreateAlias, DeleteAlias, ListAliases, ResolveAlias},
+    history::{ReadServers, RoomOf},
+    rooms::{Draft, PrepareEvent},
+};
+use ruma::{
+    OwnedRoomAliasId, OwnedRoomId, OwnedServerName, RoomId, UserId,
+    api::{
+        client::{
+            alias::{create_alias, delete_alias, get_alias},
+            room::aliases,
+        },
+        federation::query::get_room_information as query_directory,
+    },
+};
+
+use crate::remote;
+
+pub fn routes() -> Routes {
+    Routes::new().ruma(create).ruma(get).ruma(delete).ruma(list).ruma(answer_server)
+}
+
+/// The room that an alias names, and servers to join it through, the alias's own first.
+pub async fn resolve_alias(
+    services: &Services,
+    alias: OwnedRoomAliasId,
+) -> Result<(OwnedRoomId, Vec<OwnedServerName>)> {
+    if alias.server_name() == services.server_name {
+        return resolve_local(services, alias).await;
+    }
+    let request = query_directory::v1::Request::new(alias.clone());
+    let mut answer = remote::ask(services, alias.server_name(), request, None).await?;
+    answer.servers.sort_by_key(|server| server != alias.server_name());
+    Ok((answer.room_id, answer.servers))
+}
+
+async fn resolve_local(
+    services: &Services,
+    alias: OwnedRoomAliasId,
+) -> Result<(OwnedRoomId, Vec<OwnedServerName>)> {
+    let room = services.read(ResolveAlias { alias }).await?;
+    let room = room.ok_or_else(|| Error::not_found("There is no such alias"))?;
+    let mut servers = services.read(ReadServers { room: room.clone() }).await?;
+    servers.sort_by_key(|server| *server != services.server_name);
+    Ok((room, servers))
+}
+
+async fn check_joined(services: &Services, user: &UserId, room: &RoomId) -> Result<()> {
+    let standing = services.read(RoomOf { room: room.to_owned(), user: user.to_owned() }).await?;
+    match standing.and_then(|standing| standing.memberships.last()?.value) {
+        Some(Membership::Join) => Ok(()),
+        _ => Err(Error::forbidden("You are not in that room")),
+    }
+}
+
+/// Whoever may set a room's canonical alias may delete any of its aliases.
+async fn moderates(services: &Services, user: &UserId, room: &RoomId) -> Result<bool> {
+    let draft = Draft {
+        sender: user.to_owned(),
+        kind: "m.room.canonical_alias".into(),
+        state_key: Some(String::new()),
+        content: Json::empty_object(),
+    };
+    match services.cluster.write(PrepareEvent { room: room.to_owned(), draft }).await {
+        Err(error) if !error.is_refusal() => Err(error),
+        outcome => Ok(outcome.is_ok()),
+    }
+}
+
+async fn create(
+    ctx: Ctx,
+    Client { user, body, .. }: Client<create_alias::v3::Request>,
+) -> ApiResult<create_alias::v3::Response> {
+    let (alias, room) = (body.room_alias, body.room_id);
+    if alias.server_name() != ctx.server_name {
+        let message = format!("An alias made here must end in :{}", ctx.server_name);
+        return Err(Error::invalid_param(message).into());
+    }
+    check_joined(&ctx, &user, &room).await?;
+    ctx.cluster.write(CreateAlias { alias, room, creator: user }).await?;
+    Ok(create_alias::v3::Response::new())
+}
+
+async fn get(
+    ctx: Ctx,
+    Open { address, body }: Open<get_alias::v3::Request>,
+) -> ApiResult<get_alias::v3::Response> {
+    remote::pace_stranger(&ctx, address, body.room_alias.server_name())?;
+    let (room, servers) = resolve_alias(&ctx, body.room_alias).await?;
+    Ok(get_alias::v3::Response::new(room, servers))
+}
+
+async fn answer_server(
+    ctx: Ctx,
+    Signed { body, .. }: Signed<query_directory::v1::Request>,
+) -> ApiResult<query_directory::v1::Response> {
+    let (room, servers) = resolve_local(&ctx, body.room_alias).await?;
+    Ok(query_directory::v1::Response::new(room, servers))
+}
+
+async fn delete(
+    ctx: Ctx,
+    Client { user, body, .. }: Client<delete_alias::v3::Request>,
+) -> ApiResult<delete_alias::v3::Response> {
+    let alias = body.room_alias;
+    let (room, _) = resolve_local(&ctx, alias.clone()).await?;
+    let moderates = moderates(&ctx, &user, &room).await?.then_some(room);
+    ctx.cluster.write(DeleteAlias { alias, user, moderates }).await?;
+    Ok(delete_alias::v3::Response::new())
+}
+
+async fn list(
+    ctx: Ctx,
+    Client { user, body, .. }: Client<aliases::v3::Request>,
+) -> ApiResult<aliases::v3::Response> {
+    check_joined(&ctx, &user, &body.room_id).await?;
+    let query = ListAliases { room: body.room_id };
+    Ok(aliases::v3::Response::new(ctx.cluster.read_all(&ctx.feed.current(), query).await?.concat()))
+}

@@ -1,0 +1,224 @@
+//! Server-side backup of room keys: its versions, and its keys by account, room or session.
+
+use std::collections::BTreeMap;
+
+use halyard_http::{ApiError, ApiResult, Client, Ctx, JsonReply, Routes};
+use halyard_model::{Error, Json, Result};
+use halyard_protocol::accounts::{
+    AddBackupKeys, Backup, BackupKey, BackupScope, CreateBackup, DeleteBackup, DeleteBackupKeys,
+    ReadBackup, ReadBackupKeys, UpdateBackup,
+};
+use http::StatusCode;
+use ruma::{
+    OwnedRoomId, OwnedUserId,
+    api::client::backup::{
+        BackupAlgorithm, KeyBackupData, RoomKeyBackup, add_backup_keys, add_backup_keys_for_room,
+        add_backup_keys_for_session, create_backup_version, delete_backup_keys,
+        delete_backup_keys_for_room, delete_backup_keys_for_session, delete_backup_version,
+        get_backup_info, get_backup_keys, get_backup_keys_for_room, get_backup_keys_for_session,
+        get_latest_backup_info, update_backup_version,
+    },
+    serde::{JsonObject, Raw},
+};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+type Reply = ApiResult<JsonReply<Value>>;
+type Sessions = BTreeMap<String, Raw<KeyBackupData>>;
+
+pub fn routes() -> Routes {
+    Routes::new()
+        .ruma(create_version)
+        .ruma(get_latest_version)
+        .ruma(get_version)
+        .ruma(update_version)
+        .ruma(delete_version)
+        .ruma(add_all)
+        .ruma(add_for_room)
+        .ruma(add_for_session)
+        .ruma(get_all)
+        .ruma(get_for_room)
+        .ruma(get_for_session)
+        .ruma(delete_all)
+        .ruma(delete_for_room)
+        .ruma(delete_for_session)
+}
+
+#[derive(Deserialize)]
+struct Description {
+    algorithm: String,
+    auth_data: JsonObject,
+    version: Option<String>,
+}
+
+impl Description {
+    fn of(body: &Raw<BackupAlgorithm>) -> Result<Self> {
+        Json::from(body).parse().map_err(Error::bad_json)
+    }
+}
+
+fn number(version: &str) -> Result<u64> {
+    version.parse().map_err(|_| Error::not_found("There is no such backup"))
+}
+
+fn totals(backup: &Backup) -> JsonReply<Value> {
+    JsonReply(json!({ "count": backup.count, "etag": backup.etag.to_string() }))
+}
+
+async fn describe(ctx: Ctx, user: OwnedUserId, version: Option<u64>) -> Reply {
+    let backup = ctx.read(ReadBackup { user, version }).await?;
+    let JsonReply(mut reply) = totals(&backup);
+    reply["version"] = backup.version.to_string().into();
+    reply["algorithm"] = backup.algorithm.into();
+    reply["auth_data"] = json!(backup.auth_data.to_raw());
+    Ok(JsonReply(reply))
+}
+
+async fn create_version(ctx: Ctx, request: Client<create_backup_version::v3::Request>) -> Reply {
+    let Description { algorithm, auth_data, .. } = Description::of(&request.body.algorithm)?;
+    let create = CreateBackup { user: request.user, algorithm, auth_data: Json::of(&auth_data) };
+    Ok(JsonReply(json!({ "version": ctx.cluster.write(create).await?.to_string() })))
+}
+
+async fn get_latest_version(
+    ctx: Ctx,
+    request: Client<get_latest_backup_info::v3::Request>,
+) -> Reply {
+    describe(ctx, request.user, None).await
+}
+
+async fn get_version(ctx: Ctx, request: Client<get_backup_info::v3::Request>) -> Reply {
+    describe(ctx, request.user, Some(number(&request.body.version)?)).await
+}
+
+async fn update_version(
+    ctx: Ctx,
+    Client { user, body, .. }: Client<update_backup_version::v3::Request>,
+) -> Reply {
+    let Description { algorithm, auth_data, version } = Description::of(&body.algorithm)?;
+    if version.is_some_and(|version| version != body.version) {
+        return Err(Error::invalid_param("The body and the path name different versions").into());
+    }
+    let (version, auth_data) = (number(&body.version)?, Json::of(&auth_data));
+    ctx.cluster.write(UpdateBackup { user, version, algorithm, auth_data }).await?;
+    Ok(JsonReply(json!({})))
+}
+
+async fn delete_version(
+    ctx: Ctx,
+    Client { user, body, .. }: Client<delete_backup_version::v3::Request>,
+) -> Reply {
+    ctx.cluster.write(DeleteBackup { user, version: number(&body.version)? }).await?;
+    Ok(JsonReply(json!({})))
+}
+
+async fn add(
+    ctx: Ctx,
+    user: OwnedUserId,
+    version: &str,
+    rooms: Vec<(OwnedRoomId, Sessions)>,
+) -> Reply {
+    let mut keys = Vec::new();
+    for (room, sessions) in rooms {
+        let key = |(session, data)| BackupKey { room: room.clone(), session, data: (&data).into() };
+        keys.extend(sessions.into_iter().map(key));
+    }
+    // No backup has version 0, so text that is no number is refused like any wrong version.
+    let version = version.parse().unwrap_or(0);
+    let current = ctx.cluster.write(AddBackupKeys { user, version, keys }).await?;
+    if current.version != version {
+        let refusal = json!({
+            "errcode": "M_WRONG_ROOM_KEYS_VERSION",
+            "error": "Only the newest backup takes keys",
+            "current_version": current.version.to_string(),
+        });
+        return Err(ApiError::Detailed(StatusCode::FORBIDDEN, refusal));
+    }
+    Ok(totals(&current))
+}
+
+async fn add_all(
+    ctx: Ctx,
+    Client { user, body, .. }: Client<add_backup_keys::v3::Request>,
+) -> Reply {
+    let rooms = body.rooms.into_iter().map(|(room, keys)| (room, keys.sessions)).collect();
+    add(ctx, user, &body.version, rooms).await
+}
+
+async fn add_for_room(
+    ctx: Ctx,
+    Client { user, body, .. }: Client<add_backup_keys_for_room::v3::Request>,
+) -> Reply {
+    add(ctx, user, &body.version, vec![(body.room_id, body.sessions)]).await
+}
+
+async fn add_for_session(
+    ctx: Ctx,
+    Client { user, body, .. }: Client<add_backup_keys_for_session::v3::Request>,
+) -> Reply {
+    let sessions = Sessions::from([(body.session_id, body.session_data)]);
+    add(ctx, user, &body.version, vec![(body.room_id, sessions)]).await
+}
+
+async fn read(
+    ctx: Ctx,
+    user: OwnedUserId,
+    version: &str,
+    scope: BackupScope,
+) -> Result<Vec<BackupKey>> {
+    ctx.read(ReadBackupKeys { user, version: number(version)?, scope }).await
+}
+
+async fn get_all(
+    ctx: Ctx,
+    Client { user, body, .. }: Client<get_backup_keys::v3::Request>,
+) -> ApiResult<get_backup_keys::v3::Response> {
+    let mut rooms = BTreeMap::new();
+    for key in read(ctx, user, &body.version, BackupScope::All).await? {
+        let room = rooms.entry(key.room).or_insert_with(|| RoomKeyBackup::new(Sessions::new()));
+        room.sessions.insert(key.session, Raw::from(&key.data));
+    }
+    Ok(get_backup_keys::v3::Response::new(rooms))
+}
+
+async fn get_for_room(
+    ctx: Ctx,
+    Client { user, body, .. }: Client<get_backup_keys_for_room::v3::Request>,
+) -> ApiResult<get_backup_keys_for_room::v3::Response> {
+    let keys = read(ctx, user, &body.version, BackupScope::Room(body.room_id)).await?;
+    let sessions = keys.into_iter().map(|key| (key.session, Raw::from(&key.data)));
+    Ok(get_backup_keys_for_room::v3::Response::new(sessions.collect()))
+}
+
+async fn get_for_session(
+    ctx: Ctx,
+    Client { user, body, .. }: Client<get_backup_keys_for_session::v3::Request>,
+) -> ApiResult<get_backup_keys_for_session::v3::Response> {
+    let scope = BackupScope::Session(body.room_id, body.session_id);
+    let key = read(ctx, user, &body.version, scope).await?.pop();
+    let key = key.ok_or_else(|| Error::not_found("The backup has no key for that session"))?;
+    Ok(get_backup_keys_for_session::v3::Response::new(Raw::from(&key.data)))
+}
+
+async fn delete(ctx: Ctx, user: OwnedUserId, version: &str, scope: BackupScope) -> Reply {
+    let delete = DeleteBackupKeys { user, version: number(version)?, scope };
+    Ok(totals(&ctx.cluster.write(delete).await?))
+}
+
+async fn delete_all(ctx: Ctx, request: Client<delete_backup_keys::v3::Request>) -> Reply {
+    delete(ctx, request.user, &request.body.version, BackupScope::All).await
+}
+
+async fn delete_for_room(
+    ctx: Ctx,
+    Client { user, body, .. }: Client<delete_backup_keys_for_room::v3::Request>,
+) -> Reply {
+    delete(ctx, user, &body.version, BackupScope::Room(body.room_id)).await
+}
+
+async fn delete_for_session(
+    ctx: Ctx,
+    Client { user, body, .. }: Client<delete_backup_keys_for_session::v3::Request>,
+) -> Reply {
+    delete(ctx, user, &body.version, BackupScope::Session(body.room_id, body.session_id)).await
+}

@@ -1,0 +1,47 @@
+//! Uploading cross-signing keys and signatures. The account's partition checks them.
+
+use halyard_http::{ApiResult, Client, Ctx, JsonReply, Routes};
+use halyard_model::{Error, Json};
+use halyard_protocol::accounts::{KeyName, SigningKeys, UploadSignatures, UploadSigningKeys};
+use ruma::api::client::keys::{upload_signatures, upload_signing_keys};
+use serde_json::{Value, json};
+
+use crate::reauthentication::require_password;
+
+pub fn routes() -> Routes {
+    Routes::new().ruma(upload_keys).ruma(upload_signatures)
+}
+
+async fn upload_keys(
+    ctx: Ctx,
+    Client { user, body, .. }: Client<upload_signing_keys::v3::Request>,
+) -> ApiResult<upload_signing_keys::v3::Response> {
+    let keys = SigningKeys {
+        master: body.master_key.as_ref().map(Json::from),
+        self_signing: body.self_signing_key.as_ref().map(Json::from),
+        user_signing: body.user_signing_key.as_ref().map(Json::from),
+    };
+    let upload = UploadSigningKeys { user, keys, reauthenticated: false };
+    if !ctx.cluster.write(upload.clone()).await? {
+        require_password(&ctx, &upload.user, body.auth.as_ref()).await?;
+        ctx.cluster.write(UploadSigningKeys { reauthenticated: true, ..upload }).await?;
+    }
+    Ok(upload_signing_keys::v3::Response::new())
+}
+
+async fn upload_signatures(
+    ctx: Ctx,
+    Client { user, body, .. }: Client<upload_signatures::v3::Request>,
+) -> ApiResult<JsonReply<Value>> {
+    let mut signed = Vec::new();
+    for (owner, keys) in &body.signed_keys {
+        let name = |id: &str| KeyName { owner: owner.clone(), id: id.to_owned() };
+        signed.extend(keys.iter().map(|(id, key)| (name(id), Json::from(key))));
+    }
+    let mut failures = json!({});
+    for (name, error) in ctx.cluster.write(UploadSignatures { user, signed }).await? {
+        let Error::Refused { code, message, .. } = error else { return Err(error.into()) };
+        failures[name.owner.as_str()][name.id] = json!({ "errcode": code, "error": message });
+    }
+    Ok(JsonReply(json!({ "failures": failures })))
+}

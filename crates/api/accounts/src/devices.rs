@@ -1,0 +1,82 @@
+//! Listing, renaming and deleting a user's own devices.
+
+use halyard_http::{ApiResult, Client, Ctx, Routes};
+use halyard_model::{Error, Result};
+use halyard_protocol::accounts::{DeleteDevices, DeviceInfo, Devices, ListDevices, RenameDevice};
+use ruma::{
+    MilliSecondsSinceUnixEpoch, UInt,
+    api::client::device::{
+        Device, delete_device, delete_devices, get_device, get_devices, update_device,
+    },
+};
+
+use crate::reauthentication::require_password;
+
+const MAX_NAME_BYTES: usize = 255;
+
+pub fn routes() -> Routes {
+    Routes::new().ruma(list).ruma(get).ruma(rename).ruma(delete_one).ruma(delete_several)
+}
+
+pub fn check_name(name: Option<&str>) -> Result<()> {
+    if name.is_some_and(|name| name.len() > MAX_NAME_BYTES) {
+        let message = format!("A device's id and name have at most {MAX_NAME_BYTES} bytes each");
+        return Err(Error::invalid_param(message));
+    }
+    Ok(())
+}
+
+fn describe(info: DeviceInfo) -> Device {
+    let mut device = Device::new(info.device);
+    device.display_name = info.display_name;
+    // Recording every request would make a replicated write of each poll.
+    device.last_seen_ts = UInt::new(info.last_login_ts).map(MilliSecondsSinceUnixEpoch);
+    device
+}
+
+async fn list(
+    ctx: Ctx,
+    Client { user, .. }: Client<get_devices::v3::Request>,
+) -> ApiResult<get_devices::v3::Response> {
+    let devices = ctx.read(ListDevices { user }).await?;
+    Ok(get_devices::v3::Response::new(devices.into_iter().map(describe).collect()))
+}
+
+async fn get(
+    ctx: Ctx,
+    Client { user, body, .. }: Client<get_device::v3::Request>,
+) -> ApiResult<get_device::v3::Response> {
+    let devices = ctx.read(ListDevices { user }).await?;
+    let found = devices.into_iter().find(|info| info.device == body.device_id);
+    let info = found.ok_or_else(|| Error::not_found("You have no such device"))?;
+    Ok(get_device::v3::Response::new(describe(info)))
+}
+
+async fn rename(
+    ctx: Ctx,
+    Client { user, body, .. }: Client<update_device::v3::Request>,
+) -> ApiResult<update_device::v3::Response> {
+    let (device, display_name) = (body.device_id, body.display_name);
+    check_name(display_name.as_deref())?;
+    ctx.cluster.write(RenameDevice { user, device, display_name }).await?;
+    Ok(update_device::v3::Response::new())
+}
+
+async fn delete_one(
+    ctx: Ctx,
+    Client { user, body, .. }: Client<delete_device::v3::Request>,
+) -> ApiResult<delete_device::v3::Response> {
+    require_password(&ctx, &user, body.auth.as_ref()).await?;
+    let devices = Devices::These(vec![body.device_id]);
+    ctx.cluster.write(DeleteDevices { user, devices }).await?;
+    Ok(delete_device::v3::Response::new())
+}
+
+async fn delete_several(
+    ctx: Ctx,
+    Client { user, body, .. }: Client<delete_devices::v3::Request>,
+) -> ApiResult<delete_devices::v3::Response> {
+    require_password(&ctx, &user, body.auth.as_ref()).await?;
+    ctx.cluster.write(DeleteDevices { user, devices: Devices::These(body.devices) }).await?;
+    Ok(delete_devices::v3::Response::new())
+}

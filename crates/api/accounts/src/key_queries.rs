@@ -1,0 +1,121 @@
+//! Answers what keys users have, and whose keys changed.
+//!
+//! Another server's keys are asked for each time and never cached, so a lost device-list update
+//! cannot leave us handing out a stale list.
+
+use futures::future::{join, try_join_all};
+use halyard_http::{ApiResult, Client, Ctx, Routes, Services, Signed};
+use halyard_model::{Error, Json, Result};
+use halyard_protocol::accounts::{AddOwnSignatures, ReadKeys, UserKeys};
+use itertools::Itertools;
+use ruma::{
+    OwnedDeviceId, OwnedUserId, UInt, UserId,
+    api::{
+        client::keys::{get_key_changes, get_keys},
+        federation::{device::get_devices::v1 as server_devices, keys::get_keys::v1 as server_query},
+    },
+    serde::Raw,
+};
+
+use crate::remote::{self, ByUser};
+
+pub fn routes() -> Routes {
+    Routes::new().ruma(query).ruma(changes).ruma(answer_server).ruma(list_devices_for_server)
+}
+
+/// One read for each partition, however many users there are.
+async fn read_local(
+    services: &Services,
+    users: Vec<OwnedUserId>,
+) -> Result<Vec<(OwnedUserId, UserKeys)>> {
+    let frontier = &services.feed.fresh().await?;
+    let groups = users.into_iter().into_group_map_by(|user| frontier.map.partition_of(user.as_str()));
+    let reads = groups.into_iter().map(|(partition, users)| async move {
+        let query = ReadKeys { users: users.clone() };
+        let keys = services.cluster.read_partition(frontier, partition, query).await?;
+        Ok::<_, Error>(users.into_iter().zip(keys))
+    });
+    Ok(try_join_all(reads).await?.into_iter().flatten().collect())
+}
+
+/// An empty list of devices asks for all of them.
+async fn query_local(
+    services: &Services,
+    wanted: ByUser<Vec<OwnedDeviceId>>,
+    reader: Option<&UserId>,
+) -> Result<get_keys::v3::Response> {
+    let mut response = get_keys::v3::Response::new();
+    for (user, mut keys) in read_local(services, wanted.keys().cloned().collect()).await? {
+        let named = &wanted[&user];
+        keys.devices.retain(|device, _| named.is_empty() || named.contains(device));
+        let devices = keys.devices.into_iter().map(|(device, keys)| (device, Raw::from(&keys)));
+        response.device_keys.insert(user.clone(), devices.collect());
+        let entry = |key: Option<Json>| key.map(|key| (user.clone(), Raw::from(&key)));
+        response.master_keys.extend(entry(keys.signing.master));
+        response.self_signing_keys.extend(entry(keys.signing.self_signing));
+        if reader == Some(&user) {
+            response.user_signing_keys.extend(entry(keys.signing.user_signing));
+        }
+    }
+    Ok(response)
+}
+
+async fn query(
+    ctx: Ctx,
+    Client { user, body, .. }: Client<get_keys::v3::Request>,
+) -> ApiResult<get_keys::v3::Response> {
+    let (local, remote) = remote::split_by_server(&ctx, body.device_keys);
+    let requests = remote.into_iter().map(|(to, wanted)| (to, server_query::Request::new(wanted)));
+    let asking = remote::ask_each(&ctx, requests.collect(), body.timeout);
+    let (local, (answers, failures)) = join(query_local(&ctx, local, Some(&user)), asking).await;
+    let mut response = local?;
+    response.failures = failures;
+    for (server, answer) in answers {
+        response.device_keys.extend(remote::own_users(&server, answer.device_keys));
+        response.master_keys.extend(remote::own_users(&server, answer.master_keys));
+        response.self_signing_keys.extend(remote::own_users(&server, answer.self_signing_keys));
+    }
+    let others = response.master_keys.iter().filter(|(owner, _)| **owner != user);
+    let master_keys = others.map(|(owner, key)| (owner.clone(), Json::from(key))).collect_vec();
+    if !master_keys.is_empty() {
+        let signed = ctx.read(AddOwnSignatures { user, master_keys }).await?;
+        response.master_keys.extend(signed.into_iter().map(|(owner, key)| (owner, Raw::from(&key))));
+    }
+    Ok(response)
+}
+
+async fn changes(
+    ctx: Ctx,
+    Client { user, body, .. }: Client<get_key_changes::v3::Request>,
+) -> ApiResult<get_key_changes::v3::Response> {
+    let (changed, left) = ctx.worker.key_changes(&user, &body.from, &body.to).await?;
+    Ok(get_key_changes::v3::Response::new(changed, left))
+}
+
+async fn answer_server(
+    ctx: Ctx,
+    Signed { body, .. }: Signed<server_query::Request>,
+) -> ApiResult<server_query::Response> {
+    let (local, _) = remote::split_by_server(&ctx, body.device_keys);
+    let keys = query_local(&ctx, local, None).await?;
+    let mut response = server_query::Response::new(keys.device_keys);
+    response.master_keys = keys.master_keys;
+    response.self_signing_keys = keys.self_signing_keys;
+    Ok(response)
+}
+
+async fn list_devices_for_server(
+    ctx: Ctx,
+    Signed { body, .. }: Signed<server_devices::Request>,
+) -> ApiResult<server_devices::Response> {
+    if !ctx.is_local(&body.user_id) {
+        return Err(Error::invalid_param("That is not one of our users").into());
+    }
+    let (user, keys) = read_local(&ctx, vec![body.user_id]).await?.remove(0);
+    let mut response = server_devices::Response::new(user, UInt::new_saturating(keys.stream_id));
+    let describe = |(device, keys)| server_devices::UserDevice::new(device, Raw::from(&keys));
+    response.devices = keys.devices.into_iter().map(describe).collect();
+    response.master_key = keys.signing.master.as_ref().map(Raw::from);
+    response.self_signing_key = keys.signing.self_signing.as_ref().map(Raw::from);
+    Ok(response)
+}

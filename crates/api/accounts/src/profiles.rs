@@ -1,0 +1,113 @@
+//! Display names and avatars, ours and other servers'.
+
+use halyard_http::{ApiResult, Client, Ctx, JsonReply, Open, Routes, Services, Signed};
+use halyard_model::{Error, Result};
+use halyard_protocol::accounts::{Profile, ProfileField, ReadProfile, SetProfile};
+use ruma::{
+    OwnedUserId,
+    api::{
+        client::profile::{
+            get_avatar_url, get_display_name, get_profile, set_avatar_url, set_display_name,
+        },
+        federation::query::get_profile_information as query_profile,
+    },
+    serde::JsonObject,
+};
+
+use crate::{check_own, remote};
+
+const DISPLAY_NAME: &str = "displayname";
+const AVATAR_URL: &str = "avatar_url";
+const MAX_FIELD_BYTES: usize = 1024;
+
+type Fields = JsonReply<JsonObject>;
+
+pub fn routes() -> Routes {
+    Routes::new()
+        .ruma(get_profile)
+        .ruma(get_display_name)
+        .ruma(get_avatar_url)
+        .ruma(set_display_name)
+        .ruma(set_avatar_url)
+        .ruma(answer_server)
+}
+
+async fn read_local(services: &Services, user: OwnedUserId) -> Result<Profile> {
+    let profile = services.read(ReadProfile { user }).await?;
+    profile.ok_or_else(|| Error::not_found("There is no such user"))
+}
+
+async fn read(services: &Services, user: OwnedUserId) -> Result<Profile> {
+    if services.is_local(&user) {
+        return read_local(services, user).await;
+    }
+    let request = query_profile::v1::Request::new(user.clone());
+    let answer = remote::ask(services, user.server_name(), request, None).await?;
+    let field = |name| Some(answer.get(name)?.as_str()?.to_owned());
+    Ok(Profile { displayname: field(DISPLAY_NAME), avatar_url: field(AVATAR_URL) })
+}
+
+/// The fields that are set: all of them, or only the one named.
+fn fields(profile: Profile, only: Option<&str>) -> Fields {
+    let fields = [(DISPLAY_NAME, profile.displayname), (AVATAR_URL, profile.avatar_url)];
+    let wanted = fields.into_iter().filter(|(name, _)| only.is_none_or(|only| only == *name));
+    JsonReply(wanted.filter_map(|(name, value)| Some((name.to_owned(), value?.into()))).collect())
+}
+
+async fn get_profile(ctx: Ctx, request: Open<get_profile::v3::Request>) -> ApiResult<Fields> {
+    remote::pace_stranger(&ctx, request.address, request.body.user_id.server_name())?;
+    Ok(fields(read(&ctx, request.body.user_id).await?, None))
+}
+
+async fn get_display_name(
+    ctx: Ctx,
+    Open { address, body }: Open<get_display_name::v3::Request>,
+) -> ApiResult<Fields> {
+    remote::pace_stranger(&ctx, address, body.user_id.server_name())?;
+    Ok(fields(read(&ctx, body.user_id).await?, Some(DISPLAY_NAME)))
+}
+
+async fn get_avatar_url(
+    ctx: Ctx,
+    Open { address, body }: Open<get_avatar_url::v3::Request>,
+) -> ApiResult<Fields> {
+    remote::pace_stranger(&ctx, address, body.user_id.server_name())?;
+    Ok(fields(read(&ctx, body.user_id).await?, Some(AVATAR_URL)))
+}
+
+async fn answer_server(
+    ctx: Ctx,
+    Signed { body, .. }: Signed<query_profile::v1::Request>,
+) -> ApiResult<Fields> {
+    let only = body.field.as_ref().map(|field| field.as_str());
+    Ok(fields(read_local(&ctx, body.user_id).await?, only))
+}
+
+/// Clients clear a field by sending an empty string.
+fn checked(value: Option<String>) -> Result<Option<String>> {
+    if value.as_ref().is_some_and(|value| value.len() > MAX_FIELD_BYTES) {
+        let message = format!("A profile field has at most {MAX_FIELD_BYTES} bytes");
+        return Err(Error::refused(400, "M_PROFILE_TOO_LARGE", message));
+    }
+    Ok(value.filter(|value| !value.is_empty()))
+}
+
+async fn set_display_name(
+    ctx: Ctx,
+    Client { user, body, .. }: Client<set_display_name::v3::Request>,
+) -> ApiResult<set_display_name::v3::Response> {
+    check_own(&user, &body.user_id)?;
+    let field = ProfileField::DisplayName(checked(body.displayname)?);
+    ctx.cluster.write(SetProfile { user, field }).await?;
+    Ok(set_display_name::v3::Response::new())
+}
+
+async fn set_avatar_url(
+    ctx: Ctx,
+    Client { user, body, .. }: Client<set_avatar_url::v3::Request>,
+) -> ApiResult<set_avatar_url::v3::Response> {
+    check_own(&user, &body.user_id)?;
+    let field = ProfileField::AvatarUrl(checked(body.avatar_url.map(String::from))?);
+    ctx.cluster.write(SetProfile { user, field }).await?;
+    Ok(set_avatar_url::v3::Response::new())
+}

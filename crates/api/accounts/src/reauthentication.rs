@@ -1,0 +1,45 @@
+//! User-interactive authentication.
+//!
+//! Every flow has one stage, so the request that passes it also does the work. Nothing is kept
+//! between requests, and any node can take the second one.
+
+use halyard_http::{ApiError, ApiResult, Services};
+use halyard_model::Error;
+use http::StatusCode;
+use ruma::{
+    UserId,
+    api::client::uiaa::{AuthData, AuthType},
+};
+use serde_json::json;
+
+use crate::sessions::{check_password, identified_user};
+
+/// The 401 that asks for `stage`, saying why the last attempt failed if there was one.
+pub fn challenge(stage: AuthType, attempt: Option<&AuthData>, failure: Option<&str>) -> ApiError {
+    let session = attempt.and_then(AuthData::session).map(str::to_owned);
+    let session = session.unwrap_or_else(|| format!("{:016x}", rand::random::<u64>()));
+    let mut body = json!({ "flows": [{ "stages": [stage] }], "params": {}, "session": session });
+    if let Some(failure) = failure {
+        body["errcode"] = "M_FORBIDDEN".into();
+        body["error"] = failure.into();
+    }
+    ApiError::Detailed(StatusCode::UNAUTHORIZED, body)
+}
+
+/// Passes only if `auth` holds the user's own password.
+pub async fn require_password(
+    services: &Services,
+    user: &UserId,
+    auth: Option<&AuthData>,
+) -> ApiResult<()> {
+    let Some(AuthData::Password(given)) = auth else {
+        return Err(challenge(AuthType::Password, auth, None));
+    };
+    if identified_user(services, &given.identifier).as_deref() != Some(user) {
+        return Err(Error::forbidden("The password must be that of the logged-in user").into());
+    }
+    match check_password(services, user, &given.password).await? {
+        Some(_) => Ok(()),
+        None => Err(challenge(AuthType::Password, auth, Some("The password is wrong"))),
+    }
+}

@@ -1,0 +1,134 @@
+//! Making accounts. Unless registration is open, it takes a token that an operator made.
+
+use futures::future::OptionFuture;
+use halyard_http::{ApiResult, Ctx, Open, Routes, Services};
+use halyard_model::{Error, Result};
+use halyard_protocol::accounts::{
+    CreateAccount, FindRegistrationToken, ReadCredentials, SpendRegistrationToken,
+};
+use ruma::{
+    OwnedUserId, ServerName, UserId,
+    api::client::{
+        account::{
+            check_registration_token_validity as check_token,
+            get_username_availability as availability, register,
+        },
+        uiaa::{AuthData, AuthType},
+    },
+};
+
+use crate::{now_ts, passwords, reauthentication::challenge, sessions::new_login};
+
+pub fn routes() -> Routes {
+    Routes::new().ruma(register).ruma(check_availability).ruma(check_token)
+}
+
+pub fn new_user_id(name: &str, server_name: &ServerName) -> Result<OwnedUserId> {
+    let localpart = name.to_ascii_lowercase();
+    let user = UserId::parse(format!("@{localpart}:{server_name}")).ok();
+    user.filter(|user| user.localpart() == localpart && user.validate_strict().is_ok()).ok_or_else(
+        || {
+            let message = "A user name holds only a-z, 0-9 and ._=-/+, and an id at most 255 bytes";
+            Error::refused(400, "M_INVALID_USERNAME", message)
+        },
+    )
+}
+
+pub fn token_hash(token: &str) -> String {
+    blake3::hash(token.as_bytes()).to_string()
+}
+
+async fn register(
+    ctx: Ctx,
+    Open { address, body }: Open<register::v3::Request>,
+) -> ApiResult<register::v3::Response> {
+    if body.kind != register::RegistrationKind::User {
+        return Err(Error::forbidden("Guest accounts are not offered").into());
+    }
+    ctx.login_limiter.check(&address.to_string())?;
+    check_registration_possible(&ctx).await?;
+    let user = match &body.username {
+        Some(name) => free_user_id(&ctx, name).await?,
+        None => UserId::new(&ctx.server_name),
+    };
+    let (login, token) = new_login(&user, body.device_id, body.initial_device_display_name)?;
+    let auth = body.auth.as_ref();
+    let registration_token = match (ctx.settings.open_registration, auth) {
+        (true, Some(AuthData::Dummy(_))) => None,
+        (true, _) => return Err(challenge(AuthType::Dummy, auth, None)),
+        (false, Some(AuthData::RegistrationToken(given))) => Some(&given.token),
+        (false, _) => return Err(challenge(AuthType::RegistrationToken, auth, None)),
+    };
+    // Before the token is spent, since a bad password is refused here.
+    let password_hash = OptionFuture::from(body.password.map(passwords::hash)).await.transpose()?;
+    if let Some(token) = registration_token {
+        let token_hash = token_hash(token);
+        let spend = SpendRegistrationToken { token_hash, user: user.clone(), now_ts: now_ts() };
+        if !ctx.cluster.write(spend).await? {
+            let failure = "The registration token is unknown, used up or expired";
+            return Err(challenge(AuthType::RegistrationToken, auth, Some(failure)));
+        }
+    }
+    let mut response = register::v3::Response::new(user.clone());
+    let login = (!body.inhibit_login).then_some(login);
+    if let Some(login) = &login {
+        response.device_id = Some(login.session.device.clone());
+        response.access_token = Some(token);
+    }
+    ctx.cluster.write(CreateAccount { user, password_hash, login }).await?;
+    Ok(response)
+}
+
+async fn check_availability(
+    ctx: Ctx,
+    Open { body, .. }: Open<availability::v3::Request>,
+) -> ApiResult<availability::v3::Response> {
+    check_registration_possible(&ctx).await?;
+    free_user_id(&ctx, &body.username).await?;
+    Ok(availability::v3::Response::new(true))
+}
+
+async fn check_token(
+    ctx: Ctx,
+    Open { address, body }: Open<check_token::v1::Request>,
+) -> ApiResult<check_token::v1::Response> {
+    ctx.login_limiter.check(&address.to_string())?;
+    Ok(check_token::v1::Response::new(find_token(&ctx, Some(token_hash(&body.token))).await?))
+}
+
+async fn check_registration_possible(services: &Services) -> Result<()> {
+    if services.settings.open_registration || find_token(services, None).await? {
+        return Ok(());
+    }
+    Err(Error::forbidden("Registration is closed. Ask the operator for an account or a token"))
+}
+
+async fn find_token(services: &Services, token_hash: Option<String>) -> Result<bool> {
+    let frontier = services.feed.fresh().await?;
+    let query = FindRegistrationToken { token_hash, now_ts: now_ts() };
+    Ok(services.cluster.read_all(&frontier, query).await?.contains(&true))
+}
+
+async fn free_user_id(services: &Services, name: &str) -> Result<OwnedUserId> {
+    let user = new_user_id(name, &services.server_name)?;
+    match services.read(ReadCredentials { user: user.clone() }).await? {
+        Some(_) => Err(Error::refused(400, "M_USER_IN_USE", format!("{user} is taken"))),
+        None => Ok(user),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ruma::server_name;
+
+    use super::*;
+
+    #[test]
+    fn a_new_name_is_lowered_and_must_fit_the_grammar() {
+        let id = |name: &str| new_user_id(name, server_name!("hs.test"));
+        assert_eq!(id("Ann.B-1").unwrap(), "@ann.b-1:hs.test");
+        for name in ["", "@ann", "ann:evil.test", "a b", "ånn", &"a".repeat(250)] {
+            assert!(id(name).is_err(), "{name}");
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! Logging in and out, changing a password, and closing an account.
+
+use halyard_http::{ApiResult, Client, Ctx, Open, Routes, Services};
+use halyard_model::{AccessToken, Error, Result, Session};
+use halyard_protocol::accounts::{
+    Deactivate, DeleteDevices, Devices, Login, ReadCredentials, SetPassword, StartSession,
+};
+use ruma::{
+    OwnedDeviceId, OwnedUserId, UserId,
+    api::client::{
+        account::{ThirdPartyIdRemovalStatus, change_password, deactivate, whoami},
+        session::{get_login_types, login, logout, logout_all},
+        uiaa::UserIdentifier,
+    },
+};
+
+use crate::{devices::check_name, now_ts, passwords, reauthentication::require_password};
+
+pub fn routes() -> Routes {
+    Routes::new()
+        .ruma(get_login_types)
+        .ruma(log_in)
+        .ruma(log_out)
+        .ruma(log_out_all)
+        .ruma(whoami)
+        .ruma(change_password)
+        .ruma(deactivate)
+}
+
+/// A new session, and the access token that only the client will hold.
+pub fn new_login(
+    user: &UserId,
+    device: Option<OwnedDeviceId>,
+    display_name: Option<String>,
+) -> Result<(Login, String)> {
+    let device = device.unwrap_or_else(ruma::DeviceId::new);
+    if device == "" || device == "*" {
+        return Err(Error::invalid_param("A device id cannot be empty or \"*\""));
+    }
+    check_name(Some(device.as_str()))?;
+    check_name(display_name.as_deref())?;
+    let token = AccessToken::issue(user, rand::random());
+    let session = Session { device, token_hash: AccessToken::hash(&token) };
+    Ok((Login { session, display_name, ts: now_ts() }, token))
+}
+
+pub fn identified_user(services: &Services, identifier: &UserIdentifier) -> Option<OwnedUserId> {
+    let UserIdentifier::Matrix(identifier) = identifier else { return None };
+    named_user(services, &identifier.user)
+}
+
+/// From a full id or a localpart. Ours are lower case, however people type them.
+fn named_user(services: &Services, name: &str) -> Option<OwnedUserId> {
+    let user = UserId::parse_with_server_name(name, &services.server_name).ok()?;
+    let localpart = user.localpart().to_ascii_lowercase();
+    let lower_case = UserId::parse_with_server_name(localpart, &services.server_name).ok()?;
+    services.is_local(&user).then_some(lower_case)
+}
+
+/// The account's password hash, if `password` matches it.
+pub async fn check_password(
+    services: &Services,
+    user: &UserId,
+    password: &str,
+) -> Result<Option<String>> {
+    services.login_limiter.check(user.as_str())?;
+    let credentials = services.read(ReadCredentials { user: user.to_owned() }).await?;
+    if credentials.as_ref().is_some_and(|credentials| credentials.deactivated) {
+        return Err(Error::refused(403, "M_USER_DEACTIVATED", "This account was deactivated"));
+    }
+    let hash = credentials.and_then(|credentials| credentials.password_hash);
+    let matches = passwords::verify(password.to_owned(), hash.clone()).await?;
+    let outcome = if matches { "right" } else { "wrong" };
+    metrics::counter!("halyard_password_checks_total", "outcome" => outcome).increment(1);
+    Ok(hash.filter(|_| matches))
+}
+
+async fn get_login_types(
+    _: Ctx,
+    _: Open<get_login_types::v3::Request>,
+) -> ApiResult<get_login_types::v3::Response> {
+    let password = get_login_types::v3::LoginType::Password(Default::default());
+    Ok(get_login_types::v3::Response::new(vec![password]))
+}
+
+async fn log_in(
+    ctx: Ctx,
+    Open { address, body }: Open<login::v3::Request>,
+) -> ApiResult<login::v3::Response> {
+    ctx.login_limiter.check(&address.to_string())?;
+    let login::v3::LoginInfo::Password(given) = body.login_info else {
+        return Err(Error::refused(400, "M_UNKNOWN", "Only m.login.password is offered").into());
+    };
+    #[expect(deprecated, reason = "bots and scripts still send the `user` field")]
+    let user = match (&given.identifier, &given.user) {
+        (Some(identifier), _) => identified_user(&ctx, identifier),
+        (None, Some(name)) => named_user(&ctx, name),
+        (None, None) => return Err(Error::bad_json("The login names no user").into()),
+    };
+    let wrong = || Error::forbidden("The user name or password is wrong");
+    let user = user.ok_or_else(wrong)?;
+    let (login, token) = new_login(&user, body.device_id, body.initial_device_display_name)?;
+    let password_hash = check_password(&ctx, &user, &given.password).await?.ok_or_else(wrong)?;
+    let device = login.session.device.clone();
+    ctx.cluster.write(StartSession { user: user.clone(), password_hash, login }).await?;
+    Ok(login::v3::Response::new(user, token, device))
+}
+
+async fn log_out(
+    ctx: Ctx,
+    Client { user, device, .. }: Client<logout::v3::Request>,
+) -> ApiResult<logout::v3::Response> {
+    ctx.cluster.write(DeleteDevices { user, devices: Devices::These(vec![device]) }).await?;
+    Ok(logout::v3::Response::new())
+}
+
+async fn log_out_all(
+    ctx: Ctx,
+    Client { user, .. }: Client<logout_all::v3::Request>,
+) -> ApiResult<logout_all::v3::Response> {
+    ctx.cluster.write(DeleteDevices { user, devices: Devices::All }).await?;
+    Ok(logout_all::v3::Response::new())
+}
+
+async fn whoami(
+    _: Ctx,
+    Client { user, device, .. }: Client<whoami::v3::Request>,
+) -> ApiResult<whoami::v3::Response> {
+    let mut response = whoami::v3::Response::new(user, false);
+    response.device_id = Some(device);
+    Ok(response)
+}
+
+async fn change_password(
+    ctx: Ctx,
+    Client { user, device, body }: Client<change_password::v3::Request>,
+) -> ApiResult<change_password::v3::Response> {
+    require_password(&ctx, &user, body.auth.as_ref()).await?;
+    let password_hash = passwords::hash(body.new_password).await?;
+    let log_out =
+        if body.logout_devices { Devices::AllBut(device) } else { Devices::These(Vec::new()) };
+    ctx.cluster.write(SetPassword { user, password_hash, log_out }).await?;
+    Ok(change_password::v3::Response::new())
+}
+
+async fn deactivate(
+    ctx: Ctx,
+    Client { user, body, .. }: Client<deactivate::v3::Request>,
+) -> ApiResult<deactivate::v3::Response> {
+    require_password(&ctx, &user, body.auth.as_ref()).await?;
+    ctx.cluster.write(Deactivate { user }).await?;
+    // The spec asks for "success" when there was nothing to unbind.
+    Ok(deactivate::v3::Response::new(ThirdPartyIdRemovalStatus::Success))
+}

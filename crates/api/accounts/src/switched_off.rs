@@ -1,0 +1,60 @@
+//! Presence, push gateways and third-party ids are not offered. Clients ask anyway, and some show
+//! an error for a 404, so these answer that there is nothing, and keep nothing that they are given.
+
+use halyard_http::{ApiResult, Client, Ctx, JsonReply, Routes};
+use ruma::{
+    api::client::{
+        account::get_3pids,
+        presence::{get_presence, set_presence},
+        push::{get_pushers, set_pusher},
+    },
+    presence::PresenceState,
+};
+use serde_json::{Value, json};
+
+use crate::check_own;
+
+pub fn routes() -> Routes {
+    Routes::new()
+        .ruma(get_presence)
+        .ruma(set_presence)
+        .ruma(get_pushers)
+        .ruma(set_pusher)
+        .ruma(get_third_party_ids)
+}
+
+async fn get_presence(
+    _: Ctx,
+    _: Client<get_presence::v3::Request>,
+) -> ApiResult<get_presence::v3::Response> {
+    Ok(get_presence::v3::Response::new(PresenceState::Offline))
+}
+
+async fn set_presence(
+    _: Ctx,
+    Client { user, body, .. }: Client<set_presence::v3::Request>,
+) -> ApiResult<set_presence::v3::Response> {
+    check_own(&user, &body.user_id)?;
+    Ok(set_presence::v3::Response::new())
+}
+
+async fn get_pushers(
+    _: Ctx,
+    _: Client<get_pushers::v3::Request>,
+) -> ApiResult<get_pushers::v3::Response> {
+    Ok(get_pushers::v3::Response::new(Vec::new()))
+}
+
+async fn set_pusher(
+    _: Ctx,
+    _: Client<set_pusher::v3::Request>,
+) -> ApiResult<set_pusher::v3::Response> {
+    Ok(set_pusher::v3::Response::new())
+}
+
+async fn get_third_party_ids(
+    _: Ctx,
+    _: Client<get_3pids::v3::Request>,
+) -> ApiResult<JsonReply<Value>> {
+    Ok(JsonReply(json!({ "threepids": [] })))
+}

@@ -1,0 +1,102 @@
+//! Sends messages to devices, here and on other servers.
+//!
+//! Each recipient's inbox, and each other server's queue, is written by its own command, and the
+//! sender is answered when all have committed. Every part carries the same delivery id, so after a
+//! failure halfway a retry fills in the rest and repeats nothing.
+
+use futures::{TryStreamExt, future::try_join, stream};
+use halyard_http::{ApiResult, Client, Ctx, Routes, Services};
+use halyard_model::{Error, Json, Result};
+use halyard_protocol::{accounts::DeliverToDevice, outgoing::QueueEdu};
+use ruma::{
+    api::{
+        client::to_device::send_event_to_device as send,
+        federation::transactions::edu::{DirectDeviceContent, DirectDeviceMessages, Edu},
+    },
+    to_device::DeviceIdOrAllDevices,
+};
+use serde::Serialize;
+
+use crate::{FAN_OUT, remote};
+
+const MAX_MESSAGE_BYTES: usize = 65_536;
+const MAX_TYPE_BYTES: usize = 255;
+
+pub fn routes() -> Routes {
+    Routes::new().ruma(send)
+}
+
+fn hash(parts: &[&str]) -> u128 {
+    let hash = blake3::hash(Json::of(parts).as_str().as_bytes());
+    u128::from_be_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+fn check(kind: &str, messages: &DirectDeviceMessages) -> Result<()> {
+    if kind.len() > MAX_TYPE_BYTES {
+        return Err(Error::invalid_param(format!("A type has at most {MAX_TYPE_BYTES} bytes")));
+    }
+    for content in messages.values().flat_map(|devices| devices.values()) {
+        let content = content.json().get();
+        if !content.starts_with('{') {
+            return Err(Error::bad_json("A message's content must be an object"));
+        }
+        if content.len() > MAX_MESSAGE_BYTES {
+            return Err(Error::too_large(format!("A message has at most {MAX_MESSAGE_BYTES} bytes")));
+        }
+    }
+    Ok(())
+}
+
+/// Puts the messages for our own users in their inboxes.
+pub async fn deliver(services: &Services, batch: DirectDeviceContent) -> Result<()> {
+    #[derive(Serialize)]
+    struct Event<'a, C> {
+        #[serde(rename = "type")]
+        kind: &'a str,
+        sender: &'a str,
+        content: C,
+    }
+
+    let (kind, sender) = (&batch.ev_type.to_string(), batch.sender.as_str());
+    check(kind, &batch.messages)?;
+    let delivery = hash(&[sender, batch.message_id.as_str()]);
+    let mut commands = Vec::new();
+    for (user, devices) in batch.messages.into_iter().filter(|(user, _)| services.is_local(user)) {
+        let messages = devices.into_iter().map(|(target, content)| {
+            let device = match target {
+                DeviceIdOrAllDevices::DeviceId(device) => Some(device),
+                DeviceIdOrAllDevices::AllDevices => None,
+            };
+            (device, Json::of(&Event { kind, sender, content }))
+        });
+        commands.push(Ok(DeliverToDevice { user, delivery, messages: messages.collect() }));
+    }
+    stream::iter(commands)
+        .try_for_each_concurrent(FAN_OUT, |command| services.cluster.write(command))
+        .await
+}
+
+async fn send(
+    ctx: Ctx,
+    Client { user, device, body }: Client<send::v3::Request>,
+) -> ApiResult<send::v3::Response> {
+    let kind = body.event_type.to_string();
+    check(&kind, &body.messages)?;
+    let id = hash(&[user.as_str(), device.as_str(), &kind, body.txn_id.as_str()]);
+    let batch = |messages| {
+        let id = format!("{id:032x}").into();
+        let mut batch = DirectDeviceContent::new(user.clone(), body.event_type.clone(), id);
+        batch.messages = messages;
+        batch
+    };
+    let (local, remote) = remote::split_by_server(&ctx, body.messages);
+    let mut queued = Vec::new();
+    for (destination, messages) in remote {
+        let edu = Json::of(&Edu::DirectToDevice(batch(messages)));
+        queued.push(Ok(QueueEdu { destination, edu }));
+    }
+    let queue =
+        stream::iter(queued).try_for_each_concurrent(FAN_OUT, |command| ctx.cluster.write(command));
+    try_join(deliver(&ctx, batch(local)), queue).await?;
+    Ok(send::v3::Response::new())
+}
