@@ -1,4 +1,4 @@
-//! Answers what keys users have, and whose keys changed.
+//! Answers what keys users have.
 //!
 //! Another server's keys are asked for each time and never cached, so a lost device-list update
 //! cannot leave us handing out a stale list.
@@ -11,7 +11,7 @@ use itertools::Itertools;
 use ruma::{
     OwnedDeviceId, OwnedUserId, UInt, UserId,
     api::{
-        client::keys::{get_key_changes, get_keys},
+        client::keys::get_keys,
         federation::{device::get_devices::v1 as server_devices, keys::get_keys::v1 as server_query},
     },
     serde::Raw,
@@ -20,18 +20,19 @@ use ruma::{
 use crate::remote::{self, ByUser};
 
 pub fn routes() -> Routes {
-    Routes::new().ruma(query).ruma(changes).ruma(answer_server).ruma(list_devices_for_server)
+    Routes::new().ruma(query).ruma(answer_server).ruma(list_devices_for_server)
 }
 
 /// One read for each partition, however many users there are.
 async fn read_local(
     services: &Services,
     users: Vec<OwnedUserId>,
+    with_names: bool,
 ) -> Result<Vec<(OwnedUserId, UserKeys)>> {
     let frontier = &services.feed.fresh().await?;
     let groups = users.into_iter().into_group_map_by(|user| frontier.map.partition_of(user.as_str()));
     let reads = groups.into_iter().map(|(partition, users)| async move {
-        let query = ReadKeys { users: users.clone() };
+        let query = ReadKeys { users: users.clone(), with_names };
         let keys = services.cluster.read_partition(frontier, partition, query).await?;
         Ok::<_, Error>(users.into_iter().zip(keys))
     });
@@ -45,7 +46,7 @@ async fn query_local(
     reader: Option<&UserId>,
 ) -> Result<get_keys::v3::Response> {
     let mut response = get_keys::v3::Response::new();
-    for (user, mut keys) in read_local(services, wanted.keys().cloned().collect()).await? {
+    for (user, mut keys) in read_local(services, wanted.keys().cloned().collect(), reader.is_some()).await? {
         let named = &wanted[&user];
         keys.devices.retain(|device, _| named.is_empty() || named.contains(device));
         let devices = keys.devices.into_iter().map(|(device, keys)| (device, Raw::from(&keys)));
@@ -84,14 +85,6 @@ async fn query(
     Ok(response)
 }
 
-async fn changes(
-    ctx: Ctx,
-    Client { user, body, .. }: Client<get_key_changes::v3::Request>,
-) -> ApiResult<get_key_changes::v3::Response> {
-    let (changed, left) = ctx.worker.key_changes(&user, &body.from, &body.to).await?;
-    Ok(get_key_changes::v3::Response::new(changed, left))
-}
-
 async fn answer_server(
     ctx: Ctx,
     Signed { body, .. }: Signed<server_query::Request>,
@@ -111,7 +104,7 @@ async fn list_devices_for_server(
     if !ctx.is_local(&body.user_id) {
         return Err(Error::invalid_param("That is not one of our users").into());
     }
-    let (user, keys) = read_local(&ctx, vec![body.user_id]).await?.remove(0);
+    let (user, keys) = read_local(&ctx, vec![body.user_id], false).await?.remove(0);
     let mut response = server_devices::Response::new(user, UInt::new_saturating(keys.stream_id));
     let describe = |(device, keys)| server_devices::UserDevice::new(device, Raw::from(&keys));
     response.devices = keys.devices.into_iter().map(describe).collect();

@@ -5,8 +5,7 @@ use std::{collections::BTreeMap, net::IpAddr, time::Duration};
 use futures::{StreamExt, stream};
 use halyard_http::Services;
 use halyard_model::{Error, Result};
-use halyard_peers::FederationRequest;
-use ruma::{OwnedServerName, OwnedUserId, ServerName};
+use ruma::{OwnedServerName, OwnedUserId, ServerName, api::{OutgoingRequest, path_builder::SinglePath}};
 use serde_json::{Value, json};
 
 use crate::FAN_OUT;
@@ -39,7 +38,7 @@ pub fn pace_stranger(services: &Services, address: IpAddr, about: &ServerName) -
 }
 
 /// Another server's status is passed on only if it is 404: its 401 would log our client out.
-pub async fn ask<R: FederationRequest>(
+pub async fn ask<R: OutgoingRequest<PathBuilder = SinglePath>>(
     services: &Services,
     server: &ServerName,
     request: R,
@@ -55,7 +54,7 @@ pub async fn ask<R: FederationRequest>(
     }
 }
 
-pub async fn ask_each<R: FederationRequest>(
+pub async fn ask_each<R: OutgoingRequest<PathBuilder = SinglePath>>(
     services: &Services,
     requests: Vec<(OwnedServerName, R)>,
     patience: Option<Duration>,

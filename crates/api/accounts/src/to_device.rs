@@ -93,7 +93,7 @@ async fn send(
     let mut queued = Vec::new();
     for (destination, messages) in remote {
         let edu = Json::of(&Edu::DirectToDevice(batch(messages)));
-        queued.push(Ok(QueueEdu { destination, edu }));
+        queued.push(Ok(QueueEdu { owner: user.to_string(), destinations: vec![destination], edu }));
     }
     let queue =
         stream::iter(queued).try_for_each_concurrent(FAN_OUT, |command| ctx.cluster.write(command));

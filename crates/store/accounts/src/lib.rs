@@ -1,1 +1,49 @@
-//! Accounts, devices and keys on a partition.
+//! Accounts as a partition keeps them: sessions, keys, inboxes, private data and profiles. Room
+//! aliases and registration tokens are here too.
+//!
+//! An account's commands are decided in turn, and each is one commit. That alone is why a one-time
+//! key goes out once and to-device messages keep their order. What must also reach the account's
+//! rooms, which other partitions keep, goes through the durable jobs in `announcements`.
+//!
+//! What a worker loads is read as of its horizon. Other queries read the replica's newest rows,
+//! which are replicated and certain to be ordered, and which no token refers to.
+
+mod account_data;
+mod accounts;
+mod aliases;
+mod announcements;
+mod backup;
+mod cross_signing;
+mod device_keys;
+mod devices;
+mod inbox;
+mod pre_keys;
+mod registration_tokens;
+mod signed;
+mod tables;
+
+pub use announcements::{AnnounceKeys, AnnounceProfile, LeaveRooms};
+use halyard_model::{Error, Result};
+use halyard_partition::Builder;
+use ruma::ServerName;
+
+pub fn register(builder: &mut Builder, server_name: &ServerName) {
+    account_data::register(builder);
+    accounts::register(builder);
+    aliases::register(builder);
+    announcements::register(builder, server_name);
+    backup::register(builder);
+    cross_signing::register(builder);
+    device_keys::register(builder);
+    devices::register(builder);
+    inbox::register(builder);
+    pre_keys::register(builder);
+    registration_tokens::register(builder);
+}
+
+fn check_size(what: &str, text: &str, max_bytes: usize) -> Result<()> {
+    if text.len() > max_bytes {
+        return Err(Error::too_large(format!("{what} has at most {max_bytes} bytes")));
+    }
+    Ok(())
+}

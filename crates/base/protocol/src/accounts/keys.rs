@@ -38,6 +38,8 @@ request!(Command ClaimKeys by user -> Vec<(OwnedDeviceId, PreKey)>);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadKeys {
     pub users: Vec<OwnedUserId>,
+    /// Put each device's display name in its keys. Other servers are not told them.
+    pub with_names: bool,
 }
 request!(Query ReadKeys in Bulk -> Vec<UserKeys>);
 

@@ -1,4 +1,5 @@
-//! What a worker asks about an account. Each query is answered exactly as of its horizon.
+//! What a worker asks about an account. Each query is answered as of its horizon, except that a
+//! device is gone as soon as the replica has deleted it.
 
 use halyard_model::{AccountData, Json, KeyCounts, Position, Session, ToDeviceMessage};
 use ruma::{OwnedDeviceId, OwnedUserId};

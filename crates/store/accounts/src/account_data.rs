@@ -1,0 +1,111 @@
+//! Account data and sync filters.
+//!
+//! Account data is overwritten, not accumulated. The last few revisions stay, so that a replica
+//! which is ahead of a reader still answers as of the reader's position.
+
+use halyard_model::{AccountChange, AccountData, CommitNo, Json, Position, Result};
+use halyard_partition::{Builder, Rows, THIS_COMMIT, Txn, View};
+use halyard_protocol::{
+    At,
+    accounts::{
+        GetAccountData, ReadAccountData, ReadFilter, SetAccountData, StoreFilter, SwapAccountData,
+    },
+};
+use ruma::{OwnedRoomId, UserId};
+
+use crate::{
+    check_size,
+    tables::{DATA_BY_COMMIT, DATA_CONTENTS, DATA_REVISIONS, FILTERS},
+};
+
+/// As many as a `Recent` table keeps.
+const REVISIONS_KEPT: u64 = 8;
+/// `m.direct` takes about 100 bytes a room.
+const MAX_DATA_BYTES: usize = 1 << 20;
+const MAX_KIND_BYTES: usize = 255;
+const MAX_FILTER_BYTES: usize = 65_536;
+const SETTINGS: [&str; 2] = ["m.ignored_user_list", "m.push_rules"];
+
+pub fn register(builder: &mut Builder) {
+    builder
+        .command(|txn, SetAccountData { user, data }| set(txn, &user, data))
+        .command(|txn, SwapAccountData { user, data, expected }| {
+            let current = get(txn, &user, &data.room, &data.kind).map(|(_, content)| content);
+            if current == expected { set(txn, &user, data).map(Ok) } else { Ok(Err(current)) }
+        })
+        .command(store_filter)
+        .query(|view, GetAccountData { user, room, kind }| {
+            Ok(get(view, &user, &room, &kind).map(|(_, content)| content))
+        })
+        .query(read_changes)
+        .query(|view, ReadFilter { user, id }| Ok(FILTERS.get(view, (user, id))));
+}
+
+fn room_key(room: &Option<OwnedRoomId>) -> &str {
+    room.as_ref().map_or("", |room| room.as_str())
+}
+
+fn get(
+    rows: &Rows,
+    user: &UserId,
+    room: &Option<OwnedRoomId>,
+    kind: &str,
+) -> Option<(CommitNo, Json)> {
+    let room = room_key(room);
+    let (commit, revision) = DATA_REVISIONS.stamped(rows, (user, room, kind))?;
+    let content = DATA_CONTENTS.get(rows, (user, room, kind, revision % REVISIONS_KEPT));
+    Some((commit, content.expect("each revision that is kept has its content")))
+}
+
+fn set(txn: &mut Txn, user: &UserId, data: AccountData) -> Result<()> {
+    check_size("Account data", data.content.as_str(), MAX_DATA_BYTES)?;
+    check_size("A type", &data.kind, MAX_KIND_BYTES)?;
+    let (room, kind) = (room_key(&data.room), &data.kind);
+    match get(txn, user, &data.room, kind) {
+        Some((_, content)) if content == data.content => return Ok(()),
+        Some((written, _)) => DATA_BY_COMMIT.delete(txn, (user, written, room, kind)),
+        None => {}
+    }
+    let revision = DATA_REVISIONS.get(txn, (user, room, kind)).map_or(0, |last| last + 1);
+    DATA_REVISIONS.put(txn, (user, room, kind), revision);
+    DATA_CONTENTS.put(txn, (user, room, kind, revision % REVISIONS_KEPT), &data.content);
+    DATA_BY_COMMIT.put(txn, (user, THIS_COMMIT, room, kind), &());
+    txn.publish_account(user, AccountChange::Data(data));
+    Ok(())
+}
+
+/// The index is scanned past the horizon, because a later write moves a piece's entry there.
+fn read_changes(view: &View, query: ReadAccountData) -> Result<Vec<At<AccountData>>> {
+    let (user, after) = (&query.user, view.commit_at(query.after));
+    let index = DATA_BY_COMMIT.range(view, (user, after.next())..=(user, THIS_COMMIT));
+    let changes = index.filter_map(|row| {
+        let (_, _, room, kind) = row.key;
+        let room = room.try_into().ok();
+        let (commit, content) = get(view, user, &room, &kind).filter(|(at, _)| *at > after)?;
+        view.at((commit, AccountData { room, kind, content }))
+    });
+    Ok(changes.collect())
+}
+
+pub fn settings(view: &View, user: &UserId) -> Vec<AccountData> {
+    let setting = |kind: &str| {
+        let (_, content) = get(view, user, &None, kind)?;
+        Some(AccountData { room: None, kind: kind.to_owned(), content })
+    };
+    SETTINGS.into_iter().filter_map(setting).collect()
+}
+
+/// No data changed between this position and the horizon.
+pub fn last_changed(view: &View, user: &UserId) -> Position {
+    let Some(newest) = DATA_BY_COMMIT.scan(view, (user,)).next_back() else { return Position(0) };
+    view.position_of(newest.commit).unwrap_or(view.horizon.position)
+}
+
+fn store_filter(txn: &mut Txn, StoreFilter { user, filter }: StoreFilter) -> Result<String> {
+    check_size("A filter", filter.as_str(), MAX_FILTER_BYTES)?;
+    let id = blake3::hash(filter.as_str().as_bytes()).to_hex()[..20].to_owned();
+    if !FILTERS.contains(txn, (&user, &id)) {
+        FILTERS.put(txn, (&user, &id), &filter);
+    }
+    Ok(id)
+}

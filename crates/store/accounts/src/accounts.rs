@@ -1,0 +1,111 @@
+//! An account's life, from registration to deactivation, and the summary that a worker loads.
+
+use halyard_model::{Error, Position, Result, Session};
+use halyard_partition::{Builder, Rows, Txn, View};
+use halyard_protocol::{
+    At,
+    accounts::{
+        Account, CreateAccount, Credentials, Deactivate, DeviceStatus, Devices, LoadAccounts,
+        Profile, ProfileField, ReadCredentials, ReadProfile, SetPassword, SetProfile, StartSession,
+    },
+};
+use ruma::UserId;
+
+use crate::{
+    AnnounceProfile, LeaveRooms, account_data, devices, inbox,
+    tables::{ACCOUNTS, AccountRow, KEY_COUNTS, KEY_STREAMS, SESSIONS, SIGNING_KEYS},
+};
+
+pub fn register(builder: &mut Builder) {
+    builder
+        .command(create)
+        .command(start_session)
+        .command(set_password)
+        .command(set_profile)
+        .command(deactivate)
+        .query(|view, ReadCredentials { user }| {
+            Ok(ACCOUNTS.get(view, user).map(|account| account.credentials))
+        })
+        .query(|view, ReadProfile { user }| {
+            Ok(ACCOUNTS.get(view, user).map(|account| account.profile))
+        })
+        .query(|view, LoadAccounts { users }| {
+            Ok(users.iter().map(|user| summarise(view, user)).collect())
+        });
+}
+
+fn active(rows: &Rows, user: &UserId) -> Result<AccountRow> {
+    let account = ACCOUNTS.get(rows, user).filter(|account| !account.credentials.deactivated);
+    account.ok_or_else(|| Error::forbidden(format!("{user} is not an active account")))
+}
+
+fn create(txn: &mut Txn, CreateAccount { user, password_hash, login }: CreateAccount) -> Result<()> {
+    if ACCOUNTS.contains(txn, &user) {
+        return Err(Error::refused(400, "M_USER_IN_USE", format!("{user} is taken")));
+    }
+    let credentials = Credentials { password_hash, deactivated: false };
+    let profile = Profile { displayname: Some(user.localpart().to_owned()), avatar_url: None };
+    ACCOUNTS.put(txn, &user, &AccountRow { credentials, profile });
+    login.map_or(Ok(()), |login| devices::log_in(txn, &user, login))
+}
+
+fn start_session(txn: &mut Txn, command: StartSession) -> Result<()> {
+    if active(txn, &command.user)?.credentials.password_hash != Some(command.password_hash) {
+        return Err(Error::forbidden("The password has just been changed"));
+    }
+    devices::log_in(txn, &command.user, command.login)
+}
+
+fn set_password(txn: &mut Txn, command: SetPassword) -> Result<()> {
+    let mut account = active(txn, &command.user)?;
+    account.credentials.password_hash = Some(command.password_hash);
+    ACCOUNTS.put(txn, &command.user, &account);
+    devices::delete(txn, &command.user, command.log_out)
+}
+
+fn set_profile(txn: &mut Txn, SetProfile { user, field }: SetProfile) -> Result<()> {
+    let mut account = active(txn, &user)?;
+    let before = account.profile.clone();
+    match field {
+        ProfileField::DisplayName(name) => account.profile.displayname = name,
+        ProfileField::AvatarUrl(url) => account.profile.avatar_url = url,
+    }
+    if account.profile != before {
+        ACCOUNTS.put(txn, &user, &account);
+        txn.enqueue(&AnnounceProfile { user, profile: account.profile });
+    }
+    Ok(())
+}
+
+fn deactivate(txn: &mut Txn, Deactivate { user }: Deactivate) -> Result<()> {
+    active(txn, &user)?;
+    let credentials = Credentials { password_hash: None, deactivated: true };
+    ACCOUNTS.put(txn, &user, &AccountRow { credentials, profile: Profile::default() });
+    devices::delete(txn, &user, Devices::All)?;
+    SIGNING_KEYS.delete(txn, &user);
+    txn.enqueue(&LeaveRooms { user });
+    Ok(())
+}
+
+fn summarise(view: &View, user: &UserId) -> Option<Account> {
+    if !ACCOUNTS.contains(view, user) {
+        return None;
+    }
+    let position = |commit| view.position_of(commit).expect("it was read as of the horizon");
+    let devices = SESSIONS.scan(view, (user,)).map(|row| {
+        let device = row.key.1;
+        let counted = KEY_COUNTS.stamped(view, (user, &device));
+        let (commit, value) = counted.unwrap_or((row.commit, Default::default()));
+        DeviceStatus {
+            key_counts: At { position: position(commit), value },
+            last_to_device: inbox::newest(view, user, &device),
+            session: Session { device, token_hash: row.value },
+        }
+    });
+    Some(Account {
+        devices: devices.collect(),
+        settings: account_data::settings(view, user),
+        data_changed: account_data::last_changed(view, user),
+        keys_changed: KEY_STREAMS.stamped(view, user).map_or(Position(0), |(at, _)| position(at)),
+    })
+}

@@ -1,0 +1,154 @@
+//! Carries a change of an account into its rooms, which other partitions keep.
+//!
+//! Each is a job, stored in the commit that made the change and run until it succeeds, so a crash
+//! halfway loses nothing. Running one twice is harmless. A room that refuses is skipped: the user
+//! has left it meanwhile, and asking again would hold up the account's later jobs for good.
+
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use halyard_cluster::Cluster;
+use halyard_model::{Frontier, Json, MEMBER, Membership, Result};
+use halyard_partition::{Builder, Job};
+use halyard_protocol::{
+    Command,
+    accounts::Profile,
+    history::{MemberRoom, NoteKeyChange, ReadServers, RoomsOf},
+    outgoing::QueueEdu,
+    rooms::{Draft, SendEvent},
+};
+use ruma::{OwnedServerName, OwnedUserId, ServerName, UserId};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+const ROOMS_AT_ONCE: usize = 128;
+
+/// A user's keys changed. `edus` tell other servers how, and are empty for a remote user.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AnnounceKeys {
+    pub user: OwnedUserId,
+    pub edus: Vec<Json>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AnnounceProfile {
+    pub user: OwnedUserId,
+    pub profile: Profile,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LeaveRooms {
+    pub user: OwnedUserId,
+}
+
+impl Job for AnnounceKeys {
+    const NAME: &'static str = "AnnounceKeys";
+}
+
+impl Job for AnnounceProfile {
+    const NAME: &'static str = "AnnounceProfile";
+}
+
+impl Job for LeaveRooms {
+    const NAME: &'static str = "LeaveRooms";
+}
+
+pub fn register(builder: &mut Builder, server_name: &ServerName) {
+    let server_name = server_name.to_owned();
+    builder
+        .job(move |cluster, job| announce_keys(cluster, server_name.clone(), job))
+        .job(announce_profile)
+        .job(|cluster, LeaveRooms { user }| {
+            let from = &[Membership::Join, Membership::Invite, Membership::Knock];
+            replace_member_events(cluster, user, from, json!({ "membership": "leave" }))
+        });
+}
+
+async fn announce_keys(cluster: Cluster, us: OwnedServerName, job: AnnounceKeys) -> Result<()> {
+    let AnnounceKeys { user, edus } = job;
+    // Whoever comes to share a room after this frontier is told by that membership's delta.
+    let frontier = cluster.frontier().await?;
+    let rooms = rooms_of(&cluster, &frontier, &user, &[Membership::Join, Membership::Invite]).await?;
+    let encrypted = rooms.iter().filter(|room| room.latest.value.encrypted);
+    let notes = encrypted.map(|room| NoteKeyChange { room: room.room.clone(), user: user.clone() });
+    write_each(&cluster, notes.collect()).await?;
+    if edus.is_empty() {
+        return Ok(());
+    }
+    // Other servers cache the keys of anyone who shares a room with them, encrypted or not.
+    let mut servers: BTreeSet<OwnedServerName> = stream::iter(rooms)
+        .map(|room| cluster.read(&frontier, ReadServers { room: room.room }))
+        .buffer_unordered(ROOMS_AT_ONCE)
+        .try_concat()
+        .await?
+        .into_iter()
+        .collect();
+    servers.remove(&us);
+    if !servers.is_empty() {
+        for edu in edus {
+            let destinations = servers.iter().cloned().collect();
+            cluster.write(QueueEdu { owner: user.to_string(), destinations, edu }).await?;
+        }
+    }
+    Ok(())
+}
+
+async fn announce_profile(cluster: Cluster, job: AnnounceProfile) -> Result<()> {
+    let mut content = json!({ "membership": "join" });
+    let Profile { displayname, avatar_url } = job.profile;
+    for (field, value) in [("displayname", displayname), ("avatar_url", avatar_url)] {
+        if let Some(value) = value {
+            content[field] = value.into();
+        }
+    }
+    replace_member_events(cluster, job.user, &[Membership::Join], content).await
+}
+
+/// The room checks the membership again, so that this never undoes a leave that raced with it.
+async fn replace_member_events(
+    cluster: Cluster,
+    user: OwnedUserId,
+    from: &'static [Membership],
+    content: Value,
+) -> Result<()> {
+    let frontier = cluster.frontier().await?;
+    let draft = Draft {
+        sender: user.clone(),
+        kind: MEMBER.into(),
+        state_key: Some(user.to_string()),
+        content: Json::of(&content),
+    };
+    let sends = rooms_of(&cluster, &frontier, &user, from).await?.into_iter().map(|room| SendEvent {
+        room: room.room,
+        draft: draft.clone(),
+        transaction: None,
+        target_is: from.to_vec(),
+    });
+    write_each(&cluster, sends.collect()).await
+}
+
+async fn rooms_of(
+    cluster: &Cluster,
+    frontier: &Frontier,
+    user: &UserId,
+    memberships: &[Membership],
+) -> Result<Vec<MemberRoom>> {
+    let answers = cluster.read_all(frontier, RoomsOf { users: vec![user.to_owned()] }).await?;
+    let wanted = |room: &MemberRoom| {
+        let now = room.memberships.last().and_then(|change| change.value);
+        now.is_some_and(|now| memberships.contains(&now))
+    };
+    Ok(answers.into_iter().flatten().flatten().filter(wanted).collect())
+}
+
+async fn write_each<C: Command>(cluster: &Cluster, commands: Vec<C>) -> Result<()> {
+    let mut outcomes =
+        stream::iter(commands).map(|command| cluster.write(command)).buffer_unordered(ROOMS_AT_ONCE);
+    while let Some(outcome) = outcomes.next().await {
+        match outcome {
+            Err(error) if error.is_refusal() => tracing::debug!(%error, "skipped a room"),
+            outcome => drop(outcome?),
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,137 @@
+//! Backups of room keys. The count and etag change in the same commit as the keys.
+
+use std::cmp::Reverse;
+
+use halyard_model::{Error, Json, Result};
+use halyard_partition::{Builder, Rows, Txn};
+use halyard_protocol::accounts::{
+    AddBackupKeys, Backup, BackupKey, BackupScope, CreateBackup, DeleteBackup, DeleteBackupKeys,
+    ReadBackup, ReadBackupKeys, UpdateBackup,
+};
+use ruma::UserId;
+use serde::Deserialize;
+
+use crate::{
+    check_size,
+    tables::{BACKUP_KEYS, BACKUPS},
+};
+
+const MAX_BYTES: usize = 65_536;
+
+pub fn register(builder: &mut Builder) {
+    builder
+        .command(create)
+        .command(update)
+        .slow_command(delete)
+        .slow_command(add_keys)
+        .slow_command(delete_keys)
+        .query(|view, ReadBackup { user, version }| find(view, &user, version))
+        .query(|view, ReadBackupKeys { user, version, scope }| {
+            find(view, &user, Some(version))?;
+            Ok(keys_in(view, &user, version, scope))
+        });
+}
+
+fn no_backup() -> Error {
+    Error::not_found("There is no such backup")
+}
+
+fn find(rows: &Rows, user: &UserId, version: Option<u64>) -> Result<Backup> {
+    match version {
+        Some(version) => BACKUPS.get(rows, (user, version)).flatten(),
+        None => BACKUPS.scan(rows, (user,)).rev().find_map(|row| row.value),
+    }
+    .ok_or_else(no_backup)
+}
+
+fn save(txn: &mut Txn, user: &UserId, backup: &Backup) -> Result<()> {
+    check_size("A backup's algorithm", &backup.algorithm, MAX_BYTES)?;
+    check_size("A backup's auth_data", backup.auth_data.as_str(), MAX_BYTES)?;
+    BACKUPS.put(txn, (user, backup.version), &Some(backup.clone()));
+    Ok(())
+}
+
+fn keys_in(rows: &Rows, user: &UserId, version: u64, scope: BackupScope) -> Vec<BackupKey> {
+    let found: Vec<_> = match scope {
+        BackupScope::All => BACKUP_KEYS.scan(rows, (user, version)).collect(),
+        BackupScope::Room(room) => BACKUP_KEYS.scan(rows, (user, version, room)).collect(),
+        BackupScope::Session(room, id) => {
+            BACKUP_KEYS.scan(rows, (user, version, room, id)).collect()
+        }
+    };
+    let keys = found.into_iter();
+    keys.map(|row| BackupKey { room: row.key.2, session: row.key.3, data: row.value }).collect()
+}
+
+fn create(txn: &mut Txn, CreateBackup { user, algorithm, auth_data }: CreateBackup) -> Result<u64> {
+    let version = BACKUPS.scan(txn, (&user,)).next_back().map_or(1, |last| last.key.1 + 1);
+    save(txn, &user, &Backup { version, algorithm, auth_data, count: 0, etag: 0 })?;
+    Ok(version)
+}
+
+fn update(txn: &mut Txn, command: UpdateBackup) -> Result<()> {
+    let backup = find(txn, &command.user, Some(command.version))?;
+    if backup.algorithm != command.algorithm {
+        return Err(Error::invalid_param("A backup's algorithm cannot change"));
+    }
+    save(txn, &command.user, &Backup { auth_data: command.auth_data, ..backup })
+}
+
+fn delete(txn: &mut Txn, DeleteBackup { user, version }: DeleteBackup) -> Result<()> {
+    if BACKUPS.get(txn, (&user, version)).ok_or_else(no_backup)?.is_some() {
+        BACKUPS.put(txn, (&user, version), &None);
+        BACKUP_KEYS.clear(txn, (&user, version));
+    }
+    Ok(())
+}
+
+/// Of two keys for one session, the spec keeps the one that ranks higher here.
+fn rank(data: &Json) -> Result<(bool, Reverse<u64>, Reverse<u64>)> {
+    #[derive(Deserialize)]
+    struct Quality {
+        is_verified: bool,
+        first_message_index: u64,
+        forwarded_count: u64,
+    }
+    let key: Quality = data.parse().map_err(Error::bad_json)?;
+    Ok((key.is_verified, Reverse(key.first_message_index), Reverse(key.forwarded_count)))
+}
+
+fn add_keys(txn: &mut Txn, AddBackupKeys { user, version, keys }: AddBackupKeys) -> Result<Backup> {
+    let mut backup = find(txn, &user, None)?;
+    if backup.version != version {
+        return Ok(backup);
+    }
+    let mut changed = false;
+    for BackupKey { room, session, data } in keys {
+        check_size("A backed-up key", data.as_str(), MAX_BYTES)?;
+        let (id, new_rank) = ((&user, version, &room, &session), rank(&data)?);
+        match BACKUP_KEYS.get(txn, id) {
+            Some(stored) if rank(&stored)? >= new_rank => continue,
+            Some(_) => {}
+            None => backup.count += 1,
+        }
+        BACKUP_KEYS.put(txn, id, &data);
+        changed = true;
+    }
+    if changed {
+        backup.etag += 1;
+        save(txn, &user, &backup)?;
+    }
+    Ok(backup)
+}
+
+fn delete_keys(txn: &mut Txn, command: DeleteBackupKeys) -> Result<Backup> {
+    let DeleteBackupKeys { user, version, scope } = command;
+    let mut backup = find(txn, &user, Some(version))?;
+    let keys = keys_in(txn, &user, version, scope);
+    for key in &keys {
+        BACKUP_KEYS.delete(txn, (&user, version, &key.room, &key.session));
+    }
+    if !keys.is_empty() {
+        backup.count -= keys.len() as u64;
+        backup.etag += 1;
+        save(txn, &user, &backup)?;
+    }
+    Ok(backup)
+}

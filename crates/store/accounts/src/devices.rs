@@ -1,0 +1,93 @@
+//! A device exists exactly as long as it has a session. Its keys and inbox go when it does.
+
+use halyard_model::{AccountChange, Error, Result};
+use halyard_partition::{Builder, Rows, Txn};
+use halyard_protocol::accounts::{
+    DeleteDevices, DeviceInfo, Devices, ListDevices, Login, RenameDevice,
+};
+use ruma::{DeviceId, OwnedDeviceId, UserId};
+
+use crate::{
+    device_keys, inbox, pre_keys,
+    tables::{DEVICES, DeviceRow, KEY_COUNTS, SESSIONS},
+};
+
+const MAX_DEVICES: usize = 1000;
+
+pub fn register(builder: &mut Builder) {
+    builder
+        .command(|txn, DeleteDevices { user, devices }| delete(txn, &user, devices))
+        .command(rename)
+        .query(|view, ListDevices { user }| {
+            let devices = DEVICES.scan(view, (user,)).map(|row| DeviceInfo {
+                device: row.key.1,
+                display_name: row.value.display_name,
+                last_login_ts: row.value.last_login_ts,
+            });
+            Ok(devices.collect())
+        });
+}
+
+pub fn find(rows: &Rows, user: &UserId, device: &DeviceId) -> Result<DeviceRow> {
+    DEVICES.get(rows, (user, device)).ok_or_else(|| Error::not_found("There is no such device"))
+}
+
+pub fn all(rows: &Rows, user: &UserId) -> Vec<OwnedDeviceId> {
+    SESSIONS.scan(rows, (user,)).map(|row| row.key.1).collect()
+}
+
+pub fn log_in(txn: &mut Txn, user: &UserId, login: Login) -> Result<()> {
+    let Login { session, display_name, ts } = login;
+    let row = match DEVICES.get(txn, (user, &session.device)) {
+        Some(known) => DeviceRow { last_login_ts: ts, ..known },
+        None if all(txn, user).len() >= MAX_DEVICES => {
+            let message = format!("An account has at most {MAX_DEVICES} devices. Delete some first");
+            return Err(Error::forbidden(message));
+        }
+        None => DeviceRow { display_name, last_login_ts: ts, keys: None },
+    };
+    DEVICES.put(txn, (user, &session.device), &row);
+    SESSIONS.put(txn, (user, &session.device), session.token_hash);
+    txn.publish_account(user, AccountChange::SessionStarted(session));
+    Ok(())
+}
+
+pub fn delete(txn: &mut Txn, user: &UserId, which: Devices) -> Result<()> {
+    // An inbox may be long.
+    txn.need_time()?;
+    let mut devices = all(txn, user);
+    devices.retain(|device| match &which {
+        Devices::These(named) => named.contains(device),
+        Devices::All => true,
+        Devices::AllBut(kept) => device != kept,
+    });
+    let mut had_keys = Vec::new();
+    for device in devices {
+        if find(txn, user, &device)?.keys.is_some() {
+            had_keys.push(device.clone());
+        }
+        DEVICES.delete(txn, (user, &device));
+        SESSIONS.delete(txn, (user, &device));
+        KEY_COUNTS.delete(txn, (user, &device));
+        pre_keys::clear(txn, user, &device);
+        inbox::clear(txn, user, &device);
+        txn.publish_account(user, AccountChange::SessionEnded(device));
+    }
+    if !had_keys.is_empty() {
+        device_keys::announce(txn, user, had_keys, false);
+    }
+    Ok(())
+}
+
+fn rename(txn: &mut Txn, RenameDevice { user, device, display_name }: RenameDevice) -> Result<()> {
+    let mut row = find(txn, &user, &device)?;
+    if display_name.is_none() || display_name == row.display_name {
+        return Ok(());
+    }
+    row.display_name = display_name;
+    DEVICES.put(txn, (&user, &device), &row);
+    if row.keys.is_some() {
+        device_keys::announce(txn, &user, vec![device], false);
+    }
+    Ok(())
+}

@@ -1,0 +1,128 @@
+//! One-time and fallback keys.
+//!
+//! A one-time key goes out at most once. Its claim deletes it in the same commit, and a fingerprint
+//! stays behind: a client that never heard the answer to an upload sends the same keys again, and
+//! by then some may have been claimed.
+
+use halyard_model::{AccountChange, Error, KeyCounts, Result};
+use halyard_partition::{Builder, THIS_COMMIT, Txn};
+use halyard_protocol::accounts::{ClaimKeys, PreKey};
+use ruma::{CanonicalJsonValue, DeviceId, OwnedDeviceId, UserId};
+
+use crate::{
+    check_size,
+    tables::{FALLBACK_KEYS, KEY_COUNTS, ONE_TIME_KEYS, ONE_TIME_KEYS_SEEN, SeenKey},
+};
+
+const MAX_KEY_BYTES: usize = 4096;
+const MAX_ID_BYTES: usize = 255;
+const MAX_ONE_TIME_KEYS: u32 = 10_000;
+const MAX_ALGORITHMS: usize = 16;
+
+type Owner<'a> = (&'a UserId, &'a DeviceId);
+
+pub fn register(builder: &mut Builder) {
+    builder.command(claim);
+}
+
+/// Leaves out the signatures, which a client may make afresh for a repeated upload.
+fn fingerprint(key: &PreKey) -> Result<[u8; 16]> {
+    check_size("A key", key.key.as_str(), MAX_KEY_BYTES)?;
+    check_size("A key's id", &format!("{}:{}", key.algorithm, key.name), MAX_ID_BYTES)?;
+    let mut value: CanonicalJsonValue = key.key.parse().map_err(Error::bad_json)?;
+    if let Some(object) = value.as_object_mut() {
+        object.remove("signatures");
+    }
+    let hash = blake3::hash(value.to_string().as_bytes());
+    Ok(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+pub fn add(
+    txn: &mut Txn,
+    (user, device): Owner,
+    one_time: Vec<PreKey>,
+    fallback: Vec<PreKey>,
+    counts: &mut KeyCounts,
+) -> Result<()> {
+    for key in one_time {
+        let fingerprint = fingerprint(&key)?;
+        let PreKey { algorithm, name, key } = key;
+        let id = (user, device, &algorithm, &name);
+        match ONE_TIME_KEYS_SEEN.get(txn, id) {
+            Some(seen) if seen.fingerprint == fingerprint => continue,
+            Some(seen) if !seen.claimed => {
+                let message = format!("{algorithm}:{name} already names a different key");
+                return Err(Error::invalid_param(message));
+            }
+            _ => {}
+        }
+        ONE_TIME_KEYS_SEEN.put(txn, id, &SeenKey { fingerprint, claimed: false });
+        ONE_TIME_KEYS.put(txn, (user, device, &algorithm, THIS_COMMIT, &name), &key);
+        *counts.one_time.entry(algorithm).or_default() += 1;
+    }
+    for key in fallback {
+        let identity = (&key.name, fingerprint(&key)?);
+        let stored = FALLBACK_KEYS.get(txn, (user, device, &key.algorithm));
+        if stored.is_some_and(|old| fingerprint(&old).is_ok_and(|was| (&old.name, was) == identity)) {
+            continue;
+        }
+        FALLBACK_KEYS.put(txn, (user, device, &key.algorithm), &key);
+        counts.unused_fallback.retain(|algorithm| *algorithm != key.algorithm);
+        counts.unused_fallback.push(key.algorithm);
+    }
+    if counts.one_time.values().sum::<u32>() > MAX_ONE_TIME_KEYS
+        || counts.one_time.len().max(counts.unused_fallback.len()) > MAX_ALGORITHMS
+    {
+        return Err(Error::too_large(format!(
+            "A device has at most {MAX_ONE_TIME_KEYS} unclaimed keys, of {MAX_ALGORITHMS} algorithms"
+        )));
+    }
+    Ok(())
+}
+
+pub fn set_counts(txn: &mut Txn, (user, device): Owner, counts: KeyCounts) {
+    if KEY_COUNTS.get(txn, (user, device)).unwrap_or_default() != counts {
+        KEY_COUNTS.put(txn, (user, device), counts.clone());
+        txn.publish_account(user, AccountChange::KeyCounts(device.to_owned(), counts));
+    }
+}
+
+pub fn clear(txn: &mut Txn, user: &UserId, device: &DeviceId) {
+    ONE_TIME_KEYS.clear(txn, (user, device));
+    ONE_TIME_KEYS_SEEN.clear(txn, (user, device));
+    FALLBACK_KEYS.clear(txn, (user, device));
+}
+
+fn claim(txn: &mut Txn, command: ClaimKeys) -> Result<Vec<(OwnedDeviceId, PreKey)>> {
+    if command.algorithms.len() > 20 {
+        txn.need_time()?;
+    }
+    let claimed = command.algorithms.into_iter().filter_map(|(device, algorithm)| {
+        let owner = (&*command.user, &*device);
+        let mut counts = KEY_COUNTS.get(txn, owner)?;
+        let key = take(txn, owner, algorithm, &mut counts)?;
+        set_counts(txn, owner, counts);
+        Some((device, key))
+    });
+    Ok(claimed.collect())
+}
+
+fn take(
+    txn: &mut Txn,
+    (user, device): Owner,
+    algorithm: String,
+    counts: &mut KeyCounts,
+) -> Option<PreKey> {
+    let Some(left) = counts.one_time.get_mut(&algorithm).filter(|left| **left > 0) else {
+        counts.unused_fallback.retain(|unused| *unused != algorithm);
+        return FALLBACK_KEYS.get(txn, (user, device, &algorithm));
+    };
+    *left -= 1;
+    let oldest = ONE_TIME_KEYS.scan(txn, (user, device, &algorithm)).next();
+    let oldest = oldest.expect("the count is that of the stored keys");
+    ONE_TIME_KEYS.delete(txn, &oldest.key);
+    let id = (user, device, &algorithm, &oldest.key.4);
+    let seen = ONE_TIME_KEYS_SEEN.get(txn, id).expect("every stored key has been seen");
+    ONE_TIME_KEYS_SEEN.put(txn, id, &SeenKey { claimed: true, ..seen });
+    Some(PreKey { algorithm, name: oldest.key.4, key: oldest.value })
+}

@@ -1,0 +1,91 @@
+//! Every table of this crate, in one place so that no id is used twice.
+
+use halyard_model::{CommitNo, Json, KeyCounts};
+use halyard_partition::{Recent, Table};
+use halyard_protocol::accounts::{Backup, Credentials, PreKey, Profile, SigningKeys};
+use ruma::{
+    OwnedDeviceId as Device, OwnedRoomAliasId as Alias, OwnedRoomId as Room, OwnedUserId as User,
+};
+use serde::{Deserialize, Serialize};
+
+type Algorithm = String;
+type KeyName = String;
+type DataKind = String;
+/// Empty for global account data.
+type DataRoom = String;
+type BackupVersion = u64;
+
+pub const ACCOUNTS: Table<User, AccountRow> = Table::new(112);
+/// The hash of each device's access token.
+pub const SESSIONS: Recent<(User, Device), [u8; 32]> = Recent::new(113);
+pub const DEVICES: Table<(User, Device), DeviceRow> = Table::new(114);
+
+/// The stream id that other servers know. It is written at each change of the user's keys.
+pub const KEY_STREAMS: Recent<User, u64> = Recent::new(120);
+pub const KEY_COUNTS: Recent<(User, Device), KeyCounts> = Recent::new(121);
+/// Unclaimed one-time keys, oldest upload first.
+pub const ONE_TIME_KEYS: Table<(User, Device, Algorithm, CommitNo, KeyName), Json> =
+    Table::new(122);
+/// Every one-time key that the device uploaded, claimed or not.
+pub const ONE_TIME_KEYS_SEEN: Table<(User, Device, Algorithm, KeyName), SeenKey> = Table::new(123);
+pub const FALLBACK_KEYS: Table<(User, Device, Algorithm), PreKey> = Table::new(124);
+pub const SIGNING_KEYS: Table<User, SigningKeys> = Table::new(125);
+/// The second user's master key, as the first one signed it.
+pub const SIGNED_USERS: Table<(User, User), Json> = Table::new(126);
+
+pub const INBOXES: Table<(User, Device, u64), Json> = Table::new(130);
+/// The inbox is empty up to this number.
+pub const ACKNOWLEDGED: Table<(User, Device), u64> = Table::new(131);
+pub const MAIL_COUNTS: Table<User, MailCounts> = Table::new(132);
+/// The ids of the latest deliveries, as a set and as a ring that says which to forget next.
+pub const DELIVERIES: Table<(User, u128), ()> = Table::new(133);
+pub const DELIVERY_RING: Table<(User, u64), u128> = Table::new(134);
+
+/// Counts each piece of account data's rewrites.
+pub const DATA_REVISIONS: Recent<(User, DataRoom, DataKind), u64> = Recent::new(140);
+/// The contents of the latest revisions, in a ring, so that a write never copies the older ones.
+pub const DATA_CONTENTS: Table<(User, DataRoom, DataKind, u64), Json> = Table::new(141);
+/// Each piece of account data, under the commit that last wrote it.
+pub const DATA_BY_COMMIT: Table<(User, CommitNo, DataRoom, DataKind), ()> = Table::new(142);
+pub const FILTERS: Table<(User, String), Json> = Table::new(143);
+
+/// `None` once deleted, so that a version is never used again.
+pub const BACKUPS: Table<(User, BackupVersion), Option<Backup>> = Table::new(150);
+pub const BACKUP_KEYS: Table<(User, BackupVersion, Room, String), Json> = Table::new(151);
+
+/// Each alias's room and creator.
+pub const ALIASES: Table<Alias, (Room, User)> = Table::new(160);
+pub const ALIASES_BY_ROOM: Table<(Room, Alias), ()> = Table::new(161);
+pub const REGISTRATION_TOKENS: Table<String, TokenRow> = Table::new(162);
+pub const ADMITTED: Table<(String, User), ()> = Table::new(163);
+
+#[derive(Serialize, Deserialize)]
+pub struct AccountRow {
+    pub credentials: Credentials,
+    pub profile: Profile,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct DeviceRow {
+    pub display_name: Option<String>,
+    pub last_login_ts: u64,
+    pub keys: Option<Json>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct SeenKey {
+    pub fingerprint: [u8; 16],
+    pub claimed: bool,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct MailCounts {
+    pub messages: u64,
+    pub deliveries: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct TokenRow {
+    pub uses_left: u32,
+    pub expires_ts: u64,
+}
