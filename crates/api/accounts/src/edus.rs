@@ -24,7 +24,9 @@ pub async fn receive_edu(services: &Services, origin: &ServerName, edu: Edu) -> 
 async fn apply(services: &Services, origin: &ServerName, edu: Edu) -> Result<()> {
     let check_origin = |user: &UserId| {
         let own_user = user.server_name() == origin;
-        own_user.then_some(()).ok_or_else(|| Error::forbidden("It speaks for another server's user"))
+        own_user
+            .then_some(())
+            .ok_or_else(|| Error::forbidden("It speaks for another server's user"))
     };
     // We keep no copy of remote keys, so an update's content and its place in the stream don't matter.
     let user = match edu {

@@ -12,7 +12,9 @@ use ruma::{
     OwnedDeviceId, OwnedUserId, UInt, UserId,
     api::{
         client::keys::get_keys,
-        federation::{device::get_devices::v1 as server_devices, keys::get_keys::v1 as server_query},
+        federation::{
+            device::get_devices::v1 as server_devices, keys::get_keys::v1 as server_query,
+        },
     },
     serde::Raw,
 };
@@ -30,7 +32,8 @@ async fn read_local(
     with_names: bool,
 ) -> Result<Vec<(OwnedUserId, UserKeys)>> {
     let frontier = &services.feed.fresh().await?;
-    let groups = users.into_iter().into_group_map_by(|user| frontier.map.partition_of(user.as_str()));
+    let groups =
+        users.into_iter().into_group_map_by(|user| frontier.map.partition_of(user.as_str()));
     let reads = groups.into_iter().map(|(partition, users)| async move {
         let query = ReadKeys { users: users.clone(), with_names };
         let keys = services.cluster.read_partition(frontier, partition, query).await?;
@@ -46,7 +49,9 @@ async fn query_local(
     reader: Option<&UserId>,
 ) -> Result<get_keys::v3::Response> {
     let mut response = get_keys::v3::Response::new();
-    for (user, mut keys) in read_local(services, wanted.keys().cloned().collect(), reader.is_some()).await? {
+    for (user, mut keys) in
+        read_local(services, wanted.keys().cloned().collect(), reader.is_some()).await?
+    {
         let named = &wanted[&user];
         keys.devices.retain(|device, _| named.is_empty() || named.contains(device));
         let devices = keys.devices.into_iter().map(|(device, keys)| (device, Raw::from(&keys)));
@@ -80,7 +85,9 @@ async fn query(
     let master_keys = others.map(|(owner, key)| (owner.clone(), Json::from(key))).collect_vec();
     if !master_keys.is_empty() {
         let signed = ctx.read(AddOwnSignatures { user, master_keys }).await?;
-        response.master_keys.extend(signed.into_iter().map(|(owner, key)| (owner, Raw::from(&key))));
+        response
+            .master_keys
+            .extend(signed.into_iter().map(|(owner, key)| (owner, Raw::from(&key))));
     }
     Ok(response)
 }

@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, net::IpAddr, time::Duration};
 use futures::{StreamExt, stream};
 use halyard_http::Services;
 use halyard_model::{Error, Result};
-use ruma::{OwnedServerName, OwnedUserId, ServerName, api::{OutgoingRequest, path_builder::SinglePath}};
+use ruma::{
+    OwnedServerName, OwnedUserId, ServerName,
+    api::{OutgoingRequest, path_builder::SinglePath},
+};
 use serde_json::{Value, json};
 
 use crate::FAN_OUT;

@@ -41,7 +41,9 @@ fn check(kind: &str, messages: &DirectDeviceMessages) -> Result<()> {
             return Err(Error::bad_json("A message's content must be an object"));
         }
         if content.len() > MAX_MESSAGE_BYTES {
-            return Err(Error::too_large(format!("A message has at most {MAX_MESSAGE_BYTES} bytes")));
+            return Err(Error::too_large(format!(
+                "A message has at most {MAX_MESSAGE_BYTES} bytes"
+            )));
         }
     }
     Ok(())

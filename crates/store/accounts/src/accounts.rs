@@ -39,7 +39,10 @@ fn active(rows: &Rows, user: &UserId) -> Result<AccountRow> {
     account.ok_or_else(|| Error::forbidden(format!("{user} is not an active account")))
 }
 
-fn create(txn: &mut Txn, CreateAccount { user, password_hash, login }: CreateAccount) -> Result<()> {
+fn create(
+    txn: &mut Txn,
+    CreateAccount { user, password_hash, login }: CreateAccount,
+) -> Result<()> {
     if ACCOUNTS.contains(txn, &user) {
         return Err(Error::refused(400, "M_USER_IN_USE", format!("{user} is taken")));
     }

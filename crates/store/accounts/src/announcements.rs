@@ -68,7 +68,8 @@ async fn announce_keys(cluster: Cluster, us: OwnedServerName, job: AnnounceKeys)
     let AnnounceKeys { user, edus } = job;
     // Whoever comes to share a room after this frontier is told by that membership's delta.
     let frontier = cluster.frontier().await?;
-    let rooms = rooms_of(&cluster, &frontier, &user, &[Membership::Join, Membership::Invite]).await?;
+    let rooms =
+        rooms_of(&cluster, &frontier, &user, &[Membership::Join, Membership::Invite]).await?;
     let encrypted = rooms.iter().filter(|room| room.latest.value.encrypted);
     let notes = encrypted.map(|room| NoteKeyChange { room: room.room.clone(), user: user.clone() });
     write_each(&cluster, notes.collect()).await?;
@@ -118,12 +119,14 @@ async fn replace_member_events(
         state_key: Some(user.to_string()),
         content: Json::of(&content),
     };
-    let sends = rooms_of(&cluster, &frontier, &user, from).await?.into_iter().map(|room| SendEvent {
-        room: room.room,
-        draft: draft.clone(),
-        transaction: None,
-        target_is: from.to_vec(),
-    });
+    let sends =
+        rooms_of(&cluster, &frontier, &user, from).await?.into_iter().map(|room| SendEvent {
+            room: room.room,
+            draft: draft.clone(),
+            transaction: None,
+            target_is: from.to_vec(),
+            member_of: Default::default(),
+        });
     write_each(&cluster, sends.collect()).await
 }
 
@@ -142,8 +145,9 @@ async fn rooms_of(
 }
 
 async fn write_each<C: Command>(cluster: &Cluster, commands: Vec<C>) -> Result<()> {
-    let mut outcomes =
-        stream::iter(commands).map(|command| cluster.write(command)).buffer_unordered(ROOMS_AT_ONCE);
+    let mut outcomes = stream::iter(commands)
+        .map(|command| cluster.write(command))
+        .buffer_unordered(ROOMS_AT_ONCE);
     while let Some(outcome) = outcomes.next().await {
         match outcome {
             Err(error) if error.is_refusal() => tracing::debug!(%error, "skipped a room"),

@@ -119,7 +119,8 @@ fn add_signature(
         changed.other_users = true;
         return Ok(());
     }
-    let names_it = |key: &&Json| SignedKey::stored(key).public_keys().values().any(|p| *p == name.id);
+    let names_it =
+        |key: &&Json| SignedKey::stored(key).public_keys().values().any(|p| *p == name.id);
     if let Some(stored) = own.master.as_ref().filter(names_it) {
         let rows = DEVICES.scan(txn, (user,));
         let devices: Vec<_> = rows.flat_map(|row| signer(&row.value.keys)).collect();

@@ -51,7 +51,8 @@ fn set_identity(
     counts: &mut KeyCounts,
 ) -> Result<()> {
     let mut keys = SignedKey::parse(uploaded)?;
-    if keys.text("user_id") != Some(user.as_str()) || keys.text("device_id") != Some(device.as_str())
+    if keys.text("user_id") != Some(user.as_str())
+        || keys.text("device_id") != Some(device.as_str())
     {
         return Err(Error::invalid_param("The keys name another user or device"));
     }

@@ -41,7 +41,8 @@ pub fn log_in(txn: &mut Txn, user: &UserId, login: Login) -> Result<()> {
     let row = match DEVICES.get(txn, (user, &session.device)) {
         Some(known) => DeviceRow { last_login_ts: ts, ..known },
         None if all(txn, user).len() >= MAX_DEVICES => {
-            let message = format!("An account has at most {MAX_DEVICES} devices. Delete some first");
+            let message =
+                format!("An account has at most {MAX_DEVICES} devices. Delete some first");
             return Err(Error::forbidden(message));
         }
         None => DeviceRow { display_name, last_login_ts: ts, keys: None },

@@ -63,7 +63,8 @@ pub fn add(
     for key in fallback {
         let identity = (&key.name, fingerprint(&key)?);
         let stored = FALLBACK_KEYS.get(txn, (user, device, &key.algorithm));
-        if stored.is_some_and(|old| fingerprint(&old).is_ok_and(|was| (&old.name, was) == identity)) {
+        if stored.is_some_and(|old| fingerprint(&old).is_ok_and(|was| (&old.name, was) == identity))
+        {
             continue;
         }
         FALLBACK_KEYS.put(txn, (user, device, &key.algorithm), &key);

@@ -17,7 +17,9 @@ pub fn register(builder: &mut Builder) {
         .command(spend)
         .query(|view, FindRegistrationToken { token_hash, now_ts }| {
             Ok(match token_hash {
-                Some(hash) => REGISTRATION_TOKENS.get(view, hash).is_some_and(|t| usable(&t, now_ts)),
+                Some(hash) => {
+                    REGISTRATION_TOKENS.get(view, hash).is_some_and(|t| usable(&t, now_ts))
+                }
                 None => REGISTRATION_TOKENS.scan(view, ()).any(|row| usable(&row.value, now_ts)),
             })
         });
@@ -34,7 +36,11 @@ fn spend(txn: &mut Txn, command: SpendRegistrationToken) -> Result<bool> {
     }
     let token = REGISTRATION_TOKENS.get(txn, &token_hash).filter(|token| usable(token, now_ts));
     let Some(token) = token else { return Ok(false) };
-    REGISTRATION_TOKENS.put(txn, &token_hash, &TokenRow { uses_left: token.uses_left - 1, ..token });
+    REGISTRATION_TOKENS.put(
+        txn,
+        &token_hash,
+        &TokenRow { uses_left: token.uses_left - 1, ..token },
+    );
     ADMITTED.put(txn, (&token_hash, &user), &());
     Ok(true)
 }

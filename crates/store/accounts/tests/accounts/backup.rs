@@ -1,0 +1,54 @@
+use halyard_model::Json;
+use halyard_protocol::accounts::*;
+use serde_json::json;
+
+use super::*;
+
+fn create(store: &mut MemoryPartition) -> u64 {
+    let (algorithm, auth_data) = ("megolm".into(), Json::empty_object());
+    store.write(CreateBackup { user: ann(), algorithm, auth_data }).unwrap()
+}
+
+fn key(session: &str, verified: bool, index: u32) -> BackupKey {
+    let data =
+        json!({ "is_verified": verified, "first_message_index": index, "forwarded_count": 0 });
+    BackupKey {
+        room: ruma::owned_room_id!("!room"),
+        session: session.into(),
+        data: Json::of(&data),
+    }
+}
+
+fn add(store: &mut MemoryPartition, version: u64, key: BackupKey) -> (u64, u64, u64) {
+    let backup = store.write(AddBackupKeys { user: ann(), version, keys: vec![key] }).unwrap();
+    (backup.version, backup.count, backup.etag)
+}
+
+#[test]
+fn a_key_is_replaced_only_by_a_better_one() {
+    let mut store = with_devices(&[]);
+    let version = create(&mut store);
+    assert_eq!(add(&mut store, version, key("s", false, 5)), (1, 1, 1));
+    assert_eq!(add(&mut store, version, key("s", false, 6)), (1, 1, 1));
+    assert_eq!(add(&mut store, version, key("s", true, 9)), (1, 1, 2));
+    assert_eq!(add(&mut store, version, key("s", false, 0)), (1, 1, 2));
+    assert_eq!(add(&mut store, version, key("s2", false, 0)), (1, 2, 3));
+
+    let scope = BackupScope::Session(ruma::owned_room_id!("!room"), "s".into());
+    let found = store.read(ReadBackupKeys { user: ann(), version, scope: scope.clone() });
+    assert_eq!(found, Ok(vec![key("s", true, 9)]));
+    assert_eq!(store.write(DeleteBackupKeys { user: ann(), version, scope }).unwrap().count, 1);
+}
+
+#[test]
+fn only_the_newest_version_takes_keys_and_no_version_comes_twice() {
+    let mut store = with_devices(&[]);
+    let (old, new) = (create(&mut store), create(&mut store));
+    assert_eq!(add(&mut store, old, key("s", true, 0)), (new, 0, 0));
+
+    for _ in 0..2 {
+        store.write(DeleteBackup { user: ann(), version: new }).unwrap();
+    }
+    assert_eq!(refusal(store.read(ReadBackup { user: ann(), version: Some(new) })), "M_NOT_FOUND");
+    assert_eq!(create(&mut store), 3);
+}

@@ -1,0 +1,89 @@
+use halyard_accounts::{AnnounceProfile, LeaveRooms};
+use halyard_protocol::accounts::*;
+
+use super::*;
+
+fn tokens_at(store: &MemoryPartition, position: Position) -> Vec<(String, u8)> {
+    let sessions = load_at(store, position).devices.into_iter().map(|status| status.session);
+    sessions.map(|session| (session.device.to_string(), session.token_hash[0])).collect()
+}
+
+#[test]
+fn logging_in_again_replaces_the_token_as_of_its_position() {
+    let mut store = with_devices(&["PHONE"]);
+    let before = store.position();
+    let login = login("PHONE", 7);
+    store.write(StartSession { user: ann(), password_hash: "hash".into(), login }).unwrap();
+    log_in(&mut store, "TABLET");
+
+    assert_eq!(tokens_at(&store, before), [("PHONE".into(), 0)]);
+    assert_eq!(tokens_at(&store, store.position()), [("PHONE".into(), 7), ("TABLET".into(), 0)]);
+}
+
+#[test]
+fn a_login_that_raced_with_a_password_change_is_refused() {
+    let mut store = with_devices(&["PHONE", "STOLEN"]);
+    let before = store.position();
+    let log_out = Devices::AllBut("PHONE".into());
+    store.write(SetPassword { user: ann(), password_hash: "new".into(), log_out }).unwrap();
+
+    let late = StartSession { user: ann(), password_hash: "hash".into(), login: login("THIEF", 1) };
+    assert_eq!(refusal(store.write(late)), "M_FORBIDDEN");
+    assert_eq!(published(&store, before), [AccountChange::SessionEnded("STOLEN".into())]);
+    assert_eq!(tokens_at(&store, store.position()), [("PHONE".into(), 0)]);
+}
+
+#[test]
+fn a_deactivated_account_leaves_its_rooms_and_keeps_its_name() {
+    let mut store = with_devices(&["PHONE"]);
+    store.write(Deactivate { user: ann() }).unwrap();
+
+    assert_eq!(tokens_at(&store, store.position()), []);
+    assert_eq!(store.jobs::<LeaveRooms>().len(), 1);
+    assert_eq!(store.read(ReadProfile { user: ann() }), Ok(Some(Profile::default())));
+    let again = CreateAccount { user: ann(), password_hash: None, login: None };
+    assert_eq!(refusal(store.write(again)), "M_USER_IN_USE");
+}
+
+#[test]
+fn only_a_real_change_of_profile_goes_to_the_rooms() {
+    let mut store = with_devices(&[]);
+    for name in ["ann", "Ann", "Ann"] {
+        let field = ProfileField::DisplayName(Some(name.into()));
+        store.write(SetProfile { user: ann(), field }).unwrap();
+    }
+    let names = store.jobs::<AnnounceProfile>().into_iter().map(|job| job.profile.displayname);
+    assert_eq!(names.collect::<Vec<_>>(), [Some("Ann".into())]);
+}
+
+#[test]
+fn a_registration_token_admits_as_many_as_it_says_until_it_expires() {
+    let mut store = with_devices(&[]);
+    store
+        .write(CreateRegistrationToken { token_hash: "t".into(), uses: 2, expires_ts: 100 })
+        .unwrap();
+    let mut spend = |name: &str, now_ts| {
+        let user = format!("@{name}:hs.test").try_into().unwrap();
+        store.write(SpendRegistrationToken { token_hash: "t".into(), user, now_ts }).unwrap()
+    };
+
+    assert!(!spend("late", 100));
+    assert!(spend("bob", 1) && spend("bob", 1) && spend("cara", 1));
+    assert!(!spend("dave", 1));
+    assert_eq!(store.read(FindRegistrationToken { token_hash: None, now_ts: 1 }), Ok(false));
+}
+
+#[test]
+fn an_alias_is_deleted_only_by_its_maker_or_its_own_rooms_moderator() {
+    let mut store = with_devices(&[]);
+    let (alias, room) = (ruma::owned_room_alias_id!("#a:hs.test"), ruma::owned_room_id!("!a"));
+    let create = CreateAlias { alias: alias.clone(), room: room.clone(), creator: ann() };
+    store.write(create.clone()).unwrap();
+    assert_eq!(refusal(store.write(create)), "M_UNKNOWN");
+
+    let user = owned_user_id!("@bob:hs.test");
+    let elsewhere = DeleteAlias { alias, user, moderates: Some(ruma::owned_room_id!("!b")) };
+    assert_eq!(refusal(store.write(elsewhere.clone())), "M_FORBIDDEN");
+    store.write(DeleteAlias { moderates: Some(room.clone()), ..elsewhere }).unwrap();
+    assert_eq!(store.read(ListAliases { room }), Ok(vec![]));
+}
