@@ -65,7 +65,8 @@ async fn moderates(services: &Services, user: &UserId, room: &RoomId) -> Result<
         state_key: Some(String::new()),
         content: Json::empty_object(),
     };
-    match services.cluster.write(PrepareEvent { room: room.to_owned(), draft }).await {
+    let trial = PrepareEvent { room: room.to_owned(), draft, member_of: Vec::new() };
+    match services.cluster.write(trial).await {
         Err(error) if !error.is_refusal() => Err(error),
         outcome => Ok(outcome.is_ok()),
     }

@@ -120,8 +120,9 @@ async fn add(
 ) -> Reply {
     let mut keys = Vec::new();
     for (room, sessions) in rooms {
-        let key = |(session, data)| BackupKey { room: room.clone(), session, data: (&data).into() };
-        keys.extend(sessions.into_iter().map(key));
+        for (session, data) in sessions {
+            keys.push(BackupKey { room: room.clone(), session, data: Json::from(&data) });
+        }
     }
     // No backup has version 0, so text that is no number is refused like any wrong version.
     let version = version.parse().unwrap_or(0);

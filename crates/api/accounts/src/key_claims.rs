@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use futures::{StreamExt, TryStreamExt, future::join, stream};
+use futures::future::join;
 use halyard_http::{ApiResult, Client, Ctx, Routes, Services, Signed};
-use halyard_model::{Error, Json, Result};
+use halyard_model::{Json, Result};
 use halyard_protocol::accounts::{ClaimKeys, PreKey, UploadKeys};
 use ruma::{
     OwnedOneTimeKeyId,
@@ -16,7 +16,7 @@ use ruma::{
     serde::Raw,
 };
 
-use crate::{FAN_OUT, remote};
+use crate::{remote, write_all};
 
 pub fn routes() -> Routes {
     Routes::new().ruma(upload).ruma(claim).ruma(answer_server)
@@ -50,18 +50,18 @@ async fn upload(
 }
 
 async fn claim_local(services: &Services, claims: OneTimeKeyClaims) -> Result<OneTimeKeys> {
-    let claim = |(user, devices): (ruma::OwnedUserId, BTreeMap<_, ruma::OneTimeKeyAlgorithm>)| async {
+    let users: Vec<_> = claims.keys().cloned().collect();
+    let commands = claims.into_iter().map(|(user, devices)| {
         let algorithms = devices.into_iter().map(|(id, kind)| (id, kind.to_string())).collect();
-        let claimed = services.cluster.write(ClaimKeys { user: user.clone(), algorithms }).await?;
-        let by_device = claimed.into_iter().map(|(device, PreKey { algorithm, name, key })| {
+        ClaimKeys { user, algorithms }
+    });
+    let mut keys = OneTimeKeys::new();
+    for (user, claimed) in users.into_iter().zip(write_all(services, commands.collect()).await?) {
+        for (device, PreKey { algorithm, name, key }) in claimed {
             let id = format!("{algorithm}:{name}").try_into().expect("it was uploaded as an id");
-            (device, BTreeMap::from([(id, Raw::from(&key))]))
-        });
-        Ok::<_, Error>((user, by_device.collect()))
-    };
-    let mut keys: OneTimeKeys =
-        stream::iter(claims).map(claim).buffer_unordered(FAN_OUT).try_collect().await?;
-    keys.retain(|_, devices| !devices.is_empty());
+            keys.entry(user.clone()).or_default().insert(device, [(id, Raw::from(&key))].into());
+        }
+    }
     Ok(keys)
 }
 

@@ -25,8 +25,10 @@ mod to_device;
 
 pub use aliases::resolve_alias;
 pub use edus::receive_edu;
-use halyard_http::Routes;
+use futures::{StreamExt, TryStreamExt, stream};
+use halyard_http::{Routes, Services};
 use halyard_model::{Error, Result};
+use halyard_protocol::Command;
 use ruma::{MilliSecondsSinceUnixEpoch, UserId};
 
 /// How many commands one request may have under way at once.
@@ -59,6 +61,12 @@ fn check_own(caller: &UserId, named: &UserId) -> Result<()> {
     } else {
         Err(Error::forbidden("You can only do this for your own account"))
     }
+}
+
+/// The replies, in the order of the commands.
+async fn write_all<C: Command>(services: &Services, commands: Vec<C>) -> Result<Vec<C::Reply>> {
+    let writes: Vec<_> = commands.into_iter().map(|each| services.cluster.write(each)).collect();
+    stream::iter(writes).buffered(FAN_OUT).try_collect().await
 }
 
 fn now_ts() -> u64 {

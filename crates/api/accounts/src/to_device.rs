@@ -4,7 +4,7 @@
 //! sender is answered when all have committed. Every part carries the same delivery id, so after a
 //! failure halfway a retry fills in the rest and repeats nothing.
 
-use futures::{TryStreamExt, future::try_join, stream};
+use futures::future::try_join;
 use halyard_http::{ApiResult, Client, Ctx, Routes, Services};
 use halyard_model::{Error, Json, Result};
 use halyard_protocol::{accounts::DeliverToDevice, outgoing::QueueEdu};
@@ -17,7 +17,7 @@ use ruma::{
 };
 use serde::Serialize;
 
-use crate::{FAN_OUT, remote};
+use crate::{remote, write_all};
 
 const MAX_MESSAGE_BYTES: usize = 65_536;
 const MAX_TYPE_BYTES: usize = 255;
@@ -71,11 +71,9 @@ pub async fn deliver(services: &Services, batch: DirectDeviceContent) -> Result<
             };
             (device, Json::of(&Event { kind, sender, content }))
         });
-        commands.push(Ok(DeliverToDevice { user, delivery, messages: messages.collect() }));
+        commands.push(DeliverToDevice { user, delivery, messages: messages.collect() });
     }
-    stream::iter(commands)
-        .try_for_each_concurrent(FAN_OUT, |command| services.cluster.write(command))
-        .await
+    write_all(services, commands).await.map(drop)
 }
 
 async fn send(
@@ -95,10 +93,8 @@ async fn send(
     let mut queued = Vec::new();
     for (destination, messages) in remote {
         let edu = Json::of(&Edu::DirectToDevice(batch(messages)));
-        queued.push(Ok(QueueEdu { owner: user.to_string(), destinations: vec![destination], edu }));
+        queued.push(QueueEdu { owner: user.to_string(), destinations: vec![destination], edu });
     }
-    let queue =
-        stream::iter(queued).try_for_each_concurrent(FAN_OUT, |command| ctx.cluster.write(command));
-    try_join(deliver(&ctx, batch(local)), queue).await?;
+    try_join(deliver(&ctx, batch(local)), write_all(&ctx, queued)).await?;
     Ok(send::v3::Response::new())
 }

@@ -125,7 +125,7 @@ async fn replace_member_events(
             draft: draft.clone(),
             transaction: None,
             target_is: from.to_vec(),
-            member_of: Default::default(),
+            member_of: Vec::new(),
         });
     write_each(&cluster, sends.collect()).await
 }
