@@ -15,3 +15,4 @@ pub use extract::{Client, Extract, Incoming, Open, access_token};
 pub use limiter::Limiter;
 pub use routes::{JsonReply, PeerAddress, Reply, Routes};
 pub use services::{Ctx, Services, Settings};
+pub use signed::Signed;
