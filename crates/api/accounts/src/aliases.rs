@@ -8,7 +8,7 @@ use halyard_protocol::{
     rooms::{Draft, PrepareEvent},
 };
 use ruma::{
-    OwnedRoomAliasId, OwnedRoomId, OwnedServerName, RoomId, UserId,
+    OwnedRoomId, OwnedServerName, RoomAliasId, RoomId, UserId,
     api::{
         client::{
             alias::{create_alias, delete_alias, get_alias},
@@ -27,12 +27,12 @@ pub fn routes() -> Routes {
 /// The room that an alias names, and servers to join it through, the alias's own first.
 pub async fn resolve_alias(
     services: &Services,
-    alias: OwnedRoomAliasId,
+    alias: &RoomAliasId,
 ) -> Result<(OwnedRoomId, Vec<OwnedServerName>)> {
     if alias.server_name() == services.server_name {
         return resolve_local(services, alias).await;
     }
-    let request = query_directory::v1::Request::new(alias.clone());
+    let request = query_directory::v1::Request::new(alias.to_owned());
     let mut answer = remote::ask(services, alias.server_name(), request, None).await?;
     answer.servers.sort_by_key(|server| server != alias.server_name());
     Ok((answer.room_id, answer.servers))
@@ -40,9 +40,9 @@ pub async fn resolve_alias(
 
 async fn resolve_local(
     services: &Services,
-    alias: OwnedRoomAliasId,
+    alias: &RoomAliasId,
 ) -> Result<(OwnedRoomId, Vec<OwnedServerName>)> {
-    let room = services.read(ResolveAlias { alias }).await?;
+    let room = services.read(ResolveAlias { alias: alias.to_owned() }).await?;
     let room = room.ok_or_else(|| Error::not_found("There is no such alias"))?;
     let mut servers = services.read(ReadServers { room: room.clone() }).await?;
     servers.sort_by_key(|server| *server != services.server_name);
@@ -91,7 +91,7 @@ async fn get(
     Open { address, body }: Open<get_alias::v3::Request>,
 ) -> ApiResult<get_alias::v3::Response> {
     remote::pace_stranger(&ctx, address, body.room_alias.server_name())?;
-    let (room, servers) = resolve_alias(&ctx, body.room_alias).await?;
+    let (room, servers) = resolve_alias(&ctx, &body.room_alias).await?;
     Ok(get_alias::v3::Response::new(room, servers))
 }
 
@@ -99,7 +99,7 @@ async fn answer_server(
     ctx: Ctx,
     Signed { body, .. }: Signed<query_directory::v1::Request>,
 ) -> ApiResult<query_directory::v1::Response> {
-    let (room, servers) = resolve_local(&ctx, body.room_alias).await?;
+    let (room, servers) = resolve_local(&ctx, &body.room_alias).await?;
     Ok(query_directory::v1::Response::new(room, servers))
 }
 
@@ -108,7 +108,7 @@ async fn delete(
     Client { user, body, .. }: Client<delete_alias::v3::Request>,
 ) -> ApiResult<delete_alias::v3::Response> {
     let alias = body.room_alias;
-    let (room, _) = resolve_local(&ctx, alias.clone()).await?;
+    let (room, _) = resolve_local(&ctx, &alias).await?;
     let moderates = moderates(&ctx, &user, &room).await?.then_some(room);
     ctx.cluster.write(DeleteAlias { alias, user, moderates }).await?;
     Ok(delete_alias::v3::Response::new())

@@ -41,7 +41,7 @@ pub fn pace_stranger(services: &Services, address: IpAddr, about: &ServerName) -
 }
 
 /// Another server's status is passed on only if it is 404: its 401 would log our client out.
-pub async fn ask<R: OutgoingRequest<PathBuilder = SinglePath>>(
+pub async fn ask<R: OutgoingRequest<PathBuilder = SinglePath, IncomingResponse: Send + 'static>>(
     services: &Services,
     server: &ServerName,
     request: R,
@@ -57,7 +57,9 @@ pub async fn ask<R: OutgoingRequest<PathBuilder = SinglePath>>(
     }
 }
 
-pub async fn ask_each<R: OutgoingRequest<PathBuilder = SinglePath>>(
+pub async fn ask_each<
+    R: OutgoingRequest<PathBuilder = SinglePath, IncomingResponse: Send + 'static>,
+>(
     services: &Services,
     requests: Vec<(OwnedServerName, R)>,
     patience: Option<Duration>,
