@@ -55,7 +55,10 @@ impl Links {
             if newer {
                 let routes = || map.partition_ids().map(|_| PartitionRoutes::default()).collect();
                 self.partitions.get_or_init(routes);
-                *self.relays.write() = topology::relays_for(map, &self.name, &self.node);
+                let relays = topology::relays_for(map, &self.name, &self.node);
+                if std::mem::replace(&mut *self.relays.write(), relays.clone()) != relays {
+                    self.upstream.forget();
+                }
                 *held = map.clone();
             }
             newer

@@ -4,17 +4,17 @@
 //! passed over at once. One that is only slow keeps its call while the next is asked as well (a
 //! hedge). So a request may be delivered more than once, and must be safe to repeat.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
+    time::Duration,
+};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use halyard_model::{Error, Result};
 use halyard_protocol::Declined;
 use halyard_wire::{Lane, Message, Network, WireError};
 use parking_lot::Mutex;
-use tokio::{
-    sync::Semaphore,
-    time::{Instant, timeout_at},
-};
+use tokio::time::{Instant, timeout_at};
 
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 /// A node that answers not even pings for this long is passed over.
@@ -23,9 +23,12 @@ const FIRST_PAUSE: Duration = Duration::from_millis(5);
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 /// How long readers stay with a stand-in before they try their own first choice again.
 const DETOUR: Duration = Duration::from_secs(5);
-/// When every node is slow, hedging every request would triple the load. A few hedges suffice,
-/// since the winner is asked first from then on.
-const MAX_HEDGING: usize = 4;
+/// When every node is slow, hedging every request would triple the load just when there is no
+/// room for it. Few hedges suffice, since the winner is asked first from then on.
+const REQUESTS_PER_HEDGE: u32 = 10;
+const SAVED_HEDGES: u32 = 20;
+/// A request this old hedges regardless, so that a hung node cannot hold it to the end.
+const OVERDUE: Duration = Duration::from_secs(2);
 
 /// A call that a node may decline, and that is safe to send again.
 pub trait Repeatable<T>: Message<Reply = Result<T, Declined>> + Clone {}
@@ -47,15 +50,10 @@ impl Search {
 }
 
 /// What is remembered about reaching one group of nodes.
+#[derive(Default)]
 pub struct Route {
     answered: Mutex<Option<(String, Instant)>>,
-    hedging: Semaphore,
-}
-
-impl Default for Route {
-    fn default() -> Self {
-        Self { answered: Mutex::default(), hedging: Semaphore::new(MAX_HEDGING) }
-    }
+    hedges: HedgeBudget,
 }
 
 impl Route {
@@ -68,37 +66,30 @@ impl Route {
         message: M,
     ) -> Result<T> {
         let hedge_after = search.hedge_after * if M::LANE == Lane::Bulk { 10 } else { 1 };
-        let deadline = Instant::now() + GIVE_UP_AFTER;
+        let started = Instant::now();
+        let deadline = started + GIVE_UP_AFTER;
+        self.hedges.earn();
         let mut round = Round::default();
         round.begin(self.favourite(search), candidates());
         let mut calls = FuturesUnordered::new();
-        let mut hedge = None;
         let mut pause = FIRST_PAUSE;
         let mut cause = None;
 
         while Instant::now() < deadline {
-            if !calls.is_empty() && hedge.is_none() {
-                hedge = self.hedging.try_acquire().ok();
-            }
-            let mut wait = hedge_after;
-            if calls.is_empty() || hedge.is_some() {
+            if calls.is_empty() || started.elapsed() > OVERDUE || self.hedges.spend() {
                 if let Some(address) = round.next() {
-                    if !calls.is_empty() {
-                        metrics::counter!("halyard_cluster_hedges_total").increment(1);
-                    }
                     let call = network.call_unless_silent(&address, message.clone(), SILENCE);
                     calls.push(async { (address, call.await) });
                 } else {
                     if calls.is_empty() {
-                        hedge = None;
                         tokio::time::sleep(pause.mul_f32(rand::random_range(0.5..1.0))).await;
-                        (pause, wait) = (LONGEST_PAUSE.min(2 * pause), Duration::ZERO);
+                        pause = LONGEST_PAUSE.min(2 * pause);
                     }
                     round.begin(self.favourite(search), candidates());
                 }
             }
 
-            let until = deadline.min(Instant::now() + wait);
+            let until = deadline.min(Instant::now() + hedge_after);
             let Ok(Some((address, reply))) = timeout_at(until, calls.next()).await else {
                 continue;
             };
@@ -121,6 +112,10 @@ impl Route {
         Err(Error::unavailable(format!("cannot reach {} ({cause})", search.what)))
     }
 
+    pub fn forget(&self) {
+        *self.answered.lock() = None;
+    }
+
     fn favourite(&self, search: Search) -> Option<String> {
         let answered = self.answered.lock();
         let (address, since) = answered.as_ref()?;
@@ -135,6 +130,24 @@ impl Route {
         if !known {
             *answered = Some((address, Instant::now()));
         }
+    }
+}
+
+/// Counts the requests that must still be made to pay for past hedges.
+#[derive(Default)]
+struct HedgeBudget(AtomicU32);
+
+impl HedgeBudget {
+    fn earn(&self) {
+        _ = self.0.try_update(Relaxed, Relaxed, |debt| debt.checked_sub(1));
+    }
+
+    fn spend(&self) -> bool {
+        let limit = SAVED_HEDGES * REQUESTS_PER_HEDGE;
+        let borrow = |debt| Some(debt + REQUESTS_PER_HEDGE).filter(|debt| *debt <= limit);
+        let allowed = self.0.try_update(Relaxed, Relaxed, borrow).is_ok();
+        metrics::counter!("halyard_cluster_hedges_total").increment(allowed.into());
+        allowed
     }
 }
 
@@ -169,5 +182,17 @@ impl Round {
 
     fn finish(&mut self, address: &str) {
         self.asked.extend(self.open.extract_if(.., |open| open == address));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn when_every_request_is_slow_only_a_few_hedge() {
+        let budget = HedgeBudget::default();
+        let hedged = (0..1000).inspect(|_| budget.earn()).filter(|_| budget.spend()).count() as u32;
+        assert!((SAVED_HEDGES..=SAVED_HEDGES + 1000 / REQUESTS_PER_HEDGE).contains(&hedged));
     }
 }

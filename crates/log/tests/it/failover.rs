@@ -1,7 +1,10 @@
 //! Records keep flowing, once each and in order, while nodes die and pause.
 //! With `--nocapture`, each test prints its slowest delivery.
 
-use halyard_model::Error;
+use std::time::Duration;
+
+use halyard_cluster::Update;
+use halyard_model::{Error, Record};
 
 use crate::harness::{TestCluster, Traffic, soon};
 
@@ -41,10 +44,13 @@ async fn readers_and_writers_leave_a_paused_relay() {
     let cluster = TestCluster::with_relays().await;
     let mut traffic = Traffic::new(&cluster).await;
     traffic.deliver(20).await;
+    let mut slowest = Duration::ZERO;
     for relay in ["relay-1", "relay-2"] {
         let _paused = cluster.pause(relay);
-        println!("{relay} paused: {:?}", traffic.deliver(20).await);
+        slowest = slowest.max(traffic.deliver(20).await);
     }
+    println!("relay paused: {slowest:?}");
+    assert!(slowest > Duration::from_millis(200), "nobody was using the relays");
 }
 
 #[tokio::test]
@@ -86,4 +92,43 @@ async fn the_whole_log_restarts_with_its_epoch_and_positions() {
     let (_, feed) = cluster.node("sync-1").await;
     soon(feed.watch_stalled().wait_for(|stalled| !stalled)).await.unwrap();
     Traffic::new(&cluster).await.deliver(20).await;
+}
+
+#[tokio::test]
+async fn a_relay_low_in_the_tree_outlives_its_parent() {
+    let relays: Vec<_> = (10..20).map(|n| format!("relay-{n}")).collect();
+    let mut names = vec!["log-1", "store-1", "sync-1"];
+    names.extend(relays.iter().map(String::as_str));
+    let mut cluster = TestCluster::start(&names).await;
+    let mut traffic = Traffic::new(&cluster).await;
+    let ((_, lowest), (_, reader)) = (cluster.node("relay-19").await, cluster.node("sync-1").await);
+
+    cluster.kill("relay-10");
+    traffic.deliver(20).await;
+    assert_eq!(lowest.fresh().await.unwrap().partitions, reader.current().partitions);
+}
+
+#[tokio::test]
+async fn a_reader_that_slept_through_a_restart_of_the_log_skips_nothing_silently() {
+    let mut cluster = TestCluster::start(&["log-1", "store-1", "sync-1", "sync-2"]).await;
+    let (_, late) = cluster.node("sync-2").await;
+    let mut updates = late.subscribe();
+    let paused = cluster.pause("sync-2");
+    Traffic::new(&cluster).await.deliver(20).await;
+    cluster.kill("log-1");
+    cluster.launch("log-1");
+    let log = cluster.status_when(|_| true).await.frontier;
+    drop(paused);
+
+    // The log has its tail again only if it had to replay those entries.
+    let mut commits = 0;
+    while updates.frontier().position < log.position {
+        match soon(updates.next()).await {
+            Update::Restart(frontier) => return assert_eq!(frontier.partitions, log.partitions),
+            Update::Batch(batch) => {
+                commits += batch.records.iter().filter(|r| matches!(r, Record::Commit(_))).count();
+            }
+        }
+    }
+    assert_eq!(commits, 20);
 }

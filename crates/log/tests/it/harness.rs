@@ -48,9 +48,13 @@ impl TestCluster {
         let mut cluster = Self { running: BTreeMap::new(), ports: BTreeMap::new(), bootstrap, dir };
         cluster.bootstrap.nodes =
             names.iter().map(|&name| (name.into(), cluster.describe(name))).collect();
-        names.iter().for_each(|name| cluster.launch(name));
-        for name in names {
-            cluster.node(name).await;
+        // A node that found its relay not yet up would go to the log for a while.
+        for role in ["log", "relay", "store", "sync"] {
+            let names = names.iter().filter(|name| name.starts_with(role));
+            names.clone().for_each(|name| cluster.launch(name));
+            for name in names {
+                cluster.node(name).await;
+            }
         }
         cluster
     }
@@ -67,7 +71,7 @@ impl TestCluster {
             dir: self.dir.path().join(name),
             cluster: SECRET,
             node: name.into(),
-            replicated: true,
+            replicated: self.log_addresses().len() > 1,
             quota_bytes: None,
         };
         let (bootstrap, log) = (self.bootstrap.clone(), self.log_addresses());
