@@ -1,0 +1,43 @@
+# Finding the node that answers
+
+## The problem
+
+Writes need a partition's leader, reads need any replica, and appends, fences, heartbeats and the feed need a relay or
+the log's leader. Each must get past a node that is dead, paused, cut off or merely slow: writes within 1 s, wake-ups
+within 2 s.
+
+## What we chose
+
+One routine (`crates/base/cluster/src/route.rs`) serves all of them. It asks the node that answered last, moves on at
+once after a failure, a decline or 300 ms of silence, and when a node is only slow it asks the next *as well*.
+
+On paper we rejected a timeout for each attempt. It abandons a slow command and sends it again to the same busy leader.
+With a hedge the first call stays open, and followers merely decline the copy.
+
+The price is that every call may arrive twice. Commands carry a request id and the log takes only a partition's next
+commit, so neither minds. Typing records have no such guard: a late copy of "started typing" can follow "stopped", and
+then lasts until its timeout.
+
+## Figures
+
+The slowest time from the start of an append until a reader's feed had it. Three log nodes, two relays, one writer and
+one reader, each a thread with real sockets and disks; dev build, one record at a time, ten runs:
+`cargo test -p halyard-log --test it -- --nocapture`.
+
+| Fault | Best run | Worst run |
+|---|---|---|
+| The log's leader killed | 599 ms | 684 ms |
+| The log's leader paused, sockets open | 534 ms | 687 ms |
+| The paused leader wakes | 17 ms | 37 ms |
+| The relay in use paused | 279 ms | 309 ms |
+| Both relays killed | 4 ms | 5 ms |
+
+## What went wrong
+
+- **A failover test that passed in 3 ms.** Pausing a relay cannot cost less than the 300 ms of silence, so nobody was
+  using the relays. A node's first heartbeat goes to the log, because it has no map yet, and the log then stayed its
+  favourite for five seconds. In a large cluster every start would have put all workers on the log's leader for that
+  long. The favourite is now dropped when the node's relays change, and the test fails if the pause costs nothing.
+- **Bounding hedges by concurrency.** We first allowed four hedging requests at a time on each route. On review that
+  bounds nothing: with many workers and partitions a route seldom has four requests, so overloaded stores would get
+  every read three times. Now a hedge costs ten requests' worth of credit. We have not measured either under overload.

@@ -1,0 +1,43 @@
+# The feed
+
+## The problem
+
+Every worker must see every record once and in order, through any change of source. It must also know when it is cut
+off, because silence and "nothing changed" look the same.
+
+## Pull, not push
+
+A reader asks for "whatever follows this position", and the source holds the call until there is something.
+
+| Option | Verdict |
+|---|---|
+| Sources push to subscribers | On paper. It saves up to one round trip a hop under load, but needs a queue, flow control and a resume protocol for each subscriber. |
+| Readers long-poll | Built. Sources know nothing about readers, batches form while the last reply travels, and failover is the same call to another node, so the routine that hedges reads also moves the feed. |
+
+Push is the thing to try if the p99 on real machines needs those milliseconds.
+
+## What a beat proves
+
+An empty reply is a beat. The leader gives one only after a quorum has confirmed it (every 100 ms), and a relay only on
+getting one from above. A source answers with a beat that came *after* the call did, never a remembered one. Otherwise
+a worker could stay "in touch" for ever by asking cut-off relays in turn. A lease would save ten heartbeat rounds a
+second, but would rest on clocks.
+
+Beats decide only when to refuse. Freshness comes from the fence, which is its own round trip to a quorum. `Feed::fresh`
+batches the fence *and* the wait for its position, so a sync request pays one queue push and has no timer of its own.
+
+## The tail is not on disk
+
+The log stores only the frontier. Records live in a 32 MiB tail that every replica builds as it applies them, so a new
+leader has it already. Storing it would add a write and a delete for each record, and would help only a worker that
+outlives a restart of the whole log while behind. That worker reloads, and its tokens stay valid.
+
+Only the log may tell a reader that it has fallen off the tail. A relay that has just started has a short tail, and
+would otherwise make every slightly late worker drop its caches. It declines, and the reader asks the next source.
+
+## The tree
+
+Relays are ordered by name. The first eight read from the log, and each later one from an earlier one, eight to a
+parent. We rejected hashing for relays' parents on paper: two relays with different versions of the map could pick each
+other. Order by name cannot loop, whatever the maps. Other nodes pick relays by rendezvous hashing, and turn to the log
+when three have failed them.
