@@ -5,7 +5,7 @@
 //! read a queue does not grow with the cluster.
 
 use halyard_model::{CommitNo, Hint, Json};
-use ruma::{OwnedRoomId, OwnedServerName, ServerName};
+use ruma::{OwnedRoomId, OwnedServerName};
 use serde::{Deserialize, Serialize};
 
 use crate::request;
@@ -17,12 +17,12 @@ pub struct Slots(u8);
 impl Slots {
     pub const ALL: Self = Self(u8::MAX);
 
-    pub fn of(destination: &ServerName) -> u8 {
-        (Hint::of(destination.as_str()).0 % u8::BITS) as u8
+    pub fn of(name: impl AsRef<str>) -> u8 {
+        (Hint::of(name.as_ref()).0 % u8::BITS) as u8
     }
 
-    pub fn serves(self, destination: &ServerName) -> bool {
-        self.0 & (1 << Self::of(destination)) != 0
+    pub fn serves(self, name: impl AsRef<str>) -> bool {
+        self.0 & (1 << Self::of(name)) != 0
     }
 
     pub fn iter(self) -> impl Iterator<Item = u8> {

@@ -1,1 +1,65 @@
-//! Delivers our events to other homeservers.
+//! Sends what the partitions' queues owe to other homeservers, at least once and in order.
+//!
+//! Every sync node runs a sender, which serves the slots that the map gives that node. It reads
+//! each queue once for all its destinations, and keeps one transaction in flight to each. It holds
+//! only soft state: a new owner resumes from the stored cursors and repeats the last few seconds,
+//! which receivers ignore. So two owners at once do no harm.
+
+mod backlog;
+mod destination;
+mod nudges;
+mod queue;
+mod shift;
+
+use std::sync::Arc;
+
+use halyard_cluster::{Cluster, Feed};
+use halyard_model::{ClusterMap, Node, Role};
+use halyard_peers::Peers;
+use halyard_protocol::outgoing::Slots;
+use parking_lot::RwLock;
+
+use crate::shift::Shift;
+
+#[derive(Clone)]
+struct Sender {
+    cluster: Cluster,
+    feed: Feed,
+    peers: Peers,
+    /// Absent while this node serves no slot.
+    shift: Arc<RwLock<Option<Arc<Shift>>>>,
+}
+
+/// Runs until the cluster's network closes.
+pub fn start(cluster: Cluster, feed: Feed, peers: Peers) {
+    let sender = Sender { cluster, feed, peers, shift: Arc::default() };
+    nudges::start(&sender);
+    sender.cluster.network().spawn(sender.clone().follow_map());
+}
+
+fn owner(map: &ClusterMap, slot: u8) -> Option<(&str, &Node)> {
+    map.owner_among(Role::Sync, &format!("sender/{slot}"))
+}
+
+impl Sender {
+    async fn follow_map(self) {
+        let mut maps = self.cluster.watch_map();
+        let own_slots = |map: &ClusterMap| -> Slots {
+            let is_ours =
+                |slot: &u8| owner(map, *slot).is_some_and(|it| it.0 == self.cluster.name());
+            Slots::ALL.iter().filter(is_ours).collect()
+        };
+        loop {
+            let slots = own_slots(&maps.borrow());
+            let changed = async { maps.wait_for(|map| own_slots(map) != slots).await.is_ok() };
+            let running = tokio::select! {
+                () = Shift::work(&self, slots), if slots != Slots::default() => true,
+                changed = changed => changed,
+            };
+            *self.shift.write() = None;
+            if !running {
+                return;
+            }
+        }
+    }
+}

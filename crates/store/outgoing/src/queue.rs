@@ -61,7 +61,7 @@ pub fn read_queue(view: &View, read: ReadQueue) -> Result<QueuePage> {
         let mut parcels = row.value;
         parcels.retain_mut(|parcel| {
             parcel.destinations.retain(|destination| match &read.addressed_to {
-                Addressees::Slots(slots) => slots.serves(destination),
+                Addressees::Slots(slots) => slots.serves(destination.as_str()),
                 Addressees::One(server) => server == destination,
             });
             !parcel.destinations.is_empty()

@@ -1,0 +1,111 @@
+//! What reaches a destination's owner outside the queues, and may be lost on the way: typing, and
+//! word that the destination is up.
+
+use std::{collections::HashMap, time::Duration};
+
+use futures::future::join_all;
+use halyard_model::{Json, TypingRecord};
+use halyard_protocol::{
+    history::ReadServers,
+    outgoing::{Payload, Slots},
+};
+use halyard_wire::Message;
+use quick_cache::unsync::Cache;
+use ruma::OwnedServerName;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use tokio::{
+    sync::{broadcast::error::RecvError, mpsc},
+    time::{Instant, timeout},
+};
+
+use crate::{Sender, owner};
+
+const HEARD_AT_MOST_EVERY: Duration = Duration::from_secs(1);
+const SERVERS_REMEMBERED: usize = 4096;
+const NUDGE_TIMEOUT: Duration = Duration::from_millis(500);
+const TYPING_A_BATCH: usize = 512;
+
+#[derive(Serialize, Deserialize)]
+struct Nudges(Vec<(OwnedServerName, Nudge)>);
+
+#[derive(Serialize, Deserialize)]
+enum Nudge {
+    Heard,
+    Edu(Json),
+}
+
+impl Message for Nudges {
+    const NAME: &'static str = "sender.Nudges";
+    type Reply = ();
+}
+
+pub fn start(sender: &Sender) {
+    let (network, shift) = (sender.cluster.network(), sender.shift.clone());
+    network.on::<Nudges>(move |Nudges(nudges)| {
+        if let Some(shift) = &*shift.read() {
+            for (server, nudge) in nudges {
+                match nudge {
+                    Nudge::Heard => shift.find(&server).iter().for_each(|it| it.heard.notify_one()),
+                    Nudge::Edu(edu) => {
+                        shift
+                            .destination(&server)
+                            .update(|it| it.offer_fleeting(Payload::Edu(edu)));
+                    }
+                }
+            }
+        }
+        async {}
+    });
+    network.spawn(pass_on_heard(sender.clone()));
+}
+
+async fn send(sender: &Sender, nudges: Vec<(OwnedServerName, Nudge)>) {
+    let mut by_slot = HashMap::<_, Vec<_>>::new();
+    for nudge in nudges {
+        by_slot.entry(Slots::of(&nudge.0)).or_default().push(nudge);
+    }
+    let map = sender.cluster.map();
+    let calls = by_slot.into_iter().filter_map(|(slot, nudges)| {
+        let call = sender.cluster.network().call(&owner(&map, slot)?.1.address, Nudges(nudges));
+        Some(timeout(NUDGE_TIMEOUT, call))
+    });
+    join_all(calls).await;
+}
+
+async fn pass_on_heard(sender: Sender) {
+    let mut heard = sender.peers.heard();
+    let mut passed_on = Cache::<OwnedServerName, Instant>::new(SERVERS_REMEMBERED);
+    loop {
+        let server = match heard.recv().await {
+            Ok(server) => server,
+            Err(RecvError::Lagged(_)) => continue,
+            Err(RecvError::Closed) => return,
+        };
+        if passed_on.get(&server).is_none_or(|last| last.elapsed() >= HEARD_AT_MOST_EVERY) {
+            passed_on.insert(server.clone(), Instant::now());
+            send(&sender, vec![(server, Nudge::Heard)]).await;
+        }
+    }
+}
+
+/// Rooms are shared out by slot too, so that one node looks up each room's servers.
+pub fn is_ours(sender: &Sender, slots: Slots, typing: &TypingRecord) -> bool {
+    slots.serves(&typing.room) && sender.peers.identity().is_ours(typing.user.server_name())
+}
+
+pub async fn send_typing(sender: &Sender, mut typed: mpsc::Receiver<TypingRecord>) {
+    let mut batch = Vec::new();
+    while typed.recv_many(&mut batch, TYPING_A_BATCH).await > 0 {
+        let frontier = &sender.feed.current();
+        let addressed = batch.drain(..).map(|TypingRecord { room, user, timeout_ms }| async move {
+            let servers = sender.cluster.read(frontier, ReadServers { room: room.clone() }).await;
+            let content = json!({ "room_id": room, "typing": timeout_ms > 0, "user_id": user });
+            let edu = Json::of(&json!({ "content": content, "edu_type": "m.typing" }));
+            let others =
+                servers.into_iter().flatten().filter(|it| !sender.peers.identity().is_ours(it));
+            others.map(move |server| (server, Nudge::Edu(edu.clone())))
+        });
+        send(sender, join_all(addressed).await.into_iter().flatten().collect()).await;
+    }
+}

@@ -1,0 +1,122 @@
+//! Follows one partition's queue for all of a shift's destinations, and stores their cursors.
+
+use std::{
+    sync::atomic::{AtomicU64, Ordering},
+    time::Duration,
+};
+
+use halyard_model::{CommitNo, PartitionId, Result};
+use halyard_protocol::outgoing::{Addressees, Progress, ReadProgress, ReadQueue, SaveProgress};
+use tokio::{sync::Notify, time::sleep};
+
+use crate::{
+    Sender,
+    backlog::by_destination,
+    shift::{RETRY_PAUSE, Shift},
+};
+
+/// A new owner repeats about this much.
+const SAVE_EVERY: Duration = Duration::from_secs(2);
+
+pub struct Queue<'a> {
+    sender: &'a Sender,
+    shift: &'a Shift,
+    partition: PartitionId,
+    grown: Notify,
+    /// Every row up to this commit has been offered to its destinations.
+    scanned: AtomicU64,
+}
+
+impl<'a> Queue<'a> {
+    pub fn new(sender: &'a Sender, shift: &'a Shift, partition: PartitionId) -> Self {
+        Self { sender, shift, partition, grown: Notify::new(), scanned: AtomicU64::new(0) }
+    }
+
+    pub fn wake(&self) {
+        self.grown.notify_one();
+    }
+
+    fn scanned(&self) -> CommitNo {
+        CommitNo(self.scanned.load(Ordering::Acquire))
+    }
+
+    /// Never returns.
+    pub async fn follow(&self) {
+        let (cluster, feed) = (&self.sender.cluster, &self.sender.feed);
+        let read = ReadProgress { slots: self.shift.slots };
+        let stored = persist(|| async {
+            cluster.read_partition(&feed.current(), self.partition, read.clone()).await
+        });
+        let stored = stored.await;
+        for (server, cursor) in stored.cursors {
+            let destination = self.shift.destination(&server);
+            destination.update(|backlog| backlog.resume(self.partition, cursor));
+        }
+        self.scanned.store(stored.scanned.0, Ordering::Release);
+        tokio::join!(self.keep_reading(), self.keep_saving(stored.scanned));
+    }
+
+    async fn keep_reading(&self) {
+        loop {
+            if !persist(|| self.read_page()).await {
+                self.grown.notified().await;
+            }
+        }
+    }
+
+    /// Says whether more rows may be waiting.
+    async fn read_page(&self) -> Result<bool> {
+        let frontier = self.sender.feed.current();
+        let (after, end) = (self.scanned(), frontier.horizon(self.partition).ordered.commit);
+        if after >= end {
+            return Ok(false);
+        }
+        let read = ReadQueue { after, addressed_to: Addressees::Slots(self.shift.slots) };
+        let page = self.sender.cluster.read_partition(&frontier, self.partition, read).await?;
+        for (commit, parcels) in page.rows {
+            for (server, row) in by_destination(parcels) {
+                let destination = self.shift.destination(&server);
+                destination.update(|backlog| backlog.offer(self.partition, commit, row));
+            }
+        }
+        self.scanned.store(page.upto.0, Ordering::Release);
+        Ok(page.upto < end)
+    }
+
+    async fn keep_saving(&self, mut saved: CommitNo) {
+        let map = self.sender.cluster.map();
+        let mut names = (0..).map(|n| format!("outgoing/{n}"));
+        let queue = names.find(|name| map.partition_of(name) == self.partition).expect("endless");
+        loop {
+            sleep(SAVE_EVERY.mul_f64(rand::random_range(0.5..1.5))).await;
+            // Read first, so that the cursors account for at least this much.
+            let mut progress = Progress { scanned: self.scanned(), cursors: Vec::new() };
+            let mut passed = Vec::new();
+            for (server, destination) in self.shift.all() {
+                if let Some((cursor, rows)) = destination.backlog().take_progress(self.partition) {
+                    progress.cursors.push((server, cursor));
+                    passed.extend(rows);
+                }
+            }
+            if progress.cursors.is_empty() && progress.scanned == saved {
+                continue;
+            }
+            saved = progress.scanned;
+            passed.sort_unstable();
+            passed.dedup();
+            let save =
+                SaveProgress { queue: queue.clone(), slots: self.shift.slots, progress, passed };
+            persist(|| self.sender.cluster.write(save.clone())).await;
+        }
+    }
+}
+
+async fn persist<T, Attempt: Future<Output = Result<T>>>(attempt: impl Fn() -> Attempt) -> T {
+    loop {
+        match attempt().await {
+            Ok(done) => return done,
+            Err(error) => tracing::debug!(%error, "a queue's partition did not answer"),
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+}
