@@ -1,0 +1,55 @@
+//! Exporting a group's rows, and founding a group from them.
+
+use halyard_replica::Disk;
+
+use crate::{
+    cluster::{Cluster, GROUP, eventually},
+    register::numbers,
+};
+
+fn backup_of(count: u64) -> Vec<u8> {
+    let mut cluster = Cluster::stopped(1, &[0]);
+    cluster.start(0);
+    cluster.write_through(&[0], count, 10_000);
+    let view = cluster.node(0).group.view();
+    cluster.write(10);
+    let mut backup = Vec::new();
+    view.export(&mut backup).unwrap();
+    backup
+}
+
+#[test]
+fn a_group_is_founded_from_the_rows_as_they_were_when_the_view_was_taken() {
+    let backup = backup_of(300);
+    for size in [1, 3] {
+        let mut cluster = Cluster::stopped(size, &Vec::from_iter(0..size));
+        Disk::open(cluster.disk_config(size - 1)).unwrap().import(GROUP, &backup[..]).unwrap();
+        (0..size).for_each(|node| cluster.start(node));
+        cluster.settle();
+        for node in 0..size {
+            cluster.restart(node);
+            let group = &cluster.node(node).group;
+            eventually("it is ready", || group.is_ready().then_some(()));
+            assert_eq!(numbers(&group.view()).unwrap(), Vec::from_iter(0..300));
+        }
+    }
+}
+
+#[test]
+fn a_damaged_or_short_backup_is_refused_and_so_is_a_disk_with_a_replica() {
+    let backup = backup_of(3);
+    let mut cluster = Cluster::stopped(1, &[0]);
+    let disk = Disk::open(cluster.disk_config(0)).unwrap();
+    let mut flipped = backup.clone();
+    flipped[100] ^= 1;
+    for bad in [&flipped[..], &backup[..backup.len() - 9], &backup[1..], &[]] {
+        assert_eq!(disk.import(GROUP, bad).unwrap_err().kind(), std::io::ErrorKind::InvalidData);
+    }
+    drop(disk);
+
+    cluster.start(0);
+    cluster.settle();
+    let node = cluster.node(0);
+    assert!(numbers(&node.group.view()).unwrap().is_empty());
+    assert!(node.host.disk().import(GROUP, &backup[..]).is_err());
+}

@@ -1,0 +1,349 @@
+//! Nodes that can be killed, paused, deafened, and given other disks.
+
+use std::{
+    collections::BTreeSet,
+    fs,
+    net::TcpListener,
+    ops::Range,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+        mpsc,
+    },
+    thread::sleep,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use futures::executor::block_on;
+use halyard_replica::{
+    Disk, DiskConfig, Group, GroupId, Host, Member, Members, OpenError, Phase, Status,
+};
+use halyard_wire::Network;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    runtime::{Builder, Runtime},
+};
+
+use crate::register::{Register, digest, numbers};
+
+pub const GROUP: GroupId = GroupId(7);
+const PATIENCE: Duration = Duration::from_secs(90);
+/// Several election timeouts: long enough for something forbidden to happen if it could.
+pub const A_WHILE: Duration = Duration::from_secs(3);
+
+pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        if let Some(done) = attempt() {
+            return done;
+        }
+        assert!(Instant::now() < deadline, "never happened: {what}");
+        sleep(Duration::from_millis(5));
+    }
+}
+
+pub fn name(node: usize) -> String {
+    format!("node-{node}")
+}
+
+pub struct Running {
+    pub group: Group<Register>,
+    pub host: Host,
+    pub runtime: Runtime,
+}
+
+pub struct Cluster {
+    running: Vec<Option<Running>>,
+    /// Held while a node is down too, so that its port cannot go to another process.
+    listeners: Vec<TcpListener>,
+    /// For each node, the addresses through which it reaches the others.
+    routes: Vec<Vec<String>>,
+    deaf: Vec<Arc<AtomicBool>>,
+    _proxies: Runtime,
+    wanted: Vec<usize>,
+    acknowledged: BTreeSet<u64>,
+    next_number: u64,
+    pub quota_bytes: Option<u64>,
+    pub root: tempfile::TempDir,
+}
+
+impl Cluster {
+    pub fn stopped(nodes: usize, wanted: &[usize]) -> Self {
+        let filter = tracing_subscriber::EnvFilter::from_default_env();
+        drop(tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init());
+        let listeners: Vec<_> = (0..nodes).map(|_| listen()).collect();
+        let deaf: Vec<Arc<AtomicBool>> = (0..nodes).map(|_| Arc::default()).collect();
+        let proxies = runtime();
+        let route = |deaf: &Arc<AtomicBool>, to: &TcpListener| {
+            let entrance = listen();
+            let address = address(&entrance);
+            proxies.spawn(proxy(entrance, self::address(to), deaf.clone()));
+            address
+        };
+        let routes = deaf.iter().map(|deaf| listeners.iter().map(|to| route(deaf, to)).collect());
+        Self {
+            running: (0..nodes).map(|_| None).collect(),
+            routes: routes.collect(),
+            listeners,
+            deaf,
+            _proxies: proxies,
+            wanted: wanted.to_vec(),
+            acknowledged: BTreeSet::new(),
+            next_number: 0,
+            quota_bytes: None,
+            root: tempfile::tempdir().unwrap(),
+        }
+    }
+
+    /// The first `size` nodes, led by node 0 and holding a few writes.
+    pub fn started(size: usize, spare: usize) -> Self {
+        let mut cluster = Self::stopped(size + spare, &Vec::from_iter(0..size));
+        (0..size).for_each(|node| cluster.start(node));
+        cluster.write(10);
+        cluster.settle();
+        cluster
+    }
+
+    pub fn dir(&self, node: usize) -> PathBuf {
+        self.root.path().join(name(node))
+    }
+
+    pub fn disk_config(&self, node: usize) -> DiskConfig {
+        DiskConfig {
+            dir: self.dir(node),
+            cluster: [1; 32],
+            node: name(node),
+            replicated: self.running.len() > 1,
+            quota_bytes: self.quota_bytes,
+        }
+    }
+
+    pub fn start(&mut self, node: usize) {
+        let disk = Disk::open(self.disk_config(node)).unwrap();
+        let runtime = runtime();
+        let listener = &self.listeners[node];
+        let (host, group) = runtime.block_on(async {
+            let network = Network::new(&[2; 32], address(listener));
+            let listener = tokio::net::TcpListener::from_std(listener.try_clone().unwrap());
+            tokio::spawn(network.serve(listener.unwrap()));
+            let host = Host::new(disk, network);
+            let group = host.open(GROUP, Register, self.members(node)).await.unwrap();
+            (host, group)
+        });
+        self.running[node] = Some(Running { group, host, runtime });
+    }
+
+    /// Drops every task where it stands.
+    pub fn kill(&mut self, node: usize) {
+        let Running { group, host, runtime } = self.running[node].take().unwrap();
+        drop((runtime, group, host));
+    }
+
+    pub fn restart(&mut self, node: usize) {
+        self.kill(node);
+        self.start(node);
+    }
+
+    /// Until the result is dropped.
+    pub fn pause(&self, node: usize) -> mpsc::Sender<()> {
+        let (resume, resumed) = mpsc::channel();
+        let (paused, is_paused) = mpsc::channel();
+        self.node(node).runtime.spawn(async move { (paused.send(()), resumed.recv()) });
+        is_paused.recv().unwrap();
+        resume
+    }
+
+    /// A deaf node's calls arrive, but their replies do not.
+    pub fn deafen(&self, node: usize, deaf: bool) {
+        self.deaf[node].store(deaf, Ordering::Relaxed);
+    }
+
+    /// Keeps a copy of a running node's disk, for [`Self::roll_back`].
+    pub fn copy_disk(&mut self, node: usize) {
+        self.kill(node);
+        copy_dir(&self.dir(node), &self.dir(node).with_extension("old"));
+        self.start(node);
+        self.settle();
+    }
+
+    pub fn roll_back(&self, node: usize) {
+        self.wipe(node);
+        copy_dir(&self.dir(node).with_extension("old"), &self.dir(node));
+    }
+
+    pub fn wipe(&self, node: usize) {
+        fs::remove_dir_all(self.dir(node)).unwrap();
+    }
+
+    pub fn open_error(&self, config: DiskConfig) -> OpenError {
+        Disk::open(config).err().expect("the disk should be refused")
+    }
+
+    pub fn want(&mut self, wanted: &[usize]) {
+        self.wanted = wanted.to_vec();
+        for node in self.up() {
+            self.node(node).group.set_members(self.members(node));
+        }
+    }
+
+    fn members(&self, node: usize) -> Members {
+        let member = |to: usize| Member { name: name(to), address: self.routes[node][to].clone() };
+        let others = (0..self.running.len()).filter(|other| !self.wanted.contains(other));
+        // Spare nodes that were never started are not yet in the cluster's map.
+        let others = others.filter(|other| self.dir(*other).exists());
+        Members {
+            wanted: self.wanted.iter().copied().map(member).collect(),
+            others: others.map(member).collect(),
+        }
+    }
+
+    pub fn node(&self, node: usize) -> &Running {
+        self.running[node].as_ref().unwrap()
+    }
+
+    pub fn status(&self, node: usize) -> Status {
+        self.node(node).group.status()
+    }
+
+    pub fn up(&self) -> Vec<usize> {
+        (0..self.running.len()).filter(|node| self.running[*node].is_some()).collect()
+    }
+
+    pub fn leads(&self, node: usize) -> bool {
+        self.node(node).group.leadership().borrow().is_some()
+    }
+
+    pub fn write(&mut self, count: u64) {
+        self.write_through(&self.up(), count, 100);
+    }
+
+    /// Retries on whichever of `nodes` leads, until all are acknowledged.
+    pub fn write_through(&mut self, nodes: &[usize], count: u64, bytes: usize) {
+        let numbers = self.next_number..self.next_number + count;
+        self.next_number = numbers.end;
+        let value: Bytes = (0..bytes).map(|_| rand::random::<u8>()).collect();
+        for first in numbers.clone().step_by(500) {
+            let some = first..numbers.end.min(first + 500);
+            eventually("a write", || {
+                nodes.iter().find_map(|node| self.try_write(*node, some.clone(), &value))
+            });
+        }
+        self.acknowledged.extend(numbers);
+    }
+
+    fn try_write(&self, node: usize, numbers: Range<u64>, value: &Bytes) -> Option<()> {
+        let group = &self.node(node).group;
+        let leadership = (*group.leadership().borrow())?;
+        let proposed = numbers.map(|number| group.propose(leadership, (number, value.clone())));
+        let pending: Vec<_> = proposed.collect::<Result<_, _>>().ok()?;
+        pending.into_iter().try_for_each(block_on).ok()
+    }
+
+    /// Waits until the wanted members vote, the first leads, and each holds every acknowledged
+    /// write in the same order.
+    pub fn settle(&self) {
+        let mut names: Vec<_> = self.wanted.iter().copied().map(name).collect();
+        names.sort();
+        let first = self.wanted[0];
+        eventually("the group settles", || {
+            let statuses: Vec<_> = self.wanted.iter().map(|node| self.status(*node)).collect();
+            let is_settled = |status: &Status| {
+                (&status.phase, &status.voters) == (&Phase::Ready, &names)
+                    && status.learners.is_empty()
+                    && status.applied_index == statuses[0].last_index
+            };
+            (self.leads(first) && statuses.iter().all(is_settled)).then_some(())
+        });
+        for node in &self.wanted {
+            self.assert_holds_all(*node);
+            let views = [*node, first].map(|node| self.node(node).group.view());
+            assert_eq!(digest(&views[0]), digest(&views[1]), "{} diverged", name(*node));
+        }
+    }
+
+    pub fn assert_holds_all(&self, node: usize) {
+        let held = BTreeSet::from_iter(numbers(&self.node(node).group.view()).unwrap());
+        let lost = self.acknowledged.difference(&held).count();
+        assert_eq!(lost, 0, "{} lacks acknowledged writes", name(node));
+    }
+
+    pub fn assert_no_leader_for_a_while(&self) {
+        let until = Instant::now() + A_WHILE;
+        while Instant::now() < until {
+            assert!(!self.up().into_iter().any(|node| self.leads(node)), "a leader was elected");
+            sleep(Duration::from_millis(5));
+        }
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        for node in self.up() {
+            if std::thread::panicking() {
+                eprintln!("{}: {:?}", name(node), self.status(node));
+            }
+            self.kill(node);
+        }
+    }
+}
+
+/// With one worker, so that blocking it pauses the node.
+fn runtime() -> Runtime {
+    Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap()
+}
+
+fn listen() -> TcpListener {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    listener.set_nonblocking(true).unwrap();
+    listener
+}
+
+fn address(listener: &TcpListener) -> String {
+    listener.local_addr().unwrap().to_string()
+}
+
+async fn proxy(entrance: TcpListener, to: String, deaf: Arc<AtomicBool>) {
+    let entrance = tokio::net::TcpListener::from_std(entrance).unwrap();
+    while let Ok((mut caller, _)) = entrance.accept().await {
+        let (to, deaf) = (to.clone(), deaf.clone());
+        tokio::spawn(async move {
+            let mut callee = TcpStream::connect(to).await?;
+            caller.set_nodelay(true).and(callee.set_nodelay(true))?;
+            let (mut calls, mut to_caller) = caller.split();
+            let (mut replies, mut to_callee) = callee.split();
+            let replying = async {
+                let mut buffer = vec![0; 1 << 16];
+                while let length @ 1.. = replies.read(&mut buffer).await? {
+                    while deaf.load(Ordering::Relaxed) {
+                        tokio::time::sleep(Duration::from_millis(10)).await;
+                    }
+                    to_caller.write_all(&buffer[..length]).await?;
+                }
+                Ok(0)
+            };
+            tokio::select! {
+                ended = tokio::io::copy(&mut calls, &mut to_callee) => ended,
+                ended = replying => ended,
+            }
+        });
+    }
+}
+
+pub fn files(dir: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(dir).unwrap().map(|file| file.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
+}
+
+fn copy_dir(from: &Path, to: &Path) {
+    fs::create_dir_all(to).unwrap();
+    for file in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        if file.path().is_dir() {
+            copy_dir(&file.path(), &to.join(file.file_name()));
+        } else {
+            fs::copy(file.path(), to.join(file.file_name())).unwrap();
+        }
+    }
+}

@@ -1,0 +1,252 @@
+//! Old, empty, damaged, foreign and full disks.
+
+use std::{
+    fs::{self, File},
+    os::unix::fs::FileExt,
+    path::Path,
+};
+
+use bytes::Bytes;
+use futures::executor::block_on;
+use halyard_replica::{Disk, DiskConfig, OpenError, Phase, ProposeError};
+
+use crate::{
+    cluster::{Cluster, GROUP, eventually, files},
+    register::numbers,
+};
+
+/// Plain Raft elects node 2 with node 1's vote here, and the writes are gone.
+#[test]
+fn a_write_on_two_replicas_survives_one_being_rolled_back_while_the_other_is_down() {
+    let mut cluster = Cluster::started(3, 0);
+    cluster.copy_disk(1);
+    // Paused, not restarted, so that node 2 is free to campaign.
+    let paused = cluster.pause(2);
+    cluster.write_through(&[0, 1], 2_000, 2_000);
+    cluster.kill(0);
+    cluster.kill(1);
+    cluster.roll_back(1);
+    cluster.start(1);
+    drop(paused);
+    cluster.assert_no_leader_for_a_while();
+    assert!(!cluster.node(1).group.is_ready());
+
+    cluster.start(0);
+    cluster.write(10);
+    cluster.settle();
+}
+
+/// Here node 1 has heard from both peers, so only its floor keeps it from voting for node 2.
+#[test]
+fn a_rolled_back_replica_votes_for_no_log_behind_the_one_it_has_heard_of() {
+    let mut cluster = Cluster::started(3, 0);
+    cluster.copy_disk(1);
+    let paused = cluster.pause(2);
+    cluster.write_through(&[0, 1], 2_000, 2_000);
+    cluster.kill(0);
+    cluster.kill(1);
+    cluster.roll_back(1);
+    // It answers probes, but cannot finish its own recovery.
+    cluster.deafen(0, true);
+    cluster.start(0);
+    cluster.start(1);
+    drop(paused);
+    eventually("node 1 has heard", || (cluster.status(1).phase == Phase::CatchingUp).then_some(()));
+    cluster.assert_no_leader_for_a_while();
+
+    cluster.deafen(0, false);
+    cluster.write(10);
+    cluster.settle();
+}
+
+#[test]
+fn a_rolled_back_leader_or_follower_catches_up() {
+    for node in [0, 1] {
+        let mut cluster = Cluster::started(3, 0);
+        cluster.copy_disk(node);
+        cluster.write(100);
+        cluster.settle();
+        cluster.kill(node);
+        cluster.roll_back(node);
+        cluster.start(node);
+        cluster.settle();
+        cluster.write(10);
+        cluster.settle();
+    }
+}
+
+#[test]
+fn a_disk_from_before_a_change_of_members_waits_for_the_new_ones() {
+    let mut cluster = Cluster::started(3, 2);
+    cluster.copy_disk(0);
+    cluster.want(&[0, 3, 4]);
+    (3..5).for_each(|node| cluster.start(node));
+    cluster.settle();
+    cluster.write(100);
+    [0, 3, 4].into_iter().for_each(|node| cluster.kill(node));
+    cluster.roll_back(0);
+    // Its map is old too, and names the two members that it remembers.
+    cluster.want(&[0, 1, 2]);
+    cluster.start(0);
+    cluster.assert_no_leader_for_a_while();
+
+    cluster.want(&[0, 3, 4]);
+    (3..5).for_each(|node| cluster.start(node));
+    cluster.settle();
+}
+
+#[test]
+fn each_node_in_turn_rejoins_with_an_empty_disk() {
+    let mut cluster = Cluster::started(3, 0);
+    for node in 0..3 {
+        cluster.kill(node);
+        cluster.wipe(node);
+        cluster.start(node);
+        cluster.write(10);
+        cluster.settle();
+    }
+}
+
+#[test]
+fn two_empty_disks_do_not_start_a_second_history() {
+    let mut cluster = Cluster::started(3, 0);
+    (0..3).for_each(|node| cluster.kill(node));
+    for node in 0..2 {
+        cluster.wipe(node);
+        cluster.start(node);
+    }
+    cluster.assert_no_leader_for_a_while();
+    cluster.start(2);
+    cluster.assert_no_leader_for_a_while();
+    cluster.assert_holds_all(2);
+}
+
+fn overwrite(path: &Path, offset: u64) {
+    File::options().write(true).open(path).unwrap().write_all_at(&[0xA5; 64], offset).unwrap();
+}
+
+fn damage_journal(cluster: &Cluster, node: usize) {
+    overwrite(&cluster.dir(node).join("db/0.jnl"), 0);
+}
+
+#[test]
+fn a_damaged_database_is_set_aside_and_rebuilt() {
+    let mut cluster = Cluster::started(3, 0);
+    let everything = |cluster: &Cluster, node| {
+        files(&cluster.dir(node)).iter().for_each(|file| overwrite(file, 0));
+    };
+    let all_but_identity = |cluster: &Cluster, node| {
+        files(&cluster.dir(node).join("db/keyspaces")).iter().for_each(|file| overwrite(file, 0));
+    };
+    let damages: [fn(&Cluster, usize); 3] = [damage_journal, everything, all_but_identity];
+    for (node, damage) in damages.into_iter().enumerate() {
+        cluster.kill(node);
+        damage(&cluster, node);
+        cluster.start(node);
+        assert!(cluster.dir(node).join("set-aside-1/db").exists());
+        cluster.write(10);
+        cluster.settle();
+    }
+}
+
+#[test]
+fn a_group_whose_disks_are_all_damaged_is_not_founded_empty() {
+    let mut cluster = Cluster::started(3, 0);
+    for node in 0..3 {
+        cluster.kill(node);
+        damage_journal(&cluster, node);
+    }
+    (0..3).for_each(|node| cluster.start(node));
+    cluster.assert_no_leader_for_a_while();
+}
+
+#[test]
+fn the_only_copy_is_refused_and_left_in_place_when_it_has_lost_synced_writes() {
+    let mut cluster = Cluster::started(1, 0);
+    cluster.kill(0);
+    damage_journal(&cluster, 0);
+    for _ in 0..2 {
+        assert!(matches!(cluster.open_error(cluster.disk_config(0)), OpenError::Damaged { .. }));
+    }
+    assert!(cluster.dir(0).join("db").exists());
+}
+
+#[test]
+fn damage_found_by_a_read_is_an_error_and_the_next_start_sets_it_aside() {
+    let mut cluster = Cluster::started(3, 0);
+    // Enough to be flushed into tables. Nothing reads them yet, which would cache their blocks.
+    cluster.write_through(&[0, 1, 2], 2_000, 10_000);
+    let large_tables = |cluster: &Cluster| {
+        let mut tables = files(&cluster.dir(2).join("db/keyspaces"));
+        tables.retain(|file| file.metadata().is_ok_and(|file| file.len() > 15 << 20));
+        tables
+    };
+    eventually("the log and the rows are flushed", || {
+        (large_tables(&cluster).len() > 1).then_some(())
+    });
+    large_tables(&cluster).iter().for_each(|table| overwrite(table, 1 << 20));
+
+    let node = cluster.node(2);
+    eventually("a read fails", || numbers(&node.group.view()).err());
+    assert!(block_on(node.host.disk().failed()).contains("failed"));
+    cluster.restart(2);
+    assert!(cluster.dir(2).join("set-aside-1").exists());
+    cluster.settle();
+}
+
+#[test]
+fn a_disk_of_another_node_cluster_or_version_or_in_use_is_refused() {
+    let mut cluster = Cluster::started(3, 0);
+    let own = cluster.disk_config(0);
+    assert!(matches!(cluster.open_error(own.clone()), OpenError::InUse(_)));
+    cluster.kill(0);
+    let other_node = DiskConfig { node: "other".into(), ..own.clone() };
+    assert!(matches!(cluster.open_error(other_node), OpenError::OtherNode { .. }));
+    let other_cluster = DiskConfig { cluster: [9; 32], ..own.clone() };
+    assert!(matches!(cluster.open_error(other_cluster), OpenError::OtherCluster(_)));
+    assert_eq!(Disk::open(own.clone()).unwrap().groups().unwrap(), [GROUP]);
+
+    let version_2 = [&crc32fast::hash(&[2]).to_le_bytes()[..], &[2]].concat();
+    fs::write(own.dir.join("identity"), version_2).unwrap();
+    assert!(matches!(cluster.open_error(own), OpenError::UnknownFormat { found: 2, .. }));
+}
+
+fn fill(cluster: &Cluster, node: usize) {
+    let ballast: Vec<u8> = (0..8 << 20).map(|_| rand::random()).collect();
+    fs::write(cluster.dir(node).join("ballast"), ballast).unwrap();
+    eventually("the disk is full", || cluster.node(node).host.disk().is_full().then_some(()));
+}
+
+fn with_small_disks(size: usize) -> Cluster {
+    let mut cluster = Cluster::stopped(size, &Vec::from_iter(0..size));
+    cluster.quota_bytes = Some(8 << 20);
+    (0..size).for_each(|node| cluster.start(node));
+    cluster.write(10);
+    cluster
+}
+
+#[test]
+fn a_full_disk_refuses_writes_but_not_reads_until_it_has_room() {
+    let mut cluster = with_small_disks(1);
+    fill(&cluster, 0);
+    cluster.restart(0);
+    let node = cluster.node(0);
+    let leadership = eventually("it leads", || *node.group.leadership().borrow());
+    let refused = node.group.propose(leadership, (0, Bytes::new())).err();
+    assert_eq!(refused, Some(ProposeError::DiskFull));
+    assert_eq!(node.runtime.block_on(node.group.read_barrier()), Ok(()));
+
+    fs::remove_file(cluster.dir(0).join("ballast")).unwrap();
+    cluster.write(10);
+    cluster.settle();
+}
+
+#[test]
+fn a_leader_with_a_full_disk_gives_way() {
+    let mut cluster = with_small_disks(3);
+    cluster.settle();
+    fill(&cluster, 0);
+    cluster.write(10);
+    fs::remove_file(cluster.dir(0).join("ballast")).unwrap();
+    cluster.settle();
+}

@@ -1,0 +1,137 @@
+//! Nodes that die, pause or are cut off, with their disks intact.
+
+use std::time::Instant;
+
+use bytes::Bytes;
+use futures::executor::block_on;
+use halyard_replica::{LeadershipLost, NotLeader, Phase, ProposeError};
+
+use crate::cluster::{Cluster, eventually, name};
+
+/// Prints the time that it took; `docs/recovery.md` quotes it.
+fn write_without_node_0(cluster: &mut Cluster, fault: &str, since: Instant) {
+    cluster.write_through(&[1, 2], 1, 100);
+    println!("{fault}: writes resumed after {} ms", since.elapsed().as_millis());
+}
+
+#[test]
+fn a_group_of_one_keeps_its_writes_across_a_restart() {
+    let mut cluster = Cluster::started(1, 0);
+    cluster.restart(0);
+    cluster.write(10);
+    cluster.settle();
+    let node = cluster.node(0);
+    assert_eq!(node.runtime.block_on(node.group.read_barrier()), Ok(()));
+}
+
+#[test]
+fn writes_resume_after_the_leader_is_killed_and_it_leads_again_when_back() {
+    let mut cluster = Cluster::started(3, 0);
+    let since = Instant::now();
+    cluster.kill(0);
+    write_without_node_0(&mut cluster, "killed", since);
+    cluster.start(0);
+    cluster.settle();
+}
+
+#[test]
+fn a_paused_leader_passes_no_barrier_and_commits_nothing_when_it_wakes() {
+    let mut cluster = Cluster::started(3, 0);
+    let group = cluster.node(0).group.clone();
+    let old = eventually("node 0 leads", || *group.leadership().borrow());
+    let (paused, since) = (cluster.pause(0), Instant::now());
+    write_without_node_0(&mut cluster, "paused", since);
+
+    let proposed = group.propose(old, (u64::MAX, Bytes::new()));
+    let asking = group.clone();
+    let barrier = cluster.node(0).runtime.spawn(async move { asking.read_barrier().await });
+    drop(paused);
+    assert_eq!(block_on(barrier).unwrap(), Err(NotLeader));
+    if let Ok(pending) = proposed {
+        assert_eq!(block_on(pending), Err(LeadershipLost));
+    }
+    cluster.settle();
+    assert_eq!(group.propose(old, (0, Bytes::new())).err(), Some(ProposeError::NotLeader));
+}
+
+#[test]
+fn a_leader_that_can_send_but_not_hear_is_replaced() {
+    let mut cluster = Cluster::started(3, 0);
+    cluster.deafen(0, true);
+    write_without_node_0(&mut cluster, "deafened", Instant::now());
+    eventually("node 0 stops leading", || (!cluster.leads(0)).then_some(()));
+    cluster.deafen(0, false);
+    cluster.write(10);
+    cluster.settle();
+}
+
+#[test]
+fn a_leader_without_a_quorum_stops_leading_and_fails_its_proposals() {
+    let cluster = Cluster::started(3, 0);
+    let group = &cluster.node(0).group;
+    let leadership = eventually("node 0 leads", || *group.leadership().borrow());
+    let paused = [cluster.pause(1), cluster.pause(2)];
+    if let Ok(pending) = group.propose(leadership, (u64::MAX, Bytes::new())) {
+        assert_eq!(block_on(pending), Err(LeadershipLost));
+    }
+    assert_eq!(group.leader(), None);
+    drop(paused);
+    cluster.settle();
+}
+
+#[test]
+fn a_leader_hands_over_before_it_shuts_down() {
+    let mut cluster = Cluster::started(3, 0);
+    let (node, since) = (cluster.node(0), Instant::now());
+    node.runtime.block_on(node.host.shutdown());
+    assert_eq!(cluster.status(0).phase, Phase::Stopped);
+    write_without_node_0(&mut cluster, "shut down", since);
+}
+
+#[test]
+fn the_whole_group_restarts_once_its_last_node_is_back() {
+    let mut cluster = Cluster::started(3, 0);
+    (0..3).for_each(|node| cluster.kill(node));
+    (0..2).for_each(|node| cluster.start(node));
+    cluster.assert_no_leader_for_a_while();
+    let waiting = Phase::Waiting(vec![name(2)]);
+    eventually("node 0 names the missing node", || {
+        (cluster.status(0).phase == waiting).then_some(())
+    });
+    cluster.start(2);
+    cluster.write(10);
+    cluster.settle();
+}
+
+#[test]
+fn an_operator_can_end_the_wait_for_a_node_that_is_gone() {
+    let mut cluster = Cluster::started(3, 1);
+    cluster.kill(2);
+    cluster.restart(1);
+    assert_eq!(cluster.node(1).host.force_recovery(), [crate::cluster::GROUP]);
+    cluster.write(10);
+    cluster.want(&[0, 1, 3]);
+    cluster.start(3);
+    cluster.settle();
+}
+
+#[test]
+fn a_follower_that_fell_off_the_log_catches_up_from_a_snapshot_of_many_pieces() {
+    let mut cluster = Cluster::started(3, 0);
+    cluster.kill(2);
+    cluster.write_through(&[0, 1], 22_000, 200);
+    cluster.start(2);
+    cluster.settle();
+    cluster.restart(2);
+    cluster.write(10);
+    cluster.settle();
+}
+
+#[test]
+fn entries_larger_than_the_cache_are_replicated() {
+    let mut cluster = Cluster::started(3, 0);
+    cluster.kill(2);
+    (0..3).for_each(|_| cluster.write_through(&[0, 1], 1, 5 << 20));
+    cluster.start(2);
+    cluster.settle();
+}

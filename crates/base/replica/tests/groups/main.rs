@@ -1,0 +1,8 @@
+//! Groups on real sockets and real disks, each node on a runtime of its own.
+
+mod backup;
+mod cluster;
+mod disks;
+mod failover;
+mod members;
+mod register;

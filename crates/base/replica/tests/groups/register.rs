@@ -1,0 +1,34 @@
+//! A machine that keeps numbered values, and a digest that shows any difference in their order.
+
+use std::io;
+
+use halyard_replica::{Batch, Machine, View};
+
+const DIGEST: &[u8] = b"digest";
+
+pub struct Register;
+
+impl Machine for Register {
+    type Entry = (u64, bytes::Bytes);
+    type Outcome = ();
+
+    fn load(&mut self, _: &View) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn apply(&mut self, _: u64, (number, value): Self::Entry, batch: &mut Batch) -> io::Result<()> {
+        let before = batch.get(DIGEST)?;
+        let chained = [before.as_deref().unwrap_or_default(), &number.to_be_bytes()].concat();
+        batch.put(DIGEST, crc32fast::hash(&chained).to_be_bytes());
+        batch.put([&b"n"[..], &number.to_be_bytes()].concat(), &value[..]);
+        Ok(())
+    }
+}
+
+pub fn digest(view: &View) -> Option<Vec<u8>> {
+    view.get(DIGEST).unwrap().map(|digest| digest.to_vec())
+}
+
+pub fn numbers(view: &View) -> io::Result<Vec<u64>> {
+    view.prefix(b"n").map(|row| Ok(u64::from_be_bytes(row?.0[1..].try_into().unwrap()))).collect()
+}
