@@ -20,7 +20,11 @@ pub struct Shown {
 
 impl Shown {
     pub fn new(event: Arc<Event>) -> Arc<Self> {
-        Arc::new(Self { event, deleted: false, json: OnceLock::new() })
+        Arc::new(Self::of(event))
+    }
+
+    pub(crate) fn of(event: Arc<Event>) -> Self {
+        Self { event, deleted: false, json: OnceLock::new() }
     }
 
     /// A complete event, because stock clients cannot delete a key and break on a partial one. Its

@@ -2,7 +2,7 @@
 
 use halyard_model::{Error, Event, Result};
 use ruma::{
-    OwnedRoomId, RoomId, UInt,
+    OwnedRoomId, OwnedUserId, RoomId, UInt,
     api::client::filter::{EventFormat, FilterDefinition, RoomEventFilter, UrlFilter},
 };
 use serde::de::IgnoredAny;
@@ -72,11 +72,15 @@ impl Filter {
 /// Whether `filter` lets `event` of `room` through. Its `limit` is the caller's to apply.
 pub fn allows_event(filter: &RoomEventFilter, room: &RoomId, event: &Event) -> bool {
     allows_type(filter, room, &event.kind)
-        && !filter.not_senders.contains(&event.sender)
-        && filter.senders.as_ref().is_none_or(|senders| senders.contains(&event.sender))
+        && allows_sender(filter, &event.sender)
         && filter
             .url_filter
             .is_none_or(|wanted| has_url(event) == (wanted == UrlFilter::EventsWithUrl))
+}
+
+pub(crate) fn allows_sender(filter: &RoomEventFilter, sender: &OwnedUserId) -> bool {
+    !filter.not_senders.contains(sender)
+        && filter.senders.as_ref().is_none_or(|senders| senders.contains(sender))
 }
 
 /// For account data, typing and receipts, which have a type but no sender.

@@ -1,12 +1,37 @@
 //! Works out what changed for a device and renders it, without IO.
+//!
+//! [`Update::work_out`] reads rooms through [`RoomSource`] and knows no response format.
+//! [`Response::render`] writes an update as `/v3/sync` and reads nothing.
 
+mod body;
+mod classic;
+mod device_lists;
 mod event;
 mod filter;
+mod joined;
 mod json;
+mod list;
+mod room;
+mod settings;
+mod source;
+mod step;
+mod timeline;
 mod token;
+mod update;
 mod viewer;
 
+pub use body::Body;
+pub use classic::{Dialect, Response};
+pub use device_lists::DeviceLists;
 pub use event::{Shown, render_event};
 pub use filter::{Filter, allows_event};
+pub use joined::{Joined, Summary};
+pub use list::{LONG_LIST, List, Merged, StateList, UserList};
+pub use room::{Contents, Preview, RoomUpdate, Section};
+pub use settings::{Settings, Unread};
+pub use source::{Few, OUTLINE, RoomSource, Selection, Stretch};
+pub use step::{Placed, Prepared, Step, is_present};
+pub use timeline::Timeline;
 pub use token::{DeviceTag, PageToken, SyncToken, Tokens};
+pub use update::{AccountNews, Question, Since, Update};
 pub use viewer::Viewer;

@@ -1,6 +1,6 @@
 //! One user's standing in one room over time, and the history that it lets them see.
 
-use halyard_model::{MEMBER, Membership, Position, TimelineEvent};
+use halyard_model::{MEMBER, Membership, Position};
 use halyard_protocol::{At, history::Entry};
 use ruma::UserId;
 
@@ -33,10 +33,7 @@ impl Viewer<'_> {
     }
 
     pub fn can_see(self, entry: &Entry) -> bool {
-        self.can_see_at(entry.cursor.position, &entry.event)
-    }
-
-    pub(crate) fn can_see_at(self, position: Position, entry: &TimelineEvent) -> bool {
+        let (position, entry) = (entry.cursor.position, &entry.event);
         let (earlier, later) = self.memberships.split_at(self.upto(position).memberships.len());
         let after_commit = earlier.last().and_then(|change| change.value);
         let event = &entry.event;

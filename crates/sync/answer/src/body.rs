@@ -1,0 +1,106 @@
+//! A response as a few bytes of its own between blocks that many responses share.
+//!
+//! Each block is deflated once, up to a byte boundary and with no reference to what precedes it.
+//! Such blocks can be spliced into one gzip stream, where concatenated gzip members would be
+//! truncated or refused by common clients.
+
+use std::io::Write;
+
+use bytes::Bytes;
+use crc32fast::Hasher;
+use flate2::{Compression, write::DeflateEncoder};
+
+use crate::json::JsonText;
+
+const GZIP_HEADER: [u8; 10] = [0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0xff];
+const LAST_EMPTY_BLOCK: [u8; 2] = [3, 0];
+/// Setting up a compressor costs more than sending this much as it is.
+const WORTH_DEFLATING: usize = 8 << 10;
+
+/// The pieces of a response, to be sent one after the other.
+#[derive(Debug)]
+pub struct Body {
+    pub pieces: Vec<Bytes>,
+    /// The pieces make a gzip stream, and otherwise plain JSON.
+    pub gzip: bool,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Block {
+    text: Bytes,
+    deflated: Bytes,
+    crc: u32,
+}
+
+impl Block {
+    pub fn shared(text: Vec<u8>) -> Self {
+        let deflated = deflate(&text, Compression::new(4));
+        Self { crc: crc32fast::hash(&text), deflated, text: text.into_boxed_slice().into() }
+    }
+
+    fn own(text: Vec<u8>) -> Self {
+        let deflated = match text.len() {
+            WORTH_DEFLATING.. => deflate(&text, Compression::fast()),
+            length => {
+                let length = length as u16;
+                [&[0][..], &length.to_le_bytes(), &(!length).to_le_bytes(), &text].concat().into()
+            }
+        };
+        Self { crc: crc32fast::hash(&text), deflated, text: text.into() }
+    }
+}
+
+fn deflate(text: &[u8], level: Compression) -> Bytes {
+    let mut encoder = DeflateEncoder::new(Vec::new(), level);
+    encoder.write_all(text).and_then(|()| encoder.flush()).expect("memory takes every write");
+    Bytes::copy_from_slice(encoder.get_ref())
+}
+
+pub(crate) struct Writer {
+    /// Each shared block, after the response's own text that comes before it.
+    spliced: Vec<(Vec<u8>, Block)>,
+    text: Vec<u8>,
+}
+
+impl JsonText for Writer {
+    fn text(&mut self) -> &mut Vec<u8> {
+        &mut self.text
+    }
+}
+
+impl Writer {
+    pub fn with_capacity(bytes: usize) -> Self {
+        Self { spliced: Vec::new(), text: Vec::with_capacity(bytes) }
+    }
+
+    pub fn splice(&mut self, block: &Block) {
+        self.spliced.push((std::mem::take(&mut self.text), block.clone()));
+    }
+
+    pub fn finish(self, accepts_gzip: bool) -> Body {
+        let gzip = accepts_gzip && (!self.spliced.is_empty() || self.text.len() >= WORTH_DEFLATING);
+        let mut pieces = Vec::with_capacity(self.spliced.len() + 1);
+        let (mut crc, mut length) = (Hasher::new(), 0);
+        if gzip {
+            pieces.push(Bytes::from_static(&GZIP_HEADER));
+        }
+        let spliced = self.spliced.into_iter().map(|(own, block)| (own, Some(block)));
+        for (own, block) in spliced.chain([(self.text, None)]) {
+            let own = Some(own).filter(|own| !own.is_empty());
+            if !gzip {
+                pieces.extend(own.map(Bytes::from).into_iter().chain(block.map(|block| block.text)));
+                continue;
+            }
+            for block in own.map(Block::own).into_iter().chain(block) {
+                crc.combine(&Hasher::new_with_initial_len(block.crc, block.text.len() as u64));
+                length += block.text.len();
+                pieces.push(block.deflated);
+            }
+        }
+        if gzip {
+            let (crc, length) = (crc.finalize().to_le_bytes(), (length as u32).to_le_bytes());
+            pieces.push([&LAST_EMPTY_BLOCK[..], &crc, &length].concat().into());
+        }
+        Body { pieces, gzip }
+    }
+}

@@ -1,0 +1,240 @@
+//! Renders an [`Update`] as a `/v3/sync` response, in the dialect that the client asked for.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use halyard_model::{AccountData, Json, KeyCounts, Receipt};
+use ruma::RoomId;
+use serde_json::{Value, value::RawValue};
+
+use crate::{
+    Body, Contents, Joined, Merged, PageToken, Preview, Question, RoomUpdate, Section, Shown, Since,
+    SyncToken, Tokens, Update,
+    body::Writer,
+    event::{own_transaction, write_stripped},
+    json::JsonText,
+    list::Item,
+};
+
+/// Under which names the client asked for `state_after`. With neither, it gets `state`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Dialect {
+    /// `use_state_after`
+    pub stable: bool,
+    /// `org.matrix.msc4222.use_state_after`
+    pub unstable: bool,
+}
+
+pub struct Response<'a> {
+    pub question: &'a Question<'a>,
+    pub dialect: Dialect,
+    pub tokens: &'a Tokens,
+    pub next_batch: SyncToken,
+    pub key_counts: &'a KeyCounts,
+}
+
+impl Response<'_> {
+    pub fn render(&self, mut update: Update, accepts_gzip: bool) -> Body {
+        let mut out = Writer::with_capacity(256 + 2048 * update.rooms.len());
+        out.object(|out| {
+            out.field("next_batch").value(&self.tokens.print_sync(self.next_batch));
+            if self.question.since == Since::LostEpoch {
+                out.field("org.halyard.reset").raw("true");
+            }
+            if !update.rooms.is_empty() {
+                out.field("rooms").object(|out| self.rooms(out, &mut update.rooms));
+            }
+            account_data(out, &update.account_data);
+            if !update.to_device.is_empty() {
+                events(out, "to_device", |out| {
+                    update.to_device.iter().for_each(|event| out.element().raw(event.as_str()));
+                });
+            }
+            let lists = &update.device_lists;
+            if !lists.changed.is_empty() || !lists.left.is_empty() {
+                out.field("device_lists").object(|out| {
+                    lists.changed.write(out.field("changed"), |out, user| user.write(out));
+                    lists.left.write(out.field("left"), |out, user| user.write(out));
+                });
+            }
+            out.field("device_one_time_keys_count").object(|out| {
+                let counts = &self.key_counts.one_time;
+                counts.iter().for_each(|(algorithm, count)| out.key(algorithm).value(count));
+                // Some clients take a missing count for "unchanged", and would never upload more.
+                if !counts.contains_key("signed_curve25519") {
+                    out.field("signed_curve25519").raw("0");
+                }
+            });
+            out.field("device_unused_fallback_key_types").value(&self.key_counts.unused_fallback);
+        });
+        out.finish(accepts_gzip)
+    }
+
+    fn rooms(&self, out: &mut Writer, rooms: &mut [RoomUpdate]) {
+        let name = |room: &RoomUpdate| match room.section {
+            Section::Join(..) => "join",
+            Section::Invite(_) => "invite",
+            Section::Knock(_) => "knock",
+            Section::Leave(_) => "leave",
+        };
+        rooms.sort_by_key(name);
+        for rooms in rooms.chunk_by_mut(|a, b| name(a) == name(b)) {
+            out.field(name(&rooms[0])).object(|out| {
+                for RoomUpdate { id, section } in rooms {
+                    out.key(id.as_str()).object(|out| match section {
+                        Section::Join(contents, extras) => {
+                            self.contents(out, id, contents);
+                            joined(out, extras);
+                        }
+                        Section::Invite(preview) => stripped(out, "invite_state", preview),
+                        Section::Knock(preview) => stripped(out, "knock_state", preview),
+                        Section::Leave(contents) => self.contents(out, id, contents),
+                    });
+                }
+            });
+        }
+    }
+
+    /// A client without `state_after` applies `state` and then the timeline's state events, so
+    /// those that would leave it with a wrong value are kept out of its timeline.
+    fn contents(&self, out: &mut Writer, room: &RoomId, contents: &mut Contents) {
+        let Contents { timeline, state, superseded, account_data: data } = contents;
+        let trusts_timeline = self.dialect == Dialect::default();
+        let shown = (timeline.events.iter().zip(superseded.iter()))
+            .filter(|(_, superseded)| !(trusts_timeline && **superseded))
+            .map(|(placed, _)| placed);
+        out.field("timeline").object(|out| {
+            out.field("events").array(|out| {
+                shown.clone().for_each(|placed| self.event(out.element().text(), room, &placed.shown));
+            });
+            out.field("limited").value(&timeline.limited);
+            let first = shown.clone().next();
+            let start = first.map_or(timeline.end, |first| PageToken::before(first.entry.cursor));
+            out.field("prev_batch").value(&self.tokens.print_page(start, self.next_batch.epoch));
+        });
+        if trusts_timeline && !timeline.limited {
+            for event in shown.map(|placed| &placed.shown.event) {
+                event.state_key.iter().for_each(|key| state.remove((&event.kind, key)));
+            }
+        }
+        let names = [
+            ("state", trusts_timeline),
+            ("state_after", self.dialect.stable),
+            ("org.matrix.msc4222.state_after", self.dialect.unstable),
+        ];
+        for (name, _) in names.into_iter().filter(|(_, asked)| *asked) {
+            out.field(name).object(|out| self.state(out.field("events"), room, state));
+        }
+        account_data(out, data);
+    }
+
+    fn state(&self, out: &mut Writer, room: &RoomId, state: &Merged<Arc<Shown>>) {
+        let write = |out: &mut Vec<u8>, shown: &Arc<Shown>| self.event(out, room, shown);
+        if self.question.filter.keeps_events_whole() {
+            state.write(out, write);
+        } else {
+            out.array(|out| state.iter().for_each(|shown| write(out.element().text(), shown)));
+        }
+    }
+
+    fn event(&self, out: &mut Vec<u8>, room: &RoomId, shown: &Shown) {
+        let Question { user, device, filter, .. } = self.question;
+        match (own_transaction(&shown.event, user, device), filter.keeps_events_whole()) {
+            (None, true) => out.raw(shown.json()),
+            (transaction, true) => shown.write(out, None, transaction),
+            (transaction, false) => {
+                let mut whole = Vec::new();
+                shown.write(&mut whole, filter.wants_room_ids().then_some(room), transaction);
+                match serde_json::from_slice::<Value>(&whole) {
+                    Ok(event) => out.value(&filter.project(event)),
+                    // Nested too deeply to take apart. The spec allows more fields than asked for.
+                    Err(_) => out.raw(whole),
+                }
+            }
+        }
+    }
+}
+
+fn events(out: &mut Writer, name: &'static str, elements: impl FnOnce(&mut Writer)) {
+    out.field(name).object(|out| out.field("events").array(elements));
+}
+
+fn typed(out: &mut Writer, kind: &str, content: impl FnOnce(&mut Writer)) {
+    out.element().object(|out| {
+        out.field("type").value(kind);
+        content(out.field("content"));
+    });
+}
+
+fn account_data(out: &mut Writer, data: &[AccountData]) {
+    if !data.is_empty() {
+        events(out, "account_data", |out| {
+            data.iter().for_each(|data| typed(out, &data.kind, |out| out.raw(data.content.as_str())));
+        });
+    }
+}
+
+fn stripped(out: &mut Writer, name: &'static str, preview: &Preview) {
+    events(out, name, |out| {
+        let brought = preview.own_member.event.unsigned.stripped_state.as_ref();
+        let brought: Option<Vec<&RawValue>> = brought.map(Json::parse).and_then(Result::ok);
+        brought.iter().flatten().for_each(|event| out.element().raw(event.get()));
+        preview.state.iter().for_each(|shown| write_stripped(out.element().text(), &shown.event));
+        out.element().raw(preview.own_member.json());
+    });
+}
+
+fn joined(out: &mut Writer, joined: &Joined) {
+    if let Some(summary) = &joined.summary {
+        out.field("summary").object(|out| {
+            out.field("m.joined_member_count").value(&summary.joined);
+            out.field("m.invited_member_count").value(&summary.invited);
+            if let Some(heroes) = &summary.heroes {
+                out.field("m.heroes").array(|out| {
+                    heroes.iter().for_each(|hero| out.element().value(hero.key().1));
+                });
+            }
+        });
+    }
+    out.field("unread_notifications").object(|out| {
+        out.field("notification_count").value(&joined.unread.notifications);
+        out.field("highlight_count").value(&joined.unread.highlights);
+    });
+    if joined.has_news() {
+        events(out, "ephemeral", |out| {
+            if let Some(users) = &joined.typing {
+                typed(out, "m.typing", |out| out.object(|out| out.field("user_ids").value(users)));
+            }
+            if !joined.receipts.is_empty() {
+                typed(out, "m.receipt", |out| receipts(out, &joined.receipts));
+            }
+        });
+    }
+}
+
+fn receipts(out: &mut Writer, receipts: &[Receipt]) {
+    let latest: BTreeMap<_, _> =
+        receipts.iter().map(|one| ((&one.user, one.private, &one.thread), one)).collect();
+    let mut latest: Vec<_> = latest.into_values().collect();
+    // The format has one place for a user at an event. The unthreaded receipt, which sorts first
+    // and says the most, takes it.
+    latest.sort_by_key(|one| (&one.event, one.private, &one.user));
+    latest.dedup_by_key(|one| (&one.event, one.private, &one.user));
+    let by_user = |out: &mut Writer, receipts: &[&Receipt]| {
+        for receipt in receipts {
+            out.key(receipt.user.as_str()).object(|out| {
+                out.field("ts").value(&receipt.ts);
+                receipt.thread.iter().for_each(|thread| out.field("thread_id").value(thread));
+            });
+        }
+    };
+    out.object(|out| {
+        for at_event in latest.chunk_by(|a, b| a.event == b.event) {
+            out.key(at_event[0].event.as_str()).object(|out| {
+                for of_kind in at_event.chunk_by(|a, b| a.private == b.private) {
+                    let kind = if of_kind[0].private { "m.read.private" } else { "m.read" };
+                    out.field(kind).object(|out| by_user(out, of_kind));
+                }
+            });
+        }
+    });
+}

@@ -1,0 +1,225 @@
+//! Long lists that many responses share, and each response's few differences from them.
+//!
+//! A commit may change 20,000 keys for 10,000 devices. Its list is rendered and deflated once, in
+//! blocks. A response refers to the longest list that it needs and notes its exceptions, so its
+//! cost follows those and the number of blocks, not the number of items.
+
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+
+use ruma::OwnedUserId;
+
+use crate::{
+    Shown,
+    body::{Block, Writer},
+    json::JsonText,
+};
+
+const ITEMS_PER_BLOCK: usize = 128;
+/// Making a list of this many items takes long enough to belong off the async threads.
+pub const LONG_LIST: usize = 4 * ITEMS_PER_BLOCK;
+
+pub type StateList = List<Arc<Shown>>;
+pub type UserList = List<OwnedUserId>;
+
+pub trait Item: Clone {
+    /// A list holds at most one item for each key.
+    fn key(&self) -> (&str, &str);
+    fn write(&self, out: &mut Vec<u8>);
+}
+
+impl Item for Arc<Shown> {
+    fn key(&self) -> (&str, &str) {
+        (&self.event.kind, self.event.state_key.as_deref().unwrap_or_default())
+    }
+
+    fn write(&self, out: &mut Vec<u8>) {
+        Shown::write(self, out, None, None);
+    }
+}
+
+impl Item for OwnedUserId {
+    fn key(&self) -> (&str, &str) {
+        (self.as_str(), "")
+    }
+
+    fn write(&self, out: &mut Vec<u8>) {
+        out.value(self);
+    }
+}
+
+/// Items sorted by key.
+#[derive(Debug)]
+pub struct List<T> {
+    identity: u64,
+    items: Vec<T>,
+    /// Empty for a short list. Every block but the first starts with a comma.
+    blocks: Vec<Block>,
+}
+
+impl<T: Item> List<T> {
+    /// Keeps the last item for each key.
+    pub fn new(mut items: Vec<T>) -> Arc<Self> {
+        static MADE: AtomicU64 = AtomicU64::new(0);
+        sort_keeping_last(&mut items);
+        let render = |(index, chunk): (usize, &[T])| {
+            let mut text = Vec::new();
+            for item in chunk {
+                if index > 0 || !text.is_empty() {
+                    text.push(b',');
+                }
+                item.write(&mut text);
+            }
+            Block::shared(text)
+        };
+        let blocks = match items.len() {
+            LONG_LIST.. => items.chunks(ITEMS_PER_BLOCK).enumerate().map(render).collect(),
+            _ => Vec::new(),
+        };
+        Arc::new(Self { identity: MADE.fetch_add(1, Ordering::Relaxed), items, blocks })
+    }
+
+    /// Names this list among all in the process, for caching what follows from it.
+    pub fn identity(&self) -> u64 {
+        self.identity
+    }
+
+    pub fn items(&self) -> &[T] {
+        &self.items
+    }
+
+    pub fn get(&self, key: (&str, &str)) -> Option<&T> {
+        find(&self.items, key).map(|index| &self.items[index])
+    }
+}
+
+fn find<T: Item>(items: &[T], key: (&str, &str)) -> Option<usize> {
+    items.binary_search_by(|item| item.key().cmp(&key)).ok()
+}
+
+fn sort_keeping_last<T: Item>(items: &mut Vec<T>) {
+    items.sort_by(|a, b| a.key().cmp(&b.key()));
+    items.dedup_by(|later, kept| {
+        let same = later.key() == kept.key();
+        if same {
+            std::mem::swap(later, kept);
+        }
+        same
+    });
+}
+
+/// One response's list: a shared one, less some items and plus others.
+#[derive(Debug)]
+pub struct Merged<T> {
+    shared: Option<Arc<List<T>>>,
+    /// Places in `shared`.
+    left_out: BTreeSet<usize>,
+    /// Sorted, and with no key that `shared` still supplies.
+    added: Vec<T>,
+}
+
+impl<T> Default for Merged<T> {
+    fn default() -> Self {
+        Self { shared: None, left_out: BTreeSet::new(), added: Vec::new() }
+    }
+}
+
+impl<T: Item> Merged<T> {
+    pub fn len(&self) -> usize {
+        self.shared_items().len() - self.left_out.len() + self.added.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &T> {
+        let shared = self.shared_items().iter().enumerate();
+        let kept = shared.filter(|(index, _)| !self.left_out.contains(index));
+        kept.map(|(_, item)| item).chain(&self.added)
+    }
+
+    pub fn get(&self, key: (&str, &str)) -> Option<&T> {
+        let shared = find(self.shared_items(), key).filter(|index| !self.left_out.contains(index));
+        match shared {
+            Some(index) => Some(&self.shared_items()[index]),
+            None => find(&self.added, key).map(|index| &self.added[index]),
+        }
+    }
+
+    /// Takes in `newer`, whose items replace those with the same keys.
+    pub(crate) fn overlay(&mut self, newer: impl Into<Self>) {
+        let mut newer = newer.into();
+        if newer.shared_items().len() > self.shared_items().len() {
+            let older = self.iter().filter(|item| newer.get(item.key()).is_none());
+            let older: Vec<_> = older.cloned().collect();
+            newer.extend(older);
+            *self = newer;
+        } else if !newer.is_empty() {
+            self.extend(newer.iter().cloned());
+        }
+    }
+
+    /// Takes in `items`, which replace those with the same keys.
+    pub(crate) fn extend(&mut self, items: impl IntoIterator<Item = T>) {
+        for item in items {
+            self.left_out.extend(find(self.shared_items(), item.key()));
+            self.added.push(item);
+        }
+        sort_keeping_last(&mut self.added);
+    }
+
+    pub(crate) fn remove(&mut self, key: (&str, &str)) {
+        self.left_out.extend(find(self.shared_items(), key));
+        if let Some(index) = find(&self.added, key) {
+            self.added.remove(index);
+        }
+    }
+
+    /// Removes every key of `other`, at a cost that follows the shorter of the two.
+    pub(crate) fn subtract(&mut self, other: &Self) {
+        if self.len() <= other.len() {
+            return self.retain(|item| other.get(item.key()).is_none());
+        }
+        other.iter().for_each(|item| self.remove(item.key()));
+    }
+
+    pub(crate) fn retain(&mut self, keep: impl Fn(&T) -> bool) {
+        let shared = self.shared.iter().flat_map(|list| list.items.iter().enumerate());
+        self.left_out.extend(shared.filter(|(_, item)| !keep(item)).map(|(index, _)| index));
+        self.added.retain(keep);
+    }
+
+    /// Writes the array, splicing each block that is whole and giving other items to `write`.
+    pub(crate) fn write(&self, out: &mut Writer, write: impl Fn(&mut Vec<u8>, &T)) {
+        out.array(|out| {
+            let blocks = self.shared.as_ref().map_or(&[][..], |list| &list.blocks);
+            for (number, chunk) in self.shared_items().chunks(ITEMS_PER_BLOCK).enumerate() {
+                let places = number * ITEMS_PER_BLOCK..(number + 1) * ITEMS_PER_BLOCK;
+                let whole = self.left_out.range(places.clone()).next().is_none();
+                match blocks.get(number) {
+                    Some(block) if whole && out.is_at_start() == (number == 0) => out.splice(block),
+                    _ => (places.zip(chunk))
+                        .filter(|(place, _)| !self.left_out.contains(place))
+                        .for_each(|(_, item)| write(out.element().text(), item)),
+                }
+            }
+            self.added.iter().for_each(|item| write(out.element().text(), item));
+        });
+    }
+
+    fn shared_items(&self) -> &[T] {
+        self.shared.as_ref().map_or(&[], |list| &list.items)
+    }
+}
+
+impl<T> From<Arc<List<T>>> for Merged<T> {
+    fn from(list: Arc<List<T>>) -> Self {
+        Self { shared: Some(list), ..Self::default() }
+    }
+}

@@ -1,0 +1,248 @@
+//! What changed in one room for one device.
+//!
+//! The user's own membership at the two tokens picks the section. State is the fold of the deltas
+//! between them, or current state if the client has none to apply them to. It is never inferred
+//! from timeline events, so side branches count and extra tips cost nothing.
+
+use std::sync::Arc;
+
+use halyard_model::{AccountData, Cursor, MEMBER, Membership, Position, Result};
+use ruma::RoomId;
+
+use crate::{
+    Few, Joined, Merged, Question, RoomSource, Selection, Shown, Since, Timeline, allows_event,
+    filter::{allows_all, allows_type, limit_of},
+    list::Item,
+};
+
+#[derive(Debug)]
+pub struct RoomUpdate<'a> {
+    pub id: &'a RoomId,
+    pub section: Section,
+}
+
+#[derive(Debug)]
+pub enum Section {
+    Join(Contents, Joined),
+    Invite(Preview),
+    Knock(Preview),
+    Leave(Contents),
+}
+
+/// What someone outside a room is shown of it.
+#[derive(Debug)]
+pub struct Preview {
+    pub own_member: Arc<Shown>,
+    /// Empty if `own_member` brought its own stripped state.
+    pub state: Vec<Arc<Shown>>,
+}
+
+#[derive(Debug)]
+pub struct Contents {
+    pub timeline: Timeline,
+    /// Values at the end of the timeline.
+    pub state: Merged<Arc<Shown>>,
+    /// For each timeline event: it is a state event, and the current value of its key is neither
+    /// it nor a later one of them. Applying it would corrupt a client's state.
+    pub superseded: Few<bool>,
+    pub account_data: Vec<AccountData>,
+}
+
+/// `None` if the device has nothing to learn. `data` is the room's changed account data.
+pub(crate) async fn room_update<'a>(
+    question: &Question<'_>,
+    room: &'a impl RoomSource,
+    data: Vec<AccountData>,
+) -> Result<Option<RoomUpdate<'a>>> {
+    let Some(own) = question.viewer(room).memberships.last() else { return Ok(None) };
+    let moved = question.since.position().is_none_or(|since| own.position > since);
+    let section = match own.value {
+        Some(Membership::Join) => joined(question, room, data).await?,
+        Some(Membership::Invite | Membership::Knock) if moved || question.full_state => {
+            let section =
+                if own.value == Some(Membership::Knock) { Section::Knock } else { Section::Invite };
+            Box::pin(preview(question, room, own.position)).await?.map(section)
+        }
+        _ if moved => Box::pin(left(question, room, own.position, data)).await?,
+        _ => None,
+    };
+    Ok(section.map(|section| RoomUpdate { id: room.id(), section }))
+}
+
+async fn joined(
+    question: &Question<'_>,
+    room: &impl RoomSource,
+    data: Vec<AccountData>,
+) -> Result<Option<Section>> {
+    let stay = Stay::read(question, room, question.upto, question.upto).await?;
+    let (is_whole, state_changed) = (stay.is_whole, !stay.state.is_empty());
+    let joined = Joined::read(question, room, stay.continues, state_changed).await?;
+    // Account data written while the room was not listed has never been sent.
+    let was_unlisted = question.since.position().is_some()
+        && stay.continues.is_none()
+        && question.viewer(room).memberships.len() > 1;
+    let data = if was_unlisted { room.account_data().await? } else { data };
+    let heroes = joined.summary.iter().flat_map(|summary| summary.heroes.iter().flatten());
+    let contents = stay.into_contents(question, room, heroes.cloned().collect(), data).await?;
+    let is_news = is_whole || !contents.is_empty() || joined.has_news();
+    Ok(is_news.then_some(Section::Join(contents, joined)))
+}
+
+async fn left(
+    question: &Question<'_>,
+    room: &impl RoomSource,
+    moved_at: Position,
+    data: Vec<AccountData>,
+) -> Result<Option<Section>> {
+    if question.since == Since::Nothing
+        && (!question.filter.definition.room.include_leave || room.is_forgotten().await?)
+    {
+        return Ok(None);
+    }
+    let unseen = |end: &Position| question.since.position().is_none_or(|since| *end > since);
+    let mut stay = match question.viewer(room).last_stay_end().filter(unseen) {
+        // The deltas of the commit that removes the user are not theirs to see.
+        Some(end) => Stay::read(question, room, end.previous(), end).await?,
+        None => {
+            let after = Cursor::end_of(moved_at.previous());
+            let timeline = Timeline::read(question, room, after, moved_at).await?;
+            Stay { timeline, state: Merged::default(), at: None, continues: None, is_whole: false }
+        }
+    };
+    stay.state.extend(room.members(question.upto, &[question.user.as_str()]).await?);
+    Ok(Some(Section::Leave(stay.into_contents(question, room, Vec::new(), data).await?)))
+}
+
+async fn preview(
+    question: &Question<'_>,
+    room: &impl RoomSource,
+    moved_at: Position,
+) -> Result<Option<Preview>> {
+    let own_member = room.members(moved_at, &[question.user.as_str()]).await?.pop();
+    let wanted = |own: &Arc<Shown>| !question.settings.ignores(&own.event.sender);
+    let Some(own_member) = own_member.filter(wanted) else { return Ok(None) };
+    let mut state = Vec::new();
+    if own_member.event.unsigned.stripped_state.is_none() {
+        state.extend_from_slice(room.state(moved_at, Selection::Outline).await?.items());
+        if own_member.event.sender != question.user {
+            state.extend(room.members(moved_at, &[own_member.event.sender.as_str()]).await?);
+        }
+    }
+    Ok(Some(Preview { own_member, state }))
+}
+
+/// What the device is owed of the user's time as a joined member.
+struct Stay {
+    timeline: Timeline,
+    state: Merged<Arc<Shown>>,
+    /// The position that `state` brings the client to, if the user was joined at all.
+    at: Option<Position>,
+    /// The token's position, if the user was joined then.
+    continues: Option<Position>,
+    /// `state` includes unchanged keys.
+    is_whole: bool,
+}
+
+impl Stay {
+    /// State as of `at`, and the timeline up to `upto`.
+    async fn read(
+        question: &Question<'_>,
+        room: &impl RoomSource,
+        at: Position,
+        upto: Position,
+    ) -> Result<Self> {
+        let viewer = question.viewer(room);
+        let is_reset = question.since == Since::LostEpoch;
+        let since = question.since.position();
+        let continues = since.filter(|since| viewer.membership_at(*since) == Some(Membership::Join));
+        let earlier_end = since.and_then(|since| viewer.upto(since).last_stay_end());
+        let returns = continues.is_none() && earlier_end.is_some();
+
+        let after = continues.or(earlier_end).map_or(Cursor::START, Cursor::end_of);
+        let mut timeline = Timeline::read(question, room, after, upto).await?;
+        // The end of an earlier stay is not sent to someone who is invited back meanwhile.
+        timeline.limited |= is_reset || returns;
+
+        // Clients merge full state into what they hold, so one that holds anything from an
+        // earlier stay also needs every deletion and every changed member since that began.
+        let may_hold_stale = viewer.first_join().filter(|_| returns || is_reset);
+        let mut state = Merged::default();
+        if let Some(after) = continues.or(may_hold_stale) {
+            let steps = room.steps(after, at).await?;
+            steps.iter().filter_map(|step| step.state.clone()).for_each(|list| state.overlay(list));
+        }
+        let is_whole = continues.is_none() || question.full_state;
+        if is_whole {
+            let is_lazy = question.filter.is_lazy() && !is_reset;
+            let selection = if is_lazy { Selection::AllButMembers } else { Selection::All };
+            state.overlay(room.state(at, selection).await?);
+        }
+        Ok(Self { timeline, state, at: Some(at), continues, is_whole })
+    }
+
+    async fn into_contents(
+        mut self,
+        question: &Question<'_>,
+        room: &impl RoomSource,
+        heroes: Vec<Arc<Shown>>,
+        mut account_data: Vec<AccountData>,
+    ) -> Result<Contents> {
+        if let Some(at) = self.at.filter(|_| question.filter.is_lazy()) {
+            let members = room.members(at, &self.members_needed(question)).await?;
+            let members = members.into_iter().chain(heroes);
+            let lacking = |member: &Arc<Shown>| {
+                !member.is_tombstone() && self.state.get(member.key()).is_none()
+            };
+            let lacking: Few<_> = members.filter(lacking).collect();
+            self.state.extend(lacking);
+        }
+        let superseded = self.superseded();
+        let filter = &question.filter.definition.room;
+        if !allows_all(&filter.state, room.id()) {
+            self.state.retain(|shown| allows_event(&filter.state, room.id(), &shown.event));
+        }
+        account_data.retain(|data| allows_type(&filter.account_data, room.id(), &data.kind));
+        account_data.truncate(limit_of(filter.account_data.limit));
+        Ok(Contents { timeline: self.timeline, state: self.state, superseded, account_data })
+    }
+
+    /// The members that a lazy client needs to show this timeline, beyond those in `state`.
+    fn members_needed<'a>(&'a self, question: &Question<'a>) -> Few<&'a str> {
+        let events = self.timeline.events.iter().map(|placed| &placed.shown.event);
+        let mut users: Few<_> = events.clone().map(|event| event.sender.as_str()).collect();
+        if self.is_whole {
+            let members = events.filter(|event| event.kind == MEMBER);
+            users.extend(members.filter_map(|event| event.state_key.as_deref()));
+            users.push(question.user.as_str());
+        }
+        users.sort_unstable();
+        users.dedup();
+        users.retain(|user| self.state.get((MEMBER, user)).is_none());
+        users
+    }
+
+    fn superseded(&self) -> Few<bool> {
+        let mut reached = std::collections::BTreeSet::new();
+        let newest_first = self.timeline.events.iter().rev().map(|placed| {
+            let event = &placed.shown.event;
+            let Some(key) = event.state_key.as_deref() else { return false };
+            let key = (event.kind.as_str(), key);
+            if self.state.get(key).is_some_and(|current| current.event.id == event.id) {
+                reached.insert(key);
+            }
+            !reached.contains(&key)
+        });
+        let mut superseded: Few<_> = newest_first.collect();
+        superseded.reverse();
+        superseded
+    }
+}
+
+impl Contents {
+    fn is_empty(&self) -> bool {
+        self.timeline.events.is_empty()
+            && !self.timeline.limited
+            && self.state.is_empty()
+            && self.account_data.is_empty()
+    }
+}

@@ -1,0 +1,116 @@
+//! All that an answer may ask about a room.
+//!
+//! There is no event graph here, and no tips: state comes from deltas alone. Whether a reply comes
+//! from a cache or from the store makes no difference to the answer. Ranges exclude `after` and
+//! include `upto`.
+
+use std::sync::Arc;
+
+use halyard_model::{
+    AccountData, Cursor, Membership, Position, ReadMark, Receipt, Result, RoomTotals,
+};
+use halyard_protocol::At;
+use ruma::{OwnedUserId, RoomId};
+use smallvec::SmallVec;
+
+use crate::{Placed, Shown, StateList, Step, UserList};
+
+/// Usually one or two, which then cost no allocation.
+pub type Few<T> = SmallVec<[T; 2]>;
+
+/// The events that name a room and say how to enter it. An invitee is shown these.
+pub const OUTLINE: [&str; 7] = [
+    "m.room.create",
+    "m.room.name",
+    "m.room.avatar",
+    "m.room.topic",
+    "m.room.join_rules",
+    "m.room.canonical_alias",
+    "m.room.encryption",
+];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Selection {
+    All,
+    AllButMembers,
+    /// The [`OUTLINE`] types, with an empty state key.
+    Outline,
+}
+
+/// A part of a timeline, newest first.
+#[derive(Clone, Debug, Default)]
+pub struct Stretch {
+    pub events: Few<Arc<Placed>>,
+    /// Where to go on from, unless the range is known to hold no more.
+    pub older: Option<Cursor>,
+}
+
+/// One room, as one user reads it.
+pub trait RoomSource: Sync {
+    fn id(&self) -> &RoomId;
+
+    /// Each change of the user's membership, oldest first.
+    fn memberships(&self) -> &[At<Option<Membership>>];
+
+    /// Who is typing, and when that last changed.
+    fn typing(&self) -> Option<&At<Arc<[OwnedUserId]>>>;
+
+    /// Steps that cover the range, oldest first.
+    fn steps(
+        &self,
+        after: Position,
+        upto: Position,
+    ) -> impl Future<Output = Result<Few<Arc<Step>>>> + Send;
+
+    /// At most `limit` of the newest events strictly between the cursors.
+    fn timeline(
+        &self,
+        after: Cursor,
+        before: Cursor,
+        limit: usize,
+    ) -> impl Future<Output = Result<Stretch>> + Send;
+
+    /// Oldest first.
+    fn receipts(
+        &self,
+        after: Position,
+        upto: Position,
+    ) -> impl Future<Output = Result<Vec<Receipt>>> + Send;
+
+    fn totals(&self, at: Position) -> impl Future<Output = Result<RoomTotals>> + Send;
+
+    fn state(
+        &self,
+        at: Position,
+        selection: Selection,
+    ) -> impl Future<Output = Result<Arc<StateList>>> + Send;
+
+    /// The member event of each of `users` who has one, or the tombstone of one that was deleted.
+    fn members(
+        &self,
+        at: Position,
+        users: &[&str],
+    ) -> impl Future<Output = Result<Few<Arc<Shown>>>> + Send;
+
+    /// Everyone joined or invited.
+    fn present(&self, at: Position) -> impl Future<Output = Result<Arc<UserList>>> + Send;
+
+    /// The member events of those whom the room may be named after.
+    fn heroes(&self, at: Position) -> impl Future<Output = Result<Arc<Vec<Arc<Shown>>>>> + Send;
+
+    fn read_mark(&self) -> impl Future<Output = Result<ReadMark>> + Send;
+
+    fn is_forgotten(&self) -> impl Future<Output = Result<bool>> + Send;
+
+    /// All of the user's account data for this room.
+    fn account_data(&self) -> impl Future<Output = Result<Vec<AccountData>>> + Send;
+
+    /// Those of `users` who at `at` are present in an encrypted room that the user is joined to
+    /// at `upto`.
+    fn still_shared(
+        &self,
+        users: &UserList,
+        at: Position,
+        upto: Position,
+    ) -> impl Future<Output = Result<Vec<OwnedUserId>>> + Send;
+}

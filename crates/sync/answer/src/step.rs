@@ -1,0 +1,113 @@
+//! A room's commits, prepared once for every device that will be sent them.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use halyard_model::{
+    Cursor, Delta, Membership, Position, Receipt, RoomCommit, RoomTotals, TimelineEvent,
+};
+use halyard_protocol::history::{Changes, Entry};
+use ruma::{OwnedUserId, UserId};
+
+use crate::{List, Shown, StateList, UserList};
+
+pub(crate) const ENCRYPTION: (&str, &str) = ("m.room.encryption", "");
+
+/// The net effect of one commit, or of a run of them, on everything but the timeline and receipts.
+#[derive(Debug)]
+pub struct Step {
+    /// Of the last commit covered.
+    pub position: Position,
+    pub totals: RoomTotals,
+    /// The last value of each key that changed. A deleted key stays, as a tombstone: leaving it
+    /// out would look like "unchanged" to the client.
+    pub state: Option<Arc<StateList>>,
+    /// In an encrypted room, members who arrived or whose keys changed, and who are still there.
+    pub(crate) rekeyed: Option<Arc<UserList>>,
+    /// In an encrypted room, members who went and did not come back.
+    pub(crate) departed: Option<Arc<UserList>>,
+}
+
+impl Step {
+    pub fn of_changes(upto: Position, changes: &Changes) -> Self {
+        let deltas = changes.deltas.iter().map(|delta| &delta.value);
+        Self::new(upto, deltas, &changes.key_changes, changes.totals)
+    }
+
+    fn new<'a>(
+        position: Position,
+        deltas: impl Iterator<Item = &'a Delta> + Clone,
+        key_changes: &[OwnedUserId],
+        totals: RoomTotals,
+    ) -> Self {
+        let value = |delta: &Delta| match &delta.new {
+            Some(event) => Some(Shown::new(event.clone())),
+            None => Some(Shown::tombstone(&delta.key, delta.old.as_ref()?)),
+        };
+        let state = list_of(deltas.clone().filter_map(value));
+        let mut present: BTreeMap<&str, bool> =
+            key_changes.iter().map(|user| (user.as_str(), true)).collect();
+        for delta in deltas.filter(|delta| totals.encrypted && delta.key.is_member()) {
+            let old = delta.old.as_ref().and_then(|old| old.membership);
+            let new = delta.new.as_ref().and_then(|new| new.membership);
+            if old != new && (is_present(old) || is_present(new)) {
+                present.insert(&delta.key.key, is_present(new));
+            }
+        }
+        let those = |wanted: bool| {
+            let users = present.iter().filter(|(_, present)| **present == wanted);
+            list_of(users.filter_map(|(user, _)| UserId::parse(user).ok()))
+        };
+        Self { position, totals, state, rekeyed: those(true), departed: those(false) }
+    }
+
+    pub fn weight(&self) -> usize {
+        let state = self.state.iter().flat_map(|state| state.items());
+        size_of::<Self>() + state.map(|shown| shown.weight()).sum::<usize>()
+    }
+}
+
+/// Whether others encrypt for a member in this state.
+pub fn is_present(membership: Option<Membership>) -> bool {
+    matches!(membership, Some(Membership::Join | Membership::Invite))
+}
+
+fn list_of<T: crate::list::Item>(items: impl Iterator<Item = T>) -> Option<Arc<List<T>>> {
+    Some(items.collect::<Vec<_>>()).filter(|items| !items.is_empty()).map(List::new)
+}
+
+/// An event in its place in the timeline.
+#[derive(Debug)]
+pub struct Placed {
+    pub entry: Entry,
+    pub shown: Shown,
+}
+
+impl Placed {
+    pub fn new(entry: Entry) -> Arc<Self> {
+        Arc::new(Self { shown: Shown::of(entry.event.event.clone()), entry })
+    }
+}
+
+/// One whole commit.
+#[derive(Debug)]
+pub struct Prepared {
+    pub step: Arc<Step>,
+    pub timeline: Vec<Arc<Placed>>,
+    pub receipts: Vec<Receipt>,
+    /// Roughly the memory that it takes.
+    pub weight: usize,
+}
+
+impl Prepared {
+    pub fn new(position: Position, commit: &RoomCommit) -> Self {
+        let step = Step::new(position, commit.deltas.iter(), &commit.key_changes, commit.totals);
+        let place = |(index, event): (i64, &TimelineEvent)| {
+            let (cursor, gap) = (Cursor { position, index }, commit.gap && index == 0);
+            Placed::new(Entry { cursor, event: event.clone(), gap })
+        };
+        let timeline: Vec<_> = (0..).zip(&commit.timeline).map(place).collect();
+        let events: usize = timeline.iter().map(|placed| placed.shown.weight()).sum();
+        let weight = step.weight() + events + 200 * (commit.receipts.len() + 1);
+        Self { step: Arc::new(step), timeline, receipts: commit.receipts.clone(), weight }
+    }
+}

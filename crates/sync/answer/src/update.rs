@@ -1,0 +1,114 @@
+//! What changed for one device between two positions, in no particular response format.
+
+use std::collections::BTreeMap;
+
+use futures::future::try_join_all;
+use halyard_model::{AccountData, Json, Position, Result};
+use ruma::{DeviceId, OwnedRoomId, UserId};
+
+use crate::{
+    DeviceLists, Filter, RoomSource, RoomUpdate, Settings, Viewer,
+    filter::limit_of,
+    room::room_update,
+    settings::{PUSH_RULES, default_push_rules},
+};
+
+/// Bounds the reads that one cold answer has in flight.
+pub(crate) const ROOMS_AT_ONCE: usize = 64;
+
+/// What the device holds already.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Since {
+    Nothing,
+    Position(Position),
+    /// Some part of a history that a restore has cut off.
+    LostEpoch,
+}
+
+impl Since {
+    pub fn position(self) -> Option<Position> {
+        match self {
+            Self::Position(position) => Some(position),
+            Self::Nothing | Self::LostEpoch => None,
+        }
+    }
+}
+
+pub struct Question<'a> {
+    pub user: &'a UserId,
+    pub device: &'a DeviceId,
+    pub since: Since,
+    pub upto: Position,
+    pub full_state: bool,
+    pub filter: &'a Filter,
+    pub settings: &'a Settings,
+}
+
+impl Question<'_> {
+    pub(crate) fn viewer<'a>(&'a self, room: &'a impl RoomSource) -> Viewer<'a> {
+        Viewer { user: self.user, memberships: room.memberships() }.upto(self.upto)
+    }
+}
+
+/// What happened to the account itself in the range.
+#[derive(Default)]
+pub struct AccountNews {
+    /// At most one for each room and type.
+    pub data: Vec<AccountData>,
+    pub to_device: Vec<Json>,
+    pub own_keys_changed: bool,
+}
+
+pub struct Update<'a> {
+    pub rooms: Vec<RoomUpdate<'a>>,
+    pub account_data: Vec<AccountData>,
+    pub to_device: Vec<Json>,
+    pub device_lists: DeviceLists,
+}
+
+impl<'a> Update<'a> {
+    /// `rooms` must include every room in which anything changed in the range, account data too.
+    /// For an initial sync, a reset or `full_state`, that is every room the user was ever in.
+    pub async fn work_out(
+        question: &Question<'_>,
+        rooms: &'a [impl RoomSource],
+        account: AccountNews,
+    ) -> Result<Self> {
+        let mut room_data: BTreeMap<OwnedRoomId, Vec<AccountData>> = BTreeMap::new();
+        let mut account_data = Vec::new();
+        for mut data in account.data {
+            match data.room.take() {
+                Some(room) => room_data.entry(room).or_default().push(data),
+                None => account_data.push(data),
+            }
+        }
+        let has_rules = account_data.iter().any(|data| data.kind == PUSH_RULES);
+        if question.since.position().is_none() && !has_rules {
+            account_data.push(default_push_rules(question.user));
+        }
+        account_data.retain(|data| question.filter.allows_global_data(&data.kind));
+        account_data.truncate(limit_of(question.filter.definition.account_data.limit));
+
+        let mut updates = Vec::new();
+        for rooms in rooms.chunks(ROOMS_AT_ONCE) {
+            let mut pending = Vec::with_capacity(rooms.len());
+            for room in rooms.iter().filter(|room| question.filter.allows_room(room.id())) {
+                let data = room_data.remove(room.id()).unwrap_or_default();
+                pending.push(Box::pin(room_update(question, room, data)));
+            }
+            updates.extend(try_join_all(pending).await?.into_iter().flatten());
+        }
+        let (user, since, upto) = (question.user, question.since, question.upto);
+        let device_lists =
+            DeviceLists::work_out(user, since, upto, rooms, account.own_keys_changed).await?;
+        Ok(Self { rooms: updates, account_data, to_device: account.to_device, device_lists })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.rooms.is_empty()
+            && self.account_data.is_empty()
+            && self.to_device.is_empty()
+            && self.device_lists.changed.is_empty()
+            && self.device_lists.left.is_empty()
+    }
+}
