@@ -88,7 +88,8 @@ impl Writer {
         for (own, block) in spliced.chain([(self.text, None)]) {
             let own = Some(own).filter(|own| !own.is_empty());
             if !gzip {
-                pieces.extend(own.map(Bytes::from).into_iter().chain(block.map(|block| block.text)));
+                pieces
+                    .extend(own.map(Bytes::from).into_iter().chain(block.map(|block| block.text)));
                 continue;
             }
             for block in own.map(Block::own).into_iter().chain(block) {

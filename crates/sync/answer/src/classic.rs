@@ -7,8 +7,8 @@ use ruma::RoomId;
 use serde_json::{Value, value::RawValue};
 
 use crate::{
-    Body, Contents, Joined, Merged, PageToken, Preview, Question, RoomUpdate, Section, Shown, Since,
-    SyncToken, Tokens, Update,
+    Body, Contents, Joined, Merged, PageToken, Preview, Question, RoomUpdate, Section, Shown,
+    Since, SyncToken, Tokens, Update,
     body::Writer,
     event::{own_transaction, write_stripped},
     json::JsonText,
@@ -104,7 +104,9 @@ impl Response<'_> {
             .map(|(placed, _)| placed);
         out.field("timeline").object(|out| {
             out.field("events").array(|out| {
-                shown.clone().for_each(|placed| self.event(out.element().text(), room, &placed.shown));
+                shown
+                    .clone()
+                    .for_each(|placed| self.event(out.element().text(), room, &placed.shown));
             });
             out.field("limited").value(&timeline.limited);
             let first = shown.clone().next();
@@ -168,7 +170,8 @@ fn typed(out: &mut Writer, kind: &str, content: impl FnOnce(&mut Writer)) {
 fn account_data(out: &mut Writer, data: &[AccountData]) {
     if !data.is_empty() {
         events(out, "account_data", |out| {
-            data.iter().for_each(|data| typed(out, &data.kind, |out| out.raw(data.content.as_str())));
+            data.iter()
+                .for_each(|data| typed(out, &data.kind, |out| out.raw(data.content.as_str())));
         });
     }
 }

@@ -10,7 +10,8 @@ use halyard_model::{Membership, Position, Result};
 use ruma::{OwnedUserId, UserId};
 
 use crate::{
-    Merged, RoomSource, Since, UserList, Viewer, list::Item, step::ENCRYPTION, update::ROOMS_AT_ONCE,
+    Merged, RoomSource, Since, UserList, Viewer, list::Item, step::ENCRYPTION,
+    update::ROOMS_AT_ONCE,
 };
 
 /// No user is in both lists.
@@ -67,7 +68,8 @@ impl DeviceLists {
                 let mut encryption_changed = false;
                 for step in room.steps(after, upto).await? {
                     let state = step.state.as_ref();
-                    encryption_changed |= state.is_some_and(|state| state.get(ENCRYPTION).is_some());
+                    encryption_changed |=
+                        state.is_some_and(|state| state.get(ENCRYPTION).is_some());
                     if let Some(users) = &step.rekeyed {
                         lists.left.subtract(&users.clone().into());
                         lists.changed.overlay(users.clone());

@@ -53,7 +53,9 @@ impl Joined {
             |user: &OwnedUserId| !question.settings.ignores(user) && allows_sender(filter, user);
         let typing = room
             .typing()
-            .filter(|typing| since.map_or(!typing.value.is_empty(), |since| typing.position > since))
+            .filter(|typing| {
+                since.map_or(!typing.value.is_empty(), |since| typing.position > since)
+            })
             .filter(|_| limit_of(filter.limit) > 0 && allows_type(filter, room.id(), "m.typing"))
             .map(|typing| typing.value.iter().filter(|user| is_shown(user)).cloned().collect());
         let mut receipts = Vec::new();
@@ -80,12 +82,15 @@ async fn heroes(
     let outline = room.state(question.upto, Selection::Outline).await?;
     let has = |kind: &str, field: &str| {
         let content = outline.get((kind, "")).and_then(|shown| shown.event.content.parse().ok());
-        content.is_some_and(|content: Value| content[field].as_str().is_some_and(|text| !text.is_empty()))
+        content.is_some_and(|content: Value| {
+            content[field].as_str().is_some_and(|text| !text.is_empty())
+        })
     };
     if has("m.room.name", "name") || has("m.room.canonical_alias", "alias") {
         return Ok(None);
     }
-    let is_other = |hero: &&Arc<Shown>| hero.event.state_key.as_deref() != Some(question.user.as_str());
+    let is_other =
+        |hero: &&Arc<Shown>| hero.event.state_key.as_deref() != Some(question.user.as_str());
     let heroes = room.heroes(question.upto).await?;
     Ok(Some(heroes.iter().filter(is_other).take(MOST_HEROES).cloned().collect()))
 }

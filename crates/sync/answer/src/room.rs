@@ -154,7 +154,8 @@ impl Stay {
         let viewer = question.viewer(room);
         let is_reset = question.since == Since::LostEpoch;
         let since = question.since.position();
-        let continues = since.filter(|since| viewer.membership_at(*since) == Some(Membership::Join));
+        let continues =
+            since.filter(|since| viewer.membership_at(*since) == Some(Membership::Join));
         let earlier_end = since.and_then(|since| viewer.upto(since).last_stay_end());
         let returns = continues.is_none() && earlier_end.is_some();
 

@@ -60,6 +60,11 @@ impl Step {
         Self { position, totals, state, rekeyed: those(true), departed: those(false) }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.state.is_none() && self.rekeyed.is_none()
+    }
+
+    /// Roughly the memory that it takes.
     pub fn weight(&self) -> usize {
         let state = self.state.iter().flat_map(|state| state.items());
         size_of::<Self>() + state.map(|shown| shown.weight()).sum::<usize>()

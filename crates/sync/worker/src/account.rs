@@ -1,0 +1,193 @@
+//! What a worker keeps of an account: its sessions, and the little that each device is still owed.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use halyard_answer::{DeviceTag, Settings};
+use halyard_model::{AccountChange, AccountData, KeyCounts, Position, Session, ToDeviceMessage};
+use halyard_protocol::{At, accounts};
+use ruma::{DeviceId, OwnedDeviceId, UserId};
+
+const DATA_KEPT: usize = 8;
+const MESSAGES_KEPT: usize = 32;
+
+pub struct Account {
+    devices: Vec<DeviceState>,
+    pub settings: Arc<Settings>,
+    pub keys_changed: Position,
+    /// Every write of account data after `data_from`, oldest first.
+    data: VecDeque<At<AccountData>>,
+    data_from: Position,
+}
+
+pub struct DeviceState {
+    pub id: OwnedDeviceId,
+    pub tag: DeviceTag,
+    token_hash: [u8; 32],
+    pub key_counts: At<Arc<KeyCounts>>,
+    pub inbox: Inbox,
+}
+
+/// A device's to-device messages.
+pub struct Inbox {
+    /// The device holds every message up to this number.
+    acknowledged: u64,
+    /// The newest message that only the store has.
+    stored: At<u64>,
+    /// Every message after that. `None` until the device polls here, as most devices never do.
+    kept: Option<VecDeque<At<ToDeviceMessage>>>,
+}
+
+/// The messages that follow a device's cursor.
+pub enum Owed {
+    Here(Vec<ToDeviceMessage>),
+    InStore,
+}
+
+impl Account {
+    pub fn new(user: &UserId, as_of: Position, loaded: accounts::Account) -> Self {
+        let mut settings = Settings::default();
+        loaded.settings.iter().for_each(|data| settings.take_in(data));
+        let device = |status: accounts::DeviceStatus| {
+            let stored = At { position: as_of, value: status.last_to_device };
+            DeviceState::new(user, status.session, status.key_counts, stored)
+        };
+        Self {
+            devices: loaded.devices.into_iter().map(device).collect(),
+            settings: Arc::new(settings),
+            keys_changed: loaded.keys_changed,
+            data: VecDeque::new(),
+            data_from: loaded.data_changed,
+        }
+    }
+
+    pub fn has_sessions(&self) -> bool {
+        !self.devices.is_empty()
+    }
+
+    pub fn session(&mut self, token_hash: &[u8; 32]) -> Option<&mut DeviceState> {
+        self.devices.iter_mut().find(|device| device.token_hash == *token_hash)
+    }
+
+    pub fn take_in(&mut self, user: &UserId, position: Position, change: &AccountChange) {
+        match change {
+            AccountChange::Data(data) => {
+                if Settings::depend_on(data) {
+                    Arc::make_mut(&mut self.settings).take_in(data);
+                }
+                if self.data.len() == DATA_KEPT {
+                    self.forget_data(self.data[0].position);
+                }
+                self.data.push_back(At { position, value: data.clone() });
+            }
+            AccountChange::ToDevice(device, message) => {
+                if let Some(device) = self.device(device) {
+                    device.inbox.push(At { position, value: message.clone() });
+                }
+            }
+            AccountChange::KeyCounts(device, counts) => {
+                if let Some(device) = self.device(device) {
+                    device.key_counts = At { position, value: Arc::new(counts.clone()) };
+                }
+            }
+            AccountChange::SessionStarted(session) => match self.device(&session.device) {
+                Some(device) => device.token_hash = session.token_hash,
+                None => {
+                    let counts = At { position: Position(0), value: KeyCounts::default() };
+                    let stored = At { position, value: 0 };
+                    self.devices.push(DeviceState::new(user, session.clone(), counts, stored));
+                }
+            },
+            AccountChange::SessionEnded(ended) => self.devices.retain(|device| device.id != *ended),
+            AccountChange::KeysChanged => self.keys_changed = position,
+        }
+    }
+
+    /// The last value of each item written in the range, unless the store must be asked.
+    pub fn data_between(&self, after: Position, upto: Position) -> Option<Vec<AccountData>> {
+        let written =
+            self.data.iter().filter(|data| after < data.position && data.position <= upto);
+        let mut latest: Vec<AccountData> = Vec::new();
+        for At { value, .. } in written {
+            latest.retain(|known| (&known.room, &known.kind) != (&value.room, &value.kind));
+            latest.push(value.clone());
+        }
+        (after >= self.data_from).then_some(latest)
+    }
+
+    /// Leaves to the store what happened up to `position`.
+    pub fn trim(&mut self, position: Position) {
+        self.forget_data(position);
+        self.data.shrink_to_fit();
+        self.devices.iter_mut().for_each(|device| device.inbox.trim(position));
+    }
+
+    fn forget_data(&mut self, upto: Position) {
+        while let Some(data) = self.data.pop_front_if(|data| data.position <= upto) {
+            self.data_from = data.position;
+        }
+    }
+
+    fn device(&mut self, id: &DeviceId) -> Option<&mut DeviceState> {
+        self.devices.iter_mut().find(|device| device.id == id)
+    }
+}
+
+impl DeviceState {
+    fn new(user: &UserId, session: Session, counts: At<KeyCounts>, stored: At<u64>) -> Self {
+        Self {
+            tag: DeviceTag::of(user, &session.device),
+            id: session.device,
+            token_hash: session.token_hash,
+            key_counts: At { position: counts.position, value: Arc::new(counts.value) },
+            inbox: Inbox { acknowledged: 0, stored, kept: None },
+        }
+    }
+}
+
+impl Inbox {
+    fn push(&mut self, message: At<ToDeviceMessage>) {
+        match &mut self.kept {
+            Some(kept) if kept.len() < MESSAGES_KEPT => kept.push_back(message),
+            _ => {
+                self.stored = At { position: message.position, value: message.value.number };
+                self.kept = None;
+            }
+        }
+    }
+
+    fn trim(&mut self, upto: Position) {
+        let Some(kept) = &mut self.kept else { return };
+        while let Some(message) = kept.pop_front_if(|message| message.position <= upto) {
+            self.stored = At { position: message.position, value: message.value.number };
+        }
+        kept.shrink_to_fit();
+    }
+
+    /// Notes that the device holds every message up to `cursor`. Returns whether that is news.
+    pub fn acknowledge(&mut self, cursor: u64) -> bool {
+        let kept = self.kept.get_or_insert_default();
+        while kept.pop_front_if(|message| message.value.number <= cursor).is_some() {}
+        let is_news = cursor > self.acknowledged;
+        self.acknowledged = self.acknowledged.max(cursor);
+        is_news
+    }
+
+    pub fn acknowledged(&self) -> u64 {
+        self.acknowledged
+    }
+
+    pub fn owed(&self, upto: Position) -> Owed {
+        if self.acknowledged < self.stored.value {
+            return Owed::InStore;
+        }
+        let ordered = self.kept.iter().flatten().filter(|message| message.position <= upto);
+        Owed::Here(ordered.map(|message| message.value.clone()).collect())
+    }
+
+    /// As of `position` the store had nothing for the device, so it need not be asked again.
+    pub fn found_empty(&mut self, position: Position) {
+        if self.stored.position <= position {
+            self.stored.value = 0;
+        }
+    }
+}

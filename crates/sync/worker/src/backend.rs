@@ -1,0 +1,91 @@
+//! All that a worker needs of the rest of the cluster, so that tests can stand in for it.
+
+use std::sync::Arc;
+
+use halyard_cluster::{Cluster, Feed};
+use halyard_model::{Commit, CommitNo, Frontier, PartitionId, Record, Result};
+use halyard_protocol::{Query, accounts::AcknowledgeToDevice};
+
+pub trait Backend: Send + Sync + 'static {
+    /// A frontier that includes everything ordered before this call.
+    fn fresh(&self) -> impl Future<Output = Result<Arc<Frontier>>> + Send;
+
+    /// Whether the log has been silent for so long that "nothing changed" may be false.
+    fn is_stalled(&self) -> bool;
+
+    fn read<Q: Query>(
+        &self,
+        frontier: &Frontier,
+        partition: PartitionId,
+        query: Q,
+    ) -> impl Future<Output = Result<Q::Reply>> + Send;
+
+    /// In the order asked for, with `None` for each large body.
+    fn quick_bodies(
+        &self,
+        partition: PartitionId,
+        commits: Vec<CommitNo>,
+    ) -> impl Future<Output = Result<Vec<Option<Commit>>>> + Send;
+
+    fn large_body(
+        &self,
+        partition: PartitionId,
+        commit: CommitNo,
+    ) -> impl Future<Output = Result<Commit>> + Send;
+
+    fn acknowledge(&self, held: AcknowledgeToDevice) -> impl Future<Output = Result<()>> + Send;
+
+    fn append(&self, records: Vec<Record>) -> impl Future<Output = Result<()>> + Send;
+
+    /// Runs `task` until the node stops.
+    fn run(&self, task: impl Future<Output = ()> + Send + 'static);
+}
+
+/// The real cluster.
+pub struct Live {
+    pub(crate) cluster: Cluster,
+    pub(crate) feed: Feed,
+}
+
+impl Backend for Live {
+    async fn fresh(&self) -> Result<Arc<Frontier>> {
+        self.feed.fresh().await
+    }
+
+    fn is_stalled(&self) -> bool {
+        self.feed.is_stalled()
+    }
+
+    async fn read<Q: Query>(
+        &self,
+        frontier: &Frontier,
+        partition: PartitionId,
+        query: Q,
+    ) -> Result<Q::Reply> {
+        self.cluster.read_partition(frontier, partition, query).await
+    }
+
+    async fn quick_bodies(
+        &self,
+        partition: PartitionId,
+        commits: Vec<CommitNo>,
+    ) -> Result<Vec<Option<Commit>>> {
+        self.cluster.quick_bodies(partition, commits).await
+    }
+
+    async fn large_body(&self, partition: PartitionId, commit: CommitNo) -> Result<Commit> {
+        self.cluster.large_body(partition, commit).await
+    }
+
+    async fn acknowledge(&self, held: AcknowledgeToDevice) -> Result<()> {
+        self.cluster.write(held).await
+    }
+
+    async fn append(&self, records: Vec<Record>) -> Result<()> {
+        self.cluster.append(records).await.map(drop)
+    }
+
+    fn run(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.cluster.network().spawn(task);
+    }
+}

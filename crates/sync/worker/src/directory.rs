@@ -1,0 +1,134 @@
+//! Finds the users and rooms that a thin record may concern.
+//!
+//! Records are routed and rooms are followed under one lock, so a new follower is told of every
+//! record after `routed`, and `touched` says whether it may have missed one since its load.
+
+use std::sync::Arc;
+
+use halyard_answer::Few;
+use halyard_model::{Frontier, Hint, Position, ReadMark, RoomTotals, TypingRecord};
+use halyard_protocol::At;
+use ruma::{RoomId, UserId};
+use rustc_hash::FxHashMap;
+
+use crate::{
+    recent::Recent,
+    room::{Follower, Room},
+    typing::Typists,
+    user::User,
+};
+
+/// At 25,000 records/s, a load of 100 ms finds one room in a hundred touched by another's record.
+const TOUCH_BUCKETS: usize = 1 << 18;
+
+pub struct Directory {
+    /// Every record up to here has been routed.
+    pub routed: Arc<Frontier>,
+    pub users: ByHint<User>,
+    pub rooms: ByHint<Room>,
+    pub typists: Typists,
+    /// The newest record of any room whose hint falls in each bucket.
+    touched: Box<[Position]>,
+}
+
+/// What was read about a room before following it.
+pub struct Known {
+    pub as_of: Position,
+    pub latest: At<RoomTotals>,
+    pub read_mark: Option<ReadMark>,
+}
+
+impl Directory {
+    pub fn new(routed: Arc<Frontier>) -> Self {
+        let touched = vec![routed.position; TOUCH_BUCKETS].into();
+        let (users, rooms) = (ByHint(FxHashMap::default()), ByHint(FxHashMap::default()));
+        Self { routed, users, rooms, typists: Typists::new(), touched }
+    }
+
+    pub fn user(&self, id: &UserId) -> Option<Arc<User>> {
+        self.users.get(Hint::of(id.as_str())).iter().find(|user| user.id == id).cloned()
+    }
+
+    pub fn room(&self, id: &RoomId) -> Option<Arc<Room>> {
+        self.rooms.get(Hint::of(id.as_str())).iter().find(|room| room.id == id).cloned()
+    }
+
+    /// Notes a commit, and returns the rooms that it may belong to.
+    pub fn touch(&mut self, hint: Hint, position: Position) -> Few<Arc<Room>> {
+        self.touched[hint.0 as usize % TOUCH_BUCKETS] = position;
+        self.rooms.get(hint).into()
+    }
+
+    /// Returns the room, if it is followed and its list of typists changed.
+    pub fn note_typing(&mut self, record: &TypingRecord, position: Position) -> Option<Arc<Room>> {
+        let changed = self.typists.take_in(record, position);
+        let room = changed.then(|| self.room(&record.room)).flatten()?;
+        room.set_typing(self.typists.of(&record.room));
+        Some(room)
+    }
+
+    /// Returns the room, and a position since which it has not changed.
+    pub fn follow(
+        &mut self,
+        id: &RoomId,
+        user: &Arc<User>,
+        place: u32,
+        known: Known,
+    ) -> (Arc<Room>, Position) {
+        let touched = self.touched[Hint::of(id.as_str()).0 as usize % TOUCH_BUCKETS];
+        let is_current = touched <= known.as_of;
+        let changed = if is_current { known.latest.position } else { touched };
+        let typing = self.typists.of(id);
+        let typed = typing.as_ref().map(|typing| typing.position).unwrap_or_default();
+        let room = self.room(id).unwrap_or_else(|| {
+            let recent = Recent::new(changed, is_current.then_some(known.latest.value));
+            let room = Room::new(id.to_owned(), recent, typing);
+            self.rooms.insert(id.as_str(), room.clone());
+            room
+        });
+        let read_mark = known.read_mark.filter(|_| is_current);
+        let read_mark = read_mark.map(|value| At { position: known.as_of, value });
+        room.add_follower(
+            user.name.clone(),
+            Follower { user: Arc::downgrade(user), place, read_mark },
+        );
+        (room, changed.max(typed))
+    }
+
+    pub fn unfollow(&mut self, room: &Room, user: &User) {
+        if !room.remove_follower(user) {
+            self.rooms.remove(room.id.as_str(), room);
+        }
+    }
+}
+
+pub struct ByHint<T>(FxHashMap<Hint, Few<Arc<T>>>);
+
+impl<T> ByHint<T> {
+    pub fn get(&self, hint: Hint) -> &[Arc<T>] {
+        self.0.get(&hint).map_or(&[], |matches| matches)
+    }
+
+    pub fn insert(&mut self, id: &str, value: Arc<T>) {
+        self.0.entry(Hint::of(id)).or_default().push(value);
+    }
+
+    pub fn remove(&mut self, id: &str, value: &T) {
+        let hint = Hint::of(id);
+        if let Some(matches) = self.0.get_mut(&hint) {
+            matches.retain(|held| !std::ptr::eq(&**held, value));
+            if matches.is_empty() {
+                self.0.remove(&hint);
+            }
+        }
+    }
+
+    /// Counts those that share a hint as one.
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Arc<T>> {
+        self.0.values().flatten()
+    }
+}

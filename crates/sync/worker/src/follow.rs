@@ -1,0 +1,198 @@
+//! Reads every thin record, fetches the bodies that this worker's users need, and wakes them.
+//!
+//! A position is published only after everyone whom its records may concern knows that a body is
+//! due. Nothing here waits for a body before reading on.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use futures::{Stream, StreamExt};
+use halyard_answer::{Few, LONG_LIST, Prepared};
+use halyard_cluster::{Batch, Update};
+use halyard_model::{Commit, CommitNo, Frontier, PartitionId, Position, Record, Result};
+
+use crate::{
+    Backend,
+    directory::Directory,
+    pending::Arrival,
+    room::Room,
+    user::{Halt, User},
+    worker::Shared,
+};
+
+/// A mass wake-up gives way to other work after this many users.
+const USERS_PER_TURN: usize = 128;
+
+/// A body, and who is due it.
+struct Wanted {
+    position: Position,
+    commit: CommitNo,
+    about_room: bool,
+    rooms: Few<Arc<Room>>,
+    users: Few<Arc<User>>,
+}
+
+pub async fn follow<B: Backend>(shared: Arc<Shared<B>>, updates: impl Stream<Item = Update>) {
+    let mut updates = std::pin::pin!(updates);
+    while let Some(update) = updates.next().await {
+        match update {
+            Update::Batch(batch) => take_in(&shared, &batch),
+            Update::Restart(frontier) => restart(&shared, frontier),
+        }
+        tokio::task::consume_budget().await;
+    }
+}
+
+/// Records were missed, so every user is loaded again. Their tokens stay valid.
+fn restart<B>(shared: &Shared<B>, frontier: Arc<Frontier>) {
+    let fresh = Directory::new(frontier.clone());
+    let stale = std::mem::replace(&mut *shared.directory.write(), fresh);
+    stale.users.iter().for_each(|user| user.retire(&shared.directory, Halt::Reload));
+    shared.published.send_replace(frontier);
+    metrics::counter!("halyard_sync_restarts_total").increment(1);
+}
+
+fn take_in<B: Backend>(shared: &Arc<Shared<B>>, batch: &Batch) {
+    let (wanted, typed) = route(&mut shared.directory.write(), batch);
+    let mut changed: Vec<_> = typed.iter().map(|(position, room)| (room, *position)).collect();
+    for (_, body) in &wanted {
+        body.rooms.iter().for_each(|room| room.expect(body.position));
+        body.users.iter().for_each(|user| user.expect(body.position, body.about_room));
+        changed.extend(body.rooms.iter().map(|room| (room, body.position)));
+    }
+    changed.sort_unstable_by_key(|(room, position)| (room.serial, std::cmp::Reverse(*position)));
+    changed.dedup_by_key(|(room, _)| room.serial);
+    for (room, position) in changed {
+        room.followers().iter().for_each(|(user, place)| user.note_change(*place, position));
+    }
+    shared.published.send_replace(batch.frontier_after.clone());
+
+    let mut by_partition: BTreeMap<PartitionId, Vec<Wanted>> = BTreeMap::new();
+    for (partition, body) in wanted {
+        by_partition.entry(partition).or_default().push(body);
+    }
+    for (partition, wanted) in by_partition {
+        tokio::spawn(fetch(shared.clone(), partition, wanted));
+    }
+    wake_followers(typed.into_iter().map(|(_, room)| room).collect());
+}
+
+type Routed = (Vec<(PartitionId, Wanted)>, Vec<(Position, Arc<Room>)>);
+
+/// The bodies that someone here is due, and the rooms whose typists changed.
+fn route(directory: &mut Directory, batch: &Batch) -> Routed {
+    let (mut wanted, mut typed) = (Vec::new(), Vec::new());
+    for (position, record) in batch.positioned() {
+        match record {
+            Record::Commit(record) => {
+                let about_room = record.room.is_some();
+                let rooms =
+                    record.room.map(|hint| directory.touch(hint, position)).unwrap_or_default();
+                let named = record.users.iter().flat_map(|hint| directory.users.get(*hint));
+                let mut users: Few<_> =
+                    named.filter(|user| !about_room || user.follows_rooms()).cloned().collect();
+                // Two users with one hint may both be named.
+                users.sort_unstable_by_key(Arc::as_ptr);
+                users.dedup_by_key(|user| Arc::as_ptr(user));
+                if !rooms.is_empty() || !users.is_empty() {
+                    let body = Wanted { position, commit: record.commit, about_room, rooms, users };
+                    wanted.push((record.partition, body));
+                }
+            }
+            Record::Typing(record) => {
+                typed.extend(directory.note_typing(record, position).map(|room| (position, room)));
+            }
+            Record::Map(_) => {}
+        }
+    }
+    directory.routed = batch.frontier_after.clone();
+    (wanted, typed)
+}
+
+async fn fetch<B: Backend>(shared: Arc<Shared<B>>, partition: PartitionId, wanted: Vec<Wanted>) {
+    shared.counters.bodies.increment(wanted.len() as u64);
+    let commits = wanted.iter().map(|body| body.commit).collect();
+    let bodies = match shared.backend.quick_bodies(partition, commits).await {
+        Ok(bodies) => bodies.into_iter().map(Ok).collect(),
+        Err(error) => vec![Err(error); wanted.len()],
+    };
+    assert_eq!(bodies.len(), wanted.len(), "a reply has a body for each commit");
+    let mut rooms = Vec::new();
+    for (wanted, body) in wanted.into_iter().zip(bodies) {
+        match body.transpose() {
+            Some(body) => rooms.extend(hand_over(&shared, wanted, body).await),
+            None => drop(tokio::spawn(fetch_large(shared.clone(), partition, wanted))),
+        }
+    }
+    wake_followers(rooms);
+}
+
+async fn fetch_large<B: Backend>(shared: Arc<Shared<B>>, partition: PartitionId, wanted: Wanted) {
+    let body = shared.backend.large_body(partition, wanted.commit).await;
+    wake_followers(hand_over(&shared, wanted, body).await.into_vec());
+}
+
+/// Returns the rooms whose followers are to be woken.
+async fn hand_over<B>(shared: &Shared<B>, wanted: Wanted, body: Result<Commit>) -> Few<Arc<Room>> {
+    let position = wanted.position;
+    let arrival = match body {
+        Ok(Commit::Room(commit)) => {
+            let items = commit.deltas.len() + commit.timeline.len();
+            let prepare = move || {
+                let prepared = Arc::new(Prepared::new(position, &commit));
+                Arrival::Room(commit, prepared)
+            };
+            off_thread_if_long(items, prepare).await
+        }
+        Ok(Commit::Account(commit)) => Arrival::Account(commit),
+        Ok(Commit::Silent) => Arrival::Silent,
+        Err(error) => {
+            tracing::warn!(%error, %position, "cannot fetch a commit; its readers will ask the store");
+            metrics::counter!("halyard_sync_bodies_lost_total").increment(1);
+            Arrival::Lost
+        }
+    };
+    wanted.rooms.iter().for_each(|room| room.arrive(position, &arrival));
+    for user in &wanted.users {
+        user.arrive(&shared.directory, (position, wanted.about_room), &arrival);
+        tokio::task::consume_budget().await;
+    }
+    wanted.rooms
+}
+
+/// Rendering and deflating a long list would stall every delivery on this thread.
+pub async fn off_thread_if_long<T: Send + 'static>(
+    items: usize,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    if items < LONG_LIST {
+        return work();
+    }
+    match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
+        Ok(done) => done,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is stopping, and will drop this task too.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}
+
+fn wake_followers(mut rooms: Vec<Arc<Room>>) {
+    rooms.sort_unstable_by_key(|room| room.serial);
+    rooms.dedup_by_key(|room| room.serial);
+    for room in rooms {
+        wake(room.followers().into_iter().map(|(user, _)| user).collect());
+    }
+}
+
+/// Wakes a few users at once, and many in turns.
+pub fn wake(users: Vec<Arc<User>>) {
+    let ring = |users: &[Arc<User>]| users.iter().for_each(|user| user.bell.notify_waiters());
+    if users.len() <= USERS_PER_TURN {
+        return ring(&users);
+    }
+    tokio::spawn(async move {
+        for turn in users.chunks(USERS_PER_TURN) {
+            ring(turn);
+            tokio::task::yield_now().await;
+        }
+    });
+}

@@ -1,0 +1,161 @@
+//! A user's rooms, and which of them changed lately.
+//!
+//! A short list of the most recently changed rooms answers "what changed since my token?" for a
+//! device that keeps up, however many rooms the user is in.
+
+use std::sync::Arc;
+
+use halyard_answer::{Few, Prepared};
+use halyard_model::{MEMBER, Membership, Position};
+use halyard_protocol::{At, history::MemberRoom};
+use parking_lot::RwLock;
+use ruma::{OwnedRoomId, RoomId};
+
+use crate::{
+    directory::{Directory, Known},
+    room::Room,
+    user::User,
+};
+
+const RECENT_ROOMS: usize = 32;
+
+#[derive(Clone)]
+pub struct Standing {
+    pub room: OwnedRoomId,
+    pub memberships: Vec<At<Option<Membership>>>,
+}
+
+#[derive(Clone)]
+pub struct OwnRoom {
+    pub standing: Arc<Standing>,
+    /// While the user is joined.
+    pub followed: Option<Arc<Room>>,
+    /// Nothing that concerns the user happened after this.
+    changed: Position,
+}
+
+#[derive(Default)]
+pub struct Memberships {
+    /// Only ever grows, so that a place names a room.
+    rooms: Vec<OwnRoom>,
+    /// Places, in the order of room ids.
+    by_id: Vec<u32>,
+    /// The places of all rooms that changed after `recent_from`.
+    recent: Vec<u32>,
+    recent_from: Position,
+    /// Records up to here may have changed a room without waking the user.
+    pub followed_upto: Position,
+}
+
+impl Memberships {
+    pub fn new(
+        user: &Arc<User>,
+        directory: &RwLock<Directory>,
+        as_of: Position,
+        mut rooms: Vec<MemberRoom>,
+    ) -> Self {
+        rooms.sort_unstable_by(|a, b| a.room.cmp(&b.room));
+        let mut all = Self { rooms: Vec::with_capacity(rooms.len()), ..Self::default() };
+        for MemberRoom { room, memberships, read_mark, latest, .. } in rooms {
+            let place = all.add(all.by_id.len(), Standing { room, memberships });
+            let known = Known { as_of, latest, read_mark: Some(read_mark) };
+            all.follow_if_joined(user, directory, place, known);
+        }
+        all
+    }
+
+    /// Takes in a commit whose record names the user.
+    pub fn take_in(
+        &mut self,
+        user: &Arc<User>,
+        directory: &RwLock<Directory>,
+        room: &RoomId,
+        commit: &Prepared,
+    ) {
+        let step = &commit.step;
+        let own = step.state.as_ref().and_then(|state| state.get((MEMBER, &user.name)));
+        let Some(own) = own else { return };
+        let value = own.event.membership.filter(|_| !own.is_tombstone());
+        let place = self.find(room).unwrap_or_else(|rank| {
+            self.add(rank, Standing { room: room.to_owned(), memberships: Vec::new() })
+        });
+        let standing = &mut self.rooms[place as usize].standing;
+        if standing.memberships.last().map(|last| last.value) != Some(value) {
+            let position = step.position;
+            Arc::make_mut(standing).memberships.push(At { position, value });
+            let latest = At { position, value: step.totals };
+            let known = Known { as_of: position, latest, read_mark: None };
+            self.follow_if_joined(user, directory, place, known);
+        }
+    }
+
+    pub fn note_change(&mut self, place: u32, position: Position) {
+        let changed = &mut self.rooms[place as usize].changed;
+        *changed = position.max(*changed);
+        if position <= self.recent_from || self.recent.contains(&place) {
+            return;
+        }
+        if self.recent.len() < RECENT_ROOMS {
+            return self.recent.push(place);
+        }
+        let changed = |place: u32| self.rooms[place as usize].changed;
+        let stalest = self.recent.iter_mut().min_by_key(|place| changed(**place));
+        let dropped = std::mem::replace(stalest.expect("the list is full"), place);
+        self.recent_from = self.recent_from.max(changed(dropped));
+    }
+
+    /// The rooms that may have changed after `since`, and those of `also` that the user has.
+    pub fn changed_since<'a>(
+        &self,
+        since: Position,
+        also: impl Iterator<Item = &'a RoomId>,
+    ) -> Vec<OwnRoom> {
+        let changed = |place: &u32| self.rooms[*place as usize].changed > since;
+        let candidates = if since >= self.recent_from { &self.recent } else { &self.by_id };
+        let also = also.filter_map(|room| self.find(room).ok());
+        let mut places: Few<_> = candidates.iter().copied().filter(changed).chain(also).collect();
+        places.sort_unstable();
+        places.dedup();
+        places.iter().map(|place| self.rooms[*place as usize].clone()).collect()
+    }
+
+    pub fn all(&self) -> &[OwnRoom] {
+        &self.rooms
+    }
+
+    fn find(&self, room: &RoomId) -> Result<u32, usize> {
+        let id = |place: &u32| &*self.rooms[*place as usize].standing.room;
+        self.by_id.binary_search_by_key(&room, id).map(|rank| self.by_id[rank])
+    }
+
+    fn add(&mut self, rank: usize, standing: Standing) -> u32 {
+        let place = self.rooms.len() as u32;
+        self.rooms.push(OwnRoom {
+            standing: Arc::new(standing),
+            followed: None,
+            changed: Position(0),
+        });
+        self.by_id.insert(rank, place);
+        place
+    }
+
+    fn follow_if_joined(
+        &mut self,
+        user: &Arc<User>,
+        directory: &RwLock<Directory>,
+        place: u32,
+        known: Known,
+    ) {
+        let own = &mut self.rooms[place as usize];
+        let Some(&At { mut position, value }) = own.standing.memberships.last() else { return };
+        if value == Some(Membership::Join) {
+            let mut directory = directory.write();
+            let (room, changed) = directory.follow(&own.standing.room, user, place, known);
+            (own.followed, position) = (Some(room), position.max(changed));
+            self.followed_upto = directory.routed.position;
+        } else if let Some(room) = own.followed.take() {
+            directory.write().unfollow(&room, user);
+        }
+        self.note_change(place, position);
+    }
+}

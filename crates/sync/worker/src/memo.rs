@@ -1,0 +1,105 @@
+//! Remembers what the store said, and lets concurrent answers share one read.
+//!
+//! A key names an unchanging fact, so nothing is ever invalidated: after a change of state or a
+//! redaction, readers ask under another key and the old entry ages out.
+
+use std::{any::Any, sync::Arc};
+
+use halyard_answer::Selection;
+use halyard_model::{Cursor, PartitionId, Position, Result};
+use quick_cache::{
+    DefaultHashBuilder, OptionsBuilder, Weighter,
+    sync::{Cache, DefaultLifecycle},
+};
+
+/// Few, so that the state of the largest room fits in one.
+const SHARDS: usize = 2;
+const TYPICAL_WEIGHT: u64 = 4096;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Key {
+    Room {
+        serial: u64,
+        redacted: Position,
+        fact: Fact,
+    },
+    /// The encrypted rooms, on one partition, in which the users of a list are present.
+    Whereabouts {
+        list: u64,
+        at: Position,
+        partition: PartitionId,
+    },
+    /// An inline filter's text, or a user id and the id of one of their filters.
+    Filter(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Fact {
+    Step { after: Position, upto: Position },
+    Timeline { after: Cursor, before: Cursor, limit: usize },
+    Receipts { after: Position, upto: Position },
+    State(Position, Selection),
+    Member(Position, Box<str>),
+    Members(Position, Vec<Box<str>>),
+    Present(Position),
+    Heroes(Position),
+}
+
+type Held = (Arc<dyn Any + Send + Sync>, usize);
+
+#[derive(Clone)]
+struct ByWeight;
+
+impl Weighter<Key, Held> for ByWeight {
+    fn weight(&self, _: &Key, (_, weight): &Held) -> u64 {
+        256 + *weight as u64
+    }
+}
+
+pub struct Memo(Cache<Key, Held, ByWeight>);
+
+impl Memo {
+    pub fn new(bytes: u64) -> Self {
+        let options = OptionsBuilder::new()
+            .shards(SHARDS)
+            .weight_capacity(bytes)
+            .estimated_items_capacity((bytes / TYPICAL_WEIGHT) as usize)
+            .build()
+            .expect("the options are complete");
+        let (hasher, lifecycle) = (DefaultHashBuilder::default(), DefaultLifecycle::default());
+        Self(Cache::with_options(options, ByWeight, hasher, lifecycle))
+    }
+
+    pub fn get<T: Any + Send + Sync>(&self, key: &Key) -> Option<Arc<T>> {
+        self.0.get(key).map(typed)
+    }
+
+    pub fn insert<T: Any + Send + Sync>(&self, key: Key, value: Arc<T>, weight: usize) {
+        self.0.insert(key, (value, weight));
+    }
+
+    /// `read` gives the value and roughly the memory that it takes. With no key it always runs.
+    /// Its future is boxed, and only on a miss, which keeps every caller's future small.
+    pub async fn get_or_read<T: Any + Send + Sync, Reading>(
+        &self,
+        key: Option<Key>,
+        read: impl FnOnce() -> Reading,
+    ) -> Result<Arc<T>>
+    where
+        Reading: Future<Output = Result<(Arc<T>, usize)>>,
+    {
+        let Some(key) = key else { return Ok(Box::pin(read()).await?.0) };
+        let guard = match self.0.get_value_or_guard_async(&key).await {
+            Ok(held) => return Ok(typed(held)),
+            Err(guard) => guard,
+        };
+        let (value, weight) = Box::pin(read()).await?;
+        // This fails only if the entry was replaced meanwhile, by the same fact.
+        _ = guard.insert((value.clone(), weight));
+        Ok(value)
+    }
+}
+
+fn typed<T: Any + Send + Sync>((value, _): Held) -> Arc<T> {
+    value.downcast().expect("each kind of key has one type of value")
+}

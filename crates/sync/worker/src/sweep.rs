@@ -1,0 +1,101 @@
+//! What a worker does by the clock: it bounds its memory, ends overdue typing, and wakes parked
+//! polls once the log has gone silent, so that they refuse.
+
+use std::{
+    collections::VecDeque,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use halyard_model::{Position, Record};
+use tokio::{task::consume_budget, time::sleep};
+
+use crate::{Backend, follow::wake, user::Halt, worker::Shared};
+
+const STALL_CHECK: Duration = Duration::from_millis(50);
+const TYPING_CHECK: Duration = Duration::from_millis(500);
+const SWEEP: Duration = Duration::from_secs(2);
+/// Commits are kept for 30 s, which covers a device that is between two polls or reconnecting.
+const SWEEPS_KEPT: usize = 15;
+/// A user with no request for five minutes is dropped.
+const IDLE_SWEEPS: u64 = 150;
+
+pub async fn keep_house<B: Backend>(shared: Arc<Shared<B>>) {
+    tokio::join!(watch_for_stalls(&shared), end_typing(&shared), bound_memory(&shared));
+}
+
+async fn watch_for_stalls<B: Backend>(shared: &Shared<B>) {
+    let mut was_stalled = false;
+    loop {
+        sleep(STALL_CHECK).await;
+        let is_stalled = shared.backend.is_stalled();
+        if is_stalled && !was_stalled {
+            let users = shared.directory.read().users.iter().cloned().collect();
+            wake(users);
+        }
+        was_stalled = is_stalled;
+    }
+}
+
+async fn end_typing<B: Backend>(shared: &Shared<B>) {
+    loop {
+        sleep(TYPING_CHECK).await;
+        let records: Vec<_> = {
+            let directory = shared.directory.read();
+            let overdue = directory.typists.overdue(|room| directory.room(room).is_some());
+            overdue.into_iter().map(Record::Typing).collect()
+        };
+        if !records.is_empty()
+            && let Err(error) = shared.backend.append(records).await
+        {
+            tracing::debug!(%error, "cannot end overdue typing yet");
+        }
+    }
+}
+
+async fn bound_memory<B>(shared: &Shared<B>) {
+    // The published position at each of the last sweeps, oldest first.
+    let mut positions = VecDeque::new();
+    loop {
+        sleep(SWEEP).await;
+        positions.push_back(shared.published.borrow().position);
+        let aged = (positions.len() > SWEEPS_KEPT).then(|| positions.pop_front()).flatten();
+        sweep_users(shared, aged.unwrap_or_default()).await;
+        let mut weight = trim_rooms(shared, aged.unwrap_or_default()).await;
+        while weight > shared.config.recent_bytes
+            && let Some(position) = positions.pop_front()
+        {
+            weight = trim_rooms(shared, position).await;
+        }
+        metrics::gauge!("halyard_sync_recent_bytes").set(weight as f64);
+    }
+}
+
+async fn sweep_users<B>(shared: &Shared<B>, aged: Position) {
+    let sweep = shared.sweeps.fetch_add(1, Relaxed);
+    let users: Vec<_> = shared.directory.read().users.iter().cloned().collect();
+    metrics::gauge!("halyard_sync_users").set(users.len() as f64);
+    let is_crowded = users.len() > shared.config.most_users / 2;
+    let idle_sweeps = if is_crowded { 1 } else { IDLE_SWEEPS };
+    for user in users {
+        let has_sessions = user.trim(aged);
+        // Only the directory and this loop hold a user who has no request under way.
+        let is_unused = Arc::strong_count(&user) <= 2;
+        if is_unused && (!has_sessions || user.last_used.load(Relaxed) + idle_sweeps <= sweep) {
+            user.retire(&shared.directory, Halt::Reload);
+        }
+        consume_budget().await;
+    }
+}
+
+/// Returns the weight of the commits that remain.
+async fn trim_rooms<B>(shared: &Shared<B>, upto: Position) -> usize {
+    let rooms: Vec<_> = shared.directory.read().rooms.iter().cloned().collect();
+    metrics::gauge!("halyard_sync_rooms").set(rooms.len() as f64);
+    let mut weight = 0;
+    for room in rooms {
+        weight += room.trim(upto);
+        consume_budget().await;
+    }
+    weight
+}

@@ -1,0 +1,103 @@
+//! Who is typing, in every room of the server.
+//!
+//! A token can only tell changes that have a position. So when a typist's time runs out, a worker
+//! that follows the room appends the record that they did not.
+
+use std::{collections::HashMap, time::Duration};
+
+use halyard_model::{Position, TypingRecord};
+use halyard_protocol::At;
+use quick_cache::unsync::Cache;
+use ruma::{OwnedRoomId, OwnedUserId, RoomId};
+use tokio::time::Instant;
+
+use crate::room::Typing;
+
+const LONGEST_TIMEOUT: Duration = Duration::from_secs(120);
+const MOST_TYPISTS_IN_A_ROOM: usize = 100;
+const QUIET_ROOMS_KEPT: usize = 100_000;
+/// How long the workers that follow a room have to end overdue typing in it.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+pub struct Typists {
+    active: HashMap<OwnedRoomId, At<Vec<Typist>>>,
+    /// When the last typist stopped, for devices that were told of them and then went away.
+    quiet: Cache<OwnedRoomId, Position>,
+}
+
+struct Typist {
+    user: OwnedUserId,
+    until: Instant,
+}
+
+impl Typists {
+    pub fn new() -> Self {
+        Self { active: HashMap::new(), quiet: Cache::new(QUIET_ROOMS_KEPT) }
+    }
+
+    pub fn of(&self, room: &RoomId) -> Typing {
+        let Some(At { position, value }) = self.active.get(room) else {
+            return self.quiet.peek(room).map(|&position| At { position, value: [].into() });
+        };
+        Some(At { position: *position, value: value.iter().map(|one| one.user.clone()).collect() })
+    }
+
+    /// Returns whether the room's list changed.
+    pub fn take_in(&mut self, record: &TypingRecord, position: Position) -> bool {
+        let TypingRecord { room, user, timeout_ms } = record;
+        if *timeout_ms == 0 {
+            return self.stop(room, user, position);
+        }
+        let until =
+            Instant::now() + Duration::from_millis((*timeout_ms).into()).min(LONGEST_TIMEOUT);
+        let list = self.active.entry(room.clone()).or_insert(At { position, value: Vec::new() });
+        if let Some(typist) = list.value.iter_mut().find(|typist| typist.user == *user) {
+            typist.until = until;
+            return false;
+        }
+        let has_room = list.value.len() < MOST_TYPISTS_IN_A_ROOM;
+        if has_room {
+            list.value.push(Typist { user: user.clone(), until });
+            list.position = position;
+        }
+        has_room
+    }
+
+    fn stop(&mut self, room: &OwnedRoomId, user: &OwnedUserId, position: Position) -> bool {
+        let changed = match self.active.get_mut(room) {
+            Some(list) => {
+                let stopped = list.value.extract_if(.., |typist| typist.user == *user).count() > 0;
+                if !list.value.is_empty() {
+                    list.position = if stopped { position } else { list.position };
+                    return stopped;
+                }
+                self.active.remove(room).is_some()
+            }
+            // The typing may have begun before this worker did.
+            None => self.quiet.peek(room).is_none(),
+        };
+        if changed {
+            self.quiet.insert(room.clone(), position);
+        }
+        changed
+    }
+
+    /// The records that would end the typing of those whose time ran out. For a room that this
+    /// worker does not follow, others have the first chance to append them.
+    pub fn overdue(&self, is_followed: impl Fn(&RoomId) -> bool) -> Vec<TypingRecord> {
+        let now = Instant::now();
+        let all = self
+            .active
+            .iter()
+            .flat_map(|(room, list)| list.value.iter().map(move |one| (room, one)));
+        all.filter(|(room, one)| {
+            one.until <= now && (one.until + PATIENCE <= now || is_followed(room))
+        })
+        .map(|(room, one)| TypingRecord {
+            room: room.clone(),
+            user: one.user.clone(),
+            timeout_ms: 0,
+        })
+        .collect()
+    }
+}

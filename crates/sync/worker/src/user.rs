@@ -1,0 +1,237 @@
+//! A user whom this worker serves.
+//!
+//! The account and the rooms are followed apart, so that checking an access token neither loads
+//! rooms nor waits for one. Each is subscribed to first, then loaded as of some position, and then
+//! brought forward by the bodies after that position.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+};
+
+use halyard_model::{Error, Position};
+use halyard_protocol::{At, accounts, history::MemberRoom};
+use parking_lot::{Mutex, RwLock};
+use ruma::OwnedUserId;
+use tokio::sync::Notify;
+
+use crate::{
+    account::Account,
+    directory::Directory,
+    memberships::Memberships,
+    pending::{Arrival, Pending},
+};
+
+pub struct User {
+    pub id: OwnedUserId,
+    /// The id again, in a form that each of the user's rooms can share.
+    pub name: Arc<str>,
+    /// Rung whenever an answer for the user might have become different.
+    pub bell: Notify,
+    /// The number of the last sweep before the user's latest request.
+    pub last_used: AtomicU64,
+    follows_rooms: AtomicBool,
+    state: Mutex<State>,
+}
+
+/// Why a request cannot go on.
+#[derive(Clone, Debug)]
+pub enum Halt {
+    /// What the worker knew of the user is gone or stale, and the request should start again.
+    Reload,
+    Failed(Error),
+}
+
+impl From<Error> for Halt {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
+#[derive(Default)]
+struct State {
+    retired: Option<Halt>,
+    account: Followed<Account>,
+    rooms: Followed<Memberships>,
+}
+
+struct Followed<T> {
+    /// With the position as of which it was loaded.
+    loaded: Option<At<T>>,
+    pending: Pending,
+}
+
+impl<T> Default for Followed<T> {
+    fn default() -> Self {
+        Self { loaded: None, pending: Pending::default() }
+    }
+}
+
+impl<T> Followed<T> {
+    fn settled(&mut self, upto: Position) -> Option<&mut T> {
+        self.loaded.as_mut().filter(|_| self.pending.is_settled(upto)).map(|at| &mut at.value)
+    }
+
+    /// The oldest body that the load did not include, if it is here.
+    fn next(&mut self) -> Option<(&mut T, Position, Arrival)> {
+        let loaded = self.loaded.as_mut()?;
+        let (position, arrival) =
+            std::iter::from_fn(|| self.pending.pop()).find(|(at, _)| *at > loaded.position)?;
+        Some((&mut loaded.value, position, arrival))
+    }
+}
+
+impl State {
+    fn pending(&mut self, about_room: bool) -> &mut Pending {
+        if about_room { &mut self.rooms.pending } else { &mut self.account.pending }
+    }
+}
+
+impl User {
+    pub fn new(id: OwnedUserId) -> Arc<Self> {
+        Arc::new(Self {
+            name: id.as_str().into(),
+            id,
+            bell: Notify::new(),
+            last_used: AtomicU64::new(0),
+            follows_rooms: AtomicBool::new(false),
+            state: Mutex::default(),
+        })
+    }
+
+    pub fn follows_rooms(&self) -> bool {
+        self.follows_rooms.load(SeqCst)
+    }
+
+    /// Returns whether this call was the first, in which case the caller must load the rooms.
+    pub fn subscribe_to_rooms(&self) -> bool {
+        !self.follows_rooms() && !self.follows_rooms.swap(true, SeqCst)
+    }
+
+    pub fn expect(&self, position: Position, about_room: bool) {
+        self.state.lock().pending(about_room).expect(position);
+    }
+
+    pub fn note_change(&self, place: u32, position: Position) {
+        if let Some(rooms) = &mut self.state.lock().rooms.loaded {
+            rooms.value.note_change(place, position);
+        }
+    }
+
+    pub fn arrive(
+        self: &Arc<Self>,
+        directory: &RwLock<Directory>,
+        (position, about_room): (Position, bool),
+        arrival: &Arrival,
+    ) {
+        self.advance(directory, |state| state.pending(about_room).arrive(position, arrival));
+    }
+
+    pub fn load_account(
+        self: &Arc<Self>,
+        directory: &RwLock<Directory>,
+        loaded: At<accounts::Account>,
+    ) {
+        let value = Account::new(&self.id, loaded.position, loaded.value);
+        let loaded = Some(At { position: loaded.position, value });
+        self.advance(directory, |state| state.account.loaded = loaded);
+    }
+
+    pub fn load_rooms(
+        self: &Arc<Self>,
+        directory: &RwLock<Directory>,
+        loaded: At<Vec<MemberRoom>>,
+    ) {
+        self.advance(directory, |state| {
+            let value = Memberships::new(self, directory, loaded.position, loaded.value);
+            state.rooms.loaded = Some(At { position: loaded.position, value });
+        });
+    }
+
+    /// Makes a change, then takes in every body that it has made ready.
+    fn advance(self: &Arc<Self>, directory: &RwLock<Directory>, change: impl FnOnce(&mut State)) {
+        let mut state = self.state.lock();
+        if state.retired.is_some() {
+            return;
+        }
+        change(&mut state);
+        let mut lost = false;
+        while let Some((account, position, arrival)) = state.account.next() {
+            lost |= matches!(arrival, Arrival::Lost);
+            if let Arrival::Account(commit) = arrival
+                && commit.user == self.id
+            {
+                commit
+                    .changes
+                    .iter()
+                    .for_each(|change| account.take_in(&self.id, position, change));
+            }
+        }
+        while let Some((rooms, _, arrival)) = state.rooms.next() {
+            lost |= matches!(arrival, Arrival::Lost);
+            if let Arrival::Room(commit, prepared) = arrival {
+                rooms.take_in(self, directory, &commit.room, &prepared);
+            }
+        }
+        if lost {
+            self.retire_locked(&mut state, directory, Halt::Reload);
+        }
+        drop(state);
+        self.bell.notify_waiters();
+    }
+
+    /// Stops following the user. Requests that are under way end with `halt`.
+    pub fn retire(&self, directory: &RwLock<Directory>, halt: Halt) {
+        self.retire_locked(&mut self.state.lock(), directory, halt);
+        self.bell.notify_waiters();
+    }
+
+    fn retire_locked(&self, state: &mut State, directory: &RwLock<Directory>, halt: Halt) {
+        state.retired = Some(halt);
+        directory.write().users.remove(self.id.as_str(), self);
+        let Some(rooms) = state.rooms.loaded.take() else { return };
+        for room in rooms.value.all().iter().filter_map(|own| own.followed.as_ref()) {
+            directory.write().unfollow(room, self);
+        }
+    }
+
+    /// Leaves to the store what happened up to `position`. Returns whether anyone may be logged in.
+    pub fn trim(&self, position: Position) -> bool {
+        self.state.lock().account.loaded.as_mut().is_none_or(|account| {
+            account.value.trim(position);
+            account.value.has_sessions()
+        })
+    }
+
+    /// Calls `read` once the account includes everything up to `upto`. It may include more.
+    pub async fn with_account<T>(
+        &self,
+        upto: Position,
+        mut read: impl FnMut(&mut Account) -> T,
+    ) -> Result<T, Halt> {
+        self.when(|state| state.account.settled(upto).map(&mut read)).await
+    }
+
+    /// Calls `read` once the user's rooms include everything up to `upto`. They may include more.
+    pub async fn with_rooms<T>(
+        &self,
+        upto: Position,
+        mut read: impl FnMut(&mut Memberships) -> T,
+    ) -> Result<T, Halt> {
+        self.when(|state| state.rooms.settled(upto).map(&mut read)).await
+    }
+
+    async fn when<T>(&self, mut ready: impl FnMut(&mut State) -> Option<T>) -> Result<T, Halt> {
+        loop {
+            let rung = self.bell.notified();
+            let outcome = match &mut *self.state.lock() {
+                State { retired: Some(halt), .. } => Some(Err(halt.clone())),
+                state => ready(state).map(Ok),
+            };
+            match outcome {
+                Some(outcome) => return outcome,
+                None => rung.await,
+            }
+        }
+    }
+}

@@ -1,0 +1,277 @@
+//! The worker's public face, and the state that its tasks share.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use futures::{Stream, stream};
+use halyard_answer::{Body, DeviceLists, Since, Tokens};
+use halyard_cluster::{Cluster, Feed, Update};
+use halyard_model::{AccessToken, AccountData, Epoch, Error, Frontier, Position, Result};
+use halyard_protocol::{Owned, Query, accounts::ReadAccountData};
+use metrics::{Counter, Gauge, counter, gauge};
+use parking_lot::RwLock;
+use ruma::{OwnedDeviceId, OwnedUserId, UserId};
+use tokio::sync::{Semaphore, watch};
+
+use crate::{
+    Backend, Live, SyncParams,
+    directory::Directory,
+    follow,
+    load::{self, Loader, Part},
+    memo::Memo,
+    poll, sweep,
+    user::{Halt, User},
+    view::View,
+};
+
+pub(crate) const BUSY: Error = Error::Overloaded { retry_after_ms: 1000 };
+/// How long a request waits for the worker to take in records that the node already has.
+const CATCH_UP_LIMIT: Duration = Duration::from_secs(5);
+const ACKNOWLEDGEMENTS_IN_FLIGHT: usize = 1024;
+
+#[derive(Clone)]
+pub struct Config {
+    tokens: Tokens,
+    /// Requests of further users are refused until idle ones have been dropped.
+    pub most_users: usize,
+    /// For the rooms' recent commits.
+    pub recent_bytes: usize,
+    /// For what was read from the store.
+    pub memo_bytes: u64,
+}
+
+impl Config {
+    /// Sized for a node with 4 GiB.
+    pub fn new(cluster_secret: &[u8; 32]) -> Self {
+        let tokens = Tokens::new(cluster_secret);
+        Self { tokens, most_users: 250_000, recent_bytes: 256 << 20, memo_bytes: 512 << 20 }
+    }
+}
+
+/// Whose access token it is.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Device {
+    pub user: OwnedUserId,
+    pub device: OwnedDeviceId,
+}
+
+pub struct Worker<B = Live>(Arc<Shared<B>>);
+
+impl<B> Clone for Worker<B> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+pub(crate) struct Shared<B> {
+    pub backend: B,
+    pub config: Config,
+    pub directory: RwLock<Directory>,
+    /// Answers are made as of this. Everyone here knows which bodies up to it they are due.
+    pub published: watch::Sender<Arc<Frontier>>,
+    pub memo: Memo,
+    pub sweeps: AtomicU64,
+    pub acknowledgements: Arc<Semaphore>,
+    pub counters: Counters,
+    account_loaders: Vec<Loader>,
+    room_loader: Loader,
+}
+
+/// The metrics of busy paths, which are looked up once.
+pub(crate) struct Counters {
+    pub answers: Counter,
+    pub bodies: Counter,
+    pub store_reads: Counter,
+    pub parked: Gauge,
+}
+
+impl Worker {
+    pub fn start(cluster: Cluster, feed: Feed, config: Config) -> Self {
+        let subscription = feed.subscribe();
+        let frontier = subscription.frontier().clone();
+        let updates = stream::unfold(subscription, |mut subscription| async {
+            Some((subscription.next().await, subscription))
+        });
+        Self::over(Live { cluster, feed }, frontier, updates, config)
+    }
+}
+
+impl<B: Backend> Worker<B> {
+    /// `updates` must continue from `frontier`.
+    pub fn over(
+        backend: B,
+        frontier: Arc<Frontier>,
+        updates: impl Stream<Item = Update> + Send + 'static,
+        config: Config,
+    ) -> Self {
+        let (account_loaders, waiting): (Vec<_>, Vec<_>) =
+            frontier.map.partition_ids().map(|id| Loader::new(Part::Account(id))).unzip();
+        let (room_loader, waiting_for_rooms) = Loader::new(Part::Rooms);
+        let shared = Arc::new(Shared {
+            backend,
+            directory: RwLock::new(Directory::new(frontier.clone())),
+            published: watch::Sender::new(frontier),
+            memo: Memo::new(config.memo_bytes),
+            config,
+            sweeps: AtomicU64::new(0),
+            acknowledgements: Arc::new(Semaphore::new(ACKNOWLEDGEMENTS_IN_FLIGHT)),
+            counters: Counters {
+                answers: counter!("halyard_sync_answers_total"),
+                bodies: counter!("halyard_sync_bodies_fetched_total"),
+                store_reads: counter!("halyard_sync_store_reads_total"),
+                parked: gauge!("halyard_sync_parked_polls"),
+            },
+            account_loaders,
+            room_loader,
+        });
+        for waiting in waiting.into_iter().chain([waiting_for_rooms]) {
+            shared.backend.run(load::serve(shared.clone(), waiting));
+        }
+        shared.backend.run(follow::follow(shared.clone(), updates));
+        shared.backend.run(sweep::keep_house(shared.clone()));
+        Self(shared)
+    }
+
+    pub fn tokens(&self) -> &Tokens {
+        self.0.tokens()
+    }
+
+    pub fn is_serving(&self) -> bool {
+        !self.0.backend.is_stalled()
+    }
+
+    /// Sees every login and logout that was acknowledged before the call.
+    pub async fn authenticate(&self, access_token: &str) -> Result<Device> {
+        let token = AccessToken::parse(access_token)?;
+        let device = reloading(|| async {
+            let (user, frontier) = self.0.fenced(&token.user).await?;
+            let device = user.with_account(frontier.position, |account| {
+                account.session(&token.hash).map(|device| device.id.clone())
+            });
+            device.await
+        });
+        let device = device.await?.ok_or_else(AccessToken::unknown)?;
+        Ok(Device { user: token.user, device })
+    }
+
+    /// Answers `/sync`, waiting up to the timeout for something to say.
+    pub async fn sync(&self, access_token: &str, params: SyncParams) -> Result<Body> {
+        poll::sync(&self.0, &AccessToken::parse(access_token)?, &params).await
+    }
+
+    /// The `changed` and `left` of `/keys/changes`, between two sync tokens.
+    pub async fn key_changes(
+        &self,
+        user: &UserId,
+        from: &str,
+        to: &str,
+    ) -> Result<(Vec<OwnedUserId>, Vec<OwnedUserId>)> {
+        let (shared, tokens) = (&*self.0, self.tokens());
+        let (from, to) = (tokens.parse_sync(from)?, tokens.parse_sync(to)?);
+        let lists = reloading(|| async {
+            let (user, frontier) = shared.fenced(user).await?;
+            shared.follow_rooms(&user);
+            let since = poll::since(&from, &frontier)?;
+            let upto = poll::since(&to, &frontier)?.position().unwrap_or(frontier.position);
+            let after = since.position().unwrap_or_default();
+            if since != Since::LostEpoch && upto <= after {
+                return Ok(DeviceLists::default());
+            }
+            let own = user.with_account(upto, |account| account.keys_changed > after).await?;
+            let rooms = user.with_rooms(upto, |rooms| rooms.changed_since(after, [].into_iter()));
+            let views = View::open_all(shared, &user, &frontier, rooms.await?).await;
+            Ok(DeviceLists::work_out(&user.id, since, upto, &views, own).await?)
+        });
+        let lists = lists.await?;
+        Ok((lists.changed.iter().cloned().collect(), lists.left.iter().cloned().collect()))
+    }
+}
+
+/// Repeats `attempt` for as long as the user is dropped under it.
+pub(crate) async fn reloading<T, Attempt: Future<Output = Result<T, Halt>>>(
+    attempt: impl Fn() -> Attempt,
+) -> Result<T> {
+    loop {
+        match attempt().await {
+            Ok(done) => return Ok(done),
+            Err(Halt::Failed(error)) => return Err(error),
+            Err(Halt::Reload) => {}
+        }
+    }
+}
+
+impl<B: Backend> Shared<B> {
+    pub fn tokens(&self) -> &Tokens {
+        &self.config.tokens
+    }
+
+    /// The user, and a published frontier with everything that was ordered before this call.
+    pub async fn fenced(&self, user: &UserId) -> Result<(Arc<User>, Arc<Frontier>)> {
+        let fence = self.backend.fresh().await?;
+        let frontier = self.reach(fence.epoch, fence.position).await?;
+        Ok((self.user(user, &frontier)?, frontier))
+    }
+
+    /// The published frontier, once it includes `position`.
+    pub async fn reach(&self, epoch: Epoch, position: Position) -> Result<Arc<Frontier>> {
+        let reaches = |now: &Arc<Frontier>| now.epoch == epoch && now.position >= position;
+        if let Some(now) = Some(self.published.borrow().clone()).filter(reaches) {
+            return Ok(now);
+        }
+        let reached =
+            async { Some(self.published.subscribe().wait_for(reaches).await.ok()?.clone()) };
+        let reached = Box::pin(tokio::time::timeout(CATCH_UP_LIMIT, reached)).await;
+        reached.ok().flatten().ok_or_else(|| Error::unavailable("this worker is behind the log"))
+    }
+
+    /// Starts to follow and load the user's account, if they are not here yet.
+    fn user(&self, id: &UserId, frontier: &Frontier) -> Result<Arc<User>> {
+        let known = self.directory.read().user(id);
+        let user = known.map_or_else(|| self.admit(id, frontier), Ok)?;
+        user.last_used.store(self.sweeps.load(Relaxed), Relaxed);
+        Ok(user)
+    }
+
+    fn admit(&self, id: &UserId, frontier: &Frontier) -> Result<Arc<User>> {
+        let mut directory = self.directory.write();
+        if let Some(user) = directory.user(id) {
+            return Ok(user);
+        }
+        if directory.users.count() >= self.config.most_users {
+            return Err(BUSY);
+        }
+        let user = User::new(id.to_owned());
+        directory.users.insert(id.as_str(), user.clone());
+        drop(directory);
+        self.account_loaders[usize::from(frontier.map.partition_of(id.as_str()).0)]
+            .ask(self, &user);
+        Ok(user)
+    }
+
+    pub fn follow_rooms(&self, user: &Arc<User>) {
+        if user.subscribe_to_rooms() {
+            self.room_loader.ask(self, user);
+        }
+    }
+
+    pub async fn read<Q: Query + Owned>(&self, frontier: &Frontier, query: Q) -> Result<Q::Reply> {
+        self.counters.store_reads.increment(1);
+        self.backend.read(frontier, frontier.map.partition_of(query.owner()), query).await
+    }
+
+    /// The store's account data that was last written after `after`.
+    pub async fn account_data(
+        &self,
+        frontier: &Frontier,
+        user: &User,
+        after: Position,
+    ) -> Result<Vec<AccountData>> {
+        let data = self.read(frontier, ReadAccountData { user: user.id.clone(), after }).await?;
+        Ok(data.into_iter().map(|data| data.value).collect())
+    }
+}
