@@ -44,6 +44,12 @@ pub(crate) struct Draft {
     pub has_jobs: bool,
 }
 
+impl Draft {
+    pub fn silent(changes: Vec<Change>) -> Self {
+        Self { changes, body: Commit::Silent, notice: Notice::default(), has_jobs: false }
+    }
+}
+
 pub(crate) enum Verdict<R> {
     Commit(Draft, R),
     /// A refusal, or a success that changed nothing.

@@ -14,7 +14,7 @@ use futures::{
     future::BoxFuture,
     stream::{FuturesOrdered, FuturesUnordered},
 };
-use halyard_model::{Commit, CommitNo, Error, Result};
+use halyard_model::{CommitNo, Error, Result};
 use halyard_replica::{Leadership, ProposeError};
 use itertools::Itertools;
 use tokio::sync::mpsc;
@@ -29,7 +29,7 @@ use super::{
 };
 use crate::{
     Rows, THIS_COMMIT, Txn,
-    ledger::{COMMITS, HEAD, JOBS, Notice, Reply, STAGED},
+    ledger::{COMMITS, HEAD, JOBS, Reply, STAGED},
     memo::{Memo, Memos},
     rows::Change,
     txn::{Draft, Pace, Verdict},
@@ -226,10 +226,8 @@ impl<'a> Leader<'a> {
 
     fn forget_jobs(&mut self, owner: Arc<str>, changes: Vec<Change>) {
         if !changes.is_empty() {
-            let notice = Notice::default();
-            let draft = Draft { changes, body: Commit::Silent, notice, has_jobs: false };
             let owed = Owed { owner, starts_jobs: false, reply: None };
-            self.pipeline.seal(Prepared::whole(draft, None), owed);
+            self.pipeline.seal(Prepared::whole(Draft::silent(changes), None), owed);
         }
     }
 }

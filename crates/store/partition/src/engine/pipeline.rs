@@ -186,3 +186,45 @@ impl Pipeline {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Rows, THIS_COMMIT, Table};
+
+    const ROW: Table<u8, u8> = Table::new(250);
+
+    fn decide(pipeline: &mut Pipeline, value: u8) -> (Entry, Consequences) {
+        let draft = Draft::silent(vec![ROW.change(0_u8, Some(&value))]);
+        let owed = Owed { owner: "owner".into(), starts_jobs: false, reply: None };
+        pipeline.seal(Prepared::whole(draft, None), owed);
+        pipeline.take_entry()
+    }
+
+    fn read(applied: &Overlay, pending: &Overlay) -> Option<u8> {
+        ROW.get(&Rows::new(Arc::new(applied.clone()), pending.clone(), THIS_COMMIT), 0_u8)
+    }
+
+    #[test]
+    fn a_stale_leaders_entries_are_refused_even_where_their_numbers_fit() {
+        let (mut head, mut applied) = (Head::default(), Overlay::new());
+        let [mut stale, mut current] =
+            [(); 2].map(|()| Pipeline::new(PartitionId(0), head, vec![]));
+        assert!(head.apply(decide(&mut current, 1).0, &mut applied));
+        assert!(!head.apply(decide(&mut stale, 2).0, &mut applied));
+        assert!(!head.apply(decide(&mut stale, 3).0, &mut applied));
+        assert_eq!((head.commit, read(&applied, &Overlay::new())), (CommitNo(1), Some(1)));
+    }
+
+    #[test]
+    fn a_row_stays_in_the_overlay_until_its_newest_write_is_applied() {
+        let (mut head, mut applied) = (Head::default(), Overlay::new());
+        let mut pipeline = Pipeline::new(PartitionId(0), head, vec![]);
+        for (entry, consequences) in [1, 2].map(|value| decide(&mut pipeline, value)) {
+            head.apply(entry, &mut applied);
+            pipeline.applied(&consequences);
+            assert_eq!(read(&applied, &pipeline.overlay), Some(2));
+        }
+        assert!(pipeline.overlay.is_empty());
+    }
+}

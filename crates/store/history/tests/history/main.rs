@@ -1,0 +1,6 @@
+//! What is committed to a room, against what its queries give back.
+
+mod room;
+mod state;
+mod timeline;
+mod unread;

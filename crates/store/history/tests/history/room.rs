@@ -1,0 +1,125 @@
+//! One room on a partition in memory, with short ways to write to it.
+
+use std::sync::Arc;
+
+use halyard_history::RoomChange;
+use halyard_model::{
+    Audience, Commit, Cursor, Delta, Event, Json, Position, Receipt, Result, RoomCommit,
+    TimelineEvent, Unsigned,
+};
+use halyard_partition::testing::MemoryPartition;
+use halyard_protocol::history::{MemberRoom, Page, ReadTimeline, RoomOf, SetReceipt};
+use ruma::{EventId, OwnedEventId, OwnedRoomId, OwnedUserId, UserId, owned_room_id, server_name};
+use serde_json::{Value, json};
+
+pub fn room_id() -> OwnedRoomId {
+    owned_room_id!("!room:here")
+}
+
+/// Local, unless the name has a server.
+pub fn user(name: &str) -> OwnedUserId {
+    UserId::parse(format!("@{name}{}", if name.contains(':') { "" } else { ":here" })).unwrap()
+}
+
+pub fn id(name: &str) -> OwnedEventId {
+    EventId::parse(format!("${name}")).unwrap()
+}
+
+pub fn event(name: &str, sender: &str, kind: &str, content: Value) -> Event {
+    Event {
+        id: id(name),
+        sender: user(sender),
+        kind: kind.to_owned(),
+        state_key: None,
+        origin_server_ts: 1,
+        membership: serde_json::from_value(content["membership"].clone()).ok(),
+        content: Json::of(&content),
+        redacts: None,
+        unsigned: Unsigned::default(),
+    }
+}
+
+pub fn message(name: &str, sender: &str, content: Value) -> Event {
+    event(name, sender, "m.room.message", content)
+}
+
+pub fn state(name: &str, kind: &str, content: Value) -> Event {
+    Event { state_key: Some(String::new()), ..event(name, "ann", kind, content) }
+}
+
+pub fn member(name: &str, who: &str, membership: &str) -> Event {
+    let event = event(name, who, "m.room.member", json!({ "membership": membership }));
+    Event { state_key: Some(user(who).to_string()), ..event }
+}
+
+pub fn shown(event: Event) -> TimelineEvent {
+    TimelineEvent { event: Arc::new(event), audience: Audience::default(), backfill: false }
+}
+
+pub fn names(page: &Page) -> Vec<&str> {
+    page.entries.iter().map(|entry| &entry.event.event.id.as_str()[1..]).collect()
+}
+
+pub fn whole_timeline() -> ReadTimeline {
+    let (after, before) = (Cursor::START, Cursor::end_of(Position(u64::MAX)));
+    ReadTimeline { room: room_id(), after, before, backwards: false, limit: 100 }
+}
+
+pub struct Room(pub MemoryPartition);
+
+impl Room {
+    pub fn with(members: &[&str]) -> Self {
+        let mut room = Self(MemoryPartition::new(|builder| {
+            halyard_history::register(builder, server_name!("here"))
+        }));
+        for (number, name) in members.iter().enumerate() {
+            room.send([member(&format!("join{number}"), name, "join")]);
+        }
+        room
+    }
+
+    pub fn commit(&mut self, change: RoomChange) -> Position {
+        let room = room_id();
+        let committed = self.0.transact(room.as_str(), |txn| {
+            halyard_history::commit(txn, server_name!("here"), &room, change.clone());
+            Ok(())
+        });
+        committed.unwrap();
+        self.0.position()
+    }
+
+    /// One commit, in which each state event becomes current.
+    pub fn send(&mut self, events: impl IntoIterator<Item = Event>) -> Position {
+        let timeline: Vec<_> = events.into_iter().map(shown).collect();
+        let delta = |shown: &TimelineEvent| {
+            Some(Delta { key: shown.event.slot()?, old: None, new: Some(shown.event.clone()) })
+        };
+        let deltas = timeline.iter().filter_map(delta).collect();
+        self.commit(RoomChange { timeline, deltas, ..RoomChange::default() })
+    }
+
+    pub fn body(&self, position: Position) -> Arc<RoomCommit> {
+        match self.0.commits(position.previous()).swap_remove(0).2 {
+            Commit::Room(body) => body,
+            other => panic!("not a room's body: {other:?}"),
+        }
+    }
+
+    pub fn receipt(&mut self, name: &str, event: &str) -> Result<()> {
+        let receipt =
+            Receipt { user: user(name), private: false, thread: None, event: id(event), ts: 1 };
+        self.0.write(SetReceipt { room: room_id(), receipt })
+    }
+
+    pub fn standing(&self, name: &str) -> MemberRoom {
+        self.0.read(RoomOf { room: room_id(), user: user(name) }).unwrap().unwrap()
+    }
+
+    /// Notifications and highlights.
+    pub fn unread(&self, name: &str) -> (u64, u64) {
+        let MemberRoom { read_mark: mark, latest, .. } = self.standing(name);
+        let tally = latest.value.tally;
+        let room_mentions = tally.room_mentions - mark.tally.room_mentions;
+        (tally.notifying - mark.tally.notifying, room_mentions + u64::from(mark.mentions))
+    }
+}

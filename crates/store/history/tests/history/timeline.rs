@@ -1,0 +1,104 @@
+use std::sync::Arc;
+
+use halyard_history::RoomChange;
+use halyard_model::{Cursor, Event, Json, Position};
+use halyard_protocol::history::{ReadEvent, ReadRelations, ReadTimeline};
+use serde_json::json;
+
+use crate::room::{Room, id, message, names, room_id, shown, state, whole_timeline};
+
+fn say(name: &str) -> Event {
+    message(name, "ann", json!({ "body": name }))
+}
+
+fn redact(room: &mut Room, event: Event) -> Position {
+    let mut pruned = Event { content: Json::empty_object(), ..event };
+    pruned.unsigned.redacted_because = Some(Json::empty_object());
+    room.commit(RoomChange { redacted: vec![Arc::new(pruned)], ..RoomChange::default() })
+}
+
+#[test]
+fn paging_either_way_meets_each_event_once_through_backfill_and_gaps() {
+    let mut room = Room::with(&[]);
+    let first = room.send(["d", "e"].map(say));
+    let timeline = ["f", "g"].map(say).map(shown).into();
+    room.commit(RoomChange { timeline, gap: true, ..RoomChange::default() });
+    for earlier in [["b", "c", "d"], ["0", "a", "b"]] {
+        let earlier = earlier.map(say).map(shown).into();
+        room.commit(RoomChange { earlier, ..RoomChange::default() });
+    }
+
+    for (backwards, expected) in [(false, "0abcde|fg"), (true, "g|fedcba0")] {
+        let mut query = ReadTimeline { backwards, limit: 3, ..whole_timeline() };
+        let mut met = String::new();
+        loop {
+            let page = room.0.read(query.clone()).unwrap();
+            for (entry, name) in page.entries.iter().zip(names(&page)) {
+                met += &format!("{}{name}", if entry.gap { "|" } else { "" });
+                *(if backwards { &mut query.before } else { &mut query.after }) = entry.cursor;
+            }
+            if !page.more {
+                break;
+            }
+        }
+        assert_eq!(met, expected);
+    }
+
+    assert_eq!(names(&room.0.read_at(first, whole_timeline()).unwrap()), ["d", "e"]);
+    let between_commits = Cursor { position: first.next(), index: 0 };
+    let later = room.0.read(ReadTimeline { after: between_commits, ..whole_timeline() });
+    assert_eq!(names(&later.unwrap()), ["f", "g"]);
+    assert_eq!(room.0.read_at(first, ReadEvent { room: room_id(), event: id("f") }), Ok(None));
+}
+
+#[test]
+fn a_redaction_reaches_old_bodies_and_the_next_events_prev_content() {
+    let mut room = Room::with(&[]);
+    let rude = state("rude", "m.room.topic", json!({ "topic": "secret" }));
+    let mut polite = state("polite", "m.room.topic", json!({ "topic": "hello" }));
+    polite.unsigned.replaces_state = Some(rude.id.clone());
+    polite.unsigned.prev_content = Some(rude.content.clone());
+    let first = room.send([rude.clone()]);
+    room.send([polite]);
+    let redaction = redact(&mut room, rude);
+
+    assert_eq!(room.body(redaction).redacted.len(), 2);
+    let everything = (room.0.commits(Position(0)), room.0.read(whole_timeline()));
+    assert!(!format!("{everything:?}").contains("secret"));
+    let event = room.0.read(ReadEvent { room: room_id(), event: id("rude") }).unwrap().unwrap();
+    assert_eq!(event.cursor, Cursor { position: first, index: 0 });
+}
+
+#[test]
+fn relations_are_filtered_and_end_with_a_redaction() {
+    let mut room = Room::with(&[]);
+    let child = |name, rel_type| {
+        message(
+            name,
+            "ann",
+            json!({ "m.relates_to": { "rel_type": rel_type, "event_id": "$root" } }),
+        )
+    };
+    room.send([say("root"), child("reply", "m.thread"), say("other"), child("edit", "m.replace")]);
+    let children = |room: &Room, rel_type: Option<&str>, event_type: Option<&str>| {
+        let ReadTimeline { after, before, backwards, limit, .. } = whole_timeline();
+        let (rel_type, event_type) = (rel_type.map(Into::into), event_type.map(Into::into));
+        let (id, parent) = (room_id(), id("root"));
+        let query = ReadRelations {
+            room: id,
+            parent,
+            rel_type,
+            event_type,
+            after,
+            before,
+            backwards,
+            limit,
+        };
+        names(&room.0.read(query).unwrap()).join(" ")
+    };
+    assert_eq!(children(&room, None, None), "reply edit");
+    assert_eq!(children(&room, Some("m.thread"), Some("m.room.message")), "reply");
+    assert_eq!(children(&room, Some("m.thread"), Some("m.sticker")), "");
+    redact(&mut room, child("reply", "m.thread"));
+    assert_eq!(children(&room, None, None), "edit");
+}

@@ -1,0 +1,61 @@
+use halyard_model::{Error, Position};
+use halyard_protocol::history::ReadReceipts;
+use serde_json::json;
+
+use crate::room::{Room, event, member, message, room_id, state};
+
+#[test]
+fn counts_follow_the_default_push_rules() {
+    let mut room = Room::with(&["ann", "bob", "cara"]);
+    room.send([
+        state("create", "m.room.create", json!({ "room_version": "11" })),
+        state("levels", "m.room.power_levels", json!({ "users": { "@ann:here": 50 } })),
+    ]);
+    let edit = json!({ "m.relates_to": { "rel_type": "m.replace", "event_id": "$0" } });
+    let cases = [
+        ("ann", "m.room.message", json!({}), (1, 0)),
+        ("ann", "m.room.encrypted", json!({}), (2, 0)),
+        ("ann", "m.room.message", json!({ "msgtype": "m.notice" }), (2, 0)),
+        ("ann", "m.room.encrypted", edit, (2, 0)),
+        ("ann", "m.reaction", json!({}), (2, 0)),
+        (
+            "ann",
+            "m.room.message",
+            json!({ "m.mentions": { "user_ids": [7, "@bob:here"] } }),
+            (3, 1),
+        ),
+        ("ann", "m.room.message", json!({ "m.mentions": { "room": true } }), (4, 2)),
+        ("cara", "m.room.message", json!({ "m.mentions": { "room": true } }), (5, 2)),
+        ("bob", "m.room.message", json!({ "m.mentions": { "user_ids": ["@bob:here"] } }), (0, 0)),
+    ];
+    for (number, (sender, kind, content, unread)) in cases.into_iter().enumerate() {
+        room.send([event(&number.to_string(), sender, kind, content)]);
+        assert_eq!(room.unread("bob"), unread, "after event {number}");
+    }
+}
+
+#[test]
+fn a_joiner_starts_from_their_own_join_even_inside_a_commit() {
+    let mut room = Room::with(&["ann"]);
+    let say = |name| message(name, "ann", json!({}));
+    room.send([say("a"), member("join", "bob", "join"), say("b")]);
+    assert_eq!(room.unread("bob"), (1, 0));
+}
+
+#[test]
+fn a_receipt_moves_forward_only_and_replaces_the_last() {
+    let mut room = Room::with(&["ann", "bob", "cara:far"]);
+    let mention = json!({ "m.mentions": { "user_ids": ["@bob:here"] } });
+    room.send(["a", "b", "c"].map(|name| message(name, "ann", mention.clone())));
+    for (event, unread) in [("a", (2, 2)), ("b", (1, 1)), ("a", (1, 1))] {
+        room.receipt("bob", event).unwrap();
+        assert_eq!(room.unread("bob"), unread);
+    }
+    let all = ReadReceipts { room: room_id(), after: Position(0), upto: room.0.position() };
+    assert!(room.0.read(all).unwrap().iter().map(|receipt| receipt.event.as_str()).eq(["$b"]));
+    assert!(room.0.commits(room.0.position().previous())[0].1.outgoing);
+
+    assert!(matches!(room.receipt("stranger", "a"), Err(Error::Refused { status: 403, .. })));
+    assert!(matches!(room.receipt("bob", "unknown"), Err(Error::Refused { status: 404, .. })));
+    assert_eq!(room.receipt("cara:far", "unknown"), Ok(()));
+}

@@ -1,0 +1,82 @@
+//! The smallest application that uses every part of a partition.
+
+use halyard_cluster::Cluster;
+use halyard_model::{AccountChange, Error, Result};
+use halyard_partition::{Builder, Job, THIS_COMMIT, Table, Txn, Versioned, View};
+use halyard_protocol::request;
+use parking_lot::RwLock;
+use ruma::{OwnedUserId, UserId};
+use serde::{Deserialize, Serialize};
+
+const COUNTS: Versioned<OwnedUserId, u64> = Versioned::new(250);
+const BALLAST: Table<(OwnedUserId, halyard_model::CommitNo, u64), String> = Table::new(251);
+
+/// Gated commands wait while a test holds this.
+pub static GATE: RwLock<()> = RwLock::new(());
+
+/// Adds one to a counter, and replies with the new count.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Add {
+    pub counter: OwnedUserId,
+    /// Rows to write besides.
+    pub ballast: u64,
+    pub gated: bool,
+    pub refused: bool,
+    /// Another counter, which a job then adds to.
+    pub then: Option<OwnedUserId>,
+    pub awaited: bool,
+}
+request!(Command Add by counter -> u64);
+
+pub fn counter(name: &str) -> OwnedUserId {
+    UserId::parse(format!("@{name}:test")).unwrap()
+}
+
+pub fn add(name: &str) -> Add {
+    let counter = counter(name);
+    Add { counter, ballast: 0, gated: false, refused: false, then: None, awaited: false }
+}
+
+/// The count, and the number of ballast rows.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Count {
+    pub counter: OwnedUserId,
+}
+request!(Query Count by counter -> (u64, u64));
+
+#[derive(Clone, Serialize, Deserialize)]
+struct AddLater(OwnedUserId);
+
+impl Job for AddLater {
+    const NAME: &'static str = "AddLater";
+}
+
+pub fn register(builder: &mut Builder) {
+    builder.command(decide).query(count).job(|cluster: Cluster, AddLater(other)| async move {
+        cluster.write(add(other.localpart())).await.map(drop)
+    });
+}
+
+fn decide(txn: &mut Txn, add: Add) -> Result<u64> {
+    if add.gated || add.ballast > 0 {
+        txn.need_time()?;
+    }
+    drop(add.gated.then(|| GATE.read()));
+    let count = COUNTS.get(txn, &add.counter).unwrap_or(0) + 1;
+    COUNTS.put(txn, &add.counter, count);
+    for row in 0..add.ballast {
+        BALLAST.put(txn, (&add.counter, THIS_COMMIT, row), &"ballast ".repeat(25));
+    }
+    txn.publish_account(&add.counter, AccountChange::SessionEnded(count.to_string().into()));
+    match add.then.map(AddLater) {
+        Some(job) if add.awaited => txn.enqueue_awaited(&job),
+        Some(job) => txn.enqueue(&job),
+        None => {}
+    }
+    if add.refused { Err(Error::forbidden(count)) } else { Ok(count) }
+}
+
+fn count(view: &View, Count { counter }: Count) -> Result<(u64, u64)> {
+    let ballast = BALLAST.scan(view, (&counter,)).filter(|row| row.key.1 <= view.upto()).count();
+    Ok((COUNTS.get(view, &counter).unwrap_or(0), ballast as u64))
+}

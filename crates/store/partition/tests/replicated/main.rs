@@ -1,0 +1,162 @@
+//! A partition on real Raft, sockets and disks, with the real log.
+
+mod counters;
+mod rig;
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use halyard_model::{AccountChange, Commit, CommitNo, Error};
+use halyard_protocol::Declined;
+use parking_lot::Mutex;
+use tokio::{sync::RwLock, time::timeout};
+
+use crate::{
+    counters::{Add, Count, GATE, add, counter},
+    rig::{PARTITION, Rig, STORES, soon},
+};
+
+/// Failpoints belong to the whole process, so the test that sets them runs alone.
+static PROCESS: RwLock<()> = RwLock::const_new(());
+
+#[tokio::test]
+async fn a_hot_owner_is_decided_in_turn_and_read_as_of_any_position() {
+    let (_shared, rig) = (PROCESS.read().await, Rig::start().await);
+    rig.insist(1, add("hot")).await;
+    let early = rig.client.frontier().await.unwrap();
+    let counts = join_all((0..500).map(|_| rig.client.write(add("hot")))).await;
+    let mut counts: Vec<_> = counts.into_iter().map(Result::unwrap).collect();
+    counts.sort();
+    assert!(counts.into_iter().eq(2..=501));
+    assert_eq!(rig.count("hot").await, (501, 0));
+    assert_eq!(rig.client.read(&early, Count { counter: counter("hot") }).await, Ok((1, 0)));
+
+    // The first commit is the rig's probe.
+    let bodies = rig.client.quick_bodies(PARTITION, (2..=502).map(CommitNo).collect()).await;
+    for (count, body) in (1..).zip(bodies.unwrap()) {
+        let Some(Commit::Account(body)) = body else { panic!("not an account's body: {body:?}") };
+        assert_eq!(body.changes, [AccountChange::SessionEnded(format!("{count}").into())]);
+    }
+}
+
+#[tokio::test]
+async fn writes_under_way_when_leaders_die_take_effect_once() {
+    let (_shared, mut rig) = (PROCESS.read().await, Rig::start().await);
+    let mut sent = 0;
+    for _ in 0..3 {
+        let leader = rig.leader().await;
+        let requests = sent + 1..=sent + 200;
+        let attempts = requests.clone().map(|request| rig.ask(leader, request, add("hot")));
+        // Some are answered, some replicated, some only decided and some still queued.
+        drop(futures::future::select_all(attempts.map(Box::pin)).await);
+        rig.kill(leader);
+        rig.restart(leader);
+
+        let replies = join_all(requests.map(|request| rig.insist(request, add("hot")))).await;
+        let mut counts: Vec<_> = replies.into_iter().map(|(_, count)| u128::from(count)).collect();
+        counts.sort();
+        assert_eq!(counts, (sent + 1..=sent + 200).collect::<Vec<u128>>());
+        sent += 200;
+    }
+    assert_eq!(rig.count("hot").await, (600, 0));
+}
+
+#[tokio::test]
+async fn without_the_log_not_even_a_repeat_or_a_refusal_is_answered() {
+    let (_shared, mut rig) = (PROCESS.read().await, Rig::start().await);
+    let leader = rig.leader().await;
+    rig.kill("log");
+    for (request, refused) in [(1, false), (1, false), (2, true)] {
+        let asked = rig.ask(leader, request, Add { refused, ..add("ann") });
+        let reply = timeout(Duration::from_millis(500), asked).await;
+        assert!(matches!(reply, Err(_) | Ok(Err(Declined::Elsewhere { .. }))), "{reply:?}");
+    }
+    rig.restart("log");
+    assert_eq!(rig.insist(1, add("ann")).await.1, 1);
+    assert_eq!(rig.count("ann").await, (1, 0));
+}
+
+#[tokio::test]
+async fn a_leader_without_followers_refuses_nothing() {
+    let (_shared, mut rig) = (PROCESS.read().await, Rig::start().await);
+    let leader = rig.leader().await;
+    STORES.into_iter().filter(|name| *name != leader).for_each(|name| rig.kill(name));
+    let asked = rig.ask(leader, 1, Add { refused: true, ..add("ann") });
+    let reply = timeout(Duration::from_secs(2), asked).await;
+    assert!(matches!(reply, Err(_) | Ok(Err(Declined::Elsewhere { .. }))), "{reply:?}");
+}
+
+#[tokio::test]
+#[expect(clippy::await_holding_lock, reason = "the gate is meant to block another thread")]
+async fn a_slow_owner_delays_only_itself_and_its_queue_is_bounded() {
+    let (_shared, rig) = (PROCESS.read().await, Rig::start().await);
+    let closed = GATE.write();
+    let mut writes = tokio::task::JoinSet::new();
+    for _ in 0..2100 {
+        let client = rig.client.clone();
+        writes.spawn(async move { client.write(Add { gated: true, ..add("slow") }).await });
+    }
+    let first = soon(writes.join_next()).await.unwrap().unwrap();
+    assert!(matches!(first, Err(Error::Overloaded { .. })), "{first:?}");
+    assert_eq!(rig.insist(1, add("quick")).await.1, 1);
+    assert_eq!(rig.count("slow").await, (0, 0));
+    drop(closed);
+    rig.reaches("slow", 1).await;
+}
+
+#[tokio::test]
+async fn jobs_run_after_their_commit_and_an_awaited_one_before_its_reply() {
+    let (_shared, rig) = (PROCESS.read().await, Rig::start().await);
+    let then = Some(counter("bob"));
+    join_all(
+        (1..=100).map(|request| rig.insist(request, Add { then: then.clone(), ..add("ann") })),
+    )
+    .await;
+    rig.insist(101, Add { then, awaited: true, ..add("ann") }).await;
+    assert!(rig.count("bob").await.0 >= 101);
+}
+
+#[tokio::test]
+async fn a_crash_at_each_step_of_a_large_commit_leaves_all_of_it_once() {
+    static CRASHED: Mutex<Option<String>> = Mutex::new(None);
+    let (_alone, mut rig) = (PROCESS.write().await, Rig::start().await);
+    let steps = [
+        "midway_through_staging",
+        "replicated_not_ordered",
+        "ordered_not_recorded",
+        "before_fetch",
+    ];
+    for (request, step) in (1..).zip(steps) {
+        let point = format!("partition.{step}");
+        let crash = || {
+            let node = std::thread::current().name().unwrap().to_owned();
+            if *CRASHED.lock().get_or_insert(node.clone()) == node {
+                std::panic::resume_unwind(Box::new("crashed on purpose"));
+            }
+        };
+        fail::cfg_callback(&point, crash).unwrap();
+        let command =
+            Add { ballast: 20_000, then: Some(counter(step)), ..add(&format!("{step}-big")) };
+        let write_and_fetch = async {
+            rig.insist(request, command.clone()).await;
+            let newest = rig.client.frontier().await.unwrap().partitions[0].commit;
+            rig.client.quick_bodies(PARTITION, vec![newest]).await.unwrap();
+            std::future::pending::<()>().await
+        };
+        let crashed = async {
+            while CRASHED.lock().is_none() {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+        };
+        soon(futures::future::select(Box::pin(write_and_fetch), Box::pin(crashed))).await;
+        let node = CRASHED.lock().clone().unwrap();
+        rig.kill(&node);
+        fail::remove(&point);
+        *CRASHED.lock() = None;
+        rig.restart(&node);
+
+        assert_eq!(rig.insist(request, command.clone()).await.1, 1, "{step}");
+        assert_eq!(rig.count(command.counter.localpart()).await, (1, 20_000), "{step}");
+        rig.reaches(step, 1).await;
+    }
+}

@@ -1,0 +1,143 @@
+//! One log node and three replicas of one partition, each with a runtime of its own to drop.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use halyard_cluster::Cluster;
+use halyard_log::Bootstrap;
+use halyard_model::{Node, PartitionId, Role};
+use halyard_partition::Store;
+use halyard_protocol::{Declined, Write};
+use halyard_replica::{Disk, DiskConfig, Host};
+use halyard_wire::Network;
+use tempfile::TempDir;
+use tokio::{net::TcpSocket, runtime::Runtime};
+
+use crate::counters::{self, Add, Count, counter};
+
+pub const PARTITION: PartitionId = PartitionId(0);
+pub const STORES: [&str; 3] = ["store-1", "store-2", "store-3"];
+const SECRET: [u8; 32] = [5; 32];
+
+pub struct Rig {
+    pub client: Cluster,
+    running: BTreeMap<String, (Runtime, Network)>,
+    bootstrap: Bootstrap,
+    /// These keep the ports from other tests while a node is down.
+    _reserved: Vec<TcpSocket>,
+    dir: TempDir,
+}
+
+impl Rig {
+    pub async fn start() -> Self {
+        let roles = STORES.map(|name| (name, Role::Store)).into_iter().chain([("log", Role::Log)]);
+        let reserved: Vec<_> = roles.clone().map(|_| bind("127.0.0.1:0")).collect();
+        let nodes = roles.zip(&reserved).map(|((name, role), socket)| {
+            (name.to_owned(), Node::new(socket.local_addr().unwrap().to_string(), [role]))
+        });
+        let bootstrap = Bootstrap { nodes: nodes.collect(), partitions: 1 };
+        let dir = TempDir::new().unwrap();
+        let launched = |name: &String| (name.clone(), launch(&bootstrap, &dir, name));
+        let running = bootstrap.nodes.keys().map(launched).collect();
+        let (network, node) = (Network::new(&SECRET, "client"), Node::new("client", [Role::Sync]));
+        let log = vec![bootstrap.nodes["log"].address.clone()];
+        let client = soon(Cluster::join(network, log, "client".into(), node)).await;
+        let rig = Self { client, running, bootstrap, _reserved: reserved, dir };
+        rig.leader().await;
+        rig
+    }
+
+    pub fn kill(&mut self, name: &str) {
+        stop(self.running.remove(name).unwrap());
+    }
+
+    pub fn restart(&mut self, name: &str) {
+        self.running.insert(name.to_owned(), launch(&self.bootstrap, &self.dir, name));
+    }
+
+    pub async fn ask(&self, name: &str, request: u128, command: Add) -> Result<u64, Declined> {
+        let write = Write { partition: PARTITION, request, command };
+        let reply = self.client.network().call(&self.bootstrap.nodes[name].address, write).await;
+        reply.unwrap_or(Err(Declined::Elsewhere { leader: None }))
+    }
+
+    /// Resends one request until a leader answers it. Returns that leader too.
+    pub async fn insist(&self, request: u128, command: Add) -> (&'static str, u64) {
+        soon(async {
+            loop {
+                for name in STORES.into_iter().filter(|name| self.running.contains_key(*name)) {
+                    if let Ok(count) = self.ask(name, request, command.clone()).await {
+                        return (name, count);
+                    }
+                }
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        })
+        .await
+    }
+
+    pub async fn leader(&self) -> &'static str {
+        self.insist(0, counters::add("probe")).await.0
+    }
+
+    pub async fn count(&self, name: &str) -> (u64, u64) {
+        let frontier = self.client.frontier().await.unwrap();
+        self.client.read(&frontier, Count { counter: counter(name) }).await.unwrap()
+    }
+
+    /// Waits until the counter is at least `least`.
+    pub async fn reaches(&self, name: &str, least: u64) {
+        soon(async {
+            while self.count(name).await.0 < least {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        })
+        .await;
+    }
+}
+
+impl Drop for Rig {
+    fn drop(&mut self) {
+        std::mem::take(&mut self.running).into_values().for_each(stop);
+    }
+}
+
+fn launch(bootstrap: &Bootstrap, dir: &TempDir, name: &str) -> (Runtime, Network) {
+    let (bootstrap, name, dir) = (bootstrap.clone(), name.to_owned(), dir.path().join(name));
+    let node = bootstrap.nodes[&name].clone();
+    let network = Network::new(&SECRET, &node.address);
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    let runtime = runtime.worker_threads(2).thread_name(&name).enable_all().build().unwrap();
+    let handle = network.clone();
+    runtime.spawn(async move {
+        tokio::spawn(network.serve(bind(&node.address).listen(1024).unwrap()));
+        let (node_name, replicated) = (name.clone(), name != "log");
+        let disk =
+            DiskConfig { dir, cluster: SECRET, node: node_name, replicated, quota_bytes: None };
+        let host = Host::new(Disk::open(disk).unwrap(), network.clone());
+        if name == "log" {
+            halyard_log::start(&host, &network, bootstrap).await.unwrap();
+        } else {
+            let log = vec![bootstrap.nodes["log"].address.clone()];
+            let mut builder = Store::builder();
+            counters::register(&mut builder);
+            builder.start(&host, &Cluster::join(network, log, name, node).await);
+        }
+    });
+    (runtime, handle)
+}
+
+fn stop((runtime, network): (Runtime, Network)) {
+    network.close();
+    std::thread::spawn(|| drop((network, runtime))).join().unwrap();
+}
+
+fn bind(address: &str) -> TcpSocket {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_reuseport(true).unwrap();
+    socket.bind(address.parse().unwrap()).unwrap();
+    socket
+}
+
+pub async fn soon<T>(future: impl Future<Output = T>) -> T {
+    tokio::time::timeout(Duration::from_secs(90), future).await.expect("waited too long")
+}

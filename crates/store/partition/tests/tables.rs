@@ -1,0 +1,149 @@
+//! Tables against a plain map, and what a failed command leaves behind.
+
+use std::collections::BTreeMap;
+
+use halyard_model::{CommitNo, Error, Position};
+use halyard_partition::{Recent, THIS_COMMIT, Table, Versioned, testing::MemoryPartition};
+use proptest::prelude::*;
+
+const PLAIN: Table<(String, String, i64), u8> = Table::new(250);
+const VERSIONED: Versioned<(String,), u8> = Versioned::new(251);
+const RECENT: Recent<String, u64> = Recent::new(252);
+const QUEUE: Table<(CommitNo, u8), ()> = Table::new(253);
+
+fn text() -> impl Strategy<Value = String> {
+    "[\u{0}\u{1}a\u{10ffff}]{0,2}"
+}
+
+fn partition() -> MemoryPartition {
+    MemoryPartition::new(|_| {})
+}
+
+proptest! {
+    #[test]
+    fn a_command_scans_its_own_writes_over_stored_rows_from_either_end(
+        commits in prop::collection::vec(
+            prop::collection::vec(((text(), text(), -1_i64..2), any::<Option<u8>>()), 0..40),
+            1..4,
+        ),
+        prefix in text(),
+        ends in prop::collection::vec(any::<bool>(), 1..8),
+    ) {
+        let (mut partition, mut model) = (partition(), BTreeMap::new());
+        for writes in commits {
+            let scanned = partition.transact("owner", |txn| {
+                for (key, value) in &writes {
+                    match value {
+                        Some(value) => PLAIN.put(txn, key, value),
+                        None => PLAIN.delete(txn, key),
+                    }
+                }
+                let mut rows = PLAIN.scan(txn, (&prefix,)).map(|row| (row.key, row.value));
+                let next = |back: &bool| if *back { rows.next_back() } else { rows.next() };
+                Ok(ends.iter().cycle().map_while(next).collect::<Vec<_>>())
+            });
+            model.extend(writes);
+            let within = model.iter().filter(|(key, _)| key.0 == prefix);
+            let mut rows = within.filter_map(|(key, value)| Some((key.clone(), (*value)?)));
+            let next = |back: &bool| if *back { rows.next_back() } else { rows.next() };
+            prop_assert_eq!(scanned?, ends.iter().cycle().map_while(next).collect::<Vec<_>>());
+        }
+    }
+
+    #[test]
+    fn a_versioned_table_reads_as_it_was_at_every_position(
+        commits in prop::collection::vec(
+            prop::collection::vec((text(), any::<Option<u8>>()), 1..5),
+            1..20,
+        ),
+    ) {
+        let (mut partition, mut model, mut past) = (partition(), BTreeMap::new(), Vec::new());
+        for writes in commits {
+            partition.transact("owner", |txn| {
+                for (key, value) in &writes {
+                    match value {
+                        Some(value) => VERSIONED.put(txn, (key,), *value),
+                        None => VERSIONED.delete(txn, (key,)),
+                    }
+                }
+                Ok(())
+            })?;
+            model.extend(writes);
+            past.push((partition.position(), model.clone()));
+        }
+        for (position, mut model) in past {
+            let view = partition.view_at(position);
+            for (key, value) in &model {
+                prop_assert_eq!(VERSIONED.get(&view, (key,)), *value);
+            }
+            model.retain(|_, value| value.is_some());
+            let rows = VERSIONED.scan(&view, ()).map(|row| (row.key.0, Some(row.value)));
+            prop_assert_eq!(rows.collect::<BTreeMap<_, _>>(), model);
+        }
+    }
+}
+
+#[test]
+fn a_recent_table_keeps_its_last_eight_values() {
+    let mut partition = partition();
+    let mut put = |value| {
+        partition
+            .transact("owner", |txn| {
+                RECENT.put(txn, "key", value);
+                Ok(())
+            })
+            .unwrap();
+        partition.position()
+    };
+    let positions: Vec<_> = (0..20).map(&mut put).collect();
+    let read = |position: &Position| RECENT.get(&partition.view_at(*position), "key").unwrap();
+    let values: Vec<_> = positions[10..].iter().map(read).collect();
+    assert_eq!(values, [12, 12, 12, 13, 14, 15, 16, 17, 18, 19]);
+}
+
+#[test]
+fn commit_numbers_are_filled_in_and_translate_to_positions() {
+    let mut partition = partition();
+    for _ in 0..3 {
+        partition
+            .transact("owner", |txn| {
+                QUEUE.put(txn, (THIS_COMMIT, 7_u8), &());
+                Ok(())
+            })
+            .unwrap();
+    }
+    let view = partition.view_at(Position(25));
+    let rows = QUEUE.scan(&view, ()).map(|row| (row.key.0.0, view.position_of(row.commit)));
+    assert!(rows.eq([(1, Some(Position(10))), (2, Some(Position(20))), (3, None)]));
+    let commits = [0, 9, 10, 19, 20, 99].map(|position| view.commit_at(Position(position)).0);
+    assert_eq!(commits, [0, 0, 1, 1, 2, 2]);
+}
+
+#[test]
+fn a_failed_command_loses_its_rows_and_any_memo_built_on_them() {
+    let mut partition = partition();
+    let mut fail = |writes: bool| {
+        let failed = partition.transact("owner", |txn| {
+            txn.keep_memo(Box::new(1_u8), 1);
+            if writes {
+                RECENT.put(txn, "key", 1);
+            }
+            Err::<(), _>(Error::forbidden("no"))
+        });
+        assert!(failed.is_err());
+        partition.transact("owner", |txn| Ok((txn.take_memo::<u8>(), RECENT.get(txn, "key"))))
+    };
+    assert_eq!(fail(false), Ok((Some(Box::new(1)), None)));
+    assert_eq!(fail(true), Ok((None, None)));
+}
+
+#[test]
+fn an_oversized_key_is_refused_and_never_found() {
+    let (mut partition, key) = (partition(), "k".repeat(100_000));
+    let written = partition.transact("owner", |txn| {
+        RECENT.put(txn, &key, 1);
+        Ok(())
+    });
+    assert!(matches!(written, Err(Error::Refused { status: 413, .. })));
+    assert_eq!(RECENT.get(&partition.view_at(partition.position()), &key), None);
+}
