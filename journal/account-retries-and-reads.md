@@ -1,0 +1,47 @@
+# Accounts: what a retry means, and what is read as of a position
+
+One account's commands are decided in turn and each is one commit, so a claim cannot race with another claim. What
+was left to design was repeats and reads. The options here were weighed on paper, and each choice has a test.
+
+## One-time keys leave a fingerprint
+
+Deleting a key when it is claimed is not enough. A client whose upload timed out sends the same keys again, and one
+that was claimed meanwhile would come back and go out a second time. So every uploaded key leaves a 16-byte
+fingerprint until its device is deleted, and a repeat is ignored. The same holds for a fallback key: a repeat must
+not mark it unused. The fingerprint leaves out signatures, which a client may make afresh.
+
+## To-device messages are deduplicated at the recipient
+
+| Option | Verdict |
+|---|---|
+| Record the transaction id at the sender's account, and fan out by a job | Two commits for every message, one after the other, on the path that key sharing waits for |
+| **Send straight to each recipient's partition with one delivery id, and answer when all have committed** | Chosen: one commit, and a retry after a partial failure fills in only the rest |
+
+The delivery id hashes the sender and the message id. Our own clients' message ids hash their device, event type and
+transaction id, so local and remote senders share one code path, and another server sees the same `message_id` on a
+retry. Each recipient remembers their last 4,096 deliveries. That bound is a count, not a time, so no clock is involved.
+
+Messages are numbered per user, not per device, so a device id that is deleted and used again never repeats a
+number that an old token could acknowledge. The stored mark of what was acknowledged is the last message really
+deleted, not the cursor that was shown: a cursor from the future would otherwise hide messages yet to come.
+
+## Account data keeps eight revisions
+
+A replica may be ahead of the reader's position. Leaving out a row that was overwritten later would give an initial
+sync no `m.direct` at all, and returning the newer row would show something after the token. Keeping every revision
+would accumulate a row for each read marker. So the last eight are kept. They sit in a ring of separate rows, because
+eight copies of a large `m.direct` in one row would be rewritten by every change. A reader more than eight writes
+behind gets the oldest one left, and the commits after its position then correct it.
+
+Push rules and tags are edited by compare-and-swap on that data. The rule logic stays in the HTTP layer, where ruma's
+types are, and twenty tags set at once all survive. An account has no push-rule row until its first edit, since the
+defaults are a few kilobytes and the target has two million accounts.
+
+Device lists, keys, profiles, aliases and backups are read from the replica's newest rows, once it has reached the
+reader's position. They may be a few milliseconds ahead of the log. They are replicated and certain to be ordered, and no
+token describes them, so we did not pay for versions there.
+
+## User-interactive authentication keeps no sessions
+
+Every flow that we offer has one stage. The request that passes it also does the work, so the `session` is only
+echoed, and the second request may land on any node.
