@@ -41,3 +41,14 @@ Relays are ordered by name. The first eight read from the log, and each later on
 parent. We rejected hashing for relays' parents on paper: two relays with different versions of the map could pick each
 other. Order by name cannot loop, whatever the maps. Other nodes pick relays by rendezvous hashing, and turn to the log
 when three have failed them.
+
+## A first load figure
+
+Three log nodes, 12 relays and 100 readers, one thread each, over loopback on a shared 32-core machine; `opt-level = 2`
+with debug assertions. One writer kept up 24,000 records/s for 10 s, one append at a time, while every reader fenced,
+waited 5 ms and fenced again. In three runs, from the start of an append until one reader had it took 3.4 to 3.6 ms at
+the median and 4.9 to 8.0 ms at p99. The leader's thread was 77 to 85% busy, a relay's 13 to 34%, a reader's about 4%.
+
+We take the leader's figure to be mostly fences: with no network delay, batches without timers stay small and go round
+as fast as the CPU allows. That is unconfirmed. Allowing one quorum round at a time instead of two made no difference
+that we could tell from noise (85% and 44%, the second with half as many batches).
