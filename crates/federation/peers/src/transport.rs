@@ -188,3 +188,6 @@ fn failure(server: &ServerName, response: &http::Response<Bytes>) -> Error {
         _ => bad_answer(message),
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -191,3 +191,6 @@ fn unpack(parcel: &Parcel) -> impl Iterator<Item = Owed> {
     let queued_at_ms = parcel.queued_at_ms;
     parcel.payloads.iter().map(move |payload| Owed { payload: payload.clone(), queued_at_ms })
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,221 @@
+//! What we accept as signed by another server, as its keys change and it comes and goes.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use axum::{Router, extract::State, response::IntoResponse, routing::get};
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use halyard_identity::Identity;
+use halyard_model::{Error, Json, Result};
+use halyard_peers::{Checked, KeyArchive, PeerSettings, Peers, now_ms};
+use halyard_protocol::outgoing::{Payload, ServerKey};
+use http::StatusCode;
+use parking_lot::Mutex;
+use ruma::{
+    OwnedServerName, api::federation::authentication::XMatrix, room_id,
+    room_version_rules::RoomVersionRules, server_name,
+};
+use serde_json::{Value, json, value::to_raw_value};
+
+const RULES: &RoomVersionRules = &RoomVersionRules::V11;
+const HOUR_MS: u64 = 3600 * 1000;
+
+#[derive(Clone, Default)]
+struct Archive(Arc<Mutex<HashMap<OwnedServerName, Vec<ServerKey>>>>);
+
+impl KeyArchive for Archive {
+    fn load(&self, server: OwnedServerName) -> BoxFuture<'_, Result<Vec<ServerKey>>> {
+        Box::pin(async move { Ok(self.0.lock().get(&server).cloned().unwrap_or_default()) })
+    }
+
+    fn save(&self, server: OwnedServerName, keys: Vec<ServerKey>) -> BoxFuture<'_, Result<()>> {
+        self.0.lock().insert(server, keys);
+        Box::pin(async { Ok(()) })
+    }
+}
+
+/// `them.test`, under a path prefix. It is down while it has no key document.
+#[derive(Clone, Default)]
+struct Remote {
+    document: Arc<Mutex<Option<Value>>>,
+    requests: Arc<Mutex<Vec<http::Request<Bytes>>>>,
+    archive: Archive,
+}
+
+fn key(seed: u8) -> Identity {
+    Identity::new(server_name!("them.test").into(), &[seed; 32])
+}
+
+impl Remote {
+    /// A fresh node that knows this server, and shares the archive with earlier ones.
+    async fn node(&self, name: &str, seed: u8) -> Peers {
+        let keys = async |State(remote): State<Remote>| match remote.document.lock().clone() {
+            Some(document) => document.to_string().into_response(),
+            None => StatusCode::SERVICE_UNAVAILABLE.into_response(),
+        };
+        let record =
+            async |State(remote): State<Remote>, parts: http::request::Parts, body: Bytes| {
+                remote.requests.lock().push(http::Request::from_parts(parts, body));
+            };
+        let routes = Router::new().route("/_matrix/key/v2/server", get(keys)).fallback(record);
+        let routes = Router::new().nest("/prefix", routes).with_state(self.clone());
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}/prefix", listener.local_addr().unwrap());
+        tokio::spawn(axum::serve(listener, routes).into_future());
+        let names = [server_name!("them.test"), server_name!("us.test")];
+        let peers = names.map(|name| (name.into(), url.clone())).into();
+        let identity = Identity::new(name.try_into().unwrap(), &[seed; 32]);
+        Peers::new(identity, &PeerSettings { peers, ..Default::default() }, self.archive.clone())
+            .unwrap()
+    }
+
+    async fn us(&self) -> Peers {
+        self.node("us.test", 0).await
+    }
+
+    fn publish(&self, current: &Identity, signer: &Identity, old: Value) {
+        let mut document = serde_json::from_value(json!({
+            "server_name": "them.test",
+            "valid_until_ts": now_ms() + 1000 * HOUR_MS,
+            "verify_keys": { current.key_id(): { "key": current.public_key() } },
+            "old_verify_keys": old,
+        }))
+        .unwrap();
+        signer.sign_json(&mut document).unwrap();
+        *self.document.lock() = Some(json!(document));
+    }
+
+    async fn request_signed_with(&self, seed: u8) -> http::Request<Bytes> {
+        let edu = Payload::Edu(Json::of(&json!({ "content": { "fraction": 0.5 } })));
+        let them = self.node("them.test", seed).await;
+        them.send_transaction(server_name!("us.test"), 1, &[edu]).await.unwrap();
+        self.requests.lock().pop().unwrap()
+    }
+}
+
+fn event(key: &Identity, ts: u64) -> Value {
+    let event = json!({
+        "type": "m.room.message", "room_id": "!room:them.test", "sender": "@ann:them.test",
+        "content": { "body": "hello" }, "origin_server_ts": ts, "depth": 2,
+        "prev_events": [], "auth_events": [],
+    });
+    key.sign_event(serde_json::from_value(event).unwrap(), RULES).unwrap().pdu.parse().unwrap()
+}
+
+async fn check(peers: &Peers, events: &[Value]) -> Checked {
+    let events = events.iter().map(|event| to_raw_value(event).unwrap()).collect();
+    peers.check_events(room_id!("!room:them.test"), RULES, events).await
+}
+
+#[tokio::test]
+async fn a_bad_event_is_dropped_and_an_altered_one_redacted() {
+    let remote = Remote::default();
+    remote.publish(&key(1), &key(1), json!({}));
+    let altered = |field: &str, value: Value| {
+        let mut event = event(&key(1), 1);
+        event[field] = value;
+        event
+    };
+    let events = [
+        event(&key(1), 1),
+        altered("content", json!({ "body": "goodbye" })),
+        altered("depth", json!(3)),
+        altered("signatures", json!({})),
+        altered("room_id", json!("!other:them.test")),
+        altered("content", json!({ "body": "x".repeat(70_000) })),
+        altered("content", json!({ "fraction": 0.5 })),
+        event(&key(2), 1),
+        // Whatever a server says, its key is trusted for seven days at most.
+        event(&key(1), now_ms() + 200 * HOUR_MS),
+    ];
+    let checked = check(&remote.us().await, &events).await.settled().unwrap();
+    let content = |pdu: &Json| pdu.parse::<Value>().unwrap()["content"].take();
+    let contents: Vec<_> = checked.passed.iter().map(|it| content(&it.signed.pdu)).collect();
+    assert_eq!(contents, [json!({ "body": "hello" }), json!({})]);
+    assert_eq!(checked.dropped.len(), 7);
+}
+
+#[tokio::test]
+async fn a_large_batch_keeps_its_order() {
+    let remote = Remote::default();
+    remote.publish(&key(1), &key(1), json!({}));
+    let events: Vec<_> = (0..300).map(|ts| event(&key(1), ts)).collect();
+    let passed = check(&remote.us().await, &events).await.passed;
+    let passed: Vec<Value> = passed.iter().map(|it| it.signed.pdu.parse().unwrap()).collect();
+    assert_eq!(passed, events);
+}
+
+#[tokio::test]
+async fn a_retired_key_vouches_only_for_its_own_time() {
+    let (remote, old, new) = (Remote::default(), key(1), key(2));
+    remote.publish(&old, &old, json!({}));
+    let us = remote.us().await;
+    assert!(us.verify_request(&remote.request_signed_with(1).await).await.is_ok());
+
+    remote.publish(
+        &new,
+        &new,
+        json!({ old.key_id(): { "key": old.public_key(), "expired_ts": 100 } }),
+    );
+    tokio::time::sleep(Duration::from_millis(1100)).await;
+    assert!(us.verify_request(&remote.request_signed_with(2).await).await.is_ok());
+    assert!(us.verify_request(&remote.request_signed_with(1).await).await.is_err());
+    assert_eq!(check(&us, &[event(&old, 100)]).await.passed.len(), 1);
+    assert_eq!(check(&us, &[event(&old, 101)]).await.passed.len(), 0);
+}
+
+#[tokio::test]
+async fn a_key_document_must_be_signed_by_a_key_in_it() {
+    let remote = Remote::default();
+    remote.publish(&key(1), &key(2), json!({}));
+    assert!(check(&remote.us().await, &[event(&key(1), 1)]).await.passed.is_empty());
+}
+
+#[tokio::test]
+async fn events_wait_for_a_server_that_is_down_unless_another_node_has_its_key() {
+    let (remote, events) = (Remote::default(), [event(&key(1), 1)]);
+    assert!(matches!(
+        check(&remote.us().await, &events).await.settled(),
+        Err(Error::Unavailable(_))
+    ));
+
+    remote.publish(&key(1), &key(1), json!({}));
+    check(&remote.us().await, &events).await;
+    *remote.document.lock() = None;
+    assert_eq!(check(&remote.us().await, &events).await.settled().unwrap().passed.len(), 1);
+}
+
+#[tokio::test]
+async fn a_request_is_bound_to_its_body_path_and_destination() {
+    let remote = Remote::default();
+    remote.publish(&key(1), &key(1), json!({}));
+    let (us, request) = (remote.us().await, remote.request_signed_with(1).await);
+    let respaced =
+        |body: Bytes| format!("{:#}", serde_json::from_slice::<Value>(&body).unwrap()).into();
+    assert_eq!(us.verify_request(&request.clone().map(respaced)).await.unwrap(), "them.test");
+
+    let mut moved = request.clone();
+    *moved.uri_mut() = "/_matrix/federation/v1/send/2".parse().unwrap();
+    let elsewhere = remote.node("other.test", 3).await;
+    for (node, request) in
+        [(&us, request.clone().map(|_| "{}".into())), (&us, moved), (&elsewhere, request)]
+    {
+        assert!(matches!(
+            node.verify_request(&request).await,
+            Err(Error::Refused { status: 401, .. })
+        ));
+    }
+}
+
+#[tokio::test]
+async fn ruma_accepts_our_signature() {
+    let remote = Remote::default();
+    let pdu = Payload::Pdu(Json::of(&event(&key(1), 1)));
+    let them = remote.node("them.test", 1).await;
+    them.send_transaction(server_name!("us.test"), 1, &[pdu.clone(), pdu]).await.unwrap();
+    let request = remote.requests.lock().pop().unwrap();
+    let keys =
+        [("them.test".into(), [(key(1).key_id().into(), key(1).public_key())].into())].into();
+    let header = XMatrix::extract_from_http_headers(request.headers()).unwrap();
+    header.verify_http_request(&request, server_name!("us.test"), &keys).unwrap();
+}

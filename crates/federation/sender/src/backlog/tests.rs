@@ -1,0 +1,179 @@
+//! Plays senders that stall, crash and overlap against a real queue in memory.
+
+use halyard_model::Json;
+use halyard_partition::testing::MemoryPartition;
+use halyard_protocol::outgoing::{
+    Addressees, Progress, ReadProgress, ReadQueue, SaveProgress, Slots,
+};
+use proptest::prelude::*;
+
+use super::*;
+
+const PARTITION: PartitionId = PartitionId(0);
+const SERVERS: usize = 3;
+
+fn server(index: usize) -> OwnedServerName {
+    format!("s{index}.test").try_into().unwrap()
+}
+
+struct World {
+    partition: MemoryPartition,
+    /// For each server, the numbers of the payloads that it is owed, and those that it got.
+    owed: [Vec<usize>; SERVERS],
+    got: [Vec<usize>; SERVERS],
+    queued: usize,
+}
+
+struct Node {
+    scanned: CommitNo,
+    backlogs: HashMap<OwnedServerName, Backlog>,
+}
+
+impl World {
+    fn new() -> Self {
+        let partition = MemoryPartition::new(halyard_outgoing::register);
+        Self { partition, owed: Default::default(), got: Default::default(), queued: 0 }
+    }
+
+    fn queue(&mut self, to: &[usize], count: usize, bytes: usize) {
+        let numbers = self.queued..self.queued + count;
+        self.queued = numbers.end;
+        to.iter().for_each(|&index| self.owed[index].extend(numbers.clone()));
+        let pdus: Vec<_> = numbers.map(|number| Json::of(&(number, " ".repeat(bytes)))).collect();
+        let send = self.partition.transact("room", |txn| {
+            halyard_outgoing::send_pdus(
+                txn,
+                to.iter().copied().map(server).collect(),
+                pdus.clone(),
+            );
+            Ok(())
+        });
+        send.unwrap();
+    }
+
+    fn start(&self) -> Node {
+        let stored = self.partition.read(ReadProgress { slots: Slots::ALL }).unwrap();
+        let mut node = Node { scanned: stored.scanned, backlogs: HashMap::new() };
+        for (server, cursor) in stored.cursors {
+            node.backlogs.entry(server).or_default().resume(PARTITION, cursor);
+        }
+        node
+    }
+
+    fn page(&self, after: CommitNo, addressed_to: Addressees) -> QueuePage {
+        self.partition.read(ReadQueue { after, addressed_to }).unwrap()
+    }
+
+    fn scan(&self, node: &mut Node) -> bool {
+        let page = self.page(node.scanned, Addressees::Slots(Slots::ALL));
+        for (commit, parcels) in page.rows {
+            for (server, row) in by_destination(parcels) {
+                node.backlogs.entry(server).or_default().offer(PARTITION, commit, row);
+            }
+        }
+        std::mem::replace(&mut node.scanned, page.upto) < page.upto
+    }
+
+    fn deliver(&mut self, node: &mut Node, index: usize) -> bool {
+        let backlog = node.backlogs.entry(server(index)).or_default();
+        backlog.stalled = false;
+        let behind = backlog.wanted().pop();
+        if let Some((_, after)) = behind {
+            backlog.catch_up(PARTITION, self.page(after, Addressees::One(server(index))));
+        }
+        let Some(transaction) = backlog.next(usize::MAX) else { return behind.is_some() };
+        assert!(transaction.payloads.len() <= MAX_PDUS);
+        let number = |payload: &Payload| payload.json().parse::<(usize, &str)>().unwrap().0;
+        self.got[index].extend(transaction.payloads.iter().map(number));
+        backlog.delivered(transaction);
+        true
+    }
+
+    fn save(&mut self, node: &mut Node) {
+        let (mut cursors, mut passed) = (Vec::new(), Vec::new());
+        for (server, backlog) in &mut node.backlogs {
+            if let Some((cursor, rows)) = backlog.take_progress(PARTITION) {
+                cursors.push((server.clone(), cursor));
+                passed.extend(rows);
+            }
+        }
+        let progress = Progress { scanned: node.scanned, cursors };
+        let save = SaveProgress { queue: "queue".into(), slots: Slots::ALL, progress, passed };
+        self.partition.write(save).unwrap();
+    }
+
+    fn drain(&mut self, node: &mut Node) {
+        while self.scan(node) {}
+        (0..SERVERS).for_each(|index| while self.deliver(node, index) {});
+        self.save(node);
+    }
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    Queue { to: Vec<usize>, count: usize, bytes: usize },
+    Scan,
+    Deliver(usize),
+    Stall(usize),
+    Save,
+    Crash,
+}
+
+fn step() -> impl Strategy<Value = Step> {
+    let to = proptest::sample::subsequence((0..SERVERS).collect_vec(), 1..=SERVERS);
+    let size = prop_oneof![6 => Just((1, 0)), 1 => Just((70, 0)), 1 => Just((7, 60_000))];
+    prop_oneof![
+        5 => (to, size).prop_map(|(to, (count, bytes))| Step::Queue { to, count, bytes }),
+        4 => Just(Step::Scan),
+        5 => (0..SERVERS).prop_map(Step::Deliver),
+        1 => (0..SERVERS).prop_map(Step::Stall),
+        2 => Just(Step::Save),
+        1 => Just(Step::Crash),
+    ]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(128))]
+
+    #[test]
+    fn everything_arrives_in_order_and_is_then_trimmed(
+        steps in proptest::collection::vec((0..2usize, step()), 0..80),
+    ) {
+        let mut world = World::new();
+        let mut nodes = [world.start(), world.start()];
+        for (node, step) in steps {
+            let node = &mut nodes[node];
+            match step {
+                Step::Queue { to, count, bytes } => world.queue(&to, count, bytes),
+                Step::Scan => drop(world.scan(node)),
+                Step::Deliver(index) => drop(world.deliver(node, index)),
+                Step::Stall(index) => node.backlogs.entry(server(index)).or_default().stalled = true,
+                Step::Save => world.save(node),
+                Step::Crash => *node = world.start(),
+            }
+        }
+        world.drain(&mut nodes[0]);
+        for (got, owed) in world.got.iter().zip(&world.owed) {
+            prop_assert_eq!(&got.iter().copied().unique().collect_vec(), owed);
+        }
+        prop_assert!(world.page(CommitNo(0), Addressees::Slots(Slots::ALL)).rows.is_empty());
+    }
+}
+
+#[test]
+fn a_server_that_takes_nothing_holds_little_memory_and_keeps_its_rows() {
+    let mut world = World::new();
+    let mut node = world.start();
+    for _ in 0..100 {
+        world.queue(&[0, 1], 1, 60_000);
+        world.scan(&mut node);
+        world.deliver(&mut node, 0);
+    }
+    world.save(&mut node);
+    assert_eq!(world.got[0], world.owed[0]);
+    assert!(node.backlogs[&server(1)].held_bytes < MAX_HELD_BYTES + 61_000);
+
+    let mut successor = world.start();
+    world.drain(&mut successor);
+    assert_eq!(world.got, world.owed);
+}
