@@ -1,1 +1,31 @@
-//! The server-server API, and joining rooms on other servers.
+//! The server-server API, and what our users do in rooms that live elsewhere.
+//!
+//! Everything here runs on a sync node, outside any room's queue. It checks signatures and fetches
+//! what is missing, and only then hands a room one finished batch to decide on.
+
+mod backfill;
+mod branch;
+mod edus;
+mod fetch;
+mod guest;
+mod history;
+mod host;
+mod invites;
+mod keys;
+mod preview;
+mod room;
+mod transaction;
+
+pub use backfill::backfill;
+pub use guest::{join, knock, leave};
+use halyard_http::Routes;
+pub use invites::invite;
+pub use room::member_of;
+
+pub fn routes() -> Routes {
+    keys::routes()
+        .merge(history::routes())
+        .merge(host::routes())
+        .ruma(invites::receive)
+        .ruma(transaction::receive)
+}

@@ -1,0 +1,195 @@
+//! Events from another server, gathered until a room can take them as one commit.
+//!
+//! Only what the first events lead to is kept, so a server cannot slip in others. Whatever depends
+//! on an event that cannot be had is given up. No IO happens here.
+
+use std::collections::{HashMap, HashSet};
+
+use halyard_peers::Pdu;
+use halyard_protocol::rooms::{ReceiveEvents, Source};
+use itertools::Itertools;
+use ruma::{EventId, OwnedEventId, RoomId};
+
+#[derive(Default)]
+pub struct Branch {
+    /// Each with its place in the order of arrival.
+    events: HashMap<OwnedEventId, (usize, Pdu)>,
+    outliers: HashMap<OwnedEventId, Pdu>,
+    state_before: HashMap<OwnedEventId, Vec<OwnedEventId>>,
+    /// Parents that neither the room nor this branch has, each with one child that we do.
+    open: HashMap<OwnedEventId, OwnedEventId>,
+    lost: HashSet<OwnedEventId>,
+    /// The count and size of all that was ever added, which is what the limits are on.
+    pub added: usize,
+    pub bytes: usize,
+}
+
+impl Branch {
+    pub fn new(events: Vec<Pdu>) -> Self {
+        let mut branch = Self::default();
+        events.into_iter().for_each(|event| branch.add(event));
+        branch
+    }
+
+    /// The history before `child`, which the room has, and none of whose `parents` it has.
+    pub fn behind(child: &EventId, parents: Vec<OwnedEventId>) -> Self {
+        let open = parents.into_iter().map(|parent| (parent, child.to_owned())).collect();
+        Self { open, ..Self::default() }
+    }
+
+    /// A join with the state before it. It is empty if the join's auth chain is not all there.
+    pub fn of_join(join: Pdu, state: Vec<Pdu>, auth_chain: Vec<Pdu>) -> Self {
+        let id = join.signed.id.clone();
+        let state_ids = state.iter().map(|event| &event.signed.id).filter(|each| **each != id);
+        let state_ids = state_ids.cloned().collect();
+        let mut branch = Self::new(vec![join]);
+        branch.bridge(id, state_ids);
+        branch.add_outliers(state.into_iter().chain(auth_chain));
+        branch.lose(branch.cited_auth_events());
+        branch
+    }
+
+    fn add(&mut self, event: Pdu) {
+        self.count(&event);
+        self.outliers.remove(&event.signed.id);
+        self.events.entry(event.signed.id.clone()).or_insert((self.added, event));
+    }
+
+    fn count(&mut self, event: &Pdu) {
+        self.added += 1;
+        self.bytes += event.signed.pdu.as_str().len();
+    }
+
+    pub fn add_outliers(&mut self, events: impl IntoIterator<Item = Pdu>) {
+        for event in events {
+            if !self.holds(&event.signed.id) {
+                self.count(&event);
+                self.outliers.insert(event.signed.id.clone(), event);
+            }
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.events.is_empty()
+    }
+
+    pub fn event(&self, id: &EventId) -> Option<&Pdu> {
+        self.events.get(id).map(|(_, event)| event)
+    }
+
+    pub fn holds(&self, id: &EventId) -> bool {
+        self.events.contains_key(id) || self.outliers.contains_key(id)
+    }
+
+    fn all(&self) -> impl Iterator<Item = &Pdu> {
+        self.events.values().map(|(_, event)| event).chain(self.outliers.values())
+    }
+
+    /// Takes the room's word for which parents are missing.
+    pub fn reopen(&mut self, missing: Vec<OwnedEventId>) {
+        let missing: HashSet<_> = missing.into_iter().collect();
+        let edges = self.unbridged().flat_map(|child| {
+            let parents = child.prev_events.iter().filter(|parent| missing.contains(*parent));
+            parents.map(|parent| (parent.clone(), child.signed.id.clone()))
+        });
+        self.open = edges.collect();
+    }
+
+    fn unbridged(&self) -> impl Iterator<Item = &Pdu> {
+        let events = self.events.values().map(|(_, event)| event);
+        events.filter(|event| !self.state_before.contains_key(&event.signed.id))
+    }
+
+    /// The events to walk back from, which together cite every open parent that may yet be had.
+    pub fn frontier(&self) -> Vec<OwnedEventId> {
+        let open = self.open.iter().filter(|(parent, _)| !self.lost.contains(*parent));
+        open.map(|(_, child)| child).unique().cloned().collect()
+    }
+
+    /// Adds the events of `page` that open parents lead to, as far as they are `unknown` to the
+    /// room. Returns the parents that it met and the room has, or `None` if it added nothing.
+    pub fn extend(
+        &mut self,
+        page: Vec<Pdu>,
+        unknown: &HashSet<OwnedEventId>,
+    ) -> Option<Vec<OwnedEventId>> {
+        let page = page.into_iter().map(|event| (event.signed.id.clone(), event));
+        let mut page: HashMap<_, _> = page.filter(|(id, _)| !self.lost.contains(id)).collect();
+        let mut wanted =
+            page.keys().filter(|id| self.open.contains_key(*id)).cloned().collect_vec();
+        let (progress, mut known) = (!wanted.is_empty(), Vec::new());
+        while let Some(id) = wanted.pop() {
+            let Some(event) = page.remove(&id) else { continue };
+            self.open.remove(&id);
+            for parent in &event.prev_events {
+                if !unknown.contains(parent) {
+                    known.push(parent.clone());
+                } else if !self.events.contains_key(parent) {
+                    self.open.insert(parent.clone(), id.clone());
+                    wanted.push(parent.clone());
+                }
+            }
+            self.add(event);
+        }
+        progress.then_some(known)
+    }
+
+    /// The events that need the state before them, because a parent of theirs is still open.
+    pub fn gaps(&self) -> Vec<OwnedEventId> {
+        let cut_off = |event: &&Pdu| event.prev_events.iter().any(|id| self.open.contains_key(id));
+        self.unbridged().filter(cut_off).map(|event| event.signed.id.clone()).collect()
+    }
+
+    pub fn bridge(&mut self, event: OwnedEventId, mut state: Vec<OwnedEventId>) {
+        state.retain(|id| !self.lost.contains(id));
+        self.state_before.insert(event, state);
+    }
+
+    /// The auth events that the branch cites and does not hold.
+    pub fn cited_auth_events(&self) -> Vec<OwnedEventId> {
+        let cited = self.all().flat_map(|event| &event.auth_events);
+        cited.filter(|id| !self.holds(id)).unique().cloned().collect()
+    }
+
+    /// Gives up on `ids`, and on every event that they authorise. The children of those stay, since
+    /// they can still be placed by their state.
+    pub fn lose(&mut self, ids: Vec<OwnedEventId>) {
+        self.remove(ids, |event| event.auth_events.iter().collect());
+    }
+
+    /// Gives up on `ids` and all their descendants.
+    pub fn abandon(&mut self, ids: Vec<OwnedEventId>) {
+        self.remove(ids, |event| event.auth_events.iter().chain(&event.prev_events).collect());
+    }
+
+    fn remove(&mut self, mut ids: Vec<OwnedEventId>, needs: fn(&Pdu) -> Vec<&OwnedEventId>) {
+        if ids.is_empty() {
+            return;
+        }
+        let edges = self.all().flat_map(|event| {
+            needs(event).into_iter().map(|needed| (needed.clone(), event.signed.id.clone()))
+        });
+        let mut dependants = edges.into_group_map();
+        while let Some(id) = ids.pop() {
+            ids.extend(dependants.remove(&id).unwrap_or_default());
+            self.events.remove(&id);
+            self.outliers.remove(&id);
+            self.state_before.remove(&id);
+            self.lost.insert(id);
+        }
+        for state in self.state_before.values_mut() {
+            state.retain(|id| !self.lost.contains(id));
+        }
+    }
+
+    pub fn command(&self, room: &RoomId, source: Source) -> ReceiveEvents {
+        let events = self.events.values().sorted_unstable_by_key(|(place, _)| *place);
+        ReceiveEvents {
+            room: room.into(),
+            events: events.map(|(_, event)| event.signed.clone()).collect(),
+            outliers: self.outliers.values().map(|event| event.signed.clone()).collect(),
+            state_before: self.state_before.clone().into_iter().collect(),
+            source,
+        }
+    }
+}

@@ -1,0 +1,267 @@
+//! Fetches what a room lacks before it can take a branch: parents, state and auth events.
+//!
+//! It walks back from the branch until it meets events that the room has. Where it cannot, or a
+//! limit is reached, it asks for the state at that point instead, and the timeline has a gap.
+//!
+//! A refusal by the other server costs only the events that needed the answer. Its being out of
+//! reach fails the whole fetch, so that the caller can try again with nothing lost.
+
+use std::{collections::HashSet, time::Duration};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use halyard_http::Services;
+use halyard_model::{Error, Membership, Result};
+use halyard_peers::{Limits, Pdu};
+use halyard_protocol::rooms::{FindUnknown, Received, Source};
+use ruma::{
+    EventId, OwnedEventId, OwnedRoomId, OwnedServerName, UserId,
+    api::federation::event::{get_event, get_missing_events, get_room_state, get_room_state_ids},
+    room_version_rules::RoomVersionRules,
+};
+use serde_json::value::RawValue;
+use tokio::time::{Instant, timeout};
+
+use crate::{branch::Branch, history::MAX_MISSING_EVENTS, room::current_state};
+
+const MAX_WALK_EVENTS: usize = 50_000;
+const MAX_WALK_BYTES: usize = 48 << 20;
+const MAX_WALK_TIME: Duration = Duration::from_secs(60);
+/// A branch with its state must fit in one call between nodes.
+const MAX_BRANCH_BYTES: usize = 112 << 20;
+const MAX_FETCH_TIME: Duration = Duration::from_secs(300);
+const MAX_GAPS: usize = 50;
+/// Giving up on one event can open a gap before another, which takes a further round.
+const MAX_ROUNDS: usize = 4;
+const MAX_AUTH_DEPTH: usize = 100;
+/// With more than this to fetch at a gap, the whole state comes in one answer.
+const FETCHED_SINGLY: usize = 64;
+const MAX_AUTH_EVENTS_A_STEP: usize = 1000;
+const REQUESTS_AT_ONCE: usize = 16;
+/// Most branches are short, and a page runs on into history that we have.
+const FIRST_PAGE: u32 = 16;
+const IDS_A_REQUEST: usize = 100;
+
+pub type Rejected = Vec<(OwnedEventId, String)>;
+
+pub struct Fetch<'a> {
+    pub services: &'a Services,
+    pub server: OwnedServerName,
+    pub room: OwnedRoomId,
+    pub rules: RoomVersionRules,
+}
+
+/// `None` for a refusal.
+pub fn unless_refused<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Ok(answer) => Ok(Some(answer)),
+        Err(error) if error.is_refusal() => {
+            tracing::debug!(%error, "carrying on after a refusal");
+            Ok(None)
+        }
+        Err(error) => Err(error),
+    }
+}
+
+/// The user of ours whom `event` removes from its room, if any.
+pub fn removed_user<'a>(services: &Services, event: &'a Pdu) -> Option<&'a UserId> {
+    let (user, membership) = event.membership()?;
+    (matches!(membership, Membership::Leave | Membership::Ban) && services.is_local(user))
+        .then_some(user)
+}
+
+impl Fetch<'_> {
+    /// Commits all of `branch` that can be completed. What is given up is no longer in it.
+    pub async fn commit(&self, branch: &mut Branch, source: Source) -> Result<Rejected> {
+        let committed = timeout(MAX_FETCH_TIME, self.rounds(branch, source)).await;
+        committed.map_err(|_| Error::unavailable(format!("{} is too slow", self.server)))?
+    }
+
+    async fn rounds(&self, branch: &mut Branch, source: Source) -> Result<Rejected> {
+        let walk_ends = Instant::now() + MAX_WALK_TIME;
+        for _ in 0..MAX_ROUNDS {
+            if branch.is_empty() {
+                return Ok(Vec::new());
+            }
+            let command = branch.command(&self.room, source.clone());
+            let (parents, outliers, tips) = match self.services.cluster.write(command).await? {
+                Received::Done { rejected } => return Ok(rejected),
+                Received::Missing { parents, outliers, tips } => (parents, outliers, tips),
+            };
+            branch.reopen(parents);
+            if matches!(source, Source::Transaction) {
+                self.walk(branch, tips, walk_ends).await?;
+            }
+            self.bridge_gaps(branch).await?;
+            self.fetch_auth_events(branch, outliers).await?;
+        }
+        Err(Error::invalid_param("The events' history cannot be completed"))
+    }
+
+    async fn walk(
+        &self,
+        branch: &mut Branch,
+        mut known: Vec<OwnedEventId>,
+        ends: Instant,
+    ) -> Result<()> {
+        let mut limit = FIRST_PAGE;
+        while branch.added < MAX_WALK_EVENTS
+            && branch.bytes < MAX_WALK_BYTES
+            && Instant::now() < ends
+        {
+            let latest: Vec<_> = branch.frontier().into_iter().take(IDS_A_REQUEST).collect();
+            if latest.is_empty() {
+                break;
+            }
+            known.drain(..known.len().saturating_sub(IDS_A_REQUEST));
+            let mut request =
+                get_missing_events::v1::Request::new(self.room.clone(), known.clone(), latest);
+            request.limit = limit.into();
+            let limits = Limits { response_bytes: MAX_WALK_BYTES + (16 << 20), ..Limits::USUAL };
+            let page = self.services.peers.send_within(&self.server, request, limits).await;
+            let Some(page) = unless_refused(page)? else { break };
+            let Some(met) = self.extend(branch, page.events).await? else { break };
+            known.extend(met);
+            limit = (limit * 4).min(MAX_MISSING_EVENTS);
+        }
+        Ok(())
+    }
+
+    /// Checks a page of history and adds it, as [`Branch::extend`] does.
+    pub async fn extend(
+        &self,
+        branch: &mut Branch,
+        page: Vec<Box<RawValue>>,
+    ) -> Result<Option<Vec<OwnedEventId>>> {
+        let page = self.check(page).await?;
+        let parents = page.iter().flat_map(|event| event.prev_events.clone()).collect();
+        let unknown = self.unknown(parents, true).await?;
+        Ok(branch.extend(page, &unknown.into_iter().collect()))
+    }
+
+    async fn check(&self, events: Vec<Box<RawValue>>) -> Result<Vec<Pdu>> {
+        metrics::counter!("halyard_federation_events_fetched_total").increment(events.len() as u64);
+        let checked = self.services.peers.check_events(&self.room, &self.rules, events).await;
+        Ok(checked.settled()?.passed)
+    }
+
+    pub async fn unknown(
+        &self,
+        events: Vec<OwnedEventId>,
+        as_parents: bool,
+    ) -> Result<Vec<OwnedEventId>> {
+        if events.is_empty() {
+            return Ok(events);
+        }
+        self.services.read(FindUnknown { room: self.room.clone(), events, as_parents }).await
+    }
+
+    async fn lacking(
+        &self,
+        branch: &Branch,
+        mut ids: Vec<OwnedEventId>,
+    ) -> Result<Vec<OwnedEventId>> {
+        ids.sort_unstable();
+        ids.dedup();
+        ids.retain(|id| !branch.holds(id));
+        self.unknown(ids, false).await
+    }
+
+    async fn bridge_gaps(&self, branch: &mut Branch) -> Result<()> {
+        let mut gaps = branch.gaps();
+        branch.abandon(gaps.split_off(gaps.len().min(MAX_GAPS)));
+        for event in gaps {
+            metrics::counter!("halyard_federation_gaps_total").increment(1);
+            let state = match unless_refused(self.state_before(branch, &event).await)? {
+                Some(state) => Some(state),
+                None => self.state_for_removal(branch, &event).await?,
+            };
+            match state.filter(|_| branch.event(&event).is_some()) {
+                Some(state) => branch.bridge(event, state),
+                None => branch.abandon(vec![event]),
+            }
+        }
+        Ok(())
+    }
+
+    async fn state_before(
+        &self,
+        branch: &mut Branch,
+        event: &EventId,
+    ) -> Result<Vec<OwnedEventId>> {
+        let (peers, room) = (&self.services.peers, &self.room);
+        let request = get_room_state_ids::v1::Request::new(event.into(), room.clone());
+        let ids = peers.send(&self.server, request).await?;
+        let lacking =
+            self.lacking(branch, [ids.auth_chain_ids, ids.pdu_ids.clone()].concat()).await?;
+        let found = if lacking.len() <= FETCHED_SINGLY {
+            self.fetch_each(lacking.clone()).await?
+        } else {
+            let request = get_room_state::v1::Request::new(event.into(), room.clone());
+            let state = peers.send_within(&self.server, request, Limits::BULK).await?;
+            state.pdus.into_iter().chain(state.auth_chain).collect()
+        };
+        self.take_outliers(branch, lacking, found).await?;
+        Ok(ids.pdu_ids)
+    }
+
+    /// A server that has removed our last user answers us no more. That user must still learn of
+    /// it, so the event is judged against the state that we have.
+    async fn state_for_removal(
+        &self,
+        branch: &Branch,
+        event: &EventId,
+    ) -> Result<Option<Vec<OwnedEventId>>> {
+        if branch.event(event).and_then(|event| removed_user(self.services, event)).is_none() {
+            return Ok(None);
+        }
+        let state = current_state(self.services, &self.room, None).await?;
+        Ok(Some(state.iter().map(|event| event.id.clone()).collect()))
+    }
+
+    async fn fetch_auth_events(
+        &self,
+        branch: &mut Branch,
+        mut wanted: Vec<OwnedEventId>,
+    ) -> Result<()> {
+        for _ in 0..MAX_AUTH_DEPTH {
+            wanted.extend(branch.cited_auth_events());
+            let lacking = self.lacking(branch, std::mem::take(&mut wanted)).await?;
+            if lacking.is_empty() {
+                break;
+            }
+            let asked = lacking.iter().take(MAX_AUTH_EVENTS_A_STEP).cloned().collect();
+            let found = self.fetch_each(asked).await?;
+            self.take_outliers(branch, lacking, found).await?;
+        }
+        Ok(())
+    }
+
+    async fn fetch_each(&self, ids: Vec<OwnedEventId>) -> Result<Vec<Box<RawValue>>> {
+        let limits = Limits { response_bytes: 128 << 10, ..Limits::USUAL };
+        let requests = stream::iter(ids).map(|id| async move {
+            let request = get_event::v1::Request::new(id);
+            unless_refused(self.services.peers.send_within(&self.server, request, limits).await)
+        });
+        let answers: Vec<_> = requests.buffer_unordered(REQUESTS_AT_ONCE).try_collect().await?;
+        Ok(answers.into_iter().flatten().map(|answer| answer.pdu).collect())
+    }
+
+    /// Keeps those of `found` that are `wanted`, and gives up on the rest of `wanted`.
+    async fn take_outliers(
+        &self,
+        branch: &mut Branch,
+        wanted: Vec<OwnedEventId>,
+        found: Vec<Box<RawValue>>,
+    ) -> Result<()> {
+        let mut wanted: HashSet<_> = wanted.into_iter().collect();
+        let mut found = self.check(found).await?;
+        found.retain(|event| wanted.remove(&event.signed.id));
+        let bytes: usize = found.iter().map(|event| event.signed.pdu.as_str().len()).sum();
+        if branch.bytes + bytes > MAX_BRANCH_BYTES {
+            return Err(Error::too_large("The events' state is too large"));
+        }
+        branch.add_outliers(found);
+        branch.lose(wanted.into_iter().collect());
+        Ok(())
+    }
+}

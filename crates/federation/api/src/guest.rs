@@ -1,0 +1,236 @@
+//! Lets one of our users join, leave or knock on a room that we are not in, through a server that is.
+
+use std::{collections::HashSet, time::Duration};
+
+use halyard_http::{Ctx, Services};
+use halyard_identity::{ROOM_VERSIONS, rules_of};
+use halyard_model::{Error, MEMBER, Membership, Result, SignedEvent};
+use halyard_peers::{Limits, bad_answer, now_ms};
+use halyard_protocol::{
+    outgoing::{MarkJoining, ReadJoining},
+    rooms::{Draft, ReadRoomVersion, Received, RecordMembership, Source},
+};
+use itertools::Itertools;
+use ruma::{
+    OwnedServerName, RoomId, RoomVersionId, ServerName,
+    api::federation::membership::{
+        create_join_event::v2 as send_join, create_knock_event::v1 as send_knock,
+        create_leave_event::v2 as send_leave, prepare_join_event::v1 as make_join,
+        prepare_knock_event::v1 as make_knock, prepare_leave_event::v1 as make_leave,
+    },
+};
+use serde_json::{Value, json, value::RawValue};
+
+use crate::{
+    branch::Branch,
+    preview,
+    room::{member_event, servers},
+};
+
+const SERVERS_TRIED: usize = 8;
+/// The longest that a join holds up the events which others send for its room.
+const JOIN_TIME_MS: u64 = 300_000;
+/// How long one of their transactions waits before it is put off.
+const JOIN_WAIT: Duration = Duration::from_secs(10);
+const JOIN_POLL: Duration = Duration::from_millis(50);
+const AUTHORISER: &str = "join_authorised_via_users_server";
+
+/// Joins, and takes the room's whole state in one commit. `draft` is the user's member event.
+pub async fn join(ctx: &Ctx, room: &RoomId, draft: Draft, via: Vec<OwnedServerName>) -> Result<()> {
+    let (ctx, room) = (ctx.clone(), room.to_owned());
+    // Once the other server has our join, we must finish even if the client hangs up.
+    let joining = tokio::spawn(async move {
+        let guest = Guest { services: &ctx, room: &room, draft: &draft };
+        let servers = guest.candidates(via).await?;
+        let attempt = rand::random();
+        let mark =
+            |until_ms| ctx.cluster.write(MarkJoining { room: room.clone(), attempt, until_ms });
+        mark(Some(now_ms() + JOIN_TIME_MS)).await?;
+        let joined = first_success(servers, |server| guest.join(server)).await;
+        mark(None).await.and(joined)
+    });
+    joining.await.map_err(Error::unavailable)?
+}
+
+/// Waits until no node is joining `room`. Other servers send us its events from the moment that
+/// they have our join, which is before we have its state.
+pub async fn await_joins(services: &Services, room: &RoomId) -> Result<()> {
+    let ended = async {
+        while services.read(ReadJoining { room: room.into() }).await? > Some(now_ms()) {
+            tokio::time::sleep(JOIN_POLL).await;
+        }
+        Ok(())
+    };
+    let ended = tokio::time::timeout(JOIN_WAIT, ended).await;
+    ended.map_err(|_| Error::unavailable(format!("still joining {room}")))?
+}
+
+pub async fn knock(
+    services: &Services,
+    room: &RoomId,
+    draft: Draft,
+    via: Vec<OwnedServerName>,
+) -> Result<()> {
+    let guest = Guest { services, room, draft: &draft };
+    first_success(guest.candidates(via).await?, |server| guest.knock(server)).await
+}
+
+/// Rejects an invite or takes back a knock. If no server will hear of it, it still ends for our
+/// user, who would otherwise be stuck with an invite from a server that is gone.
+pub async fn leave(services: &Services, room: &RoomId, draft: Draft) -> Result<()> {
+    let guest = Guest { services, room, draft: &draft };
+    let own = member_event(services, room, &draft.sender).await?;
+    let version = services.read(ReadRoomVersion { room: room.into() }).await?;
+    let (own, version) =
+        own.zip(version).ok_or_else(|| Error::forbidden("You are not in the room"))?;
+    if !matches!(own.membership, Some(Membership::Invite | Membership::Knock)) {
+        return Ok(());
+    }
+    let servers = guest.candidates(Vec::new()).await?;
+    let event = match first_success(servers, |server| guest.leave(server, &version)).await {
+        Ok(event) => event,
+        Err(error) => {
+            tracing::debug!(%room, %error, "leaving without telling the room");
+            let place = json!({ "prev_events": [own.id], "auth_events": [own.id], "depth": 0 });
+            guest.sign(&place, &version)?
+        }
+    };
+    let record = RecordMembership { room: room.into(), version, event, stripped_state: None };
+    services.cluster.write(record).await
+}
+
+/// Tries servers in turn. A server's verdict says more than another's silence, so it is kept.
+pub async fn first_success<T, Attempt: Future<Output = Result<T>>>(
+    servers: Vec<OwnedServerName>,
+    attempt: impl Fn(OwnedServerName) -> Attempt,
+) -> Result<T> {
+    let mut failure = Error::not_found("No server is known to be in the room");
+    for server in servers.into_iter().take(SERVERS_TRIED) {
+        match attempt(server).await {
+            Ok(done) => return Ok(done),
+            Err(_) if matches!(failure, Error::Refused { status: 403, .. }) => {}
+            Err(error) => failure = error,
+        }
+    }
+    Err(failure)
+}
+
+struct Guest<'a> {
+    services: &'a Services,
+    room: &'a RoomId,
+    draft: &'a Draft,
+}
+
+impl Guest<'_> {
+    async fn candidates(&self, via: Vec<OwnedServerName>) -> Result<Vec<OwnedServerName>> {
+        let Self { services, room, draft } = *self;
+        let inviter = member_event(services, room, &draft.sender).await?;
+        let inviter = inviter.map(|event| event.sender.server_name().to_owned());
+        let founder = room.server_name().map(ServerName::to_owned);
+        let all = itertools::chain!(via, inviter, founder, servers(services, room).await?);
+        Ok(all.filter(|server| *server != services.server_name).unique().collect())
+    }
+
+    /// Fills in a template, once it is seen to be for the change that we asked for.
+    fn complete(&self, template: &RawValue, version: &RoomVersionId) -> Result<SignedEvent> {
+        let template: Value = serde_json::from_str(template.get()).map_err(bad_answer)?;
+        let content: Value = self.draft.content.parse().map_err(Error::bad_json)?;
+        let as_asked = template["type"] == MEMBER
+            && template["room_id"] == self.room.as_str()
+            && template["sender"] == self.draft.sender.as_str()
+            && template["state_key"] == template["sender"]
+            && template["content"]["membership"] == content["membership"];
+        if !as_asked {
+            return Err(bad_answer("The other server's template is for another change"));
+        }
+        self.sign(&template, version)
+    }
+
+    /// Only the event's place in the graph and its authoriser come from `template`.
+    fn sign(&self, template: &Value, version: &RoomVersionId) -> Result<SignedEvent> {
+        let mut content: serde_json::Map<_, _> =
+            self.draft.content.parse().map_err(Error::bad_json)?;
+        content.remove(AUTHORISER);
+        if let Some(user) = template["content"][AUTHORISER].as_str() {
+            content.insert(AUTHORISER.to_owned(), user.into());
+        }
+        let event = json!({
+            "type": MEMBER,
+            "room_id": self.room,
+            "sender": self.draft.sender,
+            "state_key": self.draft.sender,
+            "content": content,
+            "origin_server_ts": now_ms(),
+            "prev_events": template["prev_events"],
+            "auth_events": template["auth_events"],
+            "depth": template["depth"],
+        });
+        let event = serde_json::from_value(event).map_err(Error::bad_json)?;
+        self.services.peers.identity().sign_event(event, &rules_of(version)?)
+    }
+
+    async fn join(&self, server: OwnedServerName) -> Result<()> {
+        let (peers, room) = (&self.services.peers, self.room);
+        let mut request = make_join::Request::new(room.into(), self.draft.sender.clone());
+        request.ver = ROOM_VERSIONS.into();
+        let template = peers.send(&server, request).await?;
+        let version = template.room_version.unwrap_or(RoomVersionId::V1);
+        let ours = self.complete(&template.event, &version)?;
+        let request = send_join::Request::new(room.into(), ours.id.clone(), ours.pdu.to_raw());
+        let answer = peers.send_within(&server, request, Limits::BULK).await?.room_state;
+        if answer.members_omitted {
+            return Err(bad_answer(format!("{server} left members out of the room's state")));
+        }
+
+        // A restricted join comes back with its authoriser's signature.
+        let rules = rules_of(&version)?;
+        let join = answer.event.unwrap_or_else(|| ours.pdu.to_raw());
+        let join = peers.check_event(room, &rules, join).await?;
+        if join.signed.id != ours.id {
+            return Err(bad_answer(format!("{server} changed our join")));
+        }
+        let in_state: HashSet<_> = answer.state.iter().map(|event| event.get()).collect();
+        let chain = answer.auth_chain.into_iter().filter(|event| !in_state.contains(event.get()));
+        let chain = chain.collect();
+        let (state, chain) = futures::join!(
+            peers.check_events(room, &rules, answer.state),
+            peers.check_events(room, &rules, chain),
+        );
+        let branch = Branch::of_join(join, state.passed, chain.passed);
+        if branch.is_empty() {
+            return Err(bad_answer(format!("{server} gave no state that authorises our join")));
+        }
+        match self.services.cluster.write(branch.command(room, Source::RemoteJoin(version))).await?
+        {
+            Received::Done { rejected } => match rejected.iter().find(|(id, _)| *id == ours.id) {
+                Some((_, why)) => Err(Error::forbidden(why)),
+                None => Ok(()),
+            },
+            Received::Missing { .. } => Err(bad_answer(format!("{server}'s state is incomplete"))),
+        }
+    }
+
+    async fn knock(&self, server: OwnedServerName) -> Result<()> {
+        let Self { services, room, draft } = *self;
+        let mut request = make_knock::Request::new(room.into(), draft.sender.clone());
+        request.ver = ROOM_VERSIONS.into();
+        let template = services.peers.send(&server, request).await?;
+        let version = template.room_version;
+        let event = self.complete(&template.event, &version)?;
+        let request = send_knock::Request::new(room.into(), event.id.clone(), event.pdu.to_raw());
+        let shown = services.peers.send(&server, request).await?.knock_room_state;
+        let shown = preview::check(services, room, &rules_of(&version)?, shown).await;
+        let stripped_state = Some(preview::strip(&shown));
+        let record = RecordMembership { room: room.into(), version, event, stripped_state };
+        services.cluster.write(record).await
+    }
+
+    async fn leave(&self, server: OwnedServerName, version: &RoomVersionId) -> Result<SignedEvent> {
+        let (peers, room) = (&self.services.peers, self.room);
+        let request = make_leave::Request::new(room.into(), self.draft.sender.clone());
+        let event = self.complete(&peers.send(&server, request).await?.event, version)?;
+        let request = send_leave::Request::new(room.into(), event.id.clone(), event.pdu.to_raw());
+        peers.send(&server, request).await?;
+        Ok(event)
+    }
+}

@@ -1,0 +1,101 @@
+//! Serves a room's graph. The room refuses a server that is not entitled to it.
+
+use halyard_http::{ApiResult, Ctx, Routes, Services, Signed};
+use halyard_model::{Error, Result, SignedEvent};
+use halyard_protocol::rooms::{FindEvent, GraphEvents, ReadGraph, Walk};
+use ruma::{
+    MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, OwnedServerName, UInt,
+    api::federation::{
+        authorization::get_event_authorization::v1 as event_auth,
+        backfill::get_backfill::v1 as backfill,
+        event::{
+            get_event::v1 as event, get_missing_events::v1 as missing, get_room_state::v1 as state,
+            get_room_state_ids::v1 as state_ids,
+        },
+    },
+};
+
+use crate::room::{admit, raw};
+
+pub const MAX_MISSING_EVENTS: u32 = 1000;
+pub const MAX_BACKFILL_EVENTS: u32 = 100;
+const MAX_IDS_A_REQUEST: usize = 1000;
+
+pub fn routes() -> Routes {
+    Routes::new().ruma(event).ruma(missing).ruma(backfill).ruma(state).ruma(state_ids).ruma(auth)
+}
+
+async fn walk(
+    services: &Services,
+    server: OwnedServerName,
+    room: OwnedRoomId,
+    walk: Walk,
+) -> Result<GraphEvents> {
+    admit(services, &room, &server).await?;
+    services.read(ReadGraph { room, server, walk }).await
+}
+
+fn at_most(limit: UInt, most: u32) -> u32 {
+    u64::from(limit).min(most.into()) as u32
+}
+
+fn few(ids: Vec<OwnedEventId>) -> Result<Vec<OwnedEventId>> {
+    if ids.len() > MAX_IDS_A_REQUEST {
+        return Err(Error::invalid_param(format!(
+            "At most {MAX_IDS_A_REQUEST} events may be named"
+        )));
+    }
+    Ok(ids)
+}
+
+async fn event(ctx: Ctx, request: Signed<event::Request>) -> ApiResult<event::Response> {
+    let Signed { origin, body: event::Request { event_id, .. } } = request;
+    let unknown = || Error::not_found(format!("There is no event {event_id}"));
+    let frontier = ctx.feed.fresh().await?;
+    let rooms = ctx.cluster.read_all(&frontier, FindEvent { event: event_id.clone() }).await?;
+    let room = rooms.into_iter().flatten().next().ok_or_else(unknown)?;
+    let found = walk(&ctx, origin, room, Walk::Event(event_id.clone())).await?;
+    let pdu = raw(found.events).pop().ok_or_else(unknown)?;
+    Ok(event::Response::new(ctx.server_name.clone(), MilliSecondsSinceUnixEpoch::now(), pdu))
+}
+
+async fn missing(ctx: Ctx, request: Signed<missing::Request>) -> ApiResult<missing::Response> {
+    let Signed { origin, body } = request;
+    let between = Walk::Missing {
+        earliest: few(body.earliest_events)?,
+        latest: few(body.latest_events)?,
+        limit: at_most(body.limit, MAX_MISSING_EVENTS),
+        min_depth: body.min_depth.into(),
+    };
+    Ok(missing::Response::new(raw(walk(&ctx, origin, body.room_id, between).await?.events)))
+}
+
+async fn backfill(ctx: Ctx, request: Signed<backfill::Request>) -> ApiResult<backfill::Response> {
+    let Signed { origin, body } = request;
+    let back =
+        Walk::Backfill { from: few(body.v)?, limit: at_most(body.limit, MAX_BACKFILL_EVENTS) };
+    let events = raw(walk(&ctx, origin, body.room_id, back).await?.events);
+    Ok(backfill::Response::new(ctx.server_name.clone(), MilliSecondsSinceUnixEpoch::now(), events))
+}
+
+async fn state(ctx: Ctx, request: Signed<state::Request>) -> ApiResult<state::Response> {
+    let Signed { origin, body } = request;
+    let state = walk(&ctx, origin, body.room_id, Walk::StateBefore(body.event_id)).await?;
+    Ok(state::Response::new(raw(state.auth_chain), raw(state.events)))
+}
+
+async fn state_ids(
+    ctx: Ctx,
+    request: Signed<state_ids::Request>,
+) -> ApiResult<state_ids::Response> {
+    let Signed { origin, body } = request;
+    let state = walk(&ctx, origin, body.room_id, Walk::StateBefore(body.event_id)).await?;
+    let ids = |events: Vec<SignedEvent>| events.into_iter().map(|event| event.id).collect();
+    Ok(state_ids::Response::new(ids(state.auth_chain), ids(state.events)))
+}
+
+async fn auth(ctx: Ctx, request: Signed<event_auth::Request>) -> ApiResult<event_auth::Response> {
+    let Signed { origin, body } = request;
+    let chain = walk(&ctx, origin, body.room_id, Walk::AuthChain(body.event_id)).await?;
+    Ok(event_auth::Response::new(raw(chain.events)))
+}

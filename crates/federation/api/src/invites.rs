@@ -1,0 +1,113 @@
+//! Invites across servers, which both servers sign.
+
+use std::collections::BTreeMap;
+
+use halyard_http::{ApiResult, Ctx, Services, Signed};
+use halyard_identity::{named, rules_of};
+use halyard_model::{Error, Membership, Result};
+use halyard_peers::{Pdu, bad_answer};
+use halyard_protocol::{
+    accounts::ReadProfile,
+    rooms::{AdmitServer, Draft, PrepareEvent, RecordMembership},
+};
+use ruma::{
+    OwnedEventId, OwnedUserId, RoomId, RoomVersionId,
+    api::federation::membership::create_invite::v2,
+};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::{
+    host::incompatible,
+    preview,
+    room::{add_handshake, admit, is_resident, member_event},
+};
+
+/// Invites the remote user whom `draft` names.
+pub async fn invite(services: &Services, room: &RoomId, draft: Draft) -> Result<OwnedEventId> {
+    #[derive(Deserialize)]
+    struct Countersigned {
+        signatures: BTreeMap<String, BTreeMap<String, String>>,
+    }
+
+    let target = OwnedUserId::try_from(draft.state_key.as_deref().unwrap_or_default())
+        .map_err(Error::invalid_param)?;
+    let (server, sender) = (target.server_name(), draft.sender.clone());
+    let prepare = PrepareEvent { room: room.into(), draft, member_of: Vec::new() };
+    let (version, pdu) = services.cluster.write(prepare).await?;
+    admit(services, room, server).await?;
+    let rules = rules_of(&version)?;
+    let id = named(&pdu.parse().map_err(Error::bad_json)?, &rules)?.id;
+    let preview = preview::of_room(services, room, Some(&sender)).await?;
+    let request = v2::Request::new(room.into(), id.clone(), version, pdu.to_raw(), preview);
+    let answer = services.peers.send(server, request).await?;
+
+    // Only the signature is taken, so that the other server can change nothing else.
+    let theirs = serde_json::from_str::<Countersigned>(answer.event.get()).ok();
+    let theirs = theirs.and_then(|mut event| event.signatures.remove(server.as_str()));
+    let theirs = theirs.ok_or_else(|| bad_answer(format!("{server} did not sign the invite")))?;
+    let mut event: Value = pdu.parse().map_err(Error::bad_json)?;
+    event["signatures"][server.as_str()] = json!(theirs);
+    let event = named(&serde_json::from_value(event).map_err(Error::bad_json)?, &rules)?;
+    add_handshake(services, room, event).await?;
+    Ok(id)
+}
+
+pub async fn receive(ctx: Ctx, request: Signed<v2::Request>) -> ApiResult<v2::Response> {
+    let Signed { origin, body } = request;
+    let (room, version) = (body.room_id, body.room_version);
+    let rules = rules_of(&version).map_err(|_| incompatible(&version))?;
+    let known = ctx.read(AdmitServer { room: room.clone(), server: origin.clone() }).await?;
+    if known.is_some_and(|known| known != version) {
+        return Err(Error::invalid_param(format!("{room} is not of version {version}")).into());
+    }
+    let invite = ctx.peers.check_event(&room, &rules, body.event).await?;
+    let user = match invite.membership() {
+        Some((user, Membership::Invite))
+            if ctx.is_local(user)
+                && invite.sender.server_name() == origin
+                && invite.signed.id == body.event_id =>
+        {
+            user.to_owned()
+        }
+        _ => return Err(Error::invalid_param("This is not your invite to a user of ours").into()),
+    };
+    if ctx.read(ReadProfile { user: user.clone() }).await?.is_none() {
+        return Err(Error::forbidden(format!("There is no user {user}")).into());
+    }
+    let preview = preview::check(&ctx, &room, &rules, body.invite_room_state).await;
+    let event = invite.signed.pdu.parse().map_err(Error::bad_json)?;
+    let event = ctx.peers.identity().countersign(event, &rules)?;
+    let response = v2::Response::new(event.pdu.to_raw());
+    // In a room that we are in, the invite comes by transaction and faces the auth rules.
+    if !is_resident(&ctx, &room).await? {
+        let stripped_state = Some(preview::strip(&preview));
+        ctx.cluster.write(RecordMembership { room, version, event, stripped_state }).await?;
+    }
+    Ok(response)
+}
+
+/// In a room that we are not in, the only event that concerns us ends an invite or a knock. We
+/// cannot run the auth rules on it, so it must cite that event, and only an inviter's server can
+/// take an invite back.
+pub async fn receive_withdrawal(
+    services: &Services,
+    room: &RoomId,
+    version: &RoomVersionId,
+    event: Pdu,
+) -> Result<()> {
+    let irrelevant = || crate::room::not_resident(room);
+    let user = crate::fetch::removed_user(services, &event).ok_or_else(irrelevant)?;
+    let pending = member_event(services, room, user).await?.ok_or_else(irrelevant)?;
+    let entitled = match pending.membership {
+        Some(Membership::Invite) => pending.sender.server_name() == event.sender.server_name(),
+        Some(Membership::Knock) => true,
+        _ => false,
+    };
+    if !entitled || !event.auth_events.contains(&pending.id) {
+        return Err(irrelevant());
+    }
+    let (room, version) = (room.into(), version.clone());
+    let record = RecordMembership { room, version, event: event.signed, stripped_state: None };
+    services.cluster.write(record).await
+}

@@ -1,0 +1,33 @@
+//! What any server may ask without signing: our key and our version.
+
+use halyard_http::{ApiResult, Ctx, JsonReply, Open, Routes};
+use halyard_peers::now_ms;
+use ruma::{
+    CanonicalJsonObject,
+    api::federation::discovery::{get_server_keys::v2 as keys, get_server_version::v1 as version},
+};
+use serde_json::{Value, json};
+
+/// Long enough that servers which know us can check our events through a day-long outage of ours.
+const KEY_VALID_FOR_MS: u64 = 2 * 24 * 3600 * 1000;
+
+pub fn routes() -> Routes {
+    Routes::new().ruma(keys).ruma(version)
+}
+
+async fn keys(ctx: Ctx, _: Open<keys::Request>) -> ApiResult<JsonReply<CanonicalJsonObject>> {
+    let identity = ctx.peers.identity();
+    let document = json!({
+        "server_name": identity.server_name,
+        "valid_until_ts": now_ms() + KEY_VALID_FOR_MS,
+        "verify_keys": { identity.key_id(): { "key": identity.public_key() } },
+        "old_verify_keys": {},
+    });
+    let mut document = serde_json::from_value(document).expect("it holds no fractions");
+    identity.sign_json(&mut document)?;
+    Ok(JsonReply(document))
+}
+
+async fn version(_: Ctx, _: Open<version::Request>) -> ApiResult<JsonReply<Value>> {
+    Ok(JsonReply(json!({ "server": { "name": "Halyard", "version": env!("CARGO_PKG_VERSION") } })))
+}

@@ -1,0 +1,114 @@
+//! The questions about a room that several endpoints ask.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use halyard_http::Services;
+use halyard_model::{Error, Event, Membership, Result, SignedEvent, StateKey};
+use halyard_protocol::{
+    history::{ReadServers, ReadState},
+    rooms::{
+        AdmitServer, GraphEvents, ReadAllowedRooms, ReadGraph, ReceiveEvents, Received, Source,
+        Walk,
+    },
+};
+use ruma::{OwnedRoomId, OwnedServerName, RoomId, RoomVersionId, ServerName, UserId};
+use serde_json::value::RawValue;
+
+/// The room's version, unless we do not know the room or its ACL denies `server`.
+pub async fn admit(
+    services: &Services,
+    room: &RoomId,
+    server: &ServerName,
+) -> Result<RoomVersionId> {
+    let version = services.read(AdmitServer { room: room.into(), server: server.into() }).await?;
+    version.ok_or_else(|| not_resident(room))
+}
+
+pub fn not_resident(room: &RoomId) -> Error {
+    Error::not_found(format!("This server is not in {room}"))
+}
+
+pub async fn servers(services: &Services, room: &RoomId) -> Result<Vec<OwnedServerName>> {
+    services.read(ReadServers { room: room.into() }).await
+}
+
+/// Whether one of our users is joined. Otherwise any state that we hold is stale.
+pub async fn is_resident(services: &Services, room: &RoomId) -> Result<bool> {
+    Ok(servers(services, room).await?.contains(&services.server_name))
+}
+
+/// The current events of these keys, or of all keys.
+pub async fn current_state(
+    services: &Services,
+    room: &RoomId,
+    keys: Option<Vec<StateKey>>,
+) -> Result<Vec<Arc<Event>>> {
+    let frontier = services.feed.fresh().await?;
+    let query = ReadState {
+        room: room.into(),
+        at: frontier.position,
+        non_members: keys.is_none(),
+        members: keys.is_none(),
+        keys: keys.unwrap_or_default(),
+        deleted: false,
+    };
+    Ok(services.cluster.read(&frontier, query).await?.events)
+}
+
+pub async fn member_event(
+    services: &Services,
+    room: &RoomId,
+    user: &UserId,
+) -> Result<Option<Arc<Event>>> {
+    Ok(current_state(services, room, Some(vec![StateKey::member(user)])).await?.pop())
+}
+
+pub async fn is_joined(services: &Services, room: &RoomId, user: &UserId) -> Result<bool> {
+    let event = member_event(services, room, user).await?;
+    Ok(event.is_some_and(|event| event.membership == Some(Membership::Join)))
+}
+
+/// Of the rooms whose members may join `room`, those that we can see `user` in.
+pub async fn member_of(
+    services: &Services,
+    room: &RoomId,
+    user: &UserId,
+) -> Result<Vec<OwnedRoomId>> {
+    let allowed = services.read(ReadAllowedRooms { room: room.into() }).await?;
+    let checks = allowed.into_iter().map(|room| async move {
+        let member =
+            is_joined(services, &room, user).await? && is_resident(services, &room).await?;
+        Ok::<_, Error>(member.then_some(room))
+    });
+    Ok(try_join_all(checks).await?.into_iter().flatten().collect())
+}
+
+/// Reads the graph with our own right to all of it.
+pub async fn own_graph(services: &Services, room: &RoomId, walk: Walk) -> Result<GraphEvents> {
+    let server = services.server_name.clone();
+    services.read(ReadGraph { room: room.into(), server, walk }).await
+}
+
+/// Adds the event that a handshake produced, and sends it to the room's other servers.
+pub async fn add_handshake(services: &Services, room: &RoomId, event: SignedEvent) -> Result<()> {
+    let command = ReceiveEvents {
+        room: room.into(),
+        events: vec![event],
+        outliers: Vec::new(),
+        state_before: Vec::new(),
+        source: Source::Handshake,
+    };
+    match services.cluster.write(command).await? {
+        Received::Done { mut rejected } => {
+            rejected.pop().map_or(Ok(()), |(_, why)| Err(Error::forbidden(why)))
+        }
+        Received::Missing { .. } => {
+            Err(Error::invalid_param("The event cites events that this server does not have"))
+        }
+    }
+}
+
+pub fn raw(events: Vec<SignedEvent>) -> Vec<Box<RawValue>> {
+    events.iter().map(|event| event.pdu.to_raw()).collect()
+}
