@@ -4,6 +4,7 @@ use std::net::{IpAddr, Ipv4Addr};
 
 use bytes::Bytes;
 use halyard_model::{Error, Result};
+use halyard_worker::Device;
 use http::Method;
 use ruma::{
     OwnedDeviceId, OwnedUserId,
@@ -122,8 +123,8 @@ impl<R: IncomingRequest + Send + 'static> Extract for Client<R> {
     type Request = R;
 
     async fn extract(services: &Services, incoming: Incoming) -> ApiResult<Self> {
-        let token = halyard_model::AccessToken::parse(&access_token(&incoming.request)?)?;
-        let (user, device) = (token.user, "".into());
+        let token = access_token(&incoming.request)?;
+        let Device { user, device } = services.worker.authenticate(&token).await?;
         if R::METHOD != Method::GET {
             services.write_limiter.check(user.as_str())?;
         }

@@ -7,6 +7,7 @@ use halyard_identity::Identity;
 use halyard_model::Result;
 use halyard_peers::Peers;
 use halyard_protocol::{Owned, Query};
+use halyard_worker::Worker;
 use ruma::{OwnedServerName, UserId};
 
 use crate::Limiter;
@@ -19,6 +20,7 @@ pub struct Services {
     pub cluster: Cluster,
     /// By the time a [`crate::Client`] is extracted, its current frontier has passed the fence.
     pub feed: Feed,
+    pub worker: Worker,
     pub peers: Peers,
     pub settings: Settings,
     /// Paces each user's writes.

@@ -1,1 +1,27 @@
 //! Client endpoints for rooms.
+
+mod create;
+mod ephemeral;
+mod join;
+mod membership;
+mod new_room;
+mod paging;
+mod reader;
+mod send;
+mod state;
+mod timeline;
+
+use halyard_http::Routes;
+
+pub use new_room::DEFAULT_VERSION;
+
+pub fn routes() -> Routes {
+    Routes::new()
+        .ruma(create::create_room)
+        .merge(ephemeral::routes())
+        .merge(join::routes())
+        .merge(membership::routes())
+        .merge(send::routes())
+        .merge(state::routes())
+        .merge(timeline::routes())
+}

@@ -1,0 +1,93 @@
+//! `createRoom`.
+
+use halyard_http::{ApiResult, Client, Ctx, Services};
+use halyard_model::{Error, Membership, Result, SignedEvent};
+use halyard_protocol::{
+    accounts::{CreateAlias, DeleteAlias},
+    rooms::CreateRoom,
+};
+use ruma::{
+    MilliSecondsSinceUnixEpoch, OwnedRoomAliasId, OwnedRoomId, RoomId, TransactionId,
+    api::client::room::create_room::v3::{Request, Response},
+};
+use serde_json::json;
+
+use crate::{membership::MemberChange, new_room::NewRoom};
+
+pub async fn create_room(ctx: Ctx, request: Client<Request>) -> ApiResult<Response> {
+    let Client { user, body, .. } = request;
+    let new_room = NewRoom::new(&body, &user)?;
+    let (room, create) = create_event(&ctx, &new_room)?;
+    let alias = body.room_alias_name.as_ref().map(|name| {
+        OwnedRoomAliasId::try_from(format!("#{name}:{}", ctx.server_name))
+            .map_err(|error| Error::invalid_param(format!("room_alias_name: {error}")))
+    });
+    let alias = alias.transpose()?;
+
+    let join = MemberChange::own(&user, Membership::Join, None).draft(&ctx).await?;
+    let mut drafts = new_room.drafts(join.content, alias.as_deref())?;
+    let mut remote_invites = Vec::new();
+    for target in &body.invite {
+        let invite = MemberChange {
+            target,
+            is_direct: body.is_direct,
+            ..MemberChange::own(&user, Membership::Invite, None)
+        };
+        let queue = if ctx.is_local(target) { &mut drafts } else { &mut remote_invites };
+        queue.push(invite.draft(&ctx).await?);
+    }
+
+    // The alias goes first: if it is taken, no room may be left behind.
+    if let Some(alias) = &alias {
+        let claim = CreateAlias { alias: alias.clone(), room: room.clone(), creator: user.clone() };
+        ctx.cluster.write(claim).await.map_err(|error| match error {
+            Error::Refused { status: 409, message, .. } => {
+                Error::refused(400, "M_ROOM_IN_USE", message)
+            }
+            other => other,
+        })?;
+    }
+    let version = new_room.version;
+    let created =
+        ctx.cluster.write(CreateRoom { room: room.clone(), version, create, drafts }).await;
+    if let (Err(Error::Refused { .. } | Error::Overloaded { .. }), Some(alias)) = (&created, alias)
+    {
+        ctx.cluster.write(DeleteAlias { alias, user: user.clone(), moderates: None }).await?;
+    }
+    created?;
+
+    // The room exists now, so an error here would only make the client create a second one.
+    for invite in remote_invites {
+        if let Err(error) = halyard_federation::invite(&ctx, &room, invite).await {
+            tracing::warn!(%room, %error, "a new room's remote invite failed");
+        }
+    }
+    Ok(Response::new(room))
+}
+
+fn create_event(services: &Services, new_room: &NewRoom) -> Result<(OwnedRoomId, SignedEvent)> {
+    let id_is_hash = new_room.rules.authorization.room_create_event_id_as_room_id;
+    let mut content = new_room.create_content()?;
+    let chosen_id = (!id_is_hash).then(|| RoomId::new_v1(&services.server_name));
+    if id_is_hash {
+        // Otherwise two rooms made by one user in one millisecond would share an id.
+        content.insert("org.halyard.nonce".into(), json!(TransactionId::new()));
+    }
+    let mut event = json!({
+        "type": "m.room.create",
+        "state_key": "",
+        "sender": new_room.creator,
+        "content": content,
+        "origin_server_ts": MilliSecondsSinceUnixEpoch::now(),
+        "depth": 1,
+        "prev_events": [],
+        "auth_events": [],
+    });
+    if let Some(id) = &chosen_id {
+        event["room_id"] = json!(id);
+    }
+    let event = serde_json::from_value(event).map_err(Error::bad_json)?;
+    let create = services.identity.sign_event(event, &new_room.rules)?;
+    let hashed_id = || RoomId::new_v2(create.id.localpart()).expect("a hash is a valid room id");
+    Ok((chosen_id.unwrap_or_else(hashed_id), create))
+}

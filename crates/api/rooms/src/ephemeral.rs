@@ -1,0 +1,88 @@
+//! Typing, receipts and read markers.
+
+use std::time::Duration;
+
+use halyard_http::{ApiResult, Client, Ctx, Routes, Services};
+use halyard_model::{AccountData, Error, Json, Receipt, Record, Result, TypingRecord};
+use halyard_protocol::{accounts::SetAccountData, history::SetReceipt};
+use ruma::{
+    MilliSecondsSinceUnixEpoch, OwnedEventId, RoomId, UserId,
+    api::client::{
+        read_marker::set_read_marker::v3 as marker,
+        receipt::create_receipt::v3::{self as receipt, ReceiptType},
+        typing::create_typing_event::v3::{self as typing, Typing},
+    },
+};
+use serde_json::json;
+
+use crate::reader::require_joined;
+
+const LONGEST_TYPING: Duration = Duration::from_secs(120);
+
+pub fn routes() -> Routes {
+    Routes::new().ruma(typing).ruma(receipt).ruma(read_markers)
+}
+
+async fn typing(ctx: Ctx, request: Client<typing::Request>) -> ApiResult<typing::Response> {
+    let Client { user, body, .. } = request;
+    if body.user_id != user {
+        return Err(Error::forbidden("You cannot type for another user").into());
+    }
+    require_joined(&ctx, &body.room_id, &user).await?;
+    let timeout_ms = match body.state {
+        Typing::Yes(typing) => typing.timeout.min(LONGEST_TYPING).as_millis() as u32,
+        Typing::No => 0,
+    };
+    let record = TypingRecord { room: body.room_id, user, timeout_ms };
+    ctx.cluster.append(vec![Record::Typing(record)]).await?;
+    Ok(typing::Response::new())
+}
+
+async fn receipt(ctx: Ctx, request: Client<receipt::Request>) -> ApiResult<receipt::Response> {
+    let Client { user, body, .. } = request;
+    let thread = body.thread.as_str().map(str::to_owned);
+    mark(&ctx, &body.room_id, &user, body.receipt_type, body.event_id, thread).await?;
+    Ok(receipt::Response::new())
+}
+
+async fn read_markers(ctx: Ctx, request: Client<marker::Request>) -> ApiResult<marker::Response> {
+    let Client { user, body, .. } = request;
+    let marks = [
+        (ReceiptType::FullyRead, body.fully_read),
+        (ReceiptType::Read, body.read_receipt),
+        (ReceiptType::ReadPrivate, body.private_read_receipt),
+    ];
+    let marks = marks
+        .into_iter()
+        .filter_map(|(kind, event)| Some(mark(&ctx, &body.room_id, &user, kind, event?, None)));
+    futures::future::try_join_all(marks).await?;
+    Ok(marker::Response::new())
+}
+
+async fn mark(
+    services: &Services,
+    room: &RoomId,
+    user: &UserId,
+    kind: ReceiptType,
+    event: OwnedEventId,
+    thread: Option<String>,
+) -> Result<()> {
+    let (room, user) = (room.to_owned(), user.to_owned());
+    match kind {
+        ReceiptType::Read | ReceiptType::ReadPrivate => {
+            let private = matches!(kind, ReceiptType::ReadPrivate);
+            let ts = MilliSecondsSinceUnixEpoch::now().get().into();
+            let receipt = Receipt { user, private, thread, event, ts };
+            services.cluster.write(SetReceipt { room, receipt }).await
+        }
+        ReceiptType::FullyRead if thread.is_none() => {
+            require_joined(services, &room, &user).await?;
+            let content = Json::of(&json!({ "event_id": event }));
+            let data = AccountData { room: Some(room), kind: "m.fully_read".into(), content };
+            services.cluster.write(SetAccountData { user, data }).await
+        }
+        _ => Err(Error::invalid_param(
+            "A receipt is m.read, m.read.private, or m.fully_read without a thread",
+        )),
+    }
+}

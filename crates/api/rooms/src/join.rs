@@ -1,0 +1,99 @@
+//! A user's own membership: here if we are in the room, and through another server if not.
+
+use halyard_http::{ApiResult, Client, Ctx, Routes};
+use halyard_model::{Error, Membership, Result};
+use halyard_protocol::{history::Forget, rooms::SendEvent};
+use ruma::{
+    OwnedRoomId, OwnedRoomOrAliasId, OwnedServerName, RoomId,
+    api::client::{
+        knock::knock_room::v3 as knock,
+        membership::{
+            forget_room::v3 as forget, join_room_by_id::v3 as by_id,
+            join_room_by_id_or_alias::v3 as by_name, leave_room::v3 as leave,
+        },
+    },
+};
+
+use crate::membership::{MemberChange, plain_send};
+
+pub fn routes() -> Routes {
+    Routes::new().ruma(join_by_id).ruma(join_by_name).ruma(knock).ruma(leave).ruma(forget)
+}
+
+async fn join_by_id(ctx: Ctx, request: Client<by_id::Request>) -> ApiResult<by_id::Response> {
+    let Client { user, body, .. } = request;
+    let join = MemberChange::own(&user, Membership::Join, body.reason);
+    change(&ctx, &body.room_id, join, Vec::new()).await?;
+    Ok(by_id::Response::new(body.room_id))
+}
+
+async fn join_by_name(ctx: Ctx, request: Client<by_name::Request>) -> ApiResult<by_name::Response> {
+    let Client { user, body, .. } = request;
+    let (room, via) = locate(&ctx, body.room_id_or_alias, body.via).await?;
+    change(&ctx, &room, MemberChange::own(&user, Membership::Join, body.reason), via).await?;
+    Ok(by_name::Response::new(room))
+}
+
+async fn knock(ctx: Ctx, request: Client<knock::Request>) -> ApiResult<knock::Response> {
+    let Client { user, body, .. } = request;
+    let (room, via) = locate(&ctx, body.room_id_or_alias, body.via).await?;
+    change(&ctx, &room, MemberChange::own(&user, Membership::Knock, body.reason), via).await?;
+    Ok(knock::Response::new(room))
+}
+
+async fn leave(ctx: Ctx, request: Client<leave::Request>) -> ApiResult<leave::Response> {
+    let Client { user, body, .. } = request;
+    let leave = MemberChange::own(&user, Membership::Leave, body.reason);
+    change(&ctx, &body.room_id, leave, Vec::new()).await?;
+    Ok(leave::Response::new())
+}
+
+async fn forget(ctx: Ctx, request: Client<forget::Request>) -> ApiResult<forget::Response> {
+    ctx.cluster.write(Forget { room: request.body.room_id, user: request.user }).await?;
+    Ok(forget::Response::new())
+}
+
+/// The room's id, and servers that may be in it.
+async fn locate(
+    ctx: &Ctx,
+    name: OwnedRoomOrAliasId,
+    mut via: Vec<OwnedServerName>,
+) -> Result<(OwnedRoomId, Vec<OwnedServerName>)> {
+    match OwnedRoomId::try_from(name) {
+        Ok(room) => Ok((room, via)),
+        Err(alias) => {
+            let (room, servers) = halyard_account_api::resolve_alias(ctx, &alias).await?;
+            via.extend(servers);
+            Ok((room, via))
+        }
+    }
+}
+
+async fn change(
+    ctx: &Ctx,
+    room: &RoomId,
+    change: MemberChange<'_>,
+    via: Vec<OwnedServerName>,
+) -> Result<()> {
+    let membership = change.membership;
+    let member_of = match membership {
+        Membership::Join => halyard_federation::member_of(ctx, room, change.sender).await?,
+        _ => Vec::new(),
+    };
+    let draft = change.draft(ctx).await?;
+    match ctx.cluster.write(SendEvent { member_of, ..plain_send(room, draft.clone()) }).await {
+        Err(error) if needs_another_server(&error) => match membership {
+            Membership::Join => halyard_federation::join(ctx, room, draft, via).await,
+            Membership::Knock => halyard_federation::knock(ctx, room, draft, via).await,
+            _ => halyard_federation::leave(ctx, room, draft).await,
+        },
+        outcome => outcome.map(drop),
+    }
+}
+
+/// We are not in the room, or none of our users can vouch for a restricted join.
+fn needs_another_server(error: &Error) -> bool {
+    const CODES: [&str; 3] =
+        ["M_NOT_FOUND", "M_UNABLE_TO_GRANT_JOIN", "M_UNABLE_TO_AUTHORISE_JOIN"];
+    matches!(error, Error::Refused { code, .. } if CODES.contains(&code.as_str()))
+}

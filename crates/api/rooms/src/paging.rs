@@ -1,0 +1,116 @@
+//! Walks a room's timeline, keeping what one reader may see and asked for.
+
+use std::collections::HashSet;
+
+use halyard_answer::{PageToken, allows_event};
+use halyard_model::{Cursor, Event, Result};
+use halyard_protocol::{
+    accounts::LoadAccounts,
+    history::{Entry, Page, ReadRelations, ReadTimeline},
+};
+use ruma::{
+    OwnedEventId, OwnedUserId, api::client::filter::RoomEventFilter,
+    events::ignored_user_list::IgnoredUserListEventContent,
+};
+
+use crate::reader::Reader;
+
+pub const LARGEST_PAGE: u32 = 1000;
+/// A strict filter may match nothing for a long way. Past this, the client gets a short page and
+/// a token to go on from.
+const MOST_EVENTS_SCANNED: usize = 5000;
+
+pub struct Walk<'a> {
+    pub from: PageToken,
+    pub to: Option<PageToken>,
+    pub backwards: bool,
+    pub limit: u32,
+    pub filter: &'a RoomEventFilter,
+    pub relation: Option<Relation>,
+}
+
+#[derive(Clone)]
+pub struct Relation {
+    pub parent: OwnedEventId,
+    pub rel_type: Option<String>,
+    pub event_type: Option<String>,
+}
+
+pub struct Walked {
+    pub entries: Vec<Entry>,
+    /// Just past the last event looked at.
+    pub end: PageToken,
+    pub more: bool,
+}
+
+impl Walk<'_> {
+    pub async fn run(&self, reader: &Reader) -> Result<Walked> {
+        let (reach, ignored) = futures::try_join!(reader.reach(), ignored_users(reader))?;
+        let wanted = |event: &Event| {
+            allows_event(self.filter, &reader.room, event)
+                && (event.state_key.is_some() || !ignored.contains(&event.sender))
+        };
+        let limit = self.limit.min(LARGEST_PAGE) as usize;
+        let mut walked = Walked { entries: Vec::new(), end: self.from, more: true };
+        let mut scanned = 0;
+        while walked.more && walked.entries.len() < limit && scanned < MOST_EVENTS_SCANNED {
+            let size = limit.max(scanned).min(LARGEST_PAGE as usize) as u32;
+            let page = self.page(reader, walked.end, Cursor::end_of(reach), size).await?;
+            walked.more = page.more;
+            for entry in page.entries {
+                if walked.entries.len() == limit {
+                    walked.more = true;
+                    break;
+                }
+                scanned += 1;
+                let past = if self.backwards { PageToken::before } else { PageToken::after };
+                walked.end = past(entry.cursor);
+                if reader.viewer().can_see(&entry) && wanted(&entry.event.event) {
+                    walked.entries.push(entry);
+                }
+            }
+        }
+        Ok(walked)
+    }
+
+    async fn page(
+        &self,
+        reader: &Reader,
+        from: PageToken,
+        end: Cursor,
+        limit: u32,
+    ) -> Result<Page> {
+        let (room, backwards) = (reader.room.clone(), self.backwards);
+        let (older, newer) = if backwards { (self.to, Some(from)) } else { (Some(from), self.to) };
+        let after = older.map_or(Cursor::START, PageToken::lower_bound);
+        let before = newer.map_or(end, |newer| newer.upper_bound().min(end));
+        if after >= before {
+            return Ok(Page::default());
+        }
+        match self.relation.clone() {
+            None => reader.read(ReadTimeline { room, after, before, backwards, limit }).await,
+            Some(Relation { parent, rel_type, event_type }) => {
+                let query = ReadRelations {
+                    room,
+                    parent,
+                    rel_type,
+                    event_type,
+                    after,
+                    before,
+                    backwards,
+                    limit,
+                };
+                reader.read(query).await
+            }
+        }
+    }
+}
+
+async fn ignored_users(reader: &Reader) -> Result<HashSet<OwnedUserId>> {
+    let accounts = reader.read_for(&reader.user, LoadAccounts { users: vec![reader.user.clone()] });
+    let settings = accounts.await?.into_iter().flatten().flat_map(|account| account.settings);
+    let lists = settings
+        .filter(|data| data.room.is_none() && data.kind == "m.ignored_user_list")
+        .filter_map(|data| data.content.parse::<IgnoredUserListEventContent>().ok());
+    Ok(lists.flat_map(|list| list.ignored_users.into_keys()).collect())
+}

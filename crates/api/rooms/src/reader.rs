@@ -1,0 +1,157 @@
+//! One user's view of one room, as of one position. Every room read goes through it, so that
+//! membership and history visibility are judged in one place.
+
+use std::sync::Arc;
+
+use halyard_answer::{PageToken, Viewer, render_event};
+use halyard_http::{Ctx, Services};
+use halyard_model::{Error, Event, Frontier, Membership, Position, Result, StateKey, Visibility};
+use halyard_protocol::{
+    Owned, Query,
+    history::{Entry, MemberRoom, ReadEvent, ReadState, RoomOf},
+};
+use ruma::{EventId, OwnedDeviceId, OwnedRoomId, OwnedUserId, RoomId, UserId, serde::Raw};
+use serde::Deserialize;
+
+/// Which keys of a room's state to read.
+pub enum Select {
+    All,
+    Members,
+    Keys(Vec<StateKey>),
+    NonMembersAnd(Vec<StateKey>),
+}
+
+pub struct Reader {
+    pub ctx: Ctx,
+    pub room: OwnedRoomId,
+    pub user: OwnedUserId,
+    device: OwnedDeviceId,
+    frontier: Arc<Frontier>,
+    standing: Option<MemberRoom>,
+}
+
+pub fn membership(standing: Option<&MemberRoom>) -> Option<Membership> {
+    standing?.memberships.last()?.value
+}
+
+pub async fn require_joined(services: &Services, room: &RoomId, user: &UserId) -> Result<()> {
+    let query = RoomOf { room: room.to_owned(), user: user.to_owned() };
+    let standing = services.cluster.read(&services.feed.current(), query).await?;
+    match membership(standing.as_ref()) {
+        Some(Membership::Join) => Ok(()),
+        _ => Err(not_in(room)),
+    }
+}
+
+pub fn not_in(room: &RoomId) -> Error {
+    Error::forbidden(format!("You are not in the room {room}"))
+}
+
+impl Reader {
+    pub async fn open(
+        ctx: Ctx,
+        room: OwnedRoomId,
+        user: OwnedUserId,
+        device: OwnedDeviceId,
+    ) -> Result<Self> {
+        let frontier = ctx.feed.current();
+        let query = RoomOf { room: room.clone(), user: user.clone() };
+        let standing = ctx.cluster.read(&frontier, query).await?.filter(|room| !room.forgotten);
+        Ok(Self { ctx, room, user, device, frontier, standing })
+    }
+
+    /// Moves on to everything committed so far.
+    pub async fn refresh(self) -> Result<Self> {
+        self.ctx.feed.fresh().await?;
+        Self::open(self.ctx, self.room, self.user, self.device).await
+    }
+
+    pub async fn read<Q: Query + Owned>(&self, query: Q) -> Result<Q::Reply> {
+        self.ctx.cluster.read(&self.frontier, query).await
+    }
+
+    /// Puts `query` to the partition that keeps `user`.
+    pub async fn read_for<Q: Query>(&self, user: &UserId, query: Q) -> Result<Q::Reply> {
+        let partition = self.frontier.map.partition_of(user.as_str());
+        self.ctx.cluster.read_partition(&self.frontier, partition, query).await
+    }
+
+    pub fn viewer(&self) -> Viewer<'_> {
+        let memberships = self.standing.as_ref().map_or(&[][..], |room| &room.memberships);
+        Viewer { user: &self.user, memberships }
+    }
+
+    pub fn is_joined(&self) -> bool {
+        membership(self.standing.as_ref()) == Some(Membership::Join)
+    }
+
+    /// The newest position that the user may read: now, or the commit that removed them.
+    pub async fn reach(&self) -> Result<Position> {
+        if self.is_joined() || self.is_world_readable().await? {
+            return Ok(self.frontier.position);
+        }
+        self.viewer().last_stay_end().ok_or_else(|| not_in(&self.room))
+    }
+
+    /// The state at `at`, or the newest that the user may see if that is earlier.
+    pub async fn state(&self, at: Option<Position>, select: Select) -> Result<Vec<Arc<Event>>> {
+        let reach = self.reach().await?;
+        let at = at.map_or(reach, |at| at.min(reach));
+        if self.is_joined() || self.viewer().last_stay_end() != Some(at) {
+            return self.read_state(at, &select).await;
+        }
+        // The commit that removed the user may be a merge. Of it, they see only their own removal.
+        let own = StateKey::member(&self.user);
+        let mut events = self.read_state(at.previous(), &select).await?;
+        if let Some(found) = events.iter().position(|event| event.slot().as_ref() == Some(&own)) {
+            events.swap_remove(found);
+            events.extend(self.read_state(at, &Select::Keys(vec![own])).await?);
+        }
+        Ok(events)
+    }
+
+    /// An event that the user may not see is not found, so that its existence stays private.
+    pub async fn event(&self, event: &EventId) -> Result<Entry> {
+        let entry =
+            self.read(ReadEvent { room: self.room.clone(), event: event.to_owned() }).await?;
+        entry
+            .filter(|entry| self.viewer().can_see(entry))
+            .ok_or_else(|| Error::not_found(format!("There is no event {event} that you may see")))
+    }
+
+    pub fn render<T>(&self, event: &Event) -> Raw<T> {
+        Raw::from_json(render_event(event, Some(&self.room), Some((&self.user, &self.device))))
+    }
+
+    pub fn parse_token(&self, text: Option<&str>) -> Result<Option<PageToken>> {
+        let tokens = self.ctx.worker.tokens();
+        text.map(|text| tokens.parse_page(text, self.frontier.epoch)).transpose()
+    }
+
+    pub fn print_token(&self, token: PageToken) -> String {
+        self.ctx.worker.tokens().print_page(token, self.frontier.epoch)
+    }
+
+    async fn is_world_readable(&self) -> Result<bool> {
+        #[derive(Deserialize)]
+        struct Content {
+            history_visibility: Visibility,
+        }
+        let key = Select::Keys(vec![StateKey::new("m.room.history_visibility", "")]);
+        let events = self.read_state(self.frontier.position, &key).await?;
+        let content = events.first().and_then(|event| event.content.parse::<Content>().ok());
+        Ok(content.is_some_and(|content| content.history_visibility == Visibility::WorldReadable))
+    }
+
+    async fn read_state(&self, at: Position, select: &Select) -> Result<Vec<Arc<Event>>> {
+        let (non_members, members, keys) = match select {
+            Select::All => (true, true, Vec::new()),
+            Select::Members => (false, true, Vec::new()),
+            Select::Keys(keys) => (false, false, keys.clone()),
+            Select::NonMembersAnd(keys) => (true, false, keys.clone()),
+        };
+        let room = self.room.clone();
+        let query = ReadState { room, at, non_members, members, keys, deleted: false };
+        Ok(self.read(query).await?.events)
+    }
+}

@@ -1,0 +1,77 @@
+//! Sending messages, state and redactions.
+
+use halyard_http::{ApiResult, Client, Ctx, Routes};
+use halyard_model::{Error, Json, MEMBER, Membership, Result, Transaction};
+use halyard_protocol::rooms::{Draft, SendEvent};
+use ruma::{
+    UserId,
+    api::client::{
+        message::send_message_event::v3 as message, redact::redact_event::v3 as redact,
+        state::send_state_event::v3 as state,
+    },
+};
+use serde::Deserialize;
+use serde_json::json;
+
+use crate::{
+    membership::{plain_send, send_as_member},
+    state::paths_without_state_key,
+};
+
+pub fn routes() -> Routes {
+    let routes = Routes::new().ruma(send_message).ruma(redact).ruma(send_state);
+    paths_without_state_key().fold(routes, |routes, path| routes.ruma_at(&path, send_state))
+}
+
+async fn send_message(ctx: Ctx, request: Client<message::Request>) -> ApiResult<message::Response> {
+    let Client { user, device, body } = request;
+    let (kind, content) = (body.event_type.to_string(), (&body.body).into());
+    let draft = Draft { sender: user, kind, state_key: None, content };
+    let transaction = Some(Transaction { device, id: body.txn_id.to_string() });
+    let event = SendEvent { transaction, ..plain_send(&body.room_id, draft) };
+    Ok(message::Response::new(send_as_member(&ctx, event).await?))
+}
+
+async fn redact(ctx: Ctx, request: Client<redact::Request>) -> ApiResult<redact::Response> {
+    let Client { user, device, body } = request;
+    let mut content = json!({ "redacts": body.event_id });
+    if let Some(reason) = body.reason {
+        content["reason"] = reason.into();
+    }
+    let (kind, content) = ("m.room.redaction".to_owned(), Json::of(&content));
+    let draft = Draft { sender: user, kind, state_key: None, content };
+    let transaction = Some(Transaction { device, id: body.txn_id.to_string() });
+    let event = SendEvent { transaction, ..plain_send(&body.room_id, draft) };
+    Ok(redact::Response::new(send_as_member(&ctx, event).await?))
+}
+
+async fn send_state(ctx: Ctx, request: Client<state::Request>) -> ApiResult<state::Response> {
+    let Client { user, body, .. } = request;
+    let draft = Draft {
+        sender: user,
+        kind: body.event_type.to_string(),
+        state_key: Some(body.state_key),
+        content: (&body.body).into(),
+    };
+    let event = match invitee(&draft)? {
+        Some(user) if !ctx.is_local(user) => {
+            halyard_federation::invite(&ctx, &body.room_id, draft).await?
+        }
+        _ => send_as_member(&ctx, plain_send(&body.room_id, draft)).await?,
+    };
+    Ok(state::Response::new(event))
+}
+
+fn invitee(draft: &Draft) -> Result<Option<&UserId>> {
+    #[derive(Deserialize)]
+    struct Content {
+        membership: Membership,
+    }
+    let Some(target) = draft.state_key.as_deref().filter(|_| draft.kind == MEMBER) else {
+        return Ok(None);
+    };
+    let target = <&UserId>::try_from(target)
+        .map_err(|error| Error::invalid_param(format!("A member's state key: {error}")))?;
+    let content: Content = draft.content.parse().map_err(Error::bad_json)?;
+    Ok((content.membership == Membership::Invite).then_some(target))
+}

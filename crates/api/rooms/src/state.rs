@@ -1,0 +1,104 @@
+//! Reading a room's state and members, and a user's list of rooms.
+
+use halyard_http::{ApiResult, Client, Ctx, Routes};
+use halyard_model::{Error, Event, Membership, StateKey};
+use halyard_protocol::history::RoomsOf;
+use ruma::{
+    api::client::{
+        membership::{
+            get_member_events::v3 as members, joined_members::v3 as joined, joined_rooms,
+        },
+        state::{
+            get_state_event_for_key::v3::{self as one, StateEventFormat},
+            get_state_events::v3 as all,
+        },
+    },
+    events::room::member::MembershipState,
+};
+use serde_json::Value;
+
+use crate::reader::{Reader, Select, membership, not_in};
+
+pub fn routes() -> Routes {
+    let routes = Routes::new()
+        .ruma(all_state)
+        .ruma(one_state)
+        .ruma(members)
+        .ruma(joined_members)
+        .ruma(joined_rooms);
+    paths_without_state_key().fold(routes, |routes, path| routes.ruma_at(&path, one_state))
+}
+
+/// An empty state key may be left off, with or without the slash before it.
+pub fn paths_without_state_key() -> impl Iterator<Item = String> {
+    ["r0", "v3"].into_iter().flat_map(|version| {
+        ["", "/"].map(|slash| {
+            format!("/_matrix/client/{version}/rooms/{{room_id}}/state/{{event_type}}{slash}")
+        })
+    })
+}
+
+async fn all_state(ctx: Ctx, request: Client<all::Request>) -> ApiResult<all::Response> {
+    let Client { user, device, body } = request;
+    let reader = Reader::open(ctx, body.room_id, user, device).await?;
+    let events = reader.state(None, Select::All).await?;
+    Ok(all::Response::new(events.iter().map(|event| reader.render(event)).collect()))
+}
+
+async fn one_state(ctx: Ctx, request: Client<one::Request>) -> ApiResult<one::Response> {
+    let Client { user, device, body } = request;
+    let reader = Reader::open(ctx, body.room_id, user, device).await?;
+    let key = StateKey::new(body.event_type.to_string(), body.state_key);
+    let events = reader.state(None, Select::Keys(vec![key])).await?;
+    let event = events.first().ok_or_else(|| Error::not_found("The room has no such state"))?;
+    Ok(one::Response::new(match body.format {
+        StateEventFormat::Event => reader.render::<()>(event).into_json(),
+        _ => event.content.to_raw(),
+    }))
+}
+
+async fn members(ctx: Ctx, request: Client<members::Request>) -> ApiResult<members::Response> {
+    let Client { user, device, body } = request;
+    let reader = Reader::open(ctx, body.room_id, user, device).await?;
+    let at = reader.parse_token(body.at.as_deref())?.map(|token| token.position());
+    let parse = |name: MembershipState| serde_json::from_value(name.as_str().into()).ok();
+    let (is, is_not) = (body.membership.map(parse), body.not_membership.map(parse));
+    // Given both, the spec wants the members who meet either.
+    let wanted = |event: &Event| {
+        (is.is_none() && is_not.is_none())
+            || is.is_some_and(|is| event.membership == is)
+            || is_not.is_some_and(|is_not| event.membership != is_not)
+    };
+    let events = reader.state(at, Select::Members).await?;
+    let chunk = events.iter().filter(|event| wanted(event)).map(|event| reader.render(event));
+    Ok(members::Response::new(chunk.collect()))
+}
+
+async fn joined_members(ctx: Ctx, request: Client<joined::Request>) -> ApiResult<joined::Response> {
+    let Client { user, device, body } = request;
+    let reader = Reader::open(ctx, body.room_id, user, device).await?;
+    if !reader.is_joined() {
+        return Err(not_in(&reader.room).into());
+    }
+    let events = reader.state(None, Select::Members).await?;
+    let joined = events.iter().filter(|event| event.membership == Some(Membership::Join));
+    let profiles = joined.filter_map(|event| {
+        let content: Value = event.content.parse().unwrap_or_default();
+        let mut member = joined::RoomMember::new();
+        member.display_name = content["displayname"].as_str().map(Into::into);
+        member.avatar_url = content["avatar_url"].as_str().map(Into::into);
+        Some((event.state_key.as_deref()?.try_into().ok()?, member))
+    });
+    Ok(joined::Response::new(profiles.collect()))
+}
+
+async fn joined_rooms(
+    ctx: Ctx,
+    request: Client<joined_rooms::v3::Request>,
+) -> ApiResult<joined_rooms::v3::Response> {
+    let query = RoomsOf { users: vec![request.user] };
+    let rooms = ctx.cluster.read_all(&ctx.feed.current(), query).await?;
+    let rooms = rooms.into_iter().flatten().flatten();
+    let joined = rooms.filter(|room| membership(Some(room)) == Some(Membership::Join));
+    Ok(joined_rooms::v3::Response::new(joined.map(|room| room.room).collect()))
+}

@@ -1,0 +1,193 @@
+//! Reading a room's timeline: `/messages`, `/event`, `/context` and relations.
+
+use std::collections::BTreeSet;
+
+use halyard_answer::PageToken;
+use halyard_http::{ApiResult, Client, Ctx, Routes};
+use halyard_model::{Cursor, Position, Result, StateKey};
+use halyard_protocol::history::{Entry, ReadTimeline};
+use ruma::{
+    UInt,
+    api::{
+        Direction,
+        client::{
+            context::get_context::v3 as context,
+            filter::RoomEventFilter,
+            message::get_message_events::v3 as messages,
+            relations::{
+                get_relating_events::v1 as related,
+                get_relating_events_with_rel_type::v1 as by_rel,
+                get_relating_events_with_rel_type_and_event_type::v1 as by_rel_and_type,
+            },
+            room::get_room_event::v3 as event,
+        },
+    },
+    serde::Raw,
+};
+
+use crate::{
+    paging::{LARGEST_PAGE, Relation, Walk},
+    reader::{Reader, Select},
+};
+
+const DEFAULT_RELATIONS: u32 = 50;
+
+pub fn routes() -> Routes {
+    Routes::new()
+        .ruma(messages)
+        .ruma(event)
+        .ruma(context)
+        .ruma(related)
+        .ruma(related_by_rel)
+        .ruma(related_by_rel_and_type)
+}
+
+async fn messages(ctx: Ctx, request: Client<messages::Request>) -> ApiResult<messages::Response> {
+    let Client { user, device, body } = request;
+    let mut reader = Reader::open(ctx, body.room_id, user, device).await?;
+    let limit = page_size(body.filter.limit.map_or(body.limit, |limit| limit.min(body.limit)));
+    let (from, to) = (body.from.as_deref(), body.to.as_deref());
+    let walk = walk(&reader, from, to, body.dir, limit, &body.filter).await?;
+    let mut walked = walk.run(&reader).await?;
+    if walk.backwards && walk.to.is_none() && !walked.more && backfill(&reader, limit).await? {
+        reader = reader.refresh().await?;
+        let before = walked.end;
+        walked = walk.run(&reader).await?;
+        walked.more |= walked.end != before;
+    }
+
+    let mut response = messages::Response::new();
+    response.start = body.from.clone().unwrap_or_else(|| reader.print_token(walk.from));
+    response.end = walked.more.then(|| reader.print_token(walked.end));
+    response.chunk = render(&reader, &walked.entries);
+    let newest = walked.entries.iter().map(|entry| entry.cursor.position).max();
+    if let Some(newest) = newest.filter(|_| !body.filter.lazy_load_options.is_disabled()) {
+        let senders = Select::Keys(senders(&walked.entries));
+        let members = reader.state(state_position(newest), senders).await?;
+        response.state = members.iter().map(|member| reader.render(member)).collect();
+    }
+    Ok(response)
+}
+
+/// Asks other servers for history from before our oldest event. Says whether it asked.
+async fn backfill(reader: &Reader, limit: u32) -> Result<bool> {
+    let (room, before) = (reader.room.clone(), Cursor::end_of(reader.reach().await?));
+    let oldest = ReadTimeline { room, after: Cursor::START, before, backwards: false, limit: 1 };
+    let oldest = reader.read(oldest).await?.entries.pop().map(|entry| entry.event.event);
+    let Some(oldest) = oldest.filter(|event| event.kind != "m.room.create" && reader.is_joined())
+    else {
+        return Ok(false);
+    };
+    let fetched = halyard_federation::backfill(&reader.ctx, &reader.room, &oldest.id, limit).await;
+    Ok(fetched.inspect_err(|error| tracing::debug!(%error, "no server gave history")).is_ok())
+}
+
+async fn event(ctx: Ctx, request: Client<event::Request>) -> ApiResult<event::Response> {
+    let Client { user, device, body } = request;
+    let reader = Reader::open(ctx, body.room_id, user, device).await?;
+    Ok(event::Response::new(reader.render(&reader.event(&body.event_id).await?.event.event)))
+}
+
+async fn context(ctx: Ctx, request: Client<context::Request>) -> ApiResult<context::Response> {
+    let Client { user, device, body } = request;
+    let reader = Reader::open(ctx, body.room_id, user, device).await?;
+    reader.reach().await?;
+    let centre = reader.event(&body.event_id).await?;
+    let limit = page_size(body.limit);
+    let side = |from, backwards, limit| Walk {
+        from,
+        to: None,
+        backwards,
+        limit,
+        filter: &body.filter,
+        relation: None,
+    };
+    let earlier = side(PageToken::before(centre.cursor), true, limit / 2);
+    let later = side(PageToken::after(centre.cursor), false, limit - limit / 2);
+    let (earlier, later) = futures::try_join!(earlier.run(&reader), later.run(&reader))?;
+
+    let select = if body.filter.lazy_load_options.is_disabled() {
+        Select::All
+    } else {
+        Select::NonMembersAnd(senders(
+            earlier.entries.iter().chain([&centre]).chain(&later.entries),
+        ))
+    };
+    let last = later.entries.last().unwrap_or(&centre).cursor.position;
+    let state = reader.state(state_position(last), select).await?;
+
+    let mut response = context::Response::new();
+    response.start = Some(reader.print_token(earlier.end));
+    response.end = Some(reader.print_token(later.end));
+    response.events_before = render(&reader, &earlier.entries);
+    response.event = Some(reader.render(&centre.event.event));
+    response.events_after = render(&reader, &later.entries);
+    response.state = state.iter().map(|event| reader.render(event)).collect();
+    Ok(response)
+}
+
+/// The three relations endpoints differ only in how much of the relation their path names.
+macro_rules! relations_endpoint {
+    ($name:ident, $endpoint:ident, |$body:ident| $narrowing:expr) => {
+        async fn $name(
+            ctx: Ctx,
+            request: Client<$endpoint::Request>,
+        ) -> ApiResult<$endpoint::Response> {
+            let Client { user, device, body: $body } = request;
+            let (rel_type, event_type) = $narrowing;
+            let reader = Reader::open(ctx, $body.room_id, user, device).await?;
+            reader.event(&$body.event_id).await?;
+            let (from, to) = ($body.from.as_deref(), $body.to.as_deref());
+            let limit = $body.limit.map_or(DEFAULT_RELATIONS, page_size);
+            let everything = RoomEventFilter::default();
+            let mut walk = walk(&reader, from, to, $body.dir, limit, &everything).await?;
+            walk.relation = Some(Relation { parent: $body.event_id, rel_type, event_type });
+            let walked = walk.run(&reader).await?;
+
+            let mut response = $endpoint::Response::new(render(&reader, &walked.entries));
+            response.next_batch = walked.more.then(|| reader.print_token(walked.end));
+            response.prev_batch = $body.from;
+            response.recursion_depth = $body.recurse.then_some(UInt::from(1_u8));
+            Ok(response)
+        }
+    };
+}
+
+relations_endpoint!(related, related, |_body| (None, None));
+relations_endpoint!(related_by_rel, by_rel, |body| (Some(body.rel_type.to_string()), None));
+relations_endpoint!(related_by_rel_and_type, by_rel_and_type, |body| (
+    Some(body.rel_type.to_string()),
+    Some(body.event_type.to_string())
+));
+
+async fn walk<'a>(
+    reader: &Reader,
+    from: Option<&str>,
+    to: Option<&str>,
+    direction: Direction,
+    limit: u32,
+    filter: &'a RoomEventFilter,
+) -> Result<Walk<'a>> {
+    let backwards = direction == Direction::Backward;
+    let edge = if backwards { Cursor::end_of(reader.reach().await?) } else { Cursor::START };
+    let from = reader.parse_token(from)?.unwrap_or(PageToken::after(edge));
+    Ok(Walk { from, to: reader.parse_token(to)?, backwards, limit, filter, relation: None })
+}
+
+fn page_size(asked: UInt) -> u32 {
+    u32::try_from(asked).unwrap_or(LARGEST_PAGE).min(LARGEST_PAGE)
+}
+
+/// History from before we joined has no state of its own here, so the newest stands in for it.
+fn state_position(event: Position) -> Option<Position> {
+    (event != Position(0)).then_some(event)
+}
+
+fn senders<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Vec<StateKey> {
+    let senders: BTreeSet<_> = entries.into_iter().map(|entry| &entry.event.event.sender).collect();
+    senders.into_iter().map(StateKey::member).collect()
+}
+
+fn render<T>(reader: &Reader, entries: &[Entry]) -> Vec<Raw<T>> {
+    entries.iter().map(|entry| reader.render(&entry.event.event)).collect()
+}
