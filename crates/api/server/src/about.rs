@@ -1,0 +1,49 @@
+//! What the server says about itself.
+
+use axum::{Router, routing::get};
+use halyard_http::{ApiResult, Client, Ctx, JsonReply, Open, Routes};
+use http::StatusCode;
+use ruma::api::client::discovery::{get_capabilities, get_supported_versions};
+use serde_json::{Map, Value, json};
+
+/// `use_state_after` is stable from v1.16.
+const NEWEST_MINOR_VERSION: u8 = 16;
+
+pub fn routes() -> Routes {
+    Routes::new().ruma(versions).ruma(capabilities)
+}
+
+pub fn health(ctx: Ctx) -> Router {
+    let check = move || async move {
+        if ctx.worker.is_serving() {
+            (StatusCode::OK, "ok\n")
+        } else {
+            (StatusCode::SERVICE_UNAVAILABLE, "out of touch with the log\n")
+        }
+    };
+    Router::new().route("/health", get(check))
+}
+
+async fn versions(_: Ctx, _: Open<get_supported_versions::Request>) -> ApiResult<JsonReply<Value>> {
+    let stable = (1..=NEWEST_MINOR_VERSION).map(|minor| format!("v1.{minor}"));
+    let versions: Vec<_> = ["r0.6.1".to_owned()].into_iter().chain(stable).collect();
+    Ok(JsonReply(
+        json!({ "versions": versions, "unstable_features": { "org.matrix.msc4222": true } }),
+    ))
+}
+
+async fn capabilities(
+    _: Ctx,
+    _: Client<get_capabilities::v3::Request>,
+) -> ApiResult<JsonReply<Value>> {
+    let available: Map<_, _> = halyard_identity::ROOM_VERSIONS
+        .iter()
+        .map(|version| (version.to_string(), "stable".into()))
+        .collect();
+    Ok(JsonReply(json!({ "capabilities": {
+        "m.room_versions": { "default": halyard_room_api::DEFAULT_VERSION, "available": available },
+        "m.change_password": { "enabled": true },
+        "m.3pid_changes": { "enabled": false },
+        "m.profile_fields": { "enabled": true, "allowed": ["displayname", "avatar_url"] },
+    }})))
+}

@@ -1,0 +1,43 @@
+//! The HTTP listener of a sync node, and `/sync` itself.
+
+mod about;
+mod listener;
+mod sync;
+
+use std::time::Duration;
+
+use axum::Router;
+use halyard_http::Ctx;
+use http::{Method, header};
+use tower_http::{
+    compression::{CompressionLayer, CompressionLevel, predicate::SizeAbove},
+    cors::{Any, CorsLayer},
+};
+
+pub use listener::serve;
+
+const SMALLEST_COMPRESSED_BYTES: u16 = 4096;
+
+fn router(ctx: Ctx) -> Router {
+    let cors = CorsLayer::new()
+        .allow_origin(Any)
+        .allow_methods([Method::GET, Method::POST, Method::PUT, Method::DELETE, Method::OPTIONS])
+        .allow_headers([
+            header::AUTHORIZATION,
+            header::CONTENT_TYPE,
+            header::HeaderName::from_static("x-requested-with"),
+        ])
+        .max_age(Duration::from_secs(86_400));
+    let gzip = CompressionLayer::new()
+        .quality(CompressionLevel::Fastest)
+        .compress_when(SizeAbove::new(SMALLEST_COMPRESSED_BYTES.into()));
+    about::routes()
+        .ruma(sync::key_changes)
+        .merge(halyard_account_api::routes())
+        .merge(halyard_room_api::routes())
+        .merge(halyard_federation::routes())
+        .into_router(ctx.clone())
+        .merge(about::health(ctx))
+        .layer(gzip)
+        .layer(cors)
+}
