@@ -1,1 +1,69 @@
-fn main() {}
+//! The `halyard` command.
+
+use std::{path::PathBuf, process::ExitCode};
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+use halyard::{
+    config::{Config, plan::Plan},
+    local, node, process,
+};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[derive(Parser)]
+#[command(version, about)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    /// How logs are written to standard error. HALYARD_LOG=halyard=debug gives more of them
+    #[arg(long, global = true, env = "HALYARD_LOG_FORMAT", default_value = "text")]
+    log_format: process::LogFormat,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a whole server in one process
+    Serve(local::ServeArgs),
+    /// Run or configure a cluster
+    #[command(subcommand)]
+    Cluster(ClusterCommand),
+    /// Run one node of a cluster
+    Node {
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+}
+
+#[derive(Subcommand)]
+enum ClusterCommand {
+    /// Run a cluster on this machine, with one process for each node
+    Up(local::UpArgs),
+    /// Turn a list of nodes into a configuration file for each, and the secrets that they share
+    Plan {
+        #[arg(value_name = "FILE")]
+        plan: PathBuf,
+        /// The folder to write to. Secrets that are already there are kept
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+    },
+}
+
+#[tokio::main]
+async fn main() -> Result<ExitCode> {
+    let cli = Cli::parse();
+    process::start_logging(cli.log_format)?;
+    process::raise_open_file_limit()?;
+    match cli.command {
+        Command::Serve(args) => local::serve(args).await?,
+        Command::Cluster(ClusterCommand::Up(args)) => local::cluster_up(args).await?,
+        Command::Cluster(ClusterCommand::Plan { plan, out }) => {
+            for file in Plan::load(&plan)?.write_configs(&out)? {
+                println!("{}", file.display());
+            }
+        }
+        Command::Node { config } => node::run(Config::load(&config)?).await?,
+    }
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,194 @@
+//! One node's configuration: a TOML file, with overrides from the environment.
+
+pub mod plan;
+pub mod secrets;
+mod template;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use halyard_model::Role;
+use ruma::OwnedServerName;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+/// `HALYARD__CLIENTS__OPEN_REGISTRATION=true` overrides `open_registration` under `[clients]`.
+const ENVIRONMENT_PREFIX: &str = "HALYARD";
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub server_name: OwnedServerName,
+    pub node: Node,
+    pub cluster: Cluster,
+    #[serde(default)]
+    pub clients: Clients,
+    #[serde(default)]
+    pub federation: Federation,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Node {
+    pub name: String,
+    pub roles: BTreeSet<Role>,
+    pub address: Address,
+    pub listen: Option<SocketAddr>,
+    pub client_listen: Option<SocketAddr>,
+    pub admin_listen: Option<SocketAddr>,
+    #[serde(default = "default_data_dir")]
+    pub data_dir: PathBuf,
+    pub disk_quota_mib: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Cluster {
+    pub secret_file: PathBuf,
+    pub signing_key_file: PathBuf,
+    #[serde(default = "default_partitions")]
+    pub partitions: std::num::NonZeroU16,
+    pub log: BTreeMap<String, Address>,
+    /// The stores that hold the partitions at first. Only nodes that keep data need them.
+    #[serde(default)]
+    pub first_stores: BTreeMap<String, Address>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Clients {
+    pub open_registration: bool,
+    pub rate_limits: bool,
+    pub trusted_proxies: Vec<IpAddr>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Federation {
+    pub ca_file: Option<PathBuf>,
+    pub peers: BTreeMap<OwnedServerName, String>,
+}
+
+/// `host:port`, where the host may be a name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "OwnedServerName")]
+pub struct Address(OwnedServerName);
+
+impl TryFrom<OwnedServerName> for Address {
+    type Error = String;
+
+    fn try_from(address: OwnedServerName) -> Result<Self, String> {
+        match address.port() {
+            Some(1..) => Ok(Self(address)),
+            _ => Err(format!("the address {address} needs a port, as in {}:7400", address.host())),
+        }
+    }
+}
+
+impl From<SocketAddr> for Address {
+    fn from(address: SocketAddr) -> Self {
+        Self(address.to_string().try_into().expect("a socket address is a host and a port"))
+    }
+}
+
+impl std::fmt::Display for Address {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl Default for Clients {
+    fn default() -> Self {
+        let trusted_proxies = vec![Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into()];
+        Self { open_registration: false, rate_limits: true, trusted_proxies }
+    }
+}
+
+fn default_data_dir() -> PathBuf {
+    "/var/lib/halyard".into()
+}
+
+fn default_partitions() -> std::num::NonZeroU16 {
+    16.try_into().expect("16 is not zero")
+}
+
+/// An error names the file, the line and the key.
+fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let text =
+        fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    toml::from_str(&text).with_context(|| format!("{} has a mistake", path.display()))
+}
+
+impl Config {
+    /// Relative paths in the file start from the file's folder.
+    pub fn load(path: &Path) -> Result<Self> {
+        let mut config = read_toml::<Self>(path)?
+            .overridden()
+            .with_context(|| format!("a {ENVIRONMENT_PREFIX}__ variable has a mistake"))?;
+        config.node.check().with_context(|| format!("{} has a mistake", path.display()))?;
+        ensure!(!config.cluster.log.is_empty(), "{}: [cluster.log] lists no node", path.display());
+        let folder = path.parent().unwrap_or(Path::new(""));
+        let Cluster { secret_file, signing_key_file, .. } = &mut config.cluster;
+        let paths = [&mut config.node.data_dir, secret_file, signing_key_file];
+        for path in paths.into_iter().chain(&mut config.federation.ca_file) {
+            *path = folder.join(&*path);
+        }
+        Ok(config)
+    }
+
+    fn overridden(self) -> Result<Self, config::ConfigError> {
+        let environment = config::Environment::with_prefix(ENVIRONMENT_PREFIX).separator("__");
+        config::Config::builder()
+            .add_source(config::File::from_str(&self.to_toml(), config::FileFormat::Toml))
+            .add_source(environment)
+            .build()?
+            .try_deserialize()
+    }
+
+    pub fn log_addresses(&self) -> Vec<String> {
+        self.cluster.log.values().map(Address::to_string).collect()
+    }
+}
+
+impl Node {
+    pub fn has(&self, role: Role) -> bool {
+        self.roles.contains(&role)
+    }
+
+    pub fn keeps_data(&self) -> bool {
+        self.has(Role::Log) || self.has(Role::Store)
+    }
+
+    /// Where other nodes' connections are accepted.
+    pub fn bind_address(&self) -> String {
+        self.listen.map_or_else(|| self.address.to_string(), |listen| listen.to_string())
+    }
+
+    pub fn client_url(&self) -> Option<String> {
+        let listen = self.client_listen?;
+        Some(if listen.ip().is_unspecified() {
+            format!("http://{}:{}", self.address.0.host(), listen.port())
+        } else {
+            format!("http://{listen}")
+        })
+    }
+
+    fn check(&self) -> Result<()> {
+        let name = &self.name;
+        let is_plain = |c: char| c.is_ascii_alphanumeric() || matches!(c, '-' | '_' | '.');
+        ensure!(
+            name.starts_with(|c: char| c.is_ascii_alphanumeric()) && name.chars().all(is_plain),
+            "the node name {name:?} must be letters, digits, '-', '_' and '.'"
+        );
+        ensure!(!self.roles.is_empty(), "`roles` of node {name} is empty");
+        ensure!(
+            self.has(Role::Sync) == self.client_listen.is_some(),
+            "node {name} must have `client_listen` if it has the sync role, and only then"
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,100 @@
+//! A whole cluster in one description, from which each node's configuration follows.
+
+use std::{
+    collections::{BTreeMap, HashSet},
+    num::NonZeroU16,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use halyard_model::Role;
+use ruma::OwnedServerName;
+use serde::{Deserialize, Serialize};
+
+use super::{Address, Clients, Cluster, Config, Federation, Node, read_toml, secrets};
+
+const SECRET_FILE: &str = "cluster.key";
+const SIGNING_KEY_FILE: &str = "signing.key";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Plan {
+    pub server_name: OwnedServerName,
+    #[serde(default = "super::default_partitions")]
+    pub partitions: NonZeroU16,
+    #[serde(default)]
+    pub clients: Clients,
+    #[serde(default)]
+    pub federation: Federation,
+    pub nodes: Vec<Node>,
+}
+
+impl Plan {
+    pub fn new(server_name: OwnedServerName) -> Self {
+        Self {
+            server_name,
+            partitions: super::default_partitions(),
+            clients: Clients::default(),
+            federation: Federation::default(),
+            nodes: Vec::new(),
+        }
+    }
+
+    pub fn load(path: &Path) -> Result<Self> {
+        let plan: Self = read_toml(path)?;
+        plan.check().with_context(|| format!("{} has a mistake", path.display()))?;
+        Ok(plan)
+    }
+
+    pub fn with_role(&self, role: Role) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(move |node| node.has(role))
+    }
+
+    /// Writes `NAME.toml` for each node into `folder`, beside the secrets that they share.
+    /// Returns the files in the order of the nodes.
+    pub fn write_configs(&self, folder: &Path) -> Result<Vec<PathBuf>> {
+        secrets::create_if_missing(&folder.join(SECRET_FILE))?;
+        secrets::create_if_missing(&folder.join(SIGNING_KEY_FILE))?;
+        let write = |node: &Node| {
+            let path = folder.join(format!("{}.toml", node.name));
+            secrets::write_private(&path, &self.config_of(node).to_toml())?;
+            Ok(path)
+        };
+        self.nodes.iter().map(write).collect()
+    }
+
+    fn config_of(&self, node: &Node) -> Config {
+        let first_stores =
+            if node.keeps_data() { self.addresses(Role::Store) } else { BTreeMap::new() };
+        Config {
+            server_name: self.server_name.clone(),
+            node: node.clone(),
+            cluster: Cluster {
+                secret_file: SECRET_FILE.into(),
+                signing_key_file: SIGNING_KEY_FILE.into(),
+                partitions: self.partitions,
+                log: self.addresses(Role::Log),
+                first_stores,
+            },
+            clients: self.clients.clone(),
+            federation: self.federation.clone(),
+        }
+    }
+
+    fn addresses(&self, role: Role) -> BTreeMap<String, Address> {
+        self.with_role(role).map(|node| (node.name.clone(), node.address.clone())).collect()
+    }
+
+    pub fn check(&self) -> Result<()> {
+        let (mut names, mut addresses) = (HashSet::new(), HashSet::new());
+        for node @ Node { name, address, .. } in &self.nodes {
+            node.check()?;
+            ensure!(names.insert(name), "two nodes have the name {name}");
+            ensure!(addresses.insert(address.to_string()), "two nodes have the address {address}");
+        }
+        for (role, name) in [(Role::Log, "log"), (Role::Store, "store"), (Role::Sync, "sync")] {
+            ensure!(self.with_role(role).next().is_some(), "no node has the {name} role");
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,44 @@
+//! Files that each hold one 32-byte secret.
+
+use std::{
+    fs::{self, File},
+    io::Write,
+    path::Path,
+};
+
+use anyhow::{Context, Result};
+use base64::{Engine, engine::general_purpose::STANDARD};
+
+pub fn read(path: &Path) -> Result<[u8; 32]> {
+    let text =
+        fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let secret = STANDARD.decode(text.trim()).ok().and_then(|bytes| bytes.try_into().ok());
+    secret.with_context(|| {
+        format!(
+            "{} must hold 32 bytes in base64, as from `openssl rand -base64 32`",
+            path.display()
+        )
+    })
+}
+
+/// Leaves an existing secret alone: replacing it would orphan the data.
+pub fn create_if_missing(path: &Path) -> Result<()> {
+    if path.exists() {
+        return Ok(());
+    }
+    write_private(path, &format!("{}\n", STANDARD.encode(rand::random::<[u8; 32]>())))
+}
+
+/// Replaces the file atomically and durably. Only its owner can read it.
+pub fn write_private(path: &Path, text: &str) -> Result<()> {
+    let write = || {
+        let folder = path.parent().unwrap_or(Path::new("."));
+        fs::create_dir_all(folder)?;
+        let mut file = tempfile::NamedTempFile::new_in(folder)?;
+        file.write_all(text.as_bytes())?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        File::open(folder)?.sync_all()
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}

@@ -1,0 +1,101 @@
+//! Writes a configuration as a commented file.
+
+use std::{collections::BTreeMap, fmt::Display};
+
+use serde::Serialize;
+
+use super::Config;
+
+impl Config {
+    pub fn to_toml(&self) -> String {
+        let Self { server_name, node, cluster, clients, federation } = self;
+        format!(
+            "\
+# One Halyard node. A variable such as HALYARD__CLIENTS__OPEN_REGISTRATION=true overrides a key.
+# Relative paths start from this file's folder.
+
+# The part of a user's id after the colon. It cannot change once there is data.
+server_name = {server_name}
+
+[node]
+name = {name}
+# Any of \"log\", \"store\", \"relay\" and \"sync\".
+roles = {roles}
+# Where other nodes reach this one. Their traffic is encrypted and authenticated.
+address = {address}
+# Where to accept their connections, if that differs from `address`.
+{listen}
+# With the sync role: plain HTTP for clients and other homeservers. Put a TLS proxy in front.
+{client_listen}
+# Prometheus metrics, and a status page that asks for the admin password.
+{admin_listen}
+# With the log or store role: this node's data.
+data_dir = {data_dir}
+# Refuse writes once the data reaches this size, as when the disk is nearly full.
+{disk_quota}
+
+[cluster]
+# Both files hold 32 random bytes in base64, and are the same on every node.
+secret_file = {secret_file}
+signing_key_file = {signing_key_file}
+# Fixed at the cluster's first start. Choose a few for each store node that you expect to have.
+partitions = {partitions}
+
+# The nodes with the log role.
+[cluster.log]
+{log}
+# Where the partitions are put at the cluster's first start. Only log and store nodes read this.
+[cluster.first_stores]
+{first_stores}
+[clients]
+# Whether anyone may register. If not, accounts come from `halyard admin` or registration tokens.
+open_registration = {open_registration}
+rate_limits = {rate_limits}
+# Proxies whose X-Forwarded-For header is believed.
+trusted_proxies = {trusted_proxies}
+
+[federation]
+# Certificate authorities to trust besides the system's, in PEM.
+{ca_file}
+
+# Homeservers to reach at a given URL instead of by discovery, as \"name\" = \"url\".
+# Only these may have a private address or use plain HTTP.
+[federation.peers]
+{peers}",
+            server_name = value(server_name),
+            name = value(&node.name),
+            roles = value(&node.roles),
+            address = value(&node.address),
+            listen = optional("listen", &node.listen, "\"0.0.0.0:7400\""),
+            client_listen = optional("client_listen", &node.client_listen, "\"127.0.0.1:8008\""),
+            admin_listen = optional("admin_listen", &node.admin_listen, "\"127.0.0.1:9400\""),
+            data_dir = value(&node.data_dir),
+            disk_quota = optional("disk_quota_mib", &node.disk_quota_mib, "8192"),
+            secret_file = value(&cluster.secret_file),
+            signing_key_file = value(&cluster.signing_key_file),
+            partitions = cluster.partitions,
+            log = table(&cluster.log),
+            first_stores = table(&cluster.first_stores),
+            open_registration = clients.open_registration,
+            rate_limits = clients.rate_limits,
+            trusted_proxies = value(&clients.trusted_proxies),
+            ca_file = optional("ca_file", &federation.ca_file, "\"ca.pem\""),
+            peers = table(&federation.peers),
+        )
+    }
+}
+
+fn value(value: &impl Serialize) -> impl Display {
+    toml::Value::try_from(value).expect("a configured value has a TOML form")
+}
+
+fn optional(key: &str, set: &Option<impl Serialize>, example: &str) -> String {
+    match set {
+        Some(set) => format!("{key} = {}", value(set)),
+        None => format!("# {key} = {example}"),
+    }
+}
+
+fn table(entries: &BTreeMap<impl Serialize, impl Serialize>) -> String {
+    toml::to_string(entries).expect("a table of strings has a TOML form")
+}

@@ -1,0 +1,6 @@
+//! Assembles the roles into nodes, and nodes into clusters.
+
+pub mod config;
+pub mod local;
+pub mod node;
+pub mod process;

@@ -1,0 +1,214 @@
+//! `serve` and `cluster up`: a cluster that lives in one folder on this machine.
+//!
+//! The folder holds `plan.toml`, `config/` with the secrets and a file for each node, and `data/`.
+//! Both commands use this layout, so `cluster up` can grow what `serve` began.
+
+mod supervisor;
+
+use std::{
+    collections::BTreeSet,
+    fs::{self, File},
+    net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use halyard_model::Role;
+use ruma::OwnedServerName;
+
+use crate::config::{Config, Node, plan::Plan, secrets};
+
+/// Below the ports that the kernel gives to outgoing connections, so that none of those takes a
+/// node's port while the node is down.
+const NODE_PORTS: std::ops::Range<u16> = 10_000..32_000;
+
+#[derive(clap::Args)]
+pub struct ServerArgs {
+    /// Where clients and other homeservers connect, such as 127.0.0.1:8008
+    #[arg(long, value_name = "ADDR")]
+    listen: SocketAddr,
+    /// The part of a user's id after the colon
+    #[arg(long, value_name = "NAME")]
+    server_name: OwnedServerName,
+    /// Let anyone register
+    #[arg(long)]
+    open_registration: bool,
+    /// Turn off the limits on how fast clients may write and log in
+    #[arg(long)]
+    no_rate_limits: bool,
+    /// Reach a homeserver at this URL instead of by discovery; plain HTTP is allowed
+    #[arg(long, value_name = "NAME=URL", value_parser = parse_peer)]
+    peer: Vec<(OwnedServerName, String)>,
+    /// Also trust these certificate authorities (PEM) when reaching other homeservers
+    #[arg(long, value_name = "FILE")]
+    federation_ca: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+pub struct ServeArgs {
+    /// The folder for data, secrets and configuration
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    #[command(flatten)]
+    server: ServerArgs,
+}
+
+#[derive(clap::Args)]
+pub struct UpArgs {
+    /// The folder for data, secrets and configuration
+    #[arg(long, value_name = "DIR")]
+    dir: PathBuf,
+    #[command(flatten)]
+    server: ServerArgs,
+    /// Log nodes [default: 3, or as many as DIR has]
+    #[arg(long, value_name = "N")]
+    log: Option<usize>,
+    /// Store nodes [default: 3, or as many as DIR has]
+    #[arg(long, value_name = "N")]
+    store: Option<usize>,
+    /// Relays [default: 0, or as many as DIR has]
+    #[arg(long, value_name = "N")]
+    relay: Option<usize>,
+    /// Sync nodes [default: 2, or as many as DIR has]
+    #[arg(long, value_name = "N")]
+    sync: Option<usize>,
+    /// Leave a node that died down
+    #[arg(long)]
+    no_restart: bool,
+}
+
+fn parse_peer(text: &str) -> Result<(OwnedServerName, String)> {
+    let (name, url) = text.split_once('=').context("write it as NAME=URL")?;
+    Ok((name.try_into()?, url.to_owned()))
+}
+
+pub async fn serve(args: ServeArgs) -> Result<()> {
+    let mut folder = Folder::open(&args.data, &args.server)?;
+    if folder.plan.nodes.is_empty() {
+        folder.add_node("node-1".into(), [Role::Log, Role::Store, Role::Sync].into())?;
+    }
+    ensure!(
+        folder.plan.nodes.len() == 1,
+        "{} holds a cluster of several nodes; start it with `halyard cluster up`",
+        args.data.display()
+    );
+    crate::node::run(Config::load(&folder.write()?[0])?).await
+}
+
+pub async fn cluster_up(args: UpArgs) -> Result<()> {
+    let mut folder = Folder::open(&args.dir, &args.server)?;
+    let is_new = folder.plan.nodes.len() <= 1;
+    let counts = [
+        (Role::Log, "log", args.log, 3),
+        (Role::Store, "store", args.store, 3),
+        (Role::Relay, "relay", args.relay, 0),
+        (Role::Sync, "sync", args.sync, 2),
+    ];
+    for (role, name, asked, default) in counts {
+        let present = folder.plan.with_role(role).count();
+        let wanted = asked.unwrap_or(if is_new { default } else { present });
+        ensure!(
+            wanted >= present,
+            "{} has {present} {name} nodes, more than --{name} {wanted}. To shrink, drain a node \
+             with `halyard admin`, then take it out of plan.toml",
+            args.dir.display()
+        );
+        for _ in present..wanted {
+            let taken = |name: &String| folder.plan.nodes.iter().any(|node| node.name == *name);
+            let free = (1..).map(|number| format!("{name}-{number}")).find(|name| !taken(name));
+            folder.add_node(free.expect("numbers do not run out"), [role].into())?;
+        }
+    }
+    let configs = folder.write()?;
+    let manifest = folder.path.join("cluster.json");
+    supervisor::run(folder.plan.nodes.iter().zip(configs), &manifest, !args.no_restart).await
+}
+
+/// The configuration of some node in the folder, for `halyard admin`.
+pub fn any_config(folder: &Path) -> Result<Config> {
+    let plan = Plan::load(&folder.join("plan.toml"))?;
+    Config::load(&folder.join("config").join(format!("{}.toml", plan.nodes[0].name)))
+}
+
+struct Folder {
+    path: PathBuf,
+    plan: Plan,
+    listen: SocketAddr,
+    /// Keeps a second command from rewriting the folder under a running one.
+    _lock: File,
+    /// The ports just picked, held so that none is picked twice.
+    reserved: Vec<TcpListener>,
+}
+
+impl Folder {
+    fn open(path: &Path, args: &ServerArgs) -> Result<Self> {
+        ensure!(args.listen.port() != 0, "--listen needs a port other than 0");
+        fs::create_dir_all(path).with_context(|| format!("cannot create {}", path.display()))?;
+        let path = path.canonicalize()?;
+        let lock = File::open(&path)?;
+        lock.try_lock().with_context(|| format!("another halyard is using {}", path.display()))?;
+
+        let plan_file = path.join("plan.toml");
+        let mut plan = match plan_file.exists() {
+            true => Plan::load(&plan_file)?,
+            false => Plan::new(args.server_name.clone()),
+        };
+        ensure!(
+            plan.server_name == args.server_name,
+            "{} holds the data of {}, and a server's name cannot change",
+            path.display(),
+            plan.server_name
+        );
+        plan.clients.open_registration = args.open_registration;
+        plan.clients.rate_limits = !args.no_rate_limits;
+        plan.federation.peers = args.peer.iter().cloned().collect();
+        plan.federation.ca_file =
+            args.federation_ca.as_ref().map(std::path::absolute).transpose()?;
+        Ok(Self { path, plan, listen: args.listen, _lock: lock, reserved: Vec::new() })
+    }
+
+    fn add_node(&mut self, name: String, roles: BTreeSet<Role>) -> Result<()> {
+        let client_listen =
+            roles.contains(&Role::Sync).then(|| self.reserve(self.listen.ip())).transpose()?;
+        let private = own_loopback();
+        let node = Node {
+            address: self.reserve(private)?.into(),
+            listen: None,
+            client_listen,
+            admin_listen: Some(self.reserve(private)?),
+            data_dir: Path::new("../data").join(&name),
+            disk_quota_mib: None,
+            name,
+            roles,
+        };
+        self.plan.nodes.push(node);
+        Ok(())
+    }
+
+    fn reserve(&mut self, ip: IpAddr) -> Result<SocketAddr> {
+        let candidates = [(); 100].map(|()| SocketAddr::new(ip, rand::random_range(NODE_PORTS)));
+        let listener = TcpListener::bind(&candidates[..])
+            .with_context(|| format!("cannot find a free port on {ip}"))?;
+        let address = listener.local_addr()?;
+        self.reserved.push(listener);
+        Ok(address)
+    }
+
+    /// Returns each node's configuration file.
+    fn write(&mut self) -> Result<Vec<PathBuf>> {
+        if let Some(first) = self.plan.nodes.iter_mut().find(|node| node.has(Role::Sync)) {
+            first.client_listen = Some(self.listen);
+        }
+        self.plan.check()?;
+        self.reserved.clear();
+        secrets::write_private(&self.path.join("plan.toml"), &toml::to_string(&self.plan)?)?;
+        self.plan.write_configs(&self.path.join("config"))
+    }
+}
+
+/// Linux routes all of 127/8 to loopback, so there each node gets an address that other clusters
+/// on the machine will not pick while it is down.
+fn own_loopback() -> IpAddr {
+    let [b, c, d] = [(); 3].map(|()| rand::random_range(1..255));
+    if cfg!(target_os = "linux") { Ipv4Addr::new(127, b, c, d) } else { Ipv4Addr::LOCALHOST }.into()
+}

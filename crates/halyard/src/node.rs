@@ -1,0 +1,177 @@
+//! Starts a node's roles, in the order in which they depend on each other.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result};
+use halyard_cluster::{Cluster, Feed};
+use halyard_http::{Limiter, Services, Settings};
+use halyard_identity::Identity;
+use halyard_log::Bootstrap;
+use halyard_model::Role;
+use halyard_peers::{PeerSettings, Peers};
+use halyard_replica::{Disk, DiskConfig, Host};
+use halyard_rooms::Server;
+use halyard_wire::Network;
+use halyard_worker::Worker;
+use tokio::net::TcpListener;
+
+use crate::{
+    config::{Config, secrets},
+    process::stop_requested,
+};
+
+/// The exit code after a disk error. Starting again is the cure: the node then checks its disk, and
+/// rebuilds it from the others if need be.
+pub const DISK_FAILED: i32 = 75;
+const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Runs a node until it is asked to stop.
+pub async fn run(config: Config) -> Result<()> {
+    let node = Node::open(config).await?;
+    let server = Server::new(node.identity.clone());
+    let serve = async {
+        node.start(server).await?;
+        std::future::pending().await
+    };
+    tokio::select! {
+        biased;
+        stop = stop_requested() => stop?,
+        cause = node.disk_failure() => {
+            tracing::error!("stopping, because the disk failed: {cause}");
+            std::process::exit(DISK_FAILED);
+        }
+        failure = serve => return failure,
+    }
+    node.stop().await;
+    Ok(())
+}
+
+pub struct Node {
+    config: Config,
+    secret: [u8; 32],
+    pub identity: Identity,
+    network: Network,
+    storage: Option<(Disk, Host)>,
+}
+
+impl Node {
+    /// Reads the secrets, opens the disk, and listens for other nodes.
+    pub async fn open(config: Config) -> Result<Self> {
+        let secret = secrets::read(&config.cluster.secret_file)?;
+        let signing_key = secrets::read(&config.cluster.signing_key_file)?;
+        let identity = Identity::new(config.server_name.clone(), &signing_key);
+        let network = Network::new(&secret, config.node.address.to_string());
+        let disk = config.node.keeps_data().then(|| open_disk(&config, &secret)).transpose()?;
+        let storage = disk.map(|disk| (disk.clone(), Host::new(disk, network.clone())));
+        network.spawn(network.serve(listen(config.node.bind_address(), "other nodes").await?));
+        Ok(Self { config, secret, identity, network, storage })
+    }
+
+    /// Returns once every role runs, which takes a working log.
+    pub async fn start(&self, server: Server) -> Result<Cluster> {
+        let Self { config, network, .. } = self;
+        let node = &config.node;
+        let host = |role| self.storage.as_ref().filter(|_| node.has(role)).map(|(_, host)| host);
+        if let Some(host) = host(Role::Log) {
+            halyard_log::start(host, network, bootstrap(config)).await?;
+        }
+
+        let mut entry = halyard_model::Node::new(node.address.to_string(), node.roles.clone());
+        entry.client_url = node.client_url();
+        let (name, log) = (node.name.clone(), config.log_addresses());
+        let cluster = Cluster::join(network.clone(), log, name, entry).await;
+
+        if let Some(host) = host(Role::Store) {
+            let mut store = halyard_partition::Store::builder();
+            halyard_accounts::register(&mut store, &config.server_name);
+            halyard_history::register(&mut store, &config.server_name);
+            halyard_outgoing::register(&mut store);
+            halyard_rooms::register(&mut store, server);
+            store.start(host, &cluster);
+        }
+        if node.has(Role::Relay) || node.has(Role::Sync) {
+            let feed = Feed::start(cluster.clone()).await;
+            if node.has(Role::Relay) {
+                halyard_relay::start(&cluster, &feed);
+            }
+            if let Some(address) = node.client_listen {
+                let services = self.start_worker(cluster.clone(), feed)?;
+                network.spawn(halyard_server::serve(listen(address, "clients").await?, services));
+            }
+        }
+        tracing::info!(node = node.name, clients = node.client_url(), "started");
+        Ok(cluster)
+    }
+
+    fn start_worker(&self, cluster: Cluster, feed: Feed) -> Result<Arc<Services>> {
+        let Config { server_name, clients, federation, .. } = self.config.clone();
+        let settings = PeerSettings { peers: federation.peers, private_ca: federation.ca_file };
+        let peers = Peers::new(self.identity.clone(), &settings, cluster.clone())?;
+        halyard_sender::start(cluster.clone(), feed.clone(), peers.clone());
+        let worker_config = halyard_worker::Config::new(&self.secret);
+        let limiter = |burst, interval_ms| match clients.rate_limits {
+            true => Limiter::new(burst, Duration::from_millis(interval_ms)),
+            false => Limiter::unlimited(),
+        };
+        Ok(Arc::new(Services {
+            server_name,
+            identity: self.identity.clone(),
+            worker: Worker::start(cluster.clone(), feed.clone(), worker_config),
+            cluster,
+            feed,
+            peers,
+            write_limiter: limiter(500, 20),
+            login_limiter: limiter(30, 5000),
+            settings: Settings {
+                open_registration: clients.open_registration,
+                trusted_proxies: clients.trusted_proxies,
+            },
+        }))
+    }
+
+    async fn disk_failure(&self) -> String {
+        match &self.storage {
+            Some((disk, _)) => disk.failed().await,
+            None => std::future::pending().await,
+        }
+    }
+
+    /// Hands over what this node leads, so that nobody waits for an election.
+    pub async fn stop(&self) {
+        if let Some((_, host)) = &self.storage {
+            let _ = tokio::time::timeout(HAND_OVER_TIMEOUT, host.shutdown()).await;
+        }
+        self.network.close();
+    }
+}
+
+async fn listen(address: impl ToString, whom: &str) -> Result<TcpListener> {
+    let address = address.to_string();
+    let bound = TcpListener::bind(&address).await;
+    bound.with_context(|| format!("cannot listen for {whom} on {address}"))
+}
+
+fn open_disk(config: &Config, secret: &[u8; 32]) -> Result<Disk> {
+    let Config { node, cluster, server_name, .. } = config;
+    let is_only_copy = (node.has(Role::Log) && cluster.log.len() < 2)
+        || (node.has(Role::Store) && cluster.first_stores.len() < 2);
+    Ok(Disk::open(DiskConfig {
+        dir: node.data_dir.clone(),
+        cluster: blake3::keyed_hash(secret, format!("disk of {server_name}").as_bytes()).into(),
+        node: node.name.clone(),
+        replicated: !is_only_copy,
+        quota_bytes: node.disk_quota_mib.map(|mib| mib.saturating_mul(1 << 20)),
+    })?)
+}
+
+fn bootstrap(config: &Config) -> Bootstrap {
+    let cluster = &config.cluster;
+    let mut nodes = BTreeMap::new();
+    for (role, members) in [(Role::Log, &cluster.log), (Role::Store, &cluster.first_stores)] {
+        for (name, address) in members {
+            let new = || halyard_model::Node::new(address.to_string(), []);
+            nodes.entry(name.clone()).or_insert_with(new).roles.insert(role);
+        }
+    }
+    Bootstrap { nodes, partitions: cluster.partitions.get() }
+}
