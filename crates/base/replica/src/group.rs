@@ -12,7 +12,7 @@ use crate::{
     machine::Machine,
     proposals::{Leadership, Pending, Proposals, ProposeError},
     recovery::is_removed,
-    replica::{Replica, Status},
+    replica::{Phase, Replica, Status},
     types::{Member, Members},
 };
 
@@ -92,7 +92,7 @@ impl<M: Machine> Group<M> {
     }
 
     pub async fn ready(&self) {
-        self.0.replica.reach(crate::Phase::Ready).await;
+        self.0.replica.reach(Phase::Ready).await;
     }
 
     /// To be called on every replica, also on one that is no longer wanted. The leader acts on it.

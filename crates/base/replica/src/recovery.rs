@@ -123,3 +123,65 @@ pub fn is_removed(own: &Report, peer: &Report) -> bool {
         && theirs.applied >= own_membership
         && theirs.membership.get_node(&id).is_none()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn node(id: ReplicaId) -> Member {
+        Member { name: id.to_string(), address: String::new() }
+    }
+
+    /// A replica in `term`, whose log ends at `index` of term 1 and has these voters.
+    fn report(id: ReplicaId, term: u64, index: u64, voters: &[&[ReplicaId]]) -> (String, Report) {
+        let nodes: BTreeMap<_, _> = voters.concat().into_iter().map(|id| (id, node(id))).collect();
+        let voters = voters.iter().map(|ids| ids.iter().copied().collect()).collect();
+        let last = Some(LogId::new_term_index(1, index));
+        let membership = StoredMembership::new(last, Membership::new(voters, nodes).unwrap());
+        let history = Some(History { term, last, applied: None, membership });
+        (id.to_string(), Report { id: Some(id), history, ..Report::default() })
+    }
+
+    fn verdict_of_1<const N: usize>(reports: [(String, Report); N]) -> Verdict {
+        judge("1", &Members::default(), &reports.into(), false)
+    }
+
+    fn join(term: u64, index: u64) -> Verdict {
+        Verdict::Join { term, floor: Some(LogId::new_term_index(1, index)) }
+    }
+
+    #[test]
+    fn of_three_it_needs_both_others_and_takes_the_highest_term_and_log_separately() {
+        let three = |id, term, index| report(id, term, index, &[&[1, 2, 3]]);
+        assert_eq!(verdict_of_1([three(1, 1, 5), three(2, 1, 9)]), Verdict::Wait(vec![node(3)]));
+        assert_eq!(verdict_of_1([three(1, 1, 5), three(2, 1, 9), three(3, 4, 7)]), join(4, 9));
+    }
+
+    #[test]
+    fn of_five_it_needs_three_others() {
+        let five = |id| report(id, 1, 5, &[&[1, 2, 3, 4, 5]]);
+        assert_eq!(verdict_of_1([1, 2, 3].map(five)), Verdict::Wait(vec![node(4), node(5)]));
+        assert_eq!(verdict_of_1([1, 2, 3, 4].map(five)), join(1, 5));
+    }
+
+    #[test]
+    fn a_newcomer_needs_only_a_majority() {
+        let blank = ("1".to_owned(), Report { id: Some(1), ..Report::default() });
+        let voter = |id| report(id, 2, 5, &[&[2, 3, 4]]);
+        assert_eq!(verdict_of_1([blank, voter(2), voter(3)]), join(2, 5));
+    }
+
+    #[test]
+    fn a_change_that_only_a_peer_knows_of_must_be_covered_on_both_sides() {
+        let old = |id| report(id, 1, 5, &[&[1, 2, 3]]);
+        let joint = report(3, 1, 8, &[&[1, 2, 3], &[1, 3, 4]]);
+        assert_eq!(verdict_of_1([old(1), old(2), joint]), Verdict::Wait(vec![node(4)]));
+    }
+
+    #[test]
+    fn a_node_with_a_new_disk_does_not_speak_for_its_old_replica() {
+        let three = |id| report(id, 1, 5, &[&[1, 2, 3]]);
+        let wiped = ("3".to_owned(), Report { id: Some(33), ..Report::default() });
+        assert_eq!(verdict_of_1([three(1), three(2), wiped]), Verdict::Wait(vec![node(3)]));
+    }
+}

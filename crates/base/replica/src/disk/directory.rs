@@ -6,10 +6,9 @@
 //! | `db/` | the database |
 //! | `syncs` | how many syncs the database has completed |
 //! | `damage` | why the database is not to be trusted, if a read found it damaged |
+//! | `suspect` | nothing; the last run ended in a failure, so the next reads every table |
+//! | `cut-off` | the unreadable end of the journal, the last time that it had one |
 //! | `set-aside-N/` | a damaged database, which only an operator deletes |
-//!
-//! fjall takes a journal that it cannot parse for one torn by a crash, and silently drops the rest.
-//! `syncs` and the lengths of the older journals show when that cut off more than a torn tail.
 
 use std::{
     cell::RefCell,
@@ -23,7 +22,7 @@ use std::{
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::DiskConfig;
+use super::{DiskConfig, journal};
 use crate::types::{decode, encode};
 
 const FORMAT_VERSION: u32 = 1;
@@ -83,7 +82,7 @@ impl Directory {
         self.path.join("db")
     }
 
-    /// Runs `open`, with the checks that go before and after it.
+    /// Runs `open`, unless the files show that the database is not ours or not whole.
     pub fn open_with<T>(
         &self,
         open: impl FnOnce() -> Result<T, OpenError>,
@@ -100,17 +99,10 @@ impl Directory {
             return Ok(created);
         }
 
-        let journals = self.older_journals()?;
-        let opened = self.with_panic_as_damage(open)?;
-        for (journal, written) in journals {
-            if fs::metadata(&journal).is_ok_and(|now| now.len() < written) {
-                // Recorded, because the evidence has just been cut off.
-                let reason = format!("{} is unreadable in the middle", journal.display());
-                self.mark_damaged(&reason);
-                return Err(self.damaged(reason));
-            }
+        match journal::find_damage(&self.database(), &self.path.join("cut-off"))? {
+            Some(reason) => Err(self.damaged(reason)),
+            None => self.with_panic_as_damage(open),
         }
-        Ok(opened)
     }
 
     fn has_database(&self) -> Result<bool, OpenError> {
@@ -145,25 +137,6 @@ impl Directory {
         self.locked.sync_all()
     }
 
-    /// Each journal but the newest, with its length before the padding.
-    fn older_journals(&self) -> io::Result<Vec<(PathBuf, u64)>> {
-        let mut journals = Vec::new();
-        for file in fs::read_dir(self.database())? {
-            let path = file?.path();
-            let name = path.file_name().and_then(|name| name.to_str()?.strip_suffix(".jnl"));
-            if let Some(number) = name.and_then(|name| name.parse::<u64>().ok()) {
-                journals.push((number, path));
-            }
-        }
-        journals.sort();
-        journals.pop();
-        let measure = |(_, path)| {
-            let written = fs::read(&path)?.iter().rposition(|&byte| byte != 0);
-            Ok((path, written.map_or(0, |last| last as u64 + 1)))
-        };
-        journals.into_iter().map(measure).collect()
-    }
-
     /// fjall panics on some damaged files. Release builds abort on a panic, so the hook leaves the
     /// note for the next start.
     fn with_panic_as_damage<T>(
@@ -193,16 +166,37 @@ impl Directory {
     }
 
     pub fn mark_damaged(&self, reason: &str) {
-        if let Err(error) = fs::write(self.path.join("damage"), reason) {
-            tracing::error!(%error, "cannot record that the database is damaged");
+        self.mark("damage", reason);
+    }
+
+    pub fn mark_suspect(&self) {
+        self.mark("suspect", "");
+    }
+
+    fn mark(&self, name: &str, text: &str) {
+        if let Err(error) = fs::write(self.path.join(name), text) {
+            tracing::error!(%error, "cannot leave `{name}` for the next start");
         }
+    }
+
+    /// Runs `verify` if the last run left the database under suspicion.
+    pub fn clear_suspicion(
+        &self,
+        verify: impl FnOnce() -> Result<(), OpenError>,
+    ) -> Result<(), OpenError> {
+        let mark = self.path.join("suspect");
+        if mark.exists() {
+            verify()?;
+            fs::remove_file(mark)?;
+        }
+        Ok(())
     }
 
     pub fn set_aside(&self, reason: &str) -> io::Result<()> {
         let mut places = (1..).map(|number| self.path.join(format!("{SET_ASIDE}{number}")));
         let place = places.find(|place| !place.exists()).expect("the numbers do not end");
         fs::create_dir(&place)?;
-        for name in ["db", "syncs", "identity", "damage"] {
+        for name in ["db", "syncs", "cut-off", "suspect", "identity", "damage"] {
             ignore_absence(fs::rename(self.path.join(name), place.join(name)))?;
         }
         tracing::error!(

@@ -42,8 +42,11 @@ impl Health {
 
     pub fn report(&self, error: fjall::Error) -> io::Error {
         let cause = format!("the disk at {} failed: {error}", self.config.dir.display());
-        if is_damage(&error) && self.config.replicated {
-            self.directory.mark_damaged(&cause);
+        match (self.config.replicated, is_damage(&error)) {
+            (true, true) => self.directory.mark_damaged(&cause),
+            // When a compaction meets damage, fjall says only that something has failed.
+            (true, false) => self.directory.mark_suspect(),
+            (false, _) => {}
         }
         self.fail(cause.clone());
         io::Error::other(cause)

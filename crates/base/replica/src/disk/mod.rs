@@ -2,16 +2,17 @@
 //!
 //! The keyspace `raft` holds every group's log, vote and catalogue entry. Each group's rows have a
 //! keyspace of their own, so that a snapshot replaces them by changing one name in the catalogue.
-//! Keyspaces are flushed independently, so facts that must agree after a crash share a keyspace.
+//! They share one journal, so a crash keeps a prefix of the writes to all of them.
 
 mod directory;
 mod health;
+mod journal;
 mod view;
 mod writer;
 
 use std::{io, path::PathBuf, sync::Arc};
 
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, OwnedWriteBatch};
+use fjall::{Database, Keyspace, KeyspaceCreateOptions, OwnedWriteBatch, PersistMode};
 use rustc_hash::FxHashSet;
 
 pub use self::{
@@ -102,6 +103,8 @@ impl Disk {
             .open()
             .map_err(failed)?;
         let raft = db.keyspace(RAFT_KEYSPACE, keyspace_options).map_err(failed)?;
+        // A killed process leaves writes that can be replayed but were never synced.
+        db.persist(PersistMode::SyncData).map_err(failed)?;
 
         let stored = raft.get([Kind::SyncCount as u8]).map_err(failed)?;
         let syncs = SyncCount::open(directory, stored.map_or(Ok(0), |count| decode(&count))?)?;
@@ -119,6 +122,16 @@ impl Disk {
             let leftover = db.keyspace(name, keyspace_options).map_err(failed)?;
             db.delete_keyspace(leftover).map_err(failed)?;
         }
+
+        directory.clear_suspicion(|| {
+            tracing::warn!("the last run ended in a disk failure: checking every table");
+            let verify = |name: &String| {
+                db.keyspace(name, keyspace_options)?
+                    .iter()
+                    .try_for_each(|row| row.value().map(drop))
+            };
+            in_use.iter().try_for_each(verify).map_err(failed)
+        })?;
 
         let health = Arc::new(Health::new(config.clone(), directory.clone()));
         Ok(Self(Arc::new(Shared {

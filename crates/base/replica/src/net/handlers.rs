@@ -6,7 +6,10 @@ use std::{
 };
 
 use halyard_wire::{Message, Network};
-use openraft::raft::{SnapshotResponse, TransferLeaderResponse, VoteResponse};
+use openraft::{
+    EntryPayload,
+    raft::{SnapshotResponse, TransferLeaderResponse, VoteResponse},
+};
 
 use super::{
     Append, Appended, AskVote, InstallSnapshot, LargeAppend, Probe, Refusal, SnapshotPiece,
@@ -17,7 +20,7 @@ use crate::{
     host::Replicas,
     replica::Replica,
     storage::SnapshotRows,
-    types::{Raft, Types},
+    types::{Entry, Raft, Types},
 };
 
 /// The pieces of a snapshot that have arrived so far.
@@ -61,8 +64,7 @@ fn failed(error: impl Display) -> Refusal {
 
 async fn append(host: Arc<Replicas>, Append(to, request): Append) -> Result<Appended, Refusal> {
     let (replica, raft) = running(&host, to)?;
-    let has_data =
-        |entry: &crate::types::Entry| matches!(entry.payload, openraft::EntryPayload::Normal(_));
+    let has_data = |entry: &Entry| matches!(entry.payload, EntryPayload::Normal(_));
     if replica.disk.space() == Space::Exhausted && request.entries.iter().any(has_data) {
         return Err(Refusal::DiskFull);
     }

@@ -164,9 +164,17 @@ impl Cluster {
     /// Keeps a copy of a running node's disk, for [`Self::roll_back`].
     pub fn copy_disk(&mut self, node: usize) {
         self.kill(node);
-        copy_dir(&self.dir(node), &self.dir(node).with_extension("old"));
+        self.copy_stopped_disk(node);
         self.start(node);
         self.settle();
+    }
+
+    pub fn copy_stopped_disk(&self, node: usize) {
+        let old = self.dir(node).with_extension("old");
+        if old.exists() {
+            fs::remove_dir_all(&old).unwrap();
+        }
+        copy_dir(&self.dir(node), &old);
     }
 
     pub fn roll_back(&self, node: usize) {

@@ -7,12 +7,12 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::executor::block_on;
-use halyard_replica::{Disk, DiskConfig, OpenError, Phase, ProposeError};
+use futures::{FutureExt, executor::block_on};
+use halyard_replica::{Disk, DiskConfig, OpenError, Phase, ProposeError, View};
 
 use crate::{
     cluster::{Cluster, GROUP, eventually, files},
-    register::numbers,
+    register::{digest, numbers},
 };
 
 /// Plain Raft elects node 2 with node 1's vote here, and the writes are gone.
@@ -171,8 +171,8 @@ fn the_only_copy_is_refused_and_left_in_place_when_it_has_lost_synced_writes() {
     assert!(cluster.dir(0).join("db").exists());
 }
 
-#[test]
-fn damage_found_by_a_read_is_an_error_and_the_next_start_sets_it_aside() {
+/// Node 2 keeps running, with a bad block in its log and another in its rows.
+fn with_damaged_tables() -> Cluster {
     let mut cluster = Cluster::started(3, 0);
     // Enough to be flushed into tables. Nothing reads them yet, which would cache their blocks.
     cluster.write_through(&[0, 1, 2], 2_000, 10_000);
@@ -185,7 +185,24 @@ fn damage_found_by_a_read_is_an_error_and_the_next_start_sets_it_aside() {
         (large_tables(&cluster).len() > 1).then_some(())
     });
     large_tables(&cluster).iter().for_each(|table| overwrite(table, 1 << 20));
+    cluster
+}
 
+#[test]
+fn damage_found_by_a_compaction_stops_the_node_and_the_next_start_sets_it_aside() {
+    let mut cluster = with_damaged_tables();
+    eventually("the disk fails", || {
+        cluster.write_through(&[0, 1], 500, 10_000);
+        cluster.node(2).host.disk().failed().now_or_never()
+    });
+    cluster.restart(2);
+    assert!(cluster.dir(2).join("set-aside-1").exists());
+    cluster.settle();
+}
+
+#[test]
+fn damage_found_by_a_read_is_an_error_and_the_next_start_sets_it_aside() {
+    let mut cluster = with_damaged_tables();
     let node = cluster.node(2);
     eventually("a read fails", || numbers(&node.group.view()).err());
     assert!(block_on(node.host.disk().failed()).contains("failed"));
@@ -249,4 +266,55 @@ fn a_leader_with_a_full_disk_gives_way() {
     cluster.write(10);
     fs::remove_file(cluster.dir(0).join("ballast")).unwrap();
     cluster.settle();
+}
+
+/// fjall's checksums leave out each batch's sequence number, which decides whose write wins.
+#[test]
+fn no_flipped_byte_in_the_journal_changes_the_rows_unnoticed() {
+    let mut cluster = Cluster::stopped(1, &[0]);
+    cluster.start(0);
+    (0..3).for_each(|_| cluster.write_through(&[0], 1, 1));
+    let contents = |view: View| (digest(&view), numbers(&view).unwrap());
+    let expected = contents(cluster.node(0).group.view());
+    // Starting again syncs the rows, and cuts the padding off the journal.
+    cluster.restart(0);
+    cluster.settle();
+    cluster.kill(0);
+    let journal = cluster.dir(0).join("db/0.jnl");
+    let whole = fs::read(&journal).unwrap();
+    cluster.copy_stopped_disk(0);
+
+    for offset in (0..whole.len()).step_by(7) {
+        cluster.roll_back(0);
+        let mut flipped = whole.clone();
+        flipped[offset] ^= 0x40;
+        fs::write(&journal, flipped).unwrap();
+        match Disk::open(cluster.disk_config(0)) {
+            Ok(disk) => {
+                let view = disk.view(GROUP).unwrap().unwrap();
+                assert_eq!(contents(view), expected, "byte {offset}");
+            }
+            Err(error) => assert!(matches!(error, OpenError::Damaged { .. }), "{offset}: {error}"),
+        }
+    }
+}
+
+/// A power cut can keep the end of an unsynced batch and lose its middle.
+#[test]
+fn a_torn_batch_at_the_end_of_the_journal_is_not_damage() {
+    let mut cluster = Cluster::started(1, 0);
+    cluster.restart(0);
+    cluster.settle();
+    cluster.kill(0);
+    let path = cluster.dir(0).join("db/0.jnl");
+    let mut journal = fs::read(&path).unwrap();
+    let first_batch = journal.windows(4).position(|bytes| bytes == b"FJL\x03").unwrap() + 4;
+    let mut torn = journal[..first_batch].to_vec();
+    torn[first_batch - 20..first_batch - 13].fill(0);
+    journal.extend(&torn);
+    fs::write(path, journal).unwrap();
+
+    cluster.start(0);
+    cluster.settle();
+    assert_eq!(fs::read(cluster.dir(0).join("cut-off")).unwrap(), torn);
 }

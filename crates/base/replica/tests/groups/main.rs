@@ -6,3 +6,4 @@ mod disks;
 mod failover;
 mod members;
 mod register;
+mod schedules;
