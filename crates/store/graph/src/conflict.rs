@@ -11,8 +11,10 @@ use std::{
 
 use fixedbitset::FixedBitSet;
 use halyard_model::{Error, Result};
+use ruma::EventId;
 use ruma_state_res::Event;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     Conflict, EventNo, Graph, Node, SlotNo, chain::Counts, graph::POWER_LEVELS, storage::State,
@@ -21,9 +23,21 @@ use crate::{
 /// Events, each with the states that hold or reach it.
 type Reach = BTreeMap<EventNo, FixedBitSet>;
 
+/// A conflict, and a state that holds its winners. Merging some of many tips changes their states
+/// but often not the conflict between them, and then the resolver need not be asked again.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Resolved {
+    conflict: [u8; 32],
+    state: State,
+}
+
 impl Graph<'_> {
     /// Resolves two or more distinct states. The result shares all that it can with `near`.
-    pub(crate) fn resolve_distinct(&mut self, states: &[State], near: State) -> Result<State> {
+    pub(crate) fn resolve_distinct(
+        &mut self,
+        states: &[State],
+        near: State,
+    ) -> Result<(State, Option<Resolved>)> {
         let base = states[0];
         let mut contested = FxHashSet::default();
         let mut conflicted = Reach::new();
@@ -32,7 +46,7 @@ impl Graph<'_> {
             conflicted.extend(events.into_iter().filter(|(event, _)| *event != 0));
         }
         if contested.is_empty() {
-            return Ok(base);
+            return Ok((base, None));
         }
 
         self.move_chain_to(base);
@@ -48,14 +62,26 @@ impl Graph<'_> {
             true => None,
             false => self.at_slot(base, slot),
         };
-        let candidates = candidates.into_iter().map(|no| self.node(no)).collect();
-        let winners = self.ask_resolver(candidates, agreed)?;
+        let candidates = Vec::from_iter(candidates.into_iter().map(|no| self.node(no)));
+        let consulted =
+            Vec::from_iter(self.slots_consulted(&candidates).into_iter().filter_map(agreed));
+        let conflict = digest(&candidates, &consulted);
+        let winners = match self.head.last_resolved.filter(|last| last.conflict == conflict) {
+            Some(last) => {
+                let won = |event: &Arc<Node>| {
+                    event.slot.is_some_and(|slot| self.forest.get(last.state, slot) == event.no)
+                };
+                candidates.into_iter().filter(won).collect()
+            }
+            None => self.ask_resolver(&candidates, &consulted)?,
+        };
         let winners = winners.iter().filter_map(|winner| Some((winner.slot?, winner.no)));
         let winners = Vec::from_iter(winners.filter(|(slot, _)| agreed(*slot).is_none()));
 
         let to_base = self.forest.diff(near, base).into_iter().map(|slot| (slot.key, slot.new));
         let cleared = contested.into_iter().map(|slot| (slot, 0));
-        Ok(self.forest.with(near, to_base.chain(cleared).chain(winners)))
+        let state = self.forest.with(near, to_base.chain(cleared).chain(winners));
+        Ok((state, Some(Resolved { conflict, state })))
     }
 
     /// The events in some states' auth chains but not in all.
@@ -104,35 +130,45 @@ impl Graph<'_> {
         subgraph
     }
 
-    fn ask_resolver(
-        &self,
-        candidates: Vec<Arc<Node>>,
-        agreed: impl Fn(SlotNo) -> Option<Arc<Node>>,
-    ) -> Result<Vec<Arc<Node>>> {
-        let mut needed = BTreeSet::from([POWER_LEVELS]);
-        for event in &candidates {
-            self.remember(event);
-            event.auth.iter().for_each(|cited| self.remember(&self.node(*cited)));
+    /// The candidates' own slots, and those that their auth checks can read.
+    fn slots_consulted(&self, candidates: &[Arc<Node>]) -> BTreeSet<SlotNo> {
+        let mut slots = BTreeSet::from([POWER_LEVELS]);
+        for event in candidates {
             let keys = self.auth_keys(
                 event.event_type(),
                 event.sender(),
                 event.state_key(),
                 event.content(),
             );
-            for key in keys.unwrap_or_default() {
-                let is_own =
-                    key.is_member() && event.pdu.member().is_some_and(|user| user == &key.key);
-                needed.extend(if is_own { event.slot } else { self.slot(&key) });
-            }
+            let own_key = event.pdu.key();
+            let others = keys.into_iter().flatten().filter(|key| Some(key) != own_key.as_ref());
+            slots.extend(others.filter_map(|key| self.slot(&key)).chain(event.slot));
         }
-        let conflict = Conflict {
-            rules: &self.rules,
-            candidates,
-            agreed: needed.into_iter().filter_map(agreed).collect(),
-            fetch: &|id| self.find(id),
-        };
+        slots
+    }
+
+    fn ask_resolver(
+        &self,
+        candidates: &[Arc<Node>],
+        agreed: &[Arc<Node>],
+    ) -> Result<Vec<Arc<Node>>> {
+        let cited = FxHashSet::from_iter(candidates.iter().flat_map(|event| &event.auth));
+        let cited = Vec::from_iter(cited.into_iter().map(|event| self.node(*event)));
+        let at_hand = candidates.iter().chain(agreed).chain(&cited);
+        let at_hand: FxHashMap<&EventId, _> = at_hand.map(|event| (&**event.id(), event)).collect();
+        let fetch = |id: &EventId| at_hand.get(id).copied().cloned().or_else(|| self.find(id));
+        let conflict = Conflict { rules: &self.rules, candidates, agreed, fetch: &fetch };
         self.server.resolver.resolve(&conflict).map_err(|cause| {
             Error::refused(500, "M_UNKNOWN", format!("state resolution failed: {cause}"))
         })
     }
+}
+
+/// Stands for all that the resolver is given.
+fn digest(candidates: &[Arc<Node>], agreed: &[Arc<Node>]) -> [u8; 32] {
+    let numbers = |events: &[Arc<Node>]| {
+        Vec::from_iter(events.iter().flat_map(|event| event.no.to_le_bytes()))
+    };
+    // No event has the number 0, so it separates the lists.
+    blake3::hash(&[numbers(candidates), vec![0; 4], numbers(agreed)].concat()).into()
 }

@@ -134,14 +134,6 @@ impl<'a> Graph<'a> {
         Some(no)
     }
 
-    /// Saves [`Self::find`] a read.
-    pub(crate) fn remember(&self, node: &Node) {
-        let mut numbers = self.numbers.borrow_mut();
-        if !numbers.contains_key(node.id()) {
-            numbers.insert(node.id().clone(), node.no);
-        }
-    }
-
     pub(crate) fn find(&self, id: &EventId) -> Option<Arc<Node>> {
         Some(self.node(self.number(id)?)).filter(|node| node.verdict != Verdict::OutOfBand)
     }

@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use ruma::{EventId, OwnedEventId, events::StateEventType, room_version_rules::RoomVersionRules};
+use ruma::{
+    EventId, ID_MAX_BYTES, OwnedEventId, events::StateEventType,
+    room_version_rules::RoomVersionRules,
+};
 use ruma_state_res::{Event, StateMap, utils::event_id_set::EventIdSet};
 
 use crate::Node;
@@ -11,16 +14,16 @@ use crate::Node;
 pub struct Conflict<'a> {
     pub rules: &'a RoomVersionRules,
     /// The spec's full conflicted set. It is never empty.
-    pub candidates: Vec<Arc<Node>>,
-    /// As much of the unconflicted state as the candidates' auth checks can read.
-    pub agreed: Vec<Arc<Node>>,
+    pub candidates: &'a [Arc<Node>],
+    /// As much of the unconflicted state as the candidates could replace or their checks can read.
+    pub agreed: &'a [Arc<Node>],
     /// Any event of the room.
     pub fetch: &'a dyn Fn(&EventId) -> Option<Arc<Node>>,
 }
 
 pub trait Resolver: Send + Sync {
-    /// Picks at most one event for each key. A conflicted key that gets none is deleted, and an
-    /// unconflicted key keeps its event whatever is picked.
+    /// Picks at most one candidate for each key, and always the same for the same conflict. A
+    /// conflicted key that gets none is deleted, and an unconflicted key keeps its event.
     fn resolve(&self, conflict: &Conflict) -> Result<Vec<Arc<Node>>, String>;
 }
 
@@ -33,8 +36,8 @@ impl Resolver for StandardResolver {
     fn resolve(&self, conflict: &Conflict) -> Result<Vec<Arc<Node>>, String> {
         let agreed: StateMap<OwnedEventId> = conflict.agreed.iter().map(entry).collect();
         let mut disagreeing = agreed.clone();
-        // No auth check reads this type, so it is not among the agreed keys.
-        let unused_key = (StateEventType::from("org.halyard.conflict"), String::new());
+        // No event has so long a state key.
+        let unused_key = (StateEventType::RoomTopic, "-".repeat(ID_MAX_BYTES + 1));
         disagreeing.insert(unused_key, conflict.candidates[0].id().clone());
         let candidates = conflict.candidates.iter().map(|event| event.id().clone()).collect();
         let resolved = ruma_state_res::resolve(

@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 
 use crate::{
     chain::Chain,
+    conflict::Resolved,
     pdu::Pdu,
     trie::{Page, Trie},
 };
@@ -61,6 +62,8 @@ pub struct Head {
     /// The sum of all deltas so far: `current`, plus out-of-band memberships.
     pub(crate) published: State,
     pub(crate) chain: Chain,
+    /// The latest conflict between all tips.
+    pub(crate) last_resolved: Option<Resolved>,
     pub(crate) joined_local: u32,
     pub(crate) joined_remote: u32,
 }
@@ -77,6 +80,7 @@ impl Head {
             current: State::EMPTY,
             published: State::EMPTY,
             chain: Chain::default(),
+            last_resolved: None,
             joined_local: 0,
             joined_remote: 0,
         }

@@ -11,6 +11,7 @@ use ruma::OwnedEventId;
 
 use crate::{
     Graph, Node,
+    conflict::Resolved,
     graph::CREATE,
     storage::{State, States, Verdict},
 };
@@ -30,7 +31,7 @@ impl Graph<'_> {
     pub(crate) fn resolve(&mut self, states: impl IntoIterator<Item = State>) -> Result<State> {
         let states = distinct(states);
         let newest = states.last().copied().unwrap_or_default();
-        self.resolve_near(states, newest)
+        Ok(self.resolve_near(states, newest)?.0)
     }
 
     /// Brings `head.current` up to date with the tips.
@@ -38,23 +39,28 @@ impl Graph<'_> {
         if self.resolutions.unsettled {
             self.resolutions.work += self.head.tips.len();
             let states = distinct(self.head.tips.values().copied());
-            self.head.current = self.resolve_near(states, self.head.current)?;
+            (self.head.current, self.head.last_resolved) =
+                self.resolve_near(states, self.head.current)?;
             self.resolutions.unsettled = false;
         }
         Ok(())
     }
 
-    fn resolve_near(&mut self, states: Vec<State>, near: State) -> Result<State> {
+    fn resolve_near(
+        &mut self,
+        states: Vec<State>,
+        near: State,
+    ) -> Result<(State, Option<Resolved>)> {
         if states.len() < 2 {
-            return Ok(states.first().copied().unwrap_or_default());
+            return Ok((states.first().copied().unwrap_or_default(), None));
         }
         self.note_stored_resolution();
         if let Some(result) = self.resolutions.results.get(&states) {
-            return Ok(*result);
+            return Ok((*result, self.head.last_resolved));
         }
-        let result = self.resolve_distinct(&states, near)?;
+        let (result, resolved) = self.resolve_distinct(&states, near)?;
         self.resolutions.results.insert(states, result);
-        Ok(result)
+        Ok((result, resolved))
     }
 
     /// The head holds the result of an earlier turn's resolution, which need not be repeated.

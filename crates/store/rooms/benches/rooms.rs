@@ -67,7 +67,9 @@ impl Room {
         };
         let joins = room.branch_of_joins(&ann_join, 0..members);
         room.joins = joins.iter().map(|join| join.id.clone()).collect();
-        joins.chunks(5_000).for_each(|joins| drop(room.receive(joins.to_vec())));
+        for joins in joins.chunks(5_000) {
+            room.receive(joins.to_vec());
+        }
         room
     }
 
@@ -156,7 +158,6 @@ fn report(name: &str, runs: usize, run: impl FnMut(usize) -> Duration) {
 }
 
 fn many_tips(version: &RoomVersionId, count: usize) {
-    println!("version {version}, {count} tips");
     let mut room = Room::new(version, MEMBERS);
     let fork = room.tip();
     let mut tips = Vec::from_iter((0..count).map(|index| room.leave(&fork, index * 13)));
@@ -178,7 +179,6 @@ fn many_tips(version: &RoomVersionId, count: usize) {
 }
 
 fn big_merges(version: &RoomVersionId) {
-    println!("version {version}, merges");
     let mut room = Room::new(version, MEMBERS);
     let mut parent = room.tip();
     let topic = room.by_admin(&parent, "m.room.topic", json!({"topic": "split"}));
@@ -198,12 +198,25 @@ fn big_merges(version: &RoomVersionId) {
     room.merge("one event that deletes 20,000 joins", vec![closing]);
 }
 
+/// An argument, such as `500 tips`, picks the cases whose names contain it.
 fn main() {
-    println!("a room of three members");
-    let mut room = Room::new(&RoomVersionId::V11, 1);
-    report("local message", 50_000, |_| room.send(message(ANN)));
+    let wanted = std::env::args().skip(1).find(|argument| !argument.starts_with('-'));
+    let starts = |name: String| {
+        let is_wanted = wanted.as_ref().is_none_or(|wanted| name.contains(wanted));
+        is_wanted.then(|| println!("{name}")).is_some()
+    };
+    if starts("a room of three members".into()) {
+        let mut room = Room::new(&RoomVersionId::V11, 1);
+        report("local message", 50_000, |_| room.send(message(ANN)));
+    }
     for version in [RoomVersionId::V11, RoomVersionId::V12] {
-        [1, 500, 5_000].into_iter().for_each(|tips| many_tips(&version, tips));
-        big_merges(&version);
+        for tips in [1, 500, 5_000] {
+            if starts(format!("version {version}, {tips} tips")) {
+                many_tips(&version, tips);
+            }
+        }
+        if starts(format!("version {version}, merges")) {
+            big_merges(&version);
+        }
     }
 }

@@ -141,7 +141,7 @@ impl Resolver for ArbitraryResolver {
         let hash = |event: &Arc<Node>| FxBuildHasher.hash_one(event.id());
         let salt = conflict.candidates.iter().map(hash).fold(0, u64::wrapping_add);
         let mut winners = BTreeMap::new();
-        let mut candidates = conflict.candidates.clone();
+        let mut candidates = conflict.candidates.to_vec();
         candidates.sort_by_key(|event| hash(event) ^ salt);
         for event in candidates.into_iter().filter(|event| !(hash(event) ^ salt).is_multiple_of(5))
         {

@@ -1,0 +1,159 @@
+//! Other servers' events. `A <- B` means that B cites A as a parent.
+
+use halyard_graph::testing::member;
+use halyard_identity::ROOM_VERSIONS;
+use halyard_model::{Json, SignedEvent};
+use halyard_protocol::rooms::{ReceiveEvents, Received, RecordMembership, Source};
+use ruma::RoomVersionId::V11;
+use serde_json::json;
+
+use crate::*;
+
+const CARA: &str = "@cara:c.test";
+
+/// `fork <- {Cara joins, the admin closes the room}`
+#[test]
+fn resolution_deletes_a_join_that_nothing_cites() {
+    for version in ROOM_VERSIONS {
+        let (mut scene, fork) = Scene::joined(version);
+        let join = scene.remote(member(CARA, CARA, "join"));
+        let closing = setting(ADMIN, "join_rules", json!({"join_rule": "invite"}));
+        let closing = scene.history.add(&[&fork], closing);
+        let commit = scene.push(&[&closing]).unwrap();
+        assert_eq!(deltas(&commit), [("", Some(&closing)), (CARA, None)]);
+        assert!(commit.deltas.iter().any(|delta| delta.old.as_ref().unwrap().id == join));
+    }
+}
+
+/// `fork <- {Bob kicks Ann, the admin demotes Bob}`, with Ben keeping us in the room.
+#[test]
+fn resolution_brings_back_an_older_event() {
+    let (mut scene, join) = Scene::joined(V11);
+    scene.remote(member(BEN, BEN, "join"));
+    let fork = scene.remote(scene.history.power_levels(ADMIN, &[(BOB, 50)]));
+    scene.remote(member(BOB, ANN, "leave"));
+    let demotion = scene.history.add(&[&fork], scene.history.power_levels(ADMIN, &[]));
+    let commit = scene.push(&[&demotion]).unwrap();
+    assert_eq!(deltas(&commit), [("", Some(&demotion)), (ANN, Some(&join))]);
+}
+
+/// `fork <- {ban, first <- soft-failed <- rejected <- last}`
+#[test]
+fn failed_events_are_hidden_and_leave_no_tips_behind() {
+    let (mut scene, fork) = Scene::joined(V11);
+    let first = scene.remote(message(ADMIN, "first"));
+    let soft_failed = scene.history.append(message(BOB, "evading"));
+    let rejected = scene.history.append(message(CARA, "no member"));
+    let last = scene.history.append(message(ADMIN, "last"));
+    let ban = scene.history.add(&[&fork], member(ADMIN, BOB, "ban"));
+    scene.push(&[&ban]);
+
+    assert_eq!(scene.push(&[&soft_failed, &rejected]), None);
+    assert_eq!(scene.tips(), json!([first, ban]));
+    assert_eq!(timeline(&scene.push(&[&last]).unwrap()), [&last]);
+    assert_eq!(scene.tips(), json!([ban, last]));
+}
+
+/// `fork <- Cara joins <- Cara speaks`, of which the last comes first.
+#[test]
+fn a_gap_is_flagged_and_its_events_come_as_backfill() {
+    let (mut scene, fork) = Scene::joined(V11);
+    let join = scene.history.append(member(CARA, CARA, "join"));
+    let hello = scene.history.append(message(CARA, "hello"));
+    let mut request = scene.history.push(&[&hello]);
+    let Ok(Received::Missing { parents, outliers, tips }) = scene.partition.write(request.clone())
+    else {
+        panic!("the parent is missing")
+    };
+    assert_eq!([parents, outliers, tips], [[join.clone()], [join.clone()], [fork]]);
+    assert_eq!(scene.commit(), None);
+
+    scene.history.bridge_gap(&mut request, &hello);
+    let commit = scene.receive(request).unwrap();
+    assert!(commit.gap);
+    assert_eq!((timeline(&commit), deltas(&commit)), (vec![&hello], vec![(CARA, Some(&join))]));
+
+    let commit = scene.push(&[&join]).unwrap();
+    assert!(commit.timeline[0].backfill && commit.deltas.is_empty());
+    assert_eq!(scene.tips(), json!([hello]));
+}
+
+#[test]
+fn a_redaction_that_comes_first_counts_only_if_authorised() {
+    for (redactor, is_authorised) in [(ADMIN, true), ("@bea:b.test", true), (CARA, false)] {
+        let (mut scene, _) = Scene::joined(V11);
+        let fork = scene.remote(member(redactor, redactor, "join"));
+        let target = scene.history.append(message(BOB, "secret"));
+        let redaction = scene.history.add(&[&fork], redaction(redactor, &target));
+        assert_eq!(scene.push(&[&redaction]).is_some(), redactor == ADMIN);
+
+        let shown = scene.push(&[&target]).unwrap().timeline[0].event.clone();
+        assert_eq!(shown.content.as_str() == "{}", is_authorised);
+        assert_eq!(shown.unsigned.redacted_because.is_some(), is_authorised);
+    }
+}
+
+#[test]
+fn malformed_and_foreign_events_are_rejected_without_holding_up_the_rest() {
+    let (mut scene, _) = Scene::joined(V11);
+    let good = scene.history.append(message(BOB, "fine"));
+    let mut request = scene.history.push(&[&good]);
+    let faults = [
+        ("room_id", json!("!other:a.test")),
+        ("depth", json!(-1)),
+        ("content", json!("text")),
+        ("prev_events", json!([])),
+        ("type", json!("m.room.create")),
+    ];
+    for (field, value) in &faults {
+        let mut pdu: serde_json::Value = request.events[0].pdu.parse().unwrap();
+        pdu[field] = value.clone();
+        request
+            .events
+            .push(SignedEvent { id: format!("${field}").try_into().unwrap(), pdu: Json::of(&pdu) });
+    }
+    let Ok(Received::Done { rejected }) = scene.partition.write(request) else {
+        panic!("not taken")
+    };
+    assert_eq!(rejected.len(), faults.len());
+    assert_eq!(timeline(&scene.commit().unwrap()), [&good]);
+}
+
+#[test]
+fn a_handshake_that_current_state_forbids_is_refused() {
+    let (mut scene, fork) = Scene::joined(V11);
+    scene.remote(member(ADMIN, CARA, "ban"));
+    let join = scene.history.add(&[&fork], member(CARA, CARA, "join"));
+    let request = ReceiveEvents { source: Source::Handshake, ..scene.history.push(&[&join]) };
+    assert_eq!(status(scene.partition.write(request)), 403);
+}
+
+#[test]
+fn a_rejoin_replaces_stale_state_and_the_invite_that_led_to_it() {
+    let (mut scene, _) = Scene::joined(V11);
+    scene.remote(member(ANN, ANN, "leave"));
+    assert_eq!(status(scene.send(member(ANN, ANN, "join"))), 404);
+
+    let rules = scene.history.append(setting(ADMIN, "join_rules", json!({"join_rule": "invite"})));
+    let invite = scene.history.append(member(ADMIN, ANN, "invite"));
+    let record = RecordMembership {
+        room: scene.history.room.clone(),
+        version: V11,
+        event: scene.history.signed(&invite),
+        stripped_state: Some(Json::of(&json!([]))),
+    };
+    scene.partition.write(record.clone()).unwrap();
+    let commit = scene.commit().unwrap();
+    assert_eq!(deltas(&commit), [(ANN, Some(&invite))]);
+    assert_eq!(
+        commit.deltas[0].new.as_ref().unwrap().unsigned.stripped_state,
+        record.stripped_state
+    );
+
+    let join = scene.history.append(member(ANN, ANN, "join"));
+    let commit = scene.receive(scene.history.join(&join)).unwrap();
+    assert_eq!(deltas(&commit), [("", Some(&rules)), (ANN, Some(&join))]);
+    assert_eq!(scene.tips(), json!([join]));
+    scene.partition.write(record).unwrap();
+    assert_eq!(scene.commit(), None);
+}

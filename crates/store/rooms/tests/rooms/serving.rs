@@ -1,0 +1,122 @@
+//! What other servers are sent, and what they may ask for.
+
+use halyard_graph::testing::{LOCAL_SERVER, member};
+use halyard_model::CommitNo;
+use halyard_protocol::{
+    outgoing::{Addressees, ReadQueue},
+    rooms::{AdmitServer, GraphEvents, PrepareEvent, ReadGraph, ReceiveEvents, Source, Walk},
+};
+use ruma::RoomVersionId::V11;
+use serde_json::{Value, json};
+
+use crate::*;
+
+impl Scene {
+    fn ask(&self, server: &str, walk: Walk) -> Result<GraphEvents> {
+        let (room, server) = (self.history.room.clone(), server.try_into().unwrap());
+        self.partition.read(ReadGraph { room, server, walk })
+    }
+
+    fn pdu_for(&self, server: &str, event: &OwnedEventId) -> Result<Value> {
+        Ok(self.ask(server, Walk::Event(event.clone()))?.events[0].pdu.parse().unwrap())
+    }
+
+    pub fn pdu(&self, event: &OwnedEventId) -> Value {
+        self.pdu_for(LOCAL_SERVER, event).unwrap()
+    }
+
+    /// The events that have been queued for a server.
+    fn sent_to(&self, server: &str) -> Vec<Value> {
+        let addressed_to = Addressees::One(server.try_into().unwrap());
+        let page = self.partition.read(ReadQueue { after: CommitNo(0), addressed_to }).unwrap();
+        let payloads = page
+            .rows
+            .into_iter()
+            .flat_map(|(_, parcels)| parcels)
+            .flat_map(|parcel| parcel.payloads);
+        payloads.map(|payload| payload.json().parse().unwrap()).collect()
+    }
+
+    /// What the next local event would cite.
+    pub fn tips(&mut self) -> Value {
+        let room = self.history.room.clone();
+        let prepare = PrepareEvent { room, draft: message(ANN, ""), member_of: Vec::new() };
+        self.partition.write(prepare).unwrap().1.parse::<Value>().unwrap()["prev_events"].take()
+    }
+}
+
+#[test]
+fn a_server_sees_history_only_as_far_as_its_users_may() {
+    let (mut scene, _) = Scene::joined(V11);
+    scene.remote(setting(ADMIN, "history_visibility", json!({"history_visibility": "joined"})));
+    let before = scene.remote(message(BOB, "before"));
+    assert_eq!(status(scene.pdu_for("c.test", &before)), 403);
+
+    scene.remote(member("@cara:c.test", "@cara:c.test", "join"));
+    let during = scene.remote(message(BOB, "during"));
+    assert_eq!(scene.pdu_for("c.test", &before).unwrap()["content"], json!({}));
+
+    scene.remote(member(ADMIN, "@cara:c.test", "ban"));
+    let after = scene.remote(message(BOB, "after"));
+    assert_eq!(scene.pdu_for("c.test", &during).unwrap()["content"]["body"], "during");
+    assert_eq!(status(scene.pdu_for("c.test", &after)), 403);
+}
+
+#[test]
+fn walks_stop_where_they_are_told_to() {
+    let (mut scene, join) = Scene::joined(V11);
+    let line = ["1", "2", "3", "4"].map(|body| scene.remote(message(BOB, body)));
+    let ids = |walk| {
+        Vec::from_iter(scene.ask("b.test", walk).unwrap().events.into_iter().map(|event| event.id))
+    };
+    let missing = |limit| Walk::Missing {
+        earliest: vec![join.clone()],
+        latest: vec![line[3].clone()],
+        limit,
+        min_depth: 0,
+    };
+    assert_eq!(ids(missing(10)), line[..3]);
+    assert_eq!(ids(missing(2)), line[1..3]);
+    assert_eq!(
+        ids(Walk::Backfill { from: vec![line[1].clone()], limit: 2 }),
+        [&*line[1], &line[0]]
+    );
+    assert_eq!(ids(Walk::StateBefore(join.clone())).len(), scene.history.state_before(&join).len());
+    assert_eq!(ids(Walk::AuthChain(join)).len(), 4);
+}
+
+#[test]
+fn the_server_acl_shuts_a_member_server_out() {
+    let (mut scene, join) = Scene::joined(V11);
+    scene.remote(setting(ADMIN, "server_acl", json!({"allow": ["*", 7], "deny": ["b.*"]})));
+    let admit = |server: &str| {
+        scene.partition.read(AdmitServer {
+            room: scene.history.room.clone(),
+            server: server.try_into().unwrap(),
+        })
+    };
+    assert_eq!(admit("a.test").unwrap(), Some(V11));
+    assert_eq!(status(admit("b.test:8448")), 403);
+    assert_eq!(status(scene.pdu_for("b.test", &join)), 403);
+}
+
+#[test]
+fn a_server_is_sent_the_kick_of_its_last_member_and_nothing_after() {
+    let (mut scene, _) = Scene::joined(V11);
+    scene.remote(scene.history.power_levels(ADMIN, &[(ANN, 50)]));
+    let kick = scene.send(member(ANN, BOB, "leave")).unwrap();
+    let after = scene.send(message(ANN, "he has gone")).unwrap();
+    assert_eq!(scene.sent_to("b.test"), [scene.pdu(&kick)]);
+    assert_eq!(scene.sent_to("a.test"), [scene.pdu(&kick), scene.pdu(&after)]);
+    assert!(scene.sent_to(LOCAL_SERVER).is_empty());
+}
+
+#[test]
+fn a_join_that_we_host_is_passed_on_and_its_server_gets_what_it_missed() {
+    let (mut scene, fork) = Scene::joined(V11);
+    let meanwhile = scene.remote(message(BOB, "between make_join and send_join"));
+    let join = scene.history.add(&[&fork], member("@cara:c.test", "@cara:c.test", "join"));
+    scene.receive(ReceiveEvents { source: Source::Handshake, ..scene.history.push(&[&join]) });
+    assert_eq!(scene.sent_to("b.test"), [scene.pdu(&join)]);
+    assert_eq!(scene.sent_to("c.test"), [scene.pdu(&join), scene.pdu(&meanwhile)]);
+}
