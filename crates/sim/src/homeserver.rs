@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 /// How long a request is retried: long enough for a whole cluster to restart on a busy machine.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(180);
+const MAX_IDLE_PER_URL: usize = 512;
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// Escapes an id for use in a path or a query.
@@ -45,6 +46,13 @@ impl Reply {
 /// The server answered, and said no.
 #[derive(Debug)]
 pub struct Refusal(pub Reply);
+
+impl Refusal {
+    /// The status, if this error is a refusal.
+    pub fn status_of(error: &anyhow::Error) -> Option<u16> {
+        error.downcast_ref::<Self>().map(|refusal| refusal.0.status)
+    }
+}
 
 impl fmt::Display for Refusal {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -76,13 +84,14 @@ pub struct Homeserver {
 
 impl Homeserver {
     pub fn new(name: &str, urls: &[impl AsRef<str>]) -> Result<Self> {
-        let mut connector = HttpConnector::new();
-        connector.set_nodelay(true);
-        let client =
-            Client::builder(TokioExecutor::new()).pool_max_idle_per_host(1024).build(connector);
-        let server = Self { name: name.into(), addresses: Arc::default(), client };
+        let server = Self { name: name.into(), addresses: Arc::default(), client: new_pool() };
         server.set_urls(urls)?;
         Ok(server)
+    }
+
+    /// The same server over other connections, for use on another runtime.
+    pub(crate) fn with_own_connections(&self) -> Self {
+        Self { client: new_pool(), ..self.clone() }
     }
 
     pub fn name(&self) -> &str {
@@ -150,6 +159,12 @@ impl Homeserver {
         let (method, path) = (call.method.clone(), call.path);
         self.insist(call).await.and_then(Reply::ok).with_context(|| format!("{method} {path}"))
     }
+}
+
+fn new_pool() -> Client<HttpConnector, Full<Bytes>> {
+    let mut connector = HttpConnector::new();
+    connector.set_nodelay(true);
+    Client::builder(TokioExecutor::new()).pool_max_idle_per_host(MAX_IDLE_PER_URL).build(connector)
 }
 
 pub(crate) fn address_of(url: &str) -> Result<Authority> {

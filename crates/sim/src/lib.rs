@@ -1,13 +1,29 @@
 //! Simulated remote servers and devices that check every promise.
 //!
 //! Everything here goes through public Matrix APIs, and no code is shared with the server.
-//! [`Launch`], [`Remotes`] and [`Device`] can be scripted by hand.
+//! [`run`] plays a workload file. [`Launch`], [`Remotes`] and [`Device`] can be scripted by hand.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `workload` | The file, and the rooms and the schedule that follow from it |
+//! | `play` | Sets the world up, then writes, forks and polls |
+//! | `checks` | Judges responses against the writers' record, without IO |
+//! | `report` | Adds up one slice's findings, or many slices' |
+//! | `client`, `remote`, `launch` | A device, a remote server, and the server under test |
 
+mod checks;
+mod cli;
 mod client;
+mod clock;
 mod homeserver;
 mod launch;
+mod play;
 mod remote;
+mod report;
+mod stamp;
+mod workload;
 
+pub use cli::{Args, run};
 pub use client::{Device, Dialect, HeldEvent, RoomView, Section, Syncer, View};
 pub use homeserver::{Homeserver, Refusal, Reply, escape};
 pub use http::Method;

@@ -1,5 +1,6 @@
 //! The client side: a device's requests, and the state that it accumulates from `/sync`.
 
+pub(crate) mod connection;
 mod device;
 pub(crate) mod response;
 mod syncer;
@@ -7,4 +8,5 @@ mod view;
 
 pub use device::Device;
 pub use syncer::Syncer;
+pub(crate) use view::Update;
 pub use view::{Dialect, HeldEvent, RoomView, Section, View};

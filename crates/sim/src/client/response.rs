@@ -13,6 +13,10 @@ pub struct Response<'a> {
     pub next_batch: Cow<'a, str>,
     #[serde(borrow, default)]
     rooms: Rooms<'a>,
+    #[serde(borrow, default)]
+    pub to_device: Events<Bare<'a>>,
+    #[serde(default)]
+    pub device_lists: DeviceLists,
     #[serde(default, rename = "org.halyard.reset")]
     pub reset: bool,
 }
@@ -56,6 +60,10 @@ pub struct Room<'a> {
     pub state_after: Events<Event<'a>>,
     #[serde(borrow, rename = "org.matrix.msc4222.state_after")]
     pub unstable_state_after: Events<Event<'a>>,
+    #[serde(borrow)]
+    pub ephemeral: Events<Bare<'a>>,
+    #[serde(borrow)]
+    pub account_data: Events<Bare<'a>>,
 }
 
 #[derive(Default, Deserialize)]
@@ -63,6 +71,24 @@ pub struct Room<'a> {
 pub struct Timeline<'a> {
     #[serde(borrow)]
     pub events: Vec<Event<'a>>,
+    pub limited: bool,
+    #[serde(borrow)]
+    pub prev_batch: Option<&'a RawValue>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub struct DeviceLists {
+    pub changed: Vec<String>,
+}
+
+/// An event outside a room's graph.
+#[derive(Deserialize)]
+pub struct Bare<'a> {
+    #[serde(borrow, rename = "type")]
+    pub kind: Cow<'a, str>,
+    #[serde(borrow)]
+    pub content: &'a RawValue,
 }
 
 #[derive(Deserialize)]

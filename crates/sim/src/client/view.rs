@@ -33,27 +33,31 @@ impl Dialect {
         }
     }
 
-    /// The state events that a client of this dialect applies, in order.
-    pub(crate) fn updates<'r, 'a>(
-        self,
-        room: &'r Room<'a>,
-    ) -> impl Iterator<Item = (StateKey, &'r Event<'a>)> {
+    /// What a client of this dialect applies, in order. `None` is a tombstone.
+    pub(crate) fn updates(self, room: &Room<'_>) -> Vec<Update> {
         let (state, timeline) = match self {
             Self::Classic => (&room.state, room.timeline.events.as_slice()),
             Self::StateAfter => (&room.state_after, [].as_slice()),
             Self::Msc4222 => (&room.unstable_state_after, [].as_slice()),
         };
-        let events = state.events.iter().chain(timeline);
-        events.filter_map(|event| Some((state_key(&event.kind, event.state_key.as_ref()?), event)))
+        let update = |event: &Event<'_>| {
+            let key = state_key(&event.kind, event.state_key.as_ref()?);
+            let (event_id, content) = (event.event_id.to_string(), event.content.to_owned());
+            Some((key, (!event.unsigned.deleted).then_some(HeldEvent { event_id, content })))
+        };
+        state.events.iter().chain(timeline).filter_map(update).collect()
     }
 }
 
+pub(crate) type Update = (StateKey, Option<HeldEvent>);
+
 /// The part of the response that last listed a room.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum Section {
     Join,
     Invite,
     Knock,
+    #[default]
     Leave,
 }
 
@@ -69,10 +73,22 @@ impl HeldEvent {
     }
 }
 
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Default)]
 pub struct RoomView {
     pub section: Section,
     pub state: HashMap<StateKey, HeldEvent>,
+}
+
+impl RoomView {
+    pub(crate) fn apply(&mut self, section: Section, updates: Vec<Update>) {
+        self.section = section;
+        for (key, event) in updates {
+            match event {
+                Some(event) => self.state.insert(key, event),
+                None => self.state.remove(&key),
+            };
+        }
+    }
 }
 
 #[derive(Debug, Clone)]
@@ -91,18 +107,7 @@ impl View {
             self.rooms.clear();
         }
         for (id, section, room) in response.rooms() {
-            let empty = || RoomView { section, state: HashMap::new() };
-            let view = self.rooms.entry(id.to_owned()).or_insert_with(empty);
-            view.section = section;
-            for (key, event) in self.dialect.updates(room) {
-                if event.unsigned.deleted {
-                    view.state.remove(&key);
-                } else {
-                    let event_id = event.event_id.to_string();
-                    view.state
-                        .insert(key, HeldEvent { event_id, content: event.content.to_owned() });
-                }
-            }
+            self.rooms.entry(id.to_owned()).or_default().apply(section, self.dialect.updates(room));
         }
     }
 

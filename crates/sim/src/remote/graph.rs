@@ -4,6 +4,7 @@
 //! No IO happens here.
 
 use std::{
+    cell::RefCell,
     collections::{BTreeSet, HashMap, HashSet, VecDeque},
     sync::{Arc, atomic::Ordering::Relaxed},
 };
@@ -44,6 +45,8 @@ pub struct Graph {
     placements: HashMap<String, Placement>,
     tips: BTreeSet<String>,
     last_timestamp: u64,
+    /// The resolver's latest input and output. A message leaves the input as it was.
+    pub(super) last_resolution: RefCell<(Vec<State>, State)>,
 }
 
 impl Graph {
@@ -58,6 +61,7 @@ impl Graph {
             placements: HashMap::new(),
             tips: BTreeSet::new(),
             last_timestamp: 0,
+            last_resolution: RefCell::default(),
         })
     }
 

@@ -69,7 +69,7 @@ impl Remotes {
 
     /// Names the server under test. Only the first call counts.
     pub fn connect(&self, homeserver: &Homeserver) {
-        self.shared.homeserver.get_or_init(|| homeserver.clone());
+        self.shared.homeserver.get_or_init(|| homeserver.with_own_connections());
     }
 
     pub fn servers(&self) -> &[RemoteServer] {

@@ -18,6 +18,17 @@ impl Graph {
         if others.iter().all(|state| state.ptr_eq(first)) {
             return Ok(first.clone());
         }
+        let (inputs, output) = &mut *self.last_resolution.borrow_mut();
+        let unchanged = states.iter().all(|state| inputs.iter().any(|input| input.ptr_eq(state)))
+            && inputs.iter().all(|input| states.iter().any(|state| input.ptr_eq(state)));
+        if !unchanged {
+            *output = self.resolve_afresh(states)?;
+            *inputs = states.iter().copied().cloned().collect();
+        }
+        Ok(output.clone())
+    }
+
+    fn resolve_afresh(&self, states: &[&State]) -> Result<State> {
         let maps = states.iter().map(|state| state_map(state)).collect_vec();
         // Like Synapse, we count a state's own events as part of its auth chain.
         let chains = maps.iter().map(|map| self.auth_closure(map.values()));
@@ -31,7 +42,7 @@ impl Graph {
         )?;
 
         // Patching one input keeps the result sharing memory with it.
-        let mut state = first.clone();
+        let mut state = states[0].clone();
         for (kind, key) in maps[0].keys().filter(|key| !resolved.contains_key(key)) {
             state.remove(&(kind.to_string(), key.clone()));
         }

@@ -1,0 +1,262 @@
+//! Runs every check that applies to one device, on each of its responses.
+//!
+//! A stream or a room is dropped from the checks at its first violation, so that one fault is
+//! reported once and not echoed by everything after it.
+
+use std::{
+    collections::{HashMap, VecDeque},
+    hash::BuildHasher,
+    sync::Arc,
+};
+
+use parking_lot::{Mutex, RwLock};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+
+use super::{
+    History, Promise, Stream, Timing, Verdict, Violation,
+    room::{Listing, RoomAudit, TimelineEntry},
+    signals::{SignalAudit, Signals},
+    stream::Tally,
+};
+use crate::{
+    MEMBER, Section,
+    client::response::{Response, Room},
+    clock::Micros,
+    stamp::{Mark, Stamp},
+    workload::{ClientKind, Series},
+};
+
+/// The event type that filtered clients exclude from their timelines.
+pub const FILTERED_TYPE: &str = "org.halyard.sim.note";
+/// The specification suggests that a response carry no more to-device messages than this.
+const TO_DEVICE_PAGE: usize = 100;
+const REMEMBERED_TOKENS: usize = 16;
+
+/// All that the writers record about one room.
+#[derive(Default)]
+pub struct RoomRecord {
+    pub group: usize,
+    pub messages: Mutex<Stream>,
+    pub history: RwLock<History>,
+    pub signals: Mutex<Signals>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Role {
+    /// Its messages are checked for loss and doubling.
+    Counted,
+    /// Every check runs on every response.
+    Audited,
+    /// Audited, and comes and goes as forks decide, so it is not owed every message.
+    Exposed,
+}
+
+/// For each `limited` room, the stamps that `/messages` had in the gap, oldest first.
+pub type Gaps = HashMap<String, Vec<Stamp>>;
+
+#[derive(Default)]
+pub struct Findings {
+    pub violations: Vec<Violation>,
+    /// What arrived, with its scheduled time.
+    pub deliveries: Vec<(Series, Micros)>,
+    /// Typing, receipts, markers and key changes, as counted without looking inside.
+    pub other_deliveries: usize,
+}
+
+struct Followed {
+    record: Arc<RoomRecord>,
+    tally: Option<Tally>,
+    state: Option<Box<RoomAudit>>,
+    signals: Option<Box<SignalAudit>>,
+    /// The message numbers in the response at hand.
+    numbers: Vec<u32>,
+}
+
+pub struct Follower {
+    user: String,
+    kind: ClientKind,
+    role: Role,
+    rooms: FxHashMap<String, Followed>,
+    inbox: Arc<Mutex<Stream>>,
+    inbox_tally: Option<Tally>,
+    tokens: VecDeque<u64>,
+}
+
+/// Runs a check on a subject, and retires the subject if it fails.
+fn run<T>(subject: &mut Option<T>, check: impl FnOnce(&mut T) -> Verdict) -> Option<Violation> {
+    let violation = check(subject.as_mut()?).err()?;
+    // Lateness leaves the view right, so the checks can go on.
+    if violation.promise != Promise::Prompt {
+        *subject = None;
+    }
+    Some(violation)
+}
+
+impl Follower {
+    pub fn new(user: &str, kind: ClientKind, role: Role, inbox: Arc<Mutex<Stream>>) -> Self {
+        let (rooms, tokens) = Default::default();
+        let inbox_tally = Some(Tally::default());
+        Self { user: user.to_owned(), kind, role, rooms, inbox, inbox_tally, tokens }
+    }
+
+    pub fn follow(&mut self, room_id: &str, record: Arc<RoomRecord>) {
+        let has_oracle = self.role != Role::Counted && record.history.read().is_kept();
+        let followed = Followed {
+            tally: (self.role != Role::Exposed).then(Tally::default),
+            state: has_oracle.then(|| Box::new(RoomAudit::new(&self.user, self.kind.lazy))),
+            signals: (self.role == Role::Audited).then(Box::default),
+            numbers: Vec::new(),
+            record,
+        };
+        self.rooms.insert(room_id.to_owned(), followed);
+    }
+
+    pub fn role(&self) -> Role {
+        self.role
+    }
+
+    pub fn observe(
+        &mut self,
+        response: &Response<'_>,
+        gaps: &Gaps,
+        timing: &Timing,
+        findings: &mut Findings,
+    ) {
+        findings.violations.extend(self.check_monotonic(response).err());
+        findings.other_deliveries += response.device_lists.changed.len();
+        for (id, _, room) in response.rooms() {
+            let verdict = self.check_private(id, room).and(self.count(id, room, gaps, findings));
+            findings.violations.extend(verdict.err().map(|violation| violation.at(id)));
+        }
+        self.observe_inbox(response, timing, findings);
+        if self.role != Role::Counted {
+            self.audit_rooms(response, timing, findings);
+        }
+    }
+
+    fn check_monotonic(&mut self, response: &Response<'_>) -> Verdict {
+        Promise::Monotonic
+            .require(!response.reset, || "a reset, though nothing was restored".into())?;
+        let token = FxBuildHasher.hash_one(&response.next_batch);
+        if self.tokens.back() == Some(&token) {
+            return Ok(());
+        }
+        let is_new = !self.tokens.contains(&token);
+        if self.tokens.len() == REMEMBERED_TOKENS {
+            self.tokens.pop_front();
+        }
+        self.tokens.push_back(token);
+        Promise::Monotonic.require(is_new, || format!("went back to token {}", response.next_batch))
+    }
+
+    fn check_private(&self, id: &str, room: &Room<'_>) -> Verdict {
+        Promise::Private
+            .require(self.rooms.contains_key(id), || "was never in this room".into())?;
+        let mut timeline = room.timeline.events.iter();
+        let leaked = self.kind.filtered && timeline.any(|event| event.kind == FILTERED_TYPE);
+        Promise::Private.require(!leaked, || "got an event that its filter excludes".into())
+    }
+
+    fn count(
+        &mut self,
+        id: &str,
+        room: &Room<'_>,
+        gaps: &Gaps,
+        findings: &mut Findings,
+    ) -> Verdict {
+        findings.other_deliveries += room.ephemeral.events.len() + room.account_data.events.len();
+        let Some(followed) = self.rooms.get_mut(id).filter(|_| self.role != Role::Exposed) else {
+            return Ok(());
+        };
+        let group = followed.record.group;
+        let timeline = room.timeline.events.iter().filter_map(|event| Stamp::find(event.content));
+        let mut verdict = Ok(());
+        for stamp in gaps.get(id).into_iter().flatten().copied().chain(timeline) {
+            let series = match stamp.mark {
+                Mark::Bulk(index) => Series::Bulk { group, index: index as usize },
+                Mark::Number(number) => {
+                    if self.role == Role::Audited {
+                        followed.numbers.push(number);
+                    } else if let Some(violation) =
+                        run(&mut followed.tally, |tally| tally.check_durable(number))
+                    {
+                        verdict = Err(violation);
+                    }
+                    Series::Delivery { group }
+                }
+            };
+            findings.deliveries.push((series, stamp.scheduled));
+        }
+        verdict
+    }
+
+    fn observe_inbox(&mut self, response: &Response<'_>, timing: &Timing, findings: &mut Findings) {
+        let mut numbers = Vec::new();
+        for event in &response.to_device.events {
+            if let Some(Stamp { mark: Mark::Number(number), scheduled }) =
+                Stamp::find(event.content)
+            {
+                numbers.push(number);
+                findings.deliveries.push((Series::ToDevice, scheduled));
+            }
+        }
+        let violation = run(&mut self.inbox_tally, |tally| match self.role {
+            Role::Counted => numbers.iter().try_for_each(|&number| tally.check_durable(number)),
+            _ => tally.audit(
+                &mut self.inbox.lock(),
+                &numbers,
+                timing,
+                numbers.len() >= TO_DEVICE_PAGE,
+            ),
+        });
+        findings.violations.extend(violation.map(|violation| violation.at("to-device")));
+    }
+
+    fn audit_rooms(&mut self, response: &Response<'_>, timing: &Timing, findings: &mut Findings) {
+        let listed: FxHashMap<_, _> =
+            response.rooms().map(|(id, section, room)| (id, (section, room))).collect();
+        let mut arrived = Vec::new();
+        for (id, Followed { record, tally, state, signals, numbers }) in &mut self.rooms {
+            let listed = listed.get(id.as_str()).copied();
+            let messages = run(tally, |tally| {
+                tally.audit(&mut record.messages.lock(), numbers, timing, false)
+            });
+            numbers.clear();
+            let state = run(state, |audit| {
+                let listing =
+                    listed.map(|(section, room)| listing(&self.user, self.kind, section, room));
+                audit.observe(&record.history.read(), *timing, listing)
+            });
+            let signals = run(signals, |audit| {
+                listed.inspect(|(_, room)| audit.apply(&self.user, room));
+                let changed = &response.device_lists.changed;
+                audit.audit(&record.signals.lock(), &self.user, changed, timing, &mut arrived)
+            });
+            let violations = [messages, state, signals].into_iter().flatten();
+            findings.violations.extend(violations.map(|violation| violation.at(id)));
+        }
+        findings
+            .deliveries
+            .extend(arrived.into_iter().map(|scheduled| (Series::Signal, scheduled)));
+    }
+
+    /// After the last response, which was asked for once every write had been acknowledged.
+    pub fn finish(&mut self, findings: &mut Findings) {
+        let inbox =
+            run(&mut self.inbox_tally, |tally| tally.check_complete(&mut self.inbox.lock()));
+        findings.violations.extend(inbox.map(|violation| violation.at("to-device")));
+        for (id, Followed { record, tally, .. }) in &mut self.rooms {
+            let room = run(tally, |tally| tally.check_complete(&mut record.messages.lock()));
+            findings.violations.extend(room.map(|violation| violation.at(id)));
+        }
+    }
+}
+
+fn listing(user: &str, kind: ClientKind, section: Section, room: &Room<'_>) -> Listing {
+    let timeline = room.timeline.events.iter().map(|event| TimelineEntry {
+        event_id: event.event_id.to_string(),
+        is_own_membership: event.kind == MEMBER && event.state_key.as_deref() == Some(user),
+    });
+    let (updates, limited) = (kind.dialect.updates(room), room.timeline.limited);
+    Listing { section, updates, timeline: timeline.collect(), limited }
+}

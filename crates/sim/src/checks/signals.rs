@@ -1,0 +1,182 @@
+//! Checks on typing, receipts, read markers and key changes.
+//!
+//! Each is a register that one user overwrites, and the server may merge writes. So a write has
+//! arrived once the device holds its value or that of a later write. Writes to one register are
+//! made one at a time, which gives "later" a meaning.
+
+use std::collections::HashMap;
+
+use serde_json::Value;
+
+use super::{Promise, Timing, Verdict};
+use crate::{client::response::Room, clock::Micros};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum SignalKind {
+    Typing,
+    Receipt,
+    Marker,
+    Keys,
+}
+
+type Register = (SignalKind, String);
+
+struct SignalWrite {
+    register: Register,
+    /// `None` is "not typing". A key change has no value that sync shows.
+    value: Option<String>,
+    scheduled: Micros,
+    started: Micros,
+    acked: Option<Micros>,
+    next: Option<usize>,
+}
+
+/// The writers' record for one room.
+#[derive(Default)]
+pub struct Signals {
+    writes: Vec<SignalWrite>,
+    latest: HashMap<Register, usize>,
+}
+
+impl Signals {
+    /// Notes a write that points at `event_id`, or toggles typing, and returns its index and value.
+    /// Gives `None` if the register is busy or would not change.
+    pub fn start(
+        &mut self,
+        register: Register,
+        event_id: Option<String>,
+        scheduled: Micros,
+        started: Micros,
+    ) -> Option<(usize, Option<String>)> {
+        let index = self.writes.len();
+        let previous = self.latest.get(&register).map(|&at| &mut self.writes[at]);
+        let old = previous.as_ref().and_then(|write| write.value.clone());
+        let value = match register.0 {
+            SignalKind::Typing => old.is_none().then(String::new),
+            SignalKind::Receipt | SignalKind::Marker => {
+                Some(event_id.filter(|id| Some(id) != old.as_ref())?)
+            }
+            SignalKind::Keys => None,
+        };
+        if let Some(previous) = previous {
+            previous.acked?;
+            previous.next = Some(index);
+        }
+        self.latest.insert(register.clone(), index);
+        let (acked, next) = (None, None);
+        self.writes.push(SignalWrite {
+            register,
+            value: value.clone(),
+            scheduled,
+            started,
+            acked,
+            next,
+        });
+        Some((index, value))
+    }
+
+    pub fn acked(&mut self, index: usize, at: Micros) {
+        self.writes[index].acked = Some(at);
+    }
+
+    fn and_later(&self, index: usize) -> impl Iterator<Item = &SignalWrite> {
+        std::iter::successors(Some(&self.writes[index]), |write| Some(&self.writes[write.next?]))
+    }
+}
+
+/// One device's view of one room's registers.
+#[derive(Default)]
+pub struct SignalAudit {
+    held: HashMap<Register, String>,
+    /// Indices of writes that have not arrived, among the first `cursor`.
+    awaited: Vec<usize>,
+    cursor: usize,
+}
+
+impl SignalAudit {
+    pub fn apply(&mut self, user: &str, room: &Room<'_>) {
+        for event in room.ephemeral.events.iter().chain(&room.account_data.events) {
+            let content: Value = serde_json::from_str(event.content.get()).unwrap_or_default();
+            match &*event.kind {
+                "m.typing" => {
+                    self.held.retain(|(kind, _), _| *kind != SignalKind::Typing);
+                    for typist in content["user_ids"].as_array().into_iter().flatten() {
+                        self.hold(SignalKind::Typing, typist.as_str().unwrap_or_default(), "");
+                    }
+                }
+                "m.receipt" => {
+                    for (event_id, receipts) in content.as_object().into_iter().flatten() {
+                        for (reader, _) in receipts["m.read"].as_object().into_iter().flatten() {
+                            self.hold(SignalKind::Receipt, reader, event_id);
+                        }
+                    }
+                }
+                "m.fully_read" => {
+                    let event_id = content["event_id"].as_str().unwrap_or_default();
+                    self.hold(SignalKind::Marker, user, event_id);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn hold(&mut self, kind: SignalKind, user: &str, value: &str) {
+        self.held.insert((kind, user.to_owned()), value.to_owned());
+    }
+
+    /// Judges a response that has been applied. Adds the scheduled times of what it brought.
+    pub fn audit(
+        &mut self,
+        signals: &Signals,
+        user: &str,
+        keys_changed: &[String],
+        timing: &Timing,
+        arrived: &mut Vec<Micros>,
+    ) -> Verdict {
+        self.check_private(signals, user)?;
+        let fresh =
+            signals.writes[self.cursor..].iter().take_while(|write| write.started <= timing.end);
+        let end = self.cursor + fresh.count();
+        let mut indices = std::mem::take(&mut self.awaited);
+        indices.extend(self.cursor..end);
+        self.cursor = end;
+
+        for index in indices {
+            let write = &signals.writes[index];
+            let (kind, writer) = &write.register;
+            let what = || format!("{kind:?} of {writer}");
+            let held = self.held.get(&write.register);
+            let has_arrived = match kind {
+                SignalKind::Marker if writer != user => continue,
+                // Typing is the one thing that need not outlive a crash.
+                SignalKind::Typing if timing.interrupted => continue,
+                SignalKind::Keys => keys_changed.contains(writer),
+                _ => signals.and_later(index).any(|write| write.value.as_ref() == held),
+            };
+            if has_arrived {
+                arrived.push(write.scheduled);
+            } else {
+                self.awaited.push(index);
+            }
+            let Some(acked) = write.acked else { continue };
+            if !has_arrived {
+                // Key changes reach rooms through an outbox, after the acknowledgement.
+                let due = acked + if *kind == SignalKind::Keys { timing.prompt_limit } else { 0 };
+                if *kind != SignalKind::Keys || !timing.interrupted {
+                    timing.check_fresh(due, what)?;
+                }
+            }
+            // A write that was overwritten at once may rightly have woken nobody.
+            if write.next.is_none() && (held.is_some() || *kind == SignalKind::Keys) {
+                timing.check_prompt(acked, what)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn check_private(&self, signals: &Signals, user: &str) -> Verdict {
+        let register = (SignalKind::Marker, user.to_owned());
+        let is_own = !self.held.contains_key(&register) || signals.latest.contains_key(&register);
+        Promise::Private.require(is_own, || "got a read marker that this user never set".into())
+    }
+}

@@ -1,0 +1,119 @@
+//! `halyard sim`: plays a workload, or merges the results of its slices.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::ExitCode,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::{
+    play,
+    report::{Outcome, Report},
+    workload::{Plan, Slice, Workload},
+};
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+    /// Print the report as JSON
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum Command {
+    /// Play a workload and check every promise; exits with 1 on a violation
+    Run(RunArgs),
+    /// Merge the results of a workload's slices into one report
+    Merge {
+        #[arg(required = true)]
+        results: Vec<PathBuf>,
+    },
+}
+
+#[derive(Debug, clap::Args)]
+pub struct RunArgs {
+    /// The workload, a TOML file
+    pub file: PathBuf,
+    /// Play against this running server, instead of the file's target (repeatable)
+    #[arg(long = "url", value_name = "URL")]
+    pub urls: Vec<String>,
+    /// The running server's name, instead of the file's
+    #[arg(long, requires = "urls")]
+    pub server_name: Option<String>,
+    /// The running server's processes, whose CPU and memory to measure
+    #[arg(long, value_delimiter = ',', requires = "urls")]
+    pub pids: Vec<u32>,
+    /// Play only this slice of the workload, such as 3/20
+    #[arg(long, value_name = "I/N", requires_all = ["urls", "name", "out"])]
+    pub slice: Option<Slice>,
+    /// What this run's accounts are named after: new for each run, the same for its slices
+    #[arg(long)]
+    pub name: Option<String>,
+    /// Write the result here for `sim merge`, instead of printing a report
+    #[arg(long, value_name = "FILE")]
+    pub out: Option<PathBuf>,
+}
+
+pub async fn run(Args { command, json }: Args) -> Result<ExitCode> {
+    let outcome = match command {
+        Command::Merge { results } => merge(&results)?,
+        Command::Run(args) => {
+            let plan = plan(&args).with_context(|| args.file.display().to_string())?;
+            let mut terminated = signal(SignalKind::terminate())?;
+            // Dropping the run ends the processes that it started.
+            let outcome = tokio::select! {
+                outcome = play::run(plan, &args) => outcome?,
+                _ = tokio::signal::ctrl_c() => bail!("interrupted"),
+                _ = terminated.recv() => bail!("terminated"),
+            };
+            if let Some(path) = &args.out {
+                let written = fs::write(path, serde_json::to_vec(&outcome)?);
+                written.with_context(|| format!("cannot write {}", path.display()))?;
+                return Ok(exit_code(outcome.violation_count() == 0));
+            }
+            outcome
+        }
+    };
+    let report = Report::new(outcome);
+    if json {
+        println!("{}", serde_json::to_string_pretty(&report)?);
+    } else {
+        print!("{report}");
+    }
+    Ok(exit_code(report.passed))
+}
+
+fn exit_code(passed: bool) -> ExitCode {
+    if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn plan(args: &RunArgs) -> Result<Plan> {
+    let mut workload = Workload::parse(&fs::read_to_string(&args.file)?)?;
+    if !args.urls.is_empty() {
+        ensure!(
+            workload.faults.is_empty() || args.slice.is_some(),
+            "its `faults` need a server that the simulator starts, so `--url` cannot be used"
+        );
+        let target = workload.target.get_mut();
+        (target.start, target.urls, target.pids) = (None, args.urls.clone(), args.pids.clone());
+        if let Some(name) = &args.server_name {
+            target.server_name.clone_from(name);
+        }
+        workload.faults.clear();
+    }
+    Ok(Plan::new(workload))
+}
+
+fn merge(paths: &[PathBuf]) -> Result<Outcome> {
+    Outcome::merge(paths.iter().map(|path| read_outcome(path)).collect::<Result<_>>()?)
+}
+
+pub fn read_outcome(path: &Path) -> Result<Outcome> {
+    let read = || anyhow::Ok(serde_json::from_slice(&fs::read(path)?)?);
+    read().with_context(|| format!("cannot read the result {}", path.display()))
+}

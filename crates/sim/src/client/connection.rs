@@ -1,0 +1,74 @@
+//! One device's own HTTP/1.1 connection, driven by the device's own task.
+//!
+//! There is no pool and no second task, so a poll costs little more than its two system calls.
+
+use std::io::Read;
+
+use anyhow::Result;
+use bytes::Bytes;
+use flate2::read::GzDecoder;
+use http::{HeaderMap, HeaderValue, Request, header, uri::Authority};
+use http_body_util::{BodyExt, Empty};
+use hyper::client::conn::http1;
+use hyper_util::rt::TokioIo;
+use tokio::net::TcpStream;
+
+use crate::clock::{self, Micros};
+
+pub struct Connection {
+    sender: http1::SendRequest<Empty<Bytes>>,
+    driver: http1::Connection<TokioIo<TcpStream>, Empty<Bytes>>,
+    headers: HeaderMap,
+}
+
+pub struct Answer {
+    pub status: u16,
+    pub head_at: Micros,
+    pub end_at: Micros,
+    pub body: Bytes,
+}
+
+impl Connection {
+    pub async fn open(address: &Authority, authorization: &str, gzip: bool) -> Result<Box<Self>> {
+        let stream = TcpStream::connect((address.host(), address.port_u16().unwrap_or(80))).await?;
+        stream.set_nodelay(true)?;
+        let (sender, driver) = http1::handshake(TokioIo::new(stream)).await?;
+        let mut headers = HeaderMap::new();
+        headers.insert(header::HOST, address.as_str().try_into()?);
+        headers.insert(header::AUTHORIZATION, authorization.try_into()?);
+        if gzip {
+            headers.insert(header::ACCEPT_ENCODING, HeaderValue::from_static("gzip"));
+        }
+        Ok(Box::new(Self { sender, driver, headers }))
+    }
+
+    /// Gives the connection back if it can be used again.
+    pub async fn get(mut self: Box<Self>, path: String) -> Result<(Answer, Option<Box<Self>>)> {
+        let mut request = Request::get(path).body(Empty::new())?;
+        *request.headers_mut() = self.headers.clone();
+        let mut exchange = std::pin::pin!(read(self.sender.send_request(request)));
+        tokio::select! {
+            biased;
+            _ = &mut self.driver => {
+                drop(self);
+                Ok((exchange.await?, None))
+            }
+            answer = &mut exchange => Ok((answer?, self.sender.is_ready().then_some(self))),
+        }
+    }
+}
+
+async fn read(
+    response: impl Future<Output = hyper::Result<http::Response<hyper::body::Incoming>>>,
+) -> Result<Answer> {
+    let (head, body) = response.await?.into_parts();
+    let head_at = clock::now();
+    let mut body = body.collect().await?.to_bytes();
+    let end_at = clock::now();
+    if head.headers.contains_key(header::CONTENT_ENCODING) {
+        let mut plain = Vec::new();
+        GzDecoder::new(&*body).read_to_end(&mut plain)?;
+        body = plain.into();
+    }
+    Ok(Answer { status: head.status.as_u16(), head_at, end_at, body })
+}

@@ -1,0 +1,126 @@
+//! Gets a forked room ready: its own local users, its remote servers and its remote members.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use anyhow::Result;
+use itertools::Itertools;
+use rand::{SeedableRng, rngs::StdRng};
+
+use super::{Actor, Oracle, oracle::deltas};
+use crate::{
+    Device, Draft, Homeserver, Pdu, RemoteServer, checks::Commit, play::world::World,
+    remote::graph::State,
+};
+
+/// The most events that the specification allows in a transaction.
+pub const TRANSACTION_SIZE: usize = 50;
+
+/// The local users that belong to one forked room, apart from the workload's population.
+#[derive(Clone)]
+pub struct Cast {
+    pub admin: Device,
+    pub exposed: Vec<Device>,
+}
+
+impl Cast {
+    /// Registers them and has the admin create the room.
+    pub async fn open_room(world: &World, homeserver: &Homeserver, room: usize) -> Result<Self> {
+        let admin = homeserver.register(&format!("{}-admin-{room}", world.name)).await?;
+        world.create_room(room, &admin).await?;
+        let mut exposed = Vec::new();
+        for nth in 0..world.plan.group_of(room).forks.as_ref().map_or(0, |forks| forks.exposed) {
+            let device =
+                homeserver.register(&format!("{}-exposed-{room}-{nth}", world.name)).await?;
+            // The others join during the run, so that resolution can delete their membership.
+            if nth % 2 == 1 {
+                device.join(world.rooms[room].id()).await?;
+            }
+            exposed.push(device);
+        }
+        Ok(Self { admin, exposed })
+    }
+}
+
+impl Actor {
+    /// Runs once every local member has joined, so that no fork reaches back past their joins.
+    pub async fn prepare(
+        world: Arc<World>,
+        index: usize,
+        cast: Cast,
+        remotes: Vec<RemoteServer>,
+    ) -> Result<Self> {
+        let room = world.rooms[index].id();
+        let count =
+            world.plan.group_of(index).forks.as_ref().map_or(1, |forks| forks.servers.get());
+        let servers = remotes
+            .iter()
+            .cycle()
+            .skip(index * count % remotes.len())
+            .take(count)
+            .cloned()
+            .collect_vec();
+        for server in &servers {
+            server.join(room, &server.user("boss")).await?;
+        }
+        let boss = servers[0].user("boss");
+        let head = cast.admin.set_power(room, &[(&boss, 100)]).await?;
+        servers[0].pdu(room, &head).await?;
+        let graph = servers[0].graph(room)?;
+        let oracle = Oracle::new(&graph.lock(), &head)?;
+
+        let mut actor = Self {
+            rng: StdRng::seed_from_u64(world.plan.workload.seed ^ ((index as u64) << 32)),
+            members: Vec::new(),
+            recent: VecDeque::new(),
+            prepared: Default::default(),
+            serial: 0,
+            world,
+            index,
+            cast,
+            servers,
+            boss,
+            graph,
+            oracle,
+        };
+        let joins = actor.line_of_joins(&head, actor.settings().remote_members)?;
+        actor.members = joins.iter().map(|join| join.sender.to_string()).collect();
+        let head = actor.populate(head, &joins).await?;
+        let head = actor.prepare_bulk(head).await?;
+
+        actor.oracle = Oracle::new(&actor.graph.lock(), &head)?;
+        actor.recent.push_front(head);
+        let deltas = deltas(&State::new(), &actor.oracle.current);
+        actor.room().record.history.write().push(Commit { deltas, ..Commit::default() });
+        Ok(actor)
+    }
+
+    /// A user that the room has never seen. Runs of them share a server, and so a transaction.
+    pub(super) fn newcomer(&mut self, run: usize) -> String {
+        self.serial += 1;
+        self.servers[self.serial / run % self.servers.len()].user(&format!("u{}", self.serial))
+    }
+
+    /// Builds joins of new users, each on the one before.
+    pub(super) fn line_of_joins(&mut self, base: &str, count: usize) -> Result<Vec<Arc<Pdu>>> {
+        let run = count.div_ceil(self.servers.len()).clamp(1, TRANSACTION_SIZE);
+        let mut joins: Vec<Arc<Pdu>> = Vec::new();
+        for _ in 0..count {
+            let user = self.newcomer(run);
+            let parent = joins.last().map_or(base, |join| join.id.as_str());
+            joins.push(self.build(Draft::join(&user).after([parent]))?);
+        }
+        Ok(joins)
+    }
+
+    /// Delivers a line of events before the run. Returns the new head.
+    pub(super) async fn populate(&self, head: String, line: &[Arc<Pdu>]) -> Result<String> {
+        let same_server =
+            |a: &Arc<Pdu>, b: &Arc<Pdu>| a.sender.server_name() == b.sender.server_name();
+        let transactions =
+            line.chunk_by(same_server).flat_map(|run| run.chunks(TRANSACTION_SIZE)).collect_vec();
+        for transaction in transactions {
+            self.transmit(transaction).await?;
+        }
+        Ok(line.last().map_or(head, |last| last.id.to_string()))
+    }
+}

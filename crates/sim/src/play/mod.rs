@@ -1,0 +1,311 @@
+//! Conducts a run: sets the world up, plays the schedule while the devices poll, and collects.
+
+mod barrier;
+mod forks;
+mod poller;
+mod slices;
+mod stats;
+mod target;
+mod world;
+mod writer;
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use barrier::Barrier;
+use forks::{Actor, Cast};
+use futures::future::try_join_all;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use poller::Poller;
+use target::{Meter, Target};
+use tokio::{
+    runtime::{Handle, Runtime},
+    sync::{mpsc, oneshot},
+    task::JoinSet,
+    time::sleep,
+};
+use world::{World, each};
+
+use crate::{
+    RemoteServer,
+    checks::{Follower, Role},
+    cli::RunArgs,
+    clock::{self, Micros, micros, seconds},
+    report::{Counter, Outcome, ServerUsage},
+    workload::{Plan, Series, Slice},
+};
+
+/// Open files for the listeners, the remote servers' connections and the process itself.
+const SPARE_FILES: usize = 1000;
+/// How far a forked room may fall behind its schedule before it holds the whole schedule up.
+const FORK_BACKLOG: usize = 100_000;
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+const SAMPLES_PER_PROGRESS_LINE: u64 = 5;
+/// How long nothing must happen for polls to count as parked, or deliveries as over.
+const QUIET: Duration = Duration::from_millis(500);
+
+/// Resolving a large room blocks a thread for seconds, so the remote servers and the oracles get
+/// threads of their own, where they delay no device.
+struct SideRuntime(Option<Runtime>);
+
+impl Drop for SideRuntime {
+    fn drop(&mut self) {
+        self.0.take().map(Runtime::shutdown_background);
+    }
+}
+
+pub async fn run(plan: Plan, args: &RunArgs) -> Result<Outcome> {
+    let slice = args.slice.unwrap_or(Slice { index: 0, count: plan.population().processes.get() });
+    let name =
+        args.name.clone().unwrap_or_else(|| format!("sim{:06x}", rand::random_range(0..1 << 24)));
+    claim_files(plan.population().devices.div_ceil(slice.count))?;
+
+    let runtime = Runtime::new()?;
+    let side = runtime.handle().clone();
+    let _runtime = SideRuntime(Some(runtime));
+    let mut settings = plan.workload.remotes;
+    settings.servers *= u16::from(slice.is_first());
+    let remotes = side.spawn(async move { target::start_remotes(&settings).await }).await??;
+    let mut target = Target::open(plan.workload.target.get_ref(), &remotes).await?;
+
+    let homeserver = target.homeserver.clone();
+    let children = (1..slice.count).filter(|_| args.slice.is_none());
+    let children = children
+        .map(|index| slices::play_in_child(args, &name, &homeserver, Slice { index, ..slice }));
+    let own = async {
+        let began = clock::now();
+        eprintln!("Registering accounts at {}", homeserver.urls().join(" "));
+        let world = Arc::new(World::register(plan, slice, &name, homeserver.clone()).await?);
+        let barrier = Barrier::new(&homeserver, &name, slice).await?;
+        let servers = remotes.servers().to_vec();
+        Conductor { world, barrier, target: &mut target, servers, side, began }.conduct().await
+    };
+    let played = tokio::try_join!(own, try_join_all(children));
+    let (own, mut outcomes) = played.inspect_err(|_| {
+        target.log_tail().inspect(|tail| eprintln!("The end of the server's log:\n{tail}"));
+    })?;
+    if args.slice.is_some() {
+        return Ok(own);
+    }
+    outcomes.insert(0, own);
+    Outcome::merge(outcomes)
+}
+
+/// Raises the limit on open files, which a server that we start inherits.
+fn claim_files(devices: usize) -> Result<()> {
+    let (_, limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    let needed = devices + devices.min(writer::MAX_WRITES_IN_FLIGHT) + devices.min(SPARE_FILES);
+    ensure!(
+        needed as u64 <= limit,
+        "{devices} devices need {needed} open files, but a process may have {limit}; \
+         raise `population.processes` or the limit"
+    );
+    setrlimit(Resource::RLIMIT_NOFILE, limit, limit).context("cannot raise the limit on open files")
+}
+
+struct Conductor<'a> {
+    world: Arc<World>,
+    barrier: Barrier,
+    target: &'a mut Target,
+    servers: Vec<RemoteServer>,
+    side: Handle,
+    began: Micros,
+}
+
+impl Conductor<'_> {
+    fn say(&self, progress: &str) {
+        eprintln!("{:>6.1} s  {progress}", seconds(clock::now() - self.began));
+    }
+
+    async fn conduct(mut self) -> Result<Outcome> {
+        let world = self.world.clone();
+        let actors = self.build_rooms().await?;
+        let mut server = Meter::default();
+        let idle_bytes = server.sample(&self.target.pids())?;
+        self.barrier.meet("measured").await?;
+
+        self.say("Making initial syncs");
+        let (mut polling, stops) = self.start_devices(&actors).await?;
+        sleep(QUIET).await;
+        let start = self.barrier.meet("polling").await?;
+        let parked_bytes = server.sample(&self.target.pids())?.saturating_sub(idle_bytes);
+        let start = start.max(clock::now());
+        sleep(clock::until(start)).await;
+
+        self.say(&format!("Playing for {} s", world.plan.workload.duration_s.0));
+        let (mut own, own_pid) = (Meter::default(), [std::process::id()]);
+        own.sample(&own_pid)?;
+        let (server_cpu_before, own_cpu_before) = (server.cpu_s(), own.cpu_s());
+        let (ended, failed) = (self.play(start, actors, &mut server), first_error(&mut polling));
+        let ended = tokio::select! { ended = ended => ended?, error = failed => return Err(error) };
+        let pids = self.target.pids();
+        server.sample(&pids)?;
+        own.sample(&own_pid)?;
+
+        self.barrier.meet("written").await?;
+        self.say("Checking that every device has everything");
+        drop(stops);
+        while let Some(done) = polling.join_next().await {
+            done??;
+        }
+
+        let (elapsed, simulator_cpu_s) = (seconds(ended - start), own.cpu_s() - own_cpu_before);
+        let cores = std::thread::available_parallelism()?.get() as f64;
+        let usage = ServerUsage {
+            cpu_s: server.cpu_s() - server_cpu_before,
+            peak_bytes: server.peak_bytes,
+            parked_bytes,
+        };
+        let digests = world.rooms.iter().map(|room| room.record.messages.lock().digest).enumerate();
+        Ok(Outcome {
+            name: world.name.clone(),
+            slices: vec![world.slice],
+            seconds: elapsed,
+            server: (!pids.is_empty()).then_some(usage),
+            simulator_cpu_s,
+            simulator_load: simulator_cpu_s / elapsed / cores,
+            digests: digests.filter_map(|(room, digest)| Some((room, digest?))).collect(),
+            ..world.stats.take(&world.plan)
+        })
+    }
+
+    /// Returns the forked rooms' actors, each with its room and its cast.
+    async fn build_rooms(&self) -> Result<Vec<(usize, Cast, Actor)>> {
+        let world = &self.world;
+        self.say("Creating rooms");
+        world.create_plain_rooms().await?;
+        let forked = if world.slice.is_first() { world.plan.forked_rooms() } else { Vec::new() };
+        let homeserver = world.homeserver.with_own_connections();
+        let casts =
+            each(forked.iter().map(|&room| Cast::open_room(world, &homeserver, room))).await?;
+        self.barrier.meet("created").await?;
+
+        self.say("Joining rooms");
+        world.join_rooms().await?;
+        self.barrier.meet("joined").await?;
+        world.record_plain_state().await?;
+
+        if !forked.is_empty() {
+            self.say("Joining remote servers and their users");
+        }
+        let prepare = async |room, cast: Cast| {
+            let actor = Actor::prepare(world.clone(), room, cast.clone(), self.servers.clone());
+            Ok((room, cast, self.side.spawn(actor).await??))
+        };
+        each(forked.into_iter().zip(casts).map(|(room, cast)| prepare(room, cast))).await
+    }
+
+    /// Each device polls until its sender, of those returned, is dropped.
+    async fn start_devices(
+        &self,
+        actors: &[(usize, Cast, Actor)],
+    ) -> Result<(JoinSet<Result<()>>, Vec<oneshot::Sender<()>>)> {
+        let world = &self.world;
+        let mut devices = world.followers();
+        for (room, cast, _) in actors {
+            for (nth, device) in cast.exposed.iter().enumerate() {
+                let number = room + nth;
+                let kind = world.plan.client_kind(number);
+                let mut follower =
+                    Follower::new(&device.user_id, kind, Role::Exposed, Arc::default());
+                follower.follow(world.rooms[*room].id(), world.rooms[*room].record.clone());
+                devices.push((number, device.clone(), follower));
+            }
+        }
+        let first_syncs = devices.into_iter().map(|(number, device, follower)| async move {
+            let kind = world.plan.client_kind(number);
+            tokio::spawn(Poller::start(world.clone(), device, kind, follower)).await?
+        });
+        let (mut polling, mut stops) = (JoinSet::new(), Vec::new());
+        for poller in each(first_syncs).await? {
+            let (stop, stopped) = oneshot::channel();
+            polling.spawn(poller.follow(stopped));
+            stops.push(stop);
+        }
+        Ok((polling, stops))
+    }
+
+    /// Plays the schedule and waits for its deliveries. Returns when the last write was answered.
+    async fn play(
+        &mut self,
+        start: Micros,
+        actors: Vec<(usize, Cast, Actor)>,
+        server: &mut Meter,
+    ) -> Result<Micros> {
+        let world = self.world.clone();
+        let (mut writing, mut forked) = (JoinSet::new(), HashMap::new());
+        for (room, _, actor) in actors {
+            let (jobs, queue) = mpsc::channel(FORK_BACKLOG);
+            forked.insert(room, jobs);
+            writing.spawn_on(actor.play(queue), &self.side);
+        }
+        writing.spawn(writer::play(world.clone(), start, forked));
+        writing
+            .spawn(probe_lateness(world.clone(), start + micros(world.plan.workload.duration_s.0)));
+
+        let mut faults: Vec<_> =
+            world.plan.workload.faults.iter().map(|fault| *fault.get_ref()).collect();
+        faults.sort_by_key(|fault| std::cmp::Reverse(micros(fault.at_s.0)));
+        let mut samples = tokio::time::interval(SAMPLE_INTERVAL);
+        samples.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        for turn in 1.. {
+            let next_fault = faults.last().map_or(0, |fault| start + micros(fault.at_s.0));
+            tokio::select! {
+                () = sleep(clock::until(next_fault)), if !faults.is_empty() => {
+                    let victim = faults.pop().expect("there is a fault").kill;
+                    server.sample(&self.target.pids())?;
+                    self.say(&format!("Killing: {victim:?}"));
+                    self.target.strike(victim).await?;
+                    world.stats.local().count(Counter::Faults, 1);
+                }
+                done = async { while let Some(done) = writing.join_next().await { done??; } anyhow::Ok(()) } => {
+                    done?;
+                    break;
+                }
+                _ = samples.tick() => {
+                    server.sample(&self.target.pids())?;
+                    if turn % SAMPLES_PER_PROGRESS_LINE == 1 && turn > 1 {
+                        self.say_progress();
+                    }
+                }
+            }
+        }
+        let ended = clock::now();
+        let mut delivered = None;
+        while delivered.replace(world.stats.total(Counter::Deliveries)) != delivered {
+            sleep(QUIET).await;
+        }
+        Ok(ended)
+    }
+
+    fn say_progress(&self) {
+        let stats = &self.world.stats;
+        let [writes, deliveries] =
+            [Counter::Writes, Counter::Deliveries].map(|counter| stats.total(counter));
+        self.say(&format!(
+            "{writes} writes, {deliveries} deliveries, {} violations",
+            stats.violation_count()
+        ));
+    }
+}
+
+/// Waits for a device to fail, which may be never.
+async fn first_error(polling: &mut JoinSet<Result<()>>) -> anyhow::Error {
+    while let Some(done) = polling.join_next().await {
+        if let Err(error) = done.map_err(Into::into).flatten() {
+            return error;
+        }
+    }
+    std::future::pending().await
+}
+
+/// Measures how long a ready task waits for a thread, as every device's task must.
+async fn probe_lateness(world: Arc<World>, end: Micros) -> Result<()> {
+    const INTERVAL: Micros = 10_000;
+    while clock::now() < end {
+        let due = clock::now() + INTERVAL;
+        sleep(clock::until(due)).await;
+        world.stats.local().time_since(Series::Lateness, due);
+    }
+    Ok(())
+}

@@ -1,0 +1,253 @@
+//! One device's long-poll loop: asks, fills gaps, and hands each response to its checks.
+
+use std::{pin::Pin, sync::Arc};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::Deserialize;
+use serde_json::{json, value::RawValue};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, Sleep, sleep},
+};
+
+use super::world::World;
+use crate::{
+    Device,
+    checks::{FILTERED_TYPE, Findings, Follower, Gaps, Promise, Role, Timing},
+    client::{
+        connection::{Answer, Connection},
+        response::Response,
+    },
+    clock::{self, micros},
+    escape,
+    homeserver::{PATIENCE, RETRY_PAUSE, is_transient},
+    report::Counter,
+    stamp::Stamp,
+    workload::{ClientKind, Series},
+};
+
+const POLL_TIMEOUT_MS: u32 = 30_000;
+pub const INITIAL_LIMIT: u32 = 10;
+const INCREMENTAL_LIMIT: u32 = 100;
+
+pub fn sync_path(device: &Device, kind: ClientKind, limit: u32) -> String {
+    let mut syncer = device.syncer(kind.dialect, kind.lazy).with_limit(limit);
+    if kind.filtered {
+        syncer.filter["room"]["timeline"]["not_types"] = json!([FILTERED_TYPE]);
+    }
+    syncer.path()
+}
+
+pub struct Poller {
+    world: Arc<World>,
+    device: Device,
+    kind: ClientKind,
+    follower: Follower,
+    connection: Option<Box<Connection>>,
+    /// Pushed back for each request, which is cheaper than a new timer.
+    deadline: Pin<Box<Sleep>>,
+    path: String,
+    /// Escaped. Moves only once a response has been checked, so a poll can be dropped at any point.
+    since: Option<String>,
+}
+
+impl Poller {
+    /// Makes the initial sync.
+    pub async fn start(
+        world: Arc<World>,
+        device: Device,
+        kind: ClientKind,
+        follower: Follower,
+    ) -> Result<Self> {
+        let path = sync_path(&device, kind, INITIAL_LIMIT);
+        let deadline = Box::pin(sleep(PATIENCE));
+        let mut poller =
+            Self { world, device, kind, follower, connection: None, deadline, path, since: None };
+        poller.sync(0).await?;
+        poller.path = sync_path(&poller.device, kind, INCREMENTAL_LIMIT);
+        poller.world.stats.local().count(Counter::Devices, 1);
+        Ok(poller)
+    }
+
+    /// Polls until told to stop, then catches up and checks that nothing is missing.
+    pub async fn follow(mut self, stop: oneshot::Receiver<()>) -> Result<()> {
+        let polling = async {
+            while self.sync(POLL_TIMEOUT_MS).await? != Step::Refused {}
+            anyhow::Ok(())
+        };
+        tokio::select! {
+            biased;
+            refused = polling => return refused,
+            _ = stop => {}
+        }
+        loop {
+            match self.sync(0).await? {
+                Step::MoreWaiting => {}
+                Step::Refused => return Ok(()),
+                Step::CaughtUp => break,
+            }
+        }
+        let mut findings = Findings::default();
+        self.follower.finish(&mut findings);
+        self.report(findings);
+        Ok(())
+    }
+
+    async fn sync(&mut self, timeout_ms: u32) -> Result<Step> {
+        let (answer, mut timing) = self.ask(timeout_ms).await?;
+        let body = std::str::from_utf8(&answer.body).context("a sync response is not UTF-8")?;
+        if answer.status != 200 {
+            let refusal =
+                format!("{}: sync was refused with {}: {body}", self.device.user_id, answer.status);
+            ensure!(self.since.is_some() && answer.status < 500, refusal);
+            self.world.stats.violated(Promise::Monotonic.broken(refusal));
+            return Ok(Step::Refused);
+        }
+        let response: Response = serde_json::from_str(body).context("malformed sync response")?;
+        let mut gaps = Gaps::new();
+        let counts_messages = self.follower.role() != Role::Exposed;
+        if let Some(since) = self.since.as_ref().filter(|_| counts_messages) {
+            let limited: Vec<_> =
+                response.rooms().filter(|(_, _, room)| room.timeline.limited).collect();
+            for (id, _, room) in limited {
+                let from =
+                    room.timeline.prev_batch.context("a limited timeline has no prev_batch")?;
+                let from = serde_json::from_str(from.get())?;
+                gaps.insert(
+                    id.to_owned(),
+                    Box::pin(fill_gap(&self.device, id, from, since)).await?,
+                );
+            }
+        }
+        if gaps.values().any(|stamps| !stamps.is_empty()) {
+            timing.end = clock::now();
+        }
+
+        let mut findings = Findings::default();
+        self.follower.observe(&response, &gaps, &timing, &mut findings);
+        self.tally(&findings, &timing, body.len(), gaps.len());
+        self.report(findings);
+        self.since = Some(escape(&response.next_batch));
+        Ok(if response.to_device.events.is_empty() { Step::CaughtUp } else { Step::MoreWaiting })
+    }
+
+    /// Asks until some node gives a definite answer.
+    async fn ask(&mut self, mut timeout_ms: u32) -> Result<(Answer, Timing)> {
+        let first_asked = clock::now();
+        let mut broke_at = None;
+        self.deadline.as_mut().reset(Instant::now() + PATIENCE);
+        for attempt in 0..usize::MAX {
+            let since = self.since.as_deref().map_or(("", ""), |token| ("&since=", token));
+            let path = format!("{}&timeout={timeout_ms}{}{}", self.path, since.0, since.1);
+            let asked = if attempt == 0 { first_asked } else { clock::now() };
+            let exchange = async {
+                let connection = match self.connection.take() {
+                    Some(connection) => connection,
+                    None => {
+                        let address = self.device.homeserver.address(self.device.route + attempt);
+                        let authorization = self.device.authorization();
+                        Box::pin(Connection::open(&address, &authorization, self.kind.gzip)).await?
+                    }
+                };
+                connection.get(path).await
+            };
+            let outcome = tokio::select! {
+                biased;
+                outcome = exchange => outcome,
+                () = &mut self.deadline => break,
+            };
+            match outcome {
+                Ok((answer, connection)) if !is_transient(answer.status) => {
+                    self.connection = connection;
+                    if let Some(broke_at) = broke_at {
+                        self.world.stats.local().time_since(Series::Reconnect, broke_at);
+                    }
+                    let (head, end, interrupted) =
+                        (answer.head_at, answer.end_at, broke_at.is_some());
+                    let prompt_limit = micros(self.world.plan.workload.prompt_s.0);
+                    return Ok((
+                        answer,
+                        Timing { first_asked, asked, head, end, interrupted, prompt_limit },
+                    ));
+                }
+                Ok(_) => {}
+                Err(_) => {
+                    broke_at.get_or_insert_with(clock::now);
+                    // An immediate answer ends the time for which Prompt is excused.
+                    timeout_ms = 0;
+                }
+            }
+            sleep(RETRY_PAUSE.mul_f64(attempt.min(10) as f64 * rand::random::<f64>())).await;
+        }
+        bail!("{} got no answer to its sync for {PATIENCE:?}", self.device.user_id)
+    }
+
+    fn tally(&self, findings: &Findings, timing: &Timing, bytes: usize, gaps: usize) {
+        let mut stats = self.world.stats.local();
+        if self.since.is_none() {
+            return stats.time(Series::FirstSync, timing.first_asked, timing.head, timing.end);
+        }
+        let mut deliveries = findings.other_deliveries;
+        for &(series, scheduled) in &findings.deliveries {
+            stats.time(series, scheduled, timing.head, timing.end);
+            deliveries += usize::from(series != Series::Signal);
+        }
+        stats.count(Counter::Deliveries, deliveries);
+        stats.count(Counter::Responses, 1);
+        stats.count(Counter::AuditedResponses, (self.follower.role() != Role::Counted).into());
+        stats.count(Counter::ResponseBytes, bytes);
+        stats.count(Counter::GapsFilled, gaps);
+    }
+
+    fn report(&self, findings: Findings) {
+        let ClientKind { dialect, lazy, filtered, .. } = self.kind;
+        for violation in findings.violations {
+            let (lazy, filtered) =
+                (if lazy { ", lazy" } else { "" }, if filtered { ", filtered" } else { "" });
+            let device = format!("{} ({dialect:?}{lazy}{filtered})", self.device.user_id);
+            self.world.stats.violated(violation.at(device));
+        }
+    }
+}
+
+#[derive(PartialEq)]
+enum Step {
+    CaughtUp,
+    /// To-device messages come a page at a time.
+    MoreWaiting,
+    /// The server no longer takes this device's token, which has been reported.
+    Refused,
+}
+
+/// Reads what a `limited` timeline left out, as a client that scrolls back would.
+async fn fill_gap(
+    device: &Device,
+    room: &str,
+    mut from: String,
+    since: &str,
+) -> Result<Vec<Stamp>> {
+    #[derive(Deserialize)]
+    struct Page {
+        chunk: Vec<Message>,
+        end: Option<String>,
+    }
+    #[derive(Deserialize)]
+    struct Message {
+        content: Box<RawValue>,
+    }
+
+    let (room, filter) = (escape(room), escape(r#"{"types":["m.room.message"]}"#));
+    let mut stamps = Vec::new();
+    loop {
+        let range = format!("dir=b&from={}&to={since}", escape(&from));
+        let path = format!("/rooms/{room}/messages?{range}&limit=1000&filter={filter}");
+        let Page { chunk, end } = serde_json::from_value(device.get(&path).await?)?;
+        stamps.extend(chunk.iter().filter_map(|message| Stamp::find(&message.content)));
+        match end {
+            Some(end) if end != from => from = end,
+            _ => break,
+        }
+    }
+    stamps.reverse();
+    Ok(stamps)
+}

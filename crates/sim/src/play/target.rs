@@ -1,0 +1,108 @@
+//! The server under test during a run: started or found, measured, and sometimes killed.
+
+use std::{collections::HashMap, net::SocketAddr};
+
+use anyhow::{Context, Result};
+use itertools::Itertools;
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
+use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
+
+use crate::{
+    Homeserver, Launch, Launched, Remotes,
+    workload::{self, RemoteSettings, Victim},
+};
+
+pub async fn start_remotes(settings: &RemoteSettings) -> Result<Remotes> {
+    let mut remotes = Remotes::default();
+    for nth in 0..settings.servers {
+        let listen = match settings.listen {
+            Some(first) => {
+                let port =
+                    first.port().checked_add(nth).context("`remotes.listen` runs out of ports")?;
+                SocketAddr::new(first.ip(), port)
+            }
+            None => ([127, 0, 0, 1], 0).into(),
+        };
+        remotes.add(&format!("remote{}.test", nth + 1), listen).await?;
+    }
+    Ok(remotes)
+}
+
+pub struct Target {
+    pub homeserver: Homeserver,
+    launched: Option<Launched>,
+    given_pids: Vec<u32>,
+}
+
+impl Target {
+    pub async fn open(settings: &workload::Target, remotes: &Remotes) -> Result<Self> {
+        let Some(topology) = settings.topology() else {
+            let homeserver = Homeserver::new(&settings.server_name, &settings.urls)?;
+            let versions = homeserver.request(http::Method::GET, "/_matrix/client/versions", None);
+            let reached = versions.await.and_then(crate::Reply::ok);
+            reached.with_context(|| format!("no Matrix server answers at {}", settings.urls[0]))?;
+            remotes.connect(&homeserver);
+            return Ok(Self { homeserver, launched: None, given_pids: settings.pids.clone() });
+        };
+        let mut launch = Launch::new(std::env::current_exe()?, topology);
+        launch.server_name.clone_from(&settings.server_name);
+        launch.wrapper.clone_from(&settings.wrapper);
+        let launched = launch.start(remotes).await?;
+        Ok(Self {
+            homeserver: launched.homeserver.clone(),
+            launched: Some(launched),
+            given_pids: Vec::new(),
+        })
+    }
+
+    pub fn pids(&self) -> Vec<u32> {
+        self.launched.as_ref().map_or_else(|| self.given_pids.clone(), Launched::pids)
+    }
+
+    pub fn log_tail(&self) -> Option<String> {
+        self.launched.as_ref().map(Launched::log_tail).filter(|tail| !tail.is_empty())
+    }
+
+    /// Kills with SIGKILL. `cluster up` restarts a single node; after killing all, we restart it.
+    pub async fn strike(&mut self, victim: Victim) -> Result<()> {
+        let launched = self.launched.as_mut().expect("faults are refused for a running server");
+        if victim == Victim::All {
+            return launched.restart().await;
+        }
+        let role = format!("{victim:?}").to_lowercase();
+        let node = launched.nodes()?.into_iter().find(|node| node.roles.contains(&role));
+        let pid = node.with_context(|| format!("the cluster has no {role} node to kill"))?.pid;
+        Ok(kill(Pid::from_raw(pid.cast_signed()), Signal::SIGKILL)?)
+    }
+}
+
+/// Adds up the CPU time and memory of a set of processes that may come and go.
+#[derive(Default)]
+pub struct Meter {
+    /// Each process's CPU time when it was last seen.
+    cpu_ms: HashMap<u32, u64>,
+    pub peak_bytes: u64,
+}
+
+impl Meter {
+    /// Returns the memory in use now.
+    pub fn sample(&mut self, pids: &[u32]) -> Result<u64> {
+        let pids = pids.iter().copied().map(sysinfo::Pid::from_u32).collect_vec();
+        let wanted = ProcessRefreshKind::nothing().without_tasks().with_cpu().with_memory();
+        let mut system = System::new()?;
+        system.refresh_processes_specifics(ProcessesToUpdate::Some(&pids), true, wanted);
+        let processes = system.processes().values();
+        self.cpu_ms
+            .extend(processes.clone().map(|it| (it.pid().as_u32(), it.accumulated_cpu_time())));
+        let bytes = processes.map(sysinfo::Process::memory).sum();
+        self.peak_bytes = self.peak_bytes.max(bytes);
+        Ok(bytes)
+    }
+
+    pub fn cpu_s(&self) -> f64 {
+        self.cpu_ms.values().sum::<u64>() as f64 / 1e3
+    }
+}

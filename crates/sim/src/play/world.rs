@@ -1,0 +1,200 @@
+//! One slice's accounts and rooms on the server, and how they are set up.
+
+use std::sync::{Arc, OnceLock};
+
+use anyhow::Result;
+use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+
+use super::stats::Stats;
+use crate::{
+    Device, Homeserver, MEMBER,
+    checks::{Commit, Fact, Follower, Role, RoomRecord, Stream},
+    clock::Micros,
+    text,
+    workload::{Plan, Slice},
+};
+
+/// How many set-up requests are under way at once.
+const SETUP_CONCURRENCY: usize = 64;
+
+pub struct Account {
+    /// The first also makes the account's writes, and is there even if the account never polls.
+    pub sessions: Vec<Device>,
+    pub inbox: Arc<Mutex<Stream>>,
+}
+
+pub struct Room {
+    /// Known only if this slice has a member in the room.
+    id: OnceLock<String>,
+    pub record: Arc<RoomRecord>,
+    /// A message for receipts to point at, and when it was acknowledged.
+    pub latest: Mutex<Option<(String, Micros)>>,
+}
+
+impl Room {
+    pub fn id(&self) -> &str {
+        self.id.get().expect("only rooms that were joined are played")
+    }
+}
+
+pub struct World {
+    pub plan: Plan,
+    pub slice: Slice,
+    pub name: String,
+    pub homeserver: Homeserver,
+    pub rooms: Vec<Room>,
+    pub stats: Stats,
+    accounts: Vec<Account>,
+}
+
+/// Runs set-up jobs a bounded number at a time, and gives their results in order.
+pub async fn each<T>(
+    jobs: impl IntoIterator<Item = impl Future<Output = Result<T>>>,
+) -> Result<Vec<T>> {
+    let numbered =
+        jobs.into_iter().enumerate().map(|(index, job)| async move { Ok((index, job.await?)) });
+    let done: Result<Vec<_>> =
+        stream::iter(numbered).buffer_unordered(SETUP_CONCURRENCY).try_collect().await;
+    Ok(done?.into_iter().sorted_by_key(|(index, _)| *index).map(|(_, result)| result).collect())
+}
+
+impl World {
+    /// Registers this slice's accounts and logs their devices in.
+    pub async fn register(
+        plan: Plan,
+        slice: Slice,
+        name: &str,
+        homeserver: Homeserver,
+    ) -> Result<Self> {
+        let own = (slice.index..plan.population().accounts.get()).step_by(slice.count);
+        let register = async |account| {
+            let localpart = format!("{name}-{account}");
+            let mut sessions = vec![homeserver.register(&localpart).await?];
+            for _ in plan.devices(account).skip(1) {
+                sessions.push(homeserver.login(&localpart).await?);
+            }
+            Ok(Account { sessions, inbox: Arc::default() })
+        };
+        let accounts = each(own.map(|account| register(account))).await?;
+        let rooms = plan.rooms.iter().map(|room| Room {
+            id: OnceLock::new(),
+            record: Arc::new(RoomRecord { group: room.group, ..RoomRecord::default() }),
+            latest: Mutex::default(),
+        });
+        let (rooms, name) = (rooms.collect(), name.to_owned());
+        Ok(Self { plan, slice, name, homeserver, rooms, stats: Stats::new(), accounts })
+    }
+
+    /// `None` if it belongs to another slice.
+    pub fn account(&self, account: usize) -> Option<&Account> {
+        self.slice.owns(account).then(|| &self.accounts[account / self.slice.count])
+    }
+
+    pub fn session(&self, account: usize) -> Option<&Device> {
+        Some(&self.account(account)?.sessions[0])
+    }
+
+    pub fn user_id(&self, account: usize) -> String {
+        format!("@{}-{account}:{}", self.name, self.homeserver.name())
+    }
+
+    /// A plain room is made by its first member, and a forked one by the first slice.
+    fn creator(&self, room: usize) -> Option<usize> {
+        self.plan.group_of(room).forks.is_none().then(|| self.plan.member(room, 0))
+    }
+
+    pub async fn create_room(&self, room: usize, creator: &Device) -> Result<()> {
+        let group = self.plan.group_of(room);
+        let mut state = Vec::new();
+        let mut set = |kind: &str, content: Value| {
+            state.push(json!({"type": kind, "state_key": "", "content": content}));
+        };
+        if group.encrypted {
+            set("m.room.encryption", json!({"algorithm": "m.megolm.v1.aes-sha2"}));
+        }
+        if self.plan.has_private_history(room) {
+            set("m.room.history_visibility", json!({"history_visibility": "joined"}));
+        }
+        let version = group.versions[room % group.versions.len()];
+        let mut settings =
+            json!({"preset": "public_chat", "room_version": version, "initial_state": state});
+        if self.slice.count > 1 {
+            settings["room_alias_name"] = format!("{}-{room}", self.name).into();
+        }
+        let id = creator.create_room(settings).await?;
+        self.rooms[room].id.get_or_init(|| id);
+        Ok(())
+    }
+
+    pub async fn create_plain_rooms(&self) -> Result<()> {
+        let ours = (0..self.rooms.len())
+            .filter_map(|room| Some(self.create_room(room, self.session(self.creator(room)?)?)));
+        each(ours).await.map(drop)
+    }
+
+    /// This slice's members of every room, as room and account.
+    fn memberships(&self) -> impl Iterator<Item = (usize, usize)> {
+        let members = |room| self.plan.members(room).map(move |account| (room, account));
+        (0..self.rooms.len()).flat_map(members).filter(|&(_, account)| self.slice.owns(account))
+    }
+
+    pub async fn join_rooms(&self) -> Result<()> {
+        let join = async |room: usize, device: &Device| {
+            let alias = || format!("#{}-{room}:{}", self.name, self.homeserver.name());
+            let id = device.join(&self.rooms[room].id.get().cloned().unwrap_or_else(alias)).await?;
+            self.rooms[room].id.get_or_init(|| id);
+            Ok(())
+        };
+        // By account, so that the joins under way are spread over rooms.
+        let joins = self.memberships().sorted_by_key(|&(_, account)| account);
+        let joins = joins.filter(|&(room, account)| self.creator(room) != Some(account));
+        let joins = joins.filter_map(|(room, account)| Some(join(room, self.session(account)?)));
+        each(joins).await.map(drop)
+    }
+
+    /// A plain room's state never changes, so its history is one version: what `/state` says.
+    pub async fn record_plain_state(&self) -> Result<()> {
+        let record = async |room: usize, device: &Device| {
+            let mut deltas = Vec::new();
+            for event in device.state(self.rooms[room].id()).await? {
+                let key = (text(&event, "type")?, text(&event, "state_key")?);
+                let is_join = key.0 == MEMBER && event["content"]["membership"] == "join";
+                deltas.push((
+                    key,
+                    Some(Fact { event_id: text(&event, "event_id")?.into(), is_join }),
+                ));
+            }
+            self.rooms[room].record.history.write().push(Commit { deltas, ..Commit::default() });
+            Ok(())
+        };
+        let is_audited = |account| self.plan.devices(account).any(|id| self.plan.is_audited(id));
+        let watched = self
+            .memberships()
+            .filter(|&(room, account)| self.creator(room).is_some() && is_audited(account))
+            .dedup_by(|a, b| a.0 == b.0)
+            .filter_map(|(room, account)| Some(record(room, self.session(account)?)));
+        each(watched).await.map(drop)
+    }
+
+    /// This slice's polling devices, each with its number and its checks.
+    pub fn followers(&self) -> Vec<(usize, Device, Follower)> {
+        let rooms_of = self.memberships().map(|(room, account)| (account, room)).into_group_map();
+        let mut followers = Vec::new();
+        for (nth, Account { sessions, inbox }) in self.accounts.iter().enumerate() {
+            let account = nth * self.slice.count + self.slice.index;
+            for (number, device) in self.plan.devices(account).zip(sessions) {
+                let role = if self.plan.is_audited(number) { Role::Audited } else { Role::Counted };
+                let kind = self.plan.client_kind(number);
+                let mut follower = Follower::new(&device.user_id, kind, role, inbox.clone());
+                for &room in rooms_of.get(&account).into_iter().flatten() {
+                    follower.follow(self.rooms[room].id(), self.rooms[room].record.clone());
+                }
+                followers.push((number, device.clone(), follower));
+            }
+        }
+        followers
+    }
+}

@@ -1,0 +1,215 @@
+//! Plays the schedule: starts each write at its time, and notes it in the record for the checks.
+
+use std::{collections::HashMap, sync::Arc};
+
+use anyhow::Result;
+use serde_json::json;
+use tokio::{
+    runtime::Handle,
+    sync::{Semaphore, mpsc},
+    task::JoinSet,
+};
+
+use super::{
+    forks::Job,
+    poller::{INITIAL_LIMIT, sync_path},
+    world::{Room, World},
+};
+use crate::{
+    Device,
+    checks::SignalKind,
+    client::connection::Connection,
+    clock::{self, Micros},
+    escape,
+    report::Counter,
+    stamp::{Mark, Stamp},
+    workload::{Action, Series, Write},
+};
+
+/// Each takes a connection. Further writes wait their turn, and the wait counts as latency.
+pub const MAX_WRITES_IN_FLIGHT: usize = 1024;
+/// With this many waiting, the schedule itself is held up, which shows as lateness.
+const MAX_WRITES_WAITING: usize = 1_000_000;
+const TYPING_TIMEOUT_MS: u32 = 120_000;
+
+/// Returns once every write of this slice is acknowledged or handed to its forked room.
+pub async fn play(
+    world: Arc<World>,
+    start: Micros,
+    forked: HashMap<usize, mpsc::Sender<Job>>,
+) -> Result<()> {
+    let runtime = Handle::current();
+    // Held only to learn when the caller has gone away.
+    let (caller, _present) = tokio::sync::oneshot::channel::<()>();
+    // A thread of its own sleeps to the microsecond; the runtime's timers only to the millisecond.
+    let pace = move || {
+        let slots = Arc::new(Semaphore::new(MAX_WRITES_IN_FLIGHT));
+        let mut writes: JoinSet<Result<()>> = JoinSet::new();
+        let mut sent_elsewhere = HashMap::new();
+        for write in world.plan.schedule().take_while(|_| !caller.is_closed()) {
+            let stamp = Stamp {
+                mark: number(&world, &write, &mut sent_elsewhere),
+                scheduled: start + write.at,
+            };
+            let actor = forked.get(&write.room);
+            let is_forking =
+                matches!(write.action, Action::Message | Action::Fork | Action::Bulk(_))
+                    && world.plan.group_of(write.room).forks.is_some();
+            let is_ours = if is_forking { actor.is_some() } else { world.slice.owns(write.sender) };
+            if !is_ours {
+                continue;
+            }
+            std::thread::sleep(clock::until(stamp.scheduled));
+            if let Some(actor) = actor.filter(|_| is_forking) {
+                // An actor that has gone reports its own error.
+                actor.blocking_send(Job { write, stamp }).unwrap_or(());
+                continue;
+            }
+            let (world, slots) = (world.clone(), slots.clone());
+            let task = async move {
+                world.stats.local().time_since(Series::Lateness, stamp.scheduled);
+                let _slot = slots.acquire().await?;
+                perform(&world, write, stamp).await
+            };
+            writes.spawn_on(task, &runtime);
+            while let Some(done) = match writes.len() {
+                ..MAX_WRITES_WAITING => writes.try_join_next(),
+                _ => runtime.block_on(writes.join_next()),
+            } {
+                done??;
+            }
+        }
+        anyhow::Ok(writes)
+    };
+    let mut writes = tokio::task::spawn_blocking(pace).await??;
+    while let Some(done) = writes.join_next().await {
+        done??;
+    }
+    Ok(())
+}
+
+/// Every slice numbers every write, so each knows how many messages its devices are owed.
+fn number(world: &World, write: &Write, sent_elsewhere: &mut HashMap<usize, u32>) -> Mark {
+    match write.action {
+        Action::Bulk(index) => Mark::Bulk(index as u32),
+        Action::Message => Mark::Number(world.rooms[write.room].record.messages.lock().plan()),
+        Action::ToDevice => Mark::Number(match world.account(write.recipient) {
+            Some(account) => account.inbox.lock().plan(),
+            None => {
+                let count = sent_elsewhere.entry(write.recipient).or_default();
+                std::mem::replace(count, *count + 1)
+            }
+        }),
+        _ => Mark::Number(0),
+    }
+}
+
+async fn perform(world: &World, write: Write, stamp: Stamp) -> Result<()> {
+    let device = world.session(write.sender).expect("the sender is in this slice");
+    let room = &world.rooms[write.room];
+    match write.action {
+        Action::Message => {
+            let send = device.send(room.id(), "m.room.message", stamp.message(write.bytes));
+            record_message(world, room, stamp, send).await.map(drop)
+        }
+        Action::ToDevice => to_device(world, device, write, stamp).await,
+        Action::Signal(kind) => signal(world, device, room, kind, stamp.scheduled).await,
+        Action::InitialSync => initial_sync(world, device, write.sender).await,
+        Action::Fork | Action::Bulk(_) => unreachable!("these go to the room's actor"),
+    }
+}
+
+/// Runs `send`, which gives an event id, and notes when it began and ended.
+pub async fn record_message(
+    world: &World,
+    room: &Room,
+    stamp: Stamp,
+    send: impl Future<Output = Result<String>>,
+) -> Result<String> {
+    let Mark::Number(number) = stamp.mark else { unreachable!("messages are numbered") };
+    let sent = clock::now();
+    room.record.messages.lock().sending(number);
+    let event_id = send.await?;
+    let acked = clock::now();
+    room.record.messages.lock().acked(number, acked);
+
+    // Only a message certainly later than the last will do, since receipts must not move back.
+    let mut latest = room.latest.lock();
+    if latest.as_ref().is_none_or(|(_, previous)| *previous < sent) {
+        *latest = Some((event_id.clone(), acked));
+    }
+    let mut stats = world.stats.local();
+    stats.time(Series::Accept { group: room.record.group }, sent, acked, acked);
+    stats.count(Counter::Writes, 1);
+    Ok(event_id)
+}
+
+async fn to_device(world: &World, device: &Device, write: Write, stamp: Stamp) -> Result<()> {
+    let Mark::Number(number) = stamp.mark else { unreachable!("messages are numbered") };
+    let inbox = world.account(write.recipient).map(|account| &account.inbox);
+    let body =
+        json!({"messages": {world.user_id(write.recipient): {"*": stamp.message(write.bytes)}}});
+    inbox.inspect(|inbox| inbox.lock().sending(number));
+    device.put(&format!("/sendToDevice/org.halyard.sim/{:x}", rand::random::<u64>()), body).await?;
+    inbox.inspect(|inbox| inbox.lock().acked(number, clock::now()));
+    world.stats.local().count(Counter::Writes, 1);
+    Ok(())
+}
+
+async fn signal(
+    world: &World,
+    device: &Device,
+    room: &Room,
+    kind: SignalKind,
+    scheduled: Micros,
+) -> Result<()> {
+    let started = {
+        let latest = room.latest.lock();
+        let event_id = latest.as_ref().map(|(event_id, _)| event_id.clone());
+        let register = (kind, device.user_id.clone());
+        room.record.signals.lock().start(register, event_id, scheduled, clock::now())
+    };
+    let Some((index, value)) = started else {
+        world.stats.local().count(Counter::SkippedWrites, 1);
+        return Ok(());
+    };
+    let prefix = format!("/rooms/{}", escape(room.id()));
+    match kind {
+        SignalKind::Typing => {
+            let body = json!({"typing": value.is_some(), "timeout": TYPING_TIMEOUT_MS});
+            device.put(&format!("{prefix}/typing/{}", escape(&device.user_id)), body).await?
+        }
+        SignalKind::Receipt => {
+            let event_id = escape(&value.unwrap_or_default());
+            device.post(&format!("{prefix}/receipt/m.read/{event_id}"), json!({})).await?
+        }
+        SignalKind::Marker => {
+            device.post(&format!("{prefix}/read_markers"), json!({"m.fully_read": value})).await?
+        }
+        SignalKind::Keys => {
+            let Device { user_id, device_id, .. } = device;
+            let keys = json!({
+                "user_id": user_id,
+                "device_id": device_id,
+                "algorithms": [format!("org.halyard.sim.{scheduled}")],
+                "keys": {format!("ed25519:{device_id}"): "A".repeat(43)},
+                "signatures": {},
+            });
+            device.post("/keys/upload", json!({"device_keys": keys})).await?
+        }
+    };
+    room.record.signals.lock().acked(index, clock::now());
+    world.stats.local().count(Counter::Writes, 1);
+    Ok(())
+}
+
+async fn initial_sync(world: &World, device: &Device, account: usize) -> Result<()> {
+    let kind = world.plan.client_kind(world.plan.devices(account).start);
+    let address = world.homeserver.address(device.route);
+    let connection = Connection::open(&address, &device.authorization(), kind.gzip).await?;
+    let asked = clock::now();
+    let (answer, _) = connection.get(sync_path(device, kind, INITIAL_LIMIT)).await?;
+    anyhow::ensure!(answer.status == 200, "an initial sync was refused with {}", answer.status);
+    world.stats.local().time(Series::WarmInitialSync, asked, answer.head_at, answer.end_at);
+    Ok(())
+}

@@ -1,0 +1,177 @@
+//! What a run found: an [`Outcome`] that can be saved and merged, and the [`Report`] made from it.
+
+mod summary;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+pub use summary::Report;
+
+use crate::{
+    checks::{Promise, Violation},
+    clock::Micros,
+    workload::{Series, Slice},
+};
+
+const EXAMPLES_KEPT: usize = 5;
+
+/// Things counted, by the names that the report gives them.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Counter {
+    Devices,
+    Writes,
+    /// Typing, receipts and markers that were not sent, because they would have changed nothing.
+    SkippedWrites,
+    Deliveries,
+    Responses,
+    AuditedResponses,
+    ResponseBytes,
+    GapsFilled,
+    Forks,
+    Merges,
+    Reversions,
+    Deletions,
+    SoftFailures,
+    Rejections,
+    WithheldEvents,
+    OwnMembershipChanges,
+    Faults,
+}
+
+#[derive(Debug, Default, Clone, Serialize, Deserialize)]
+pub struct Breaches {
+    pub count: u64,
+    pub examples: Vec<String>,
+}
+
+/// A histogram, as pairs of a value and a count.
+pub type Buckets = Vec<(Micros, u64)>;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Latencies {
+    pub series: Series,
+    pub label: String,
+    pub to_end: Buckets,
+    pub to_first_byte: Buckets,
+}
+
+#[derive(Debug, Default, Clone, Serialize, Deserialize)]
+pub struct ServerUsage {
+    pub cpu_s: f64,
+    pub peak_bytes: u64,
+    /// What memory grew by between the last join and every poll being parked.
+    pub parked_bytes: u64,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Outcome {
+    pub name: String,
+    pub slices: Vec<Slice>,
+    /// From the start of the schedule until the last write was acknowledged.
+    pub seconds: f64,
+    pub counters: BTreeMap<Counter, u64>,
+    pub most_tips: usize,
+    pub violations: BTreeMap<Promise, Breaches>,
+    pub latencies: Vec<Latencies>,
+    pub server: Option<ServerUsage>,
+    pub simulator_cpu_s: f64,
+    /// The highest share of its cores that any slice used.
+    pub simulator_load: f64,
+    /// By room, the order in which this slice's devices got its messages.
+    pub digests: BTreeMap<usize, u64>,
+}
+
+impl Outcome {
+    pub fn violation_count(&self) -> u64 {
+        self.violations.values().map(|breaches| breaches.count).sum()
+    }
+
+    pub fn add_violation(&mut self, Violation { promise, detail }: Violation) {
+        self.add_breaches(promise, Breaches { count: 1, examples: vec![detail] });
+    }
+
+    fn add_breaches(&mut self, promise: Promise, more: Breaches) {
+        let breaches = self.violations.entry(promise).or_default();
+        breaches.count += more.count;
+        breaches.examples.extend(more.examples);
+        breaches.examples.truncate(EXAMPLES_KEPT);
+    }
+
+    /// Needs every slice of one run, once: a missing slice might have held the violation.
+    pub fn merge(outcomes: Vec<Self>) -> Result<Self> {
+        let mut outcomes = outcomes.into_iter();
+        let mut total = outcomes.next().context("there are no results")?;
+        for outcome in outcomes {
+            ensure!(outcome.name == total.name, "the results are from different runs");
+            total.absorb(outcome);
+        }
+        let count = total.slices.first().context("a result names no slice")?.count;
+        let distinct: BTreeSet<_> = total.slices.iter().map(|slice| slice.index).collect();
+        ensure!(
+            distinct.len() == count && total.slices.len() == count,
+            "expected each of {count} slices once, but got {} results for {} of them",
+            total.slices.len(),
+            distinct.len()
+        );
+        Ok(total)
+    }
+
+    fn absorb(&mut self, other: Self) {
+        self.slices.extend(other.slices);
+        self.seconds = self.seconds.max(other.seconds);
+        self.most_tips = self.most_tips.max(other.most_tips);
+        self.latencies.extend(other.latencies);
+        self.server = self.server.take().or(other.server);
+        self.simulator_cpu_s += other.simulator_cpu_s;
+        self.simulator_load = self.simulator_load.max(other.simulator_load);
+        for (counter, count) in other.counters {
+            *self.counters.entry(counter).or_default() += count;
+        }
+        for (promise, breaches) in other.violations {
+            self.add_breaches(promise, breaches);
+        }
+        for (room, digest) in other.digests {
+            if *self.digests.entry(room).or_insert(digest) != digest {
+                let detail =
+                    format!("two slices got the messages of room {room} in different orders");
+                self.add_violation(Promise::Ordered.broken(detail));
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn slice(index: usize, digest: u64) -> Outcome {
+        Outcome {
+            slices: vec![Slice { index, count: 2 }],
+            counters: [(Counter::Deliveries, 10)].into(),
+            digests: [(7, digest)].into(),
+            ..Outcome::default()
+        }
+    }
+
+    #[test]
+    fn slices_add_up() {
+        let total = Outcome::merge(vec![slice(0, 1), slice(1, 1)]).unwrap();
+        assert_eq!(total.counters[&Counter::Deliveries], 20);
+        assert!(Report::new(total).passed);
+    }
+
+    #[test]
+    fn slices_that_saw_different_orders_break_ordered() {
+        let total = Outcome::merge(vec![slice(0, 1), slice(1, 2)]).unwrap();
+        assert_eq!(total.violations[&Promise::Ordered].count, 1);
+        assert!(!Report::new(total).passed);
+    }
+
+    #[test]
+    fn a_missing_or_repeated_slice_is_refused() {
+        assert!(Outcome::merge(vec![slice(0, 1)]).is_err());
+        assert!(Outcome::merge(vec![slice(0, 1), slice(0, 1)]).is_err());
+    }
+}

@@ -1,0 +1,348 @@
+//! The workload file. Unknown keys and bad values are refused with their line.
+
+mod plan;
+mod schedule;
+
+use std::{net::SocketAddr, num::NonZeroUsize, ops::Range};
+
+use anyhow::{Result, bail};
+pub use plan::{Plan, Series, Slice};
+pub use schedule::{Action, Write};
+use serde::Deserialize;
+use toml::Spanned;
+
+use crate::{Dialect, Topology, homeserver::address_of};
+
+/// A finite number from zero up to `MAX`.
+#[derive(Debug, Clone, Copy, Default, Deserialize)]
+#[serde(try_from = "f64")]
+pub struct UpTo<const MAX: u32>(pub f64);
+
+impl<const MAX: u32> TryFrom<f64> for UpTo<MAX> {
+    type Error = String;
+
+    fn try_from(value: f64) -> Result<Self, String> {
+        let in_range = (0.0..=MAX.into()).contains(&value);
+        in_range.then_some(Self(value)).ok_or(format!("expected a number from 0 to {MAX}"))
+    }
+}
+
+pub type Share = UpTo<1>;
+pub type Rate = UpTo<1_000_000>;
+pub type Seconds = UpTo<86_400>;
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Workload {
+    pub seed: u64,
+    pub duration_s: Seconds,
+    #[serde(default = "promised_prompt")]
+    pub prompt_s: Seconds,
+    pub target: Spanned<Target>,
+    pub population: Spanned<Population>,
+    #[serde(default)]
+    pub remotes: RemoteSettings,
+    pub rooms: Vec<Spanned<Group>>,
+    #[serde(default)]
+    pub faults: Vec<Spanned<Fault>>,
+}
+
+fn promised_prompt() -> Seconds {
+    UpTo(2.0)
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Target {
+    pub start: Option<Start>,
+    pub log: u32,
+    pub store: u32,
+    pub relay: u32,
+    pub sync: u32,
+    pub wrapper: Vec<String>,
+    pub urls: Vec<String>,
+    pub pids: Vec<u32>,
+    pub server_name: String,
+}
+
+impl Default for Target {
+    fn default() -> Self {
+        Self {
+            start: None,
+            log: 3,
+            store: 3,
+            relay: 0,
+            sync: 2,
+            wrapper: Vec::new(),
+            urls: Vec::new(),
+            pids: Vec::new(),
+            server_name: "halyard.test".into(),
+        }
+    }
+}
+
+impl Target {
+    pub fn topology(&self) -> Option<Topology> {
+        let Self { log, store, relay, sync, .. } = *self;
+        self.start.map(|start| match start {
+            Start::Serve => Topology::Serve,
+            Start::Cluster => Topology::Cluster { log, store, relay, sync },
+        })
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Start {
+    Serve,
+    Cluster,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Population {
+    pub accounts: NonZeroUsize,
+    pub devices: usize,
+    pub audited: Share,
+    /// Dealt to the devices in turn.
+    pub clients: Vec<ClientKind>,
+    /// How many simulator processes share the devices on this machine.
+    #[serde(default = "one")]
+    pub processes: NonZeroUsize,
+}
+
+fn one() -> NonZeroUsize {
+    NonZeroUsize::MIN
+}
+
+#[derive(Debug, Clone, Copy, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClientKind {
+    pub dialect: Dialect,
+    #[serde(default)]
+    pub lazy: bool,
+    /// Filters one event type out of its timelines.
+    #[serde(default)]
+    pub filtered: bool,
+    #[serde(default)]
+    pub gzip: bool,
+}
+
+#[derive(Debug, Default, Clone, Copy, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RemoteSettings {
+    pub servers: u16,
+    /// The first server's address; the others take the following ports.
+    pub listen: Option<SocketAddr>,
+}
+
+/// Rooms of one kind. Room `k`, from 1, has `1/k^skew` of the first's members and traffic.
+#[derive(Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Group {
+    pub name: String,
+    pub count: NonZeroUsize,
+    pub members: NonZeroUsize,
+    pub min_members: NonZeroUsize,
+    pub skew: UpTo<10>,
+    /// How many of each room's members are the same few accounts.
+    pub regulars: usize,
+    pub versions: Vec<RoomVersion>,
+    pub encrypted: bool,
+    /// Evenly spaced writes, instead of random arrivals.
+    pub even: bool,
+    pub message_bytes: UpTo<30_000>,
+    pub messages_per_s: Rate,
+    pub typing_per_s: Rate,
+    pub receipts_per_s: Rate,
+    pub markers_per_s: Rate,
+    pub to_device_per_s: Rate,
+    pub key_changes_per_s: Rate,
+    pub initial_syncs_per_s: Rate,
+    pub forks: Option<Forks>,
+}
+
+impl Default for Group {
+    fn default() -> Self {
+        let two = one().saturating_add(1);
+        Self {
+            name: "rooms".into(),
+            count: one(),
+            members: two,
+            min_members: two,
+            skew: UpTo(0.0),
+            regulars: 0,
+            versions: vec![RoomVersion::V10, RoomVersion::V11, RoomVersion::V12],
+            encrypted: false,
+            even: false,
+            message_bytes: UpTo(700.0),
+            messages_per_s: UpTo(0.0),
+            typing_per_s: UpTo(0.0),
+            receipts_per_s: UpTo(0.0),
+            markers_per_s: UpTo(0.0),
+            to_device_per_s: UpTo(0.0),
+            key_changes_per_s: UpTo(0.0),
+            initial_syncs_per_s: UpTo(0.0),
+            forks: None,
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy, Deserialize, serde::Serialize)]
+pub enum RoomVersion {
+    #[serde(rename = "10")]
+    V10,
+    #[serde(rename = "11")]
+    V11,
+    #[serde(rename = "12")]
+    V12,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Forks {
+    pub per_s: Rate,
+    pub shapes: Vec<Shape>,
+    /// Remote servers in each room.
+    pub servers: NonZeroUsize,
+    pub remote_members: usize,
+    /// Further local users in each room, whose own membership the forks change.
+    pub exposed: usize,
+    /// The share of messages sent locally, which merges tips. The rest extend one tip.
+    pub local_messages: Share,
+    /// The share of rooms whose history visibility is `joined`.
+    pub private_history: Share,
+    pub bulk: Vec<Bulk>,
+}
+
+impl Default for Forks {
+    fn default() -> Self {
+        use Shape::*;
+        Self {
+            per_s: UpTo(0.0),
+            shapes: vec![
+                SideBranch,
+                Merge,
+                Reversion,
+                Deletion,
+                ManyTips,
+                Withheld,
+                SoftFailure,
+                Local,
+                State,
+            ],
+            servers: one().saturating_add(1),
+            remote_members: 4,
+            exposed: 2,
+            local_messages: UpTo(0.5),
+            private_history: UpTo(0.25),
+            bulk: Vec::new(),
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Shape {
+    SideBranch,
+    Merge,
+    Reversion,
+    Deletion,
+    ManyTips,
+    Withheld,
+    SoftFailure,
+    Local,
+    State,
+}
+
+/// One large change, played in the group's first room.
+#[derive(Debug, Clone, Copy, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Bulk {
+    pub at_s: Seconds,
+    pub shape: BulkShape,
+    pub size: NonZeroUsize,
+}
+
+#[derive(Debug, Clone, Copy, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BulkShape {
+    /// A side branch of joins arrives whole.
+    Netsplit,
+    /// One event makes resolution delete this many joins.
+    Wipe,
+    /// Unmerged tips, each with different state.
+    Tips,
+}
+
+#[derive(Debug, Clone, Copy, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    pub at_s: Seconds,
+    pub kill: Victim,
+}
+
+/// Every process, or one node of a role.
+#[derive(Debug, Clone, Copy, PartialEq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Victim {
+    All,
+    Log,
+    Store,
+    Relay,
+    Sync,
+}
+
+impl Workload {
+    pub fn parse(text: &str) -> Result<Self> {
+        let workload: Self = toml::from_str(text)?;
+        if let Some((span, problem)) = workload.problems().into_iter().next() {
+            bail!("line {}: {problem}", text[..span.start].matches('\n').count() + 1);
+        }
+        Ok(workload)
+    }
+
+    /// Contradictions between values that are each fine alone.
+    fn problems(&self) -> Vec<(Range<usize>, &'static str)> {
+        let mut problems = Vec::new();
+        let mut require =
+            |span, holds: bool, rule| problems.extend((!holds).then_some((span, rule)));
+        let in_run = |at: Seconds| at.0 < self.duration_s.0;
+
+        let (at, target) = (|| self.target.span(), self.target.get_ref());
+        require(at(), target.start.is_some() == target.urls.is_empty(), "give `start` or `urls`");
+        let urls_parse = target.urls.iter().all(|url| address_of(url).is_ok());
+        require(at(), urls_parse, "`urls` must look like http://127.0.0.1:8008");
+
+        let (at, population) = (|| self.population.span(), self.population.get_ref());
+        require(at(), !population.clients.is_empty(), "`clients` is empty");
+
+        for group in &self.rooms {
+            let (at, group) = (|| group.span(), group.get_ref());
+            let fits = group.members.max(group.min_members) <= population.accounts;
+            require(at(), fits, "a room has more members than there are `accounts`");
+            let few = group.regulars < group.min_members.get();
+            require(at(), few, "`regulars` must be below `min_members`");
+            require(at(), !group.versions.is_empty(), "`versions` is empty");
+            let tracked = group.encrypted || group.key_changes_per_s.0 == 0.0;
+            require(at(), tracked, "`key_changes_per_s` needs `encrypted = true`");
+            let Some(forks) = &group.forks else { continue };
+            let enough = forks.servers.get() <= self.remotes.servers.into();
+            require(at(), enough, "`forks.servers` is more than `remotes.servers`");
+            require(at(), !forks.shapes.is_empty(), "`forks.shapes` is empty");
+            let timely = forks.bulk.iter().all(|bulk| in_run(bulk.at_s));
+            require(at(), timely, "a bulk change's `at_s` is after the run's end");
+        }
+        for fault in &self.faults {
+            let (at, fault) = (|| fault.span(), fault.get_ref());
+            require(at(), in_run(fault.at_s), "`at_s` is after the run's end");
+            let ours = target.start == Some(Start::Cluster)
+                || (target.start.is_some() && fault.kill == Victim::All);
+            require(at(), ours, "this fault needs `start = \"cluster\"`");
+        }
+        problems
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,167 @@
+//! Who is in which room and owns which device. Every slice works out the same plan alone.
+
+use std::{fmt, ops::Range, str::FromStr};
+
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use super::{ClientKind, Group, Population, Workload};
+
+/// One process's part of a workload: every `count`-th account, with its devices and its writes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slice {
+    pub index: usize,
+    pub count: usize,
+}
+
+impl Slice {
+    pub fn owns(self, account: usize) -> bool {
+        account % self.count == self.index
+    }
+
+    /// The first slice also plays the remote servers and the forks.
+    pub fn is_first(self) -> bool {
+        self.index == 0
+    }
+}
+
+impl FromStr for Slice {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = || {
+            let (number, count) = text.split_once('/')?;
+            let (index, count) =
+                (number.parse::<usize>().ok()?.checked_sub(1)?, count.parse().ok()?);
+            (index < count).then_some(Self { index, count })
+        };
+        parse().ok_or("expected a slice from 1/N to N/N")
+    }
+}
+
+impl fmt::Display for Slice {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/{}", self.index + 1, self.count)
+    }
+}
+
+/// One row of latencies in the report.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Series {
+    Delivery { group: usize },
+    Bulk { group: usize, index: usize },
+    Accept { group: usize },
+    AcceptState { group: usize },
+    ToDevice,
+    Signal,
+    FirstSync,
+    WarmInitialSync,
+    Reconnect,
+    Lateness,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct RoomPlan {
+    pub group: usize,
+    /// Its place in the group, from 0.
+    pub rank: usize,
+    pub size: usize,
+    /// Where its run of consecutive accounts starts.
+    offset: usize,
+}
+
+pub struct Plan {
+    pub workload: Workload,
+    pub rooms: Vec<RoomPlan>,
+}
+
+impl Plan {
+    /// Accounts are dealt to the rooms in turn, so groups share members only once all are dealt.
+    pub fn new(workload: Workload) -> Self {
+        let mut rooms = Vec::new();
+        let mut offset = 0;
+        for (index, group) in workload.rooms.iter().map(AsRef::<Group>::as_ref).enumerate() {
+            for rank in 0..group.count.get() {
+                let size = group.members.get() as f64 / (rank as f64 + 1.0).powf(group.skew.0);
+                let size = (size as usize).max(group.min_members.get());
+                rooms.push(RoomPlan { group: index, rank, size, offset });
+                offset += size - group.regulars;
+            }
+        }
+        Self { workload, rooms }
+    }
+
+    pub fn population(&self) -> &Population {
+        self.workload.population.get_ref()
+    }
+
+    pub fn group(&self, index: usize) -> &Group {
+        self.workload.rooms[index].get_ref()
+    }
+
+    pub fn group_of(&self, room: usize) -> &Group {
+        self.group(self.rooms[room].group)
+    }
+
+    /// The account of a room's `nth` member.
+    pub fn member(&self, room: usize, nth: usize) -> usize {
+        let regulars = self.group_of(room).regulars;
+        let others = self.population().accounts.get() - regulars;
+        match nth.checked_sub(regulars) {
+            Some(nth) => regulars + (self.rooms[room].offset + nth) % others,
+            None => nth,
+        }
+    }
+
+    pub fn members(&self, room: usize) -> impl Iterator<Item = usize> {
+        (0..self.rooms[room].size).map(move |nth| self.member(room, nth))
+    }
+
+    /// The polling devices of an account: none, one or several.
+    pub fn devices(&self, account: usize) -> Range<usize> {
+        let Population { accounts, devices, .. } = self.population();
+        let first = |account: usize| (account * devices).div_ceil(accounts.get());
+        first(account)..first(account + 1)
+    }
+
+    pub fn client_kind(&self, device: usize) -> ClientKind {
+        let kinds = &self.population().clients;
+        kinds[device % kinds.len()]
+    }
+
+    /// Picks whole rounds of devices, so that every client kind is audited alike.
+    pub fn is_audited(&self, device: usize) -> bool {
+        let Population { audited, clients, .. } = self.population();
+        every(audited.0, device / clients.len())
+    }
+
+    pub fn has_private_history(&self, room: usize) -> bool {
+        let forks = self.group_of(room).forks.as_ref();
+        forks.is_some_and(|forks| every(forks.private_history.0, self.rooms[room].rank + 1))
+    }
+
+    pub fn forked_rooms(&self) -> Vec<usize> {
+        (0..self.rooms.len()).filter(|&room| self.group_of(room).forks.is_some()).collect_vec()
+    }
+
+    pub fn label(&self, series: Series) -> String {
+        let name = |group| &self.group(group).name;
+        match series {
+            Series::Delivery { group } => format!("{}: message delivered", name(group)),
+            Series::Accept { group } => format!("{}: message accepted", name(group)),
+            Series::AcceptState { group } => format!("{}: state accepted", name(group)),
+            Series::Bulk { group, index } => format!("{}: bulk change {}", name(group), index + 1),
+            Series::ToDevice => "to-device delivered".into(),
+            Series::Signal => "typing, receipt, marker or keys".into(),
+            Series::FirstSync => "initial sync, cold".into(),
+            Series::WarmInitialSync => "initial sync, warm".into(),
+            Series::Reconnect => "polling again after a fault".into(),
+            Series::Lateness => "the simulator's own lateness".into(),
+        }
+    }
+}
+
+/// Spreads a share evenly over 0, 1, 2, …, starting with 0.
+fn every(share: f64, index: usize) -> bool {
+    (index as f64 * share).ceil() < ((index + 1) as f64 * share).ceil()
+}

@@ -1,0 +1,102 @@
+//! The open-loop schedule: every write of a run, in time order, from the seed alone.
+//!
+//! No write waits for an earlier one, so a slow server meets a growing queue, as it would in life.
+
+use itertools::Itertools;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use rand_distr::{Exp1, StandardNormal, Zipf};
+
+use super::Plan;
+use crate::{
+    checks::SignalKind,
+    clock::{Micros, micros},
+};
+
+/// Makes the 99th percentile of message sizes 8.6 times the median: 6 KB for 700 B.
+const SIZE_SIGMA: f64 = 0.92;
+const MAX_MESSAGE_BYTES: usize = 30_000;
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Action {
+    Message,
+    ToDevice,
+    Signal(SignalKind),
+    InitialSync,
+    Fork,
+    Bulk(usize),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub struct Write {
+    /// Since the start of the run.
+    pub at: Micros,
+    pub action: Action,
+    pub room: usize,
+    pub sender: usize,
+    pub recipient: usize,
+    pub bytes: usize,
+}
+
+impl Plan {
+    pub fn schedule(&self) -> impl Iterator<Item = Write> {
+        let mut seeds = StdRng::seed_from_u64(self.workload.seed);
+        let mut sources: Vec<Box<dyn Iterator<Item = Write> + Send>> = Vec::new();
+        for first_room in self.rooms.iter().positions(|room| room.rank == 0) {
+            let group = self.group_of(first_room);
+            let forks = group.forks.as_ref();
+            let rates = [
+                (Action::Message, group.messages_per_s),
+                (Action::ToDevice, group.to_device_per_s),
+                (Action::Signal(SignalKind::Typing), group.typing_per_s),
+                (Action::Signal(SignalKind::Receipt), group.receipts_per_s),
+                (Action::Signal(SignalKind::Marker), group.markers_per_s),
+                (Action::Signal(SignalKind::Keys), group.key_changes_per_s),
+                (Action::InitialSync, group.initial_syncs_per_s),
+                (Action::Fork, forks.map(|forks| forks.per_s).unwrap_or_default()),
+            ];
+            for (action, rate) in rates.into_iter().filter(|(_, rate)| rate.0 > 0.0) {
+                let rng = StdRng::from_rng(&mut seeds);
+                sources.push(Box::new(self.arrivals(first_room, action, rate.0, rng)));
+            }
+            for (index, bulk) in forks.iter().flat_map(|forks| &forks.bulk).enumerate() {
+                let (at, action) = (micros(bulk.at_s.0), Action::Bulk(index));
+                let write =
+                    Write { at, action, room: first_room, sender: 0, recipient: 0, bytes: 0 };
+                sources.push(Box::new([write].into_iter()));
+            }
+        }
+        sources.into_iter().kmerge_by(|a, b| a.at < b.at)
+    }
+
+    fn arrivals(
+        &self,
+        first_room: usize,
+        action: Action,
+        rate: f64,
+        mut rng: StdRng,
+    ) -> impl Iterator<Item = Write> {
+        let group = self.group_of(first_room);
+        let mut seconds = if group.even { -0.5 / rate } else { 0.0 };
+        std::iter::from_fn(move || {
+            seconds += if group.even { 1.0 } else { rng.sample(Exp1) } / rate;
+            let room = first_room + rank(&mut rng, group.count.get(), group.skew.0);
+            let size = self.rooms[room].size;
+            let nth = if action == Action::InitialSync { 0 } else { rank(&mut rng, size, 1.0) };
+            let spread = (SIZE_SIGMA * rng.sample::<f64, _>(StandardNormal)).exp();
+            (seconds < self.workload.duration_s.0).then(|| Write {
+                at: micros(seconds),
+                action,
+                room,
+                sender: self.member(room, nth),
+                recipient: self.member(room, rng.random_range(0..size)),
+                bytes: ((group.message_bytes.0 * spread) as usize).min(MAX_MESSAGE_BYTES),
+            })
+        })
+    }
+}
+
+/// A number below `count`, where `k` is `(k + 1)^skew` times rarer than 0.
+fn rank(rng: &mut StdRng, count: usize, skew: f64) -> usize {
+    let zipf = Zipf::new(count as f64, skew).expect("the workload's ranges were checked");
+    (rng.sample(zipf) as usize).min(count) - 1
+}

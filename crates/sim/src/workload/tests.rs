@@ -1,0 +1,88 @@
+use std::{collections::HashSet, fs};
+
+use super::*;
+
+const VALID: &str = r#"seed = 1
+duration_s = 10
+target = { start = "serve" }
+
+[population]
+accounts = 1000
+devices = 2000
+audited = 0.1
+clients = [{ dialect = "classic" }, { dialect = "state_after", lazy = true }]
+
+[[rooms]]
+count = 500
+members = 100
+skew = 1
+messages_per_s = 1000
+"#;
+
+fn refusal(from: &str, to: &str) -> String {
+    Workload::parse(&VALID.replace(from, to)).unwrap_err().to_string()
+}
+
+fn plan(text: &str) -> Plan {
+    Plan::new(Workload::parse(text).unwrap())
+}
+
+#[test]
+fn mistakes_are_refused_with_their_line() {
+    let cases = [
+        ("skew", "skwe", "line 14", "unknown field `skwe`"),
+        ("audited = 0.1", "audited = 10", "line 8", "from 0 to 1"),
+        ("messages_per_s = 1000", "messages_per_s = -1", "line 15", "from 0 to"),
+        ("messages_per_s = 1000", "messages_per_s = nan", "line 15", "from 0 to"),
+        ("count = 500", "count = 0", "line 12", "nonzero"),
+        ("\"classic\"", "\"sliding\"", "line 9", "unknown variant"),
+        ("members = 100", "members = 1001", "line 11", "more members than"),
+        ("skew = 1", "forks = {}", "line 11", "`remotes.servers`"),
+        ("start = \"serve\"", "urls = [\"localhost\"]", "line 3", "http://"),
+        ("start = \"serve\"", "", "line 3", "`start` or `urls`"),
+    ];
+    for (from, to, line, reason) in cases {
+        let message = refusal(from, to);
+        assert!(message.contains(line) && message.contains(reason), "{to}: {message}");
+    }
+}
+
+#[test]
+fn every_shipped_workload_is_valid() {
+    let files = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads")).unwrap();
+    for path in files.map(|entry| entry.unwrap().path()) {
+        let parsed = Workload::parse(&fs::read_to_string(&path).unwrap());
+        assert!(parsed.is_ok(), "{}: {parsed:?}", path.display());
+    }
+}
+
+#[test]
+fn the_seed_alone_decides_the_schedule() {
+    let schedule = |text: &str| plan(text).schedule().collect::<Vec<_>>();
+    let first = schedule(VALID);
+    assert_eq!(first, schedule(VALID));
+    assert_ne!(first, schedule(&VALID.replace("seed = 1", "seed = 2")));
+    assert!(first.is_sorted_by_key(|write| write.at));
+}
+
+#[test]
+fn the_steady_mix_makes_49_deliveries_an_event() {
+    let plan = plan(VALID);
+    let devices =
+        |room| plan.members(room).map(|account| plan.devices(account).len()).sum::<usize>();
+    let deliveries: usize = plan.schedule().map(|write| devices(write.room)).sum();
+    assert_eq!((deliveries as f64 / plan.schedule().count() as f64 / 7.0).round(), 7.0);
+}
+
+#[test]
+fn devices_and_members_are_dealt_once() {
+    let text =
+        VALID.replace("devices = 2000", "devices = 333").replace("skew", "regulars = 1\nskew");
+    let plan = plan(&text);
+    assert!((0..1000).flat_map(|account| plan.devices(account)).eq(0..333));
+    assert_eq!((0..333).filter(|&device| plan.is_audited(device)).count(), 34);
+    for (index, room) in plan.rooms.iter().enumerate() {
+        let members: HashSet<_> = plan.members(index).collect();
+        assert!(members.len() == room.size && members.contains(&0));
+    }
+}
