@@ -6,7 +6,7 @@ use anyhow::Result;
 use clap::{Parser, Subcommand};
 use halyard::{
     config::{Config, plan::Plan},
-    local, node, process,
+    demo, local, node, process,
 };
 
 #[global_allocator]
@@ -24,6 +24,8 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Start a local cluster and show a forked room reaching a client
+    Demo(demo::Args),
     /// Run a whole server in one process
     Serve(local::ServeArgs),
     /// Run or configure a cluster
@@ -34,6 +36,8 @@ enum Command {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
+    /// Simulate remote servers and devices, and check every promise
+    Sim(halyard_sim::Args),
 }
 
 #[derive(Subcommand)]
@@ -56,6 +60,8 @@ async fn main() -> Result<ExitCode> {
     process::start_logging(cli.log_format)?;
     process::raise_open_file_limit()?;
     match cli.command {
+        Command::Demo(args) => demo::run(args).await?,
+        Command::Sim(args) => return halyard_sim::run(args).await,
         Command::Serve(args) => local::serve(args).await?,
         Command::Cluster(ClusterCommand::Up(args)) => local::cluster_up(args).await?,
         Command::Cluster(ClusterCommand::Plan { plan, out }) => {

@@ -11,11 +11,11 @@ mod writer;
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use barrier::Barrier;
 use forks::{Actor, Cast};
 use futures::future::try_join_all;
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use nix::sys::resource::{Resource, getrlimit};
 use poller::Poller;
 use target::{Meter, Target};
 use tokio::{
@@ -50,7 +50,9 @@ struct SideRuntime(Option<Runtime>);
 
 impl Drop for SideRuntime {
     fn drop(&mut self) {
-        self.0.take().map(Runtime::shutdown_background);
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
     }
 }
 
@@ -58,7 +60,7 @@ pub async fn run(plan: Plan, args: &RunArgs) -> Result<Outcome> {
     let slice = args.slice.unwrap_or(Slice { index: 0, count: plan.population().processes.get() });
     let name =
         args.name.clone().unwrap_or_else(|| format!("sim{:06x}", rand::random_range(0..1 << 24)));
-    claim_files(plan.population().devices.div_ceil(slice.count))?;
+    check_open_files(plan.population().devices.div_ceil(slice.count))?;
 
     let runtime = Runtime::new()?;
     let side = runtime.handle().clone();
@@ -91,16 +93,15 @@ pub async fn run(plan: Plan, args: &RunArgs) -> Result<Outcome> {
     Outcome::merge(outcomes)
 }
 
-/// Raises the limit on open files, which a server that we start inherits.
-fn claim_files(devices: usize) -> Result<()> {
-    let (_, limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
+fn check_open_files(devices: usize) -> Result<()> {
+    let (limit, _) = getrlimit(Resource::RLIMIT_NOFILE)?;
     let needed = devices + devices.min(writer::MAX_WRITES_IN_FLIGHT) + devices.min(SPARE_FILES);
     ensure!(
         needed as u64 <= limit,
         "{devices} devices need {needed} open files, but a process may have {limit}; \
          raise `population.processes` or the limit"
     );
-    setrlimit(Resource::RLIMIT_NOFILE, limit, limit).context("cannot raise the limit on open files")
+    Ok(())
 }
 
 struct Conductor<'a> {

@@ -78,7 +78,7 @@ impl World {
             }
             Ok(Account { sessions, inbox: Arc::default() })
         };
-        let accounts = each(own.map(|account| register(account))).await?;
+        let accounts = each(own.map(register)).await?;
         let rooms = plan.rooms.iter().map(|room| Room {
             id: OnceLock::new(),
             record: Arc::new(RoomRecord { group: room.group, ..RoomRecord::default() }),

@@ -143,7 +143,8 @@ impl Actor {
         let tip = self.random_tip();
         let pdu = self.build(Draft::new(&self.boss, "m.room.message", content).after([tip]))?;
         let started = self.begin();
-        let send = async { self.transmit(&[pdu.clone()]).await.map(|()| pdu.id.to_string()) };
+        let send =
+            async { self.transmit(std::slice::from_ref(&pdu)).await.map(|()| pdu.id.to_string()) };
         record_message(&world, room, stamp, send).await?;
         self.commit(started, clock::now(), &[pdu], Fate::Accepted, false)
     }
