@@ -59,15 +59,16 @@ pub fn commit(txn: &mut Txn, server_name: &ServerName, room: &RoomId, change: Ro
     };
     counter.joiners.iter().for_each(|user| counter.marks.join(txn, user, before.tally));
     let first_in_sync = timeline.iter().position(|shown| !shown.backfill);
-    for (index, shown) in timeline.into_iter().enumerate() {
+    let placed = timeline.into_iter().enumerate().map(|(index, shown)| {
         if !shown.backfill {
             counter.count(txn, &shown.event);
         }
         let place = Place { commit: THIS_COMMIT, index: index as i64 };
         let gap = gap && (index == 0 || Some(index) == first_in_sync);
-        let stored = Stored { shown, place, in_timeline: true, gap, tally: counter.tally };
-        body.timeline.push(timeline::add(txn, room, stored));
-    }
+        Stored { shown, place, in_timeline: true, gap, tally: counter.tally }
+    });
+    let placed = placed.collect();
+    body.timeline = timeline::extend(txn, room, placed);
     body.totals.tally = counter.tally;
     body.read_marks = counter.marks.save(txn);
 

@@ -3,29 +3,43 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use halyard_model::{CommitNo, Delta, Event, Membership, Result, RoomTotals, StateKey};
-use halyard_partition::{Row, Rows, THIS_COMMIT, Table, Txn, Versioned, View};
+use halyard_partition::{Rows, THIS_COMMIT, Table, Txn, Versioned, View};
 use halyard_protocol::{
     At,
     history::{MemberRoom, ReadHeroes, ReadServers, RoomOf, RoomsOf},
 };
-use itertools::Itertools;
 use ruma::{OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, UserId};
+use serde::{Deserialize, Serialize};
 
 use crate::{events, state, totals, unread};
 
-type Change = Row<(OwnedUserId, OwnedRoomId, CommitNo), Option<Membership>>;
-
-/// Each change of membership, of remote users too: their key changes must find their rooms.
-const MEMBERSHIPS: Table<(OwnedUserId, OwnedRoomId, CommitNo), Option<Membership>> = Table::new(25);
+/// Remote users are here too: their key changes must find their rooms.
+const STANDINGS: Table<(OwnedUserId, OwnedRoomId), Standing> = Table::new(25);
 const FORGOTTEN: Table<(OwnedUserId, OwnedRoomId), ()> = Table::new(26);
 const JOINED_BY_SERVER: Table<(OwnedRoomId, OwnedServerName), i64> = Table::new(27);
 /// The keys of `JOINED_BY_SERVER` in one row, because every local event reads them.
 const SERVERS: Table<OwnedRoomId, Vec<OwnedServerName>> = Table::new(28);
-/// Joined and invited members, by the commit in which they became one or the other.
-const PRESENT: Table<(OwnedRoomId, CommitNo, OwnedUserId), ()> = Table::new(29);
+/// Joined and invited members, in the order in which they became one or the other.
+const PRESENT: Table<(OwnedRoomId, u64), OwnedUserId> = Table::new(29);
+const ARRIVALS: Table<OwnedRoomId, u64> = Table::new(35);
 const HEROES: Versioned<OwnedRoomId, Vec<OwnedUserId>> = Versioned::new(30);
 
 const HEROES_KEPT: usize = 6;
+
+#[derive(Default, Serialize, Deserialize)]
+struct Standing {
+    /// Oldest first. The last is stored under `THIS_COMMIT`, which stands for the row's stamp.
+    changes: Vec<(CommitNo, Option<Membership>)>,
+    /// The user's key in `PRESENT`.
+    arrival: Option<u64>,
+}
+
+impl Standing {
+    fn read((written, mut standing): (CommitNo, Self)) -> Self {
+        standing.changes.last_mut().expect("a standing starts with a change").0 = written;
+        standing
+    }
+}
 
 /// A member delta, whether or not it changes the membership.
 pub struct Move {
@@ -53,28 +67,30 @@ pub fn is_present(membership: Option<Membership>) -> bool {
 
 pub fn apply(txn: &mut Txn, room: &RoomId, moves: &[Move], totals: &mut RoomTotals) {
     let mut gains = BTreeMap::<_, i64>::new();
+    let mut arrivals = None;
     for change in moves.iter().filter(|change| change.from != change.to) {
-        let Move { user, from, to } = change;
-        match (is_present(*from), is_present(*to)) {
-            (false, true) => PRESENT.put(txn, (room, THIS_COMMIT, user), &()),
-            (true, false) => PRESENT.delete(txn, (room, present_since(txn, room, user), user)),
-            _ => {}
+        let user = &change.user;
+        let arrivals = arrivals.get_or_insert_with(|| ARRIVALS.get(txn, room).unwrap_or(0));
+        let mut standing =
+            STANDINGS.stamped(txn, (user, room)).map(Standing::read).unwrap_or_default();
+        if let Some(arrival) = standing.arrival.take_if(|_| !is_present(change.to)) {
+            PRESENT.delete(txn, (room, arrival));
+        } else if standing.arrival.is_none() && is_present(change.to) {
+            *arrivals += 1;
+            PRESENT.put(txn, (room, *standing.arrival.insert(*arrivals)), user);
         }
-        MEMBERSHIPS.put(txn, (user, room, THIS_COMMIT), to);
+        standing.changes.push((THIS_COMMIT, change.to));
+        STANDINGS.put(txn, (user, room), &standing);
         totals.joined = totals.joined.strict_add_signed(change.gain(Membership::Join));
         totals.invited = totals.invited.strict_add_signed(change.gain(Membership::Invite));
         *gains.entry(user.server_name().to_owned()).or_default() +=
             i64::from(change.gain(Membership::Join));
     }
-    if !gains.is_empty() {
+    if let Some(arrivals) = arrivals {
+        ARRIVALS.put(txn, room, &arrivals);
         count_servers(txn, room, gains);
         choose_heroes(txn, room);
     }
-}
-
-fn present_since(rows: &Rows, room: &RoomId, user: &UserId) -> CommitNo {
-    let stay = MEMBERSHIPS.scan(rows, (user, room)).rev().take_while(|row| is_present(row.value));
-    stay.last().expect("a present member arrived").commit
 }
 
 fn count_servers(txn: &mut Txn, room: &RoomId, gains: BTreeMap<OwnedServerName, i64>) {
@@ -100,7 +116,7 @@ fn choose_heroes(txn: &mut Txn, room: &RoomId) {
         return;
     }
     let heroes: Vec<_> =
-        PRESENT.scan(txn, (room,)).take(HEROES_KEPT).map(|row| row.key.2).collect();
+        PRESENT.scan(txn, (room,)).take(HEROES_KEPT).map(|row| row.value).collect();
     if heroes != before {
         HEROES.put(txn, room, heroes);
     }
@@ -113,7 +129,7 @@ pub fn servers(rows: &Rows, room: &RoomId) -> Vec<OwnedServerName> {
 
 /// Does nothing, and returns false, if the user never had a membership.
 pub fn forget(txn: &mut Txn, room: &RoomId, user: &UserId) -> bool {
-    let known = MEMBERSHIPS.scan(txn, (user, room)).next().is_some();
+    let known = STANDINGS.contains(txn, (user, room));
     if known {
         FORGOTTEN.put(txn, (user, room), &());
     }
@@ -141,26 +157,25 @@ pub fn read_heroes(view: &View, query: ReadHeroes) -> Result<Vec<Arc<Event>>> {
 
 pub fn rooms_of(view: &View, query: RoomsOf) -> Result<Vec<Vec<MemberRoom>>> {
     let rooms = |user: &OwnedUserId| {
-        let by_room = MEMBERSHIPS.scan(view, (user,)).chunk_by(|row| row.key.1.clone());
-        let rooms = by_room.into_iter();
-        rooms.filter_map(|(room, changes)| member_room(view, room, user, changes)).collect()
+        let rows = STANDINGS.scan(view, (user,));
+        rows.filter_map(|row| member_room(view, row.key.1, user, (row.commit, row.value))).collect()
     };
     Ok(query.users.iter().map(rooms).collect())
 }
 
 pub fn room_of(view: &View, RoomOf { room, user }: RoomOf) -> Result<Option<MemberRoom>> {
-    let changes = MEMBERSHIPS.scan(view, (&user, &room));
-    Ok(member_room(view, room.clone(), &user, changes))
+    let stored = STANDINGS.stamped(view, (&user, &room));
+    Ok(stored.and_then(|stored| member_room(view, room, &user, stored)))
 }
 
 fn member_room(
     view: &View,
     room: OwnedRoomId,
     user: &UserId,
-    changes: impl Iterator<Item = Change>,
+    stored: (CommitNo, Standing),
 ) -> Option<MemberRoom> {
-    let memberships: Vec<At<_>> =
-        changes.map_while(|row| view.at((row.commit, row.value))).collect();
+    let changes = Standing::read(stored).changes.into_iter();
+    let memberships: Vec<At<_>> = changes.map_while(|change| view.at(change)).collect();
     let last = memberships.last()?;
     let forgotten = !is_present(last.value)
         && FORGOTTEN

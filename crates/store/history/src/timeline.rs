@@ -5,17 +5,19 @@
 use std::ops::Bound;
 
 use halyard_model::{CommitNo, Cursor, Event, Result, Tally, TimelineEvent};
-use halyard_partition::{Rows, Table, Txn, View};
+use halyard_partition::{Row, Rows, Table, Txn, View};
 use halyard_protocol::history::{Entry, Page, ReadEvent, ReadRelations, ReadTimeline};
-use ruma::{OwnedEventId, OwnedRoomId, RoomId};
+use ruma::{EventId, OwnedEventId, OwnedRoomId, RoomId};
 use serde::{Deserialize, Serialize};
 
 use crate::events::{self, Place, Stored};
 
-const TIMELINE: Table<(OwnedRoomId, CommitNo, i64), OwnedEventId> = Table::new(18);
+/// Runs of ids, by the index of each run's first.
+const TIMELINE: Table<(OwnedRoomId, CommitNo, i64), Vec<OwnedEventId>> = Table::new(18);
 /// By parent, then by `rel_type`. Each event is also listed under `ANY_RELATION`.
 const RELATIONS: Table<(OwnedRoomId, OwnedEventId, String, CommitNo, i64), Child> = Table::new(19);
 
+const IDS_PER_ROW: usize = 64;
 const ANY_RELATION: &str = "";
 const EARLIER: CommitNo = CommitNo(0);
 /// Longer names come only from nonsense, and would not fit in a key.
@@ -44,13 +46,21 @@ pub fn relation(event: &Event) -> Option<Relation> {
     (longest <= RELATION_BYTES_MAX).then_some(relation)
 }
 
-/// Puts an event in the timeline. A copy that is already stored wins, since it may be redacted.
-pub fn add(txn: &mut Txn, room: &RoomId, mut stored: Stored) -> TimelineEvent {
+/// Puts events with consecutive places in the timeline. Returns them as they now read.
+pub fn extend(txn: &mut Txn, room: &RoomId, events: Vec<Stored>) -> Vec<TimelineEvent> {
+    for run in events.chunks(IDS_PER_ROW) {
+        let ids = run.iter().map(|stored| stored.shown.event.id.clone()).collect();
+        TIMELINE.put(txn, (room, run[0].place.commit, run[0].place.index), &ids);
+    }
+    events.into_iter().map(|stored| add(txn, room, stored)).collect()
+}
+
+/// A copy that is already stored wins, since it may be redacted.
+fn add(txn: &mut Txn, room: &RoomId, mut stored: Stored) -> TimelineEvent {
     if let Some(known) = events::find(txn, room, &stored.shown.event.id) {
         stored.shown.event = known.shown.event;
     }
     let (event, Place { commit, index }) = (&stored.shown.event, stored.place);
-    TIMELINE.put(txn, (room, commit, index), &event.id);
     if let Some(Relation { rel_type, event_id }) = relation(event) {
         let child = Child { id: event.id.clone(), kind: event.kind.clone() };
         for rel_type in [ANY_RELATION, &rel_type] {
@@ -62,24 +72,22 @@ pub fn add(txn: &mut Txn, room: &RoomId, mut stored: Stored) -> TimelineEvent {
 }
 
 /// Puts `earlier`, oldest first, before everything that the timeline holds.
-pub fn prepend(txn: &mut Txn, room: &RoomId, earlier: Vec<TimelineEvent>) {
+pub fn prepend(txn: &mut Txn, room: &RoomId, mut earlier: Vec<TimelineEvent>) {
+    let is_listed =
+        |id: &EventId| events::find(txn, room, id).is_some_and(|known| known.in_timeline);
+    earlier.retain(|shown| !is_listed(&shown.event.id));
     if earlier.is_empty() {
         return;
     }
-    let mut index = TIMELINE.scan(txn, (room, EARLIER)).next().map_or(0, |row| row.key.2);
-    for shown in earlier.into_iter().rev() {
-        if events::find(txn, room, &shown.event.id).is_some_and(|known| known.in_timeline) {
-            continue;
-        }
-        index -= 1;
-        let shown = TimelineEvent { backfill: true, ..shown };
-        let place = Place { commit: EARLIER, index };
-        add(
-            txn,
-            room,
-            Stored { shown, place, in_timeline: true, gap: false, tally: Tally::default() },
-        );
-    }
+    let end = TIMELINE.scan(txn, (room, EARLIER)).next().map_or(0, |row| row.key.2);
+    let stored = (end - earlier.len() as i64..).zip(earlier).map(|(index, shown)| Stored {
+        shown: TimelineEvent { backfill: true, ..shown },
+        place: Place { commit: EARLIER, index },
+        in_timeline: true,
+        gap: false,
+        tally: Tally::default(),
+    });
+    extend(txn, room, stored.collect());
 }
 
 /// A redaction removes `m.relates_to`, so the event stops being anyone's child.
@@ -92,18 +100,23 @@ pub fn drop_relation(txn: &mut Txn, room: &RoomId, stored: &Stored) {
 }
 
 pub fn of_commit(rows: &Rows, room: &RoomId, commit: CommitNo) -> Vec<TimelineEvent> {
-    let ids = TIMELINE.scan(rows, (room, commit));
-    ids.map(|row| events::indexed(rows, room, &row.value).shown).collect()
+    let ids = TIMELINE.scan(rows, (room, commit)).flat_map(|row| row.value);
+    ids.map(|id| events::indexed(rows, room, &id).shown).collect()
 }
 
 pub fn read_timeline(view: &View, query: ReadTimeline) -> Result<Page> {
-    let bound = |cursor| {
-        let Place { commit, index } = place_of(view, cursor);
-        Bound::Excluded((&query.room, commit, index))
-    };
-    let rows = TIMELINE.range(view, (bound(query.after), bound(query.before)));
-    let ids = rows.filter(|row| row.commit <= view.upto()).map(|row| row.value);
-    Ok(page(view, &query.room, ids, query.backwards, query.limit))
+    let (room, after, before) =
+        (&query.room, place_of(view, query.after), place_of(view, query.before));
+    let first_run = (room, after.commit, after.index.saturating_sub(IDS_PER_ROW as i64));
+    let ids = TIMELINE
+        .range(view, first_run..(room, before.commit, before.index))
+        .filter(|run| run.commit <= view.upto())
+        .flat_map(|Row { key: (_, commit, first), value: ids, .. }| {
+            let place = move |offset| Place { commit, index: first + offset as i64 };
+            ids.into_iter().enumerate().map(move |(offset, id)| (place(offset), id))
+        })
+        .filter_map(|(place, id)| (after < place && place < before).then_some(id));
+    Ok(page(view, room, ids, query.backwards, query.limit))
 }
 
 pub fn read_relations(view: &View, query: ReadRelations) -> Result<Page> {

@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Table,
-    rows::{Change, Written, encode},
+    rows::{Change, Stamped, Written, encode},
+    staging::{DEFERRED, Piece, Staged},
     txn::Draft,
 };
 
@@ -24,8 +25,6 @@ pub(crate) const COMMITS_BY_POSITION: Table<(Position,), CommitNo> = Table::new(
 /// The replies of the recent commits, by request id.
 pub(crate) const REPLIES: Table<u128, Reply> = Table::new(4);
 pub(crate) const JOBS: Table<(String, CommitNo, u32), QueuedJob> = Table::new(5);
-/// The pieces of large commits, which mean nothing until a commit adopts them.
-pub(crate) const STAGED: Table<(u64, u32), Vec<Change>> = Table::new(6);
 
 /// How many commits keep their body and their reply. It must outlast the log's tail, from which
 /// workers learn what to fetch, and the time for which callers resend a request.
@@ -92,18 +91,19 @@ pub(crate) struct Entry {
     pub follows: u64,
     /// The positions of the commits that follow [`Head::recorded`].
     pub positions: Vec<Position>,
-    /// Changes to [`STAGED`], which belong to no commit.
-    pub staging: Vec<Change>,
     /// The commits that follow [`Head::commit`].
     pub commits: Vec<Sealed>,
+    /// Applied after the commits, which may be earlier ones of the same owner.
+    pub piece: Option<Piece>,
+    /// Keys of [`DEFERRED`] whose commit an earlier leader never sealed.
+    pub abandoned: Vec<(u64, u32)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Sealed {
     pub summary: Summary,
     pub changes: Vec<Change>,
-    /// The keys of the staged pieces that hold the rest of its changes.
-    pub adopts: Vec<(u64, u32)>,
+    pub adopts: Option<Staged>,
 }
 
 fn event_bytes(body: &Commit) -> usize {
@@ -131,8 +131,13 @@ fn outline(body: &Commit) -> Bytes {
 
 /// Where an entry is applied. It reads its own writes.
 pub(crate) trait Target {
-    fn get(&self, key: &[u8]) -> Option<Bytes>;
+    fn get(&self, key: &[u8]) -> Option<Stamped>;
     fn set(&mut self, key: Bytes, row: Written);
+
+    fn write(&mut self, change: Change, commit: CommitNo) {
+        let (key, row) = change.numbered(commit);
+        self.set(key, row);
+    }
 }
 
 impl Head {
@@ -143,38 +148,39 @@ impl Head {
         }
         self.entry = entry.id;
         for position in entry.positions {
-            self.recorded = self.recorded.next();
-            self.write(target, POSITIONS.change(self.recorded, Some(&position)));
-            self.write(target, COMMITS_BY_POSITION.change((position,), Some(&self.recorded)));
+            let commit = self.recorded.next();
+            target.write(POSITIONS.change(commit, Some(&position)), commit);
+            target.write(COMMITS_BY_POSITION.change((position,), Some(&commit)), commit);
+            self.recorded = commit;
         }
-        entry.staging.into_iter().for_each(|change| self.write(target, change));
         for Sealed { summary, changes, adopts } in entry.commits {
-            self.commit = self.commit.next();
-            for piece in adopts {
-                let staged = STAGED.get_with(piece, |key| target.get(key));
-                let staged = staged.expect("pieces are replicated before their commit");
-                staged.into_iter().for_each(|change| self.write(target, change));
-                self.write(target, STAGED.change(piece, None));
+            let commit = self.commit.next();
+            if let Some(staged) = adopts {
+                staged.adopt(commit, target);
             }
-            changes.into_iter().for_each(|change| self.write(target, change));
-            self.write(target, COMMITS.change(self.commit, Some(&summary)));
+            changes.into_iter().for_each(|change| target.write(change, commit));
+            target.write(COMMITS.change(commit, Some(&summary)), commit);
+            self.commit = commit;
             self.expire_oldest(target);
         }
-        self.write(target, HEAD.change((), Some(self)));
+        if let Some(piece) = entry.piece {
+            piece.apply(target);
+        }
+        for piece in entry.abandoned {
+            target.write(DEFERRED.change(piece, None), self.commit);
+        }
+        target.write(HEAD.change((), Some(self)), self.commit);
         true
-    }
-
-    fn write(&self, target: &mut impl Target, change: Change) {
-        let (key, row) = change.numbered(self.commit);
-        target.set(key, row);
     }
 
     fn expire_oldest(&self, target: &mut impl Target) {
         let Some(oldest) = self.commit.0.checked_sub(COMMITS_KEPT).map(CommitNo) else { return };
-        let Some(summary) = COMMITS.get_with(oldest, |key| target.get(key)) else { return };
-        self.write(target, COMMITS.change(oldest, None));
+        let Some((_, summary)) = COMMITS.stamped_with(oldest, |key| target.get(key)) else {
+            return;
+        };
+        target.write(COMMITS.change(oldest, None), self.commit);
         if let Some(request) = summary.request {
-            self.write(target, REPLIES.change(request, None));
+            target.write(REPLIES.change(request, None), self.commit);
         }
     }
 }

@@ -12,6 +12,7 @@ mod engine;
 mod ledger;
 mod memo;
 mod rows;
+mod staging;
 pub mod testing;
 mod txn;
 mod view;

@@ -17,7 +17,8 @@ use crate::{
     builder::{Answer, Decide},
     ledger::{COMMITS, Entry, Head, JOBS, Sealed, Summary, Target},
     memo::Memo,
-    rows::{Applied, Overlay, Written, decode, encode},
+    rows::{Applied, Overlay, Stamped, Written, decode, encode},
+    staging,
     txn::{Draft, Pace, Verdict},
 };
 
@@ -31,8 +32,8 @@ pub struct MemoryPartition {
 }
 
 impl Target for Overlay {
-    fn get(&self, key: &[u8]) -> Option<Bytes> {
-        Some(Applied::get(self, key)?.1)
+    fn get(&self, key: &[u8]) -> Option<Stamped> {
+        Applied::get(self, key)
     }
 
     fn set(&mut self, key: Bytes, row: Written) {
@@ -76,10 +77,14 @@ impl MemoryPartition {
         }
     }
 
-    fn apply(&mut self, draft: Draft) {
+    fn apply(&mut self, mut draft: Draft) {
+        let (adopts, pieces) = staging::split(&mut draft.changes).unzip();
+        for piece in pieces.into_iter().flatten() {
+            self.head.apply(Entry { piece: Some(piece), ..Entry::default() }, &mut self.applied);
+        }
         let positions = (self.head.commit > self.head.recorded).then(|| self.position());
         let summary = Summary::new(&draft, None, self.head.commit);
-        let commits = vec![Sealed { summary, changes: draft.changes, adopts: Vec::new() }];
+        let commits = vec![Sealed { summary, changes: draft.changes, adopts }];
         let entry =
             Entry { positions: positions.into_iter().collect(), commits, ..Entry::default() };
         self.head.apply(entry, &mut self.applied);

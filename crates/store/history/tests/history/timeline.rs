@@ -52,6 +52,17 @@ fn paging_either_way_meets_each_event_once_through_backfill_and_gaps() {
 }
 
 #[test]
+fn a_page_may_start_and_end_anywhere_in_a_long_commit() {
+    let mut room = Room::with(&[]);
+    let position = room.send((0..200).map(|index| say(&index.to_string())));
+    for index in 0..197 {
+        let [after, before] = [index, index + 3].map(|index| Cursor { position, index });
+        let page = room.0.read(ReadTimeline { after, before, ..whole_timeline() }).unwrap();
+        assert_eq!(names(&page), [index + 1, index + 2].map(|index| index.to_string()));
+    }
+}
+
+#[test]
 fn a_redaction_reaches_old_bodies_and_the_next_events_prev_content() {
     let mut room = Room::with(&[]);
     let rude = state("rude", "m.room.topic", json!({ "topic": "secret" }));

@@ -29,9 +29,10 @@ use super::{
 };
 use crate::{
     Rows, THIS_COMMIT, Txn,
-    ledger::{COMMITS, HEAD, JOBS, Reply, STAGED},
+    ledger::{COMMITS, HEAD, JOBS, Reply},
     memo::{Memo, Memos},
     rows::Change,
+    staging::DEFERRED,
     txn::{Draft, Pace, Verdict},
 };
 
@@ -90,7 +91,7 @@ impl<'a> Leader<'a> {
     fn resume(store: &'a Store, hosted: &'a Hosted, leadership: Leadership) -> Self {
         let rows = hosted.rows(THIS_COMMIT);
         let head = HEAD.get(&rows, ()).unwrap_or_default();
-        let abandoned = STAGED.scan(&rows, ()).map(|row| row.key).collect();
+        let abandoned = DEFERRED.scan(&rows, ()).map(|row| row.key).collect();
         let mut outbox = Outbox::new(store.0.cluster.clone(), hosted.id, head.recorded);
         outbox.send((head.recorded.0 + 1..=head.commit.0).map(CommitNo).map(|commit| {
             let summary = COMMITS.get(&rows, commit).expect("unrecorded commits are recent");

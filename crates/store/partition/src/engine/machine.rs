@@ -73,8 +73,8 @@ impl Applied for View {
 }
 
 impl Target for Batch {
-    fn get(&self, key: &[u8]) -> Option<Bytes> {
-        Some(unstamp(read(Batch::get(self, key))?).1)
+    fn get(&self, key: &[u8]) -> Option<Stamped> {
+        read(Batch::get(self, key)).map(unstamp)
     }
 
     fn set(&mut self, key: Bytes, (commit, value): Written) {

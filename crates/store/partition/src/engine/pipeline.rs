@@ -9,17 +9,14 @@ use std::{collections::VecDeque, mem::take, sync::Arc};
 
 use bytes::Bytes;
 use halyard_model::{CommitNo, CommitRecord, PartitionId, Position, Result};
-use itertools::Itertools;
 
 use super::{bodies::Body, turns::Caller};
 use crate::{
-    ledger::{Entry, Head, Reply, STAGED, Sealed, Summary},
+    ledger::{Entry, Head, Reply, Sealed, Summary},
     rows::{Change, Overlay},
+    staging::{self, PIECE_BYTES, Piece, Staged},
     txn::Draft,
 };
-
-/// The size of a full entry, and of a piece.
-const ENTRY_BYTES: usize = 256 << 10;
 
 /// What is owed once a commit, and so every earlier one, has a position.
 pub struct Owed {
@@ -43,37 +40,26 @@ pub struct Prepared {
     summary: Summary,
     body: Body,
     changes: Vec<Change>,
-    /// Rows of [`STAGED`] that are still to be sent, last first.
-    pieces: Vec<Change>,
-    adopts: Vec<(u64, u32)>,
+    unsent: VecDeque<Piece>,
+    adopts: Option<Staged>,
 }
 
 impl Prepared {
     pub fn whole(draft: Draft, request: Option<u128>) -> Self {
         let summary = Summary::new(&draft, request, CommitNo(0));
         let body = Body { commit: draft.body, bytes: summary.body_bytes };
-        Self { summary, body, changes: draft.changes, pieces: Vec::new(), adopts: Vec::new() }
+        Self { summary, body, changes: draft.changes, unsent: VecDeque::new(), adopts: None }
     }
 
     pub fn cut_if_large(mut self) -> Self {
-        if self.changes.iter().map(Change::size).sum::<usize>() <= ENTRY_BYTES {
-            return self;
+        if let Some((staged, pieces)) = staging::split(&mut self.changes) {
+            (self.adopts, self.unsent) = (Some(staged), pieces.into());
         }
-        let (id, mut offset) = (rand::random::<u64>(), 0);
-        let pieces = take(&mut self.changes).into_iter().chunk_by(|change| {
-            offset += change.size();
-            (offset / ENTRY_BYTES) as u32
-        });
-        for (piece, changes) in &pieces {
-            self.pieces.push(STAGED.change((id, piece), Some(&changes.collect())));
-            self.adopts.push((id, piece));
-        }
-        self.pieces.reverse();
         self
     }
 
     pub fn is_large(&self) -> bool {
-        !self.adopts.is_empty()
+        self.adopts.is_some()
     }
 }
 
@@ -89,14 +75,12 @@ pub struct Pipeline {
 }
 
 impl Pipeline {
-    /// `abandoned` are the keys of pieces whose commit an earlier leader never sealed.
     pub fn new(partition: PartitionId, head: Head, abandoned: Vec<(u64, u32)>) -> Self {
-        let staging = abandoned.into_iter().map(|piece| STAGED.change(piece, None)).collect();
         Self {
             partition,
             head,
             overlay: Overlay::new(),
-            entry: Entry { staging, ..Entry::default() },
+            entry: Entry { abandoned, ..Entry::default() },
             entry_bytes: 0,
             consequences: Consequences::default(),
             staging: VecDeque::new(),
@@ -108,7 +92,7 @@ impl Pipeline {
     }
 
     pub fn is_full(&self) -> bool {
-        self.entry_bytes >= ENTRY_BYTES
+        self.entry_bytes >= PIECE_BYTES
     }
 
     /// Has the next entry record these positions, as far as they carry on from those recorded.
@@ -156,15 +140,15 @@ impl Pipeline {
 
     pub fn take_entry(&mut self) -> (Entry, Consequences) {
         if let Some((mut prepared, owed)) = self.staging.pop_front() {
-            self.entry.staging.extend(prepared.pieces.pop());
-            if prepared.pieces.is_empty() {
-                self.consequences.turns_ended.push(owed.owner.clone());
-                self.seal(prepared, owed);
-            } else {
-                if prepared.pieces.len() == prepared.adopts.len() / 2 {
+            self.entry.piece = prepared.unsent.pop_front();
+            if let Some((piece, staged)) = self.entry.piece.as_ref().zip(prepared.adopts) {
+                if piece.number == staged.pieces / 2 {
                     fail::fail_point!("partition.midway_through_staging");
                 }
                 self.staging.push_back((prepared, owed));
+            } else {
+                self.consequences.turns_ended.push(owed.owner.clone());
+                self.seal(prepared, owed);
             }
         }
         let id = rand::random();
@@ -214,6 +198,26 @@ mod tests {
         assert!(!head.apply(decide(&mut stale, 2).0, &mut applied));
         assert!(!head.apply(decide(&mut stale, 3).0, &mut applied));
         assert_eq!((head.commit, read(&applied, &Overlay::new())), (CommitNo(1), Some(1)));
+    }
+
+    #[test]
+    fn a_staged_row_reads_as_before_until_its_commit_even_after_an_abandoned_attempt() {
+        const FILLER: Table<u8, Vec<u8>> = Table::new(251);
+        let (mut head, mut applied) = (Head::default(), Overlay::new());
+        let mut pipeline = Pipeline::new(PartitionId(0), head, vec![]);
+        head.apply(decide(&mut pipeline, 1).0, &mut applied);
+        for (value, entries) in [(2, 2), (3, 3)] {
+            pipeline = Pipeline::new(PartitionId(0), head, vec![]);
+            let filler = FILLER.change(0_u8, Some(&vec![0; PIECE_BYTES]));
+            let draft = Draft::silent(vec![ROW.change(0_u8, Some(&value)), filler]);
+            let owed = Owed { owner: "owner".into(), starts_jobs: false, reply: None };
+            pipeline.commit(Prepared::whole(draft, None).cut_if_large(), owed);
+            for _ in 0..entries {
+                assert_eq!(read(&applied, &Overlay::new()), Some(1));
+                assert!(head.apply(pipeline.take_entry().0, &mut applied));
+            }
+        }
+        assert_eq!((head.commit, read(&applied, &Overlay::new())), (CommitNo(2), Some(3)));
     }
 
     #[test]

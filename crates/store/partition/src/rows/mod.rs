@@ -19,6 +19,7 @@ pub use table::{Row, Table};
 pub use versioned::{Recent, Versioned};
 
 use self::merge::Merge;
+use crate::staging;
 
 pub(crate) fn encode(value: &impl Serialize) -> Bytes {
     postcard::to_stdvec(value).expect("stored types have a binary form").into()
@@ -116,7 +117,11 @@ impl Rows {
         if let Some(change) = self.own.get(key) {
             return change.unnumbered();
         }
-        self.pending.get(key).map_or_else(|| self.applied.get(key), surviving)
+        self.pending.get(key).map_or_else(|| self.resolve(self.applied.get(key)?), surviving)
+    }
+
+    fn resolve(&self, row: Stamped) -> Option<Stamped> {
+        staging::resolve(row, |key| self.applied.get(key))
     }
 
     fn range(&self, start: &[u8], end: &[u8]) -> Scan<'_, Stamped> {
@@ -124,8 +129,9 @@ impl Rows {
             return Box::new(std::iter::empty());
         }
         let applied = self.applied.range(start, end);
+        let applied = applied.filter_map(|(key, row)| Some((key, self.resolve(row)?)));
         if self.own.is_empty() && self.pending.is_empty() {
-            return applied;
+            return Box::new(applied);
         }
         let pending = self.pending.range::<_, [u8]>(bounds(start, end));
         let pending = pending.map(|(key, row)| (key.clone(), surviving(row)));

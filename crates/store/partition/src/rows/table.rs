@@ -9,7 +9,7 @@ use bytes::Bytes;
 use halyard_model::CommitNo;
 use serde::{Serialize, de::DeserializeOwned};
 
-use super::{AsKey, Change, Key, Rows, StartsWith, decode, encode, key::Encoded};
+use super::{AsKey, Change, Key, Rows, Stamped, StartsWith, decode, encode, key::Encoded};
 use crate::Txn;
 
 /// Values are stored with `postcard`, so JSON goes in as a `Json`, and `#[serde(flatten)]`,
@@ -48,8 +48,7 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
 
     /// The value, with the commit that wrote it.
     pub fn stamped(&self, rows: &Rows, key: impl AsKey<Key = K>) -> Option<(CommitNo, V)> {
-        let (commit, value) = rows.get(&Encoded::new(self.name, &key).bytes)?;
-        Some((commit, decode(&value)))
+        self.stamped_with(key, |key| rows.get(key))
     }
 
     pub fn contains(&self, rows: &Rows, key: impl AsKey<Key = K>) -> bool {
@@ -123,12 +122,13 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
     }
 
     /// Reads from a store that has no [`Rows`], such as a batch being applied.
-    pub(crate) fn get_with(
+    pub(crate) fn stamped_with(
         &self,
         key: impl AsKey<Key = K>,
-        get: impl FnOnce(&[u8]) -> Option<Bytes>,
-    ) -> Option<V> {
-        Some(decode(&get(&Encoded::new(self.name, &key).bytes)?))
+        get: impl FnOnce(&[u8]) -> Option<Stamped>,
+    ) -> Option<(CommitNo, V)> {
+        let (commit, value) = get(&Encoded::new(self.name, &key).bytes)?;
+        Some((commit, decode(&value)))
     }
 
     pub(crate) fn change(&self, key: impl AsKey<Key = K>, value: Option<&V>) -> Change {
