@@ -75,14 +75,21 @@ impl DeviceLists {
                         lists.changed.overlay(users.clone());
                     }
                     if let Some(users) = &step.departed {
-                        Box::pin(lists.part_from(room, users.clone(), step.position, upto)).await?;
+                        Box::pin(lists.part_from(
+                            room,
+                            users.clone(),
+                            step.position,
+                            [after, upto],
+                        ))
+                        .await?;
                     }
                 }
                 encryption_changed
             }
             (true, false, Some(end)) => {
                 if room.totals(after).await?.encrypted {
-                    Box::pin(lists.part_from(room, room.present(after).await?, end, upto)).await?;
+                    Box::pin(lists.part_from(room, room.present(after).await?, end, [after, upto]))
+                        .await?;
                 }
                 false
             }
@@ -100,9 +107,9 @@ impl DeviceLists {
         room: &impl RoomSource,
         users: Arc<UserList>,
         at: Position,
-        upto: Position,
+        tokens: [Position; 2],
     ) -> Result<()> {
-        let elsewhere = room.still_shared(&users, at, upto).await?;
+        let elsewhere = room.still_shared(&users, at, tokens).await?;
         let mut gone = Merged::from(users);
         elsewhere.iter().for_each(|user| gone.remove(user.key()));
         self.changed.subtract(&gone);

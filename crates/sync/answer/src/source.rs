@@ -106,11 +106,11 @@ pub trait RoomSource: Sync {
     fn account_data(&self) -> impl Future<Output = Result<Vec<AccountData>>> + Send;
 
     /// Those of `users` who at `at` are present in an encrypted room that the user is joined to
-    /// at `upto`.
+    /// at both of `tokens`.
     fn still_shared(
         &self,
         users: &UserList,
         at: Position,
-        upto: Position,
+        tokens: [Position; 2],
     ) -> impl Future<Output = Result<Vec<OwnedUserId>>> + Send;
 }

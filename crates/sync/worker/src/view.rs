@@ -338,13 +338,14 @@ impl<B: Backend> RoomSource for View<'_, B> {
         &self,
         users: &UserList,
         at: Position,
-        upto: Position,
+        tokens: [Position; 2],
     ) -> Result<Vec<OwnedUserId>> {
         let is_other_joined = |own: &&Arc<Standing>| {
             let viewer = Viewer { user: &self.user.id, memberships: &own.memberships };
-            own.room != self.id() && viewer.membership_at(upto) == Some(Membership::Join)
+            own.room != self.id()
+                && tokens.map(|at| viewer.membership_at(at)) == [Some(Membership::Join); 2]
         };
-        let others = self.user.with_rooms(upto, |rooms| -> Vec<_> {
+        let others = self.user.with_rooms(self.frontier.position, |rooms| -> Vec<_> {
             rooms.all().iter().map(|own| &own.standing).filter(is_other_joined).cloned().collect()
         });
         let others =

@@ -1,0 +1,164 @@
+//! What a device is told about its account, and which requests are refused.
+
+use std::time::Duration;
+
+use halyard_answer::{SyncToken, Tokens};
+use halyard_model::*;
+use serde_json::json;
+
+use crate::{client::*, rooms::ann_and_bob, world::*};
+
+fn send_to_device(world: &World, device: &str, number: u64) {
+    let event =
+        Json::of(&json!({"type": number.to_string(), "sender": user("bob"), "content": {}}));
+    world.change_account(
+        "ann",
+        AccountChange::ToDevice(device.into(), ToDeviceMessage { number, event }),
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn to_device_messages_come_once_and_in_order_across_workers_and_lost_responses() {
+    let (world, worker, mut ann) = ann_and_bob().await;
+    let (workers, mut sent, mut received) = ([worker, world.worker()], 0, Vec::new());
+    for (round, burst) in [1, 3, 250, 0, 0, 40, 1, 1, 0, 0].into_iter().enumerate() {
+        for _ in 0..burst {
+            sent += 1;
+            send_to_device(&world, "ann", sent);
+        }
+        ann.clone().sync(&workers[round % 2]).await;
+        let response = ann.sync(&workers[round / 2 % 2]).await;
+        received.extend(
+            pluck(&response["to_device"], "/type").iter().map(|kind| kind.parse::<u64>().unwrap()),
+        );
+    }
+    assert_eq!(received, (1..=sent).collect::<Vec<_>>());
+    tokio::task::yield_now().await;
+    assert_eq!(world.lock().history.acknowledged.values().collect::<Vec<_>>(), [&sent]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_devices_token_acknowledges_nothing() {
+    let (world, worker, mut ann) = ann_and_bob().await;
+    let access_token = world.log_in("ann", "laptop");
+    send_to_device(&world, "laptop", 1);
+    send_to_device(&world, "ann", 2);
+    ann.sync(&worker).await;
+    let response = Client { access_token, ..ann }.sync(&worker).await;
+    assert_eq!(pluck(&response["to_device"], "/type"), ["1"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn account_data_is_sent_when_it_changes_and_push_rules_default() {
+    let (world, worker, mut ann) = ann_and_bob().await;
+    let (mut behind, poll) = (ann.clone(), ann.park(&worker).await);
+    world.set_data("ann", Some(room("r")), "m.tag", json!({}));
+    assert_eq!(pluck(&joined(&ann.woken(poll).await, "r")["account_data"], "/type"), ["m.tag"]);
+    (0..20).for_each(|n| world.set_data("ann", None, "x", json!({"n": n.to_string()})));
+    let response = behind.sync(&worker).await;
+    assert_eq!(pluck(&response["account_data"], "/content/n"), ["19"]);
+    assert_eq!(pluck(&joined(&response, "r")["account_data"], "/type"), ["m.tag"]);
+    ann.params.since = None;
+    assert_eq!(pluck(&ann.sync(&worker).await["account_data"], "/type"), ["x", "m.push_rules"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_ignored_users_messages_and_invites_are_hidden_but_not_their_state() {
+    let (world, worker, mut ann) = ann_and_bob().await;
+    world.set_data("ann", None, "m.ignored_user_list", json!({"ignored_users": {"@bob:here": {}}}));
+    world.send("r", [message("bob", "no"), member("bob", "join")]);
+    world.send(
+        "p",
+        [event("bob", MEMBER, Some(user("ann").as_str()), json!({"membership": "invite"}))],
+    );
+    let response = ann.sync(&worker).await;
+    assert_eq!(pluck(&joined(&response, "r")["timeline"], "/type"), [MEMBER]);
+    assert!(response["rooms"]["invite"].is_null());
+}
+
+#[tokio::test(start_paused = true)]
+async fn key_counts_and_key_changes_wake_the_poll() {
+    let (world, worker, mut ann) = ann_and_bob().await;
+    let (from, poll) = (ann.params.since.clone().unwrap(), ann.park(&worker).await);
+    let counts =
+        KeyCounts { one_time: [("signed_curve25519".into(), 4)].into(), unused_fallback: vec![] };
+    world.change_account("ann", AccountChange::KeyCounts("ann".into(), counts));
+    assert_eq!(
+        ann.woken(poll).await["device_one_time_keys_count"],
+        json!({"signed_curve25519": 4})
+    );
+
+    let poll = ann.park(&worker).await;
+    world.commit("r", Change::default(), |commit| commit.key_changes.push(user("bob")));
+    assert_eq!(ann.woken(poll).await["device_lists"]["changed"], json!([user("bob")]));
+    let (to, poll) = (ann.params.since.clone().unwrap(), ann.park(&worker).await);
+    world.send("r", [member("bob", "leave")]);
+    ann.woken(poll).await;
+    assert_eq!(worker.key_changes(&user("ann"), &from, &to).await, Ok((vec![user("bob")], vec![])));
+
+    let poll = ann.park(&worker).await;
+    world.change_account("ann", AccountChange::KeysChanged);
+    assert_eq!(ann.woken(poll).await["device_lists"]["changed"], json!([user("ann")]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn turning_encryption_on_lists_every_member_as_changed() {
+    let (world, worker, mut ann) = ann_and_bob().await;
+    world.send("plain", [member("cara", "join"), member("ann", "join")]);
+    assert!(ann.sync(&worker).await["device_lists"].is_null());
+    world.send("plain", [encryption()]);
+    assert_eq!(
+        ann.sync(&worker).await["device_lists"]["changed"],
+        json!([user("ann"), user("cara")])
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_logout_ends_a_parked_poll() {
+    let (world, worker, ann) = ann_and_bob().await;
+    let poll = ann.park(&worker).await;
+    world.change_account("ann", AccountChange::SessionEnded("ann".into()));
+    let ended = tokio::time::timeout(Duration::from_secs(1), poll).await.unwrap().unwrap();
+    assert_eq!(ended.unwrap_err(), AccessToken::unknown());
+    assert_eq!(worker.authenticate(&ann.access_token).await, Err(AccessToken::unknown()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn bad_tokens_and_filters_are_refused_without_logging_the_client_out() {
+    let (_, worker, ann) = ann_and_bob().await;
+    let token = worker.tokens().parse_sync(ann.params.since.as_ref().unwrap()).unwrap();
+    let future = worker.tokens().print_sync(SyncToken { position: token.position.next(), ..token });
+    let foreign = Tokens::new(&[0; 32]).print_sync(token);
+    for (since, filter, cause) in [
+        ("s72594_4483", "", "malformed"),
+        (&foreign, "", "another server's"),
+        (&future, "", "never issued"),
+        ("", "404", "no such filter"),
+        ("", "{\"room\": 1}", "filter is not valid"),
+    ] {
+        let mut client = ann.clone();
+        (client.params.since, client.params.filter) = (Some(since.into()), Some(filter.into()));
+        let error = client.try_sync(&worker).await.unwrap_err();
+        assert!(
+            matches!(&error, Error::Refused { status: 400, message, .. } if message.contains(cause)),
+            "{error}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_token_of_another_epoch_gets_a_reset_that_acknowledges_nothing() {
+    let (world, worker, mut ann) = ann_and_bob().await;
+    world.send("r", [member("cara", "join")]);
+    world.commit("r", Change::resolving(StateKey::member(user("bob")), None), |_| {});
+    send_to_device(&world, "ann", 1);
+    let token = worker.tokens().parse_sync(ann.params.since.as_ref().unwrap()).unwrap();
+    let lost = SyncToken { epoch: Epoch(9), position: Position(500), to_device: 7, ..token };
+    ann.params.since = Some(worker.tokens().print_sync(lost));
+    let response = ann.sync(&worker).await;
+    assert_eq!(response["org.halyard.reset"], true);
+    assert_eq!(joined(&response, "r")["timeline"]["limited"], true);
+    assert!(!ann.rooms[room("r").as_str()].state.contains_key(&StateKey::member(user("bob"))));
+    assert_eq!(response["device_lists"]["changed"], json!([user("cara"), user("ann")]));
+    assert_eq!(pluck(&response["to_device"], "/type"), ["1"]);
+}

@@ -1,0 +1,133 @@
+//! What answers cost, counted in reads, fetches and shared bytes instead of time.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use halyard_model::StateKey;
+use serde_json::json;
+use tokio::time::sleep;
+
+use crate::{client::*, rooms::ann_and_bob, world::*};
+
+/// Lazy clients of these names, each joined to room `r` and synced once.
+async fn crowd(world: &World, worker: &halyard_worker::Worker<World>, size: usize) -> Vec<Client> {
+    let names: Vec<_> = (0..size).map(|n| format!("u{n}")).collect();
+    let filter = json!({"room": {"state": {"lazy_load_members": true}}});
+    let mut clients: Vec<_> =
+        names.iter().map(|name| Client::new(world, name).filtered(filter.clone())).collect();
+    world.send("r", [member("bob", "join")]);
+    world.send("r", names.iter().map(|name| member(name, "join")).chain([encryption()]));
+    join_all(clients.iter_mut().map(|client| client.sync(worker))).await;
+    clients
+}
+
+fn reads_since_last_asked(world: &World) -> Vec<&'static str> {
+    std::mem::take(&mut world.lock().reads)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_message_costs_one_fetch_and_no_read_however_many_polls_it_wakes() {
+    let world = World::new();
+    let worker = world.worker();
+    let mut clients = crowd(&world, &worker, 300).await;
+    let reads = reads_since_last_asked(&world);
+    let count = |name| reads.iter().filter(|read| **read == name).count();
+    assert!(count("Query.RoomsOf") < 50 && count("Query.LoadAccounts") < 50, "loads are batched");
+    assert_eq!(count("Query.ReadTimeline"), 1, "reads are shared");
+    for reads in [&["Query.ReadState"][..], &[]] {
+        let polls = join_all(clients.iter().map(|client| client.park(&worker))).await;
+        world.lock().bodies_fetched = 0;
+        world.send("elsewhere", [message("bob", "nobody here needs this")]);
+        world.send("r", [message("bob", "hi")]);
+        for (client, poll) in clients.iter_mut().zip(polls) {
+            assert_eq!(bodies(&client.woken(poll).await, "r"), ["hi"]);
+        }
+        assert_eq!(world.lock().bodies_fetched, 1);
+        assert_eq!(reads_since_last_asked(&world), reads, "a new sender is looked up once");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mass_change_is_rendered_and_deflated_once() {
+    let world = World::new();
+    let worker = world.worker();
+    let mut clients = crowd(&world, &worker, 4).await;
+    let joins: Vec<_> = (0..3000).map(|n| member(&format!("m{n}"), "join")).collect();
+    world.send("r", joins);
+    // Responses differ from the shared list in its first block and in another.
+    world.send("r", [member("m0", "leave")]);
+    world.commit("r", Change::resolving(StateKey::member(user("m2500")), None), |_| {});
+    let mut answers = Vec::new();
+    for (index, client) in clients.iter_mut().enumerate() {
+        client.params.gzip = index < 2;
+        client.params.dialect = [LEGACY, STABLE][index % 2];
+        let body = worker.sync(&client.access_token, client.params.clone()).await.unwrap();
+        let response = parse(&body);
+        client.apply(&response);
+        let state = world.lock().history.state(&room("r"), halyard_model::Position(u64::MAX));
+        let state = state.into_iter().map(|(key, event)| (key, event.id.to_string()));
+        assert_eq!(client.rooms[room("r").as_str()].state, state.collect());
+        assert_eq!(response["device_lists"]["changed"].as_array().unwrap().len(), 2998);
+        assert_eq!(body.gzip, client.params.gzip);
+        answers.push(body.pieces);
+    }
+    for pair in answers.chunks(2) {
+        let shared = pair[0]
+            .iter()
+            .filter(|piece| pair[1].iter().any(|other| other.as_ptr() == piece.as_ptr()));
+        let (shared, all) =
+            (shared.map(|piece| piece.len()).sum::<usize>(), pair[0].concat().len());
+        assert!(shared > all / 2, "only {shared} of {all} bytes are shared");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_token_costs_reads_only_for_the_rooms_that_changed() {
+    let (world, worker, mut ann) = ann_and_bob().await;
+    let names: Vec<_> = (0..100).map(|n| format!("n{n}")).collect();
+    names.iter().for_each(|name| world.send(name, [member("ann", "join")]));
+    ann.sync(&worker).await;
+    world.send("r", [message("bob", "hi")]);
+    reads_since_last_asked(&world);
+    assert_eq!(bodies(&ann.clone().sync(&world.worker()).await, "r"), ["hi"]);
+    assert!(reads_since_last_asked(&world).len() < 10);
+
+    // More rooms change than a user's list of recent ones holds.
+    names[..50].iter().for_each(|name| world.send(name, [message("ann", "hi")]));
+    assert_eq!(ann.sync(&worker).await["rooms"]["join"].as_object().unwrap().len(), 51);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_warm_initial_sync_reads_nothing() {
+    let (world, worker, mut ann) = ann_and_bob().await;
+    world.send("r", [message("bob", "hi")]);
+    reads_since_last_asked(&world);
+    ann.params.since = None;
+    assert_eq!(bodies(&ann.sync(&worker).await, "r"), ["hi"]);
+    assert_eq!(reads_since_last_asked(&world), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn checking_an_access_token_loads_no_rooms() {
+    let (world, _, ann) = ann_and_bob().await;
+    reads_since_last_asked(&world);
+    assert_eq!(world.worker().authenticate(&ann.access_token).await.unwrap().user, user("ann"));
+    assert_eq!(reads_since_last_asked(&world), ["Query.LoadAccounts"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_commits_and_idle_users_are_dropped_and_tokens_still_work() {
+    let (world, worker, mut ann) = ann_and_bob().await;
+    world.send("r", [message("bob", "1")]);
+    sleep(Duration::from_secs(60)).await;
+    reads_since_last_asked(&world);
+    world.send("r", [message("bob", "2")]);
+    assert_eq!(bodies(&ann.clone().sync(&worker).await, "r"), ["1", "2"]);
+    assert!(reads_since_last_asked(&world).contains(&"Query.ReadTimeline"));
+
+    sleep(Duration::from_secs(600)).await;
+    world.lock().bodies_fetched = 0;
+    world.send("r", [message("bob", "3")]);
+    assert_eq!(bodies(&ann.sync(&worker).await, "r"), ["1", "2", "3"]);
+    assert_eq!(world.lock().bodies_fetched, 0);
+}

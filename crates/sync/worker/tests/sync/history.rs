@@ -1,0 +1,219 @@
+//! Every commit so far, and the store's queries answered from them by plain scans.
+
+use std::{any::Any, collections::BTreeMap, sync::Arc};
+
+use halyard_model::*;
+use halyard_protocol::{At, Query, accounts::*, history::*};
+use ruma::{OwnedDeviceId, OwnedUserId, RoomId, UserId};
+
+#[derive(Default)]
+pub struct History {
+    pub commits: Vec<At<Commit>>,
+    pub filters: BTreeMap<String, Json>,
+    pub acknowledged: BTreeMap<OwnedDeviceId, u64>,
+}
+
+impl History {
+    pub fn of_room(
+        &self,
+        room: &RoomId,
+        upto: Position,
+    ) -> impl DoubleEndedIterator<Item = (Position, &RoomCommit)> {
+        self.commits.iter().filter_map(move |commit| match &commit.value {
+            Commit::Room(body) if body.room == room && commit.position <= upto => {
+                Some((commit.position, &**body))
+            }
+            _ => None,
+        })
+    }
+
+    /// The last delta of each key.
+    pub fn slots(&self, room: &RoomId, at: Position) -> BTreeMap<StateKey, Delta> {
+        let deltas = self.of_room(room, at).flat_map(|(_, commit)| &commit.deltas);
+        deltas.map(|delta| (delta.key.clone(), delta.clone())).collect()
+    }
+
+    pub fn state(&self, room: &RoomId, at: Position) -> BTreeMap<StateKey, Arc<Event>> {
+        self.slots(room, at)
+            .into_iter()
+            .filter_map(|(key, delta)| Some((key, delta.new?)))
+            .collect()
+    }
+
+    pub fn answer<Q: Query>(
+        &self,
+        frontier: &Frontier,
+        partition: PartitionId,
+        query: &Q,
+    ) -> Q::Reply {
+        let (query, now): (&dyn Any, _) = (query, frontier.position);
+        macro_rules! dispatch {
+            ($($kind:ident: $answer:expr),* $(,)?) => {$(
+                if let Some(query) = query.downcast_ref::<$kind>() {
+                    let answer: &dyn Fn(&$kind) -> <$kind as Query>::Reply = &$answer;
+                    return *(Box::new(answer(query)) as Box<dyn Any>).downcast().unwrap();
+                }
+            )*};
+        }
+        let rooms_of = |user: &OwnedUserId| {
+            let rooms = self.commits.iter().filter_map(|commit| match &commit.value {
+                Commit::Room(body) => Some(&body.room),
+                _ => None,
+            });
+            let here = rooms.filter(|room| frontier.map.partition_of(room.as_str()) == partition);
+            let here: std::collections::BTreeSet<_> = here.collect();
+            here.into_iter().filter_map(|room| self.member_room(room, user, now)).collect()
+        };
+        dispatch! {
+            RoomsOf: |query| query.users.iter().map(rooms_of).collect(),
+            RoomOf: |query| self.member_room(&query.room, &query.user, now),
+            ReadState: |query| self.read_state(query, now),
+            ReadChanges: |query| self.read_changes(query),
+            ReadTimeline: |query| self.read_timeline(query, now),
+            ReadReceipts: |query| {
+                let commits = self.of_room(&query.room, query.upto).filter(|(at, _)| *at > query.after);
+                commits.flat_map(|(_, commit)| commit.receipts.clone()).collect()
+            },
+            ReadHeroes: |query| {
+                let members = self.state(&query.room, query.at).into_values();
+                members.filter(|event| halyard_answer::is_present(event.membership)).take(6).collect()
+            },
+            LoadAccounts: |query| query.users.iter().map(|user| Some(self.account(user, now))).collect(),
+            ReadAccountData: |query| {
+                self.data(&query.user, now).filter(|data| data.position > query.after).collect()
+            },
+            ReadToDevice: |query| {
+                let after = query.after.max(self.acknowledged.get(&query.device).copied().unwrap_or(0));
+                let messages = self.changes(&query.user, now).filter_map(|(_, change)| match change {
+                    AccountChange::ToDevice(device, message) if *device == query.device => Some(message),
+                    _ => None,
+                });
+                messages.filter(|one| one.number > after).take(query.limit as usize).cloned().collect()
+            },
+            ReadFilter: |query| self.filters.get(&query.id).cloned(),
+        }
+        panic!("a worker has no business with {}", Q::NAME);
+    }
+
+    pub fn member_room(&self, room: &RoomId, user: &UserId, now: Position) -> Option<MemberRoom> {
+        let (mut memberships, mut read_mark) = (Vec::<At<_>>::new(), ReadMark::default());
+        for (position, commit) in self.of_room(room, now) {
+            if let Some(own) = commit.deltas.iter().find(|delta| delta.key.key == user.as_str()) {
+                let value = own.new.as_ref().and_then(|event| event.membership);
+                if memberships.last().map(|last| last.value) != Some(value) {
+                    memberships.push(At { position, value });
+                }
+            }
+            let moved = commit.read_marks.iter().find(|(reader, _)| reader == user);
+            read_mark = moved.map_or(read_mark, |(_, mark)| *mark);
+        }
+        memberships.first()?;
+        let (position, last) = self.of_room(room, now).last()?;
+        let latest = At { position, value: last.totals };
+        Some(MemberRoom { room: room.to_owned(), memberships, forgotten: false, read_mark, latest })
+    }
+
+    fn as_it_reads(&self, room: &RoomId, event: &Arc<Event>, now: Position) -> Arc<Event> {
+        let mut redacted = self.of_room(room, now).flat_map(|(_, commit)| &commit.redacted);
+        redacted.find(|other| other.id == event.id).unwrap_or(event).clone()
+    }
+
+    fn read_state(&self, query: &ReadState, now: Position) -> State {
+        assert!(query.at <= now, "a read is past its horizon");
+        let mut state = State::default();
+        for (key, delta) in self.slots(&query.room, query.at) {
+            let by_kind = if key.is_member() { query.members } else { query.non_members };
+            match delta.new {
+                _ if !by_kind && !query.keys.contains(&key) => {}
+                Some(event) => state.events.push(self.as_it_reads(&query.room, &event, now)),
+                None => {
+                    state.deleted.extend(delta.old.filter(|_| query.deleted).map(|old| (key, old)))
+                }
+            }
+        }
+        state
+    }
+
+    fn read_changes(&self, query: &ReadChanges) -> Changes {
+        let mut changes = Changes::default();
+        for (position, commit) in self.of_room(&query.room, query.upto) {
+            changes.totals = commit.totals;
+            if position > query.after {
+                changes.deltas.extend(
+                    commit.deltas.iter().map(|delta| At { position, value: delta.clone() }),
+                );
+                changes.key_changes.extend_from_slice(&commit.key_changes);
+            }
+        }
+        changes
+    }
+
+    fn read_timeline(&self, query: &ReadTimeline, now: Position) -> Page {
+        let all = self.of_room(&query.room, now).flat_map(|(position, commit)| {
+            commit.timeline.iter().enumerate().map(move |(index, event)| Entry {
+                cursor: Cursor { position, index: index as i64 },
+                event: event.clone(),
+                gap: commit.gap && index == 0,
+            })
+        });
+        let mut within =
+            all.rev().filter(|entry| query.after < entry.cursor && entry.cursor < query.before);
+        let mut entries: Vec<_> = within.by_ref().take(query.limit as usize).collect();
+        for Entry { event, .. } in &mut entries {
+            event.event = self.as_it_reads(&query.room, &event.event, now);
+        }
+        Page { entries, more: within.next().is_some() }
+    }
+
+    fn changes(
+        &self,
+        user: &UserId,
+        now: Position,
+    ) -> impl Iterator<Item = (Position, &AccountChange)> {
+        let own = self.commits.iter().filter_map(move |commit| match &commit.value {
+            Commit::Account(body) if body.user == user && commit.position <= now => {
+                Some((commit.position, body))
+            }
+            _ => None,
+        });
+        own.flat_map(|(position, body)| body.changes.iter().map(move |change| (position, change)))
+    }
+
+    fn data(&self, user: &UserId, now: Position) -> impl Iterator<Item = At<AccountData>> {
+        let written = self.changes(user, now).filter_map(|(position, change)| match change {
+            AccountChange::Data(data) => {
+                Some(((&data.room, &data.kind), At { position, value: data.clone() }))
+            }
+            _ => None,
+        });
+        written.collect::<BTreeMap<_, _>>().into_values()
+    }
+
+    fn account(&self, user: &UserId, now: Position) -> Account {
+        let mut account = Account::default();
+        let mut devices = BTreeMap::new();
+        for (position, change) in self.changes(user, now) {
+            match change {
+                AccountChange::SessionStarted(session) => {
+                    let key_counts = At { position: Position(0), value: KeyCounts::default() };
+                    let status =
+                        DeviceStatus { session: session.clone(), key_counts, last_to_device: 0 };
+                    devices.insert(&session.device, status);
+                }
+                AccountChange::SessionEnded(device) => drop(devices.remove(device)),
+                AccountChange::ToDevice(device, message) => {
+                    devices.get_mut(device).unwrap().last_to_device = message.number;
+                }
+                AccountChange::KeyCounts(device, counts) => {
+                    devices.get_mut(device).unwrap().key_counts =
+                        At { position, value: counts.clone() };
+                }
+                AccountChange::Data(_) => account.data_changed = position,
+                AccountChange::KeysChanged => account.keys_changed = position,
+            }
+        }
+        let data = self.data(user, now).map(|data| data.value);
+        account.settings = data.filter(halyard_answer::Settings::depend_on).collect();
+        Account { devices: devices.into_values().collect(), ..account }
+    }
+}

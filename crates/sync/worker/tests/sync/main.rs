@@ -1,0 +1,11 @@
+//! Workers over a stand-in for the log and the store, which lets a test commit any deltas at all
+//! and hold back any body. Time is paused, so waits cost nothing and never depend on the machine.
+
+mod accounts;
+mod client;
+mod costs;
+mod exact;
+mod faults;
+mod history;
+mod rooms;
+mod world;

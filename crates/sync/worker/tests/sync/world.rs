@@ -1,0 +1,338 @@
+//! A log and a store in memory, with the faults that a worker must live with.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use futures::channel::mpsc;
+use halyard_cluster::{Batch, Update};
+use halyard_model::*;
+use halyard_protocol::{At, Query, accounts::AcknowledgeToDevice};
+use halyard_worker::{Backend, Config, Worker};
+use parking_lot::{Mutex, MutexGuard};
+use ruma::{OwnedRoomId, OwnedUserId};
+use serde_json::{Value, json};
+use tokio::time::sleep;
+
+use crate::history::History;
+
+pub const SECRET: [u8; 32] = [7; 32];
+const PARTITIONS: usize = 4;
+const LARGE_BODY_DELTAS: usize = 1000;
+
+#[derive(Clone)]
+pub struct World(Arc<Mutex<Inner>>);
+
+pub struct Inner {
+    pub history: History,
+    pub frontier: Arc<Frontier>,
+    bodies: BTreeMap<(PartitionId, CommitNo), Commit>,
+    feeds: Vec<mpsc::UnboundedSender<Update>>,
+    /// While this is `Some`, workers hear of no records.
+    pub withheld: Option<Vec<Update>>,
+    pub stalled: bool,
+    /// Partitions that fail every request, after a while.
+    pub down: BTreeSet<PartitionId>,
+    /// How long the next reads and fetches take, last first. Later ones take no time.
+    pub delays_ms: Vec<u64>,
+    pub large_body_delay: Duration,
+    pub reads: Vec<&'static str>,
+    pub bodies_fetched: usize,
+}
+
+/// What a test commits to a room. The deltas need have nothing to do with the timeline.
+#[derive(Clone, Default)]
+pub struct Change {
+    pub timeline: Vec<Arc<Event>>,
+    pub state: BTreeMap<StateKey, Option<Arc<Event>>>,
+    pub visibility: Visibility,
+}
+
+impl Change {
+    /// Events that enter the timeline and, if they are state events, current state.
+    pub fn of(events: impl IntoIterator<Item = Arc<Event>>) -> Self {
+        let timeline: Vec<_> = events.into_iter().collect();
+        let state = timeline
+            .iter()
+            .filter_map(|event| Some((event.slot()?, Some(event.clone()))))
+            .collect();
+        Self { timeline, state, ..Self::default() }
+    }
+
+    /// A change of current state with no timeline event.
+    pub fn resolving(key: StateKey, value: Option<Arc<Event>>) -> Self {
+        Self { state: [(key, value)].into(), ..Self::default() }
+    }
+}
+
+pub fn user(name: &str) -> OwnedUserId {
+    format!("@{name}:here").try_into().unwrap()
+}
+
+pub fn room(name: &str) -> OwnedRoomId {
+    format!("!{name}:here").try_into().unwrap()
+}
+
+pub fn event(sender: &str, kind: &str, state_key: Option<&str>, content: Value) -> Arc<Event> {
+    static MADE: AtomicU64 = AtomicU64::new(0);
+    let number = MADE.fetch_add(1, Relaxed);
+    Arc::new(Event {
+        id: format!("${number}").try_into().unwrap(),
+        sender: user(sender),
+        kind: kind.to_owned(),
+        state_key: state_key.map(str::to_owned),
+        origin_server_ts: number,
+        membership: serde_json::from_value(content["membership"].clone()).ok(),
+        content: Json::of(&content),
+        redacts: None,
+        unsigned: Unsigned::default(),
+    })
+}
+
+pub fn message(sender: &str, body: &str) -> Arc<Event> {
+    event(sender, "m.room.message", None, json!({"body": body}))
+}
+
+pub fn member(name: &str, membership: &str) -> Arc<Event> {
+    event(name, MEMBER, Some(user(name).as_str()), json!({"membership": membership}))
+}
+
+pub fn encryption() -> Arc<Event> {
+    event("bob", "m.room.encryption", Some(""), json!({}))
+}
+
+impl World {
+    pub fn new() -> Self {
+        let map = ClusterMap {
+            partitions: vec![Placement::default(); PARTITIONS],
+            ..ClusterMap::default()
+        };
+        Self(Arc::new(Mutex::new(Inner {
+            history: History::default(),
+            frontier: Arc::new(Frontier::new(Epoch(1), Arc::new(map))),
+            bodies: BTreeMap::new(),
+            feeds: Vec::new(),
+            withheld: None,
+            stalled: false,
+            down: BTreeSet::new(),
+            delays_ms: Vec::new(),
+            large_body_delay: Duration::ZERO,
+            reads: Vec::new(),
+            bodies_fetched: 0,
+        })))
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, Inner> {
+        self.0.lock()
+    }
+
+    pub fn position(&self) -> Position {
+        self.lock().frontier.position
+    }
+
+    pub fn partition_of(&self, owner: &str) -> PartitionId {
+        self.lock().frontier.map.partition_of(owner)
+    }
+
+    pub fn worker(&self) -> Worker<Self> {
+        self.worker_with(Config::new(&SECRET))
+    }
+
+    pub fn worker_with(&self, config: Config) -> Worker<Self> {
+        let (feed, updates) = mpsc::unbounded();
+        let mut inner = self.lock();
+        inner.feeds.push(feed);
+        Worker::over(self.clone(), inner.frontier.clone(), updates, config)
+    }
+
+    /// Returns the access token.
+    pub fn log_in(&self, name: &str, device: &str) -> String {
+        let token = AccessToken::issue(&user(name), self.position().0.into());
+        let session = Session { device: device.into(), token_hash: AccessToken::hash(&token) };
+        self.change_account(name, AccountChange::SessionStarted(session));
+        token
+    }
+
+    pub fn set_data(&self, name: &str, room: Option<OwnedRoomId>, kind: &str, content: Value) {
+        let data = AccountData { room, kind: kind.to_owned(), content: Json::of(&content) };
+        self.change_account(name, AccountChange::Data(data));
+    }
+
+    pub fn change_account(&self, name: &str, change: AccountChange) {
+        let user = user(name);
+        let body =
+            Commit::Account(Arc::new(AccountCommit { user: user.clone(), changes: vec![change] }));
+        self.lock().commit(user.as_str(), None, vec![Hint::of(user.as_str())], body);
+    }
+
+    pub fn send(&self, name: &str, events: impl IntoIterator<Item = Arc<Event>>) {
+        self.commit(name, Change::of(events), |_| {});
+    }
+
+    pub fn commit(&self, name: &str, change: Change, adjust: impl FnOnce(&mut RoomCommit)) {
+        let (room, mut inner) = (room(name), self.lock());
+        let now = inner.frontier.position;
+        let mut state = inner.history.state(&room, now);
+        let mut deltas = Vec::new();
+        for (key, new) in change.state {
+            let old = state.remove(&key);
+            state.extend(new.clone().map(|new| (key.clone(), new)));
+            if old != new {
+                deltas.push(Delta { key, old: old.as_deref().map(Replaced::from), new });
+            }
+        }
+        let count =
+            |wanted| state.values().filter(|event| event.membership == Some(wanted)).count() as u32;
+        let mut tally = inner
+            .history
+            .of_room(&room, now)
+            .last()
+            .map(|(_, last)| last.totals.tally)
+            .unwrap_or_default();
+        tally.notifying +=
+            change.timeline.iter().filter(|event| event.state_key.is_none()).count() as u64;
+        let encrypted = state.contains_key(&StateKey::new("m.room.encryption", ""));
+        let totals = RoomTotals {
+            joined: count(Membership::Join),
+            invited: count(Membership::Invite),
+            encrypted,
+            tally,
+        };
+        let users = deltas
+            .iter()
+            .filter(|delta| delta.key.is_member())
+            .map(|delta| Hint::of(&delta.key.key))
+            .collect();
+        let audience = Audience { visibility: change.visibility, exceptions: Vec::new() };
+        let place = |event| TimelineEvent { event, audience: audience.clone(), backfill: false };
+        let mut body = RoomCommit {
+            room: room.clone(),
+            timeline: change.timeline.into_iter().map(place).collect(),
+            gap: false,
+            deltas,
+            redacted: Vec::new(),
+            receipts: Vec::new(),
+            key_changes: Vec::new(),
+            read_marks: Vec::new(),
+            forgotten_by: None,
+            totals,
+        };
+        adjust(&mut body);
+        inner.commit(
+            room.as_str(),
+            Some(Hint::of(room.as_str())),
+            users,
+            Commit::Room(Arc::new(body)),
+        );
+    }
+
+    async fn reach(&self, partition: PartitionId) -> Result<()> {
+        let delay = self.lock().delays_ms.pop();
+        if let Some(delay) = delay {
+            sleep(Duration::from_millis(delay)).await;
+        }
+        if self.lock().down.contains(&partition) {
+            sleep(Duration::from_secs(10)).await;
+            return Err(Error::unavailable("no replica answers"));
+        }
+        Ok(())
+    }
+}
+
+impl Inner {
+    fn commit(&mut self, owner: &str, room: Option<Hint>, users: Vec<Hint>, body: Commit) {
+        let partition = self.frontier.map.partition_of(owner);
+        let recorded = self.frontier.horizon(partition).ordered.commit;
+        let commit = recorded.next();
+        self.bodies.insert((partition, commit), body.clone());
+        self.history.commits.push(At { position: self.frontier.position.next(), value: body });
+        self.order(Record::Commit(CommitRecord {
+            partition,
+            commit,
+            recorded,
+            room,
+            users,
+            outgoing: false,
+        }));
+    }
+
+    pub fn order(&mut self, record: Record) {
+        Arc::make_mut(&mut self.frontier).advance(&record);
+        self.announce(Update::Batch(Batch {
+            records: vec![record],
+            frontier_after: self.frontier.clone(),
+        }));
+    }
+
+    pub fn announce(&mut self, update: Update) {
+        match &mut self.withheld {
+            Some(withheld) => withheld.push(update),
+            None => self.feeds.retain(|feed| feed.unbounded_send(update.clone()).is_ok()),
+        }
+    }
+}
+
+impl Backend for World {
+    async fn fresh(&self) -> Result<Arc<Frontier>> {
+        let inner = self.lock();
+        if inner.stalled { Err(Error::unavailable("stalled")) } else { Ok(inner.frontier.clone()) }
+    }
+
+    fn is_stalled(&self) -> bool {
+        self.lock().stalled
+    }
+
+    async fn read<Q: Query>(
+        &self,
+        frontier: &Frontier,
+        partition: PartitionId,
+        query: Q,
+    ) -> Result<Q::Reply> {
+        self.reach(partition).await?;
+        let mut inner = self.lock();
+        inner.reads.push(Q::NAME);
+        Ok(inner.history.answer(frontier, partition, &query))
+    }
+
+    async fn quick_bodies(
+        &self,
+        partition: PartitionId,
+        commits: Vec<CommitNo>,
+    ) -> Result<Vec<Option<Commit>>> {
+        self.reach(partition).await?;
+        let mut inner = self.lock();
+        inner.bodies_fetched += commits.len();
+        let is_small = |body: &Commit| !matches!(body, Commit::Room(body) if body.deltas.len() >= LARGE_BODY_DELTAS);
+        Ok(commits
+            .iter()
+            .map(|commit| Some(inner.bodies[&(partition, *commit)].clone()).filter(is_small))
+            .collect())
+    }
+
+    async fn large_body(&self, partition: PartitionId, commit: CommitNo) -> Result<Commit> {
+        let delay = self.lock().large_body_delay;
+        sleep(delay).await;
+        Ok(self.lock().bodies[&(partition, commit)].clone())
+    }
+
+    async fn acknowledge(&self, held: AcknowledgeToDevice) -> Result<()> {
+        let acknowledged = &mut self.lock().history.acknowledged;
+        let upto = acknowledged.entry(held.device).or_default();
+        *upto = held.upto.max(*upto);
+        Ok(())
+    }
+
+    async fn append(&self, records: Vec<Record>) -> Result<()> {
+        records.into_iter().for_each(|record| self.lock().order(record));
+        Ok(())
+    }
+
+    fn run(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(task);
+    }
+}
