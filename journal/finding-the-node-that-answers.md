@@ -32,6 +32,24 @@ one reader, each a thread with real sockets and disks; dev build, one record at 
 | The relay in use paused | 279 ms | 309 ms |
 | Both relays killed | 4 ms | 5 ms |
 
+Then the whole server: `cluster up --store 4 --relay 2`, dev build, 32 rooms written through one worker (about 100
+messages/s) and polled through the other, with the faults one after another. One run, on a 32-core machine whose load
+average rose to 160 from other work. All 10,198 acknowledged messages arrived once, and no request failed.
+
+| Fault | Slowest write | Slowest delivery |
+|---|---|---|
+| None | 0.24 s | 0.23 s |
+| The log's preferred leader paused | 0.92 s | 0.94 s |
+| Each relay paused | 0.53 s | 0.53 s |
+| A store paused | 0.75 s | 0.75 s |
+| That store killed | 0.71 s | 0.71 s |
+| Its 12 replicas rebuilt (4.7 s, nearly empty) | 0.28 s | 0.33 s |
+| A new store takes 12 replicas (10 s) | 1.11 s | 0.97 s |
+| A second store killed | 1.28 s | 1.28 s |
+
+The last two rows miss the 1 s goal for writes. They came last, with the machine far oversubscribed, but we have not
+shown that this was the cause.
+
 ## What went wrong
 
 - **A failover test that passed in 3 ms.** Pausing a relay cannot cost less than the 300 ms of silence, so nobody was
