@@ -112,7 +112,7 @@ impl RaftNetworkV2<Types> for Peer {
         let append = Append(self.to, request);
         let appended = match bytes {
             0 => self.call(append, SMALL_CALL_TIMEOUT).await?,
-            ..LARGE_APPEND_BYTES => self.call(append, DATA_CALL_TIMEOUT).await?,
+            1..LARGE_APPEND_BYTES => self.call(append, DATA_CALL_TIMEOUT).await?,
             _ => self.call(LargeAppend(append), DATA_CALL_TIMEOUT).await?,
         };
         Ok(appended.into())
