@@ -1,0 +1,125 @@
+use futures::future::join;
+use nix::sys::signal::Signal;
+
+use super::{keys::signal, *};
+
+const CARA: &str = "@cara:far.test";
+
+fn message_for(device: &Device, sender: &str, id: &str) -> Value {
+    let messages = json!({ &device.user_id: { "*": { "id": id } } });
+    let content =
+        json!({ "sender": sender, "type": "org.test", "message_id": id, "messages": messages });
+    json!({ "edu_type": "m.direct_to_device", "content": content })
+}
+
+async fn inbox(device: &Device) -> Result<Vec<Value>> {
+    let events = sync(device, &Value::Null).await?["to_device"]["events"].take();
+    Ok(events
+        .as_array()
+        .into_iter()
+        .flatten()
+        .map(|event| event["content"]["id"].clone())
+        .collect())
+}
+
+async fn next_edu(far: &RemoteServer, kind: &str) -> Result<Value> {
+    let find = || far.received_edus().into_iter().find(|edu| edu["edu_type"] == kind);
+    eventually(kind, async || Ok(find().is_some())).await?;
+    Ok(find().unwrap_or_default()["content"].take())
+}
+
+#[tokio::test]
+async fn a_remote_message_arrives_once_and_only_from_its_senders_own_server() -> Result<()> {
+    let Stage { ann, bob, far, server: _server, _remotes } = Stage::new().await?;
+    for id in ["a", "b", "a"] {
+        let edus = vec![message_for(&ann, &bob.user_id, "forged"), message_for(&ann, CARA, id)];
+        far.transaction(vec![], edus).await?;
+    }
+    assert_eq!(inbox(&ann).await?, ["a", "b"]);
+    Ok(())
+}
+
+/// <https://github.com/element-hq/synapse/pull/17127>
+#[tokio::test]
+async fn a_remote_message_is_not_acknowledged_while_storage_is_away() -> Result<()> {
+    let topology = Topology::Cluster { log: 1, store: 1, relay: 0, sync: 1 };
+    let stage = Stage::launch(Launch::new(env!("CARGO_BIN_EXE_halyard"), topology)).await?;
+    let (ann, far) = (&stage.ann, &stage.far);
+    far.transaction(vec![], vec![message_for(ann, CARA, "before")]).await?;
+    let nodes = stage.server.nodes()?;
+    let store = nodes.iter().find(|node| node.roles == ["store"]).expect("there is a store node");
+
+    signal(store, Signal::SIGSTOP)?;
+    let sending = async {
+        far.transaction(vec![], vec![message_for(ann, CARA, "during")])
+            .await
+            .map(|_| Instant::now())
+    };
+    let outage = async {
+        tokio::time::sleep(Duration::from_secs(12)).await;
+        let ended = Instant::now();
+        signal(store, Signal::SIGCONT).map(|()| ended)
+    };
+    let (acknowledged, ended) = join(sending, outage).await;
+    assert!(acknowledged? > ended?);
+    assert_eq!(inbox(ann).await?, ["before", "during"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_server_in_the_room_hears_of_new_keys_and_can_fetch_and_claim_them() -> Result<()> {
+    let stage = Stage::new().await?;
+    let (bob, far) = (&stage.bob, &stage.far);
+    far.join(&stage.room().await?, CARA).await?;
+    bob.put(&format!("/devices/{}", bob.device_id), json!({ "display_name": "Private" })).await?;
+    let keys = upload_identity(bob).await?;
+    bob.post("/keys/upload", json!({ "one_time_keys": { format!("{OLM}:1"): "key" } })).await?;
+
+    let update = next_edu(far, "m.device_list_update").await?;
+    assert_eq!(update["keys"], keys);
+    let path = format!("/v1/user/devices/{}", bob.user_id);
+    let listed = far.request(Method::GET, &path, None).await?.ok()?;
+    assert_eq!(listed["stream_id"], update["stream_id"]);
+    assert_eq!(listed["devices"], json!([{ "device_id": bob.device_id, "keys": keys }]));
+
+    let claim = async || {
+        let reply = far.request(Method::POST, "/v1/user/keys/claim", Some(&claim_on(bob))).await?;
+        anyhow::Ok(reply.ok()?["one_time_keys"][&bob.user_id][&bob.device_id].take())
+    };
+    assert_eq!(
+        (claim().await?, claim().await?),
+        (json!({ format!("{OLM}:1"): "key" }), Value::Null)
+    );
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_remote_server_is_believed_about_its_own_users_only() -> Result<()> {
+    let Stage { ann, bob, far, server: _server, _remotes } = Stage::new().await?;
+    let keys = json!({ "EVIL": { "keys": {} } });
+    far.answer("/v1/user/keys/query", json!({ "device_keys": { CARA: keys, &bob.user_id: keys } }));
+    let query = json!({ "device_keys": { CARA: [], &bob.user_id: [] } });
+    let found = ann.post("/keys/query", query.clone()).await?;
+    assert_eq!(found["device_keys"], json!({ CARA: keys, &bob.user_id: {} }));
+
+    far.set_offline(true);
+    let found = ann.post("/keys/query", query).await?;
+    assert_eq!(found["device_keys"], json!({ &bob.user_id: {} }));
+    assert!(found["failures"]["far.test"].is_object());
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_retried_message_to_a_remote_device_keeps_its_message_id() -> Result<()> {
+    let Stage { ann, far, server: _server, _remotes, .. } = Stage::new().await?;
+    for transaction in ["1", "1", "2"] {
+        let messages = json!({ CARA: { "PHONE": { "transaction": transaction } } });
+        ann.put(&format!("/sendToDevice/org.test/{transaction}"), json!({ "messages": messages }))
+            .await?;
+    }
+    eventually("all have arrived", async || Ok(far.received_edus().len() == 3)).await?;
+    let ids: Vec<_> =
+        far.received_edus().iter().map(|edu| edu["content"]["message_id"].clone()).collect();
+    assert!(ids[0] == ids[1] && ids[1] != ids[2], "{ids:?}");
+    Ok(())
+}

@@ -1,0 +1,41 @@
+use super::*;
+
+#[tokio::test]
+async fn a_new_profile_reaches_the_joined_rooms_and_no_others() -> Result<()> {
+    let stage = Stage::new().await?;
+    let (bob, left, joined) = (&stage.bob, stage.room().await?, stage.room().await?);
+    bob.leave(&left).await?;
+    let profile = format!("/profile/{}", bob.user_id);
+    bob.put(&format!("{profile}/avatar_url"), json!({ "avatar_url": "mxc://a/b" })).await?;
+    bob.put(&format!("{profile}/displayname"), json!({ "displayname": "Rob" })).await?;
+
+    let public = stage.open(Method::GET, &format!("/v3{profile}"), None).await?.ok()?;
+    assert_eq!(public, json!({ "displayname": "Rob", "avatar_url": "mxc://a/b" }));
+    let member = async |room: &str| {
+        stage.ann.get(&format!("/rooms/{room}/state/m.room.member/{}", bob.user_id)).await
+    };
+    eventually("it is in the room", async || Ok(member(&joined).await?["displayname"] == "Rob"))
+        .await?;
+    assert_eq!(member(&joined).await?["avatar_url"], "mxc://a/b");
+    assert_eq!(member(&left).await?["membership"], "leave");
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_alias_leads_to_its_room_until_its_maker_or_a_moderator_deletes_it() -> Result<()> {
+    let stage = Stage::new().await?;
+    let (ann, bob, room) = (&stage.ann, &stage.bob, stage.room().await?);
+    let name = stage.server.homeserver.name();
+    let path = |alias: &str| format!("/directory/room/%23{alias}:{name}");
+    let target = json!({ "room_id": room });
+    ann.put(&path("anns"), target.clone()).await?;
+    bob.put(&path("bobs"), target.clone()).await?;
+    assert_eq!(attempt(bob, Method::PUT, &path("anns"), target).await?, "409 M_UNKNOWN");
+    assert_eq!(bob.get(&path("anns")).await?, json!({ "room_id": room, "servers": [name] }));
+
+    assert_eq!(attempt(bob, Method::DELETE, &path("anns"), Value::Null).await?, "403 M_FORBIDDEN");
+    ann.call(Method::DELETE, &path("bobs"), None).await?;
+    let aliases = bob.get(&format!("/rooms/{room}/aliases")).await?;
+    assert_eq!(aliases["aliases"], json!([format!("#anns:{name}")]));
+    Ok(())
+}

@@ -1,0 +1,96 @@
+use super::*;
+
+async fn whoami(device: &Device) -> Result<String> {
+    attempt(device, Method::GET, "/account/whoami", Value::Null).await
+}
+
+async fn log_in(stage: &Stage, user: &str, password: &str) -> Result<String> {
+    Ok(outcome(&stage.open(Method::POST, "/r0/login", Some(password_of(user, password))).await?))
+}
+
+#[tokio::test]
+async fn registration_checks_the_name_before_it_asks_for_the_dummy_stage() -> Result<()> {
+    let stage = Stage::new().await?;
+    let register = async |body| stage.open(Method::POST, "/v3/register", Some(body)).await;
+    assert_eq!(outcome(&register(json!({ "username": "ANN" })).await?), "400 M_USER_IN_USE");
+    assert_eq!(outcome(&register(json!({ "username": "a b" })).await?), "400 M_INVALID_USERNAME");
+
+    let challenge = register(json!({ "username": "cara" })).await?;
+    assert_eq!(challenge.status, 401);
+    assert_eq!(challenge.body["flows"], json!([{ "stages": ["m.login.dummy"] }]));
+    let auth = json!({ "type": "m.login.dummy", "session": challenge.body["session"] });
+    let made = register(json!({ "username": "cara", "auth": auth, "inhibit_login": true })).await?;
+    assert_eq!(made.ok()?.get("access_token"), None);
+
+    let taken = stage.open(Method::GET, "/v3/register/available?username=cara", None).await?;
+    assert_eq!(outcome(&taken), "400 M_USER_IN_USE");
+    assert_eq!(log_in(&stage, "cara", "").await?, "403 M_FORBIDDEN", "she has no password");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_login_needs_the_right_password_and_lasts_until_logout() -> Result<()> {
+    let stage = Stage::new().await?;
+    assert_eq!(log_in(&stage, "Ann", Device::PASSWORD).await?, "200");
+    for (user, password) in [("ann", "wrong"), ("nobody", "x"), ("@ann:far.test", Device::PASSWORD)]
+    {
+        assert_eq!(log_in(&stage, user, password).await?, "403 M_FORBIDDEN");
+    }
+
+    let second = stage.server.homeserver.login("ann").await?;
+    let third = stage.server.homeserver.login("ann").await?;
+    stage.ann.post("/logout", json!({})).await?;
+    assert_eq!(whoami(&stage.ann).await?, "401 M_UNKNOWN_TOKEN");
+    assert_eq!(whoami(&third).await?, "200");
+    second.post("/logout/all", json!({})).await?;
+    assert_eq!(whoami(&third).await?, "401 M_UNKNOWN_TOKEN");
+    Ok(())
+}
+
+#[tokio::test]
+async fn deleting_a_device_takes_its_owners_password() -> Result<()> {
+    let stage = Stage::new().await?;
+    let (ann, old) = (&stage.ann, stage.server.homeserver.login("ann").await?);
+    let path = &format!("/devices/{}", old.device_id);
+    ann.put(path, json!({ "display_name": "Old phone" })).await?;
+    assert_eq!(ann.get(path).await?["display_name"], "Old phone");
+    assert_eq!(attempt(&stage.bob, Method::GET, path, Value::Null).await?, "404 M_NOT_FOUND");
+
+    let delete =
+        async |auth: Value| attempt(ann, Method::DELETE, path, json!({ "auth": auth })).await;
+    assert_eq!(attempt(ann, Method::DELETE, path, Value::Null).await?, "401");
+    assert_eq!(delete(password_of("ann", "wrong")).await?, "401 M_FORBIDDEN");
+    assert_eq!(delete(password_of("bob", Device::PASSWORD)).await?, "403 M_FORBIDDEN");
+    assert_eq!(whoami(&old).await?, "200");
+    assert_eq!(delete(password_of("ann", Device::PASSWORD)).await?, "200");
+    assert_eq!(whoami(&old).await?, "401 M_UNKNOWN_TOKEN");
+    assert_eq!(ann.get("/devices").await?["devices"].as_array().map(Vec::len), Some(1));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_new_password_logs_out_the_other_devices() -> Result<()> {
+    let stage = Stage::new().await?;
+    let other = stage.server.homeserver.login("ann").await?;
+    let change = json!({ "new_password": "new", "auth": password_of("ann", Device::PASSWORD) });
+    stage.ann.post("/account/password", change).await?;
+
+    assert_eq!(whoami(&stage.ann).await?, "200");
+    assert_eq!(whoami(&other).await?, "401 M_UNKNOWN_TOKEN");
+    assert_eq!(log_in(&stage, "ann", Device::PASSWORD).await?, "403 M_FORBIDDEN");
+    assert_eq!(log_in(&stage, "ann", "new").await?, "200");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_deactivated_account_leaves_its_rooms_and_cannot_log_in() -> Result<()> {
+    let stage = Stage::new().await?;
+    let room = stage.room().await?;
+    let auth = password_of("bob", Device::PASSWORD);
+    stage.bob.post("/account/deactivate", json!({ "auth": auth })).await?;
+
+    assert_eq!(log_in(&stage, "bob", Device::PASSWORD).await?, "403 M_USER_DEACTIVATED");
+    let path = format!("/rooms/{room}/state/m.room.member/{}", stage.bob.user_id);
+    eventually("Bob has left", async || Ok(stage.ann.get(&path).await?["membership"] == "leave"))
+        .await
+}
