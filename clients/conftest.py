@@ -1,0 +1,109 @@
+"""Starts the servers once, and real clients for each test."""
+
+import subprocess
+import sys
+import threading
+from contextlib import ExitStack, contextmanager
+from functools import cache
+from types import SimpleNamespace
+
+import pytest
+from servers import BUILT, HERE, PASSWORD, Halyard, Link, Program, eventually
+
+NODE = HERE / "node_modules/.bin/node"
+
+
+def pytest_addoption(parser):
+    extras = ["matrix-sdk", "hydrogen"]
+    parser.addoption("--with", dest="extras", action="append", default=[], choices=extras)
+
+
+def pytest_generate_tests(metafunc):
+    if "library" in metafunc.fixturenames:
+        slow = [name for name in metafunc.config.option.extras if name == "matrix-sdk"]
+        metafunc.parametrize("library", ["matrix-nio", "matrix-js-sdk", *slow])
+
+
+def pytest_ignore_collect(collection_path, config):
+    if collection_path.name == "test_hydrogen.py":
+        return "hydrogen" not in config.option.extras
+
+
+@cache
+def driver(library):
+    """The command that runs one device of `library`."""
+    if library == "matrix-sdk":
+        crate = HERE / "drivers/matrix-sdk"
+        subprocess.run(["cargo", "build", "--target-dir", "target"], cwd=crate, check=True)
+        return [crate / "target/debug/matrix-sdk-driver"]
+    return {
+        "matrix-nio": [sys.executable, HERE / "drivers/matrix_nio.py"],
+        "matrix-js-sdk": [NODE, HERE / "drivers/matrix-js-sdk.js"],
+        "hydrogen": [NODE, HERE / "drivers/hydrogen/driver.js"],
+    }[library]
+
+
+class Device(Program):
+    """A real client, logged in by password and running its library's own sync loop."""
+
+    def __init__(self, library, user, directory):
+        super().__init__(*driver(library), user.server.url, user.id, PASSWORD, directory)
+        self.user = user
+
+    def send(self, room, body):
+        return self.ask("send", room=room, body=body)
+
+    def join(self, room):
+        self.ask("join", room=room)
+        self.sees(room, self.user.id)
+
+    def sees(self, room, user_id, joined=True):
+        what = f"{self.user.id} sees {user_id} {'in' if joined else 'out of'} the room"
+        eventually(what, lambda: (user_id in self.ask("members", room=room)) == joined)
+
+    def reads(self, room, body):
+        what = f"{self.user.id} can read {body!r}"
+        eventually(what, lambda: body in self.ask("messages", room=room))
+
+
+@pytest.fixture(scope="session")
+def world(tmp_path_factory):
+    """`home` is the cluster under test, `away` a second one, and `remote` a scripted server."""
+    home, away, flowing = Halyard("home.test"), Halyard("away.test"), threading.Event()
+    flowing.set()
+
+    @contextmanager
+    def split():
+        """Neither cluster hears of the other's events, so whatever both do forks the room."""
+        flowing.clear()
+        try:
+            yield
+        finally:
+            flowing.set()
+
+    with ExitStack() as running:
+        remote = Program(BUILT / "examples/remotes", "remote.test")
+        running.callback(remote.stop)
+        running.callback(home.stop)
+        peers = [*remote.greeting["peers"], Link(away, flowing).peer]
+        home.start(tmp_path_factory.mktemp("home"), peers)
+        running.callback(away.stop)
+        small = ["--log=1", "--store=1", "--sync=1"]
+        away.start(tmp_path_factory.mktemp("away"), [Link(home, flowing).peer], *small)
+        remote.ask("connect", server_name=home.name, url=home.url)
+        yield SimpleNamespace(home=home, away=away, remote=remote, split=split)
+
+
+@pytest.fixture
+def log_in(tmp_path_factory):
+    with ExitStack() as running:
+
+        def start(library, user):
+            device = Device(library, user, tmp_path_factory.mktemp("device"))
+            running.callback(device.stop)
+            query = {"device_keys": {user.id: []}}
+            listed = lambda: user.call("POST", "/keys/query", query)["device_keys"][user.id]
+            eventually("it has uploaded its keys", lambda: device.greeting["device"] in listed())
+            return device
+
+        yield start

@@ -1,0 +1,157 @@
+"""The homeservers of a test: Halyard clusters, the links between them, and a scripted remote."""
+
+import http.client
+import json
+import os
+import socket
+import subprocess
+import threading
+import time
+import urllib.error
+import urllib.parse
+import urllib.request
+import uuid
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+HERE = Path(__file__).parent
+BUILT = Path(os.environ.get("CARGO_TARGET_DIR", HERE.parent / "target")) / "debug"
+PASSWORD = "correct horse battery staple"
+PATIENCE_S = 90
+
+
+def eventually(what, probe):
+    """Returns the first true value of `probe`."""
+    deadline = time.monotonic() + PATIENCE_S
+    while not (value := probe()):
+        assert time.monotonic() < deadline, f"still waiting until {what}"
+        time.sleep(0.1)
+    return value
+
+
+class Program:
+    """A child process that greets with one line of JSON, then answers one line with one line."""
+
+    def __init__(self, *command):
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+        self.process = subprocess.Popen(command, text=True, **pipes)
+        self.greeting = self._read()
+
+    def _read(self):
+        watchdog = threading.Timer(PATIENCE_S, self.process.kill)
+        watchdog.start()
+        line = self.process.stdout.readline()
+        watchdog.cancel()
+        assert line, f"{self.process.args} exited or hung"
+        return json.loads(line)
+
+    def ask(self, op, **fields):
+        print(json.dumps({"op": op, **fields}), file=self.process.stdin, flush=True)
+        answer = self._read()
+        assert "ok" in answer, f"{op}: {answer}"
+        return answer["ok"]
+
+    def stop(self):
+        self.process.kill()
+        self.process.communicate()
+
+
+class Halyard:
+    """A `halyard cluster up` on loopback."""
+
+    def __init__(self, name):
+        self.name = name
+        with socket.create_server(("127.0.0.1", 0)) as probe:
+            self.address = "127.0.0.1:%d" % probe.getsockname()[1]
+        self.url = f"http://{self.address}"
+
+    def start(self, directory, peers, *options):
+        command = [BUILT / "halyard", "cluster", "up", "--dir", directory, *options]
+        command += ["--listen", self.address, "--server-name", self.name]
+        command += ["--open-registration", "--no-rate-limits"]
+        command += [f"--peer={peer}" for peer in peers]
+        self.process = subprocess.Popen(command, env={"HALYARD_LOG": "warn", **os.environ})
+        ready = directory / "cluster.json"
+        eventually(f"{self.name} is up", lambda: ready.exists() or self.process.poll() is not None)
+        assert ready.exists(), f"{self.name} exited"
+
+    def stop(self):
+        self.process.terminate()
+        self.process.wait()
+
+    def call(self, method, path, body=None, token=None):
+        url = f"{self.url}/_matrix/client/v3{urllib.parse.quote(path, safe='/?=&')}"
+        request = urllib.request.Request(url, body and json.dumps(body).encode(), method=method)
+        if token:
+            request.add_header("Authorization", f"Bearer {token}")
+        try:
+            with urllib.request.urlopen(request, timeout=PATIENCE_S) as response:
+                return json.load(response)
+        except urllib.error.HTTPError as error:
+            raise AssertionError(f"{method} {path}: {error.code} {error.read()}") from None
+
+    def register(self, name):
+        username = f"{name}.{uuid.uuid4().hex[:6]}"
+        body = {"username": username, "password": PASSWORD, "auth": {"type": "m.login.dummy"}}
+        answer = self.call("POST", "/register", body)
+        user = User(self, answer["user_id"], answer["access_token"])
+        user.call("PUT", f"/profile/{user.id}/displayname", {"displayname": name.title()})
+        return user
+
+
+class User:
+    """An account, with a keyless device through which a test sets the scene."""
+
+    def __init__(self, server, user_id, token):
+        self.server, self.id, self.token = server, user_id, token
+
+    def call(self, method, path, body=None):
+        return self.server.call(method, path, body, self.token)
+
+    def create_room(self, encrypted, **fields):
+        algorithm = {"algorithm": "m.megolm.v1.aes-sha2"}
+        state = [{"type": "m.room.encryption", "content": algorithm}] if encrypted else []
+        body = {"preset": "public_chat", "initial_state": state, **fields}
+        return self.call("POST", "/createRoom", body)["room_id"]
+
+    def state(self, room, kind):
+        return self.call("GET", f"/rooms/{room}/state/{kind}/")
+
+    def set_state(self, room, kind, content):
+        return self.call("PUT", f"/rooms/{room}/state/{kind}/", content)["event_id"]
+
+    def set_power(self, room, user_id, level):
+        levels = self.state(room, "m.room.power_levels")
+        levels.setdefault("users", {})[user_id] = level
+        return self.set_state(room, "m.room.power_levels", levels)
+
+    def power(self, room):
+        return self.state(room, "m.room.power_levels")["users"].get(self.id)
+
+    def members(self, room):
+        return self.call("GET", f"/rooms/{room}/joined_members")["joined"]
+
+
+class Link(ThreadingHTTPServer):
+    """Passes requests on to one server. While `flowing` is clear, it holds transactions back."""
+
+    def __init__(self, to, flowing):
+        class Forward(BaseHTTPRequestHandler):
+            def forward(self):
+                body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                if "/v1/send/" in self.path:
+                    flowing.wait()
+                upstream = http.client.HTTPConnection(to.address)
+                headers = {"Authorization": self.headers.get("Authorization", "")}
+                upstream.request(self.command, self.path, body, headers)
+                response = upstream.getresponse()
+                self.send_response(response.status)
+                self.send_header("Content-Type", "application/json")
+                self.end_headers()
+                self.wfile.write(response.read())
+
+            do_GET = do_PUT = do_POST = forward
+
+        super().__init__(("127.0.0.1", 0), Forward)
+        self.peer = f"{to.name}=http://127.0.0.1:{self.server_port}"
+        threading.Thread(target=self.serve_forever, daemon=True).start()
