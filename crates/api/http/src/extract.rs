@@ -43,7 +43,9 @@ impl Incoming {
         let mut path_args: Vec<_> = self.path_args.iter().map(String::as_str).collect();
         // A path may leave off a last, empty parameter, such as a state key.
         path_args.resize(path_args.len().max(R::_path_parameters().len()), "");
-        R::try_from_http_request(http::Request::from_parts(parts, &body[..]), &path_args).map_err(
+        // Some clients send no body at all where every field is optional.
+        let body = if body.is_empty() && parts.method != Method::PUT { b"{}" } else { &body[..] };
+        R::try_from_http_request(http::Request::from_parts(parts, body), &path_args).map_err(
             |error| match error {
                 FromHttpRequestError::Deserialization(DeserializationError::Json(error)) => {
                     json_error(&error)
