@@ -53,7 +53,7 @@ class Program:
 
     def stop(self):
         self.process.kill()
-        self.process.communicate()
+        self.process.wait()
 
 
 class Halyard:

@@ -10,8 +10,13 @@ const session = await createClient({ baseUrl }).loginRequest({
   password,
 });
 const { device_id: deviceId, access_token: accessToken } = session;
-const client = createClient({ baseUrl, userId: user, deviceId, accessToken });
+let recoveryKey;
+const cryptoCallbacks = {
+  getSecretStorageKey: async ({ keys }) => [Object.keys(keys)[0], recoveryKey],
+};
+const client = createClient({ baseUrl, userId: user, deviceId, accessToken, cryptoCallbacks });
 await client.initRustCrypto({ useIndexedDB: false });
+const crypto = client.getCrypto();
 
 // Rooms are updated before device lists, so members are read only once a whole answer is applied.
 const members = new Map();
@@ -30,6 +35,23 @@ await serve(
       const events = client.getRoom(room)?.getLiveTimeline().getEvents() ?? [];
       return events.map((event) => event.getContent().body);
     },
+    set_up_recovery: async () => {
+      const key = await crypto.createRecoveryKeyFromPassphrase();
+      recoveryKey = key.privateKey;
+      await crypto.bootstrapCrossSigning({});
+      const createSecretStorageKey = async () => key;
+      await crypto.bootstrapSecretStorage({ createSecretStorageKey, setupNewKeyBackup: true });
+      return [...recoveryKey];
+    },
+    recover: async ({ key }) => {
+      recoveryKey = Uint8Array.from(key);
+      await crypto.userHasCrossSigningKeys();
+      await crypto.bootstrapCrossSigning({});
+      await crypto.loadSessionBackupPrivateKeyFromSecretStorage();
+      return (await crypto.restoreKeyBackup()).imported;
+    },
+    signed_by_owner: async ({ user, device }) =>
+      (await crypto.getDeviceVerificationStatus(user, device))?.signedByOwner,
   },
 );
 process.exit();

@@ -10,6 +10,7 @@ use ruma::{
     api::{OutgoingRequest, path_builder::SinglePath},
 };
 use serde_json::{Value, json};
+use tokio::time::{Instant, timeout_at};
 
 use crate::FAN_OUT;
 
@@ -40,15 +41,18 @@ pub fn pace_stranger(services: &Services, address: IpAddr, about: &ServerName) -
     services.write_limiter.check(&address.to_string())
 }
 
+pub fn deadline(patience: Option<Duration>) -> Instant {
+    Instant::now() + patience.unwrap_or(DEFAULT_PATIENCE).min(MAX_PATIENCE)
+}
+
 /// Another server's status is passed on only if it is 404: its 401 would log our client out.
 pub async fn ask<R: OutgoingRequest<PathBuilder = SinglePath, IncomingResponse: Send + 'static>>(
     services: &Services,
     server: &ServerName,
     request: R,
-    patience: Option<Duration>,
+    deadline: Instant,
 ) -> Result<R::IncomingResponse> {
-    let patience = patience.unwrap_or(DEFAULT_PATIENCE).min(MAX_PATIENCE);
-    match tokio::time::timeout(patience, services.peers.send(server, request)).await {
+    match timeout_at(deadline, services.peers.send(server, request)).await {
         Ok(Ok(response)) => Ok(response),
         Ok(Err(Error::Refused { status: 404, .. })) => {
             Err(Error::not_found(format!("{server} does not know it")))
@@ -64,9 +68,10 @@ pub async fn ask_each<
     requests: Vec<(OwnedServerName, R)>,
     patience: Option<Duration>,
 ) -> (Vec<(OwnedServerName, R::IncomingResponse)>, Failures) {
+    let deadline = deadline(patience);
     let mut asking = stream::iter(requests)
         .map(|(server, request)| async move {
-            (ask(services, &server, request, patience).await, server)
+            (ask(services, &server, request, deadline).await, server)
         })
         .buffer_unordered(FAN_OUT);
     let (mut answers, mut failures) = (Vec::new(), Failures::new());

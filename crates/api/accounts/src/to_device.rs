@@ -21,6 +21,9 @@ use crate::{remote, write_all};
 
 const MAX_MESSAGE_BYTES: usize = 65_536;
 const MAX_TYPE_BYTES: usize = 255;
+/// Servers size a transaction for EDUs of 64 KiB. One that they refuse would block all behind it.
+const PART_BYTES: usize = 60_000;
+const PUNCTUATION_BYTES: usize = 10;
 
 pub fn routes() -> Routes {
     Routes::new().ruma(send)
@@ -76,14 +79,33 @@ pub async fn deliver(services: &Services, batch: DirectDeviceContent) -> Result<
     write_all(services, commands).await.map(drop)
 }
 
+/// Cuts one server's messages into parts of about one EDU's size, the same way each time.
+fn parts(messages: DirectDeviceMessages) -> Vec<DirectDeviceMessages> {
+    let (mut parts, mut room_left) = (Vec::<DirectDeviceMessages>::new(), 0);
+    for (user, devices) in messages {
+        for (device, content) in devices {
+            let bytes = user.as_str().len() + device.to_string().len() + content.json().get().len();
+            if bytes > room_left {
+                parts.push(DirectDeviceMessages::new());
+                room_left = PART_BYTES;
+            }
+            room_left = room_left.saturating_sub(bytes + PUNCTUATION_BYTES);
+            let part = parts.last_mut().expect("the first message starts a part");
+            part.entry(user.clone()).or_default().insert(device, content);
+        }
+    }
+    parts
+}
+
 async fn send(
     ctx: Ctx,
     Client { user, device, body }: Client<send::v3::Request>,
 ) -> ApiResult<send::v3::Response> {
     let kind = body.event_type.to_string();
     check(&kind, &body.messages)?;
-    let id = hash(&[user.as_str(), device.as_str(), &kind, body.txn_id.as_str()]);
-    let batch = |messages| {
+    let batch = |part: usize, messages| {
+        let id =
+            hash(&[user.as_str(), device.as_str(), &kind, body.txn_id.as_str(), &part.to_string()]);
         let id = format!("{id:032x}").into();
         let mut batch = DirectDeviceContent::new(user.clone(), body.event_type.clone(), id);
         batch.messages = messages;
@@ -91,10 +113,13 @@ async fn send(
     };
     let (local, remote) = remote::split_by_server(&ctx, body.messages);
     let mut queued = Vec::new();
-    for (destination, messages) in remote {
-        let edu = Json::of(&Edu::DirectToDevice(batch(messages)));
-        queued.push(QueueEdu { owner: user.to_string(), destinations: vec![destination], edu });
+    for (server, messages) in remote {
+        queued.extend(parts(messages).into_iter().enumerate().map(|(part, messages)| QueueEdu {
+            owner: user.to_string(),
+            destinations: vec![server.clone()],
+            edu: Json::of(&Edu::DirectToDevice(batch(part, messages))),
+        }));
     }
-    try_join(deliver(&ctx, batch(local)), write_all(&ctx, queued)).await?;
+    try_join(deliver(&ctx, batch(0, local)), write_all(&ctx, queued)).await?;
     Ok(send::v3::Response::new())
 }

@@ -1,3 +1,5 @@
+use std::collections::HashSet;
+
 use futures::future::join;
 use nix::sys::signal::Signal;
 
@@ -121,5 +123,22 @@ async fn a_retried_message_to_a_remote_device_keeps_its_message_id() -> Result<(
     let ids: Vec<_> =
         far.received_edus().iter().map(|edu| edu["content"]["message_id"].clone()).collect();
     assert!(ids[0] == ids[1] && ids[1] != ids[2], "{ids:?}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_room_key_for_many_remote_devices_goes_out_in_edus_of_the_usual_size() -> Result<()> {
+    let Stage { ann, far, server: _server, _remotes, .. } = Stage::new().await?;
+    let devices: Value =
+        (0..500).map(|n| (n.to_string(), json!({ "key": "k".repeat(900) }))).collect();
+    ann.put("/sendToDevice/org.test/1", json!({ "messages": { CARA: devices } })).await?;
+
+    let count = |edu: &Value| edu["content"]["messages"][CARA].as_object().map_or(0, |to| to.len());
+    let arrived = async || Ok(far.received_edus().iter().map(count).sum::<usize>() == 500);
+    eventually("all have arrived", arrived).await?;
+    let edus = far.received_edus();
+    assert!(edus.iter().all(|edu| edu.to_string().len() < 65_536));
+    let ids: HashSet<_> = edus.iter().map(|edu| &edu["content"]["message_id"]).collect();
+    assert_eq!(ids.len(), edus.len());
     Ok(())
 }
