@@ -1,0 +1,210 @@
+"""Each way into and out of a room on another server, with Halyard and Synapse in both parts."""
+
+import asyncio
+import itertools
+import sys
+import uuid
+
+from servers import World
+from users import Follower, Refused, User, eventually
+
+STORIES = []
+
+
+def story(function):
+    STORIES.append(function)
+
+
+class Cast:
+    """Ann's server is in her rooms, and Bob's is not until he joins."""
+
+    @classmethod
+    async def register(cls, host, guest, version):
+        cast = cls()
+        cast.version = version
+        cast.ann, cast.bob = await User.register(host, "ann"), await User.register(guest, "bob")
+        cast.anns, cast.bobs = Follower(cast.ann, False), Follower(cast.bob, False)
+        return cast
+
+    async def room(self, preset="public_chat", **fields):
+        return await self.ann.create(self.version, preset, name="The room", **fields)
+
+    async def bob_joins(self, room):
+        await self.bob.enter("join", room, self.ann.server)
+        await self.anns.gets(room, await self.bob.say(room, "hello"))
+        await self.bobs.gets(room, await self.ann.say(room, "welcome"))
+        assert await self.ann.state(room) == await self.bob.state(room)
+
+    async def bob_previews(self, room, section):
+        await self.bobs.finds(room, section)
+        assert {"name": "The room"} in [event["content"] for event in self.bobs.previews[room]]
+
+    async def ann_sees_bob(self, room, membership):
+        async def probe():
+            content = await self.ann.call("GET", "rooms", room, "state", "m.room.member", self.bob.id)
+            return content["membership"] == membership
+
+        await eventually(f"Bob's membership is {membership}", probe)
+
+
+def rule(join_rule, **fields):
+    return [{"type": "m.room.join_rules", "content": {"join_rule": join_rule, **fields}}]
+
+
+async def is_refused(attempt):
+    try:
+        await attempt
+    except Refused as refusal:
+        return refusal.status in (400, 403, 404)
+
+
+@story
+async def an_invite_is_accepted(cast):
+    room = await cast.room("private_chat")
+    assert await is_refused(cast.bob.enter("join", room, cast.ann.server))
+    await cast.ann.act_on("invite", room, cast.bob)
+    await cast.bob_previews(room, "invite")
+    await cast.bob_joins(room)
+
+
+@story
+async def an_invite_is_rejected(cast):
+    room = await cast.room("private_chat", invite=[cast.bob.id])
+    await cast.bob_previews(room, "invite")
+    await cast.bob.leave(room)
+    await cast.bobs.finds(room, "leave")
+    await cast.ann_sees_bob(room, "leave")
+
+
+@story
+async def an_invite_is_withdrawn(cast):
+    room = await cast.room("private_chat", invite=[cast.bob.id])
+    await cast.bobs.finds(room, "invite")
+    await cast.ann.act_on("kick", room, cast.bob)
+    await cast.bobs.finds(room, "leave")
+
+
+@story
+async def a_knock_is_taken_back_and_another_answered(cast):
+    room = await cast.room(initial_state=rule("knock"))
+    await cast.bob.enter("knock", room, cast.ann.server)
+    await cast.bob_previews(room, "knock")
+    await cast.bob.leave(room)
+    await cast.bobs.finds(room, "leave")
+    await cast.bob.enter("knock", room, cast.ann.server)
+    await cast.ann_sees_bob(room, "knock")
+    await cast.ann.act_on("invite", room, cast.bob)
+    await cast.bobs.finds(room, "invite")
+    await cast.bob_joins(room)
+
+
+@story
+async def a_restricted_room_admits_the_members_of_another(cast):
+    space = await cast.room()
+    allow = [{"type": "m.room_membership", "room_id": space}]
+    room = await cast.room(initial_state=rule("restricted", allow=allow))
+    assert await is_refused(cast.bob.enter("join", room, cast.ann.server))
+    await cast.bob_joins(space)
+    await cast.bob_joins(room)
+
+
+@story
+async def a_server_comes_back_to_a_room_that_has_changed(cast):
+    room = await cast.room()
+    await cast.bob_joins(room)
+    await cast.bob.leave(room)
+    await cast.ann_sees_bob(room, "leave")
+    for number in range(15):
+        await cast.ann.set_state(room, "m.room.topic", topic=str(number))
+    await cast.ann.set_power(room, {cast.bob.id: 50})
+    await cast.bob_joins(room)
+    await cast.ann.act_on("kick", room, cast.bob)
+    await cast.bobs.finds(room, "leave")
+
+
+@story
+async def history_from_before_a_join_is_fetched(cast):
+    room, said = await cast.room(), [str(number) for number in range(90)]
+    for body in said:
+        await cast.ann.say(room, body)
+    await cast.bob_joins(room)
+
+    async def has_all():
+        return await cast.bob.history(room) == [*said, "hello", "welcome"]
+
+    await eventually("Bob has the whole history", has_all)
+
+
+@story
+async def hidden_history_stays_hidden(cast):
+    room = await cast.room()
+    await cast.ann.set_state(room, "m.room.history_visibility", history_visibility="joined")
+    await cast.ann.say(room, "secret")
+    await cast.bob_joins(room)
+    assert await cast.bob.history(room) == ["hello", "welcome"]
+
+
+@story
+async def typing_and_receipts_cross(cast):
+    room = await cast.room()
+    await cast.bob_joins(room)
+    event = await cast.bob.say(room, "read me")
+    await cast.anns.gets(room, event)
+    await cast.ann.call("PUT", "rooms", room, "typing", cast.ann.id, typing=True, timeout=60000)
+    await cast.ann.call("POST", "rooms", room, "receipt", "m.read", event)
+    contents = lambda: [each["content"] for each in cast.bobs.ephemeral[room]]
+    await cast.bobs.until("sees Ann type", lambda: {"user_ids": [cast.ann.id]} in contents())
+    readers = lambda: [each[event]["m.read"] for each in contents() if event in each]
+    await cast.bobs.until("sees Ann's receipt", lambda: any(cast.ann.id in it for it in readers()))
+
+
+@story
+async def an_acl_shuts_a_server_out(cast):
+    room = await cast.room()
+    await cast.ann.set_state(room, "m.room.server_acl", allow=["*"], deny=["elsewhere.test"])
+    await cast.bob_joins(room)
+    # Both servers share a host, which is all that an ACL looks at, so only Halyard can set this:
+    # Synapse refuses an ACL that denies itself.
+    if type(cast.ann.server).__name__ == "Halyard":
+        await cast.ann.set_state(room, "m.room.server_acl", allow=["*"], allow_ip_literals=False)
+        denied = await cast.bob.say(room, "let me in")
+        await cast.bob_joins(await cast.room())
+        assert not await cast.ann.has(room, denied)
+
+
+@story
+async def aliases_and_profiles_are_looked_up(cast):
+    name = uuid.uuid4().hex
+    room = await cast.room(room_alias_name=name)
+    await cast.ann.call("PUT", "profile", cast.ann.id, "displayname", displayname="Ann")
+    assert (await cast.bob.call("GET", "profile", cast.ann.id))["displayname"] == "Ann"
+    joined = await cast.bob.call("POST", "join", f"#{name}:{cast.ann.server.name}")
+    assert joined["room_id"] == room
+
+
+async def play(story, host, guest, version):
+    title = f"{story.__name__}, version {version}, hosted by {type(host).__name__}"
+    cast = await Cast.register(host, guest, version)
+    try:
+        await story(cast)
+        print("ok    ", title)
+        return True
+    except (AssertionError, Refused) as failure:
+        print("FAILED", title, repr(failure))
+        return False
+    finally:
+        cast.anns.close()
+        cast.bobs.close()
+
+
+async def main():
+    async with World() as world:
+        parts = itertools.permutations(await world.halyard_and_synapse())
+        plays = itertools.product(STORIES, parts, ["10", "11", "12"])
+        passed = await asyncio.gather(*(play(story, *pair, version) for story, pair, version in plays))
+        print(f"{sum(passed)} of {len(passed)} passed")
+        if not all(passed):
+            sys.exit(1)
+
+
+asyncio.run(main())

@@ -1,0 +1,137 @@
+"""Starts Halyard and Synapse on loopback, each able to reach only the peers that it is given."""
+
+import contextlib
+import json
+import os
+import shutil
+import socket
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import aiohttp
+from links import Authority, Link
+from users import eventually
+
+HALYARD = Path(os.environ["HALYARD"])
+UNLIMITED = {"per_second": 1e6, "burst_count": 1000000}
+
+
+class Server:
+    """Holds its port from the start, so that links can be made before it runs."""
+
+    def __init__(self, world):
+        self.world, self.name = world, None
+        # Bound but not listening, which keeps others off the port and lets the server bind it.
+        reserved = world.cleanup.enter_context(socket.socket())
+        reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reserved.bind(("127.0.0.1", 0))
+        self.port = reserved.getsockname()[1]
+        self.url = f"http://127.0.0.1:{self.port}"
+        self.directory = world.directory / f"{type(self).__name__.lower()}-{self.port}"
+        self.directory.mkdir()
+
+    async def run(self, command, **environment):
+        with open(self.directory / "log", "a") as log:
+            environment = {**environment, **os.environ}
+            process = subprocess.Popen(command, stdout=log, stderr=log, env=environment)
+        self.world.cleanup.callback(process.wait)
+        self.world.cleanup.callback(process.terminate)
+
+        async def is_up():
+            assert process.poll() is None, f"{self} exited; see {self.directory}/log"
+            with contextlib.suppress(aiohttp.ClientError):
+                async with self.world.http.get(f"{self.url}/health") as response:
+                    return response.ok
+
+        await eventually(f"{self} is up", is_up)
+
+    def __str__(self):
+        return f"{type(self).__name__} {self.name}"
+
+
+class Halyard(Server):
+    async def start(self, form, peers, *options, **environment):
+        """`form` is `serve` or `cluster`, and `peers` maps names to URLs."""
+        forms = {"serve": ["serve", "--data"], "cluster": ["cluster", "up", "--dir"]}
+        command = [HALYARD, *forms[form], self.directory / "data", *options]
+        command += ["--listen", f"127.0.0.1:{self.port}", "--server-name", self.name]
+        command += ["--open-registration", "--no-rate-limits"]
+        await self.run(command + [f"--peer={name}={url}" for name, url in peers.items()], **environment)
+
+
+class Synapse(Server):
+    async def start(self, peers, authority):
+        listener = {"port": self.port, "bind_addresses": ["127.0.0.1"], "type": "http"}
+        settings = {
+            "server_name": self.name,
+            "listeners": [{**listener, "resources": [{"names": ["client", "federation"]}]}],
+            "database": {"name": "sqlite3", "args": {"database": ":memory:"}},
+            "signing_key_path": str(self.directory / "signing.key"),
+            "media_store_path": str(self.directory / "media"),
+            "macaroon_secret_key": "for tests only",
+            "report_stats": False,
+            "trusted_key_servers": [],
+            "federation_domain_whitelist": [*peers, self.name],
+            "ip_range_whitelist": ["127.0.0.1"],
+            "federation_custom_ca_list": [str(authority.file)],
+            # By default it leaves a server that failed alone for ten minutes. With no retries it
+            # goes straight to catching up, in which it sends only each room's newest events.
+            "federation": {
+                "destination_min_retry_interval": "100",
+                "destination_max_retry_interval": "100",
+                "max_long_retries": 0,
+                "max_short_retries": 0,
+            },
+            "enable_registration": True,
+            "enable_registration_without_verification": True,
+            "bcrypt_rounds": 4,
+            "presence": {"enabled": False},
+            "caches": {"sync_response_cache_duration": 0},
+            "rc_message": UNLIMITED,
+            "rc_registration": UNLIMITED,
+            "rc_room_creation": UNLIMITED,
+            "rc_joins_per_room": UNLIMITED,
+            "rc_login": dict.fromkeys(["address", "account"], UNLIMITED),
+            "rc_joins": dict.fromkeys(["local", "remote"], UNLIMITED),
+            "rc_invites": dict.fromkeys(["per_room", "per_user", "per_issuer"], UNLIMITED),
+            "rc_federation": {"sleep_limit": 1000000, "reject_limit": 1000000, "concurrent": 100},
+        }
+        config = self.directory / "homeserver.yaml"
+        config.write_text(json.dumps(settings))
+        command = [sys.executable, "-m", "synapse.app.homeserver", "-c", config]
+        subprocess.run([*command, "--generate-keys"], check=True, capture_output=True)
+        await self.run(command)
+
+
+class World:
+    """Owns a test's processes and files. The files are kept if the test fails."""
+
+    async def __aenter__(self):
+        self.directory = Path(tempfile.mkdtemp(prefix="halyard-interop-"))
+        self.cleanup = contextlib.ExitStack()
+        self.http = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0))
+        return self
+
+    async def __aexit__(self, failure, *_):
+        await self.http.close()
+        self.cleanup.close()
+        if failure:
+            print(f"The servers' logs and data are in {self.directory}", file=sys.stderr)
+        else:
+            shutil.rmtree(self.directory)
+
+    async def halyard_and_synapse(self):
+        """Each is named after the TLS proxy in front of it, so that no name needs DNS."""
+        authority, halyard, synapse = Authority(self.directory), Halyard(self), Synapse(self)
+        self.links = [await Link.to(server.port, authority.tls) for server in (halyard, synapse)]
+        halyard.name, synapse.name = (link.address for link in self.links)
+        peers = {synapse.name: self.links[1].url}
+        await halyard.start("cluster", peers, "--federation-ca", authority.file)
+        await synapse.start([halyard.name], authority)
+        return halyard, synapse
+
+    def set_cut(self, is_cut):
+        for link in self.links:
+            link.set_cut(is_cut)
