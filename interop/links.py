@@ -36,6 +36,12 @@ class Link:
             for stream in self.streams:
                 stream.transport.abort()
 
+    async def close(self):
+        self.listener.close()
+        self.set_cut(True)
+        while self.streams:
+            await asyncio.sleep(0.05)
+
     async def connect(self, from_caller, to_caller):
         with contextlib.suppress(OSError), self.holding(to_caller):
             if not self.is_cut:

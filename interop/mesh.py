@@ -32,6 +32,7 @@ class Mesh:
             server.name = f"s{number}.test"
         pairs = itertools.permutations(self.servers, 2)
         self.links = {(source, target): await Link.to(target.port) for source, target in pairs}
+        world.links += self.links.values()
         for server in self.servers:
             peers = {to.name: link.url for (source, to), link in self.links.items() if source is server}
             await server.start("serve", peers, TOKIO_WORKER_THREADS="2")

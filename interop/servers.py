@@ -1,5 +1,6 @@
 """Starts Halyard and Synapse on loopback, each able to reach only the peers that it is given."""
 
+import asyncio
 import contextlib
 import json
 import os
@@ -8,6 +9,7 @@ import socket
 import subprocess
 import sys
 import tempfile
+from ipaddress import ip_network
 from pathlib import Path
 
 import aiohttp
@@ -15,6 +17,7 @@ from links import Authority, Link
 from users import eventually
 
 HALYARD = Path(os.environ["HALYARD"])
+ALL_BUT_LOOPBACK = list(ip_network("0.0.0.0/0").address_exclude(ip_network("127.0.0.1")))
 UNLIMITED = {"per_second": 1e6, "burst_count": 1000000}
 
 
@@ -74,7 +77,7 @@ class Synapse(Server):
             "report_stats": False,
             "trusted_key_servers": [],
             "federation_domain_whitelist": [*peers, self.name],
-            "ip_range_whitelist": ["127.0.0.1"],
+            "ip_range_blacklist": ["::/0", *map(str, ALL_BUT_LOOPBACK)],
             "federation_custom_ca_list": [str(authority.file)],
             # By default it leaves a server that failed alone for ten minutes. With no retries it
             # goes straight to catching up, in which it sends only each room's newest events.
@@ -110,11 +113,12 @@ class World:
 
     async def __aenter__(self):
         self.directory = Path(tempfile.mkdtemp(prefix="halyard-interop-"))
-        self.cleanup = contextlib.ExitStack()
+        self.cleanup, self.links = contextlib.ExitStack(), []
         self.http = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0))
         return self
 
     async def __aexit__(self, failure, *_):
+        await asyncio.gather(*(link.close() for link in self.links))
         await self.http.close()
         self.cleanup.close()
         if failure:

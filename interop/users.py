@@ -3,13 +3,14 @@
 import asyncio
 import inspect
 import json
+import os
 import time
 import uuid
 from collections import defaultdict
 from urllib.parse import quote
 
 PASSWORD = "correct horse battery staple"
-PATIENCE_S = 120
+PATIENCE_S = int(os.environ.get("PATIENCE_S", 120))
 
 
 class Refused(Exception):
