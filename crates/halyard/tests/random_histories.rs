@@ -39,7 +39,17 @@ async fn with_an_arbitrary_resolver() -> Result<()> {
     check_histories(|server| Server { resolver: Arc::new(ArbitraryResolver), ..server }).await
 }
 
-async fn check_histories(adapt: impl Fn(Server) -> Server) -> Result<()> {
+async fn check_histories(adapt: fn(Server) -> Server) -> Result<()> {
+    let mut exact_pairs = 0;
+    for seed in 0..SEEDS {
+        let checked = check_on_a_new_node(seed, adapt).await;
+        exact_pairs += checked.with_context(|| format!("with seed {seed}"))?;
+    }
+    ensure!(exact_pairs > 1000, "only {exact_pairs} pairs of tokens ended with the user joined");
+    Ok(())
+}
+
+async fn check_on_a_new_node(seed: u64, adapt: fn(Server) -> Server) -> Result<usize> {
     let folder = tempfile::tempdir()?;
     let config = one_node(folder.path())?;
     let homeserver = Homeserver::new(LOCAL_SERVER, &[config.node.client_url().unwrap()])?;
@@ -49,15 +59,9 @@ async fn check_histories(adapt: impl Fn(Server) -> Server) -> Result<()> {
     for user in LOCAL_USERS {
         devices.push(homeserver.register(<&UserId>::try_from(user)?.localpart()).await?);
     }
-
-    let mut exact_pairs = 0;
-    for seed in 0..SEEDS {
-        let checked = check_history(seed, &cluster, &devices).await;
-        exact_pairs += checked.with_context(|| format!("with seed {seed}"))?;
-    }
-    ensure!(exact_pairs > 1000, "only {exact_pairs} pairs of tokens ended with the user joined");
+    let checked = check_history(seed, &cluster, &devices).await;
     node.stop().await;
-    Ok(())
+    checked
 }
 
 fn one_node(folder: &std::path::Path) -> Result<Config> {
@@ -86,7 +90,7 @@ async fn check_history(seed: u64, cluster: &Cluster, devices: &[Device]) -> Resu
     let room = history.room.as_str();
     let timeline_limit = [100, 3][seed as usize / 2 % 2];
     let mut saved: Vec<_> =
-        devices.iter().map(|it| Client::all_kinds(it, room, timeline_limit)).collect();
+        devices.iter().map(|it| Client::all_kinds(it, timeline_limit)).collect();
     let kinds = saved[0].len();
 
     let mut exact_pairs = 0;
@@ -136,12 +140,11 @@ struct Client {
 }
 
 impl Client {
-    fn all_kinds(device: &Device, room: &str, timeline_limit: u32) -> Vec<Self> {
+    fn all_kinds(device: &Device, timeline_limit: u32) -> Vec<Self> {
         let kinds =
             Dialect::ALL.into_iter().flat_map(|dialect| [(dialect, false), (dialect, true)]);
         let client = |(dialect, lazy)| {
-            let mut syncer = device.syncer(dialect, lazy).with_limit(timeline_limit);
-            syncer.filter["room"]["rooms"] = json!([room]);
+            let syncer = device.syncer(dialect, lazy).with_limit(timeline_limit);
             Self { syncer, lazy, state_at_token: None, timeline: Vec::new() }
         };
         kinds.map(client).collect()
