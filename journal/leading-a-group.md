@@ -17,6 +17,12 @@ leases alive for ever, so it falls silent once its own has run out. The price is
 350 ms is replaced even if it wakes before the followers' timeout. Leases only decide who may try: reads always ask a
 quorum.
 
+## Handing over
+
+At first a leader gave way to any member listed before it. In the logs of a real cluster, one store's death then cost
+three of five partitions three changes of leader: the election, a handover to the second choice, and one back to the
+first. Now a leader that can go on gives way only to the first choice.
+
 ## Proposals without gaps
 
 A partition's leader builds each commit on those still in flight. openraft refuses proposals while its lease has run out

@@ -67,9 +67,11 @@ impl Group<'_> {
         })
     }
 
-    /// The most preferred voter that can lead, unless that is us.
+    /// The preferred leader, or if we must go, any voter that can lead.
     fn successor(&self, me: &str, voters: &BTreeSet<ReplicaId>) -> Option<ReplicaId> {
-        let mut able = self.members.wanted.iter().filter_map(|member| {
+        // Every handover interrupts writes, so a second choice is not worth one.
+        let candidates = if self.own.can_lead && self.members.wants(me) { 1 } else { usize::MAX };
+        let mut able = self.members.wanted.iter().take(candidates).filter_map(|member| {
             let report = self.caught_up(&member.name)?;
             // Two nodes that prefer each other would pass the lead back and forth.
             let agrees = report.wanted == self.own.wanted || !self.own.can_lead;
