@@ -15,7 +15,7 @@ async fn crowd(world: &World, worker: &halyard_worker::Worker<World>, size: usiz
     let filter = json!({"room": {"state": {"lazy_load_members": true}}});
     let mut clients: Vec<_> =
         names.iter().map(|name| Client::new(world, name).filtered(filter.clone())).collect();
-    world.send("r", [member("bob", "join")]);
+    world.send("r", [member("cara", "join")]);
     world.send("r", names.iter().map(|name| member(name, "join")).chain([encryption()]));
     join_all(clients.iter_mut().map(|client| client.sync(worker))).await;
     clients
@@ -38,7 +38,7 @@ async fn a_message_costs_one_fetch_and_no_read_however_many_polls_it_wakes() {
         let polls = join_all(clients.iter().map(|client| client.park(&worker))).await;
         world.lock().bodies_fetched = 0;
         world.send("elsewhere", [message("bob", "nobody here needs this")]);
-        world.send("r", [message("bob", "hi")]);
+        world.send("r", [message("cara", "hi")]);
         for (client, poll) in clients.iter_mut().zip(polls) {
             assert_eq!(bodies(&client.woken(poll).await, "r"), ["hi"]);
         }
