@@ -5,10 +5,12 @@ import sys
 import threading
 from contextlib import ExitStack, contextmanager
 from functools import cache
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
-from servers import BUILT, HERE, PASSWORD, Halyard, Link, Program, eventually
+
+from servers import HERE, PASSWORD, TARGET, Halyard, Link, Program, eventually
 
 NODE = HERE / "node_modules/.bin/node"
 
@@ -16,6 +18,7 @@ NODE = HERE / "node_modules/.bin/node"
 def pytest_addoption(parser):
     extras = ["matrix-sdk", "hydrogen"]
     parser.addoption("--with", dest="extras", action="append", default=[], choices=extras)
+    parser.addoption("--spec", type=Path, help="a checkout of matrix-org/matrix-spec")
 
 
 def pytest_generate_tests(metafunc):
@@ -82,7 +85,7 @@ def world(tmp_path_factory):
             flowing.set()
 
     with ExitStack() as running:
-        remote = Program(BUILT / "examples/remotes", "remote.test")
+        remote = Program(TARGET / "debug/examples/remotes", "remote.test")
         running.callback(remote.stop)
         running.callback(home.stop)
         peers = [*remote.greeting["peers"], Link(away, flowing).peer]

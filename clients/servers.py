@@ -1,23 +1,23 @@
 """The homeservers of a test: Halyard clusters, the links between them, and a scripted remote."""
 
-import http.client
 import json
 import os
 import socket
 import subprocess
 import threading
 import time
-import urllib.error
 import urllib.parse
-import urllib.request
 import uuid
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
+import urllib3
+
 HERE = Path(__file__).parent
-BUILT = Path(os.environ.get("CARGO_TARGET_DIR", HERE.parent / "target")) / "debug"
+TARGET = Path(os.environ.get("CARGO_TARGET_DIR", HERE.parent / "target"))
 PASSWORD = "correct horse battery staple"
 PATIENCE_S = 90
+POOL = urllib3.PoolManager(maxsize=64, retries=False, timeout=PATIENCE_S)
 
 
 def eventually(what, probe):
@@ -59,14 +59,14 @@ class Program:
 class Halyard:
     """A `halyard cluster up` on loopback."""
 
-    def __init__(self, name):
-        self.name = name
+    def __init__(self, name, profile="debug"):
+        self.name, self.binary = name, TARGET / profile / "halyard"
         with socket.create_server(("127.0.0.1", 0)) as probe:
-            self.address = "127.0.0.1:%d" % probe.getsockname()[1]
+            self.address = f"127.0.0.1:{probe.getsockname()[1]}"
         self.url = f"http://{self.address}"
 
     def start(self, directory, peers, *options):
-        command = [BUILT / "halyard", "cluster", "up", "--dir", directory, *options]
+        command = [self.binary, "cluster", "up", "--dir", directory, *options]
         command += ["--listen", self.address, "--server-name", self.name]
         command += ["--open-registration", "--no-rate-limits"]
         command += [f"--peer={peer}" for peer in peers]
@@ -79,16 +79,16 @@ class Halyard:
         self.process.terminate()
         self.process.wait()
 
+    def request(self, method, path, body=None, token=None):
+        """Returns the bytes of a successful response. `path` starts after `/_matrix/client`."""
+        url = f"{self.url}/_matrix/client{urllib.parse.quote(path, safe='/?=&')}"
+        headers = {"Authorization": f"Bearer {token}"} if token else {}
+        response = POOL.request(method, url, json=body, headers=headers)
+        assert response.status == 200, f"{method} {path}: {response.status} {response.data}"
+        return response.data
+
     def call(self, method, path, body=None, token=None):
-        url = f"{self.url}/_matrix/client/v3{urllib.parse.quote(path, safe='/?=&')}"
-        request = urllib.request.Request(url, body and json.dumps(body).encode(), method=method)
-        if token:
-            request.add_header("Authorization", f"Bearer {token}")
-        try:
-            with urllib.request.urlopen(request, timeout=PATIENCE_S) as response:
-                return json.load(response)
-        except urllib.error.HTTPError as error:
-            raise AssertionError(f"{method} {path}: {error.code} {error.read()}") from None
+        return json.loads(self.request(method, f"/v3{path}", body, token))
 
     def register(self, name):
         username = f"{name}.{uuid.uuid4().hex[:6]}"
@@ -141,14 +141,12 @@ class Link(ThreadingHTTPServer):
                 body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
                 if "/v1/send/" in self.path:
                     flowing.wait()
-                upstream = http.client.HTTPConnection(to.address)
                 headers = {"Authorization": self.headers.get("Authorization", "")}
-                upstream.request(self.command, self.path, body, headers)
-                response = upstream.getresponse()
+                response = POOL.request(self.command, to.url + self.path, body, headers=headers)
                 self.send_response(response.status)
                 self.send_header("Content-Type", "application/json")
                 self.end_headers()
-                self.wfile.write(response.read())
+                self.wfile.write(response.data)
 
             do_GET = do_PUT = do_POST = forward
 

@@ -3,6 +3,7 @@
 from types import SimpleNamespace
 
 import pytest
+
 from servers import User, eventually
 
 
@@ -12,7 +13,7 @@ def scene(world, log_in, library):
     ann = log_in(library, world.home.register("ann"))
     bob = log_in(library, world.away.register("bob"))
     room = ann.user.create_room(encrypted=True)
-    bob.user.call("POST", f"/join/{room}?via={world.home.name}", {"reason": "to chat"})
+    bob.user.call("POST", f"/join/{room}?via={world.home.name}", {})
     ann.user.set_power(room, bob.user.id, 100)
     eventually("Bob has his power", lambda: bob.user.power(room) == 100)
     ann.sees(room, bob.user.id)
@@ -67,7 +68,7 @@ def test_a_member_whose_ban_is_undone_decrypts_on_a_new_device(world, log_in, li
     ann, bob, room = scene.ann, scene.bob, scene.room
     erin, mod = log_in(library, world.home.register("erin")), world.home.register("mod")
     erin.join(room)
-    mod.call("POST", f"/join/{room}", {"reason": "to moderate"})
+    mod.call("POST", f"/join/{room}", {})
     ann.user.set_power(room, mod.id, 50)
     ann.sees(room, erin.user.id)
     ann.send(room, "before the ban")

@@ -11,7 +11,7 @@ def test_hydrogen_logs_in_chats_encrypted_and_scrolls_back(world, log_in):
     for number in range(80):
         ann.send(room, f"Log entry {number}")
     ann.user.set_state(room, "m.room.encryption", {"algorithm": "m.megolm.v1.aes-sha2"})
-    bob.call("POST", f"/join/{room}", {"reason": "to chat"})
+    bob.call("POST", f"/join/{room}", {})
 
     browser = log_in("hydrogen", bob)
     browser.ask("open", name="Harbour")

@@ -7,7 +7,7 @@ def test_a_new_device_recovers_old_keys_and_is_trusted_on_another_server(world, 
     ann = log_in("matrix-js-sdk", world.home.register("ann"))
     bob = log_in("matrix-js-sdk", world.away.register("bob"))
     room = ann.user.create_room(encrypted=True)
-    bob.user.call("POST", f"/join/{room}?via={world.home.name}", {"reason": "to chat"})
+    bob.user.call("POST", f"/join/{room}?via={world.home.name}", {})
     ann.sees(room, bob.user.id)
     key = ann.ask("set_up_recovery")
     ann.send(room, "from the old device")

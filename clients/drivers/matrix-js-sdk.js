@@ -21,7 +21,10 @@ const crypto = client.getCrypto();
 // Rooms are updated before device lists, so members are read only once a whole answer is applied.
 const members = new Map();
 const noteMembers = (room) =>
-  members.set(room.roomId, room.getJoinedMembers().map((member) => member.userId));
+  members.set(
+    room.roomId,
+    room.getJoinedMembers().map((member) => member.userId),
+  );
 client.on(ClientEvent.Sync, () => client.getRooms().forEach(noteMembers));
 await client.startClient({ lazyLoadMembers: true });
 

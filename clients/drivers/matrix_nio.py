@@ -9,8 +9,7 @@ import nio
 
 
 def checked(response):
-    if isinstance(response, nio.ErrorResponse):
-        raise RuntimeError(response)
+    assert not isinstance(response, nio.ErrorResponse), response
     return response
 
 

@@ -1,14 +1,12 @@
 //! Listing, renaming and deleting a user's own devices.
 
-use halyard_http::{ApiResult, Client, Ctx, Routes};
+use halyard_http::{ApiResult, Client, Ctx, JsonReply, Routes};
 use halyard_model::{Error, Result};
 use halyard_protocol::accounts::{DeleteDevices, DeviceInfo, Devices, ListDevices, RenameDevice};
-use ruma::{
-    MilliSecondsSinceUnixEpoch, UInt,
-    api::client::device::{
-        Device, delete_device, delete_devices, get_device, get_devices, update_device,
-    },
+use ruma::api::client::device::{
+    delete_device, delete_devices, get_device, get_devices, update_device,
 };
+use serde_json::{Value, json};
 
 use crate::reauthentication::require_password;
 
@@ -26,30 +24,32 @@ pub fn check_name(name: Option<&str>) -> Result<()> {
     Ok(())
 }
 
-fn describe(info: DeviceInfo) -> Device {
-    let mut device = Device::new(info.device);
-    device.display_name = info.display_name;
+/// `ruma`'s own type writes nulls, which the spec's schema forbids.
+fn describe(info: DeviceInfo) -> Value {
     // Recording every request would make a replicated write of each poll.
-    device.last_seen_ts = UInt::new(info.last_login_ts).map(MilliSecondsSinceUnixEpoch);
+    let mut device = json!({ "device_id": info.device, "last_seen_ts": info.last_login_ts });
+    if let Some(name) = info.display_name {
+        device["display_name"] = name.into();
+    }
     device
 }
 
 async fn list(
     ctx: Ctx,
     Client { user, .. }: Client<get_devices::v3::Request>,
-) -> ApiResult<get_devices::v3::Response> {
+) -> ApiResult<JsonReply<Value>> {
     let devices = ctx.read(ListDevices { user }).await?;
-    Ok(get_devices::v3::Response::new(devices.into_iter().map(describe).collect()))
+    Ok(JsonReply(json!({ "devices": Value::from_iter(devices.into_iter().map(describe)) })))
 }
 
 async fn get(
     ctx: Ctx,
     Client { user, body, .. }: Client<get_device::v3::Request>,
-) -> ApiResult<get_device::v3::Response> {
+) -> ApiResult<JsonReply<Value>> {
     let devices = ctx.read(ListDevices { user }).await?;
     let found = devices.into_iter().find(|info| info.device == body.device_id);
     let info = found.ok_or_else(|| Error::not_found("You have no such device"))?;
-    Ok(get_device::v3::Response::new(describe(info)))
+    Ok(JsonReply(describe(info)))
 }
 
 async fn rename(

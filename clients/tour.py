@@ -1,0 +1,222 @@
+"""Calls every client endpoint that Halyard serves, successfully, and records each response.
+
+An endpoint is named as in the spec. The tour leaves its account and room as it can take them again.
+"""
+
+import json
+import re
+import time
+import uuid
+from dataclasses import dataclass
+
+from servers import PASSWORD
+
+LAZY = {"lazy_load_members": True}
+LAZY_SYNC = json.dumps({"room": {"state": LAZY}})
+OLM = "signed_curve25519"
+
+
+@dataclass
+class Call:
+    endpoint: str
+    variant: str
+    ms: float
+    response: bytes
+
+
+class Tour:
+    """`owner` made `room`, which is public and encrypted."""
+
+    def __init__(self, owner, room):
+        self.owner, self.server, self.calls = owner, owner.server, []
+        self.unique = uuid.uuid4().hex[:8]
+        self.ids = {"userId": owner.id, "roomId": room, "roomIdOrAlias": room}
+
+    def call(self, endpoint, body=None, query="", token=None, variant="", **ids):
+        method, template = endpoint.split()
+        ids = {**self.ids, "txnId": uuid.uuid4().hex, **ids}
+        path = template if re.match("/v1/|/versions", template) else f"/v3{template}"
+        path = path.format(**ids) + (query and f"?{query}")
+        if body is None and method in ("POST", "PUT"):
+            body = {}
+        started = time.perf_counter()
+        response = self.server.request(method, path, body, token or self.owner.token)
+        self.calls.append(Call(endpoint, variant, (time.perf_counter() - started) * 1000, response))
+        return json.loads(response)
+
+    def sync(self, variant, query, token=None):
+        return self.call("GET /sync", query=query, token=token, variant=variant)["next_batch"]
+
+    def take(self):
+        self.ids["deviceId"] = self.call("GET /account/whoami")["device_id"]
+        start = self.sync("initial, lazy", f"filter={LAZY_SYNC}")
+        for part in (self.basics, self.sessions, self.private_data, self.push_rules, self.backup):
+            part()
+        for part in (self.keys, self.timeline, self.state, self.membership, self.profile):
+            part()
+        for dialect in ("", "use_state_after", "org.matrix.msc4222.use_state_after"):
+            query = f"since={start}&filter={LAZY_SYNC}" + (dialect and f"&{dialect}=true")
+            end = self.sync(f"after this tour {dialect}".strip(), query)
+        self.call("GET /keys/changes", query=f"from={start}&to={end}")
+        end = self.sync("nothing new", f"since={end}&filter={LAZY_SYNC}")
+        self.say("one more")
+        self.sync("one message", f"since={end}&filter={LAZY_SYNC}")
+        return self.calls
+
+    def say(self, text, **more):
+        content = {"msgtype": "m.text", "body": text, **more}
+        endpoint = "PUT /rooms/{roomId}/send/{eventType}/{txnId}"
+        return self.call(endpoint, content, eventType="m.room.message")["event_id"]
+
+    def register(self, name):
+        body = {"username": f"{name}.{self.unique}", "password": PASSWORD}
+        answer = self.call("POST /register", {**body, "auth": {"type": "m.login.dummy"}})
+        return answer["user_id"], answer["access_token"]
+
+    def basics(self):
+        for name in ("versions", "capabilities", "login", "pushers", "joined_rooms"):
+            self.call(f"GET /{name}")
+        self.call("GET /account/3pid")
+        self.call("GET /register/available", query="username=nobody")
+        self.call("GET /v1/register/m.login.registration_token/validity", query="token=none")
+        self.call("POST /pushers/set", {"kind": None, "app_id": "app", "pushkey": "key"})
+        self.call("PUT /presence/{userId}/status", {"presence": "online"})
+        self.call("GET /presence/{userId}/status")
+
+    def sessions(self):
+        def password(user):
+            identifier = {"type": "m.id.user", "user": user}
+            return {"type": "m.login.password", "identifier": identifier, "password": PASSWORD}
+
+        auth = password(self.owner.id)
+        first, second, third = (self.call("POST /login", auth) for _ in range(3))
+        self.call("PUT /devices/{deviceId}", {"display_name": "Old"}, deviceId=first["device_id"])
+        self.call("GET /devices/{deviceId}")
+        self.call("GET /devices")
+        self.call("DELETE /devices/{deviceId}", {"auth": auth}, deviceId=first["device_id"])
+        self.call("POST /delete_devices", {"devices": [second["device_id"]], "auth": auth})
+        self.call("POST /logout", token=third["access_token"])
+        self.call("POST /account/password", {"new_password": PASSWORD, "auth": auth})
+        self.call("POST /logout/all", token=self.register("brief")[1])
+        user, token = self.register("gone")
+        self.call("POST /account/deactivate", {"auth": password(user)}, token=token)
+
+    def private_data(self):
+        for scope in ("", "/rooms/{roomId}"):
+            path = f"/user/{{userId}}{scope}/account_data/{{type}}"
+            self.call(f"PUT {path}", {"tour": self.unique}, type="org.test")
+            self.call(f"GET {path}", type="org.test")
+        self.call("PUT /user/{userId}/rooms/{roomId}/tags/{tag}", {"order": 0.5}, tag="u.work")
+        self.call("GET /user/{userId}/rooms/{roomId}/tags")
+        self.call("DELETE /user/{userId}/rooms/{roomId}/tags/{tag}", tag="u.work")
+        stored = self.call("POST /user/{userId}/filter", {"room": {"timeline": {"limit": 1}}})
+        self.call("GET /user/{userId}/filter/{filterId}", filterId=stored["filter_id"])
+
+    def push_rules(self):
+        self.ids.update(kind="override", ruleId="tour")
+        rule = "/pushrules/global/{kind}/{ruleId}"
+        self.call(f"PUT {rule}", {"actions": ["notify"], "conditions": []})
+        for part, value in (("enabled", False), ("actions", [])):
+            self.call(f"PUT {rule}/{part}", {part: value})
+            self.call(f"GET {rule}/{part}")
+        for path in (rule, "/pushrules/", "/pushrules/global/"):
+            self.call(f"GET {path}")
+        self.call(f"DELETE {rule}")
+
+    def backup(self):
+        about = {"algorithm": "m.megolm_backup.v1.curve25519-aes-sha2", "auth_data": {}}
+        version = self.call("POST /room_keys/version", about)["version"]
+        self.ids.update(version=version, sessionId="session")
+        self.call("PUT /room_keys/version/{version}", about)
+        self.call("GET /room_keys/version/{version}")
+        self.call("GET /room_keys/version")
+        key = {
+            "first_message_index": 0,
+            "forwarded_count": 0,
+            "is_verified": True,
+            "session_data": {},
+        }
+        room = {"sessions": {"session": key}}
+        scopes = {"": {"rooms": {self.ids["roomId"]: room}}, "/{roomId}": room}
+        for scope, body in {**scopes, "/{roomId}/{sessionId}": key}.items():
+            for method, sent in (("PUT", body), ("GET", None), ("DELETE", None)):
+                self.call(f"{method} /room_keys/keys{scope}", sent, f"version={version}")
+        self.call("DELETE /room_keys/version/{version}")
+
+    def keys(self):
+        user, device = self.owner.id, self.ids["deviceId"]
+        identity = {"user_id": user, "device_id": device, "algorithms": [], "signatures": {}}
+        identity["keys"] = {f"ed25519:{device}": self.unique}
+        self.call("POST /keys/upload", {"device_keys": identity}, variant="a new identity")
+        one_time = {f"{OLM}:{name}": {"key": name, "signatures": {}} for name in "ab"}
+        self.call("POST /keys/upload", {"one_time_keys": one_time}, variant="one-time keys")
+        master = {"user_id": user, "usage": ["master"], "keys": {"ed25519:master": "master"}}
+        self.call("POST /keys/device_signing/upload", {"master_key": master})
+        self.call("POST /keys/signatures/upload", {user: {device: identity}})
+        self.call("POST /keys/query", {"device_keys": {user: []}})
+        self.call("POST /keys/claim", {"one_time_keys": {user: {device: OLM}}})
+        messages = {"messages": {user: {"*": {"tour": self.unique}}}}
+        self.call("PUT /sendToDevice/{eventType}/{txnId}", messages, eventType="org.test")
+
+    def timeline(self):
+        first = self.ids["eventId"] = self.say("hello")
+        self.say("a reply", **{"m.relates_to": {"rel_type": "m.thread", "event_id": first}})
+        self.call("PUT /rooms/{roomId}/redact/{eventId}/{txnId}", eventId=self.say("a mistake"))
+        self.call("PUT /rooms/{roomId}/typing/{userId}", {"typing": True, "timeout": 30_000})
+        self.call("POST /rooms/{roomId}/receipt/{receiptType}/{eventId}", receiptType="m.read")
+        self.call("POST /rooms/{roomId}/read_markers", {"m.fully_read": first})
+        self.call("GET /rooms/{roomId}/event/{eventId}")
+        lazily = f"filter={json.dumps(LAZY)}"
+        self.call("GET /rooms/{roomId}/messages", query=f"dir=b&{lazily}")
+        self.call("GET /rooms/{roomId}/context/{eventId}", query=lazily)
+        for narrowing in ("", "/{relType}", "/{relType}/{eventType}"):
+            endpoint = "GET /v1/rooms/{roomId}/relations/{eventId}" + narrowing
+            self.call(endpoint, relType="m.thread", eventType="m.room.message")
+
+    def state(self):
+        topic = {"eventType": "m.room.topic", "stateKey": ""}
+        one_key = "/rooms/{roomId}/state/{eventType}/{stateKey}"
+        self.call(f"PUT {one_key}", {"topic": self.unique}, **topic)
+        self.call(f"GET {one_key}", **topic)
+        self.ids["roomAlias"] = f"#{self.unique}:{self.server.name}"
+        self.call("PUT /directory/room/{roomAlias}", {"room_id": self.ids["roomId"]})
+        for part in ("state", "members", "joined_members", "aliases"):
+            self.call(f"GET /rooms/{{roomId}}/{part}")
+        self.call("GET /directory/room/{roomAlias}")
+        self.call("DELETE /directory/room/{roomAlias}")
+
+    def membership(self):
+        guest, token = self.register("guest")
+        target = {"user_id": guest}
+        leaving = json.dumps({"room": {"include_leave": True, "state": LAZY}})
+
+        def guest_syncs(variant, since):
+            return self.sync(variant, f"since={since}&filter={leaving}", token)
+
+        since = self.sync("initial, no rooms", "", token)
+        self.call("POST /rooms/{roomId}/invite", target)
+        since = guest_syncs("an invite", since)
+        self.call("POST /rooms/{roomId}/join", token=token)
+        since = guest_syncs("a join, lazy", since)
+        self.sync("initial, one room, all members", "use_state_after=true", token)
+        for action in ("kick", "ban", "unban"):
+            self.call(f"POST /rooms/{{roomId}}/{action}", target)
+        since = guest_syncs("a leave", since)
+        self.call("POST /join/{roomIdOrAlias}", token=token)
+        self.call("POST /rooms/{roomId}/leave", token=token)
+        self.call("POST /rooms/{roomId}/forget", token=token)
+
+        rule = {"type": "m.room.join_rules", "content": {"join_rule": "knock"}}
+        private = self.call("POST /createRoom", {"initial_state": [rule]})["room_id"]
+        self.call("POST /knock/{roomIdOrAlias}", token=token, roomIdOrAlias=private)
+        guest_syncs("a knock", since)
+        self.owner.call("POST", f"/rooms/{private}/leave", {})
+
+    def profile(self):
+        """On a new account: the owner's change would go on reaching rooms during later calls."""
+        user, token = self.register("named")
+        for field, value in (("displayname", "Named"), ("avatar_url", "mxc://a.test/b")):
+            ids = {"userId": user, "keyName": field}
+            self.call("PUT /profile/{userId}/{keyName}", {field: value}, token=token, **ids)
+            self.call("GET /profile/{userId}/{keyName}", **ids)
+        self.call("GET /profile/{userId}", userId=user)
