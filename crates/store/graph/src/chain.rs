@@ -17,7 +17,8 @@ const MAX_LAG_EVENTS: u32 = 256;
 pub(crate) struct Chain {
     state: State,
     counts: Trie,
-    last_event: EventNo,
+    /// The room's last event when `state` was current state, or 0 if it may never have been.
+    current_at: EventNo,
 }
 
 /// The stored counts, with changes that are held only in memory.
@@ -68,12 +69,16 @@ impl Graph<'_> {
         differences.iter().for_each(|slot| counts.release(slot.old));
         let changed = counts.changed;
         let counts = self.forest.with(self.head.chain.counts, changed);
-        self.head.chain = Chain { state, counts, last_event: self.head.last_event };
+        self.head.chain = Chain { state, counts, current_at: 0 };
     }
 
+    /// A forked room's counts stay where its resolutions need them. The turn that ends the fork,
+    /// which has asked for time, brings them back, so that a later message never has to.
     pub(crate) fn keep_chain_near_current(&mut self) {
-        if self.head.last_event - self.head.chain.last_event > MAX_LAG_EVENTS {
+        let lag = self.head.last_event - self.head.chain.current_at;
+        if lag > MAX_LAG_EVENTS && !self.head.is_forked() {
             self.move_chain_to(self.head.current);
+            self.head.chain.current_at = self.head.last_event;
         }
     }
 }

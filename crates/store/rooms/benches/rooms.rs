@@ -84,7 +84,7 @@ impl Room {
         cites: &[OwnedEventId],
     ) -> SignedEvent {
         self.clock += 1;
-        let (parents, auth) = (&[parent.clone()], &[&self.basic_auth, cites].concat());
+        let (parents, auth) = (std::slice::from_ref(parent), &[&self.basic_auth, cites].concat());
         let place = Place { parents, auth, depth: self.clock, ts: self.clock };
         unsigned_event(&self.start.version.rules().unwrap(), Some(&self.start.room), &draft, place)
     }
@@ -117,7 +117,8 @@ impl Room {
         kind: &str,
         content: serde_json::Value,
     ) -> SignedEvent {
-        self.event(parent, draft(ADMIN, kind, Some(""), content), &[self.admin_join.clone()])
+        let cites = [self.admin_join.clone()];
+        self.event(parent, draft(ADMIN, kind, Some(""), content), &cites)
     }
 
     fn receive(&mut self, events: Vec<SignedEvent>) -> Duration {

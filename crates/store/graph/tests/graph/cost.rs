@@ -71,3 +71,17 @@ fn messages_on_many_tips_do_not_repeat_their_resolution() {
     assert_eq!((calls.load(Relaxed), room.tips().len()), (1, 31));
     assert_eq!(room.current_state(), state);
 }
+
+#[test]
+fn no_message_pays_for_a_fork_that_has_ended() {
+    let (_, mut room) = forked(300, 200, StandardResolver);
+    let message = draft(ANN, "m.room.message", None, json!({}));
+    while room.head.is_forked() {
+        room.turn(|graph| graph.send(&message, &[], None, 1)).unwrap();
+    }
+    for _ in 0..300 {
+        room.reads.set(0);
+        room.turn(|graph| graph.send(&message, &[], None, 1)).unwrap();
+        assert!(room.reads.get() < 20, "{} reads", room.reads.get());
+    }
+}
