@@ -12,8 +12,14 @@ const PREFIX: &str = "/_matrix/client/v3";
 impl Homeserver {
     /// Makes an account whose password is [`Device::PASSWORD`].
     pub async fn register(&self, localpart: &str) -> Result<Device> {
-        let auth = json!({"type": "m.login.dummy"});
-        let body = json!({"username": localpart, "password": Device::PASSWORD, "auth": auth});
+        self.register_with(localpart, true).await
+    }
+
+    pub(crate) async fn register_with(&self, localpart: &str, password: bool) -> Result<Device> {
+        let mut body = json!({"username": localpart, "auth": {"type": "m.login.dummy"}});
+        if password {
+            body["password"] = Device::PASSWORD.into();
+        }
         self.open_session("/register", &body).await
     }
 

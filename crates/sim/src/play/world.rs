@@ -1,6 +1,6 @@
 //! One slice's accounts and rooms on the server, and how they are set up.
 
-use std::sync::{Arc, OnceLock};
+use std::{sync::{Arc, OnceLock}, time::{Duration, Instant}};
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -18,7 +18,8 @@ use crate::{
 };
 
 /// How many set-up requests are under way at once.
-const SETUP_CONCURRENCY: usize = 64;
+const SETUP_CONCURRENCY: usize = 128;
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 
 pub struct Account {
     /// The first also makes the account's writes, and is there even if the account never polls.
@@ -55,10 +56,17 @@ pub async fn each<T>(
     jobs: impl IntoIterator<Item = impl Future<Output = Result<T>>>,
 ) -> Result<Vec<T>> {
     let numbered =
-        jobs.into_iter().enumerate().map(|(index, job)| async move { Ok((index, job.await?)) });
-    let done: Result<Vec<_>> =
-        stream::iter(numbered).buffer_unordered(SETUP_CONCURRENCY).try_collect().await;
-    Ok(done?.into_iter().sorted_by_key(|(index, _)| *index).map(|(_, result)| result).collect())
+        jobs.into_iter().enumerate().map(|(index, job)| async move { anyhow::Ok((index, job.await?)) });
+    let mut running = stream::iter(numbered).buffer_unordered(SETUP_CONCURRENCY);
+    let (mut done, mut reported) = (Vec::new(), Instant::now());
+    while let Some(result) = running.try_next().await? {
+        done.push(result);
+        if reported.elapsed() > PROGRESS_INTERVAL {
+            reported = Instant::now();
+            eprintln!("{:>10}{} so far", "", done.len());
+        }
+    }
+    Ok(done.into_iter().sorted_by_key(|(index, _)| *index).map(|(_, result)| result).collect())
 }
 
 impl World {
@@ -72,7 +80,8 @@ impl World {
         let own = (slice.index..plan.population().accounts.get()).step_by(slice.count);
         let register = async |account| {
             let localpart = format!("{name}-{account}");
-            let mut sessions = vec![homeserver.register(&localpart).await?];
+            let has_password = plan.population().passwords || plan.devices(account).len() > 1;
+let mut sessions = vec![homeserver.register_with(&localpart, has_password).await?];
             for _ in plan.devices(account).skip(1) {
                 sessions.push(homeserver.login(&localpart).await?);
             }

@@ -109,6 +109,13 @@ pub struct Population {
     /// How many simulator processes share the devices on this machine.
     #[serde(default = "one")]
     pub processes: NonZeroUsize,
+    /// If false, an account that never logs in again gets no password, which saves hashing one.
+    #[serde(default = "yes")]
+    pub passwords: bool,
+}
+
+fn yes() -> bool {
+    true
 }
 
 fn one() -> NonZeroUsize {
