@@ -150,7 +150,11 @@ impl Launched {
         pids.iter().for_each(|&pid| signal(pid, Signal::SIGKILL));
         self.child.take().map(|mut child| child.wait());
         let pids = pids.into_iter().map(sysinfo::Pid::from_u32).collect_vec();
-        let is_running = |process: &sysinfo::Process| process.status() != ProcessStatus::Zombie;
+        // A process shows as a zombie while its other threads still hold its ports and locks.
+        let is_running = |process: &sysinfo::Process| {
+            process.status() != ProcessStatus::Zombie
+                || process.tasks().is_some_and(|threads| !threads.is_empty())
+        };
         while processes(ProcessesToUpdate::Some(&pids)).processes().values().any(is_running) {
             std::thread::sleep(POLL_INTERVAL);
         }
@@ -224,8 +228,13 @@ impl Drop for Launched {
     }
 }
 
+/// Threads are listed only for processes that are asked for by id.
 fn processes(which: ProcessesToUpdate<'_>) -> System {
+    let detail = match which {
+        ProcessesToUpdate::All => ProcessRefreshKind::nothing().without_tasks(),
+        ProcessesToUpdate::Some(_) => ProcessRefreshKind::nothing().with_tasks(),
+    };
     let mut system = System::new().expect("this platform can list processes");
-    system.refresh_processes_specifics(which, true, ProcessRefreshKind::nothing().without_tasks());
+    system.refresh_processes_specifics(which, true, detail);
     system
 }

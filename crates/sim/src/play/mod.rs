@@ -83,8 +83,9 @@ pub async fn run(plan: Plan, args: &RunArgs) -> Result<Outcome> {
         Conductor { world, barrier, target: &mut target, servers, side, began }.conduct().await
     };
     let played = tokio::try_join!(own, try_join_all(children));
-    let (own, mut outcomes) = played.inspect_err(|_| {
-        target.log_tail().inspect(|tail| eprintln!("The end of the server's log:\n{tail}"));
+    let (own, mut outcomes) = played.inspect_err(|error| {
+        let unsaid = target.log_tail().filter(|tail| !error.to_string().contains(tail));
+        unsaid.inspect(|tail| eprintln!("The end of the server's log:\n{tail}"));
     })?;
     if args.slice.is_some() {
         return Ok(own);

@@ -1,6 +1,9 @@
 //! One slice's accounts and rooms on the server, and how they are set up.
 
-use std::{sync::{Arc, OnceLock}, time::{Duration, Instant}};
+use std::{
+    sync::{Arc, OnceLock},
+    time::{Duration, Instant},
+};
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -55,8 +58,10 @@ pub struct World {
 pub async fn each<T>(
     jobs: impl IntoIterator<Item = impl Future<Output = Result<T>>>,
 ) -> Result<Vec<T>> {
-    let numbered =
-        jobs.into_iter().enumerate().map(|(index, job)| async move { anyhow::Ok((index, job.await?)) });
+    let numbered = jobs
+        .into_iter()
+        .enumerate()
+        .map(|(index, job)| async move { anyhow::Ok((index, job.await?)) });
     let mut running = stream::iter(numbered).buffer_unordered(SETUP_CONCURRENCY);
     let (mut done, mut reported) = (Vec::new(), Instant::now());
     while let Some(result) = running.try_next().await? {
@@ -81,7 +86,7 @@ impl World {
         let register = async |account| {
             let localpart = format!("{name}-{account}");
             let has_password = plan.population().passwords || plan.devices(account).len() > 1;
-let mut sessions = vec![homeserver.register_with(&localpart, has_password).await?];
+            let mut sessions = vec![homeserver.register_with(&localpart, has_password).await?];
             for _ in plan.devices(account).skip(1) {
                 sessions.push(homeserver.login(&localpart).await?);
             }
