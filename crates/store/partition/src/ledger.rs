@@ -28,7 +28,7 @@ pub(crate) const JOBS: Table<(String, CommitNo, u32), QueuedJob> = Table::new(5)
 
 /// How many commits keep their body and their reply. It must outlast the log's tail, from which
 /// workers learn what to fetch, and the time for which callers resend a request.
-pub(crate) const COMMITS_KEPT: u64 = 1 << 20;
+pub(crate) const COMMITS_KEPT: u64 = 1 << 19;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Head {

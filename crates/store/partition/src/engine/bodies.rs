@@ -80,7 +80,7 @@ async fn fetch(
         return Ok(bodies.into_iter().map(within_limit).collect());
     }
     let reader = store.clone();
-    let rebuilt = store.0.threads.read(move || rebuild(&reader, &hosted, commits, bytes_max));
+    let rebuilt = store.0.threads.bodies.run(move || rebuild(&reader, &hosted, commits, bytes_max));
     rebuilt.await.map_err(Declined::Failed)
 }
 

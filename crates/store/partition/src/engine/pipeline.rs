@@ -174,14 +174,20 @@ impl Pipeline {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Rows, THIS_COMMIT, Table};
+    use crate::{
+        Rows, THIS_COMMIT, Table,
+        ledger::{COMMITS, COMMITS_KEPT, REPLIES},
+    };
 
     const ROW: Table<u8, u8> = Table::new(250);
 
+    fn nothing_owed() -> Owed {
+        Owed { owner: "owner".into(), starts_jobs: false, reply: None }
+    }
+
     fn decide(pipeline: &mut Pipeline, value: u8) -> (Entry, Consequences) {
         let draft = Draft::silent(vec![ROW.change(0_u8, Some(&value))]);
-        let owed = Owed { owner: "owner".into(), starts_jobs: false, reply: None };
-        pipeline.seal(Prepared::whole(draft, None), owed);
+        pipeline.seal(Prepared::whole(draft, None), nothing_owed());
         pipeline.take_entry()
     }
 
@@ -210,14 +216,31 @@ mod tests {
             pipeline = Pipeline::new(PartitionId(0), head, vec![]);
             let filler = FILLER.change(0_u8, Some(&vec![0; PIECE_BYTES]));
             let draft = Draft::silent(vec![ROW.change(0_u8, Some(&value)), filler]);
-            let owed = Owed { owner: "owner".into(), starts_jobs: false, reply: None };
-            pipeline.commit(Prepared::whole(draft, None).cut_if_large(), owed);
+            pipeline.commit(Prepared::whole(draft, None).cut_if_large(), nothing_owed());
             for _ in 0..entries {
                 assert_eq!(read(&applied, &Overlay::new()), Some(1));
                 assert!(head.apply(pipeline.take_entry().0, &mut applied));
             }
         }
         assert_eq!((head.commit, read(&applied, &Overlay::new())), (CommitNo(2), Some(3)));
+    }
+
+    #[test]
+    fn a_commits_body_and_reply_expire_together() {
+        let (mut head, mut applied) = (Head::default(), Overlay::new());
+        let reply = Reply { encoded: Bytes::new(), awaits_jobs: false };
+        let draft = Draft::silent(vec![REPLIES.change(7_u128, Some(&reply))]);
+        let mut pipeline = Pipeline::new(PartitionId(0), head, vec![]);
+        pipeline.seal(Prepared::whole(draft, Some(7)), nothing_owed());
+        head.apply(pipeline.take_entry().0, &mut applied);
+
+        head.commit = CommitNo(COMMITS_KEPT - 1);
+        for kept in [true, false] {
+            head.apply(decide(&mut pipeline, 0).0, &mut applied);
+            let rows = Rows::new(Arc::new(applied.clone()), Overlay::new(), THIS_COMMIT);
+            assert_eq!(COMMITS.contains(&rows, CommitNo(1)), kept);
+            assert_eq!(REPLIES.contains(&rows, 7_u128), kept);
+        }
     }
 
     #[test]

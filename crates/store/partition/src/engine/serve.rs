@@ -55,7 +55,7 @@ pub(crate) fn serve_query<Q: Query>(store: &Store) {
             let upto = horizon.ordered.commit;
             hosted.reach(upto).await?;
             let read = move || answer(&View { rows: hosted.rows(upto), horizon }, query);
-            let reply = store.0.threads.read(read).await;
+            let reply = store.0.threads.queries.run(read).await;
             took.record(started.elapsed());
             reply.map_err(Declined::Failed)
         }

@@ -12,32 +12,40 @@ const READS_WAITING_MAX: usize = 16_384;
 const THREADS_MIN: usize = 6;
 
 pub struct Threads {
-    reads_admitted: Semaphore,
-    reading: Semaphore,
+    pub queries: Readers,
+    /// Apart from queries, so that delivery never waits behind a row of large reads.
+    pub bodies: Readers,
     deciding: Arc<Semaphore>,
+}
+
+pub struct Readers {
+    admitted: Semaphore,
+    running: Semaphore,
 }
 
 impl Default for Threads {
     fn default() -> Self {
         let threads = std::thread::available_parallelism().map_or(1, NonZero::get).max(THREADS_MIN);
-        Self {
-            reads_admitted: Semaphore::new(READS_WAITING_MAX),
-            reading: Semaphore::new(threads),
-            deciding: Arc::new(Semaphore::new(threads)),
-        }
+        let readers = || Readers {
+            admitted: Semaphore::new(READS_WAITING_MAX),
+            running: Semaphore::new(threads),
+        };
+        Self { queries: readers(), bodies: readers(), deciding: Arc::new(Semaphore::new(threads)) }
+    }
+}
+
+impl Readers {
+    pub async fn run<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let _admitted = self.admitted.try_acquire().map_err(|_| overloaded())?;
+        let _running = self.running.acquire().await.map_err(Error::unavailable)?;
+        tokio::task::spawn_blocking(work).await.map_err(Error::unavailable)?
     }
 }
 
 impl Threads {
-    pub async fn read<T: Send + 'static>(
-        &self,
-        work: impl FnOnce() -> Result<T> + Send + 'static,
-    ) -> Result<T> {
-        let _admitted = self.reads_admitted.try_acquire().map_err(|_| overloaded())?;
-        let _running = self.reading.acquire().await.map_err(Error::unavailable)?;
-        tokio::task::spawn_blocking(work).await.map_err(Error::unavailable)?
-    }
-
     /// Runs `work` on a thread of its own, because a lowered priority cannot be raised again.
     pub fn at_low_priority<T: Send + 'static, W: FnOnce() -> T + Send + 'static>(
         &self,
