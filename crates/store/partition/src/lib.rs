@@ -18,7 +18,7 @@ mod txn;
 mod view;
 
 pub use builder::{Builder, Job};
-pub use engine::Store;
+pub use engine::{Store, progress};
 pub use rows::{AsKey, Key, Recent, Row, Rows, StartsWith, THIS_COMMIT, Table, Versioned};
 pub use txn::Txn;
 pub use view::View;

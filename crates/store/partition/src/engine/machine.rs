@@ -3,13 +3,13 @@
 use std::{io, sync::Arc};
 
 use bytes::Bytes;
-use halyard_model::CommitNo;
+use halyard_model::{CommitNo, Position};
 use halyard_replica::{Batch, Machine, View};
 use tokio::sync::watch;
 
 use crate::{
     Rows, THIS_COMMIT,
-    ledger::{Entry, HEAD, Head, Target},
+    ledger::{Entry, HEAD, Head, POSITIONS, Target},
     rows::{Applied, Overlay, Scan, Stamped, Written, bounds},
 };
 
@@ -27,6 +27,13 @@ impl Ledger {
 
 pub fn rows(view: View, upto: CommitNo) -> Rows {
     Rows::new(Arc::new(view), Overlay::new(), upto)
+}
+
+/// How far a replica's rows have come: the newest commit, and the newest whose position is recorded.
+pub fn progress(view: View) -> (CommitNo, (CommitNo, Position)) {
+    let rows = rows(view, THIS_COMMIT);
+    let head = HEAD.get(&rows, ()).unwrap_or_default();
+    (head.commit, (head.recorded, POSITIONS.get(&rows, head.recorded).unwrap_or_default()))
 }
 
 impl Machine for Ledger {

@@ -23,6 +23,7 @@ use std::sync::Arc;
 
 use halyard_cluster::Cluster;
 use halyard_replica::Host;
+pub use machine::progress;
 use parking_lot::RwLock;
 pub(crate) use serve::{serve_command, serve_query};
 
