@@ -105,8 +105,9 @@ class Mesh:
             place = {event: index for index, event in enumerate(timeline)}
             assert len(place) == len(timeline), f"{who} got an event twice in {room}"
             for anchor in self.anchors:
-                places = [place.get(event) for event in self.said[room, anchor]]
-                assert None not in places, f"{who} missed a message from {anchor.id} in {room}"
+                missed = [event for event in self.said[room, anchor] if event not in place]
+                assert not missed, f"{who} missed {missed} from {anchor.id} in {room}"
+                places = [place[event] for event in self.said[room, anchor]]
                 assert places == sorted(places), f"{who} got {anchor.id} out of order in {room}"
 
     async def round(self, number):

@@ -159,7 +159,8 @@ class Follower:
         await self.until(f"has the room under {section}", lambda: self.sections.get(room) == section)
 
     async def gets(self, room, *events):
-        await self.until(f"gets {events[:3]}", lambda: set(events) <= set(self.timeline[room]))
+        for event in events:
+            await self.until(f"gets {event} in {room}", lambda: event in self.timeline[room])
 
     def close(self):
         self.polling.cancel()

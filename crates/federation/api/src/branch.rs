@@ -102,8 +102,19 @@ impl Branch {
 
     /// The events to walk back from, which together cite every open parent that may yet be had.
     pub fn frontier(&self) -> Vec<OwnedEventId> {
-        let open = self.open.iter().filter(|(parent, _)| !self.lost.contains(*parent));
+        let open = self.open.iter().filter(|(parent, _)| self.is_wanted(parent));
         open.map(|(_, child)| child).unique().cloned().collect()
+    }
+
+    /// The parents of `events` that a walk need not return. A server that is not told of them may
+    /// fill a page with their ancestors, and never come to the ones that we lack.
+    pub fn settled_parents(&self, events: &[OwnedEventId]) -> Vec<OwnedEventId> {
+        let parents = events.iter().filter_map(|id| self.event(id)).flat_map(|it| &it.prev_events);
+        parents.filter(|id| !self.is_wanted(id)).unique().cloned().collect()
+    }
+
+    pub fn is_wanted(&self, id: &EventId) -> bool {
+        self.open.contains_key(id) && !self.lost.contains(id)
     }
 
     /// Adds the events of `page` that open parents lead to, as far as they are `unknown` to the
@@ -193,3 +204,6 @@ impl Branch {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -13,6 +13,7 @@ use halyard_http::Services;
 use halyard_model::{Error, Membership, Result};
 use halyard_peers::{Limits, Pdu};
 use halyard_protocol::rooms::{FindUnknown, Received, Source};
+use itertools::Itertools;
 use ruma::{
     EventId, OwnedEventId, OwnedRoomId, OwnedServerName, UserId,
     api::federation::event::{get_event, get_missing_events, get_room_state, get_room_state_ids},
@@ -37,9 +38,11 @@ const MAX_AUTH_DEPTH: usize = 100;
 const FETCHED_SINGLY: usize = 64;
 const MAX_AUTH_EVENTS_A_STEP: usize = 1000;
 const REQUESTS_AT_ONCE: usize = 16;
-/// Most branches are short, and a page runs on into history that we have.
+/// A page runs on into history that we have, so pages grow only while they are of use.
 const FIRST_PAGE: u32 = 16;
-const IDS_A_REQUEST: usize = 100;
+const MAX_PAGE_BYTES: usize = 63 << 20;
+const LATEST_A_REQUEST: usize = 20;
+const KNOWN_A_REQUEST: usize = 100;
 
 pub type Rejected = Vec<(OwnedEventId, String)>;
 
@@ -103,25 +106,31 @@ impl Fetch<'_> {
         mut known: Vec<OwnedEventId>,
         ends: Instant,
     ) -> Result<()> {
-        let mut limit = FIRST_PAGE;
+        let (mut limit, mut dead_ends) = (FIRST_PAGE, HashSet::new());
         while branch.added < MAX_WALK_EVENTS
             && branch.bytes < MAX_WALK_BYTES
             && Instant::now() < ends
         {
-            let latest: Vec<_> = branch.frontier().into_iter().take(IDS_A_REQUEST).collect();
+            let frontier = branch.frontier().into_iter().filter(|id| !dead_ends.contains(id));
+            let latest: Vec<_> = frontier.take(LATEST_A_REQUEST).collect();
             if latest.is_empty() {
                 break;
             }
-            known.drain(..known.len().saturating_sub(IDS_A_REQUEST));
-            let mut request =
-                get_missing_events::v1::Request::new(self.room.clone(), known.clone(), latest);
+            known.retain(|id| !branch.is_wanted(id));
+            known.drain(..known.len().saturating_sub(KNOWN_A_REQUEST));
+            let earliest = branch.settled_parents(&latest).into_iter().chain(known.clone());
+            let (room, earliest) = (self.room.clone(), earliest.unique().collect());
+            let mut request = get_missing_events::v1::Request::new(room, earliest, latest.clone());
             request.limit = limit.into();
-            let limits = Limits { response_bytes: MAX_WALK_BYTES + (16 << 20), ..Limits::USUAL };
+            let limits = Limits { response_bytes: MAX_PAGE_BYTES, ..Limits::USUAL };
             let page = self.services.peers.send_within(&self.server, request, limits).await;
             let Some(page) = unless_refused(page)? else { break };
-            let Some(met) = self.extend(branch, page.events).await? else { break };
-            known.extend(met);
-            limit = (limit * 4).min(MAX_MISSING_EVENTS);
+            let before = branch.added;
+            match self.extend(branch, page.events).await? {
+                Some(met) => known.extend(met),
+                None => dead_ends.extend(latest),
+            }
+            limit = (4 * (branch.added - before) as u32).clamp(FIRST_PAGE, MAX_MISSING_EVENTS);
         }
         Ok(())
     }

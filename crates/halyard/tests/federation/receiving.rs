@@ -59,6 +59,21 @@ async fn a_branch_of_several_pages_is_fetched_whole() -> Result<()> {
     Ok(())
 }
 
+/// `base <- {shallow, 40 messages <- newer}`, and a merge of `shallow` with the 40th. A server that
+/// walks deepest first fills a page with the 40, unless it is told that we have them.
+#[tokio::test]
+async fn a_shallow_parent_is_found_behind_deep_history_that_we_have() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let shallow = s.withheld(Draft::message(FAY, "shallow"), &s.base).await?;
+    let mut deep = String::new();
+    for _ in 0..40 {
+        deep = s.alice.say(&s.room, "deep").await?;
+    }
+    s.alice.say(&s.room, "newer").await?;
+    s.far.send(&s.room, Draft::message(FAY, "merge").after([&deep, &shallow])).await?;
+    s.shown(&shallow).await.map(drop)
+}
+
 /// `base <- joins <- lost <- hello`. Few joins are fetched one by one, and many in one answer.
 #[tokio::test]
 async fn a_parent_that_cannot_be_had_is_replaced_by_the_state_after_it() -> Result<()> {
