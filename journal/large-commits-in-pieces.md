@@ -34,6 +34,13 @@ ordered by a counter, and the timeline lists 64 ids to a row.
 We set aside letting commands mark rows as harmless if orphaned. It is less code in the engine, but every table's
 author would have to get it right, and it cannot cover overwrites such as current state.
 
+## End to end, the goal is not yet shown
+
+One run of `workloads/merge-netsplit.toml` on a local cluster, at a load average of 95, kept every promise. But messages
+in other rooms had a p99 of 561 ms, and the merge took 6.2 s to reach a device, counting the fetching and checking of
+its events. The simulator itself ran 31 ms late at p99. We have not separated our part of that from the machine's. One
+suspect is that pieces are sent as fast as they replicate, and every partition on a node shares its disk thread.
+
 ## What it costs
 
 - A row written this way needs a second lookup on every read, and carries the value that it replaced until it is next
