@@ -1,0 +1,142 @@
+//! `deploy/haproxy.cfg`, run by the real HAProxy in front of a cluster.
+
+use std::{
+    collections::BTreeSet,
+    fs,
+    net::TcpListener,
+    process::Stdio,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
+use halyard_sim::{Device, Dialect, Launch, Launched, Method, Node, Remotes, Topology};
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
+use serde_json::json;
+use tokio::process::{Child, Command};
+
+const CONFIG: &str = include_str!("../../../deploy/haproxy.cfg");
+/// Continues the file's last section, so that the test can see where each request went.
+const NAME_THE_WORKER: &str = "    http-response set-header X-Worker %s\n";
+const USERS: usize = 24;
+
+struct Stage {
+    server: Launched,
+    workers: Vec<Node>,
+    url: String,
+    users: Vec<Device>,
+    room: String,
+    _haproxy: Child,
+}
+
+impl Stage {
+    /// Every user is in one room, and reaches the cluster only through HAProxy.
+    async fn new() -> Result<Self> {
+        let topology = Topology::Cluster { log: 1, store: 1, relay: 0, sync: 2 };
+        let mut launch = Launch::new(env!("CARGO_BIN_EXE_halyard"), topology);
+        launch.flags.push("--no-restart".into());
+        let server = launch.start(&Remotes::start(&["far.test"]).await?).await?;
+        let mut workers = server.nodes()?;
+        workers.retain(|node| node.client_url.is_some());
+
+        let listen = TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string();
+        let config = server.data_dir().join("haproxy.cfg");
+        fs::write(&config, [CONFIG, NAME_THE_WORKER].concat())?;
+        let addresses = server.homeserver.urls().into_iter().map(|url| url.replace("http://", ""));
+        let _haproxy = Command::new("haproxy")
+            .args(["-n", "200", "-f"])
+            .arg(config)
+            .env("HALYARD_LISTEN", &listen)
+            .envs(["HALYARD_SYNC_1", "HALYARD_SYNC_2"].into_iter().zip(addresses))
+            .stdout(Stdio::null())
+            .kill_on_drop(true)
+            .spawn()
+            .context("cannot run haproxy")?;
+        let url = format!("http://{listen}");
+        server.homeserver.set_urls(&[&url])?;
+
+        let mut users = Vec::new();
+        for number in 0..USERS {
+            users.push(server.homeserver.register(&format!("user{number}")).await?);
+        }
+        let room = users[0].create_room(json!({ "preset": "public_chat" })).await?;
+        try_join_all(users.iter().map(|user| user.join(&room))).await?;
+        Ok(Self { server, workers, url, users, room, _haproxy })
+    }
+
+    async fn worker_of(&self, user: &Device, by_query: bool) -> Result<String> {
+        let client = reqwest::Client::builder().no_proxy().build()?;
+        let request = client.get(format!("{}/_matrix/client/v3/account/whoami", self.url));
+        let request = match by_query {
+            true => request.query(&[("access_token", &user.access_token)]),
+            false => request.bearer_auth(&user.access_token),
+        };
+        let response = request.send().await?.error_for_status()?;
+        Ok(response.headers()["x-worker"].to_str()?.to_owned())
+    }
+
+    fn signal(&self, worker: usize, signal: Signal) -> Result<()> {
+        Ok(kill(Pid::from_raw(self.workers[worker].pid.cast_signed()), signal)?)
+    }
+
+    /// Stops a worker under parked polls, and waits until each has heard the next message.
+    async fn fail_over(&self, signal: Signal) -> Result<()> {
+        let mut syncers: Vec<_> =
+            self.users.iter().map(|user| user.syncer(Dialect::StateAfter, false)).collect();
+        try_join_all(syncers.iter_mut().map(|syncer| syncer.sync())).await?;
+        let polls = try_join_all(syncers.iter_mut().map(async |syncer| {
+            let response = syncer.poll(Duration::from_secs(120)).await?;
+            ensure!(response.to_string().contains("still here"), "a poll got {response}");
+            Ok(())
+        }));
+        let fault = async {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            self.signal(0, signal)?;
+            let failed_at = Instant::now();
+            self.users[0].say(&self.room, "still here").await?;
+            Ok(failed_at)
+        };
+        let (_, failed_at) = tokio::try_join!(polls, fault)?;
+        println!("{signal}: every device had the next message after {:?}", failed_at.elapsed());
+        Ok(())
+    }
+}
+
+#[tokio::test]
+async fn a_user_stays_on_one_worker_wherever_the_token_is_and_users_spread_over_all() -> Result<()>
+{
+    let stage = Stage::new().await?;
+    let mut used = BTreeSet::new();
+    for (number, user) in stage.users.iter().enumerate() {
+        let worker = stage.worker_of(user, false).await?;
+        let other_device = stage.server.homeserver.login(&format!("user{number}")).await?;
+        assert_eq!(stage.worker_of(user, true).await?, worker);
+        assert_eq!(stage.worker_of(&other_device, false).await?, worker);
+        used.insert(worker);
+    }
+    assert_eq!(used.len(), 2);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_killed_workers_polls_are_answered_by_the_other() -> Result<()> {
+    Stage::new().await?.fail_over(Signal::SIGKILL).await
+}
+
+#[tokio::test]
+async fn a_hung_workers_polls_are_answered_by_the_other() -> Result<()> {
+    Stage::new().await?.fail_over(Signal::SIGSTOP).await
+}
+
+#[tokio::test]
+async fn with_no_worker_left_a_client_gets_a_matrix_error() -> Result<()> {
+    let stage = Stage::new().await?;
+    (0..2).try_for_each(|worker| stage.signal(worker, Signal::SIGKILL))?;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    let reply = stage.users[0].request(Method::GET, "/sync", None).await?;
+    assert_eq!((reply.status, &reply.body["errcode"]), (503, &json!("M_UNKNOWN")));
+    Ok(())
+}
