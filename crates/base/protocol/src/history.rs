@@ -9,10 +9,11 @@ use halyard_model::{
     Cursor, Delta, Event, Membership, Position, ReadMark, Receipt, Replaced, RoomTotals, StateKey,
     TimelineEvent,
 };
+use halyard_wire::Lane;
 use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId};
 use serde::{Deserialize, Serialize};
 
-use crate::{At, request};
+use crate::{At, Owned, Query, request};
 
 /// Each user's rooms on one partition, in the order asked for. It includes rooms that they left,
 /// and answers for remote users too.
@@ -57,7 +58,22 @@ pub struct ReadState {
     /// Also list the selected keys that once had an event and have none at `at`.
     pub deleted: bool,
 }
-request!(Query ReadState by room -> State);
+
+impl Query for ReadState {
+    const NAME: &'static str = "Query.ReadState";
+    type Reply = State;
+
+    /// A whole member list can run to many megabytes.
+    fn lane(&self) -> Lane {
+        if self.members { Lane::Bulk } else { Lane::Quick }
+    }
+}
+
+impl Owned for ReadState {
+    fn owner(&self) -> &str {
+        self.room.as_str()
+    }
+}
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct State {

@@ -25,6 +25,11 @@ pub trait Query: Portable {
     const NAME: &'static str;
     const LANE: Lane = Lane::Quick;
     type Reply: Portable;
+
+    /// For a query whose size depends on what it asks.
+    fn lane(&self) -> Lane {
+        Self::LANE
+    }
 }
 
 /// Declares a [`Command`] or [`Query`]: `request!(Command Send by room -> OwnedEventId)`.
@@ -79,8 +84,11 @@ pub struct Read<Q> {
 
 impl<Q: Query> Message for Read<Q> {
     const NAME: &'static str = Q::NAME;
-    const LANE: Lane = Q::LANE;
     type Reply = Result<Q::Reply, Declined>;
+
+    fn lane(&self) -> Lane {
+        self.query.lane()
+    }
 }
 
 /// Fetches the bodies of commits that the log has ordered. The replica waits briefly for those

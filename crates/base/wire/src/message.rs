@@ -7,6 +7,11 @@ pub trait Message: Serialize + DeserializeOwned + Send + 'static {
     const NAME: &'static str;
     const LANE: Lane = Lane::Quick;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
+
+    /// For a message whose size depends on what it asks.
+    fn lane(&self) -> Lane {
+        Self::LANE
+    }
 }
 
 /// Each lane has its own connection, so that large transfers never queue ahead of small ones.

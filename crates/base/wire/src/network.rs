@@ -77,7 +77,7 @@ impl Network {
         let started = if address == self.0.address {
             self.0.handlers.answer_locally(message).map(tokio::spawn).map(Started::Local)
         } else {
-            self.connection(address, M::LANE).send(&message, patience).map(Started::Remote)
+            self.connection(address, message.lane()).send(&message, patience).map(Started::Remote)
         };
         async move {
             match started? {
