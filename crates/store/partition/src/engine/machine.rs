@@ -9,7 +9,7 @@ use tokio::sync::watch;
 
 use crate::{
     Rows, THIS_COMMIT,
-    ledger::{Entry, HEAD, Head, POSITIONS, Target},
+    ledger::{COMMITS, Entry, HEAD, Head, POSITIONS, Target},
     rows::{Applied, Overlay, Scan, Stamped, Written, bounds},
 };
 
@@ -29,11 +29,15 @@ pub fn rows(view: View, upto: CommitNo) -> Rows {
     Rows::new(Arc::new(view), Overlay::new(), upto)
 }
 
-/// How far a replica's rows have come: the newest commit, and the newest whose position is recorded.
-pub fn progress(view: View) -> (CommitNo, (CommitNo, Position)) {
+/// A replica's newest commit, and its recorded positions from the last that this commit knew of.
+/// A lagging follower with the same newest commit may lack the later ones.
+pub fn progress(view: View) -> (CommitNo, Vec<(CommitNo, Position)>) {
     let rows = rows(view, THIS_COMMIT);
     let head = HEAD.get(&rows, ()).unwrap_or_default();
-    (head.commit, (head.recorded, POSITIONS.get(&rows, head.recorded).unwrap_or_default()))
+    let known = COMMITS.get(&rows, head.commit).map_or(CommitNo(0), |summary| summary.recorded);
+    let commits = (known.0..=head.recorded.0).map(CommitNo);
+    let positions = commits.filter_map(|commit| Some((commit, POSITIONS.get(&rows, commit)?)));
+    (head.commit, positions.collect())
 }
 
 impl Machine for Ledger {
