@@ -70,7 +70,7 @@ class Halyard:
         command += ["--listen", self.address, "--server-name", self.name]
         command += ["--open-registration", "--no-rate-limits"]
         command += [f"--peer={peer}" for peer in peers]
-        self.process = subprocess.Popen(command, env={"HALYARD_LOG": "warn", **os.environ})
+        self.process = subprocess.Popen(command, env={"HALYARD_LOG": "halyard=warn", **os.environ})
         ready = directory / "cluster.json"
         eventually(f"{self.name} is up", lambda: ready.exists() or self.process.poll() is not None)
         assert ready.exists(), f"{self.name} exited"

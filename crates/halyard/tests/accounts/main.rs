@@ -1,5 +1,6 @@
 //! The endpoints about accounts and keys, on a running server.
 
+mod defaults;
 mod federation;
 mod keys;
 mod private_data;

@@ -1,0 +1,37 @@
+//! A server started with no flags.
+
+use std::net::TcpListener;
+
+use halyard_sim::Homeserver;
+use tokio::process::Command;
+
+use super::*;
+
+#[tokio::test]
+async fn registration_is_closed_and_password_guesses_are_limited() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let listen = TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string();
+    let _process = Command::new(env!("CARGO_BIN_EXE_halyard"))
+        .args(["serve", "--server-name", "hs.test", "--listen", &listen, "--data"])
+        .arg(dir.path())
+        .env("HALYARD_LOG", "halyard=warn")
+        .kill_on_drop(true)
+        .spawn()?;
+    let server = Homeserver::new("hs.test", &[format!("http://{listen}")])?;
+    let health = async || server.request(Method::GET, "/health", None).await;
+    eventually("it serves", async || Ok(health().await.is_ok_and(|reply| reply.status == 200)))
+        .await?;
+    let post = async |path: &str, body: Value| {
+        let path = format!("/_matrix/client/v3{path}");
+        server.request(Method::POST, &path, Some(&body)).await.map(|reply| outcome(&reply))
+    };
+
+    let registration = json!({ "username": "ann", "auth": { "type": "m.login.dummy" } });
+    assert_eq!(post("/register", registration).await?, "403 M_FORBIDDEN");
+
+    let guesses = (0..100).map(|guess| post("/login", password_of("ann", &guess.to_string())));
+    let outcomes = futures::future::try_join_all(guesses).await?;
+    let limited = outcomes.iter().filter(|outcome| *outcome == "429 M_LIMIT_EXCEEDED").count();
+    assert!(limited >= 50, "{outcomes:?}");
+    Ok(())
+}
