@@ -17,6 +17,9 @@ A room then carries the change like any other commit, so wake-ups, old tokens an
 price is one commit for each encrypted room, inside the upload's response time. Logins and one-time keys cause
 none: only identity keys, signatures, a rename and the deletion of a device with keys do.
 
+Measured with `clients/time_endpoints.py` on a busy machine: 24 ms for an account in 5 encrypted rooms, and 671 ms for
+one in 5,000. The account's own next sync went from 10 to 36 ms. No other write grew with the account.
+
 **Two orderings matter.**
 
 - The job starts only once the key's commit has a position. Otherwise a room's note could come first, a client could
@@ -33,3 +36,7 @@ servers do cache.
 
 **Known gap.** When Ann signs Bob's master key, her other devices see Ann in `changed`, but not Bob. They learn of the
 signature at their next query for him.
+
+**A fault found by rereading.** We first put all of one request's to-device messages for a server in one EDU. A room key
+for a big room would have made megabytes, which a peer may refuse, and then nothing behind it in that queue moves. They
+are now cut into parts of about 60 kB, each with a message id that is the same on a retry.
