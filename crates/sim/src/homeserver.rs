@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 /// How long a request is retried: long enough for a whole cluster to restart on a busy machine.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(180);
-const MAX_IDLE_PER_URL: usize = 512;
+const MAX_IDLE_PER_URL: usize = 1024;
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// Escapes an id for use in a path or a query.
@@ -110,9 +110,12 @@ impl Homeserver {
         Ok(())
     }
 
-    pub(crate) fn address(&self, route: usize) -> Authority {
+    /// The routes of a failed node move by different strides, so no one node inherits them all.
+    pub(crate) fn address(&self, route: usize, failures: usize) -> Authority {
         let addresses = self.addresses.read();
-        addresses[route % addresses.len()].clone()
+        let count = addresses.len();
+        let stride = 1 + route / count % (count - 1).max(1);
+        addresses[(route + failures * stride) % count].clone()
     }
 
     /// One attempt at a request without credentials. `path` starts at the root.
@@ -121,7 +124,7 @@ impl Homeserver {
     }
 
     pub(crate) async fn attempt(&self, call: &Call<'_>) -> Result<Reply> {
-        let uri = Uri::builder().scheme("http").authority(self.address(call.route));
+        let uri = Uri::builder().scheme("http").authority(self.address(call.route, 0));
         let mut request = Request::builder()
             .method(&call.method)
             .uri(uri.path_and_query(call.path).build()?)

@@ -144,7 +144,7 @@ impl Poller {
                 let connection = match self.connection.take() {
                     Some(connection) => connection,
                     None => {
-                        let address = self.device.homeserver.address(self.device.route + attempt);
+                        let address = self.device.homeserver.address(self.device.route, attempt);
                         let authorization = self.device.authorization();
                         Box::pin(Connection::open(&address, &authorization, self.kind.gzip)).await?
                     }

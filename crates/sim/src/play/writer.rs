@@ -68,6 +68,9 @@ pub async fn play(
             let (world, slots) = (world.clone(), slots.clone());
             let task = async move {
                 world.stats.local().time_since(Series::Lateness, stamp.scheduled);
+                if slots.available_permits() == 0 {
+                    world.stats.local().count(Counter::QueuedWrites, 1);
+                }
                 let _slot = slots.acquire().await?;
                 perform(&world, write, stamp).await
             };
@@ -205,7 +208,7 @@ async fn signal(
 
 async fn initial_sync(world: &World, device: &Device, account: usize) -> Result<()> {
     let kind = world.plan.client_kind(world.plan.devices(account).start);
-    let address = world.homeserver.address(device.route);
+    let address = world.homeserver.address(device.route, 0);
     let connection = Connection::open(&address, &device.authorization(), kind.gzip).await?;
     let asked = clock::now();
     let (answer, _) = connection.get(sync_path(device, kind, INITIAL_LIMIT)).await?;

@@ -24,6 +24,8 @@ pub enum Counter {
     Writes,
     /// Typing, receipts and markers that were not sent, because they would have changed nothing.
     SkippedWrites,
+    /// Writes that had to wait, because as many as a slice allows were still unanswered.
+    QueuedWrites,
     Deliveries,
     Responses,
     AuditedResponses,

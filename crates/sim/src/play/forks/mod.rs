@@ -61,12 +61,17 @@ pub struct Actor {
     prepared: HashMap<usize, bulk::Prepared>,
     rng: StdRng,
     serial: usize,
+    /// When the room would be ready for its next write, if the oracle took no time.
+    free_at: Micros,
 }
 
 impl Actor {
     pub async fn play(mut self, mut jobs: mpsc::Receiver<Job>) -> Result<()> {
         let mut agrees = true;
-        while let Some(Job { write, stamp }) = jobs.recv().await {
+        while let Some(Job { write, mut stamp }) = jobs.recv().await {
+            // Waiting for the server's answers counts as latency; waiting for the oracle does not.
+            self.free_at = self.free_at.max(stamp.scheduled);
+            stamp.scheduled = clock::now() - (self.free_at - stamp.scheduled);
             let done = match write.action {
                 Action::Message => self.message(stamp, write.bytes).await,
                 Action::Bulk(index) => self.bulk(index, stamp).await,
@@ -242,6 +247,7 @@ impl Actor {
         fate: Fate,
         has_steps: bool,
     ) -> Result<()> {
+        self.free_at += acked - started;
         let graph = self.graph.clone();
         let graph = graph.lock();
         let mut counts = vec![Counter::Writes];

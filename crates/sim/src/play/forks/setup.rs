@@ -74,6 +74,7 @@ impl Actor {
             recent: VecDeque::new(),
             prepared: Default::default(),
             serial: 0,
+            free_at: 0,
             world,
             index,
             cast,
