@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use crate::tables::RoomRows;
 
 /// A room that needs more starts afresh. This fits the conflict between 5,000 tips.
-const MAX_BYTES: usize = 24 << 20;
+const MAX_BYTES: usize = 48 << 20;
 const ENTRY_BYTES: usize = 64;
 
 pub struct RoomCache {

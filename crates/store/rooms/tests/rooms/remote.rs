@@ -2,8 +2,11 @@
 
 use halyard_graph::testing::member;
 use halyard_identity::ROOM_VERSIONS;
-use halyard_model::{Json, SignedEvent};
-use halyard_protocol::rooms::{ReceiveEvents, Received, RecordMembership, Source};
+use halyard_model::{Cursor, Json, SignedEvent};
+use halyard_protocol::{
+    history::ReadTimeline,
+    rooms::{ReceiveEvents, Received, RecordMembership, Source},
+};
 use ruma::RoomVersionId::V11;
 use serde_json::json;
 
@@ -156,4 +159,23 @@ fn a_rejoin_replaces_stale_state_and_the_invite_that_led_to_it() {
     assert_eq!(scene.tips(), json!([join]));
     scene.partition.write(record).unwrap();
     assert_eq!(scene.commit(), None);
+}
+
+#[test]
+fn history_from_before_our_join_goes_before_the_timeline_and_changes_nothing_else() {
+    let mut scene = Scene::outside(V11);
+    let old = scene.history.append(message(BOB, "before Ann came"));
+    let join = scene.history.append(member(ANN, ANN, "join"));
+    scene.receive(scene.history.join(&join));
+
+    let earlier = Vec::from_iter(scene.history.events.iter().filter(|event| **event != join));
+    let request = ReceiveEvents { source: Source::Backfill, ..scene.history.push(&earlier) };
+    assert_eq!(scene.receive(request), None);
+    assert_eq!(scene.tips(), json!([join]));
+    let (room, before) = (scene.history.room.clone(), Cursor::end_of(scene.seen));
+    let read = ReadTimeline { room, after: Cursor::START, before, backwards: false, limit: 20 };
+    let entries = scene.partition.read(read).unwrap().entries;
+    let ids = Vec::from_iter(entries.iter().map(|entry| entry.event.event.id.clone()));
+    assert_eq!(ids, scene.history.events);
+    assert_eq!(ids[ids.len() - 2], old);
 }
