@@ -1,0 +1,110 @@
+//! Runs the fault check outside `cargo test`, where it also judges the time bounds.
+
+use std::{fs, net::SocketAddr, path::PathBuf, process::ExitCode, time::Duration};
+
+use anyhow::{Context, Result};
+use clap::Parser;
+use halyard_check::{
+    REMOTE_NAME, SERVER_NAME, Setup, Workload,
+    judge::judge,
+    play,
+    record::{Outage, Record, Severity, Span},
+    schedule::Schedule,
+};
+use halyard_sim::{Homeserver, Remotes};
+
+#[derive(Parser)]
+enum Command {
+    /// Print the faults that seeds stand for
+    Show { seeds: Vec<u64> },
+    /// Play seeded schedules on this machine, one after another
+    Seeds {
+        seeds: Vec<u64>,
+        /// The server's executable
+        #[arg(long)]
+        halyard: PathBuf,
+        /// Gets a folder for each seed. Only the verdict is kept of a seed that passes
+        #[arg(long)]
+        out: PathBuf,
+        /// The path of libfaketimeMT.so.1, for seeds with clock jumps
+        #[arg(long)]
+        faketime: Option<PathBuf>,
+    },
+    /// Load a running cluster named halyard.test while something else breaks it, and save the record
+    Record {
+        /// Each worker's URL
+        #[arg(required = true)]
+        urls: Vec<String>,
+        /// Where to serve as remote.test, which the cluster must have as a peer
+        #[arg(long)]
+        remote: SocketAddr,
+        #[arg(long)]
+        seconds: u64,
+        /// Multiplies the 80 messages a second
+        #[arg(long, default_value_t = 1)]
+        pace: usize,
+        #[arg(long)]
+        out: PathBuf,
+    },
+    /// Judge a saved record
+    Judge {
+        record: PathBuf,
+        /// Faults done from outside, in order, as [[name, severity, from, to], ...] in Unix milliseconds
+        #[arg(long)]
+        outages: Option<PathBuf>,
+    },
+}
+
+#[tokio::main]
+async fn main() -> Result<ExitCode> {
+    let mut passed = true;
+    match Command::parse() {
+        Command::Show { seeds } => {
+            seeds.into_iter().for_each(|seed| println!("{:?}", Schedule::new(seed)))
+        }
+        Command::Seeds { seeds, halyard, out, faketime } => {
+            for seed in seeds {
+                let dir = std::path::absolute(out.join(seed.to_string()))?;
+                let setup =
+                    Setup { executable: halyard.canonicalize()?, dir, faketime: faketime.clone() };
+                passed &= play_seed(seed, &setup).await.with_context(|| format!("seed {seed}"))?;
+            }
+        }
+        Command::Record { urls, remote, seconds, pace, out } => {
+            let mut remotes = Remotes::default();
+            remotes.add(REMOTE_NAME, remote).await?;
+            let server = Homeserver::new(SERVER_NAME, &urls)?;
+            let workload =
+                Workload::start(&server, &remotes, rand::random::<u32>().into(), pace).await?;
+            println!("the load is running");
+            tokio::time::sleep(Duration::from_secs(seconds)).await;
+            fs::write(out, serde_json::to_vec(&workload.finish().await)?)?;
+        }
+        Command::Judge { record, outages } => {
+            let mut record: Record = serde_json::from_slice(&fs::read(record)?)?;
+            if let Some(path) = outages {
+                let listed: Vec<(String, Severity, u64, u64)> =
+                    serde_json::from_slice(&fs::read(path)?)?;
+                let at = |unix_ms: u64| unix_ms.saturating_sub(record.began_unix_ms) * 1000;
+                record.outages.extend(listed.into_iter().map(|(name, severity, from, to)| {
+                    Outage { name, severity, span: Span { start: at(from), end: at(to) } }
+                }));
+            }
+            let verdict = judge(&record);
+            println!("{verdict}");
+            passed = verdict.violations.is_empty();
+        }
+    }
+    Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+async fn play_seed(seed: u64, setup: &Setup) -> Result<bool> {
+    let verdict = judge(&play(&Schedule::new(seed), setup).await?);
+    let passed = verdict.violations.is_empty();
+    println!("seed {seed} {}: {verdict}", if passed { "passed" } else { "FAILED" });
+    fs::write(setup.dir.with_extension("json"), serde_json::to_vec(&verdict)?)?;
+    if passed {
+        fs::remove_dir_all(&setup.dir)?;
+    }
+    Ok(passed)
+}

@@ -1,0 +1,90 @@
+//! Judges a record against the promises in `docs/promises.md`. No IO happens here.
+
+mod history;
+mod notes;
+mod one_time_keys;
+mod polls;
+#[cfg(test)]
+mod tests;
+mod timelines;
+mod timing;
+mod values;
+
+use std::fmt;
+
+use serde::Serialize;
+pub use timing::{Times, Worst};
+
+use crate::record::Record;
+
+/// One fault tends to spoil every later poll, so only the first few of each kind are kept.
+const KEPT_PER_PROMISE: usize = 5;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub enum Promise {
+    Durable,
+    /// The part of Durable that says that a retry has no second effect.
+    Once,
+    Exact,
+    Fresh,
+    Monotonic,
+    Ordered,
+    Private,
+    /// Once faults end, everything is answered.
+    Recovers,
+    Prompt,
+    WritesResume,
+    Takeover,
+}
+
+impl Promise {
+    pub fn is_time_bound(self) -> bool {
+        matches!(self, Self::Prompt | Self::WritesResume | Self::Takeover)
+    }
+}
+
+#[derive(Debug, Clone, Serialize)]
+pub struct Violation {
+    pub promise: Promise,
+    pub evidence: String,
+}
+
+#[derive(Debug, Default, Serialize)]
+pub struct Verdict {
+    pub violations: Vec<Violation>,
+    pub writes: usize,
+    pub polls: usize,
+    pub times: Times,
+}
+
+impl Verdict {
+    fn broken(&mut self, promise: Promise, evidence: impl fmt::Display) {
+        let earlier = self.violations.iter().filter(|violation| violation.promise == promise);
+        if earlier.count() < KEPT_PER_PROMISE {
+            self.violations.push(Violation { promise, evidence: evidence.to_string() });
+        }
+    }
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{} writes, {} polls\n{}", self.writes, self.polls, self.times)?;
+        self.violations.iter().try_for_each(|v| writeln!(f, "{:?}: {}", v.promise, v.evidence))
+    }
+}
+
+pub fn judge(record: &Record) -> Verdict {
+    let mut verdict = Verdict {
+        writes: record.writes().count(),
+        polls: record.readers.iter().map(|reader| reader.polls.len()).sum(),
+        ..Verdict::default()
+    };
+    for breakdown in &record.breakdowns {
+        verdict.broken(Promise::Recovers, breakdown);
+    }
+    history::judge(record, &mut verdict);
+    one_time_keys::judge(&record.one_time_keys, &mut verdict);
+    polls::judge(record, &mut verdict);
+    timing::judge(record, &mut verdict);
+    verdict
+}

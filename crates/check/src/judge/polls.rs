@@ -1,0 +1,94 @@
+//! Replays each reader's polls, and has every answer judged against what the writers knew.
+//!
+//! Rewound tokens and lost answers make the polls a tree. Each answer is applied to what the
+//! client held at the token that it presented.
+
+use std::{collections::HashMap, fmt};
+
+use super::{
+    Promise, Verdict,
+    notes::{Inbox, Notes},
+    timelines::{Cursors, Timelines},
+    values::{Held, Values},
+};
+use crate::record::{Answer, Micros, NEVER, Outcome, Poll, Reader, Record};
+
+/// One answer under judgement.
+pub struct Case<'a, 'v> {
+    pub reader: &'a Reader,
+    pub poll: &'a Poll,
+    pub answer: &'a Answer,
+    /// The answer must hold whatever was acknowledged before this. A token is a place in one
+    /// order, so this is the poll's start, or the start of a later write that the answer shows.
+    pub complete_until: Micros,
+    index: usize,
+    verdict: &'v mut Verdict,
+}
+
+impl Case<'_, '_> {
+    pub fn broken(&mut self, promise: Promise, evidence: impl fmt::Display) {
+        let (user, index, Poll { since, span, .. }) = (&self.reader.user, self.index, self.poll);
+        let poll = format_args!("poll {index} of {user} (since {since:?}, {span:?})");
+        self.verdict.broken(promise, format_args!("{poll}: {evidence}"));
+    }
+
+    /// Reports that the answer lacks a write that was acknowledged at this time.
+    pub fn lacks(&mut self, acknowledged: Micros, evidence: impl fmt::Display) {
+        let before_poll = acknowledged < self.poll.span.start;
+        self.broken(if before_poll { Promise::Fresh } else { Promise::Exact }, evidence);
+    }
+}
+
+#[derive(Clone, Default)]
+struct Client<'a> {
+    held: Held<'a>,
+    cursors: Cursors<'a>,
+    inbox: Inbox<'a>,
+}
+
+pub fn judge(record: &Record, verdict: &mut Verdict) {
+    let (values, notes) = (Values::new(record), Notes::new(record));
+    let timelines = Timelines::new(record);
+    for reader in &record.readers {
+        let mut clients: HashMap<usize, Client> = HashMap::new();
+        let mut acknowledged = Inbox::default();
+        for (index, poll) in reader.polls.iter().enumerate() {
+            let mut client = poll.since.map(|since| clients[&since].clone()).unwrap_or_default();
+            acknowledged.absorb(&client.inbox);
+            let Some(answer) = poll.answer() else {
+                judge_refusal(reader, poll, verdict);
+                continue;
+            };
+            let shown = timelines.starts(answer).chain(values.starts(answer));
+            let complete_until = shown.fold(poll.span.start, Micros::max);
+            let case = &mut Case { reader, poll, answer, complete_until, index, verdict };
+            if answer.reset {
+                case.broken(Promise::Monotonic, "a reset, though no backup was restored");
+            }
+            values.judge(case, &mut client.held);
+            timelines.judge(case, &values, &mut client.cursors);
+            notes.judge(case, &mut client.inbox, &acknowledged);
+            clients.insert(index, client);
+        }
+    }
+    judge_endings(record, verdict);
+}
+
+fn judge_refusal(reader: &Reader, poll: &Poll, verdict: &mut Verdict) {
+    if matches!(poll.outcome, Outcome::Refused { status, .. } if ![429, 503].contains(&status)) {
+        verdict.broken(Promise::Monotonic, format!("{} lost its token: {poll:?}", reader.user));
+    }
+}
+
+/// An answer after the last write must be complete, which makes Fresh cover eventual delivery.
+fn judge_endings(record: &Record, verdict: &mut Verdict) {
+    let last_write = record.writes().map(|(span, _)| span.end).filter(|&end| end != NEVER).max();
+    for reader in &record.readers {
+        let is_final = |poll: &Poll| {
+            Some(poll.span.start) > last_write && poll.answer().is_some_and(|a| a.notes.is_empty())
+        };
+        if !reader.polls.iter().any(is_final) {
+            verdict.broken(Promise::Recovers, format!("{} never caught up", reader.user));
+        }
+    }
+}

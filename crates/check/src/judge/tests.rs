@@ -1,0 +1,245 @@
+//! Every judge passes a true record, and fails the same record once it is doctored.
+//!
+//! Times are in milliseconds here. Ann is a lasting member of the room, and Vic visits it.
+
+use itertools::Itertools;
+
+use super::{Promise, Promise::*, judge};
+use crate::record::*;
+
+const ROOM: &str = "!room";
+const ANN: &str = "@ann";
+const VIC: &str = "@vic";
+
+fn span(start: u64, end: u64) -> Span {
+    Span { start: start * 1000, end: end * 1000 }
+}
+
+fn topic(value: Option<&str>) -> Entry {
+    (Key::new(ROOM, Key::STATE, "topic"), value.map(str::to_owned))
+}
+
+fn visit(value: Option<&str>) -> Entry {
+    (Key::new(ROOM, MEMBER, VIC), value.map(str::to_owned))
+}
+
+fn note(number: usize) -> NoteId {
+    NoteId { sender: VIC.into(), recipient: ANN.into(), number }
+}
+
+fn poll(
+    since: Option<usize>,
+    span: Span,
+    labels: &[&str],
+    changes: &[Entry],
+    notes: &[usize],
+) -> Poll {
+    let messages = labels.iter().map(|&label| label.to_owned()).collect_vec();
+    let part =
+        RoomAnswer { room: ROOM.into(), limited: false, event_count: labels.len(), messages };
+    let answer = Answer {
+        rooms: vec![part],
+        changes: changes.to_vec(),
+        notes: notes.iter().copied().map(note).collect(),
+        ..Answer::default()
+    };
+    Poll { since, span, outcome: Outcome::Answered(answer) }
+}
+
+/// The topic is set, overwritten on a branch, reverted and deleted. Ann rewinds once.
+fn true_record() -> Record {
+    let message = |label: &str, span| Message {
+        room: ROOM.into(),
+        label: label.into(),
+        after: None,
+        event_ids: [format!("${label}")].into(),
+        span,
+    };
+    let versions = [
+        (topic(Some("base")), span(10, 20)),
+        (topic(Some("branch")), span(110, 120)),
+        (topic(Some("base")), span(210, 220)),
+        (topic(None), span(310, 320)),
+        (visit(Some("join")), span(100, 105)),
+        (visit(None), span(150, 160)),
+    ];
+    let ann = vec![
+        poll(None, span(50, 60), &["a"], &[topic(Some("base"))], &[0]),
+        poll(Some(0), span(70, 145), &["b"], &[topic(Some("branch"))], &[1]),
+        poll(Some(1), span(250, 260), &["c"], &[topic(Some("base"))], &[2]),
+        poll(Some(0), span(270, 280), &["b", "c"], &[], &[2]),
+        poll(Some(3), span(5000, 5010), &[], &[topic(None)], &[]),
+    ];
+    let ann = ann.into_iter().map(|mut poll| {
+        let Outcome::Answered(answer) = &mut poll.outcome else { unreachable!() };
+        answer.changes.push(visit((poll.span.end == 145_000).then_some("join")));
+        poll
+    });
+    let vic = vec![
+        poll(None, span(141, 145), &["b"], &[visit(Some("join")), topic(Some("branch"))], &[]),
+        poll(Some(0), span(5000, 5010), &[], &[visit(None)], &[]),
+    ];
+    Record {
+        messages: vec![
+            message("a", span(10, 20)),
+            message("b", span(130, 140)),
+            message("c", span(210, 220)),
+        ],
+        versions: versions.map(|((key, value), span)| Version { key, value, span }).into(),
+        notes: (0..3)
+            .map(|n| Note { id: note(n as usize), span: span(100 * n + 10, 100 * n + 20) })
+            .collect(),
+        one_time_keys: OneTimeKeys {
+            uploaded: ["k1", "k2", "k3"].map(String::from).into(),
+            claimed: vec!["k1".into(), "k3".into()],
+            doubtful_claims: 1,
+        },
+        readers: vec![
+            Reader {
+                user: ANN.into(),
+                rooms: [ROOM.into()].into(),
+                state_after: true,
+                polls: ann.collect(),
+            },
+            Reader { user: VIC.into(), polls: vic, ..Reader::default() },
+        ],
+        histories: [(ROOM.into(), ["a", "b", "c"].map(String::from).into())].into(),
+        ..Record::default()
+    }
+}
+
+fn answer(record: &mut Record, reader: usize, poll: usize) -> &mut Answer {
+    let Outcome::Answered(answer) = &mut record.readers[reader].polls[poll].outcome else {
+        panic!("the poll was not answered")
+    };
+    answer
+}
+
+fn timeline(record: &mut Record, poll: usize) -> &mut Vec<String> {
+    &mut answer(record, 0, poll).rooms[0].messages
+}
+
+fn history(record: &mut Record) -> &mut Vec<String> {
+    record.histories.get_mut(ROOM).unwrap()
+}
+
+fn broken_by(doctor: impl FnOnce(&mut Record)) -> Vec<Promise> {
+    let mut record = true_record();
+    doctor(&mut record);
+    judge(&record).violations.iter().map(|violation| violation.promise).sorted().dedup().collect()
+}
+
+#[track_caller]
+fn assert_breaks(promise: Promise, doctor: impl FnOnce(&mut Record)) {
+    let broken = broken_by(doctor);
+    assert!(broken.contains(&promise), "expected {promise:?} among {broken:?}");
+}
+
+#[test]
+fn a_true_record_passes() {
+    assert_eq!(broken_by(|_| {}), []);
+}
+
+#[test]
+fn lost_writes_break_durable() {
+    assert_breaks(Durable, |r| drop(history(r).pop()));
+    assert_breaks(Durable, |r| r.final_state.push(topic(Some("base"))));
+    assert_breaks(Durable, |r| drop(timeline(r, 3).remove(0)));
+    assert_breaks(Durable, |r| answer(r, 0, 1).notes = vec![note(2)]);
+    assert_breaks(Durable, |r| r.one_time_keys.doubtful_claims = 0);
+}
+
+#[test]
+fn a_write_that_was_shown_must_last_even_if_never_acknowledged() {
+    assert_breaks(Durable, |r| {
+        r.messages[2].span.end = NEVER;
+        history(r).pop();
+    });
+}
+
+#[test]
+fn second_effects_break_once() {
+    assert_breaks(Once, |r| history(r).push("c".into()));
+    assert_breaks(Once, |r| r.messages[0].event_ids.extend(["$again".to_owned()]));
+    assert_breaks(Once, |r| answer(r, 0, 2).notes.insert(0, note(1)));
+    assert_breaks(Once, |r| r.one_time_keys.claimed.push("k1".into()));
+}
+
+#[test]
+fn wrong_state_breaks_exact() {
+    assert_breaks(Exact, |r| answer(r, 0, 2).changes.push(topic(Some("invented"))));
+    assert_breaks(Exact, |r| answer(r, 0, 0).changes.push(topic(Some("branch"))));
+    assert_breaks(Exact, |r| history(r).push("invented".into()));
+    assert_breaks(Exact, |r| answer(r, 0, 2).rooms[0].limited = true);
+    assert_breaks(Exact, |r| answer(r, 0, 0).in_timelines.push(topic(Some("branch"))));
+}
+
+#[test]
+fn an_answer_that_shows_a_write_must_show_all_earlier_ones() {
+    assert_eq!(broken_by(|r| drop(answer(r, 0, 1).changes.remove(0))), [Exact]);
+}
+
+#[test]
+fn stale_answers_break_fresh() {
+    let (reversion, deletion) = (2, 4);
+    for poll in [reversion, deletion] {
+        assert_eq!(broken_by(|r| drop(answer(r, 0, poll).changes.remove(0))), [Fresh]);
+    }
+    assert_eq!(broken_by(|r| timeline(r, 2).clear()), [Fresh]);
+    assert_eq!(broken_by(|r| answer(r, 0, 2).notes.clear()), [Fresh]);
+    assert_eq!(broken_by(|r| answer(r, 1, 1).changes.clear()), [Fresh]);
+}
+
+#[test]
+fn going_back_breaks_monotonic() {
+    let refusal = Outcome::Refused { status: 400, body: String::new() };
+    assert_eq!(broken_by(|r| r.readers[0].polls[2].outcome = refusal), [Monotonic]);
+    assert_eq!(broken_by(|r| answer(r, 0, 2).reset = true), [Monotonic]);
+    assert_eq!(broken_by(|r| answer(r, 0, 2).changes.push(topic(None))), [Monotonic]);
+}
+
+#[test]
+fn disorder_breaks_ordered() {
+    assert_breaks(Ordered, |r| timeline(r, 3).reverse());
+    assert_breaks(Ordered, |r| timeline(r, 4).push("c".into()));
+    assert_breaks(Ordered, |r| history(r).swap(0, 1));
+    assert_eq!(broken_by(|r| r.messages[0].after = Some("b".into())), [Ordered]);
+}
+
+#[test]
+fn leaks_break_private() {
+    for label in ["a", "c"] {
+        assert_eq!(broken_by(|r| answer(r, 1, 1).rooms[0].messages.push(label.into())), [Private]);
+    }
+    assert_eq!(broken_by(|r| answer(r, 1, 1).rooms[0].room = "!secret".into()), [Private]);
+    assert_eq!(broken_by(|r| answer(r, 1, 0).notes.push(note(0))), [Private]);
+}
+
+#[test]
+fn never_catching_up_breaks_recovers() {
+    assert_eq!(broken_by(|r| drop(r.readers[0].polls.pop())), [Recovers]);
+    assert_eq!(broken_by(|r| r.breakdowns.push("a node exited".into())), [Recovers]);
+}
+
+#[test]
+fn each_time_bound_holds_for_the_outages_that_it_covers() {
+    let slow = |severity| {
+        broken_by(|r| {
+            r.outages.push(Outage { name: String::new(), severity, span: span(200, 8000) });
+            r.versions[3].span.end += 1_001_000;
+            let polls = &mut r.readers[0].polls;
+            (polls[2].span.end, polls[3].span) = (2_300_000, span(2310, 2320));
+            polls[3].since = Some(2);
+            polls.push(Poll {
+                since: Some(4),
+                span: span(5020, 5030),
+                outcome: Outcome::Unanswered,
+            });
+            polls.push(poll(Some(4), span(5040, 7100), &[], &[], &[]));
+            *answer(r, 0, 3) = Answer { changes: vec![topic(None)], ..Answer::default() };
+        })
+    };
+    assert_eq!(slow(Severity::Death), [Prompt, WritesResume, Takeover]);
+    assert_eq!(slow(Severity::Single), [Prompt]);
+    assert_eq!(slow(Severity::Beyond), []);
+}

@@ -1,0 +1,94 @@
+//! Judges timelines against each room's final history.
+//!
+//! A lasting member's timelines must spell out that history, with gaps only where `limited` says
+//! so. Anybody else may see only what was sent while they were in the room.
+
+use std::collections::HashMap;
+
+use super::{Promise, polls::Case, values::Values};
+use crate::record::{Answer, Message, Micros, NEVER, Record, RoomAnswer, Span, TIMELINE_LIMIT};
+
+pub struct Timelines<'a> {
+    sent: HashMap<&'a str, &'a Message>,
+    places: HashMap<&'a str, usize>,
+    /// For each place in a room's history, the earliest acknowledgement at or after it.
+    due: HashMap<&'a str, Vec<Micros>>,
+}
+
+/// The place of the next message that a client expects in each room, and whether a gap may
+/// come first.
+pub type Cursors<'a> = imbl::HashMap<&'a str, (usize, bool)>;
+
+impl<'a> Timelines<'a> {
+    pub fn new(record: &'a Record) -> Self {
+        let sent: HashMap<_, _> = record.messages.iter().map(|m| (m.label.as_str(), m)).collect();
+        let (mut places, mut due) = (HashMap::new(), HashMap::new());
+        for (room, history) in &record.histories {
+            let mut earliest = vec![NEVER; history.len() + 1];
+            for (place, label) in history.iter().enumerate().rev() {
+                places.insert(label.as_str(), place);
+                let acknowledged = sent.get(label.as_str()).map_or(NEVER, |m| m.span.end);
+                earliest[place] = earliest[place + 1].min(acknowledged);
+            }
+            due.insert(room.as_str(), earliest);
+        }
+        Self { sent, places, due }
+    }
+
+    fn messages(&self, part: &RoomAnswer) -> impl Iterator<Item = &'a Message> {
+        part.messages.iter().filter_map(|label| self.sent.get(label.as_str()).copied())
+    }
+
+    /// When the messages in this answer were sent.
+    pub fn starts(&self, answer: &Answer) -> impl Iterator<Item = Micros> {
+        answer.rooms.iter().flat_map(|part| self.messages(part)).map(|message| message.span.start)
+    }
+
+    pub fn judge(&self, case: &mut Case<'a, '_>, values: &Values, cursors: &mut Cursors<'a>) {
+        let Case { reader, answer, .. } = *case;
+        for part in &answer.rooms {
+            if reader.rooms.contains(&part.room) {
+                self.follow(case, part, cursors.entry(&part.room).or_default());
+            } else {
+                self.judge_visit(case, values, part);
+            }
+        }
+        for room in &reader.rooms {
+            let (next, after_gap) = cursors.get(room.as_str()).copied().unwrap_or_default();
+            let due = self.due.get(room.as_str()).and_then(|due| due.get(next));
+            if let Some(&due) = due.filter(|&&due| due < case.complete_until && !after_gap) {
+                case.lacks(due, format!("{room} stops before place {next}, acknowledged at {due}"));
+            }
+        }
+    }
+
+    fn follow(&self, case: &mut Case, part: &RoomAnswer, (next, after_gap): &mut (usize, bool)) {
+        let is_whole = case.reader.state_after && case.poll.since.is_some();
+        if part.limited && is_whole && part.event_count < TIMELINE_LIMIT {
+            case.broken(Promise::Exact, format!("limited without need: {part:?}"));
+        }
+        *after_gap |= part.limited;
+        for label in &part.messages {
+            let Some(&place) = self.places.get(label.as_str()) else {
+                case.broken(Promise::Durable, format!("shows {label}, which was later lost"));
+                continue;
+            };
+            if place < *next {
+                case.broken(Promise::Ordered, format!("{label} is repeated or late"));
+            } else if place > *next && !*after_gap {
+                case.broken(Promise::Durable, format!("skips {} before {label}", place - *next));
+            }
+            (*next, *after_gap) = ((*next).max(place + 1), false);
+        }
+    }
+
+    fn judge_visit(&self, case: &mut Case, values: &Values, part: &RoomAnswer) {
+        let (user, room) = (&case.reader.user, &part.room);
+        if !values.may_be_member(user, room, Span { start: 0, end: case.poll.span.end }) {
+            case.broken(Promise::Private, format!("shows {room} to a stranger"));
+        }
+        for message in self.messages(part).filter(|m| !values.may_be_member(user, room, m.span)) {
+            case.broken(Promise::Private, format!("was away for {message:?}"));
+        }
+    }
+}

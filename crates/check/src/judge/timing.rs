@@ -1,0 +1,122 @@
+//! Measures the worst delays round each outage, and judges those that have a bound.
+
+use std::{collections::HashMap, fmt};
+
+use itertools::Itertools;
+use serde::Serialize;
+
+use super::{Promise, Verdict};
+use crate::record::{Micros, NEVER, Outcome, Reader, Record, SECOND, Severity, Span};
+
+/// A row for the time before the first outage, and one from the start of each.
+#[derive(Debug, Default, Serialize)]
+pub struct Times(pub Vec<Worst>);
+
+#[derive(Debug, Default, Serialize)]
+pub struct Worst {
+    pub outage: String,
+    pub severity: Option<Severity>,
+    /// From a write's first attempt to its acknowledgement.
+    pub write: Micros,
+    /// From the first sign that a message was committed until a lasting member has it.
+    pub wake: Micros,
+    /// From a poll's broken connection until the device's next answer.
+    pub takeover: Micros,
+}
+
+impl fmt::Display for Times {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "worst ms: write   wake takeover")?;
+        self.0.iter().try_for_each(|row| {
+            let [write, wake, takeover] = [row.write, row.wake, row.takeover].map(|us| us / 1000);
+            write!(f, "\n{write:>15} {wake:>6} {takeover:>8}  {}", row.outage)
+        })
+    }
+}
+
+pub fn judge(record: &Record, verdict: &mut Verdict) {
+    let calm = Worst { outage: "no fault".into(), ..Worst::default() };
+    let rows = record.outages.iter().map(|outage| Worst {
+        outage: outage.name.clone(),
+        severity: Some(outage.severity),
+        ..Worst::default()
+    });
+    verdict.times = Times([calm].into_iter().chain(rows).collect());
+    for (span, what) in record.writes().dedup().filter(|(span, _)| span.end != NEVER) {
+        measure(record, verdict, Promise::WritesResume, span, format_args!("a write ({what})"));
+    }
+    for (span, user, label) in wakes(record) {
+        measure(record, verdict, Promise::Prompt, span, format_args!("{label} reaching {user}"));
+    }
+    for reader in &record.readers {
+        for span in takeovers(reader) {
+            measure(
+                record,
+                verdict,
+                Promise::Takeover,
+                span,
+                format_args!("moving {}", reader.user),
+            );
+        }
+    }
+}
+
+fn measure(
+    record: &Record,
+    verdict: &mut Verdict,
+    promise: Promise,
+    span: Span,
+    what: impl fmt::Display,
+) {
+    let took = span.end - span.start;
+    let row = record.outages.partition_point(|outage| outage.span.start <= span.end);
+    let row = &mut verdict.times.0[row];
+    let (worst, bound, bounded): (_, _, &[Severity]) = match promise {
+        Promise::WritesResume => (&mut row.write, SECOND, &[Severity::Death]),
+        Promise::Takeover => (&mut row.takeover, 2 * SECOND, &[Severity::Death]),
+        _ => (&mut row.wake, 2 * SECOND, &[Severity::Death, Severity::Single]),
+    };
+    *worst = took.max(*worst);
+    let mut during = record.outages.iter().filter(|outage| outage.span.overlaps(span));
+    if took > bound && during.all(|outage| bounded.contains(&outage.severity)) {
+        let evidence = format!("{what} took {} ms, {span:?}, after: {}", took / 1000, row.outage);
+        verdict.broken(promise, evidence);
+    }
+}
+
+fn wakes(record: &Record) -> Vec<(Span, &str, &str)> {
+    let mut committed: HashMap<&str, Micros> =
+        record.messages.iter().map(|message| (&*message.label, message.span.end)).collect();
+    let mut arrivals = HashMap::new();
+    for reader in &record.readers {
+        let mut newest_answer = 0;
+        for (poll, answer) in reader.polls.iter().filter_map(|p| Some((p, p.answer()?))) {
+            let parts = answer.rooms.iter().filter(|part| reader.rooms.contains(&part.room));
+            for label in parts.flat_map(|part| &part.messages) {
+                let Some(at) = committed.get_mut(&**label) else { continue };
+                *at = poll.span.end.min(*at);
+                // An earlier answer that began after the commit had it, or left it in a gap.
+                if *at >= newest_answer {
+                    arrivals.entry((&*reader.user, &**label)).or_insert(poll.span.end);
+                }
+            }
+            newest_answer = poll.span.start;
+        }
+    }
+    let span = |label, end| Span { start: committed[label], end };
+    arrivals.into_iter().map(|((user, label), end)| (span(label, end), user, label)).collect()
+}
+
+fn takeovers(reader: &Reader) -> Vec<Span> {
+    let (mut broken_at, mut spans) = (None, Vec::new());
+    for poll in &reader.polls {
+        match poll.outcome {
+            Outcome::Unanswered => broken_at = broken_at.or(Some(poll.span.end)),
+            Outcome::Answered(_) => {
+                spans.extend(broken_at.take().map(|start| Span { start, end: poll.span.end }));
+            }
+            Outcome::Refused { .. } => {}
+        }
+    }
+    spans
+}

@@ -1,0 +1,96 @@
+//! Judges the state, receipts and account data that a client holds after each answer.
+//!
+//! A key has one writer, so its versions form a line. The client must hold one that is no older
+//! than the last acknowledged, no older than the one it held before, and already sent.
+
+use std::collections::HashMap;
+
+use itertools::Itertools;
+
+use super::{Promise, polls::Case};
+use crate::record::{Answer, Entry, Key, MEMBER, Micros, Record, Span, Version};
+
+pub struct Values<'a>(HashMap<&'a Key, Vec<&'a Version>>);
+
+#[derive(Clone, Default)]
+pub struct Held<'a> {
+    values: imbl::HashMap<&'a Key, &'a Option<String>>,
+    /// How many of each key's versions the client has certainly passed.
+    counts: imbl::HashMap<&'a Key, usize>,
+}
+
+impl Held<'_> {
+    fn value(&self, key: &Key) -> &Option<String> {
+        self.values.get(key).copied().unwrap_or(&None)
+    }
+}
+
+impl<'a> Values<'a> {
+    pub fn new(record: &'a Record) -> Self {
+        Self(record.versions.iter().into_group_map_by(|version| &version.key))
+    }
+
+    /// The first version with this value, and how many versions there are up to it.
+    fn first_with(&self, (key, value): &Entry) -> Option<(usize, &Version)> {
+        let (index, version) = self.0.get(key)?.iter().find_position(|v| v.value == *value)?;
+        Some((index + 1, version))
+    }
+
+    /// When the state events in this answer's timelines were sent.
+    pub fn starts(&self, answer: &Answer) -> impl Iterator<Item = Micros> {
+        answer.in_timelines.iter().filter_map(|entry| Some(self.first_with(entry)?.1.span.start))
+    }
+
+    /// Whether a user who comes and goes can have been in the room at some moment of the span.
+    pub fn may_be_member(&self, user: &str, room: &str, span: Span) -> bool {
+        let versions = self.0.get(&Key::new(room, MEMBER, user)).map_or(&[][..], Vec::as_slice);
+        let settled = versions.partition_point(|version| version.span.end < span.start);
+        let possible = versions[settled.saturating_sub(1)..].iter();
+        possible.take_while(|v| v.span.start <= span.end).any(|version| version.value.is_some())
+    }
+
+    pub fn judge(&self, case: &mut Case<'a, '_>, held: &mut Held<'a>) {
+        let Case { reader, answer, .. } = *case;
+        held.values.extend(answer.changes.iter().map(|(key, value)| (key, value)));
+        let visited = self.0.keys().filter(|key| key.kind == MEMBER && key.name == reader.user);
+        let (visiting, away): (Vec<&Key>, Vec<&Key>) =
+            visited.partition(|key| held.value(key).is_some());
+        for (&key, versions) in &self.0 {
+            if key.owner == reader.user
+                || reader.rooms.contains(&key.owner)
+                || visiting.iter().any(|membership| membership.owner == key.owner)
+                || away.contains(&key)
+            {
+                self.judge_key(case, held, key, versions);
+            }
+        }
+    }
+
+    fn judge_key(&self, case: &mut Case, held: &mut Held<'a>, key: &'a Key, line: &[&Version]) {
+        let value = held.value(key).clone();
+        let passed = held.counts.get(key).copied().unwrap_or(0);
+        let acknowledged = line.partition_point(|version| version.span.end < case.complete_until);
+        let sent = line.partition_point(|version| version.span.start <= case.poll.span.end);
+        let shown = case.answer.in_timelines.iter().filter(|entry| entry.0 == *key);
+        let shown = shown.filter_map(|entry| Some(self.first_with(entry)?.0)).max().unwrap_or(0);
+        let fits = |&count: &usize| *line[..count].last().map_or(&None, |v| &v.value) == value;
+
+        if let Some(count) = (passed.max(acknowledged).max(shown)..=sent).find(fits) {
+            if count != passed {
+                held.counts.insert(key, count);
+            }
+            return;
+        }
+        match (0..=sent).rfind(fits) {
+            Some(count) if count < passed => {
+                case.broken(Promise::Monotonic, format!("{key:?} went back to {value:?}"));
+            }
+            Some(count) if count < acknowledged => {
+                let missed = line[count];
+                case.lacks(missed.span.end, format!("holds {value:?}, and lacks {missed:?}"));
+            }
+            Some(_) => case.broken(Promise::Exact, format!("{key:?} is behind the timeline")),
+            None => case.broken(Promise::Exact, format!("nobody had set {key:?} to {value:?}")),
+        }
+    }
+}

@@ -1,0 +1,195 @@
+//! What clients sent and got, and when. All that the judges know of a run.
+//!
+//! Every time comes from the checker's own monotonic clock.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+/// Microseconds since the run began.
+pub type Micros = u64;
+pub const SECOND: Micros = 1_000_000;
+/// The end of a write that was never acknowledged.
+pub const NEVER: Micros = Micros::MAX;
+
+pub const MEMBER: &str = "m.room.member";
+/// Every reader's filter asks for this many timeline events.
+pub const TIMELINE_LIMIT: usize = 50;
+
+/// For a write, from its first attempt until its acknowledgement.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span {
+    pub start: Micros,
+    pub end: Micros,
+}
+
+impl Span {
+    pub fn overlaps(self, other: Self) -> bool {
+        self.start <= other.end && other.start <= self.end
+    }
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Record {
+    /// Milliseconds from the Unix epoch to time zero, for reading the nodes' logs.
+    pub began_unix_ms: u64,
+    pub messages: Vec<Message>,
+    /// Each key has one writer, so its versions are in order. It starts with no value.
+    pub versions: Vec<Version>,
+    pub notes: Vec<Note>,
+    pub one_time_keys: OneTimeKeys,
+    pub readers: Vec<Reader>,
+    /// The labels of each room's messages by `/messages`, oldest first, after the last write.
+    pub histories: BTreeMap<String, Vec<String>>,
+    /// Every room's `/state`, after the last write.
+    pub final_state: Vec<Entry>,
+    pub outages: Vec<Outage>,
+    /// Requests that were refused for good or never answered, and nodes that died unprovoked.
+    pub breakdowns: Vec<String>,
+}
+
+impl Record {
+    /// Every write's span, and a word for where it went.
+    pub fn writes(&self) -> impl Iterator<Item = (Span, &str)> {
+        let messages = self.messages.iter().map(|message| (message.span, &*message.label));
+        let versions = self.versions.iter().map(|version| (version.span, &*version.key.kind));
+        messages.chain(versions).chain(self.notes.iter().map(|note| (note.span, &*note.id.sender)))
+    }
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Message {
+    pub room: String,
+    /// Unique in the run.
+    pub label: String,
+    /// The label of a message that this one cites.
+    pub after: Option<String>,
+    /// The id in each acknowledgement, those that the sender pretended to lose included.
+    pub event_ids: BTreeSet<String>,
+    pub span: Span,
+}
+
+/// A piece of room state, a user's receipt in a room, or a piece of account data.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Key {
+    /// A room's id, or for account data a user's.
+    pub owner: String,
+    pub kind: String,
+    pub name: String,
+}
+
+impl Key {
+    pub const STATE: &str = "org.halyard.check";
+    pub const RECEIPT: &str = "m.read";
+    pub const ACCOUNT_DATA: &str = "account data";
+
+    pub fn new(owner: &str, kind: &str, name: &str) -> Self {
+        Self { owner: owner.into(), kind: kind.into(), name: name.into() }
+    }
+}
+
+/// A key and its value. A deleted key has none, nor has the membership of a user who left.
+pub type Entry = (Key, Option<String>);
+
+/// A write, and the value that it must give a key once forks are resolved.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Version {
+    pub key: Key,
+    pub value: Option<String>,
+    pub span: Span,
+}
+
+/// A to-device message. A sender numbers those for one recipient from zero.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NoteId {
+    pub sender: String,
+    pub recipient: String,
+    pub number: usize,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Note {
+    pub id: NoteId,
+    pub span: Span,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct OneTimeKeys {
+    pub uploaded: BTreeSet<String>,
+    /// The run ends by claiming until none is left.
+    pub claimed: Vec<String>,
+    /// Claims with no definite answer, each of which may have used up a key.
+    pub doubtful_claims: usize,
+}
+
+/// A user's only syncing device.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Reader {
+    pub user: String,
+    /// Joined before the run and never left.
+    pub rooms: BTreeSet<String>,
+    /// Whether it uses `state_after`, and so gets its timelines whole.
+    pub state_after: bool,
+    pub polls: Vec<Poll>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Poll {
+    /// The earlier poll whose token this one presented. None for an initial sync.
+    pub since: Option<usize>,
+    pub span: Span,
+    pub outcome: Outcome,
+}
+
+impl Poll {
+    pub fn answer(&self) -> Option<&Answer> {
+        if let Outcome::Answered(answer) = &self.outcome { Some(answer) } else { None }
+    }
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Outcome {
+    Answered(Answer),
+    Refused { status: u16, body: String },
+    Unanswered,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Answer {
+    pub token: String,
+    pub reset: bool,
+    pub rooms: Vec<RoomAnswer>,
+    /// In the order in which a client of this dialect applies them.
+    pub changes: Vec<Entry>,
+    /// The values that timeline events carried, whether or not the dialect applies them.
+    pub in_timelines: Vec<Entry>,
+    pub notes: Vec<NoteId>,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct RoomAnswer {
+    pub room: String,
+    pub limited: bool,
+    /// Events of every type in the timeline.
+    pub event_count: usize,
+    pub messages: Vec<String>,
+}
+
+/// A fault, from its start until the cluster was whole again.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Outage {
+    pub name: String,
+    pub severity: Severity,
+    pub span: Span,
+}
+
+/// Which time bounds hold during an outage.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Severity {
+    /// One process died: all of them.
+    Death,
+    /// One node, not a worker, failed in another way: the bound on waking polls.
+    Single,
+    /// Several nodes failed, or a worker hangs with nothing to route round it: none.
+    Beyond,
+}

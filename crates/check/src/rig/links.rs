@@ -1,0 +1,130 @@
+//! The network between nodes: a TCP proxy in front of each, which can hold back either direction.
+//!
+//! Held bytes arrive when the link heals, as retransmitted packets would. The sender of a
+//! connection is found through `/proc`, so nothing here needs root.
+
+use std::{collections::HashSet, net::SocketAddr, sync::Arc};
+
+use anyhow::Result;
+use procfs::process::{FDTarget, Process};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{
+        TcpListener, TcpStream,
+        tcp::{ReadHalf, WriteHalf},
+    },
+    sync::{OnceCell, watch},
+    task::{JoinSet, spawn_blocking},
+};
+
+use super::node::Pid;
+
+/// The directions that are cut, as `(from, to)`.
+type Cuts = HashSet<(usize, usize)>;
+
+pub struct Links {
+    cuts: watch::Sender<Cuts>,
+    _proxies: JoinSet<()>,
+}
+
+pub struct Endpoint {
+    pub proxy: SocketAddr,
+    pub node: SocketAddr,
+    pub pid: Pid,
+}
+
+impl Links {
+    pub async fn start(endpoints: Vec<Endpoint>) -> Result<Self> {
+        let endpoints = Arc::new(endpoints);
+        let (cuts, mut proxies) = (watch::Sender::default(), JoinSet::new());
+        for (callee, endpoint) in endpoints.iter().enumerate() {
+            let listener = TcpListener::bind(endpoint.proxy).await?;
+            let (endpoints, cuts) = (endpoints.clone(), cuts.subscribe());
+            proxies.spawn(async move {
+                while let Ok((stream, source)) = listener.accept().await {
+                    let (endpoints, cuts, caller) =
+                        (endpoints.clone(), cuts.clone(), OnceCell::new());
+                    tokio::spawn(
+                        Connection { endpoints, cuts, source, caller, callee }.run(stream),
+                    );
+                }
+            });
+        }
+        Ok(Self { cuts, _proxies: proxies })
+    }
+
+    pub fn cut(&self, directions: impl IntoIterator<Item = (usize, usize)>) {
+        self.cuts.send_modify(|cuts| cuts.extend(directions));
+    }
+
+    pub fn heal(&self) {
+        self.cuts.send_modify(Cuts::clear);
+    }
+}
+
+struct Connection {
+    endpoints: Arc<Vec<Endpoint>>,
+    cuts: watch::Receiver<Cuts>,
+    source: SocketAddr,
+    caller: OnceCell<Option<usize>>,
+    callee: usize,
+}
+
+impl Connection {
+    async fn run(self, mut caller: TcpStream) -> Result<()> {
+        let mut callee = TcpStream::connect(self.endpoints[self.callee].node).await?;
+        caller.set_nodelay(true)?;
+        callee.set_nodelay(true)?;
+        let ((from_caller, to_caller), (from_callee, to_callee)) = (caller.split(), callee.split());
+        tokio::select! {
+            ended = self.forward(from_caller, to_callee, |caller| (caller, self.callee)) => ended,
+            ended = self.forward(from_callee, to_caller, |caller| (self.callee, caller)) => ended,
+            ended = self.identify() => ended,
+        }
+    }
+
+    /// Reading `/proc` takes a while, so it is done before any cut needs the answer.
+    async fn identify(&self) -> Result<()> {
+        self.caller().await?;
+        std::future::pending().await
+    }
+
+    async fn caller(&self) -> Result<Option<usize>> {
+        let (endpoints, source, callee) = (self.endpoints.clone(), self.source, self.callee);
+        let find = || spawn_blocking(move || owner_of(source, endpoints[callee].proxy, &endpoints));
+        Ok(*self.caller.get_or_try_init(find).await?)
+    }
+
+    async fn forward(
+        &self,
+        mut from: ReadHalf<'_>,
+        mut to: WriteHalf<'_>,
+        direction: impl Fn(usize) -> (usize, usize),
+    ) -> Result<()> {
+        let (mut buffer, mut cuts) = (vec![0; 1 << 16], self.cuts.clone());
+        loop {
+            let length = from.read(&mut buffer).await?;
+            let any_cut = !cuts.borrow().is_empty();
+            if any_cut {
+                // A caller that cannot be found has gone, and its bytes must not slip through.
+                let Some(caller) = self.caller().await? else { return Ok(()) };
+                cuts.wait_for(|cuts| !cuts.contains(&direction(caller))).await?;
+            }
+            if length == 0 {
+                return Ok(());
+            }
+            to.write_all(&buffer[..length]).await?;
+        }
+    }
+}
+
+fn owner_of(source: SocketAddr, target: SocketAddr, endpoints: &[Endpoint]) -> Option<usize> {
+    let mut sockets = procfs::net::tcp().ok()?.into_iter();
+    let socket = sockets.find(|s| s.local_address == source && s.remote_address == target)?;
+    endpoints.iter().position(|endpoint| {
+        let process = endpoint.pid.borrow().and_then(|pid| Process::new(pid.as_raw()).ok());
+        let mut files =
+            process.and_then(|process| process.fd().ok()).into_iter().flatten().flatten();
+        files.any(|file| matches!(file.target, FDTarget::Socket(inode) if inode == socket.inode))
+    })
+}

@@ -1,0 +1,151 @@
+//! A cluster on this machine, made with `halyard cluster plan` and `halyard node`.
+
+mod disks;
+mod faults;
+mod links;
+mod node;
+
+use std::{
+    fs,
+    net::{Ipv4Addr, SocketAddr},
+    path::PathBuf,
+    process::Command,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use halyard_sim::{Homeserver, Method};
+use itertools::Itertools;
+use links::{Endpoint, Links};
+use node::Node;
+use serde_json::json;
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    REMOTE_NAME, SERVER_NAME,
+    schedule::{Kind, Role, Schedule},
+    workload::PATIENCE,
+};
+
+const PROXY_PORT: u16 = 7400;
+const NODE_PORT: u16 = 7401;
+const CLIENT_PORT: u16 = 7402;
+const ADMIN_PORT: u16 = 7403;
+
+pub struct Setup {
+    pub executable: PathBuf,
+    /// An absolute path for this run's configuration, data and logs.
+    pub dir: PathBuf,
+    /// The path of `libfaketimeMT.so.1`, for schedules with clock jumps.
+    pub faketime: Option<PathBuf>,
+}
+
+pub struct Rig {
+    nodes: Vec<Node>,
+    links: Links,
+}
+
+impl Rig {
+    pub async fn start(schedule: &Schedule, setup: &Setup, remote_url: &str) -> Result<Self> {
+        fs::create_dir_all(&setup.dir)?;
+        // A loopback network of its own keeps runs apart, and leaves no port to race for.
+        let network = [rand::random_range(1..=254), rand::random()];
+        let mut nodes: Vec<Node> = Vec::new();
+        for (host, &role) in (1..).zip(&schedule.nodes) {
+            let number = 1 + nodes.iter().filter(|node| node.role == role).count();
+            let ip = Ipv4Addr::new(127, network[0], network[1], host);
+            nodes.push(Node::new(format!("{}-{number}", role_name(role)), role, ip, setup));
+        }
+        write_configs(&nodes, setup, remote_url)?;
+        let endpoints = nodes.iter().map(|node| Endpoint {
+            proxy: address(node, PROXY_PORT),
+            node: address(node, NODE_PORT),
+            pid: node.pid(),
+        });
+        let links = Links::start(endpoints.collect()).await?;
+        for node in &mut nodes {
+            if schedule.faults().any(|fault| fault.kind == Kind::ClockJump) {
+                let library = setup.faketime.as_ref().context("clock jumps need libfaketime")?;
+                faults::fake_clock(node, library)?;
+            }
+            node.start()?;
+        }
+        let rig = Self { nodes, links };
+        rig.until_healthy().await?;
+        Ok(rig)
+    }
+
+    pub fn client_urls(&self) -> Vec<String> {
+        let workers = self.nodes.iter().filter(|node| node.role == Role::Sync);
+        workers.map(|node| format!("http://{}", address(node, CLIENT_PORT))).collect()
+    }
+
+    pub async fn until_healthy(&self) -> Result<()> {
+        for node in &self.nodes {
+            let healthy = async {
+                while !is_healthy(node).await {
+                    sleep(Duration::from_millis(50)).await;
+                }
+            };
+            timeout(PATIENCE, healthy)
+                .await
+                .with_context(|| format!("{} stays unwell", node.name))?;
+        }
+        Ok(())
+    }
+
+    /// Returns the exits that no fault explains.
+    pub async fn stop(mut self) -> Result<Vec<String>> {
+        for node in &mut self.nodes {
+            node.kill().await?;
+        }
+        Ok(self.nodes.into_iter().flat_map(|node| node.unprovoked_exits).collect())
+    }
+}
+
+async fn is_healthy(node: &Node) -> bool {
+    if node.role != Role::Sync {
+        return tokio::net::TcpStream::connect(address(node, NODE_PORT)).await.is_ok();
+    }
+    let url = format!("http://{}", address(node, CLIENT_PORT));
+    let server = Homeserver::new(SERVER_NAME, &[url]).expect("an address makes a URL");
+    server.request(Method::GET, "/health", None).await.is_ok_and(|reply| reply.status == 200)
+}
+
+fn address(node: &Node, port: u16) -> SocketAddr {
+    (node.ip, port).into()
+}
+
+fn role_name(role: Role) -> String {
+    format!("{role:?}").to_lowercase()
+}
+
+fn write_configs(nodes: &[Node], setup: &Setup, remote_url: &str) -> Result<()> {
+    let nodes = nodes.iter().map(|node| {
+        let mut entry = json!({
+            "name": node.name,
+            "roles": [role_name(node.role)],
+            "address": address(node, PROXY_PORT),
+            "listen": address(node, NODE_PORT),
+            "admin_listen": address(node, ADMIN_PORT),
+            "data_dir": node.path("data"),
+        });
+        if node.role == Role::Sync {
+            entry["client_listen"] = json!(address(node, CLIENT_PORT));
+        }
+        entry
+    });
+    let plan = json!({
+        "server_name": SERVER_NAME,
+        "partitions": 8,
+        "clients": {"open_registration": true, "rate_limits": false},
+        "federation": {"peers": {REMOTE_NAME: remote_url}},
+        "nodes": nodes.collect_vec(),
+    });
+    fs::write(setup.dir.join("plan.toml"), toml::to_string(&plan)?)?;
+    let mut command = Command::new(&setup.executable);
+    command.args(["cluster", "plan", "plan.toml", "--out", "config"]).current_dir(&setup.dir);
+    let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    Ok(())
+}

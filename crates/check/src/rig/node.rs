@@ -1,0 +1,131 @@
+//! One node's process, with a supervisor that starts it again if it exits by itself.
+
+use std::{
+    collections::BTreeMap,
+    ffi::OsString,
+    fs::{self, File},
+    io::Write,
+    net::Ipv4Addr,
+    path::PathBuf,
+    process::Stdio,
+    time::Duration,
+};
+
+use anyhow::Result;
+use nix::sys::signal::{Signal, kill};
+use tokio::{
+    process::Command,
+    sync::{oneshot, watch},
+    task::JoinHandle,
+    time::sleep,
+};
+
+use crate::schedule::Role;
+
+const RESTART_PAUSE: Duration = Duration::from_millis(200);
+
+pub type Pid = watch::Receiver<Option<nix::unistd::Pid>>;
+
+pub struct Node {
+    pub name: String,
+    pub role: Role,
+    pub ip: Ipv4Addr,
+    pub environment: BTreeMap<&'static str, OsString>,
+    /// The documentation lets a node exit when it meets damage.
+    pub may_exit: bool,
+    pub unprovoked_exits: Vec<String>,
+    executable: PathBuf,
+    dir: PathBuf,
+    pid: watch::Sender<Option<nix::unistd::Pid>>,
+    supervisor: Option<(oneshot::Sender<()>, JoinHandle<Result<Vec<String>>>)>,
+}
+
+impl Node {
+    pub fn new(name: String, role: Role, ip: Ipv4Addr, setup: &super::Setup) -> Self {
+        Self {
+            name,
+            role,
+            ip,
+            environment: BTreeMap::new(),
+            may_exit: false,
+            unprovoked_exits: Vec::new(),
+            executable: setup.executable.clone(),
+            dir: setup.dir.clone(),
+            pid: watch::Sender::default(),
+            supervisor: None,
+        }
+    }
+
+    /// One of this node's files or folders.
+    pub fn path(&self, extension: &str) -> PathBuf {
+        self.dir.join(&self.name).with_extension(extension)
+    }
+
+    pub fn pid(&self) -> Pid {
+        self.pid.subscribe()
+    }
+
+    /// The highest term in which this node has said that it leads the log.
+    pub fn last_term_as_log_leader(&self) -> Option<u64> {
+        let log = fs::read_to_string(self.path("log")).ok()?;
+        let terms = log.lines().filter_map(|line| line.split_once(": leading group=log term="));
+        terms.filter_map(|(_, term)| term.split(' ').next()?.parse().ok()).max()
+    }
+
+    /// Does nothing if the node is running.
+    pub fn start(&mut self) -> Result<()> {
+        if self.supervisor.is_some() {
+            return Ok(());
+        }
+        let mut log = File::options().create(true).append(true).open(self.path("log"))?;
+        writeln!(log, "--- started by the checker with {:?}", self.environment)?;
+        let config = self.dir.join("config").join(&self.name).with_extension("toml");
+        let mut command = Command::new(&self.executable);
+        command.args(["node", "--config"]).arg(config).envs(&self.environment).kill_on_drop(true);
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        let (stop, stopped) = oneshot::channel();
+        self.supervisor = Some((stop, tokio::spawn(supervise(command, self.pid.clone(), stopped))));
+        Ok(())
+    }
+
+    pub async fn kill(&mut self) -> Result<()> {
+        let Some((stop, supervisor)) = self.supervisor.take() else { return Ok(()) };
+        drop(stop);
+        let exits = supervisor.await??;
+        if !self.may_exit {
+            self.unprovoked_exits.extend(exits.iter().map(|how| format!("{}: {how}", self.name)));
+        }
+        Ok(())
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        if let Some(pid) = *self.pid.borrow() {
+            // It fails only if the process has just ended, which the supervisor reports.
+            kill(pid, signal).unwrap_or(());
+        }
+    }
+}
+
+/// Returns how each process that was not killed ended.
+async fn supervise(
+    mut command: Command,
+    pid: watch::Sender<Option<nix::unistd::Pid>>,
+    mut stopped: oneshot::Receiver<()>,
+) -> Result<Vec<String>> {
+    let mut exits = Vec::new();
+    loop {
+        let mut child = command.spawn()?;
+        pid.send_replace(child.id().map(|id| nix::unistd::Pid::from_raw(id.cast_signed())));
+        let exit = tokio::select! {
+            status = child.wait() => Some(status?),
+            _ = &mut stopped => None,
+        };
+        pid.send_replace(None);
+        let Some(status) = exit else {
+            child.kill().await?;
+            return Ok(exits);
+        };
+        exits.push(status.to_string());
+        sleep(RESTART_PAUSE).await;
+    }
+}

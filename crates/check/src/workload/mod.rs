@@ -1,0 +1,246 @@
+//! Loads a server with every kind of write and every kind of reader, and records it all.
+//!
+//! | Who | Does |
+//! |---|---|
+//! | Six members, one for each dialect with and without lazy loading | Write and poll in all the busy rooms, two of which a remote server keeps forking |
+//! | Three visitors | Join and leave busy rooms, whose history is for members only |
+//! | Four hermits | Poll one quiet room each, where no other traffic can hide a missed wake-up |
+
+mod caller;
+mod readers;
+mod remote;
+mod writers;
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    time::{Duration, Instant, SystemTime},
+};
+
+use anyhow::Result;
+use caller::Caller;
+use futures::future::try_join_all;
+use halyard_sim::{Device, Homeserver, RemoteServer, Remotes, escape};
+use itertools::{Itertools, iproduct};
+use parking_lot::{Mutex, MutexGuard};
+use readers::{DIALECTS, Poller};
+use remote::Forker;
+use serde_json::json;
+use tokio::task::JoinSet;
+
+use crate::record::{Micros, Reader, Record};
+
+/// How long anything is retried: long enough for a whole cluster to restart on a busy machine.
+pub const PATIENCE: Duration = Duration::from_secs(120);
+const PLAIN_ROOMS: usize = 6;
+const FORKED_ROOM_VERSIONS: [&str; 2] = ["11", "12"];
+
+/// What all the clients of one run share.
+type Run = Arc<Shared>;
+
+struct Shared {
+    began: Instant,
+    record: Mutex<Record>,
+    labels: AtomicU64,
+    writing: AtomicBool,
+    reading: AtomicBool,
+}
+
+impl Shared {
+    fn now(&self) -> Micros {
+        self.began.elapsed().as_micros() as Micros
+    }
+
+    fn record(&self) -> MutexGuard<'_, Record> {
+        self.record.lock()
+    }
+
+    /// A word that is unique in the run.
+    fn label(&self) -> String {
+        format!("w{}", self.labels.fetch_add(1, Relaxed))
+    }
+
+    fn is_writing(&self) -> bool {
+        self.writing.load(Relaxed)
+    }
+
+    fn is_reading(&self) -> bool {
+        self.reading.load(Relaxed)
+    }
+
+    fn break_down(&self, how: String) {
+        self.writing.store(false, Relaxed);
+        self.record().breakdowns.push(how);
+    }
+}
+
+pub struct Workload {
+    run: Run,
+    next_seed: u64,
+    writers: JoinSet<()>,
+    readers: JoinSet<Reader>,
+    /// Each room, with a lasting member.
+    rooms: Vec<(Device, String)>,
+    key_owner: Device,
+}
+
+impl Workload {
+    /// Makes the accounts and rooms, and starts the load. `pace` multiplies the busy rooms' senders.
+    pub async fn start(
+        server: &Homeserver,
+        remotes: &Remotes,
+        seed: u64,
+        pace: usize,
+    ) -> Result<Self> {
+        remotes.connect(server);
+        let remote = &remotes.servers()[0];
+        let members = register(server, "member", 6, seed).await?;
+        let visitors = register(server, "visitor", 3, seed).await?;
+        let hermits = register(server, "hermit", 4, seed).await?;
+        let versions =
+            FORKED_ROOM_VERSIONS.iter().cycle().take(FORKED_ROOM_VERSIONS.len() + PLAIN_ROOMS);
+        let busy = try_join_all(versions.map(|version| create_room(&members, version))).await?;
+        let quiet = try_join_all(hermits.chunks(1).map(|hermit| create_room(hermit, "12"))).await?;
+        let (forked, plain) = busy.split_at(FORKED_ROOM_VERSIONS.len());
+        let forkers = forked.iter().map(|room| Forker::join(remote, &members[0], room));
+        let forkers = try_join_all(forkers).await?;
+
+        let began_unix_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis().try_into()?;
+        let run = Arc::new(Shared {
+            began: Instant::now(),
+            record: Mutex::new(Record { began_unix_ms, ..Record::default() }),
+            labels: AtomicU64::new(0),
+            writing: AtomicBool::new(true),
+            reading: AtomicBool::new(true),
+        });
+        let rooms = iproduct!(&members[..1], &busy).chain(hermits.iter().zip(&quiet));
+        let mut load = Self {
+            run,
+            next_seed: seed << 16,
+            writers: JoinSet::new(),
+            readers: JoinSet::new(),
+            rooms: rooms.map(|(member, room)| (member.clone(), room.clone())).collect(),
+            key_owner: members[0].clone(),
+        };
+        for (member, (lazy, section)) in members.iter().zip(iproduct!([false, true], DIALECTS)) {
+            load.read(member, section, lazy, &busy).await;
+        }
+        for (turn, (visitor, section)) in visitors.iter().zip(DIALECTS).enumerate() {
+            load.read(visitor, section, false, &[]).await;
+            let mut rooms = plain.to_vec();
+            rooms.rotate_left(turn);
+            load.write(visitor, |caller| writers::visits(caller, rooms));
+        }
+        for (hermit, room, section) in itertools::izip!(&hermits, quiet, DIALECTS.iter().cycle()) {
+            load.read(hermit, section, false, std::slice::from_ref(&room)).await;
+            load.write(hermit, |caller| writers::messages(caller, room, 2500));
+        }
+        for forker in forkers {
+            load.write(&members[0], |caller| forker.run(caller));
+        }
+        load.write_in_rooms(&members, &busy, pace);
+        load.write_to_accounts(&members, remote);
+        Ok(load)
+    }
+
+    fn write_in_rooms(&mut self, members: &[Device], rooms: &[String], pace: usize) {
+        let mut senders = members.iter().cycle();
+        for ((room, _), sender) in iproduct!(rooms, 0..2 * pace).zip(&mut senders) {
+            self.write(sender, |caller| writers::messages(caller, room.clone(), 200));
+        }
+        for room in rooms.iter().step_by(2) {
+            self.write(&members[0], |caller| writers::state(caller, room.clone()));
+        }
+        let places = iproduct!(members.iter().cloned(), rooms.iter().cloned()).collect_vec();
+        self.write(&members[0], |caller| writers::receipts(caller, places));
+    }
+
+    fn write_to_accounts(&mut self, members: &[Device], remote: &RemoteServer) {
+        for (member, next) in members.iter().circular_tuple_windows() {
+            self.write(member, |caller| writers::notes(caller, next.clone()));
+        }
+        for member in members.iter().step_by(2) {
+            self.write(member, writers::account_data);
+        }
+        let owner = self.key_owner.clone();
+        self.write(&owner, |caller| remote::notes(caller, remote.clone(), owner.clone()));
+        self.write(&owner, writers::key_uploads);
+        for claimer in &members[1..3] {
+            self.write(claimer, |caller| writers::key_claims(caller, owner.clone()));
+        }
+    }
+
+    fn caller(&mut self, device: &Device) -> Caller {
+        self.next_seed += 1;
+        Caller::new(device, &self.run, self.next_seed)
+    }
+
+    fn write<F>(&mut self, device: &Device, writer: impl FnOnce(Caller) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let caller = self.caller(device);
+        self.writers.spawn(writer(caller));
+    }
+
+    /// Returns once the reader has its first token.
+    async fn read(&mut self, device: &Device, section: &'static str, lazy: bool, rooms: &[String]) {
+        let mut poller = Poller::new(self.caller(device), section, lazy, rooms);
+        poller.poll(Duration::ZERO).await;
+        self.readers.spawn(poller.run());
+    }
+
+    pub fn now(&self) -> Micros {
+        self.run.now()
+    }
+
+    /// Lets every write end, lets every reader catch up, and reads back what the server holds.
+    pub async fn finish(mut self) -> Record {
+        let (run, owner) = (self.run.clone(), self.key_owner.clone());
+        let mut claimer = self.caller(&owner);
+        run.writing.store(false, Relaxed);
+        self.writers.join_all().await;
+        run.reading.store(false, Relaxed);
+        while writers::claim(&mut claimer, &owner).await {}
+        let readers = self.readers.join_all().await;
+        let rooms = self.rooms.iter().map(|(member, room)| read_back(member, room, &run));
+        if let Err(error) = try_join_all(rooms).await {
+            run.break_down(format!("reading the rooms back: {error:#}"));
+        }
+        Record { readers, ..std::mem::take(&mut *run.record()) }
+    }
+}
+
+async fn register(server: &Homeserver, kind: &str, count: usize, seed: u64) -> Result<Vec<Device>> {
+    let names = (0..count).map(|number| format!("{kind}{number}.{seed}")).collect_vec();
+    try_join_all(names.iter().map(|name| server.register(name))).await
+}
+
+async fn create_room(members: &[Device], version: &str) -> Result<String> {
+    let content = json!({"history_visibility": "joined"});
+    let state = json!([{"type": "m.room.history_visibility", "state_key": "", "content": content}]);
+    let settings =
+        json!({"preset": "public_chat", "room_version": version, "initial_state": state});
+    let room = members[0].create_room(settings).await?;
+    try_join_all(members[1..].iter().map(|member| member.join(&room))).await?;
+    Ok(room)
+}
+
+async fn read_back(member: &Device, room: &str, run: &Run) -> Result<()> {
+    let (mut history, mut from) = (Vec::new(), String::new());
+    loop {
+        let page =
+            member.get(&format!("/rooms/{}/messages?dir=b&limit=500{from}", escape(room))).await?;
+        history.extend(page["chunk"].as_array().into_iter().flatten().filter_map(readers::label));
+        let Some(end) = page["end"].as_str() else { break };
+        from = format!("&from={}", escape(end));
+    }
+    history.reverse();
+    let state = member.state(room).await?;
+    let mut record = run.record();
+    record.histories.insert(room.into(), history);
+    record.final_state.extend(state.iter().filter_map(|event| readers::entry(room, event)));
+    Ok(())
+}

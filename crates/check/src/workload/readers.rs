@@ -1,0 +1,185 @@
+//! Devices that poll, lose answers, rewind their tokens and start afresh.
+
+use std::time::Duration;
+
+use halyard_sim::{Method, escape};
+use rand::RngExt;
+use serde_json::{Value, json};
+use tokio::time::{Instant, sleep};
+
+use super::{
+    PATIENCE,
+    caller::{Attempt, Caller, RETRY_PAUSE, SILENCE},
+};
+use crate::record::{
+    Answer, Entry, Key, MEMBER, Outcome, Poll, Reader, RoomAnswer, Span, TIMELINE_LIMIT,
+};
+
+/// Longer than the bound on waking, so that a missed wake-up shows.
+const POLL_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// What each dialect calls its state section.
+pub const DIALECTS: [&str; 3] = ["state_after", "org.matrix.msc4222.state_after", "state"];
+
+pub struct Poller {
+    caller: Caller,
+    section: &'static str,
+    lazy: bool,
+    reader: Reader,
+    since: Option<usize>,
+}
+
+impl Poller {
+    pub fn new(caller: Caller, section: &'static str, lazy: bool, rooms: &[String]) -> Self {
+        let (user, rooms) = (caller.device.user_id.clone(), rooms.iter().cloned().collect());
+        let reader = Reader { user, rooms, state_after: section != "state", polls: Vec::new() };
+        Self { caller, section, lazy, reader, since: None }
+    }
+
+    /// Polls until it is answered, or runs out of patience.
+    pub async fn poll(&mut self, mut wait: Duration) -> Option<&Answer> {
+        let deadline = Instant::now() + PATIENCE;
+        while Instant::now() < deadline {
+            self.attempt(wait).await;
+            let last = self.reader.polls.len() - 1;
+            match self.reader.polls[last].outcome {
+                Outcome::Answered(_) => {
+                    self.since = Some(last);
+                    return self.reader.polls[last].answer();
+                }
+                Outcome::Refused { status: 400..=428, .. } => break,
+                // Not waiting makes the next answer show how soon the device was served again.
+                _ => wait = Duration::ZERO,
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+        self.caller.run.break_down(format!("{} cannot sync", self.reader.user));
+        None
+    }
+
+    pub async fn run(mut self) -> Reader {
+        while self.caller.run.is_reading() {
+            let before = self.since;
+            if self.poll(POLL_TIMEOUT).await.is_none() {
+                return self.reader;
+            }
+            match self.caller.rng.random_range(0..200) {
+                0..6 => self.since = before.or(self.since),
+                6..8 => self.rewind(),
+                // A lazy initial sync may leave members out, so it could not be judged exactly.
+                8 if !self.lazy => self.since = None,
+                _ => {}
+            }
+            self.caller.pause(20).await;
+        }
+        while self.poll(Duration::ZERO).await.is_some_and(|answer| !answer.notes.is_empty()) {}
+        self.reader
+    }
+
+    fn rewind(&mut self) {
+        let polls = &self.reader.polls;
+        let reach = if self.caller.rng.random() { polls.len() } else { polls.len().min(10) };
+        let from = polls.len() - self.caller.rng.random_range(1..=reach);
+        self.since = (from..polls.len()).find(|&index| polls[index].answer().is_some());
+    }
+
+    async fn attempt(&mut self, wait: Duration) {
+        let filter = json!({"room": {
+            "timeline": {"limit": TIMELINE_LIMIT},
+            "state": {"lazy_load_members": self.lazy},
+        }});
+        let (timeout, filter) = (wait.as_millis(), escape(&filter.to_string()));
+        let mut path = format!("/sync?timeout={timeout}&filter={filter}");
+        if let Some(prefix) = self.section.strip_suffix("state_after") {
+            path += &format!("&{prefix}use_state_after=true");
+        }
+        if let Some(answer) = self.since.and_then(|since| self.reader.polls[since].answer()) {
+            path += &format!("&since={}", escape(&answer.token));
+        }
+        let start = self.caller.run.now();
+        let attempt = self.caller.attempt(Method::GET, &path, None, wait + SILENCE).await;
+        let span = Span { start, end: self.caller.run.now() };
+        let outcome = match attempt {
+            Attempt::Answered(reply) if reply.status == 200 => {
+                Outcome::Answered(self.read(&reply.body))
+            }
+            Attempt::Answered(reply) => {
+                Outcome::Refused { status: reply.status, body: reply.body.to_string() }
+            }
+            Attempt::NotSent | Attempt::Unanswered => Outcome::Unanswered,
+        };
+        self.reader.polls.push(Poll { since: self.since, span, outcome });
+    }
+
+    fn read(&self, body: &Value) -> Answer {
+        let notes = events(&body["to_device"]).iter().map(|event| event["content"].clone());
+        let mut answer = Answer {
+            token: text(&body["next_batch"]).unwrap_or_default(),
+            reset: body["org.halyard.reset"] == true,
+            notes: notes.filter_map(|content| serde_json::from_value(content).ok()).collect(),
+            ..Answer::default()
+        };
+        answer.changes.extend(events(&body["account_data"]).iter().filter_map(|event| {
+            let key = Key::new(&self.reader.user, Key::ACCOUNT_DATA, event["type"].as_str()?);
+            Some((key, text(&event["content"]["value"])))
+        }));
+        for (section, rooms) in fields(&body["rooms"]) {
+            for (room, part) in fields(rooms) {
+                self.read_room(room, part, &mut answer);
+                let membership = Some(section.clone()).filter(|section| section != "leave");
+                answer.changes.push((Key::new(room, MEMBER, &self.reader.user), membership));
+            }
+        }
+        answer
+    }
+
+    fn read_room(&self, room: &str, part: &Value, answer: &mut Answer) {
+        let timeline = events(&part["timeline"]);
+        let in_timeline = || timeline.iter().filter_map(|event| entry(room, event));
+        answer.changes.extend(events(&part[self.section]).iter().filter_map(|e| entry(room, e)));
+        if !self.reader.state_after {
+            answer.changes.extend(in_timeline());
+        }
+        answer.in_timelines.extend(in_timeline().filter(|(key, _)| key.kind == Key::STATE));
+        let receipts =
+            events(&part["ephemeral"]).iter().filter(|event| event["type"] == "m.receipt");
+        for (event, kinds) in receipts.flat_map(|receipt| fields(&receipt["content"])) {
+            let keys =
+                fields(&kinds[Key::RECEIPT]).map(|(user, _)| Key::new(room, Key::RECEIPT, user));
+            answer.changes.extend(keys.map(|key| (key, Some(event.clone()))));
+        }
+        answer.rooms.push(RoomAnswer {
+            room: room.into(),
+            limited: part["timeline"]["limited"] == true,
+            event_count: timeline.len(),
+            messages: timeline.iter().filter_map(label).collect(),
+        });
+    }
+}
+
+/// What a state event says. A tombstone needs no special case: its content holds no value.
+pub fn entry(room: &str, event: &Value) -> Option<Entry> {
+    let kind = event["type"].as_str()?;
+    let value = match kind {
+        Key::STATE => text(&event["content"]["value"]),
+        MEMBER => text(&event["content"]["membership"]).filter(|membership| membership != "leave"),
+        _ => return None,
+    };
+    Some((Key::new(room, kind, event["state_key"].as_str()?), value))
+}
+
+pub fn label(event: &Value) -> Option<String> {
+    text(&event["content"]["body"])
+}
+
+fn text(value: &Value) -> Option<String> {
+    value.as_str().map(str::to_owned)
+}
+
+fn events(section: &Value) -> &[Value] {
+    section["events"].as_array().map_or(&[], Vec::as_slice)
+}
+
+fn fields(object: &Value) -> impl Iterator<Item = (&String, &Value)> {
+    object.as_object().into_iter().flatten()
+}

@@ -1,0 +1,141 @@
+//! The remote server's writes: forks whose outcome is known without a resolver, and notes.
+//!
+//! ```text
+//! join <- promote <- base <- overwrite <- add                (by the new moderator)
+//!                     ^----- demote <- message <- message    (by the admin)
+//! ```
+//!
+//! When the demotion arrives, resolution drops the moderator's branch: one key reverts to `base`
+//! and the other is deleted. The next round cites both branches. Each round has a new moderator,
+//! so that no later promotion brings an old branch back.
+
+use anyhow::Result;
+use halyard_sim::{Device, Draft, RemoteServer, escape};
+use rand::RngExt;
+use serde_json::{Value, json};
+
+use super::{Run, caller::Caller, writers::note_content};
+use crate::record::{Key, Message, NEVER, Note, NoteId, Span, Version};
+
+const POWER_LEVELS: &str = "m.room.power_levels";
+
+pub struct Forker {
+    remote: RemoteServer,
+    room: String,
+    admin: String,
+    power_levels: Value,
+    tips: Vec<String>,
+}
+
+impl Forker {
+    pub async fn join(remote: &RemoteServer, creator: &Device, room: &str) -> Result<Self> {
+        let admin = remote.user("admin");
+        remote.join(room, &admin).await?;
+        let tips = vec![creator.set_power(room, &[(&admin, 100)]).await?];
+        remote.pdu(room, &tips[0]).await?;
+        let path = format!("/rooms/{}/state/{POWER_LEVELS}/", escape(room));
+        let power_levels = creator.get(&path).await?;
+        Ok(Self { remote: remote.clone(), room: room.into(), admin, power_levels, tips })
+    }
+
+    pub async fn run(mut self, mut caller: Caller) {
+        while caller.run.is_writing() {
+            if let Err(error) = self.round(&mut caller).await {
+                caller.run.break_down(format!("a fork in {}: {error:#}", self.room));
+            }
+        }
+    }
+
+    async fn round(&mut self, caller: &mut Caller) -> Result<()> {
+        let moderator = self.remote.user(&caller.run.label());
+        let [first, second, third] = [(); 3].map(|()| Some(caller.run.label()));
+        let set =
+            |sender, name, value| Draft::state(sender, Key::STATE, name, json!({"value": value}));
+        let power = |level: u8| {
+            let mut content = self.power_levels.clone();
+            content["users"][&moderator] = level.into();
+            Draft::state(&self.admin, POWER_LEVELS, "", content)
+        };
+
+        let join = self.send(caller, Draft::join(&moderator).after(&self.tips), &[]).await?;
+        let promote = self.send(caller, power(50).after([join]), &[]).await?;
+        let base = set(&self.admin, "reverted", &first).after([promote]);
+        let base = self.send(caller, base, &[("reverted", &first)]).await?;
+        let overwrite = set(&moderator, "reverted", &second).after([&base]);
+        let overwrite = self.send(caller, overwrite, &[("reverted", &second)]).await?;
+        let add = set(&moderator, "deleted", &third).after([overwrite]);
+        let add = self.send(caller, add, &[("deleted", &third)]).await?;
+        let undone = [("reverted", &first), ("deleted", &None)];
+        let demote = self.send(caller, power(0).after([base]), &undone).await?;
+        self.tips = vec![add, self.say_twice(caller, demote).await?];
+        Ok(())
+    }
+
+    /// Delivers an event, and records the values that it must lead to.
+    async fn send(
+        &self,
+        caller: &mut Caller,
+        draft: Draft,
+        outcomes: &[(&str, &Option<String>)],
+    ) -> Result<String> {
+        caller.pause(150).await;
+        let id = self.remote.build(&self.room, draft).await?;
+        let (span, delivered) = timed(&caller.run, self.remote.deliver(&self.room, &[&id])).await;
+        caller.run.record().versions.extend(outcomes.iter().map(|&(name, value)| Version {
+            key: Key::new(&self.room, Key::STATE, name),
+            value: value.clone(),
+            span,
+        }));
+        delivered.map(|()| id)
+    }
+
+    /// Half the time, only the second message is sent, and the server has to fetch the first.
+    async fn say_twice(&self, caller: &mut Caller, parent: String) -> Result<String> {
+        let (mut ids, labels) = (vec![parent], [(); 2].map(|()| caller.run.label()));
+        for label in &labels {
+            let draft = Draft::message(&self.admin, label).after(ids.last());
+            ids.push(self.remote.build(&self.room, draft).await?);
+        }
+        let sent = &ids[caller.rng.random_range(1..=2)..];
+        let (span, delivered) = timed(&caller.run, self.remote.deliver(&self.room, sent)).await;
+        let cited = [None, Some(labels[0].clone())];
+        caller.run.record().messages.extend(labels.into_iter().zip(cited).map(|(label, after)| {
+            Message { room: self.room.clone(), label, after, event_ids: [].into(), span }
+        }));
+        delivered.map(|()| ids.swap_remove(2))
+    }
+}
+
+/// Sends to-device messages, now and then more in one transaction than one answer can carry.
+pub async fn notes(mut caller: Caller, remote: RemoteServer, recipient: Device) {
+    let (sender, mut next) = (remote.user("admin"), 0);
+    while caller.pause(300).await {
+        let count = if caller.rng.random_bool(0.05) { 100 } else { 2 };
+        let id = |number| NoteId {
+            sender: sender.clone(),
+            recipient: recipient.user_id.clone(),
+            number,
+        };
+        let ids: Vec<_> = (next..next + count).map(id).collect();
+        let edus = ids.iter().map(|id| {
+            json!({"edu_type": "m.direct_to_device", "content": {
+                "sender": sender,
+                "type": Key::STATE,
+                "message_id": caller.run.label(),
+                "messages": note_content(id, &recipient),
+            }})
+        });
+        let (span, sent) = timed(&caller.run, remote.transaction(Vec::new(), edus.collect())).await;
+        caller.run.record().notes.extend(ids.into_iter().map(|id| Note { id, span }));
+        if let Err(error) = sent {
+            caller.run.break_down(format!("remote to-device messages: {error:#}"));
+        }
+        next += count;
+    }
+}
+
+async fn timed<T>(run: &Run, write: impl Future<Output = Result<T>>) -> (Span, Result<T>) {
+    let start = run.now();
+    let outcome = write.await;
+    (Span { start, end: if outcome.is_ok() { run.now() } else { NEVER } }, outcome)
+}

@@ -1,0 +1,43 @@
+//! The fault check's fixed schedules, against real processes.
+//!
+//! A busy machine is slow, so delays are printed but not judged; see `docs/promises.md`. A seed
+//! that once found a bug stays here.
+
+use halyard_check::{
+    Setup,
+    judge::judge,
+    play,
+    schedule::{Kind, Schedule},
+};
+use tempfile::TempDir;
+
+const SEEDS: [u64; 4] = [1, 7, 8, 9];
+
+#[test]
+fn the_seeds_cover_every_fault_that_needs_no_library() {
+    let schedules = SEEDS.map(Schedule::new);
+    for kind in Kind::ALL.into_iter().filter(|&kind| kind != Kind::ClockJump) {
+        assert!(schedules.iter().flat_map(Schedule::faults).any(|f| f.kind == kind), "no {kind:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn the_promises_hold_while_nodes_fail() {
+    let mut failures = Vec::new();
+    for seed in SEEDS {
+        let dir = TempDir::with_prefix("halyard-faults-").unwrap();
+        let executable = env!("CARGO_BIN_EXE_halyard").into();
+        let setup = Setup { executable, dir: dir.path().into(), faketime: None };
+        let failure = match play(&Schedule::new(seed), &setup).await {
+            Ok(record) => {
+                let verdict = judge(&record);
+                println!("seed {seed}: {verdict}");
+                let wrong = verdict.violations.iter().find(|v| !v.promise.is_time_bound());
+                wrong.map(|violation| format!("{violation:?}"))
+            }
+            Err(error) => Some(format!("{error:#}")),
+        };
+        failures.extend(failure.map(|how| format!("seed {seed}, kept in {:?}: {how}", dir.keep())));
+    }
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
