@@ -4,7 +4,7 @@
 //! between them, or current state if the client has none to apply them to. It is never inferred
 //! from timeline events, so side branches count and extra tips cost nothing.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use halyard_model::{AccountData, Cursor, MEMBER, Membership, Position, Result};
 use ruma::RoomId;
@@ -223,7 +223,7 @@ impl Stay {
     }
 
     fn superseded(&self) -> Few<bool> {
-        let mut reached = std::collections::BTreeSet::new();
+        let mut reached = BTreeSet::new();
         let newest_first = self.timeline.events.iter().rev().map(|placed| {
             let event = &placed.shown.event;
             let Some(key) = event.state_key.as_deref() else { return false };

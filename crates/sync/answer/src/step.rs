@@ -8,7 +8,7 @@ use halyard_model::{
 use halyard_protocol::history::{Changes, Entry};
 use ruma::{OwnedUserId, UserId};
 
-use crate::{List, Shown, StateList, UserList};
+use crate::{List, Shown, StateList, UserList, list::Item};
 
 pub(crate) const ENCRYPTION: (&str, &str) = ("m.room.encryption", "");
 
@@ -76,7 +76,7 @@ pub fn is_present(membership: Option<Membership>) -> bool {
     matches!(membership, Some(Membership::Join | Membership::Invite))
 }
 
-fn list_of<T: crate::list::Item>(items: impl Iterator<Item = T>) -> Option<Arc<List<T>>> {
+fn list_of<T: Item>(items: impl Iterator<Item = T>) -> Option<Arc<List<T>>> {
     Some(items.collect::<Vec<_>>()).filter(|items| !items.is_empty()).map(List::new)
 }
 

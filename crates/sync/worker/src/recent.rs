@@ -7,8 +7,8 @@ use std::{
     sync::Arc,
 };
 
-use halyard_answer::{Prepared, Stretch};
-use halyard_model::{Cursor, Event, Position, RoomTotals};
+use halyard_answer::{Few, Prepared, Stretch};
+use halyard_model::{Cursor, Event, MEMBER, Position, RoomTotals};
 
 /// Enough that a device which is a few seconds behind a busy room needs no read of the store.
 const MOST_COMMITS: usize = 256;
@@ -18,32 +18,50 @@ pub struct Recent {
     /// `commits` holds every commit after this, and the store is asked about the rest.
     pub from: Position,
     totals_then: Option<RoomTotals>,
-    /// State did not change between this and `from`.
-    state_settled: Position,
+    versions_then: Versions,
     /// What was read from the store before this position may since have been redacted.
     pub redacted: Position,
-    /// Each with the position at which state last changed, that commit included.
-    commits: VecDeque<(Arc<Prepared>, Position)>,
+    /// Each with the versions just after it.
+    commits: VecDeque<(Arc<Prepared>, Versions)>,
     pub weight: usize,
+}
+
+/// Earlier positions with the same state as some position. Reads are filed under these, so that
+/// they stay good while only messages arrive, or only members come and go.
+#[derive(Clone, Copy)]
+pub struct Versions {
+    pub state: Position,
+    pub non_members: Position,
+}
+
+impl Versions {
+    pub fn at(position: Position) -> Self {
+        Self { state: position, non_members: position }
+    }
 }
 
 impl Recent {
     /// `totals` are those at `from`, if known.
     pub fn new(from: Position, totals: Option<RoomTotals>) -> Self {
-        let (state_settled, redacted, commits) = (from, from, VecDeque::new());
-        Self { from, totals_then: totals, state_settled, redacted, commits, weight: 0 }
+        let (versions_then, redacted, commits) = (Versions::at(from), from, VecDeque::new());
+        Self { from, totals_then: totals, versions_then, redacted, commits, weight: 0 }
     }
 
     pub fn push(&mut self, commit: Arc<Prepared>, redacted: &[Arc<Event>]) {
         let position = commit.step.position;
-        let changed = commit.step.state.is_some();
-        let state_settled = if changed { position } else { self.state_version(position) };
+        let mut versions = self.versions(position);
+        if let Some(changed) = &commit.step.state {
+            versions.state = position;
+            if changed.items().iter().any(|shown| shown.event.kind != MEMBER) {
+                versions.non_members = position;
+            }
+        }
         if !redacted.is_empty() {
             self.redacted = position;
             self.drop_commits_holding(redacted);
         }
         self.weight += commit.weight;
-        self.commits.push_back((commit, state_settled));
+        self.commits.push_back((commit, versions));
         if self.commits.len() > MOST_COMMITS {
             self.drop_upto(self.commits[0].0.step.position);
         }
@@ -68,11 +86,11 @@ impl Recent {
     }
 
     pub fn drop_upto(&mut self, position: Position) {
-        while let Some((commit, state_settled)) =
+        while let Some((commit, versions)) =
             self.commits.pop_front_if(|(commit, _)| commit.step.position <= position)
         {
             (self.from, self.totals_then) = (commit.step.position, Some(commit.step.totals));
-            self.state_settled = state_settled;
+            self.versions_then = versions;
             self.weight -= commit.weight;
         }
         self.commits.shrink_to(2 * self.commits.len());
@@ -87,12 +105,11 @@ impl Recent {
         self.commits.range(range).map(|(commit, _)| &**commit)
     }
 
-    /// A position with the same state as `at`, which all reads of that state can be filed under.
-    pub fn state_version(&self, at: Position) -> Position {
+    pub fn versions(&self, at: Position) -> Versions {
         match self.last_upto(at) {
-            Some((_, state_settled)) => *state_settled,
-            None if at >= self.from => self.state_settled,
-            None => at,
+            Some((_, versions)) => *versions,
+            None if at >= self.from => self.versions_then,
+            None => Versions::at(at),
         }
     }
 
@@ -107,7 +124,7 @@ impl Recent {
             let earlier = commit.timeline.partition_point(|placed| placed.entry.cursor < before);
             commit.timeline[..earlier].iter().rev()
         });
-        let newest: halyard_answer::Few<_> = events.by_ref().take(limit).cloned().collect();
+        let newest: Few<_> = events.by_ref().take(limit).cloned().collect();
         let older = match events.next() {
             Some(_) => newest.last().map(|oldest| oldest.entry.cursor),
             None => Some(Cursor::end_of(self.from)).filter(|end| after < *end),
@@ -115,7 +132,7 @@ impl Recent {
         Stretch { events: newest, older }
     }
 
-    fn last_upto(&self, position: Position) -> Option<&(Arc<Prepared>, Position)> {
+    fn last_upto(&self, position: Position) -> Option<&(Arc<Prepared>, Versions)> {
         self.commits.get(self.count_upto(position).checked_sub(1)?)
     }
 

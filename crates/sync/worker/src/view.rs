@@ -28,7 +28,7 @@ use crate::{
     follow::off_thread_if_long,
     memberships::{OwnRoom, Standing},
     memo::{Fact, Key},
-    recent::Recent,
+    recent::{Recent, Versions},
     room::Glance,
     user::User,
     worker::Shared,
@@ -78,8 +78,8 @@ impl<'a, B: Backend> View<'a, B> {
         Some(self.recent().map_or(upto, |recent| recent.from.min(upto))).filter(|end| after < *end)
     }
 
-    fn state_version(&self, at: Position) -> Position {
-        self.recent().map_or(at, |recent| recent.state_version(at))
+    fn versions(&self, at: Position) -> Versions {
+        self.recent().map_or(Versions::at(at), |recent| recent.versions(at))
     }
 
     fn key(&self, fact: Fact) -> Option<Key> {
@@ -251,7 +251,8 @@ impl<B: Backend> RoomSource for View<'_, B> {
     }
 
     async fn state(&self, at: Position, selection: Selection) -> Result<Arc<StateList>> {
-        let at = self.state_version(at);
+        let versions = self.versions(at);
+        let at = if selection == Selection::All { versions.state } else { versions.non_members };
         let read = || {
             let mut query = self.state_query(at);
             match selection {
@@ -267,7 +268,7 @@ impl<B: Backend> RoomSource for View<'_, B> {
     }
 
     async fn members(&self, at: Position, users: &[&str]) -> Result<Few<Arc<Shown>>> {
-        let at = self.state_version(at);
+        let at = self.versions(at).state;
         let (mut members, mut unknown) = (Few::new(), Vec::new());
         for &user in users {
             match self.key(Fact::Member(at, user.into())).and_then(|key| self.shared.memo.get(&key))
@@ -285,7 +286,7 @@ impl<B: Backend> RoomSource for View<'_, B> {
     }
 
     async fn present(&self, at: Position) -> Result<Arc<UserList>> {
-        let at = self.state_version(at);
+        let at = self.versions(at).state;
         let read = || async move {
             let members =
                 self.read(ReadState { members: true, ..self.state_query(at) }).await?.events;
@@ -300,7 +301,7 @@ impl<B: Backend> RoomSource for View<'_, B> {
     }
 
     async fn heroes(&self, at: Position) -> Result<Arc<Vec<Arc<Shown>>>> {
-        let at = self.state_version(at);
+        let at = self.versions(at).state;
         let read = || async move {
             let heroes = self.read(ReadHeroes { room: self.room(), at }).await?;
             let heroes: Vec<_> = heroes.into_iter().map(Shown::new).collect();

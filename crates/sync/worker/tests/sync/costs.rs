@@ -108,6 +108,17 @@ async fn a_warm_initial_sync_reads_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_join_to_a_named_room_reads_nothing() {
+    let (world, worker, mut ann) = ann_and_bob().await;
+    world.send("r", [event("bob", "m.room.name", Some(""), json!({"name": "Hall"}))]);
+    ann.sync(&worker).await;
+    reads_since_last_asked(&world);
+    world.send("r", [member("cara", "join")]);
+    assert_eq!(joined(&ann.sync(&worker).await, "r")["summary"]["m.joined_member_count"], 3);
+    assert_eq!(reads_since_last_asked(&world), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn checking_an_access_token_loads_no_rooms() {
     let (world, _, ann) = ann_and_bob().await;
     reads_since_last_asked(&world);
