@@ -5,6 +5,7 @@ use std::sync::Arc;
 use halyard_model::{
     Delta, Event, Json, Membership, Replaced, TimelineEvent, Transaction, Unsigned,
 };
+use itertools::Itertools;
 use ruma::OwnedServerName;
 use rustc_hash::FxHashMap;
 use serde_json::json;
@@ -84,7 +85,8 @@ impl Graph<'_> {
             });
         }
         change.gap &= change.timeline.iter().any(|entry| !entry.backfill);
-        let redacted_earlier = self.redacted.iter().filter(|event| !rendered.contains_key(event));
+        let redacted = self.redacted.iter().unique();
+        let redacted_earlier = redacted.filter(|event| !rendered.contains_key(event));
         change.redacted =
             redacted_earlier.map(|event| Arc::new(self.render(&self.node(*event)))).collect();
 

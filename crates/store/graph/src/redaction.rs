@@ -86,6 +86,10 @@ impl Graph<'_> {
                 redacted.pdu = self.readable(&redacted);
             }
             self.redacted.push(target.no);
+            // A redaction is quoted, with its reason, in the event that it redacted.
+            let quoting = target.pdu.redacts(&self.rules).and_then(|id| self.find(&id));
+            let quoting = quoting.filter(|event| event.redacted_by == Some(target.no));
+            self.redacted.extend(quoting.map(|event| event.no));
             self.store(redacted);
         }
         true

@@ -3,7 +3,10 @@
 use halyard_graph::testing::{History, draft, member};
 use halyard_identity::ROOM_VERSIONS;
 use halyard_model::{Membership, Transaction};
-use halyard_protocol::rooms::{CreateRoom, ReadAllowedRooms, SendEvent};
+use halyard_protocol::{
+    history::ReadEvent,
+    rooms::{CreateRoom, ReadAllowedRooms, SendEvent},
+};
 use ruma::{RoomVersionId::V11, owned_room_id};
 use serde_json::{Value, json};
 
@@ -125,5 +128,25 @@ fn users_redact_their_own_events_and_need_power_for_others() {
         assert_eq!(commit.timeline[0].event.redacts.as_ref(), Some(&anns));
         assert_eq!((&commit.redacted[0].id, commit.redacted[0].content.as_str()), (&anns, "{}"));
         assert_eq!(scene.pdu(&anns)["content"], json!({}));
+    }
+}
+
+#[test]
+fn redacting_a_redaction_takes_its_reason_out_of_the_first_target() {
+    for version in ROOM_VERSIONS {
+        let (mut scene, _) = Scene::joined(version);
+        let target = scene.send(message(ANN, "hello")).unwrap();
+        let content = json!({ "redacts": target, "reason": "secret" });
+        let first = scene.send(draft(ANN, "m.room.redaction", None, content)).unwrap();
+        scene.send(redaction(ANN, &first)).unwrap();
+
+        let commits = scene.partition.commits(Position(0));
+        let Some((_, _, Commit::Room(last))) = commits.last() else { panic!("no room commit") };
+        let requoted = last.redacted.iter().find(|event| event.id == target).unwrap();
+        let cause: Value = requoted.unsigned.redacted_because.as_ref().unwrap().parse().unwrap();
+        assert_eq!(cause["event_id"], json!(first));
+        assert!(!format!("{last:?}").contains("secret"));
+        let stored = ReadEvent { room: scene.history.room.clone(), event: target };
+        assert_eq!(scene.partition.read(stored).unwrap().unwrap().event.event, *requoted);
     }
 }
