@@ -70,14 +70,15 @@ pub fn commit(txn: &mut Txn, server_name: &ServerName, room: &RoomId, change: Ro
     let placed = placed.collect();
     body.timeline = timeline::extend(txn, room, placed);
     body.totals.tally = counter.tally;
-    body.read_marks = counter.marks.save(txn);
 
     for pruned in redacted {
         if let Some(stored) = events::find(txn, room, &pruned.id) {
+            counter.withdraw_mentions(txn, &stored);
             timeline::drop_relation(txn, room, &stored);
             body.redacted.extend(events::redact(txn, room, stored, &pruned));
         }
     }
+    body.read_marks = counter.marks.save(txn);
     if !(body.timeline.is_empty() && body.deltas.is_empty() && body.redacted.is_empty()) {
         let users = moves.iter().map(|change| Hint::of(change.user.as_str())).collect();
         publish(txn, before, body, users);
@@ -116,6 +117,16 @@ impl Counter<'_> {
             event.membership == Some(Membership::Join) && self.joiners.contains(&*event.sender);
         if (speaks || joins) && event.sender.server_name() == self.server_name {
             self.marks.read_upto(txn, &event.sender, self.tally);
+        }
+    }
+
+    /// A redacted event stops highlighting those whom it names. It stays in the tally, since
+    /// taking it out would move the mark of every member who has read past it.
+    fn withdraw_mentions(&mut self, txn: &mut Txn, redacted: &Stored) {
+        if !redacted.shown.backfill {
+            for user in notifying::mentioned(&redacted.shown.event) {
+                self.marks.withdraw_mention(txn, &user, redacted.tally);
+            }
         }
     }
 }

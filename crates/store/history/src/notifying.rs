@@ -45,6 +45,14 @@ pub fn judge(event: &Event, state: impl Fn(&str) -> Option<Arc<Event>>) -> Optio
     Some(Highlights::Users(users.filter_map(|user| UserId::parse(user.as_str()?).ok()).collect()))
 }
 
+/// Those whom `event` names, if it notifies.
+pub fn mentioned(event: &Event) -> BTreeSet<OwnedUserId> {
+    match judge(event, |_| None) {
+        Some(Highlights::Users(users)) => users,
+        Some(Highlights::Room) | None => BTreeSet::new(),
+    }
+}
+
 fn may_mention_room(sender: &UserId, state: impl Fn(&str) -> Option<Arc<Event>>) -> bool {
     let content = |event: &Event| event.content.parse::<Value>().unwrap_or_default();
     let Some(create) = state("m.room.create") else { return false };

@@ -62,6 +62,16 @@ impl<'a> Marks<'a> {
         self.moved.insert(user.to_owned(), mark);
     }
 
+    /// Undoes [`Self::mention`], unless the user has read that event or was never told of it.
+    pub fn withdraw_mention(&mut self, txn: &mut Txn, user: &UserId, tally: Tally) {
+        let key = (user, self.room, tally.notifying);
+        if MENTIONS.contains(txn, key) {
+            MENTIONS.delete(txn, key);
+            let mark = self.get(txn, user);
+            self.moved.insert(user.to_owned(), ReadMark { mentions: mark.mentions - 1, ..mark });
+        }
+    }
+
     pub fn save(self, txn: &mut Txn) -> Vec<(OwnedUserId, ReadMark)> {
         for (user, mark) in &self.moved {
             MARKS.put(txn, (user, self.room), *mark);

@@ -98,6 +98,12 @@ impl Room {
         self.commit(RoomChange { timeline, deltas, ..RoomChange::default() })
     }
 
+    pub fn redact(&mut self, event: Event) -> Position {
+        let mut pruned = Event { content: Json::empty_object(), ..event };
+        pruned.unsigned.redacted_because = Some(Json::empty_object());
+        self.commit(RoomChange { redacted: vec![Arc::new(pruned)], ..RoomChange::default() })
+    }
+
     pub fn body(&self, position: Position) -> Arc<RoomCommit> {
         match self.0.commits(position.previous()).swap_remove(0).2 {
             Commit::Room(body) => body,

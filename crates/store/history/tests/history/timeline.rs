@@ -1,7 +1,5 @@
-use std::sync::Arc;
-
 use halyard_history::RoomChange;
-use halyard_model::{Cursor, Event, Json, Position};
+use halyard_model::{Cursor, Event, Position};
 use halyard_protocol::history::{ReadEvent, ReadRelations, ReadTimeline};
 use serde_json::json;
 
@@ -9,12 +7,6 @@ use crate::room::{Room, id, message, names, room_id, shown, state, whole_timelin
 
 fn say(name: &str) -> Event {
     message(name, "ann", json!({ "body": name }))
-}
-
-fn redact(room: &mut Room, event: Event) -> Position {
-    let mut pruned = Event { content: Json::empty_object(), ..event };
-    pruned.unsigned.redacted_because = Some(Json::empty_object());
-    room.commit(RoomChange { redacted: vec![Arc::new(pruned)], ..RoomChange::default() })
 }
 
 #[test]
@@ -71,7 +63,7 @@ fn a_redaction_reaches_old_bodies_and_the_next_events_prev_content() {
     polite.unsigned.prev_content = Some(rude.content.clone());
     let first = room.send([rude.clone()]);
     room.send([polite]);
-    let redaction = redact(&mut room, rude);
+    let redaction = room.redact(rude);
 
     assert_eq!(room.body(redaction).redacted.len(), 2);
     let everything = (room.0.commits(Position(0)), room.0.read(whole_timeline()));
@@ -110,6 +102,6 @@ fn relations_are_filtered_and_end_with_a_redaction() {
     assert_eq!(children(&room, None, None), "reply edit");
     assert_eq!(children(&room, Some("m.thread"), Some("m.room.message")), "reply");
     assert_eq!(children(&room, Some("m.thread"), Some("m.sticker")), "");
-    redact(&mut room, child("reply", "m.thread"));
+    room.redact(child("reply", "m.thread"));
     assert_eq!(children(&room, None, None), "edit");
 }

@@ -59,3 +59,18 @@ fn a_receipt_moves_forward_only_and_replaces_the_last() {
     assert!(matches!(room.receipt("bob", "unknown"), Err(Error::Refused { status: 404, .. })));
     assert_eq!(room.receipt("cara:far", "unknown"), Ok(()));
 }
+
+#[test]
+fn a_redaction_withdraws_an_unread_mention_once_and_leaves_the_notification() {
+    let mut room = Room::with(&["ann", "bob", "cara"]);
+    let mention = json!({ "m.mentions": { "user_ids": ["@bob:here", "@cara:here"] } });
+    let [first, second] = ["a", "b"].map(|name| message(name, "ann", mention.clone()));
+    room.send([first.clone(), second]);
+    room.receipt("cara", "a").unwrap();
+    for _ in 0..2 {
+        room.redact(first.clone());
+        assert_eq!((room.unread("bob"), room.unread("cara")), ((2, 1), (1, 1)));
+    }
+    room.receipt("bob", "b").unwrap();
+    assert_eq!(room.unread("bob"), (0, 0));
+}
