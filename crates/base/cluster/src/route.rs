@@ -101,6 +101,12 @@ impl Route {
                 }
                 Ok(Err(Declined::Elsewhere { leader })) => round.suggest(leader),
                 Ok(Err(Declined::Failed(Error::Unavailable(why)))) => cause = Some(why),
+                // `Overloaded` promises that nothing happened, and another attempt is in doubt.
+                Ok(Err(Declined::Failed(Error::Overloaded { .. })))
+                    if cause.is_some() || !calls.is_empty() =>
+                {
+                    return Err(Error::unavailable(format!("{} is overloaded", search.what)));
+                }
                 Ok(Err(Declined::Failed(error))) => return Err(error),
                 Err(error @ WireError::TooLarge(_)) => return Err(Error::too_large(error)),
                 Err(error @ WireError::Malformed(_)) => return Err(Error::unavailable(error)),
@@ -188,6 +194,32 @@ impl Round {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[derive(Clone, serde::Serialize, serde::Deserialize)]
+    struct Ask;
+
+    impl Message for Ask {
+        const NAME: &'static str = "Ask";
+        type Reply = Result<(), Declined>;
+    }
+
+    async fn overloaded_after(first: Declined) -> Result<()> {
+        let (network, first) = (Network::new(&[0; 32], "here"), Mutex::new(Some(first)));
+        network.on(move |Ask| {
+            let overloaded = Declined::Failed(Error::Overloaded { retry_after_ms: 1 });
+            std::future::ready(Err(first.lock().take().unwrap_or(overloaded)))
+        });
+        let search = Search::for_leader("the leader");
+        Route::default().ask(&network, search, || vec!["here".into()], Ask).await
+    }
+
+    #[tokio::test]
+    async fn overload_is_reported_only_if_no_attempt_can_have_taken_effect() {
+        let redirected = overloaded_after(Declined::Elsewhere { leader: None }).await;
+        assert!(matches!(redirected, Err(Error::Overloaded { .. })), "{redirected:?}");
+        let in_doubt = overloaded_after(Declined::Failed(Error::unavailable("deposed"))).await;
+        assert!(matches!(in_doubt, Err(Error::Unavailable(_))), "{in_doubt:?}");
+    }
 
     #[test]
     fn when_every_request_is_slow_only_a_few_hedge() {

@@ -12,8 +12,7 @@ pub enum Error {
     /// No answer can be given yet. A write may or may not have taken effect.
     #[error("unavailable: {0}")]
     Unavailable(String),
-    /// A queue is full or a rate limit was reached. This attempt had no effect, though an
-    /// earlier one whose reply was lost may have.
+    /// A queue is full or a rate limit was reached. The request had no effect.
     #[error("too many requests; retry in {retry_after_ms} ms")]
     Overloaded { retry_after_ms: u64 },
 }

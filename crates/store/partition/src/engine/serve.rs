@@ -36,9 +36,13 @@ pub(crate) fn serve_command<C: Command>(store: &Store) {
                 decide: Box::new(move |txn| Ok(encode(&decide(txn, command.clone())?))),
                 caller,
             };
-            // A task that no leader takes, or finishes, is dropped with its sender.
-            drop(hosted.inbox.read().as_ref().map(move |inbox| inbox.send(task)));
-            let encoded = reply.await.map_err(|_| hosted.elsewhere())?.map_err(Declined::Failed)?;
+            let taken = hosted.inbox.read().as_ref().is_some_and(|inbox| inbox.send(task).is_ok());
+            if !taken {
+                return Err(hosted.elsewhere());
+            }
+            // Not `Elsewhere`, which would tell the caller that nothing happened.
+            let in_doubt = |_| Err(Error::unavailable("the leader changed during the write"));
+            let encoded = reply.await.unwrap_or_else(in_doubt).map_err(Declined::Failed)?;
             took.record(started.elapsed());
             Ok(decode(&encoded))
         }

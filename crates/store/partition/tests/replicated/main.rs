@@ -83,7 +83,10 @@ async fn a_leader_without_followers_refuses_nothing() {
     STORES.into_iter().filter(|name| *name != leader).for_each(|name| rig.kill(name));
     let asked = rig.ask(leader, 1, Add { refused: true, ..add("ann") });
     let reply = timeout(Duration::from_secs(2), asked).await;
-    assert!(matches!(reply, Err(_) | Ok(Err(Declined::Elsewhere { .. }))), "{reply:?}");
+    let Ok(reply) = reply else { return };
+    let is_undecided =
+        matches!(reply, Err(Declined::Elsewhere { .. } | Declined::Failed(Error::Unavailable(_))));
+    assert!(is_undecided, "{reply:?}");
 }
 
 #[tokio::test]
