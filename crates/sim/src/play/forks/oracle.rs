@@ -99,3 +99,66 @@ fn is_join(pdu: &Pdu) -> bool {
 pub fn is_joined(state: &State, user: &str) -> bool {
     state.get(&state_key(MEMBER, user)).is_some_and(|pdu| is_join(pdu))
 }
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+    use crate::{Draft, Remotes};
+
+    const BOSS: &str = "@boss:a.test";
+    const CARA: &str = "@cara:a.test";
+
+    /// Plays drafts in a public room of each version. A draft's parent is the event of that index,
+    /// where 0 is the room's head. Gives each event's fate, and the tips by index.
+    async fn play(script: &[(usize, Draft)], check: impl Fn(&[Fate], &[usize], &State)) {
+        let remotes = Remotes::start(&["a.test"]).await.unwrap();
+        let server = &remotes.servers()[0];
+        for version in ["10", "11", "12"] {
+            let graph =
+                server.graph(&server.create_room(BOSS, version, "public").unwrap()).unwrap();
+            let graph = &mut *graph.lock();
+            let mut ids = graph.tips();
+            let mut oracle = Oracle::new(graph, &ids[0]).unwrap();
+            let mut fates = Vec::new();
+            for (parent, draft) in script {
+                let pdu = server.build_in(graph, &draft.clone().after([&ids[*parent]])).unwrap();
+                fates.push(oracle.foresee(graph, &pdu));
+                oracle.admit(graph, &pdu, fates[fates.len() - 1]).unwrap();
+                oracle.resolve(graph).unwrap();
+                ids.push(pdu.id.to_string());
+            }
+            let tips: Vec<_> =
+                (0..ids.len()).filter(|&at| oracle.tips.contains(&ids[at])).collect();
+            check(&fates, &tips, &oracle.current);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_parallel_rule_change_deletes_a_join() {
+        let script = [(0, Draft::join(CARA)), (0, Draft::join_rule(BOSS, "invite"))];
+        play(&script, |fates, tips, current| {
+            assert_eq!((fates, tips), (&[Fate::Accepted; 2][..], &[1, 2][..]));
+            assert!(!current.contains_key(&state_key(MEMBER, CARA)));
+        })
+        .await;
+    }
+
+    #[tokio::test]
+    async fn refused_events_are_no_tips_and_hide_none() {
+        let script = [
+            (0, Draft::join(CARA)),
+            (1, Draft::member(BOSS, CARA, "ban")),
+            (1, Draft::message(CARA, "from before the ban")),
+            (2, Draft::state(CARA, "m.room.topic", "", json!({"topic": "after the ban"}))),
+            (4, Draft::message(BOSS, "replaces the ban as a tip")),
+        ];
+        play(&script, |fates, tips, current| {
+            assert_eq!(fates[2..], [Fate::SoftFailed, Fate::Rejected, Fate::Accepted]);
+            assert_eq!(tips, [5]);
+            assert!(!is_joined(current, CARA));
+        })
+        .await;
+    }
+}
