@@ -5,6 +5,7 @@ use halyard_peers::now_ms;
 use ruma::{
     CanonicalJsonObject,
     api::federation::discovery::{get_server_keys::v2 as keys, get_server_version::v1 as version},
+    serde::{Base64, base64::Standard},
 };
 use serde_json::{Value, json};
 
@@ -17,11 +18,16 @@ pub fn routes() -> Routes {
 
 async fn keys(ctx: Ctx, _: Open<keys::Request>) -> ApiResult<JsonReply<CanonicalJsonObject>> {
     let identity = ctx.peers.identity();
+    let keys = ctx.peers.own_keys().await?;
+    let old = keys.iter().filter(|key| key.retired).map(|key| {
+        let public = Base64::<Standard, _>::new(&key.public).encode();
+        (key.id.clone(), json!({ "key": public, "expired_ts": key.valid_until_ms }))
+    });
     let document = json!({
         "server_name": identity.server_name,
         "valid_until_ts": now_ms() + KEY_VALID_FOR_MS,
         "verify_keys": { identity.key_id(): { "key": identity.public_key() } },
-        "old_verify_keys": {},
+        "old_verify_keys": Value::from_iter(old),
     });
     let mut document = serde_json::from_value(document).expect("it holds no fractions");
     identity.sign_json(&mut document)?;

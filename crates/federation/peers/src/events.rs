@@ -16,13 +16,15 @@ use ruma::{
     CanonicalJsonObject, OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, UserId,
     canonical_json::redact_in_place,
     room_version_rules::RoomVersionRules,
-    serde::Base64,
     signatures::{self, PublicKeyMap, Verified},
 };
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
-use crate::{Peers, keys::Need};
+use crate::{
+    Peers,
+    keys::{Need, verifying},
+};
 
 /// A batch this small is checked sooner than it is handed to another thread.
 const CHECKED_IN_PLACE: usize = 2;
@@ -217,8 +219,7 @@ fn verify(event: Unverified, keys: &Keys, rules: &RoomVersionRules) -> Result<Pd
     let Unverified { mut pdu, needs } = event;
     let valid_keys = needs.iter().map(|(server, need)| {
         let valid = keys[server].iter().filter(|key| need.is_met_by(key));
-        let valid = valid.map(|key| (key.id.clone(), Base64::new(key.public.clone())));
-        (server.to_string(), valid.collect())
+        (server.to_string(), valid.map(verifying).collect())
     });
     let valid_keys: PublicKeyMap = valid_keys.collect();
     // Parsed again, because 80,000 parsed events would take ten times the memory of their text.

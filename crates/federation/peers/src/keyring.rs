@@ -1,19 +1,22 @@
-//! Finds other servers' keys: in memory, then in the cluster, then from the server itself.
+//! Finds servers' keys: in memory, in the cluster, from the server itself, and last from a notary.
 //!
 //! One fetch at a time goes to a server, and a failing one is asked less and less often.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::BoxFuture;
 use halyard_cluster::Cluster;
 use halyard_model::{Error, Result};
 use halyard_protocol::outgoing::{ReadServerKeys, SaveServerKeys, ServerKey};
 use quick_cache::sync::Cache;
-use ruma::{OwnedServerName, ServerName, api::federation::discovery::get_server_keys};
-use tokio::time::Instant;
+use ruma::{
+    OwnedServerName, ServerName,
+    api::federation::discovery::{get_remote_server_keys_batch, get_server_keys},
+};
+use tokio::{sync::OnceCell, time::Instant};
 
 use crate::{
-    Limits, Peers, SERVERS_REMEMBERED, back_off, entry,
+    Limits, Peers, SERVERS_REMEMBERED, back_off, bad_answer, entry,
     keys::{self, Need, all_met},
     now_ms,
 };
@@ -47,6 +50,8 @@ impl KeyArchive for Cluster {
 pub struct Keyring {
     archive: Box<dyn KeyArchive>,
     servers: Cache<OwnedServerName, Arc<Known>>,
+    own: OnceCell<Arc<[ServerKey]>>,
+    notaries: Vec<OwnedServerName>,
 }
 
 #[derive(Default)]
@@ -62,12 +67,33 @@ struct Fetching {
 }
 
 impl Keyring {
-    pub fn new(archive: impl KeyArchive) -> Self {
-        Self { archive: Box::new(archive), servers: Cache::new(SERVERS_REMEMBERED) }
+    pub fn new(archive: impl KeyArchive, notaries: Vec<OwnedServerName>) -> Self {
+        Self {
+            archive: Box::new(archive),
+            servers: Cache::new(SERVERS_REMEMBERED),
+            own: OnceCell::new(),
+            notaries,
+        }
     }
 }
 
 impl Peers {
+    /// Our key, and the ones that it replaced. A key is archived before anyone is told of it, so
+    /// changing the configured key is all that a rotation takes.
+    pub async fn own_keys(&self) -> Result<Arc<[ServerKey]>> {
+        let Keyring { archive, own, .. } = &self.0.keyring;
+        let load = || async {
+            let us = &self.identity().server_name;
+            let archived = archive.load(us.clone()).await?;
+            let all = keys::rotate(archived.clone(), keys::own_key(self.identity()), now_ms());
+            if all != archived {
+                archive.save(us.clone(), all.clone()).await?;
+            }
+            Ok(all.into())
+        };
+        own.get_or_try_init(load).await.cloned()
+    }
+
     /// The server's keys, refreshed if they do not meet every need. They still may not.
     pub(crate) async fn keys(
         &self,
@@ -75,7 +101,7 @@ impl Peers {
         needs: &[Need],
     ) -> Result<Arc<[ServerKey]>> {
         if self.identity().is_ours(server) {
-            return Ok([keys::own_key(self.identity())].into());
+            return self.own_keys().await;
         }
         let known = entry(&self.0.keyring.servers, server);
         let held = || known.keys.lock().clone();
@@ -116,23 +142,57 @@ impl Peers {
             return Ok(());
         }
         let answer = self.send_within(server, get_server_keys::v2::Request::new(), FETCH).await;
-        let pause = match answer.and_then(|it| keys::published(server, &it.server_key, now_ms())) {
-            Ok(published) => {
-                let merged = keys::merge(&archived, published);
-                archive.save(server.to_owned(), merged.clone()).await?;
-                *known.keys.lock() = merged.into();
-                fetching.failing = None;
-                REFETCH_AFTER
-            }
-            Err(error) => {
-                tracing::debug!(%server, %error, "cannot fetch keys");
-                metrics::counter!("halyard_federation_key_failures_total").increment(1);
-                let since = fetching.failing.take().map_or_else(Instant::now, |(since, _)| since);
-                fetching.failing = Some((since, error));
-                back_off(since.elapsed())
-            }
+        let published = answer.and_then(|it| keys::published(server, &it.server_key, now_ms()));
+        let mut found = match &published {
+            Ok(published) => keys::merge(&archived, published.clone()),
+            Err(_) => archived.clone(),
         };
+        let notaries = &self.0.keyring.notaries;
+        // Two notaries that were asked about each other would wait for each other.
+        for notary in notaries.iter().filter(|_| !notaries.iter().any(|it| it == server)) {
+            if !all_met(needs, &found) {
+                let attested = self.ask_notary(notary, server).await;
+                found = keys::extend(found, attested.unwrap_or_default());
+            }
+        }
+        if found != archived {
+            archive.save(server.to_owned(), found.clone()).await?;
+            *known.keys.lock() = found.into();
+        }
+        let since = fetching.failing.take().map_or_else(Instant::now, |(since, _)| since);
+        let mut pause = REFETCH_AFTER;
+        if let Err(error) = published {
+            tracing::debug!(%server, %error, "cannot fetch keys");
+            metrics::counter!("halyard_federation_key_failures_total").increment(1);
+            fetching.failing = Some((since, error));
+            pause = back_off(since.elapsed());
+        }
         fetching.not_before = Some(Instant::now() + pause);
         Ok(())
+    }
+
+    /// The keys in those of `server`'s documents that `notary` has signed too.
+    fn ask_notary<'a>(
+        &'a self,
+        notary: &'a ServerName,
+        server: &'a ServerName,
+    ) -> BoxFuture<'a, Result<Vec<ServerKey>>> {
+        Box::pin(async move {
+            let query = [(server.to_owned(), BTreeMap::new())].into();
+            let query = get_remote_server_keys_batch::v2::Request::new(query);
+            let mut attested = Vec::new();
+            for document in self.send_within(notary, query, FETCH).await?.server_keys {
+                let signatures = document.deserialize().map_err(bad_answer)?.signatures;
+                let ids = signatures.get(notary).into_iter().flat_map(|all| all.keys());
+                let keys = ids.map(ToString::to_string).collect();
+                let need = Need::Event { keys, at_ms: now_ms() };
+                let its_keys = self.keys(notary, std::slice::from_ref(&need)).await?;
+                let valid = its_keys.iter().filter(|key| need.is_met_by(key)).map(keys::verifying);
+                if keys::is_signed(&document, notary, valid) {
+                    attested.extend(keys::published(server, &document, now_ms())?);
+                }
+            }
+            Ok(attested)
+        })
     }
 }

@@ -6,7 +6,7 @@ use halyard_protocol::outgoing::ServerKey;
 use ruma::{
     CanonicalJsonObject, CanonicalJsonValue, ServerName,
     api::federation::discovery::ServerSigningKeys,
-    serde::Raw,
+    serde::{Base64, Raw},
     signatures::{PublicKeyMap, verify_json},
 };
 
@@ -50,6 +50,34 @@ pub fn own_key(identity: &Identity) -> ServerKey {
     ServerKey { id, public, valid_until_ms: u64::MAX, retired: false }
 }
 
+/// Our keys, once `current` has replaced any other that was in use.
+pub fn rotate(mut known: Vec<ServerKey>, current: ServerKey, now_ms: u64) -> Vec<ServerKey> {
+    known.iter_mut().for_each(|key| key.valid_until_ms = key.valid_until_ms.min(now_ms));
+    merge(&known, vec![current])
+}
+
+/// Whether `signer` has signed `document` with one of `keys`.
+pub fn is_signed(
+    document: &Raw<ServerSigningKeys>,
+    signer: &ServerName,
+    keys: impl Iterator<Item = (String, Base64)>,
+) -> bool {
+    let Ok(mut object) = serde_json::from_str::<CanonicalJsonObject>(document.json().get()) else {
+        return false;
+    };
+    let Some(CanonicalJsonValue::Object(signatures)) = object.get_mut("signatures") else {
+        return false;
+    };
+    signatures.retain(|name, _| name == signer.as_str());
+    !signatures.is_empty()
+        && verify_json(&PublicKeyMap::from([(signer.to_string(), keys.collect())]), &object).is_ok()
+}
+
+/// In the form that `ruma` verifies with.
+pub fn verifying(key: &ServerKey) -> (String, Base64) {
+    (key.id.clone(), Base64::new(key.public.clone()))
+}
+
 /// The keys in a `/key/v2/server` document, which one of its current keys must have signed.
 pub fn published(
     server: &ServerName,
@@ -58,17 +86,10 @@ pub fn published(
 ) -> Result<Vec<ServerKey>> {
     let invalid = |why: &str| bad_answer(format!("{server}'s key document {why}"));
     let listed = document.deserialize().map_err(|_| invalid("is malformed"))?;
-    let mut object: CanonicalJsonObject =
-        serde_json::from_str(document.json().get()).map_err(|_| invalid("is malformed"))?;
-    if listed.server_name != server || !listed.signatures.contains_key(server) {
-        return Err(invalid("is not its own"));
-    }
-    if let Some(CanonicalJsonValue::Object(signatures)) = object.get_mut("signatures") {
-        signatures.retain(|signer, _| signer == server.as_str());
-    }
     let current = listed.verify_keys.iter().map(|(id, key)| (id.to_string(), key.key.clone()));
-    verify_json(&PublicKeyMap::from([(server.to_string(), current.collect())]), &object)
-        .map_err(|_| invalid("has a wrong signature"))?;
+    if listed.server_name != server || !is_signed(document, server, current) {
+        return Err(invalid("is not signed as its own"));
+    }
 
     let current = listed.verify_keys.into_iter();
     let current = current.map(|(id, key)| (id, key.key, listed.valid_until_ts, false));
@@ -92,4 +113,20 @@ pub fn merge(known: &[ServerKey], mut published: Vec<ServerKey>) -> Vec<ServerKe
     }
     published.truncate(MAX_KEYS_A_SERVER);
     published
+}
+
+/// A notary's copies may be old, so they add to what is known and take nothing away. A key that
+/// only a notary knows vouches for no requests: a server that can call us can be asked itself.
+pub fn extend(mut known: Vec<ServerKey>, attested: Vec<ServerKey>) -> Vec<ServerKey> {
+    for key in attested {
+        match known.iter_mut().find(|held| held.id == key.id) {
+            Some(held) if held.public == key.public => {
+                held.valid_until_ms = held.valid_until_ms.max(key.valid_until_ms);
+            }
+            Some(_) => {}
+            None => known.push(ServerKey { retired: true, ..key }),
+        }
+    }
+    known.truncate(MAX_KEYS_A_SERVER);
+    known
 }

@@ -36,6 +36,8 @@ pub struct PeerSettings {
     pub peers: BTreeMap<OwnedServerName, String>,
     /// A PEM file of certificate authorities to trust besides the system's.
     pub private_ca: Option<PathBuf>,
+    /// Servers that are trusted to tell us the keys of servers that cannot tell us themselves.
+    pub notaries: Vec<OwnedServerName>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -81,7 +83,7 @@ impl Peers {
         Ok(Self(Arc::new(Shared {
             identity,
             transport,
-            keyring: Keyring::new(archive),
+            keyring: Keyring::new(archive, settings.notaries.clone()),
             cores: Arc::new(Semaphore::new(
                 std::thread::available_parallelism().map_or(1, usize::from),
             )),

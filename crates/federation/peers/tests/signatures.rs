@@ -2,7 +2,12 @@
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use axum::{Router, extract::State, response::IntoResponse, routing::get};
+use axum::{
+    Router,
+    extract::State,
+    response::IntoResponse,
+    routing::{get, post},
+};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use halyard_identity::Identity;
@@ -39,11 +44,33 @@ impl KeyArchive for Archive {
 struct Remote {
     document: Arc<Mutex<Option<Value>>>,
     requests: Arc<Mutex<Vec<http::Request<Bytes>>>>,
+    /// What `notary.test` says of it.
+    attested: Arc<Mutex<Vec<Value>>>,
     archive: Archive,
 }
 
 fn key(seed: u8) -> Identity {
     Identity::new(server_name!("them.test").into(), &[seed; 32])
+}
+
+fn notary() -> Identity {
+    Identity::new(server_name!("notary.test").into(), &[9; 32])
+}
+
+fn signed(object: Value, signer: &Identity) -> Value {
+    let mut object = serde_json::from_value(object).unwrap();
+    signer.sign_json(&mut object).unwrap();
+    json!(object)
+}
+
+fn document(current: &Identity, signer: &Identity, old: Value) -> Value {
+    let document = json!({
+        "server_name": current.server_name,
+        "valid_until_ts": now_ms() + 1000 * HOUR_MS,
+        "verify_keys": { current.key_id(): { "key": current.public_key() } },
+        "old_verify_keys": old,
+    });
+    signed(document, signer)
 }
 
 impl Remote {
@@ -58,15 +85,25 @@ impl Remote {
                 remote.requests.lock().push(http::Request::from_parts(parts, body));
             };
         let routes = Router::new().route("/_matrix/key/v2/server", get(keys)).fallback(record);
-        let routes = Router::new().nest("/prefix", routes).with_state(self.clone());
+        let notary_keys = async || document(&notary(), &notary(), json!({})).to_string();
+        let query = async |State(remote): State<Remote>| {
+            json!({ "server_keys": *remote.attested.lock() }).to_string()
+        };
+        let routes = Router::new()
+            .nest("/prefix", routes)
+            .route("/prefix/notary/_matrix/key/v2/server", get(notary_keys))
+            .route("/prefix/notary/_matrix/key/v2/query", post(query))
+            .with_state(self.clone());
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}/prefix", listener.local_addr().unwrap());
         tokio::spawn(axum::serve(listener, routes).into_future());
         let names = [server_name!("them.test"), server_name!("us.test")];
-        let peers = names.map(|name| (name.into(), url.clone())).into();
+        let mut settings =
+            PeerSettings { notaries: vec![notary().server_name], ..Default::default() };
+        settings.peers.extend(names.map(|name| (name.into(), url.clone())));
+        settings.peers.insert(notary().server_name, format!("{url}/notary"));
         let identity = Identity::new(name.try_into().unwrap(), &[seed; 32]);
-        Peers::new(identity, &PeerSettings { peers, ..Default::default() }, self.archive.clone())
-            .unwrap()
+        Peers::new(identity, &settings, self.archive.clone()).unwrap()
     }
 
     async fn us(&self) -> Peers {
@@ -74,15 +111,7 @@ impl Remote {
     }
 
     fn publish(&self, current: &Identity, signer: &Identity, old: Value) {
-        let mut document = serde_json::from_value(json!({
-            "server_name": "them.test",
-            "valid_until_ts": now_ms() + 1000 * HOUR_MS,
-            "verify_keys": { current.key_id(): { "key": current.public_key() } },
-            "old_verify_keys": old,
-        }))
-        .unwrap();
-        signer.sign_json(&mut document).unwrap();
-        *self.document.lock() = Some(json!(document));
+        *self.document.lock() = Some(document(current, signer, old));
     }
 
     async fn request_signed_with(&self, seed: u8) -> http::Request<Bytes> {
@@ -218,4 +247,27 @@ async fn ruma_accepts_our_signature() {
         [("them.test".into(), [(key(1).key_id().into(), key(1).public_key())].into())].into();
     let header = XMatrix::extract_from_http_headers(request.headers()).unwrap();
     header.verify_http_request(&request, server_name!("us.test"), &keys).unwrap();
+}
+
+#[tokio::test]
+async fn a_notary_speaks_for_a_server_that_is_down_only_over_its_own_signature() {
+    let (remote, events) = (Remote::default(), [event(&key(1), 1), event(&key(2), 1)]);
+    let [first, second] = [1, 2].map(|seed| document(&key(seed), &key(seed), json!({})));
+    *remote.attested.lock() = vec![first, signed(second, &notary())];
+    let passed = check(&remote.us().await, &events).await.passed;
+    assert_eq!(
+        passed.iter().map(|it| it.signed.pdu.parse().unwrap()).collect::<Vec<Value>>(),
+        events[1..]
+    );
+}
+
+#[tokio::test]
+async fn our_own_old_key_is_kept_for_the_events_that_it_signed() {
+    let remote = Remote::default();
+    remote.node("them.test", 1).await.own_keys().await.unwrap();
+    let rotated = remote.node("them.test", 2).await;
+    let events = [event(&key(1), 1), event(&key(1), now_ms() + HOUR_MS), event(&key(2), 1)];
+    assert_eq!(check(&rotated, &events).await.passed.len(), 2);
+    let keys = rotated.own_keys().await.unwrap();
+    assert_eq!(keys.iter().map(|key| key.retired).collect::<Vec<_>>(), [false, true]);
 }
