@@ -105,7 +105,11 @@ impl Node {
 
     fn start_worker(&self, cluster: Cluster, feed: Feed) -> Result<Arc<Services>> {
         let Config { server_name, clients, federation, .. } = self.config.clone();
-        let settings = PeerSettings { peers: federation.peers, private_ca: federation.ca_file };
+        let settings = PeerSettings {
+            peers: federation.peers,
+            private_ca: federation.ca_file,
+            notaries: federation.notaries,
+        };
         let peers = Peers::new(self.identity.clone(), &settings, cluster.clone())?;
         halyard_sender::start(cluster.clone(), feed.clone(), peers.clone());
         let worker_config = halyard_worker::Config::new(&self.secret);

@@ -3,6 +3,7 @@
 use std::net::{IpAddr, Ipv4Addr};
 
 use bytes::Bytes;
+use halyard_identity::{MAX_NESTING, nests_too_deeply};
 use halyard_model::{Error, Result};
 use halyard_worker::Device;
 use http::Method;
@@ -14,12 +15,8 @@ use ruma::{
         error::{DeserializationError, FromHttpRequestError},
     },
 };
-use serde_json::Value;
 
 use crate::{ApiResult, PeerAddress, Services};
-
-/// Clients' parsers stop at 128 levels, and a sync response wraps content in a few more.
-const MAX_NESTING: usize = 100;
 
 /// A request whose body has been read.
 pub struct Incoming {
@@ -56,12 +53,7 @@ impl Incoming {
     }
 
     fn check_nesting(&self) -> Result<()> {
-        let body = self.request.body();
-        if body.iter().filter(|byte| matches!(byte, b'{' | b'[')).count() <= MAX_NESTING {
-            return Ok(());
-        }
-        let value = serde_json::from_slice(body).map_err(|error| json_error(&error))?;
-        if depth(&value) > MAX_NESTING {
+        if nests_too_deeply(self.request.body()) {
             return Err(Error::bad_json(format!("JSON may nest at most {MAX_NESTING} levels")));
         }
         Ok(())
@@ -80,14 +72,6 @@ impl Incoming {
 
 fn json_error(error: &serde_json::Error) -> Error {
     if error.is_data() { Error::bad_json(error) } else { Error::refused(400, "M_NOT_JSON", error) }
-}
-
-fn depth(value: &Value) -> usize {
-    match value {
-        Value::Array(items) => 1 + items.iter().map(depth).max().unwrap_or(0),
-        Value::Object(fields) => 1 + fields.values().map(depth).max().unwrap_or(0),
-        _ => 0,
-    }
 }
 
 /// From the `Authorization` header or the `access_token` parameter.

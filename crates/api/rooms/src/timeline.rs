@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use halyard_answer::PageToken;
 use halyard_http::{ApiResult, Client, Ctx, Routes};
 use halyard_model::{Cursor, Position, Result, StateKey};
-use halyard_protocol::history::{Entry, ReadTimeline};
+use halyard_protocol::history::Entry;
 use ruma::{
     UInt,
     api::{
@@ -49,7 +49,7 @@ async fn messages(ctx: Ctx, request: Client<messages::Request>) -> ApiResult<mes
     let (from, to) = (body.from.as_deref(), body.to.as_deref());
     let walk = walk(&reader, from, to, body.dir, limit, &body.filter).await?;
     let mut walked = walk.run(&reader).await?;
-    if walk.backwards && walk.to.is_none() && !walked.more && backfill(&reader, limit).await? {
+    if walk.backwards && walk.to.is_none() && !walked.more && backfill(&reader).await? {
         reader = reader.refresh().await?;
         let before = walked.end;
         walked = walk.run(&reader).await?;
@@ -70,15 +70,11 @@ async fn messages(ctx: Ctx, request: Client<messages::Request>) -> ApiResult<mes
 }
 
 /// Asks other servers for history from before our oldest event. Says whether it asked.
-async fn backfill(reader: &Reader, limit: u32) -> Result<bool> {
-    let (room, before) = (reader.room.clone(), Cursor::end_of(reader.reach().await?));
-    let oldest = ReadTimeline { room, after: Cursor::START, before, backwards: false, limit: 1 };
-    let oldest = reader.read(oldest).await?.entries.pop().map(|entry| entry.event.event);
-    let Some(oldest) = oldest.filter(|event| event.kind != "m.room.create" && reader.is_joined())
-    else {
+async fn backfill(reader: &Reader) -> Result<bool> {
+    if !reader.is_joined() {
         return Ok(false);
-    };
-    let fetched = halyard_federation::backfill(&reader.ctx, &reader.room, &oldest.id, limit).await;
+    }
+    let fetched = halyard_federation::backfill(&reader.ctx, &reader.room).await;
     Ok(fetched.inspect_err(|error| tracing::debug!(%error, "no server gave history")).is_ok())
 }
 

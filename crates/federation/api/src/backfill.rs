@@ -1,10 +1,16 @@
 //! Fetches a room's history from before we joined, one page when a client asks for it.
 
+use std::collections::HashMap;
+
+use futures::future::try_join_all;
 use halyard_http::Services;
 use halyard_identity::rules_of;
-use halyard_model::{Error, Result};
-use halyard_protocol::rooms::{Source, Walk};
-use ruma::{EventId, OwnedEventId, RoomId, api::federation::backfill::get_backfill};
+use halyard_model::{Cursor, Error, Result};
+use halyard_protocol::{
+    history::ReadTimeline,
+    rooms::{FindUnknown, Source, Walk},
+};
+use ruma::{OwnedEventId, RoomId, api::federation::backfill::get_backfill};
 use serde::Deserialize;
 
 use crate::{
@@ -15,41 +21,65 @@ use crate::{
     room::{admit, own_graph, servers},
 };
 
-/// Stores up to about `limit` ancestors of `oldest`, or fails if no server gives any.
-pub async fn backfill(
-    services: &Services,
-    room: &RoomId,
-    oldest: &EventId,
-    limit: u32,
-) -> Result<()> {
-    #[derive(Deserialize)]
-    struct Parents {
-        prev_events: Vec<OwnedEventId>,
-    }
+/// A page that ends inside a fork leaves several of the oldest events without their parents.
+const OLDEST_EXAMINED: u32 = 20;
+const PARENTS_A_REQUEST: usize = 20;
 
+/// Stores events from before the timeline's start, or fails if no server gives any.
+pub async fn backfill(services: &Services, room: &RoomId) -> Result<()> {
     let nothing = || Error::not_found("There is no earlier history");
-    let event = own_graph(services, room, Walk::Event(oldest.into())).await?.events.pop();
-    let parents: Parents = event.ok_or_else(nothing)?.pdu.parse().map_err(Error::bad_json)?;
     let mut servers = servers(services, room).await?;
     servers.retain(|server| *server != services.server_name);
+    let open =
+        if servers.is_empty() { HashMap::new() } else { open_parents(services, room).await? };
+    if open.is_empty() {
+        return Err(nothing());
+    }
     // The server that made the room is the likeliest to have all of it.
     servers.sort_by_key(|server| Some(&**server) != room.server_name());
-    let parents = &parents.prev_events;
+    let open = &open;
     first_success(servers, |server| async move {
         let rules = rules_of(&admit(services, room, &server).await?)?;
+        let _turn = services.peers.fetch_turn(&server).await;
+        let from = open.keys().take(PARENTS_A_REQUEST).cloned().collect();
+        // A full page, however few the client wants, since each page costs a fetch of state.
+        let request = get_backfill::v1::Request::new(room.into(), from, MAX_BACKFILL_EVENTS.into());
+        let page = services.peers.send(&server, request).await?.pdus;
         let fetch = Fetch { services, server, room: room.into(), rules };
-        let wanted = fetch.unknown(parents.clone(), true).await?;
-        if wanted.is_empty() {
-            return Err(nothing());
-        }
-        let _turn = services.peers.fetch_turn(&fetch.server).await;
-        let limit = limit.clamp(1, MAX_BACKFILL_EVENTS).into();
-        let request = get_backfill::v1::Request::new(room.into(), wanted.clone(), limit);
-        let page = services.peers.send(&fetch.server, request).await?.pdus;
-        let mut branch = Branch::behind(oldest, wanted);
+        let mut branch = Branch::behind(open.clone());
         fetch.extend(&mut branch, page).await?;
         fetch.commit(&mut branch, Source::Backfill).await?;
         if branch.is_empty() { Err(nothing()) } else { Ok(()) }
     })
     .await
+}
+
+/// The parents that the timeline's oldest events lack, each with its child.
+async fn open_parents(
+    services: &Services,
+    room: &RoomId,
+) -> Result<HashMap<OwnedEventId, OwnedEventId>> {
+    #[derive(Deserialize)]
+    struct Parents {
+        prev_events: Vec<OwnedEventId>,
+    }
+
+    let oldest = ReadTimeline {
+        room: room.into(),
+        after: Cursor::START,
+        before: Cursor::end_of(services.feed.current().position),
+        backwards: false,
+        limit: OLDEST_EXAMINED,
+    };
+    let oldest = services.read(oldest).await?.entries.into_iter();
+    let reads = oldest.map(|it| own_graph(services, room, Walk::Event(it.event.event.id.clone())));
+    let mut children = HashMap::new();
+    for event in try_join_all(reads).await?.into_iter().flat_map(|found| found.events) {
+        let Parents { prev_events } = event.pdu.parse().map_err(Error::bad_json)?;
+        children.extend(prev_events.into_iter().map(|parent| (parent, event.id.clone())));
+    }
+    let events = children.keys().cloned().collect();
+    let unknown =
+        services.read(FindUnknown { room: room.into(), events, as_parents: true }).await?;
+    Ok(unknown.iter().filter_map(|parent| children.remove_entry(parent)).collect())
 }

@@ -31,9 +31,8 @@ impl Branch {
         branch
     }
 
-    /// The history before `child`, which the room has, and none of whose `parents` it has.
-    pub fn behind(child: &EventId, parents: Vec<OwnedEventId>) -> Self {
-        let open = parents.into_iter().map(|parent| (parent, child.to_owned())).collect();
+    /// The history behind these parents, which the room lacks, each with a child that it has.
+    pub fn behind(open: HashMap<OwnedEventId, OwnedEventId>) -> Self {
         Self { open, ..Self::default() }
     }
 

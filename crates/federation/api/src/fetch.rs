@@ -153,7 +153,7 @@ impl Fetch<'_> {
         Ok(checked.settled()?.passed)
     }
 
-    pub async fn unknown(
+    async fn unknown(
         &self,
         events: Vec<OwnedEventId>,
         as_parents: bool,

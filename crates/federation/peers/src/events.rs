@@ -1,7 +1,8 @@
 //! The first checks on a received event: its form, its signatures and its content hash.
 //!
-//! An event that fails the first two is dropped, and one with a wrong hash is redacted. The auth
-//! rules are the room's business. Large batches are checked on every core, off the async threads.
+//! An event that fails the first two is dropped, and one with a wrong hash or too deep a content
+//! is redacted. The auth rules are the room's business.
+//! Large batches are checked on every core, off the async threads.
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -9,7 +10,7 @@ use std::{
 };
 
 use futures::{StreamExt, future::join_all, stream};
-use halyard_identity::named;
+use halyard_identity::{named, nests_too_deeply};
 use halyard_model::{Error, Json, MEMBER, Membership, Result, SignedEvent};
 use halyard_protocol::outgoing::ServerKey;
 use ruma::{
@@ -46,16 +47,13 @@ impl Pdu {
     /// Whose membership it sets, and to what, if it is a member event.
     pub fn membership(&self) -> Option<(&UserId, Membership)> {
         #[derive(Deserialize)]
-        struct Event {
-            content: Content,
-        }
-        #[derive(Deserialize)]
-        struct Content {
+        struct Member {
             membership: Membership,
         }
 
         let target = self.state_key.as_deref().filter(|_| self.kind == MEMBER)?.try_into().ok()?;
-        Some((target, self.signed.pdu.parse::<Event>().ok()?.content.membership))
+        let Content { content } = self.signed.pdu.parse().ok()?;
+        Some((target, serde_json::from_str::<Member>(content.get()).ok()?.membership))
     }
 }
 
@@ -87,6 +85,12 @@ struct Fields {
     prev_events: Vec<OwnedEventId>,
     auth_events: Vec<OwnedEventId>,
     signatures: BTreeMap<String, BTreeMap<String, serde::de::IgnoredAny>>,
+}
+
+#[derive(Deserialize)]
+struct Content<'a> {
+    #[serde(borrow)]
+    content: &'a RawValue,
 }
 
 /// A well-formed event, and the signatures that it must have.
@@ -227,7 +231,10 @@ fn verify(event: Unverified, keys: &Keys, rules: &RoomVersionRules) -> Result<Pd
     let dropped = |why: String| (Some(pdu.signed.id.clone()), Error::forbidden(why));
     let verified = signatures::verify_event(&valid_keys, &object, rules)
         .map_err(|error| dropped(format!("the event's signature does not hold: {error}")))?;
-    if verified == Verified::Signatures {
+    let Content { content } = pdu.signed.pdu.parse().map_err(|error| dropped(error.to_string()))?;
+    // One such event would stop every client in the room from parsing its sync.
+    let too_deep = nests_too_deeply(content.get().as_bytes());
+    if verified == Verified::Signatures || too_deep {
         redact_in_place(&mut object, &rules.redaction, None)
             .map_err(|error| dropped(error.to_string()))?;
         pdu.signed.pdu = Json::of(&object);

@@ -70,6 +70,7 @@ pub struct Clients {
 #[serde(default, deny_unknown_fields)]
 pub struct Federation {
     pub ca_file: Option<PathBuf>,
+    pub notaries: Vec<OwnedServerName>,
     pub peers: BTreeMap<OwnedServerName, String>,
 }
 

@@ -57,6 +57,8 @@ trusted_proxies = {trusted_proxies}
 [federation]
 # Certificate authorities to trust besides the system's, in PEM.
 {ca_file}
+# Homeservers that are trusted to give the keys of others that cannot be reached.
+notaries = {notaries}
 
 # Homeservers to reach at a given URL instead of by discovery, as \"name\" = \"url\".
 # Only these may have a private address or use plain HTTP.
@@ -80,6 +82,7 @@ trusted_proxies = {trusted_proxies}
             rate_limits = clients.rate_limits,
             trusted_proxies = value(&clients.trusted_proxies),
             ca_file = optional("ca_file", &federation.ca_file, "\"ca.pem\""),
+            notaries = value(&federation.notaries),
             peers = table(&federation.peers),
         )
     }

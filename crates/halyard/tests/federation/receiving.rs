@@ -28,6 +28,43 @@ async fn a_bad_event_costs_the_others_in_its_transaction_nothing() -> Result<()>
 }
 
 #[tokio::test]
+async fn content_too_deep_for_clients_to_parse_is_redacted() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let content = (0..110).fold(json!({}), |inner, _| json!({ "in": inner }));
+    let id =
+        s.far.send(&s.room, Draft::new(FAY, "m.room.message", content).after([&s.base])).await?;
+    assert_eq!(s.shown(&id).await?["content"], json!({}));
+    Ok(())
+}
+
+/// `base <- {75 messages, 75 others} <- merge`, which is more than one page of backfill.
+#[tokio::test]
+async fn backfill_follows_both_sides_of_a_fork_that_a_page_cuts() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let room = s.far.create_room(FAY, "12", "public")?;
+    let base = s.far.tips(&room)?.remove(0);
+    let mut tips = [base.clone(), base];
+    for number in 0..150 {
+        let draft = Draft::message(FAY, &number.to_string()).after([&tips[number % 2]]);
+        tips[number % 2] = s.far.build(&room, draft).await?;
+    }
+    s.far.build(&room, Draft::message(FAY, "merge").after(&tips)).await?;
+    s.alice.join_via(&room, s.far.name()).await?;
+
+    let (mut messages, mut from) = (0, String::new());
+    loop {
+        let page =
+            s.alice.get(&format!("/rooms/{}/messages?dir=b&limit=30{from}", escape(&room))).await?;
+        let events = page["chunk"].as_array().into_iter().flatten();
+        messages += events.filter(|event| event["type"] == "m.room.message").count();
+        let Some(end) = page["end"].as_str() else { break };
+        from = format!("&from={}", escape(end));
+    }
+    assert_eq!(messages, 151);
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_transaction_that_is_too_long_or_unsigned_is_refused_whole() -> Result<()> {
     let s = Stage::start(Topology::Serve).await?;
     let id = s.withheld(Draft::message(FAY, "hello"), &s.base).await?;
