@@ -22,6 +22,9 @@ pub struct Args {
     /// Print the report as JSON
     #[arg(long, global = true)]
     json: bool,
+    /// Also draw the latencies, by percentile and over time
+    #[arg(long, global = true, value_name = "FILE.svg")]
+    plot: Option<PathBuf>,
 }
 
 #[derive(Debug, clap::Subcommand)]
@@ -48,6 +51,9 @@ pub struct RunArgs {
     /// The running server's processes, whose CPU and memory to measure
     #[arg(long, value_delimiter = ',', requires = "urls")]
     pub pids: Vec<u32>,
+    /// Multiply the accounts, devices, rooms and traffic by this
+    #[arg(long, value_name = "FACTOR", default_value_t = 1.0, value_parser = factor)]
+    pub scale: f64,
     /// Play only this slice of the workload, such as 3/20
     #[arg(long, value_name = "I/N", requires_all = ["urls", "name", "out"])]
     pub slice: Option<Slice>,
@@ -59,7 +65,12 @@ pub struct RunArgs {
     pub out: Option<PathBuf>,
 }
 
-pub async fn run(Args { command, json }: Args) -> Result<ExitCode> {
+fn factor(text: &str) -> Result<f64, &'static str> {
+    let in_range = |factor: &f64| (0.0001..=100.0).contains(factor);
+    text.parse().ok().filter(in_range).ok_or("expected a number from 0.0001 to 100")
+}
+
+pub async fn run(Args { command, json, plot }: Args) -> Result<ExitCode> {
     let outcome = match command {
         Command::Merge { results } => merge(&results)?,
         Command::Run(args) => {
@@ -85,6 +96,9 @@ pub async fn run(Args { command, json }: Args) -> Result<ExitCode> {
     } else {
         print!("{report}");
     }
+    if let Some(path) = plot {
+        report.plot(&path).with_context(|| format!("cannot draw {}", path.display()))?;
+    }
     Ok(exit_code(report.passed))
 }
 
@@ -106,7 +120,9 @@ fn plan(args: &RunArgs) -> Result<Plan> {
         }
         workload.faults.clear();
     }
-    Ok(Plan::new(workload))
+    workload.scale(args.scale);
+    let whole = Slice { index: 0, count: workload.population.get_ref().processes.get() };
+    Ok(Plan::new(workload, args.slice.unwrap_or(whole)))
 }
 
 fn merge(paths: &[PathBuf]) -> Result<Outcome> {

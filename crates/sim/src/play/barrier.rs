@@ -4,8 +4,8 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
-use serde_json::json;
+use anyhow::{Context, Result};
+use serde_json::{Value, json};
 
 use crate::{
     Device, Homeserver, Refusal,
@@ -14,9 +14,10 @@ use crate::{
     workload::Slice,
 };
 
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Time for every slice to notice that the last one has arrived.
 const HEAD_START: Micros = 2_000_000;
+const GO: &str = "org.halyard.sim.go";
 const ARRIVAL: &str = "org.halyard.sim.arrival";
 
 pub struct Barrier {
@@ -41,12 +42,7 @@ impl Barrier {
             device.create_room(settings).await?;
         }
         let alias = format!("#{name}:{}", homeserver.name());
-        while let Err(error) = device.get(&format!("/directory/room/{}", escape(&alias))).await {
-            if Refusal::status_of(&error) != Some(404) {
-                return Err(error);
-            }
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
+        await_found(&device, &format!("/directory/room/{}", escape(&alias))).await?;
         let room = device.join(&alias).await?;
         Ok(Self { slice, meeting: Some((device, room)) })
     }
@@ -55,20 +51,32 @@ impl Barrier {
     /// for all of them.
     pub async fn meet(&self, stage: &str) -> Result<Micros> {
         let Some((device, room)) = &self.meeting else { return Ok(clock::now()) };
-        let content = json!({"stage": stage, "at_ms": clock::now() / 1000});
-        device.set_state(room, ARRIVAL, &format!("{stage}-{}", self.slice.index), content).await?;
-        loop {
-            let state = device.state(room).await?;
-            let contents = state.iter().map(|event| &event["content"]);
-            let arrivals: Vec<_> = contents
-                .filter(|content| content["stage"] == stage)
-                .filter_map(|content| content["at_ms"].as_u64())
-                .collect();
-            if let Some(last) = arrivals.iter().max().filter(|_| arrivals.len() == self.slice.count)
+        if self.slice.is_first() {
+            let has_arrived = |event: &&Value| event["content"]["stage"] == stage;
+            while device.state(room).await?.iter().filter(has_arrived).count()
+                < self.slice.count - 1
             {
-                return Ok(last * 1000 + HEAD_START);
+                tokio::time::sleep(POLL_INTERVAL).await;
             }
-            tokio::time::sleep(POLL_INTERVAL).await;
+            let at_ms = (clock::now() + HEAD_START) / 1000;
+            device.set_state(room, GO, stage, json!({"at_ms": at_ms})).await?;
+        } else {
+            let key = self.slice.index.to_string();
+            device.set_state(room, ARRIVAL, &key, json!({"stage": stage})).await?;
+        }
+        let go =
+            await_found(device, &format!("/rooms/{}/state/{GO}/{stage}", escape(room))).await?;
+        Ok(go["at_ms"].as_u64().context("the first slice named no time")? * 1000)
+    }
+}
+
+async fn await_found(device: &Device, path: &str) -> Result<Value> {
+    loop {
+        match device.get(path).await {
+            Err(error) if Refusal::status_of(&error) == Some(404) => {
+                tokio::time::sleep(POLL_INTERVAL).await
+            }
+            found => return found,
         }
     }
 }

@@ -57,7 +57,7 @@ impl Drop for SideRuntime {
 }
 
 pub async fn run(plan: Plan, args: &RunArgs) -> Result<Outcome> {
-    let slice = args.slice.unwrap_or(Slice { index: 0, count: plan.population().processes.get() });
+    let slice = plan.slice;
     let name =
         args.name.clone().unwrap_or_else(|| format!("sim{:06x}", rand::random_range(0..1 << 24)));
     check_open_files(plan.population().devices.div_ceil(slice.count))?;
@@ -77,7 +77,7 @@ pub async fn run(plan: Plan, args: &RunArgs) -> Result<Outcome> {
     let own = async {
         let began = clock::now();
         eprintln!("Registering accounts at {}", homeserver.urls().join(" "));
-        let world = Arc::new(World::register(plan, slice, &name, homeserver.clone()).await?);
+        let world = Arc::new(World::register(plan, &name, homeserver.clone()).await?);
         let barrier = Barrier::new(&homeserver, &name, slice).await?;
         let servers = remotes.servers().to_vec();
         Conductor { world, barrier, target: &mut target, servers, side, began }.conduct().await
@@ -161,7 +161,7 @@ impl Conductor<'_> {
         let digests = world.rooms.iter().map(|room| room.record.messages.lock().digest).enumerate();
         Ok(Outcome {
             name: world.name.clone(),
-            slices: vec![world.slice],
+            slices: vec![world.plan.slice],
             seconds: elapsed,
             server: (!pids.is_empty()).then_some(usage),
             simulator_cpu_s,
@@ -176,10 +176,12 @@ impl Conductor<'_> {
         let world = &self.world;
         self.say("Creating rooms");
         world.create_plain_rooms().await?;
-        let forked = if world.slice.is_first() { world.plan.forked_rooms() } else { Vec::new() };
+        let forked =
+            if world.plan.slice.is_first() { world.plan.forked_rooms() } else { Vec::new() };
         let homeserver = world.homeserver.with_own_connections();
         let casts =
-            each(forked.iter().map(|&room| Cast::open_room(world, &homeserver, room))).await?;
+            each(&world.plan, forked.iter().map(|&room| Cast::open_room(world, &homeserver, room)))
+                .await?;
         self.barrier.meet("created").await?;
 
         self.say("Joining rooms");
@@ -194,7 +196,8 @@ impl Conductor<'_> {
             let actor = Actor::prepare(world.clone(), room, cast.clone(), self.servers.clone());
             Ok((room, cast, self.side.spawn(actor).await??))
         };
-        each(forked.into_iter().zip(casts).map(|(room, cast)| prepare(room, cast))).await
+        each(&world.plan, forked.into_iter().zip(casts).map(|(room, cast)| prepare(room, cast)))
+            .await
     }
 
     /// Each device polls until its sender, of those returned, is dropped.
@@ -219,7 +222,7 @@ impl Conductor<'_> {
             tokio::spawn(Poller::start(world.clone(), device, kind, follower)).await?
         });
         let (mut polling, mut stops) = (JoinSet::new(), Vec::new());
-        for poller in each(first_syncs).await? {
+        for poller in each(&world.plan, first_syncs).await? {
             let (stop, stopped) = oneshot::channel();
             polling.spawn(poller.follow(stopped));
             stops.push(stop);

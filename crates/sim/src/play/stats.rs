@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use crate::{
     checks::Violation,
     clock::{self, Micros},
-    report::{Buckets, Counter, Latencies, Outcome},
+    report::{Buckets, Counter, Latencies, Outcome, Second},
     workload::{Plan, Series},
 };
 
@@ -22,6 +22,7 @@ pub struct Shard {
     counters: FxHashMap<Counter, u64>,
     /// To the end of the response, and to its first byte.
     latencies: FxHashMap<Series, [Histogram<u64>; 2]>,
+    by_second: FxHashMap<u64, Second>,
 }
 
 impl Shard {
@@ -34,6 +35,10 @@ impl Shard {
         let [to_end, to_head] = self.latencies.entry(series).or_insert_with(|| [empty(), empty()]);
         *to_end += end.saturating_sub(from);
         *to_head += head.saturating_sub(from);
+        if matches!(series, Series::Delivery { .. }) {
+            let second = self.by_second.entry(from / 1_000_000).or_default();
+            second.add(Second::of_one(end.saturating_sub(from)));
+        }
     }
 
     pub fn time_since(&mut self, series: Series, from: Micros) {
@@ -87,6 +92,7 @@ impl Stats {
             for (counter, count) in shard.counters {
                 *outcome.counters.entry(counter).or_default() += count;
             }
+            outcome.add_seconds(shard.by_second);
             for (series, [to_end, to_head]) in shard.latencies {
                 let sum = sums
                     .entry(series)

@@ -9,6 +9,7 @@ use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use parking_lot::Mutex;
+use rand::seq::SliceRandom;
 use serde_json::{Value, json};
 
 use super::stats::Stats;
@@ -17,11 +18,12 @@ use crate::{
     checks::{Commit, Fact, Follower, Role, RoomRecord, Stream},
     clock::Micros,
     text,
-    workload::{Plan, Slice},
+    workload::Plan,
 };
 
-/// How many set-up requests are under way at once.
-const SETUP_CONCURRENCY: usize = 128;
+/// How many set-up requests are under way at once, over all slices and in one.
+const SETUP_CONCURRENCY: usize = 2048;
+const SETUP_CONCURRENCY_PER_SLICE: usize = 128;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 
 pub struct Account {
@@ -46,7 +48,6 @@ impl Room {
 
 pub struct World {
     pub plan: Plan,
-    pub slice: Slice,
     pub name: String,
     pub homeserver: Homeserver,
     pub rooms: Vec<Room>,
@@ -56,13 +57,15 @@ pub struct World {
 
 /// Runs set-up jobs a bounded number at a time, and gives their results in order.
 pub async fn each<T>(
+    plan: &Plan,
     jobs: impl IntoIterator<Item = impl Future<Output = Result<T>>>,
 ) -> Result<Vec<T>> {
     let numbered = jobs
         .into_iter()
         .enumerate()
         .map(|(index, job)| async move { anyhow::Ok((index, job.await?)) });
-    let mut running = stream::iter(numbered).buffer_unordered(SETUP_CONCURRENCY);
+    let concurrency = (SETUP_CONCURRENCY / plan.slice.count).clamp(1, SETUP_CONCURRENCY_PER_SLICE);
+    let mut running = stream::iter(numbered).buffer_unordered(concurrency);
     let (mut done, mut reported) = (Vec::new(), Instant::now());
     while let Some(result) = running.try_next().await? {
         done.push(result);
@@ -76,13 +79,7 @@ pub async fn each<T>(
 
 impl World {
     /// Registers this slice's accounts and logs their devices in.
-    pub async fn register(
-        plan: Plan,
-        slice: Slice,
-        name: &str,
-        homeserver: Homeserver,
-    ) -> Result<Self> {
-        let own = (slice.index..plan.population().accounts.get()).step_by(slice.count);
+    pub async fn register(plan: Plan, name: &str, homeserver: Homeserver) -> Result<Self> {
         let register = async |account| {
             let localpart = format!("{name}-{account}");
             let has_password = plan.population().passwords || plan.devices(account).len() > 1;
@@ -92,19 +89,19 @@ impl World {
             }
             Ok(Account { sessions, inbox: Arc::default() })
         };
-        let accounts = each(own.map(register)).await?;
+        let accounts = each(&plan, plan.own_accounts().map(register)).await?;
         let rooms = plan.rooms.iter().map(|room| Room {
             id: OnceLock::new(),
             record: Arc::new(RoomRecord { group: room.group, ..RoomRecord::default() }),
             latest: Mutex::default(),
         });
         let (rooms, name) = (rooms.collect(), name.to_owned());
-        Ok(Self { plan, slice, name, homeserver, rooms, stats: Stats::new(), accounts })
+        Ok(Self { plan, name, homeserver, rooms, stats: Stats::new(), accounts })
     }
 
     /// `None` if it belongs to another slice.
     pub fn account(&self, account: usize) -> Option<&Account> {
-        self.slice.owns(account).then(|| &self.accounts[account / self.slice.count])
+        Some(&self.accounts[self.plan.own_index(account)?])
     }
 
     pub fn session(&self, account: usize) -> Option<&Device> {
@@ -135,7 +132,8 @@ impl World {
         let version = group.versions[room % group.versions.len()];
         let mut settings =
             json!({"preset": "public_chat", "room_version": version, "initial_state": state});
-        if self.slice.count > 1 {
+        // Other slices find the room by its alias.
+        if !self.plan.members(room).all(|account| self.plan.owns(account)) {
             settings["room_alias_name"] = format!("{}-{room}", self.name).into();
         }
         let id = creator.create_room(settings).await?;
@@ -146,13 +144,13 @@ impl World {
     pub async fn create_plain_rooms(&self) -> Result<()> {
         let ours = (0..self.rooms.len())
             .filter_map(|room| Some(self.create_room(room, self.session(self.creator(room)?)?)));
-        each(ours).await.map(drop)
+        each(&self.plan, ours).await.map(drop)
     }
 
     /// This slice's members of every room, as room and account.
     fn memberships(&self) -> impl Iterator<Item = (usize, usize)> {
         let members = |room| self.plan.members(room).map(move |account| (room, account));
-        (0..self.rooms.len()).flat_map(members).filter(|&(_, account)| self.slice.owns(account))
+        (0..self.rooms.len()).flat_map(members).filter(|&(_, account)| self.plan.owns(account))
     }
 
     pub async fn join_rooms(&self) -> Result<()> {
@@ -162,11 +160,13 @@ impl World {
             self.rooms[room].id.get_or_init(|| id);
             Ok(())
         };
-        // By account, so that the joins under way are spread over rooms.
-        let joins = self.memberships().sorted_by_key(|&(_, account)| account);
-        let joins = joins.filter(|&(room, account)| self.creator(room) != Some(account));
+        // A room takes its joins one at a time, so those under way are spread over many rooms.
+        let mut joins = self.memberships().collect_vec();
+        joins.shuffle(&mut rand::rng());
+        let joins =
+            joins.into_iter().filter(|&(room, account)| self.creator(room) != Some(account));
         let joins = joins.filter_map(|(room, account)| Some(join(room, self.session(account)?)));
-        each(joins).await.map(drop)
+        each(&self.plan, joins).await.map(drop)
     }
 
     /// A plain room's state never changes, so its history is one version: what `/state` says.
@@ -190,15 +190,14 @@ impl World {
             .filter(|&(room, account)| self.creator(room).is_some() && is_audited(account))
             .dedup_by(|a, b| a.0 == b.0)
             .filter_map(|(room, account)| Some(record(room, self.session(account)?)));
-        each(watched).await.map(drop)
+        each(&self.plan, watched).await.map(drop)
     }
 
     /// This slice's polling devices, each with its number and its checks.
     pub fn followers(&self) -> Vec<(usize, Device, Follower)> {
         let rooms_of = self.memberships().map(|(room, account)| (account, room)).into_group_map();
         let mut followers = Vec::new();
-        for (nth, Account { sessions, inbox }) in self.accounts.iter().enumerate() {
-            let account = nth * self.slice.count + self.slice.index;
+        for (account, Account { sessions, inbox }) in self.plan.own_accounts().zip(&self.accounts) {
             for (number, device) in self.plan.devices(account).zip(sessions) {
                 let role = if self.plan.is_audited(number) { Role::Audited } else { Role::Counted };
                 let kind = self.plan.client_kind(number);

@@ -55,7 +55,7 @@ pub async fn play(
             let is_forking =
                 matches!(write.action, Action::Message | Action::Fork | Action::Bulk(_))
                     && world.plan.group_of(write.room).forks.is_some();
-            let is_ours = if is_forking { actor.is_some() } else { world.slice.owns(write.sender) };
+            let is_ours = if is_forking { actor.is_some() } else { world.plan.owns(write.sender) };
             if !is_ours {
                 continue;
             }

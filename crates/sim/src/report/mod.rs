@@ -1,5 +1,6 @@
 //! What a run found: an [`Outcome`] that can be saved and merged, and the [`Report`] made from it.
 
+mod plot;
 mod summary;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -59,6 +60,26 @@ pub struct Latencies {
     pub to_first_byte: Buckets,
 }
 
+/// The deliveries of the messages that were scheduled for one second.
+#[derive(Debug, Default, Clone, Copy, Serialize, Deserialize)]
+pub struct Second {
+    pub deliveries: u64,
+    pub total_us: Micros,
+    pub max_us: Micros,
+}
+
+impl Second {
+    pub fn of_one(latency: Micros) -> Self {
+        Self { deliveries: 1, total_us: latency, max_us: latency }
+    }
+
+    pub fn add(&mut self, more: Self) {
+        self.deliveries += more.deliveries;
+        self.total_us += more.total_us;
+        self.max_us = self.max_us.max(more.max_us);
+    }
+}
+
 #[derive(Debug, Default, Clone, Serialize, Deserialize)]
 pub struct ServerUsage {
     pub cpu_s: f64,
@@ -77,6 +98,8 @@ pub struct Outcome {
     pub most_tips: usize,
     pub violations: BTreeMap<Promise, Breaches>,
     pub latencies: Vec<Latencies>,
+    /// By Unix time.
+    pub by_second: BTreeMap<u64, Second>,
     pub server: Option<ServerUsage>,
     pub simulator_cpu_s: f64,
     /// The highest share of its cores that any slice used.
@@ -92,6 +115,12 @@ impl Outcome {
 
     pub fn add_violation(&mut self, Violation { promise, detail }: Violation) {
         self.add_breaches(promise, Breaches { count: 1, examples: vec![detail] });
+    }
+
+    pub fn add_seconds(&mut self, seconds: impl IntoIterator<Item = (u64, Second)>) {
+        for (time, second) in seconds {
+            self.by_second.entry(time).or_default().add(second);
+        }
     }
 
     fn add_breaches(&mut self, promise: Promise, more: Breaches) {
@@ -125,6 +154,7 @@ impl Outcome {
         self.seconds = self.seconds.max(other.seconds);
         self.most_tips = self.most_tips.max(other.most_tips);
         self.latencies.extend(other.latencies);
+        self.add_seconds(other.by_second);
         self.server = self.server.take().or(other.server);
         self.simulator_cpu_s += other.simulator_cpu_s;
         self.simulator_load = self.simulator_load.max(other.simulator_load);

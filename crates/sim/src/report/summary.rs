@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt};
 use itertools::Itertools;
 use serde::Serialize;
 
-use super::{Breaches, Buckets, Counter, Latencies, Outcome, ServerUsage};
+use super::{Breaches, Buckets, Counter, Latencies, Outcome, Second, ServerUsage};
 use crate::{checks::Promise, workload::Series};
 
 /// Beyond these, the latencies say more about the simulator than about the server.
@@ -20,7 +20,8 @@ pub struct Report {
     deliveries_per_s: f64,
     counters: BTreeMap<Counter, u64>,
     most_tips: usize,
-    latencies: Vec<Row>,
+    pub(super) latencies: Vec<Row>,
+    pub(super) by_second: BTreeMap<u64, Second>,
     server: Option<ServerCost>,
     simulator_cpu_us_per_delivery: f64,
     /// Reasons not to trust the latencies.
@@ -28,10 +29,13 @@ pub struct Report {
 }
 
 #[derive(Serialize)]
-struct Row {
+pub(super) struct Row {
     #[serde(skip)]
-    series: Series,
-    name: String,
+    pub series: Series,
+    /// Milliseconds, by how many nines the percentile has: 1 is p90 and 2 is p99.
+    #[serde(skip)]
+    pub curve: Vec<(f64, f64)>,
+    pub name: String,
     count: u64,
     p50_ms: f64,
     p90_ms: f64,
@@ -65,6 +69,10 @@ impl Row {
         Self {
             series: parts[0].series,
             name: parts[0].label.clone(),
+            curve: (1..=40)
+                .map(|step| f64::from(step) / 10.0)
+                .map(|nines| (nines, quantile_ms(1.0 - 0.1_f64.powf(nines))))
+                .collect(),
             count,
             p50_ms: quantile_ms(0.5),
             p90_ms: quantile_ms(0.9),
@@ -109,6 +117,7 @@ impl Report {
             server: outcome.server.as_ref().map(cost),
             simulator_cpu_us_per_delivery: outcome.simulator_cpu_s * 1e6 / deliveries,
             counters: outcome.counters,
+            by_second: outcome.by_second,
             latencies,
             warnings,
         }

@@ -1,6 +1,7 @@
 //! The workload file. Unknown keys and bad values are refused with their line.
 
 mod plan;
+mod scale;
 mod schedule;
 
 use std::{net::SocketAddr, num::NonZeroUsize, ops::Range};

@@ -7,7 +7,12 @@ use serde::{Deserialize, Serialize};
 
 use super::{ClientKind, Group, Population, Workload};
 
-/// One process's part of a workload: every `count`-th account, with its devices and its writes.
+/// Long blocks keep a small room within one slice, where its writes and its polls can be compared.
+/// Many blocks spread the busy rooms over the slices.
+const MAX_BLOCK: usize = 512;
+const MIN_BLOCKS_PER_SLICE: usize = 8;
+
+/// One process's part of a workload: some of its accounts, with their devices and their writes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Slice {
     pub index: usize,
@@ -15,10 +20,6 @@ pub struct Slice {
 }
 
 impl Slice {
-    pub fn owns(self, account: usize) -> bool {
-        account % self.count == self.index
-    }
-
     /// The first slice also plays the remote servers and the forks.
     pub fn is_first(self) -> bool {
         self.index == 0
@@ -73,11 +74,14 @@ pub struct RoomPlan {
 pub struct Plan {
     pub workload: Workload,
     pub rooms: Vec<RoomPlan>,
+    pub slice: Slice,
+    /// How many consecutive accounts are dealt to a slice at a time.
+    block: usize,
 }
 
 impl Plan {
     /// Accounts are dealt to the rooms in turn, so groups share members only once all are dealt.
-    pub fn new(workload: Workload) -> Self {
+    pub fn new(workload: Workload, slice: Slice) -> Self {
         let mut rooms = Vec::new();
         let mut offset = 0;
         for (index, group) in workload.rooms.iter().map(AsRef::<Group>::as_ref).enumerate() {
@@ -88,7 +92,24 @@ impl Plan {
                 offset += size - group.regulars;
             }
         }
-        Self { workload, rooms }
+        let accounts = workload.population.get_ref().accounts.get();
+        let block = (accounts / slice.count / MIN_BLOCKS_PER_SLICE).clamp(1, MAX_BLOCK);
+        Self { workload, rooms, slice, block }
+    }
+
+    /// The account's place among this slice's, if it is one of them.
+    pub fn own_index(&self, account: usize) -> Option<usize> {
+        let (block, within) = (account / self.block, account % self.block);
+        let Slice { index, count } = self.slice;
+        (block % count == index).then_some(block / count * self.block + within)
+    }
+
+    pub fn owns(&self, account: usize) -> bool {
+        self.own_index(account).is_some()
+    }
+
+    pub fn own_accounts(&self) -> impl Iterator<Item = usize> {
+        (0..self.population().accounts.get()).filter(|&account| self.owns(account))
     }
 
     pub fn population(&self) -> &Population {

@@ -81,7 +81,14 @@ impl Plan {
             seconds += if group.even { 1.0 } else { rng.sample(Exp1) } / rate;
             let room = first_room + rank(&mut rng, group.count.get(), group.skew.0);
             let size = self.rooms[room].size;
-            let nth = if action == Action::InitialSync { 0 } else { rank(&mut rng, size, 1.0) };
+            let nth = match action {
+                Action::InitialSync => 0,
+                // A few members do most of the talking, but everyone reads.
+                Action::Signal(SignalKind::Receipt | SignalKind::Marker) => {
+                    rng.random_range(0..size)
+                }
+                _ => rank(&mut rng, size, 1.0),
+            };
             let spread = (SIZE_SIGMA * rng.sample::<f64, _>(StandardNormal)).exp();
             (seconds < self.workload.duration_s.0).then(|| Write {
                 at: micros(seconds),

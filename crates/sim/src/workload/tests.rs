@@ -1,6 +1,7 @@
 use std::{collections::HashSet, fs};
 
 use super::*;
+use crate::checks::SignalKind;
 
 const VALID: &str = r#"seed = 1
 duration_s = 10
@@ -24,7 +25,7 @@ fn refusal(from: &str, to: &str) -> String {
 }
 
 fn plan(text: &str) -> Plan {
-    Plan::new(Workload::parse(text).unwrap())
+    Plan::new(Workload::parse(text).unwrap(), Slice { index: 0, count: 1 })
 }
 
 #[test]
@@ -84,5 +85,44 @@ fn devices_and_members_are_dealt_once() {
     for (index, room) in plan.rooms.iter().enumerate() {
         let members: HashSet<_> = plan.members(index).collect();
         assert!(members.len() == room.size && members.contains(&0));
+    }
+}
+
+#[test]
+fn slices_share_out_the_accounts() {
+    let mut all = Vec::new();
+    for index in 0..3 {
+        let plan = Plan::new(Workload::parse(VALID).unwrap(), Slice { index, count: 3 });
+        let places = plan.own_accounts().map(|account| plan.own_index(account).unwrap());
+        assert!(places.enumerate().all(|(nth, place)| nth == place));
+        all.extend(plan.own_accounts());
+    }
+    all.sort_unstable();
+    assert!(all.into_iter().eq(0..1000));
+}
+
+#[test]
+fn tern_has_the_designed_mix_at_any_scale() {
+    // A smaller world lacks the very largest rooms, so its messages reach a few devices fewer.
+    for (factor, tolerance) in [(1.0, 0.05), (0.1, 0.15)] {
+        let mut workload =
+            Workload::parse(include_str!("../../../../workloads/tern.toml")).unwrap();
+        workload.scale(factor);
+        workload.duration_s.0 = 2.0 / factor;
+        let plan = Plan::new(workload, Slice { index: 0, count: 1 });
+        let (mut events, mut others) = ([0.0; 2], [0.0; 2]);
+        for write in plan.schedule() {
+            let members = plan.rooms[write.room].size as f64;
+            let (sums, reach) = match write.action {
+                Action::Message => (&mut events, members),
+                Action::Signal(SignalKind::Typing | SignalKind::Receipt) => (&mut others, members),
+                _ => (&mut others, 1.0),
+            };
+            *sums = [sums[0] + 0.5, sums[1] + 0.5 * 0.3 * reach];
+        }
+        let found = [plan.rooms.len() as f64 / factor, events[0], events[1], others[0], others[1]];
+        let designed = [300_000.0, 5_000.0, 260_000.0, 19_000.0, 140_000.0];
+        let is_close = |(found, designed): (&f64, f64)| (found / designed - 1.0).abs() < tolerance;
+        assert!(found.iter().zip(designed).all(is_close), "at {factor}: {found:?}");
     }
 }
