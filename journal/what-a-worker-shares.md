@@ -42,6 +42,10 @@ counting allocator and a machine that was busy. 2,000 lazy devices in one room. 
 | 20,000 joins in an encrypted room, gzip (one run) | 138 µs a device, the one rendering included |
 | Warm initial sync of 200 rooms (1.0 MB) | 0.9 ms; 1.6 ms with gzip, on very repetitive text |
 
+Through `halyard serve`, with the same machine three times oversubscribed, `workloads/initial-sync.toml` had a median of
+17 to 18 ms. We guessed at the response buffer's growth and sized it from the events. That took 0.94 ms to 0.93 in the
+measurement above, so we dropped it. The rest of the gap is not explained yet, and needs a quiet machine.
+
 ## What is not shared
 
 Store reads are filed by their exact range. Devices that return with different old tokens to a cold room each cost about
