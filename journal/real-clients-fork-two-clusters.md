@@ -27,3 +27,8 @@ passed, as expected, since clients query a first-time member's keys anyway.
   None of our own test clients did that.
 - The spec's schemas showed that `/devices` wrote `null` for a missing name and address, because ruma's type does.
   That was the only violation among all the endpoints.
+- On two cores the undone ban failed once with matrix-js-sdk, and the cause was in the client. Its log showed that our
+  sync had made it query the returning member's keys, and that it encrypted the next message before the answer, which
+  took 85 ms and listed the new device. It doesn't wait for a query about a user whose other devices it knows. No
+  server can close that window, so the driver lets the library finish its queued requests before it sends, as the
+  matrix-nio driver already did. The test still fails when `device_lists` is left out.

@@ -32,7 +32,12 @@ await serve(
   { device: deviceId, token: accessToken },
   {
     join: async ({ room }) => void (await client.joinRoom(room)),
-    send: async ({ room, body }) => (await client.sendTextMessage(room, body)).event_id,
+    send: async ({ room, body }) => {
+      // The library encrypts without waiting for a key query that its last sync set off. A person
+      // is slower than that query and a test is not. This asks for nothing that it hadn't queued.
+      await crypto.outgoingRequestsManager.doProcessOutgoingRequests();
+      return (await client.sendTextMessage(room, body)).event_id;
+    },
     members: ({ room }) => members.get(room) ?? [],
     messages: ({ room }) => {
       const events = client.getRoom(room)?.getLiveTimeline().getEvents() ?? [];
