@@ -3,7 +3,7 @@
 //! A position is published only after everyone whom its records may concern knows that a body is
 //! due. Nothing here waits for a body before reading on.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
 use futures::{Stream, StreamExt};
 use halyard_answer::{Few, LONG_LIST, Prepared};
@@ -52,6 +52,7 @@ fn restart<B>(shared: &Shared<B>, frontier: Arc<Frontier>) {
 }
 
 fn take_in<B: Backend>(shared: &Arc<Shared<B>>, batch: &Batch) {
+    let heard = Instant::now();
     let (wanted, typed) = route(&mut shared.directory.write(), batch);
     let mut changed: Vec<_> = typed.iter().map(|(position, room)| (room, *position)).collect();
     for (_, body) in &wanted {
@@ -71,7 +72,7 @@ fn take_in<B: Backend>(shared: &Arc<Shared<B>>, batch: &Batch) {
         by_partition.entry(partition).or_default().push(body);
     }
     for (partition, wanted) in by_partition {
-        tokio::spawn(fetch(shared.clone(), partition, wanted));
+        tokio::spawn(fetch(shared.clone(), partition, wanted, heard));
     }
     wake_followers(typed.into_iter().map(|(_, room)| room).collect());
 }
@@ -108,7 +109,12 @@ fn route(directory: &mut Directory, batch: &Batch) -> Routed {
     (wanted, typed)
 }
 
-async fn fetch<B: Backend>(shared: Arc<Shared<B>>, partition: PartitionId, wanted: Vec<Wanted>) {
+async fn fetch<B: Backend>(
+    shared: Arc<Shared<B>>,
+    partition: PartitionId,
+    wanted: Vec<Wanted>,
+    heard: Instant,
+) {
     shared.counters.bodies.increment(wanted.len() as u64);
     let commits = wanted.iter().map(|body| body.commit).collect();
     let bodies = match shared.backend.quick_bodies(partition, commits).await {
@@ -120,15 +126,22 @@ async fn fetch<B: Backend>(shared: Arc<Shared<B>>, partition: PartitionId, wante
     for (wanted, body) in wanted.into_iter().zip(bodies) {
         match body.transpose() {
             Some(body) => rooms.extend(hand_over(&shared, wanted, body).await),
-            None => drop(tokio::spawn(fetch_large(shared.clone(), partition, wanted))),
+            None => drop(tokio::spawn(fetch_large(shared.clone(), partition, wanted, heard))),
         }
     }
     wake_followers(rooms);
+    shared.counters.wake.record(heard.elapsed());
 }
 
-async fn fetch_large<B: Backend>(shared: Arc<Shared<B>>, partition: PartitionId, wanted: Wanted) {
+async fn fetch_large<B: Backend>(
+    shared: Arc<Shared<B>>,
+    partition: PartitionId,
+    wanted: Wanted,
+    heard: Instant,
+) {
     let body = shared.backend.large_body(partition, wanted.commit).await;
     wake_followers(hand_over(&shared, wanted, body).await.into_vec());
+    shared.counters.wake.record(heard.elapsed());
 }
 
 /// Returns the rooms whose followers are to be woken.

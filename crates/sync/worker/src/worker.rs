@@ -13,7 +13,7 @@ use halyard_answer::{Body, DeviceLists, Since, Tokens};
 use halyard_cluster::{Cluster, Feed, Update};
 use halyard_model::{AccessToken, AccountData, Epoch, Error, Frontier, Position, Result};
 use halyard_protocol::{Owned, Query, accounts::ReadAccountData};
-use metrics::{Counter, Gauge, counter, gauge};
+use metrics::{Counter, Gauge, Histogram, counter, gauge, histogram};
 use parking_lot::RwLock;
 use ruma::{OwnedDeviceId, OwnedUserId, UserId};
 use tokio::sync::{Semaphore, watch};
@@ -88,6 +88,8 @@ pub(crate) struct Counters {
     pub bodies: Counter,
     pub store_reads: Counter,
     pub parked: Gauge,
+    /// From hearing of a batch of records to waking those whom its bodies concern.
+    pub wake: Histogram,
 }
 
 impl Worker {
@@ -125,6 +127,7 @@ impl<B: Backend> Worker<B> {
                 bodies: counter!("halyard_sync_bodies_fetched_total"),
                 store_reads: counter!("halyard_sync_store_reads_total"),
                 parked: gauge!("halyard_sync_parked_polls"),
+                wake: histogram!("halyard_sync_wake_seconds"),
             },
             account_loaders,
             room_loader,
