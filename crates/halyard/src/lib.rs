@@ -1,7 +1,9 @@
 //! Assembles the roles into nodes, and nodes into clusters.
 
+pub mod admin;
 pub mod config;
 pub mod demo;
 pub mod local;
+mod monitor;
 pub mod node;
 pub mod process;

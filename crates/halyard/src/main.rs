@@ -5,6 +5,7 @@ use std::{path::PathBuf, process::ExitCode};
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 use halyard::{
+    admin,
     config::{Config, plan::Plan},
     demo, local, node, process,
 };
@@ -36,6 +37,8 @@ enum Command {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
+    /// See a cluster's status, and manage its nodes, accounts and backups
+    Admin(admin::Args),
     /// Simulate remote servers and devices, and check every promise
     Sim(halyard_sim::Args),
 }
@@ -61,6 +64,7 @@ async fn main() -> Result<ExitCode> {
     process::raise_open_file_limit()?;
     match cli.command {
         Command::Demo(args) => demo::run(args).await?,
+        Command::Admin(args) => admin::run(args).await?,
         Command::Sim(args) => return halyard_sim::run(args).await,
         Command::Serve(args) => local::serve(args).await?,
         Command::Cluster(ClusterCommand::Up(args)) => local::cluster_up(args).await?,

@@ -1,12 +1,11 @@
 //! Starts a node's roles, in the order in which they depend on each other.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use halyard_cluster::{Cluster, Feed};
 use halyard_http::{Limiter, Services, Settings};
 use halyard_identity::Identity;
-use halyard_log::Bootstrap;
 use halyard_model::Role;
 use halyard_peers::{PeerSettings, Peers};
 use halyard_replica::{Disk, DiskConfig, Host};
@@ -16,7 +15,9 @@ use halyard_worker::Worker;
 use tokio::net::TcpListener;
 
 use crate::{
+    admin,
     config::{Config, secrets},
+    monitor::{self, Vitals},
     process::stop_requested,
 };
 
@@ -52,6 +53,7 @@ pub struct Node {
     pub identity: Identity,
     network: Network,
     storage: Option<(Disk, Host)>,
+    vitals: Vitals,
 }
 
 impl Node {
@@ -61,10 +63,17 @@ impl Node {
         let signing_key = secrets::read(&config.cluster.signing_key_file)?;
         let identity = Identity::new(config.server_name.clone(), &signing_key);
         let network = Network::new(&secret, config.node.address.to_string());
-        let disk = config.node.keeps_data().then(|| open_disk(&config, &secret)).transpose()?;
+        admin::ensure_not_half_restored(&config.node.data_dir)?;
+        let disk = config.node.keeps_data().then(|| open_disk(&config)).transpose()?;
         let storage = disk.map(|disk| (disk.clone(), Host::new(disk, network.clone())));
+        let host = storage.as_ref().map(|(_, host)| host.clone());
+        let vitals = Vitals { name: config.node.name.clone(), host, cluster: Arc::default() };
+        admin::serve(&network, vitals.clone());
+        if let Some(address) = config.node.admin_listen {
+            network.spawn(monitor::serve(listen(address, "operators").await?, vitals.clone()));
+        }
         network.spawn(network.serve(listen(config.node.bind_address(), "other nodes").await?));
-        Ok(Self { config, secret, identity, network, storage })
+        Ok(Self { config, secret, identity, network, storage, vitals })
     }
 
     /// Returns once every role runs, which takes a working log.
@@ -73,7 +82,7 @@ impl Node {
         let node = &config.node;
         let host = |role| self.storage.as_ref().filter(|_| node.has(role)).map(|(_, host)| host);
         if let Some(host) = host(Role::Log) {
-            halyard_log::start(host, network, bootstrap(config)).await?;
+            halyard_log::start(host, network, config.bootstrap()).await?;
         }
 
         let mut entry = halyard_model::Node::new(node.address.to_string(), node.roles.clone());
@@ -99,6 +108,7 @@ impl Node {
                 network.spawn(halyard_server::serve(listen(address, "clients").await?, services));
             }
         }
+        self.vitals.cluster.get_or_init(|| cluster.clone());
         tracing::info!(node = node.name, clients = node.client_url(), "started");
         Ok(cluster)
     }
@@ -155,27 +165,15 @@ async fn listen(address: impl ToString, whom: &str) -> Result<TcpListener> {
     bound.with_context(|| format!("cannot listen for {whom} on {address}"))
 }
 
-fn open_disk(config: &Config, secret: &[u8; 32]) -> Result<Disk> {
-    let Config { node, cluster, server_name, .. } = config;
+pub(crate) fn open_disk(config: &Config) -> Result<Disk> {
+    let Config { node, cluster, .. } = config;
     let is_only_copy = (node.has(Role::Log) && cluster.log.len() < 2)
         || (node.has(Role::Store) && cluster.first_stores.len() < 2);
     Ok(Disk::open(DiskConfig {
         dir: node.data_dir.clone(),
-        cluster: blake3::keyed_hash(secret, format!("disk of {server_name}").as_bytes()).into(),
+        cluster: config.fingerprint()?.into(),
         node: node.name.clone(),
         replicated: !is_only_copy,
         quota_bytes: node.disk_quota_mib.map(|mib| mib.saturating_mul(1 << 20)),
     })?)
-}
-
-fn bootstrap(config: &Config) -> Bootstrap {
-    let cluster = &config.cluster;
-    let mut nodes = BTreeMap::new();
-    for (role, members) in [(Role::Log, &cluster.log), (Role::Store, &cluster.first_stores)] {
-        for (name, address) in members {
-            let new = || halyard_model::Node::new(address.to_string(), []);
-            nodes.entry(name.clone()).or_insert_with(new).roles.insert(role);
-        }
-    }
-    Bootstrap { nodes, partitions: cluster.partitions.get() }
 }

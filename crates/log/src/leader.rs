@@ -3,19 +3,29 @@
 //! A node can believe that it leads after it has been replaced. So fences and beats each rest on
 //! a round trip to a quorum, never on a lease or a clock.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use halyard_cluster::{
     Appended, Batcher, Tail,
     calls::{Followed, Mark},
 };
-use halyard_model::{Error, Frontier};
+use halyard_model::{Epoch, Error, Frontier, Record};
 use halyard_protocol::Declined;
 use halyard_replica::{Group, Leadership, ProposeError};
 use halyard_wire::Network;
+use parking_lot::Mutex;
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
-use crate::machine::{Entry, LogMachine};
+use crate::{
+    machine::{Entry, LogMachine, Sealed},
+    recovery::Progress,
+};
 
 const BEAT_EVERY: Duration = Duration::from_millis(100);
 const QUORUM_WAIT: Duration = Duration::from_secs(1);
@@ -24,10 +34,18 @@ pub struct Leader {
     pub group: Group<LogMachine>,
     pub tail: Tail,
     barriers: Batcher<(), ()>,
+    is_sealed: Arc<AtomicBool>,
+    /// An epoch that an operator is about to end.
+    suspended: Mutex<Option<Epoch>>,
 }
 
 impl Leader {
-    pub fn start(network: &Network, group: Group<LogMachine>, tail: Tail) -> Self {
+    pub fn start(
+        network: &Network,
+        group: Group<LogMachine>,
+        tail: Tail,
+        is_sealed: Arc<AtomicBool>,
+    ) -> Self {
         let owned = group.clone();
         let barriers = Batcher::start(network, 2, usize::MAX, move |_| {
             let group = owned.clone();
@@ -38,7 +56,7 @@ impl Leader {
                 }
             }
         });
-        Self { group, tail, barriers }
+        Self { group, tail, barriers, is_sealed, suspended: Mutex::default() }
     }
 
     /// This node's claim to lead a log that has been founded.
@@ -49,6 +67,34 @@ impl Leader {
 
     pub fn is_founded(&self) -> bool {
         self.tail.frontier().map.version > 0
+    }
+
+    pub fn is_sealed(&self) -> bool {
+        self.is_sealed.load(Ordering::SeqCst)
+    }
+
+    pub fn suspend(&self) {
+        *self.suspended.lock() = Some(self.tail.frontier().epoch);
+    }
+
+    pub fn is_suspended(&self) -> bool {
+        self.is_sealed() || self.suspended.lock().is_some_and(|it| it == self.tail.frontier().epoch)
+    }
+
+    pub async fn append(&self, records: Vec<Record>) -> Result<Appended, Declined> {
+        let leadership = self.leadership()?;
+        if self.is_suspended() {
+            return Err(Sealed.into());
+        }
+        self.propose(leadership, Entry::Append(records)).await
+    }
+
+    pub async fn renew(&self, partitions: Vec<Progress>) -> Result<(), Declined> {
+        let leadership = self.leadership()?;
+        if partitions.len() != self.tail.frontier().partitions.len() {
+            return Err(Declined::Failed(Error::invalid_param("a renewal needs every partition")));
+        }
+        self.propose(leadership, Entry::Renew(Epoch(rand::random()), partitions)).await.map(drop)
     }
 
     pub async fn propose(
@@ -62,13 +108,16 @@ impl Leader {
                 Declined::Failed(Error::unavailable(format!("the log: {error}")))
             }
         })?;
-        pending.await.map_err(|_| self.elsewhere())
+        Ok(pending.await.map_err(|_| self.elsewhere())??)
     }
 
     /// A frontier that includes everything that any leader ordered before this call.
     pub async fn fence(&self) -> Result<Arc<Frontier>, Declined> {
         self.leadership()?;
         self.barriers.submit(()).await.map_err(|_| self.elsewhere())?;
+        if self.is_suspended() {
+            return Err(Sealed.into());
+        }
         Ok(self.tail.frontier())
     }
 
@@ -94,5 +143,11 @@ impl Leader {
 
     fn elsewhere(&self) -> Declined {
         Declined::Elsewhere { leader: self.group.leader().map(|leader| leader.address) }
+    }
+}
+
+impl From<Sealed> for Declined {
+    fn from(Sealed: Sealed) -> Self {
+        Self::Failed(Error::unavailable("the log is sealed until a forced recovery has finished"))
     }
 }

@@ -8,9 +8,14 @@
 mod leader;
 mod machine;
 mod map;
+pub mod recovery;
 mod serve;
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{Arc, atomic::AtomicBool},
+};
 
 use halyard_cluster::Tail;
 use halyard_model::{ClusterMap, Epoch, Frontier, Node, Role};
@@ -18,6 +23,7 @@ use halyard_replica::{Group, GroupId, Host, Member, Members};
 use halyard_wire::Network;
 use tokio::sync::watch;
 
+pub use crate::map::COPIES;
 use crate::{leader::Leader, machine::LogMachine, map::Keeper};
 
 /// What a new cluster starts from. Once the log has a map of its own, that map counts instead.
@@ -26,6 +32,12 @@ pub struct Bootstrap {
     /// At least the first log and store nodes, and the same on every node. Others add themselves.
     pub nodes: BTreeMap<String, Node>,
     pub partitions: u16,
+}
+
+impl Bootstrap {
+    pub fn first_map(self) -> io::Result<ClusterMap> {
+        map::first(self).map_err(|problem| io::Error::new(io::ErrorKind::InvalidInput, problem))
+    }
 }
 
 /// This node's replica of the log.
@@ -43,16 +55,15 @@ impl Log {
 
 /// Opens this node's replica of the log and serves it on `network`. It does not wait for a quorum.
 pub async fn start(host: &Host, network: &Network, bootstrap: Bootstrap) -> io::Result<Log> {
-    let first_map = map::first(bootstrap)
-        .map_err(|problem| io::Error::new(io::ErrorKind::InvalidInput, problem))?;
-    let first_map = Arc::new(first_map);
+    let first_map = Arc::new(bootstrap.first_map()?);
 
     let tail = Tail::new(Arc::new(Frontier::new(Epoch::default(), Arc::default())));
-    let (machine, maps) = LogMachine::new(tail.clone());
+    let is_sealed = Arc::<AtomicBool>::default();
+    let (machine, maps) = LogMachine::new(tail.clone(), is_sealed.clone());
     let group = host.open(GroupId::LOG, machine, members(&first_map)).await?;
     network.spawn(follow_membership(group.clone(), maps));
 
-    let leader = Arc::new(Leader::start(network, group.clone(), tail));
+    let leader = Arc::new(Leader::start(network, group.clone(), tail, is_sealed));
     let keeper = Arc::new(Keeper::new(leader.clone(), first_map));
     serve::register(network, &leader, &keeper);
     network.spawn(leader.keep_beating());

@@ -3,17 +3,28 @@
 //! Records themselves are not kept on disk. The frontier holds every position that a partition
 //! has not yet recorded, and a reader that misses the tail reloads from the partitions.
 
-use std::{collections::BTreeSet, io, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
 
 use halyard_cluster::{Appended, Tail, calls::Run};
-use halyard_model::{ClusterMap, Frontier, PartitionId, Record};
+use halyard_model::{ClusterMap, Epoch, Frontier, PartitionId, Record};
 use halyard_replica::{Batch, Machine, View};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::sync::watch;
 
+use crate::recovery::{Progress, renewed};
+
 /// The epoch and the position.
 const HEAD_KEY: &[u8] = b"h";
 const MAP_KEY: &[u8] = b"m";
+/// Present from a seal until the renewal.
+const SEAL_KEY: &[u8] = b"s";
 
 fn partition_key(partition: PartitionId) -> Vec<u8> {
     [&b"p"[..], &partition.0.to_be_bytes()].concat()
@@ -24,21 +35,35 @@ pub enum Entry {
     /// Starts the log. Only the first of these counts.
     Found(Frontier),
     Append(Vec<Record>),
+    /// Ends this epoch: nothing more is ordered in it.
+    Seal(Epoch),
+    /// Starts this epoch, if the log is sealed.
+    Renew(Epoch, Vec<Progress>),
 }
+
+/// An append was refused.
+pub struct Sealed;
 
 pub struct LogMachine {
     frontier: Option<Frontier>,
     /// Applied, but not yet readable.
     unpublished: Vec<Run>,
     tail: Tail,
+    is_sealed: Arc<AtomicBool>,
     maps: watch::Sender<Arc<ClusterMap>>,
 }
 
 impl LogMachine {
     /// The receiver is told of each map, starting with the one on disk.
-    pub fn new(tail: Tail) -> (Self, watch::Receiver<Arc<ClusterMap>>) {
+    pub fn new(tail: Tail, is_sealed: Arc<AtomicBool>) -> (Self, watch::Receiver<Arc<ClusterMap>>) {
         let (maps, receiver) = watch::channel(Arc::default());
-        (Self { frontier: None, unpublished: Vec::new(), tail, maps }, receiver)
+        (Self { frontier: None, unpublished: Vec::new(), tail, is_sealed, maps }, receiver)
+    }
+
+    fn begin_epoch(&mut self, frontier: Frontier, batch: &mut Batch) -> io::Result<()> {
+        save(batch, rows(&frontier, frontier.map.partition_ids(), true)?);
+        self.restart_at(frontier);
+        Ok(())
     }
 
     fn restart_at(&mut self, frontier: Frontier) {
@@ -51,7 +76,7 @@ impl LogMachine {
 
 impl Machine for LogMachine {
     type Entry = Entry;
-    type Outcome = Appended;
+    type Outcome = Result<Appended, Sealed>;
 
     fn load(&mut self, view: &View) -> io::Result<()> {
         let Some((epoch, position)) = read(view, HEAD_KEY)? else { return Ok(()) };
@@ -59,26 +84,36 @@ impl Machine for LogMachine {
         let partitions = map.partition_ids().map(|id| read_present(view, &partition_key(id)));
         let partitions = partitions.collect::<io::Result<_>>()?;
         self.restart_at(Frontier { epoch, position, partitions, map });
+        self.is_sealed.store(view.get(SEAL_KEY)?.is_some(), Ordering::SeqCst);
         Ok(())
     }
 
-    fn apply(&mut self, _term: u64, entry: Entry, batch: &mut Batch) -> io::Result<Appended> {
+    fn apply(&mut self, _term: u64, entry: Entry, batch: &mut Batch) -> io::Result<Self::Outcome> {
+        let is_sealed = self.is_sealed.load(Ordering::SeqCst);
         match (entry, &mut self.frontier) {
-            (Entry::Found(frontier), None) => {
-                save(batch, &frontier, frontier.map.partition_ids(), true)?;
-                self.restart_at(frontier);
-                Ok(Appended::default())
-            }
+            (Entry::Append(_), _) if is_sealed => return Ok(Err(Sealed)),
             (Entry::Append(records), Some(frontier)) => {
                 let map_version = frontier.map.version;
                 let (run, appended) = order(frontier, records);
                 let named = appended.partitions.keys().copied();
-                save(batch, frontier, named, frontier.map.version != map_version)?;
+                save(batch, rows(frontier, named, frontier.map.version != map_version)?);
                 self.unpublished.push(run);
-                Ok(appended)
+                return Ok(Ok(appended));
             }
-            (Entry::Found(_), Some(_)) | (Entry::Append(_), None) => Ok(Appended::default()),
+            (Entry::Found(frontier), None) => self.begin_epoch(frontier, batch)?,
+            (Entry::Seal(epoch), Some(frontier)) if epoch == frontier.epoch => {
+                batch.put(SEAL_KEY, []);
+                self.is_sealed.store(true, Ordering::SeqCst);
+            }
+            (Entry::Renew(epoch, partitions), Some(frontier)) if is_sealed => {
+                let frontier = renewed(frontier, epoch, partitions);
+                self.begin_epoch(frontier, batch)?;
+                batch.delete(SEAL_KEY);
+                self.is_sealed.store(false, Ordering::SeqCst);
+            }
+            _ => {}
         }
+        Ok(Ok(Appended::default()))
     }
 
     fn applied(&mut self, _: &View) {
@@ -109,20 +144,23 @@ fn order(frontier: &mut Frontier, mut records: Vec<Record>) -> (Run, Appended) {
     (records.into(), Appended { position: frontier.position, partitions })
 }
 
-fn save(
-    batch: &mut Batch,
+pub fn rows(
     frontier: &Frontier,
     partitions: impl Iterator<Item = PartitionId>,
     with_map: bool,
-) -> io::Result<()> {
-    batch.put(HEAD_KEY, encode(&(frontier.epoch, frontier.position))?);
+) -> io::Result<Vec<(Vec<u8>, Vec<u8>)>> {
+    let mut rows = vec![(HEAD_KEY.into(), encode(&(frontier.epoch, frontier.position))?)];
     for id in partitions {
-        batch.put(partition_key(id), encode(&frontier.partitions[usize::from(id.0)])?);
+        rows.push((partition_key(id), encode(&frontier.partitions[usize::from(id.0)])?));
     }
     if with_map {
-        batch.put(MAP_KEY, encode(&frontier.map)?);
+        rows.push((MAP_KEY.into(), encode(&frontier.map)?));
     }
-    Ok(())
+    Ok(rows)
+}
+
+fn save(batch: &mut Batch, rows: Vec<(Vec<u8>, Vec<u8>)>) {
+    rows.into_iter().for_each(|(key, value)| batch.put(key, value));
 }
 
 fn encode(value: &impl Serialize) -> io::Result<Vec<u8>> {
@@ -139,7 +177,7 @@ fn read_present<T: DeserializeOwned>(view: &View, key: &[u8]) -> io::Result<T> {
 
 #[cfg(test)]
 mod tests {
-    use halyard_model::{CommitNo, CommitRecord, Epoch, Placement, Position};
+    use halyard_model::{CommitNo, CommitRecord, Placement, Position};
 
     use super::*;
 

@@ -8,4 +8,4 @@ mod operator;
 mod placement;
 
 pub use keeper::Keeper;
-pub use placement::first;
+pub use placement::{COPIES, first};

@@ -8,15 +8,25 @@ use halyard_cluster::{
 };
 use halyard_wire::{Message, Network};
 
-use crate::{leader::Leader, machine::Entry, map::Keeper};
+use crate::{
+    leader::Leader,
+    map::Keeper,
+    recovery::{Peek, Peeked, Renew, Suspend},
+};
 
 pub fn register(network: &Network, leader: &Arc<Leader>, keeper: &Arc<Keeper>) {
     serve(network, leader, async |leader, Append(records)| {
-        leader.propose(leader.leadership()?, Entry::Append(records)).await.map(Arc::new)
+        leader.append(records).await.map(Arc::new)
     });
     serve(network, leader, async |leader, Fence| Ok(Mark::from(&*leader.fence().await?)));
     serve(network, leader, async |leader, GetFrontier| leader.fence().await);
     serve(network, leader, async |leader, Follow(mark)| leader.follow(mark).await);
+    serve(network, leader, async |leader, Peek| Peeked {
+        is_sealed: leader.is_sealed(),
+        frontier: leader.tail.frontier(),
+    });
+    serve(network, leader, async |leader, Suspend| leader.suspend());
+    serve(network, leader, async |leader, Renew(partitions)| leader.renew(partitions).await);
     serve(network, keeper, async |keeper, heartbeat: Heartbeat| keeper.hear(heartbeat));
     serve(network, keeper, async |keeper, request: admin::Request| keeper.obey(request).await);
 }

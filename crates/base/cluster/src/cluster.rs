@@ -42,7 +42,21 @@ impl Cluster {
     pub async fn join(network: Network, log: Vec<String>, name: String, node: Node) -> Self {
         let links = Arc::new(Links::new(network, log, name, node));
         wait_until_listed(&links).await;
-        let cluster = Self(Arc::new(Shared {
+        let cluster = Self::over(links);
+        cluster.network().spawn(cluster.clone().keep_reporting());
+        cluster
+    }
+
+    /// For a short-lived tool, which fetches the map once and is never in it.
+    pub async fn visit(network: Network, log: Vec<String>) -> Result<Self> {
+        let node = Node::new(network.address(), []);
+        let links = Arc::new(Links::new(network, log, String::new(), node));
+        heartbeat(&links, Vec::new()).await?;
+        Ok(Self::over(links))
+    }
+
+    fn over(links: Arc<Links>) -> Self {
+        Self(Arc::new(Shared {
             bodies: Bodies::start(links.clone()),
             appends: batcher(&links, APPENDS_IN_FLIGHT, APPENDS_PER_BATCH, |links, records| {
                 let records = itertools::concat(records);
@@ -57,9 +71,7 @@ impl Cluster {
             }),
             leading: Mutex::default(),
             links,
-        }));
-        cluster.network().spawn(cluster.clone().keep_reporting());
-        cluster
+        }))
     }
 
     pub fn name(&self) -> &str {

@@ -65,7 +65,7 @@ impl Route {
         candidates: impl Fn() -> Vec<String>,
         message: M,
     ) -> Result<T> {
-        let hedge_after = search.hedge_after * if M::LANE == Lane::Bulk { 10 } else { 1 };
+        let hedge_after = search.hedge_after * if message.lane() == Lane::Bulk { 10 } else { 1 };
         let started = Instant::now();
         let deadline = started + GIVE_UP_AFTER;
         self.hedges.earn();

@@ -3,7 +3,7 @@
 //! After the header come pieces, each with its length and checksum. An empty piece marks the end,
 //! so a truncated stream is refused.
 
-use std::io::{self, Read, Write};
+use std::io::{self, Read};
 
 use futures::executor::block_on;
 
@@ -15,21 +15,29 @@ use crate::{
 
 const HEADER: &[u8; 15] = b"halyard rows 1\n";
 
+/// A view's rows, in chunks of about a mebibyte. Reading one blocks.
+pub struct Export {
+    header: &'static [u8],
+    pieces: Option<Pieces>,
+}
+
 impl View {
-    /// Blocks. For a copy with every acknowledged write, take the view after a read barrier.
-    pub fn export(&self, mut out: impl Write) -> io::Result<()> {
-        out.write_all(HEADER)?;
-        let mut pieces = Pieces::of_backup(self);
-        loop {
-            let piece = pieces.read()?;
+    pub fn export(&self) -> Export {
+        Export { header: HEADER, pieces: Some(Pieces::of_backup(self)) }
+    }
+}
+
+impl Iterator for Export {
+    type Item = io::Result<Vec<u8>>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        Some(self.pieces.as_mut()?.read().map(|piece| {
+            self.pieces.take_if(|_| piece.is_empty());
             let body = encode(&piece);
-            out.write_all(&(body.len() as u32).to_le_bytes())?;
-            out.write_all(&crc32fast::hash(&body).to_le_bytes())?;
-            out.write_all(&body)?;
-            if piece.is_empty() {
-                return out.flush();
-            }
-        }
+            let (length, checksum) = (body.len() as u32, crc32fast::hash(&body));
+            let header = std::mem::take(&mut self.header);
+            [header, &length.to_le_bytes(), &checksum.to_le_bytes(), &body].concat()
+        }))
     }
 }
 
@@ -37,16 +45,26 @@ impl Disk {
     /// Stores exported rows, from which the group will be founded once it is opened. One of its
     /// wanted members needs them; the others get a snapshot. Blocks.
     pub fn import(&self, group: GroupId, mut input: impl Read) -> io::Result<()> {
+        if read_array(&mut input)? != *HEADER {
+            return Err(invalid("this is not a backup, or its format version is unknown"));
+        }
+        self.seed(group, || read_piece(&mut input))
+    }
+
+    /// Like [`Self::import`], for a few rows that the caller has made.
+    pub fn import_rows(&self, group: GroupId, rows: Vec<(Vec<u8>, Vec<u8>)>) -> io::Result<()> {
+        let mut piece = Piece::from(rows);
+        self.seed(group, || Ok(std::mem::take(&mut piece)))
+    }
+
+    fn seed(&self, group: GroupId, mut next: impl FnMut() -> io::Result<Piece>) -> io::Result<()> {
         if self.view(group)?.is_some() {
             let problem = format!("{group} already has a replica here: restore into an empty disk");
             return Err(io::Error::new(io::ErrorKind::AlreadyExists, problem));
         }
-        if read_array(&mut input)? != *HEADER {
-            return Err(invalid("this is not a backup, or its format version is unknown"));
-        }
         let draft = self.draft(group)?;
         loop {
-            let piece = read_piece(&mut input)?;
+            let piece = next()?;
             let is_last = piece.is_empty();
             let durability = if is_last { Durability::Synced } else { Durability::Visible };
             block_on(self.write(piece.into_batch(self, draft.keyspace()), durability))?;

@@ -11,7 +11,7 @@ use halyard_wire::Network;
 use parking_lot::RwLock;
 
 use crate::{
-    disk::Disk,
+    disk::{Disk, View},
     group::Group,
     machine::Machine,
     net::{self, Probe, Refusal},
@@ -19,7 +19,7 @@ use crate::{
     recovery::Report,
     replica::{Phase, Replica, Status, StopGuard, stored_report},
     starting,
-    storage::{StateMachine, Storage},
+    storage::{Pause, StateMachine, Storage},
     types::{GroupId, Members},
 };
 
@@ -79,14 +79,32 @@ impl Host {
         self.0.all().iter().map(|replica| replica.status()).collect()
     }
 
-    /// Lets the replicas that are waiting go on with the peers that answer, and returns their
-    /// groups. If this disk is an old copy, writes that only the silent peers hold are lost, so
-    /// only an operator may ask for this.
-    pub fn force_recovery(&self) -> Vec<GroupId> {
-        let forced = self.0.all().into_iter().filter(|replica| replica.force());
-        let groups: Vec<_> = forced.map(|replica| replica.group).collect();
-        tracing::warn!(?groups, "an operator ended the wait for peers");
-        groups
+    /// Lets this node's replica go on with the peers that answer, in a new generation. Every node
+    /// that answers must be told. If a disk is an old copy, writes that only the silent peers hold
+    /// are lost, so only an operator may ask for this.
+    pub fn force_recovery(&self, group: GroupId) {
+        if let Some(replica) = self.0.get(group) {
+            tracing::warn!(%group, "an operator ended the wait for peers");
+            replica.allegiance.lock().may_advance = true;
+        }
+    }
+
+    /// The rows of a replica, which applies nothing more until the pause is dropped.
+    pub async fn pause(&self, group: GroupId) -> Option<(View, Pause)> {
+        let rows = self.0.get(group)?.storage.rows.clone();
+        let pause = rows.pause().await;
+        Some((rows.view(), pause))
+    }
+
+    /// Ends this node's leadership of a group, waits until it leads again, and returns the rows.
+    /// Whatever the earlier leadership proposed is among them, or will never be.
+    pub async fn lead_afresh(&self, group: GroupId) -> Option<View> {
+        let replica = self.0.get(group)?;
+        let mut opening = replica.opening.subscribe();
+        let earlier = (*opening.borrow())?;
+        replica.reopen.notify_one();
+        opening.wait_for(|now| now.is_some_and(|now| now != earlier)).await.ok()?;
+        Some(replica.storage.rows.view())
     }
 
     /// Hands over every lead that another node can take, and stops every replica.

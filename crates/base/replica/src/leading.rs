@@ -36,6 +36,7 @@ pub async fn lead<M: Machine>(
     proposals: &Proposals<M>,
 ) -> io::Result<Infallible> {
     loop {
+        replica.opening.send_replace(None);
         until_leading_is(raft, true).await?;
         replica.reach(Phase::Ready).await;
         // Once this is applied, so is everything that any earlier leadership will ever commit.
@@ -48,9 +49,11 @@ pub async fn lead<M: Machine>(
         metrics::counter!("halyard_replica_leaderships_total").increment(1);
 
         let (run, proposed) = proposals.begin(leader_id.term, index);
+        replica.opening.send_replace(Some(index));
         let mut forwarding = pin!(forward(raft, opening.log_id, proposed));
         let successor = tokio::select! {
             () = &mut forwarding => continue,
+            () = replica.reopen.notified() => continue,
             () = quorum_silence(raft) => continue,
             _ = until_deposed(raft, leader_id.term) => continue,
             successor = steer(replica, raft) => successor?,

@@ -6,6 +6,7 @@
 
 mod backup;
 mod disk;
+mod generation;
 mod group;
 mod host;
 mod leading;
@@ -19,6 +20,7 @@ mod starting;
 mod storage;
 mod types;
 
+pub use backup::Export;
 pub use disk::{Disk, DiskConfig, OpenError, Scan, View};
 pub use fjall::Slice;
 pub use group::{Group, NotLeader};
@@ -26,4 +28,5 @@ pub use host::Host;
 pub use machine::{Batch, Machine};
 pub use proposals::{Leadership, LeadershipLost, Pending, ProposeError};
 pub use replica::{Phase, Status};
+pub use storage::Pause;
 pub use types::{GroupId, Member, Members};

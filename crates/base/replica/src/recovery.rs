@@ -14,7 +14,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::types::{LogId, Member, Members, Membership, ReplicaId, StoredMembership};
+use crate::{
+    generation::Generation,
+    types::{LogId, Member, Members, Membership, ReplicaId, StoredMembership},
+};
 
 /// What a node says about its replica of one group.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -48,7 +51,8 @@ pub type Reports = BTreeMap<String, Report>;
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Verdict {
-    /// These nodes have not answered, or no longer have the replica that matters.
+    /// These nodes have not answered, or no longer have the replica that matters. With none, the
+    /// group has gone on to a later generation without this replica.
     Wait(Vec<Member>),
     /// No node has any history, and this one is to start it.
     Found(Membership),
@@ -86,7 +90,16 @@ pub fn judge(me: &str, members: &Members, reports: &Reports, forced: bool) -> Ve
     let (term, floor) = voters.fold((0, None), |(term, floor), history| {
         (history.term.max(term), history.last.max(floor))
     });
-    Verdict::Join { term, floor }
+    let own = reports[me].history.as_ref().filter(|own| own.last.is_some());
+    let is_left_behind = own.is_some_and(|own| Generation::of(own.term) < Generation::of(term));
+    match (is_left_behind, forced) {
+        (true, false) => Verdict::Wait(Vec::new()),
+        (false, true) => {
+            let left = Generation::of(floor.map_or(0, |floor| floor.leader_id.term));
+            Verdict::Join { term: term.max(left.next().first_term()), floor }
+        }
+        _ => Verdict::Join { term, floor },
+    }
 }
 
 fn judge_founding(me: &str, members: &Members, reports: &Reports, forced: bool) -> Verdict {

@@ -1,13 +1,6 @@
 //! What a replica's tasks, its handlers and its handle share.
 
-use std::{
-    io,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
-    time::Duration,
-};
+use std::{io, sync::Arc, time::Duration};
 
 use arc_swap::ArcSwapOption;
 use futures::future::join_all;
@@ -15,11 +8,15 @@ use halyard_wire::Network;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::{sync::watch, time::timeout};
+use tokio::{
+    sync::{Notify, watch},
+    time::timeout,
+};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
     disk::Disk,
+    generation::Allegiance,
     net::{Incoming, Probe},
     recovery::{Report, Reports},
     storage::{Applied, Storage},
@@ -43,6 +40,8 @@ pub struct Status {
     pub group: GroupId,
     pub phase: Phase,
     pub term: u64,
+    /// It leads, and has a quorum.
+    pub leads: bool,
     pub leader: Option<String>,
     pub voters: Vec<String>,
     pub learners: Vec<String>,
@@ -63,7 +62,11 @@ pub struct Replica {
     /// While catching up, the log that a candidate must have to get this replica's vote.
     pub floor: Mutex<Option<LogId>>,
     pub incoming: tokio::sync::Mutex<Option<Incoming>>,
-    pub forced: AtomicBool,
+    pub allegiance: Mutex<Allegiance>,
+    /// While it leads, the index of the entry that opened its leadership.
+    pub opening: watch::Sender<Option<u64>>,
+    /// Ends a leadership, so that a new one starts from the applied rows.
+    pub reopen: Notify,
     pub closing: CancellationToken,
     pub stop: CancellationToken,
 }
@@ -80,13 +83,15 @@ impl Replica {
             group,
             disk,
             network,
+            allegiance: Mutex::new(Allegiance::to(storage.term())),
             storage,
             members: watch::Sender::new(members),
             phase: watch::Sender::new(Phase::Waiting(Vec::new())),
             raft: ArcSwapOption::empty(),
             floor: Mutex::new(None),
             incoming: tokio::sync::Mutex::new(None),
-            forced: AtomicBool::new(false),
+            opening: watch::Sender::new(None),
+            reopen: Notify::new(),
             closing: CancellationToken::new(),
             stop: CancellationToken::new(),
         }
@@ -155,7 +160,8 @@ impl Replica {
         Status {
             group: self.group,
             phase,
-            term: self.storage.log.vote().map_or(0, |vote| vote.leader_id.term),
+            term: self.storage.term(),
+            leads: self.opening.borrow().is_some(),
             leader: self.leader().map(|leader| leader.name),
             voters: names(membership.voter_ids().collect()),
             learners: names(membership.non_write_voter_ids().collect()),
@@ -164,10 +170,8 @@ impl Replica {
         }
     }
 
-    pub fn force(&self) -> bool {
-        let is_waiting = matches!(*self.phase.borrow(), Phase::Waiting(_));
-        self.forced.fetch_or(is_waiting, Ordering::Relaxed);
-        is_waiting
+    pub fn admits(&self, term: u64) -> bool {
+        self.allegiance.lock().admits(term, self.storage.log.last().is_none())
     }
 
     /// Hands over the lead if another replica can take it, then stops.
@@ -212,6 +216,7 @@ pub struct StopGuard(pub Arc<Replica>);
 impl Drop for StopGuard {
     fn drop(&mut self) {
         self.0.raft.store(None);
+        self.0.opening.send_replace(None);
         self.0.phase.send_replace(Phase::Stopped);
     }
 }

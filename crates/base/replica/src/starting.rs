@@ -1,12 +1,6 @@
 //! A replica's life: wait for its peers, start Raft, catch up, and serve until it is stopped.
 
-use std::{
-    collections::BTreeSet,
-    convert::Infallible,
-    io,
-    sync::{Arc, atomic::Ordering},
-    time::Duration,
-};
+use std::{collections::BTreeSet, convert::Infallible, io, sync::Arc, time::Duration};
 
 use openraft::{Config, SnapshotPolicy, async_runtime::WatchReceiver};
 use tokio::time::sleep;
@@ -96,6 +90,7 @@ async fn serve<M: Machine>(
         Admission::Joined { floor } => (floor, false),
     };
     *replica.floor.lock() = floor;
+    replica.allegiance.lock().follow(storage.term());
 
     let config = raft_config(replica).validate().expect("the settings are constants");
     let peers = Peers::new(replica);
@@ -137,7 +132,7 @@ async fn wait_for_peers(replica: &Replica) -> io::Result<Admission> {
                     tracing::warn!(
                         "{} is not voting in {group} yet: it needs {names:?} to confirm that its \
                          disk is up to date, and voting from an old disk could lose acknowledged \
-                         writes. Start them, or see \"When a group waits\" in docs/recovery.md.",
+                         writes. Start them, or see \"A node is gone for good\" in the runbook.",
                         replica.name()
                     );
                 }
@@ -164,7 +159,7 @@ async fn survey(replica: &Replica, widely: bool) -> io::Result<Verdict> {
             Verdict::Wait(nodes) if nodes.iter().any(|node| !asked.contains(&node.name)) => {
                 next = nodes;
             }
-            Verdict::Wait(_) if replica.forced.load(Ordering::Relaxed) => {
+            Verdict::Wait(_) if replica.allegiance.lock().may_advance => {
                 return Ok(judge(replica.name(), &members, &reports, true));
             }
             verdict => return Ok(verdict),

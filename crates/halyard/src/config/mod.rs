@@ -6,12 +6,14 @@ mod template;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs,
+    fs::File,
+    io::{self, Read},
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
+use halyard_log::Bootstrap;
 use halyard_model::Role;
 use ruma::OwnedServerName;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -117,10 +119,19 @@ fn default_partitions() -> std::num::NonZeroU16 {
     16.try_into().expect("16 is not zero")
 }
 
+/// Text as UTF-8, also if it was saved with a byte order mark or as UTF-16.
+pub(crate) fn decoded(input: impl Read) -> impl Read {
+    encoding_rs_io::DecodeReaderBytesBuilder::new().strip_bom(true).build(input)
+}
+
+fn read_text(path: &Path) -> Result<String> {
+    let text = File::open(path).and_then(|file| io::read_to_string(decoded(file)));
+    text.with_context(|| format!("cannot read {}", path.display()))
+}
+
 /// An error names the file, the line and the key.
 fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    let text =
-        fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let text = read_text(path)?;
     toml::from_str(&text).with_context(|| format!("{} has a mistake", path.display()))
 }
 
@@ -152,6 +163,24 @@ impl Config {
 
     pub fn log_addresses(&self) -> Vec<String> {
         self.cluster.log.values().map(Address::to_string).collect()
+    }
+
+    /// Tells this cluster's disks and backups from others', without revealing its secret.
+    pub fn fingerprint(&self) -> Result<blake3::Hash> {
+        let secret = secrets::read(&self.cluster.secret_file)?;
+        Ok(blake3::keyed_hash(&secret, format!("disk of {}", self.server_name).as_bytes()))
+    }
+
+    pub fn bootstrap(&self) -> Bootstrap {
+        let cluster = &self.cluster;
+        let mut nodes = BTreeMap::new();
+        for (role, members) in [(Role::Log, &cluster.log), (Role::Store, &cluster.first_stores)] {
+            for (name, address) in members {
+                let new = || halyard_model::Node::new(address.to_string(), []);
+                nodes.entry(name.clone()).or_insert_with(new).roles.insert(role);
+            }
+        }
+        Bootstrap { nodes, partitions: cluster.partitions.get() }
     }
 }
 

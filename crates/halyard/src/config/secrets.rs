@@ -10,8 +10,7 @@ use anyhow::{Context, Result};
 use base64::{Engine, engine::general_purpose::STANDARD};
 
 pub fn read(path: &Path) -> Result<[u8; 32]> {
-    let text =
-        fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let text = super::read_text(path)?;
     let secret = STANDARD.decode(text.trim()).ok().and_then(|bytes| bytes.try_into().ok());
     secret.with_context(|| {
         format!(

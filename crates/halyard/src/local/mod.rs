@@ -124,10 +124,11 @@ pub async fn cluster_up(args: UpArgs) -> Result<()> {
     supervisor::run(folder.plan.nodes.iter().zip(configs), &manifest, !args.no_restart).await
 }
 
-/// The configuration of some node in the folder, for `halyard admin`.
-pub fn any_config(folder: &Path) -> Result<Config> {
+/// The configuration of each node in the folder, of which there is at least one.
+pub fn configs(folder: &Path) -> Result<Vec<Config>> {
     let plan = Plan::load(&folder.join("plan.toml"))?;
-    Config::load(&folder.join("config").join(format!("{}.toml", plan.nodes[0].name)))
+    let file = |node: &Node| folder.join("config").join(format!("{}.toml", node.name));
+    plan.nodes.iter().map(|node| Config::load(&file(node))).collect()
 }
 
 struct Folder {

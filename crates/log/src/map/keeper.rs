@@ -80,6 +80,12 @@ impl Keeper {
             let frontier = Frontier::new(Epoch(rand::random()), self.first_map.clone());
             return self.leader.propose(leadership, Entry::Found(frontier)).await.map(drop);
         }
+        if self.leader.is_sealed() {
+            return Ok(());
+        } else if self.leader.is_suspended() {
+            let epoch = self.leader.tail.frontier().epoch;
+            return self.leader.propose(leadership, Entry::Seal(epoch)).await.map(drop);
+        }
         let before = self.map();
         let map = self.plan(&before);
         publish_metrics(&map);
@@ -107,8 +113,7 @@ impl Keeper {
         }
         map.version += 1;
         let map = Arc::new(map);
-        let entry = Entry::Append(vec![Record::Map(map.clone())]);
-        self.leader.propose(self.leader.leadership()?, entry).await?;
+        self.leader.append(vec![Record::Map(map.clone())]).await?;
         if self.map() != map {
             return Err(Declined::Failed(Error::unavailable("the map changed meanwhile")));
         }

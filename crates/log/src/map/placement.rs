@@ -12,7 +12,8 @@ use itertools::Itertools;
 use super::liveness::Led;
 use crate::Bootstrap;
 
-const COPIES: usize = 3;
+/// How many replicas each group has, if there are that many nodes.
+pub const COPIES: usize = 3;
 
 /// What is known about one kind of group, beyond the map.
 pub struct Facts<'a> {

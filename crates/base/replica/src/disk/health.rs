@@ -52,6 +52,11 @@ impl Health {
         io::Error::other(cause)
     }
 
+    pub fn condemn(&self, cause: String) {
+        self.directory.mark_damaged(&cause);
+        self.fail(cause);
+    }
+
     pub fn fail(&self, cause: String) {
         self.failure.send_if_modified(|failure| {
             let is_first = failure.is_none();

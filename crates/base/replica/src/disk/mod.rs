@@ -182,6 +182,11 @@ impl Disk {
         self.0.health.fail(cause);
     }
 
+    /// Fails the disk, and has the next start set its database aside.
+    pub(crate) fn condemn(&self, cause: String) {
+        self.0.health.condemn(cause);
+    }
+
     pub(crate) fn raft(&self) -> &Keyspace {
         &self.0.raft
     }

@@ -20,7 +20,7 @@ use crate::{
     host::Replicas,
     replica::Replica,
     storage::SnapshotRows,
-    types::{Entry, Raft, Types},
+    types::{Entry, Raft, Types, Vote},
 };
 
 /// The pieces of a snapshot that have arrived so far.
@@ -51,11 +51,26 @@ where
     });
 }
 
-fn running(host: &Replicas, to: To) -> Result<(Arc<Replica>, Arc<Raft>), Refusal> {
+fn addressed(host: &Replicas, to: To) -> Result<Arc<Replica>, Refusal> {
     let replica = host.get(to.group).filter(|replica| replica.storage.id == to.replica);
-    let replica = replica.ok_or(Refusal::NoSuchReplica)?;
+    replica.ok_or(Refusal::NoSuchReplica)
+}
+
+fn running(host: &Replicas, to: To) -> Result<(Arc<Replica>, Arc<Raft>), Refusal> {
+    let replica = addressed(host, to)?;
     let raft = replica.raft.load_full().ok_or(Refusal::Recovering)?;
     Ok((replica, raft))
+}
+
+/// Only an elected leader calls this, so a later generation has a quorum without this replica.
+fn led(host: &Replicas, to: To, leader: &Vote) -> Result<(Arc<Replica>, Arc<Raft>), Refusal> {
+    let replica = addressed(host, to)?;
+    if !replica.admits(leader.leader_id.term) {
+        let group = to.group;
+        replica.disk.condemn(format!("{group} was recovered or restored without this node"));
+        return Err(Refusal::Recovering);
+    }
+    running(host, to)
 }
 
 fn failed(error: impl Display) -> Refusal {
@@ -63,7 +78,7 @@ fn failed(error: impl Display) -> Refusal {
 }
 
 async fn append(host: Arc<Replicas>, Append(to, request): Append) -> Result<Appended, Refusal> {
-    let (replica, raft) = running(&host, to)?;
+    let (replica, raft) = led(&host, to, &request.vote)?;
     let has_data = |entry: &Entry| matches!(entry.payload, EntryPayload::Normal(_));
     if replica.disk.space() == Space::Exhausted && request.entries.iter().any(has_data) {
         return Err(Refusal::DiskFull);
@@ -74,7 +89,8 @@ async fn append(host: Arc<Replicas>, Append(to, request): Append) -> Result<Appe
 async fn vote(host: Arc<Replicas>, ask: AskVote) -> Result<VoteResponse<Types>, Refusal> {
     let (replica, raft) = running(&host, ask.to)?;
     // Raft would compare the candidate's log with ours, which may have lost its end.
-    if ask.request.last_log_id < *replica.floor.lock() {
+    let is_behind = ask.request.last_log_id < *replica.floor.lock();
+    if is_behind || !replica.admits(ask.request.vote.leader_id.term) {
         return Err(Refusal::Recovering);
     }
     match ask.is_pre_vote {
@@ -118,7 +134,7 @@ async fn install_snapshot(
     host: Arc<Replicas>,
     InstallSnapshot { to, transfer, vote }: InstallSnapshot,
 ) -> Result<SnapshotResponse<Types>, Refusal> {
-    let (replica, raft) = running(&host, to)?;
+    let (replica, raft) = led(&host, to, &vote)?;
     let arrived = replica.incoming.lock().await.take_if(|incoming| incoming.transfer == transfer);
     let draft = arrived.ok_or(Refusal::TransferReplaced)?.draft;
     let view = replica.disk.view_of(draft.keyspace().clone());

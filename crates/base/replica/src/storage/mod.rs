@@ -12,11 +12,12 @@ use openraft::{EntryPayload, RaftLogReader, storage::RaftLogStorage};
 
 pub use self::{
     log::Log,
-    rows::{Applied, Piece, Pieces, Rows},
+    rows::{Applied, Pause, Piece, Pieces, Rows},
     state_machine::{Apply, SnapshotRows, StateMachine},
 };
 use crate::{
     disk::{Disk, Draft, Durability, Kind, RESERVED, blocking},
+    generation::Generation,
     recovery::History,
     types::{Entry, GroupId, LogId, Membership, NOBODY, ReplicaId, StoredMembership, Vote, encode},
 };
@@ -78,6 +79,10 @@ impl Storage {
         }))
     }
 
+    pub fn term(&self) -> u64 {
+        self.log.vote().map_or(0, |vote| vote.leader_id.term)
+    }
+
     /// Refuses leaders of earlier terms from now on, and votes for no one in this one.
     pub async fn adopt_term(&self, term: u64) -> io::Result<()> {
         if self.log.vote().is_none_or(|vote| vote.leader_id.term < term) {
@@ -92,18 +97,21 @@ impl Storage {
 
     /// Starts the group's history, from the imported rows if there are any.
     pub async fn found(&self, membership: Membership) -> io::Result<()> {
-        let first = LogId::new_term_index(0, 0);
         let Some(seed) = self.disk.keyspace(Kind::Seed, self.group)? else {
-            let entry = Entry { log_id: first, payload: EntryPayload::Membership(membership) };
+            let log_id = LogId::new_term_index(0, 0);
+            let entry = Entry { log_id, payload: EntryPayload::Membership(membership) };
             return self.log.append_synced(entry).await;
         };
+        let term = Generation::of_restore().first_term();
+        let first = LogId::new_term_index(term, 0);
         // With the first entry applied but not in the log, the others are sent a snapshot.
         let membership = StoredMembership::new(Some(first), membership);
         let applied = Applied { last: Some(first), membership, ..Applied::default() };
         let mut batch = self.disk.batch();
         batch.insert(&seed, RESERVED, encode(&applied));
         self.disk.write(batch, Durability::Visible).await?;
-        self.rows.replace(seed).await
+        self.rows.replace(seed).await?;
+        self.adopt_term(term).await
     }
 
     /// Forgets imported rows that the group was not founded from.

@@ -6,6 +6,7 @@ use arc_swap::ArcSwap;
 use bytes::Bytes;
 use fjall::{Keyspace, OwnedWriteBatch};
 use serde::{Deserialize, Serialize};
+use tokio::sync::{Mutex, OwnedMutexGuard};
 
 use crate::{
     disk::{Disk, Draft, Durability, Kind, RESERVED, Scan, View},
@@ -34,11 +35,22 @@ pub struct Rows {
     disk: Disk,
     group: GroupId,
     keyspace: Arc<ArcSwap<Keyspace>>,
+    writing: Arc<Mutex<()>>,
+}
+
+/// While this is kept, the replica applies nothing.
+pub struct Pause {
+    _writing: OwnedMutexGuard<()>,
 }
 
 impl Rows {
     pub fn new(disk: Disk, group: GroupId, keyspace: Keyspace) -> Self {
-        Self { disk, group, keyspace: Arc::new(ArcSwap::from_pointee(keyspace)) }
+        let keyspace = Arc::new(ArcSwap::from_pointee(keyspace));
+        Self { disk, group, keyspace, writing: Arc::default() }
+    }
+
+    pub async fn pause(&self) -> Pause {
+        Pause { _writing: self.writing.clone().lock_owned().await }
     }
 
     pub fn view(&self) -> View {
@@ -47,6 +59,7 @@ impl Rows {
 
     /// Needs no sync: after a crash the entries are applied again from the log.
     pub async fn write(&self, batch: Batch, applied: &Applied) -> io::Result<()> {
+        let _writing = self.writing.lock().await;
         let keyspace = self.keyspace.load_full();
         let mut write = self.disk.batch();
         for (key, value) in batch.into_writes() {
@@ -75,6 +88,12 @@ impl Rows {
 /// About a mebibyte of rows, on their way to another replica or to a backup.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Piece(Vec<(Bytes, Bytes)>);
+
+impl From<Vec<(Vec<u8>, Vec<u8>)>> for Piece {
+    fn from(rows: Vec<(Vec<u8>, Vec<u8>)>) -> Self {
+        Self(rows.into_iter().map(|(key, value)| (key.into(), value.into())).collect())
+    }
+}
 
 impl Piece {
     pub fn is_empty(&self) -> bool {

@@ -13,9 +13,7 @@ fn backup_of(count: u64) -> Vec<u8> {
     cluster.write_through(&[0], count, 10_000);
     let view = cluster.node(0).group.view();
     cluster.write(10);
-    let mut backup = Vec::new();
-    view.export(&mut backup).unwrap();
-    backup
+    view.export().flat_map(Result::unwrap).collect()
 }
 
 #[test]

@@ -108,7 +108,7 @@ fn an_operator_can_end_the_wait_for_a_node_that_is_gone() {
     let mut cluster = Cluster::started(3, 1);
     cluster.kill(2);
     cluster.restart(1);
-    assert_eq!(cluster.node(1).host.force_recovery(), [crate::cluster::GROUP]);
+    (0..2).for_each(|node| cluster.node(node).host.force_recovery(crate::cluster::GROUP));
     cluster.write(10);
     cluster.want(&[0, 1, 3]);
     cluster.start(3);

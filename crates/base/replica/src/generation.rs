@@ -1,0 +1,58 @@
+//! Tells a history that an operator has replaced from the one that replaced it.
+//!
+//! After a forced recovery or a restore, a replica that was left out may have applied entries that
+//! the group no longer has. Raft assumes that this cannot happen, and would let it rejoin with the
+//! wrong rows. So both start a new generation, kept in the upper half of the term, and a replica
+//! with entries never enters a later generation unless the operator included it.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Generation(u64);
+
+impl Generation {
+    pub fn of(term: u64) -> Self {
+        Self(term >> u32::BITS)
+    }
+
+    /// A restore cannot ask the disks that it replaces, and may repeat an earlier restore, so only
+    /// the clock can put it after them. That matters only if such a disk is started by mistake.
+    pub fn of_restore() -> Self {
+        Self(SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs())
+    }
+
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+
+    pub fn first_term(self) -> u64 {
+        self.0 << u32::BITS
+    }
+}
+
+/// The generation that a replica belongs to.
+pub struct Allegiance {
+    generation: Generation,
+    /// An operator has included this replica in a forced recovery.
+    pub may_advance: bool,
+}
+
+impl Allegiance {
+    pub fn to(term: u64) -> Self {
+        Self { generation: Generation::of(term), may_advance: false }
+    }
+
+    /// Whether the replica may take part in `term`. One without entries has nothing to get wrong.
+    pub fn admits(&mut self, term: u64, is_blank: bool) -> bool {
+        if is_blank || self.may_advance {
+            self.follow(term);
+        }
+        Generation::of(term) <= self.generation
+    }
+
+    pub fn follow(&mut self, term: u64) {
+        if Generation::of(term) > self.generation {
+            *self = Self::to(term);
+        }
+    }
+}

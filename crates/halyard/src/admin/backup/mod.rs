@@ -1,0 +1,107 @@
+//! A backup: each partition's rows, and a manifest with the log's state at the same position.
+//!
+//! The manifest is written last, so a folder without one is not a backup.
+
+mod create;
+mod restore;
+mod source;
+
+use std::{
+    fmt,
+    fs::{self, File},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use halyard_model::{Frontier, PartitionId};
+use ruma::OwnedServerName;
+use serde::{Deserialize, Serialize};
+
+pub use self::{
+    create::create,
+    restore::{ensure_not_half_restored, restore},
+    source::serve,
+};
+use crate::config::secrets;
+
+const FORMAT_VERSION: u32 = 1;
+const MANIFEST_FILE: &str = "manifest.json";
+
+#[derive(Serialize, Deserialize)]
+struct Manifest<T> {
+    version: u32,
+    /// Of the contents, as compact JSON. All hashes here are BLAKE3.
+    hash: String,
+    contents: T,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Contents {
+    server_name: OwnedServerName,
+    /// The fingerprint of the cluster's secret, which is not itself in the backup.
+    cluster: String,
+    frontier: Frontier,
+    /// Of each partition's file.
+    hashes: Vec<String>,
+}
+
+/// A backup that has been checked, or has just been written.
+pub struct Backup {
+    folder: PathBuf,
+    contents: Contents,
+}
+
+fn rows_file(folder: &Path, partition: PartitionId) -> PathBuf {
+    folder.join(format!("partition-{partition}.rows"))
+}
+
+impl Contents {
+    fn hash(&self) -> Result<String> {
+        Ok(blake3::hash(&serde_json::to_vec(self)?).to_string())
+    }
+}
+
+impl Backup {
+    /// Reads every byte.
+    pub fn open(folder: &Path) -> Result<Self> {
+        let path = folder.join(MANIFEST_FILE);
+        let text = fs::read(&path).with_context(|| {
+            format!("cannot read {}; a backup that did not finish has none", path.display())
+        })?;
+        let damaged = |path: &Path| format!("{} is damaged", path.display());
+        let Manifest::<serde_json::Value> { version, hash, contents } =
+            serde_json::from_slice(&text).with_context(|| damaged(&path))?;
+        ensure!(
+            version == FORMAT_VERSION,
+            "{} has format version {version}, but this build reads only version {FORMAT_VERSION}",
+            folder.display()
+        );
+        let contents = Contents::deserialize(contents).with_context(|| damaged(&path))?;
+        ensure!(contents.hash()? == hash, damaged(&path));
+
+        for (partition, hash) in contents.frontier.map.partition_ids().zip(&contents.hashes) {
+            let path = rows_file(folder, partition);
+            let mut hasher = blake3::Hasher::new();
+            let read = File::open(&path).and_then(|file| hasher.update_reader(file).map(drop));
+            read.with_context(|| format!("cannot read {}", path.display()))?;
+            ensure!(hasher.finalize().to_string() == *hash, damaged(&path));
+        }
+        Ok(Self { folder: folder.into(), contents })
+    }
+
+    fn finish(folder: &Path, contents: Contents) -> Result<Self> {
+        let manifest =
+            Manifest { version: FORMAT_VERSION, hash: contents.hash()?, contents: &contents };
+        let text = serde_json::to_string_pretty(&manifest)?;
+        secrets::write_private(&folder.join(MANIFEST_FILE), &text)?;
+        Ok(Self { folder: folder.into(), contents })
+    }
+}
+
+impl fmt::Display for Backup {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Contents { server_name, frontier, .. } = &self.contents;
+        let (folder, position) = (self.folder.display(), frontier.position);
+        write!(f, "The backup of {server_name} at position {position} in {folder}")
+    }
+}

@@ -1,0 +1,72 @@
+//! What every node answers to an operator, also while it waits for the log.
+
+use halyard_log::recovery::Progress;
+use halyard_replica::{GroupId, Host, Status};
+use halyard_wire::{Message, Network};
+use serde::{Deserialize, Serialize};
+
+use crate::monitor::Vitals;
+
+#[derive(Serialize, Deserialize)]
+pub struct Inspect;
+
+impl Message for Inspect {
+    const NAME: &'static str = "node.Inspect";
+    type Reply = Inspected;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Inspected {
+    pub name: String,
+    pub version: String,
+    /// All of its roles run.
+    pub is_started: bool,
+    pub is_disk_full: bool,
+    pub replicas: Vec<Status>,
+}
+
+/// Includes the node's replica of a group in a forced recovery.
+#[derive(Serialize, Deserialize)]
+pub struct Force(pub GroupId);
+
+impl Message for Force {
+    const NAME: &'static str = "node.Force";
+    type Reply = ();
+}
+
+/// Has a partition's leader forget what it holds in memory, and say what its rows hold.
+#[derive(Serialize, Deserialize)]
+pub struct TakeStock(pub GroupId);
+
+impl Message for TakeStock {
+    const NAME: &'static str = "node.TakeStock";
+    /// `None` if the node does not lead it.
+    type Reply = Option<Progress>;
+}
+
+pub fn serve(network: &Network, vitals: Vitals) {
+    if let Some(host) = &vitals.host {
+        let forcing = host.clone();
+        network.on(move |Force(group)| {
+            forcing.force_recovery(group);
+            async {}
+        });
+        let leading = host.clone();
+        network.on(move |TakeStock(group)| take_stock(leading.clone(), group));
+        super::backup::serve(network, host);
+    }
+    network.on(move |Inspect| {
+        std::future::ready(Inspected {
+            name: vitals.name.clone(),
+            version: env!("CARGO_PKG_VERSION").into(),
+            is_started: vitals.cluster.get().is_some(),
+            is_disk_full: vitals.host.as_ref().is_some_and(|host| host.disk().is_full()),
+            replicas: vitals.replicas(),
+        })
+    });
+}
+
+async fn take_stock(host: Host, group: GroupId) -> Option<Progress> {
+    let (commit, positions) = halyard_partition::progress(host.lead_afresh(group).await?);
+    Some(Progress { commit, positions })
+}

@@ -1,0 +1,139 @@
+//! The operator's way past the recovery wait.
+//!
+//! The log is sealed, the waiting groups go on with the nodes that answer, and the log is renewed
+//! in a new epoch from what the partitions then hold. The seal is durable, so if this is cut short
+//! the cluster refuses requests until it has been run again.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::{join_all, try_join_all};
+use halyard_log::recovery::{Renew, Suspend};
+use halyard_model::{Epoch, Role};
+use halyard_replica::{GroupId, Phase};
+use itertools::Itertools;
+use tokio::time::{Instant, sleep};
+
+use super::{
+    calls::{Force, TakeStock},
+    remote::{Remote, Survey},
+};
+
+const PATIENCE: Duration = Duration::from_secs(120);
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+
+pub async fn run(remote: &Remote, is_accepted: bool) -> Result<()> {
+    let survey = remote.survey().await?;
+    let stuck = stuck_groups(&survey);
+    ensure!(
+        !stuck.is_empty() || survey.is_sealed,
+        "no group is waiting; there is nothing to force"
+    );
+    ensure_majorities(&survey)?;
+    if !is_accepted && !stuck.is_empty() {
+        let awaited = stuck.iter().flat_map(|group| awaited(&survey, *group)).sorted().dedup();
+        bail!(
+            "these groups wait for {}: {}.\n\
+             If that can be started with its data, do so instead: it loses nothing.\n\
+             Forcing trusts the disks that remain. If one of them is an old copy, writes that were \
+             acknowledged are lost. Either way a new epoch starts, and every client is reset.\n\
+             To go ahead, add --accept-lost-writes.",
+            awaited.format(" and "),
+            stuck.iter().format(", ")
+        );
+    }
+    ensure!(is_accepted, "a forced recovery was cut short. To finish it, add --accept-lost-writes");
+
+    let ended = persist(async || seal(remote).await).await.context("cannot seal the log")?;
+    persist(async || renew(remote, ended).await)
+        .await
+        .context("the log stays sealed. Start the nodes that remain and run this again")?;
+    println!("The cluster is in a new epoch. Replace the lost nodes before restarting any other.");
+    Ok(())
+}
+
+/// Repeats `attempt` while elections and catching up take their time.
+async fn persist<T>(attempt: impl AsyncFn() -> Result<T>) -> Result<T> {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        match attempt().await {
+            Err(_) if Instant::now() < deadline => sleep(RETRY_INTERVAL).await,
+            outcome => return outcome,
+        }
+    }
+}
+
+fn awaited(survey: &Survey, group: GroupId) -> impl Iterator<Item = &String> {
+    survey.replicas(group).flat_map(|(_, replica)| match &replica.phase {
+        Phase::Waiting(nodes) => &nodes[..],
+        _ => &[],
+    })
+}
+
+fn stuck_groups(survey: &Survey) -> Vec<GroupId> {
+    let is_stuck = |group: &GroupId| {
+        survey.leader(*group).is_none() && awaited(survey, *group).next().is_some()
+    };
+    survey.groups().map(|(group, ..)| group).filter(is_stuck).collect()
+}
+
+/// A group without a majority would keep the log sealed, and so stop all the others too.
+fn ensure_majorities(survey: &Survey) -> Result<()> {
+    for (group, _, placement) in survey.groups() {
+        let answers = |node: &&String| survey.nodes.get(*node).is_some_and(Result::is_ok);
+        let copies = placement.replicas.len();
+        ensure!(
+            survey.leader(group).is_some()
+                || placement.holders().filter(answers).count() > copies / 2,
+            "most nodes of {group} ({}) do not answer, and forcing cannot make up a majority. \
+             Start them, or restore a backup",
+            placement.replicas.join(", ")
+        );
+    }
+    Ok(())
+}
+
+async fn force(remote: &Remote, survey: &Survey, group: GroupId) -> Result<()> {
+    let nodes = survey.replicas(group).map(|(node, _)| survey.address(node));
+    try_join_all(nodes.map(|address| remote.call(address, Force(group)))).await.map(drop)
+}
+
+/// Returns the epoch that has ended.
+async fn seal(remote: &Remote) -> Result<Epoch> {
+    let survey = remote.survey().await?;
+    if survey.is_sealed {
+        return Ok(survey.frontier.epoch);
+    }
+    // Before the log is forced, so that no leader serves from what may be a shortened log.
+    let log_nodes = survey.replicas(GroupId::LOG).map(|(node, _)| survey.address(node));
+    try_join_all(log_nodes.map(|address| remote.call(address, Suspend))).await?;
+    if stuck_groups(&survey).contains(&GroupId::LOG) {
+        force(remote, &survey, GroupId::LOG).await?;
+    }
+    bail!("the log has no leader")
+}
+
+async fn renew(remote: &Remote, ended: Epoch) -> Result<()> {
+    let survey = &remote.survey().await?;
+    let leader = |group| {
+        let leader = survey.leader(group).with_context(|| format!("{group} has no leader"))?;
+        anyhow::Ok(survey.address(leader))
+    };
+    let log = leader(GroupId::LOG)?;
+    // The reply to an earlier attempt may have been lost.
+    if !survey.is_sealed && survey.frontier.epoch != ended {
+        return Ok(());
+    }
+    try_join_all(stuck_groups(survey).into_iter().map(|group| force(remote, survey, group)))
+        .await?;
+
+    let partitions = survey.groups().filter(|(_, role, _)| *role == Role::Store);
+    let leaders = partitions.map(|(group, ..)| Ok((group, leader(group)?)));
+    let stocks = leaders.collect::<Result<Vec<_>>>()?.into_iter().map(async |(group, address)| {
+        let stock = remote.call(address, TakeStock(group)).await?;
+        stock.with_context(|| format!("{group} changed its leader"))
+    });
+    let stocks = join_all(stocks).await.into_iter().try_collect()?;
+    let renewed = remote.call(log, Renew(stocks)).await?;
+    renewed.ok().context("the log changed its leader")
+}

@@ -1,0 +1,102 @@
+//! `halyard admin`: what an operator can ask of a cluster.
+//!
+//! It talks to the nodes as another node would, so whoever can read the cluster's secret is an
+//! operator, and nobody else.
+
+mod accounts;
+mod backup;
+mod calls;
+mod force;
+mod remote;
+mod status;
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::Result;
+use halyard_cluster::admin::Request;
+
+use self::remote::Remote;
+pub(crate) use self::{backup::ensure_not_half_restored, calls::serve};
+use crate::{config::Config, local};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Any node's configuration file
+    #[arg(long, global = true, value_name = "FILE", conflicts_with = "dir")]
+    #[arg(default_value = "/etc/halyard/halyard.toml")]
+    config: PathBuf,
+    /// The folder of `halyard serve` or `halyard cluster up`
+    #[arg(long, global = true, value_name = "DIR", alias = "data")]
+    dir: Option<PathBuf>,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Show the nodes, the replicas, and whatever is not in order
+    Status {
+        #[arg(long)]
+        json: bool,
+        /// First wait for everything to be in order, and fail if it is not after this long
+        #[arg(long, value_name = "SECONDS")]
+        wait: Option<u32>,
+    },
+    /// Start moving a node's replicas and work to the others
+    Drain { node: String },
+    /// Take back a drain
+    Undrain { node: String },
+    /// Forget a node that has stopped and holds no replica
+    Remove { node: String },
+    /// Create accounts, reset passwords, and issue registration tokens
+    #[command(subcommand)]
+    Accounts(accounts::Command),
+    /// Copy a running cluster's data, as of one position, into a new folder
+    Backup { folder: PathBuf },
+    /// Check that a backup is whole; this needs no cluster
+    Verify { folder: PathBuf },
+    /// Fill the empty data directories of a stopped cluster from a backup
+    Restore { folder: PathBuf },
+    /// Stop waiting for nodes that are gone for good. Says what that risks
+    ForceRecovery {
+        /// Go ahead, although acknowledged writes may be lost and every client is reset
+        #[arg(long)]
+        accept_lost_writes: bool,
+    },
+}
+
+pub async fn run(Args { config, dir, command }: Args) -> Result<()> {
+    let configs = || match &dir {
+        Some(dir) => local::configs(dir),
+        None => Ok(vec![Config::load(&config)?]),
+    };
+    let remote = || Remote::new(configs()?.swap_remove(0));
+    match command {
+        Command::Status { json, wait } => {
+            let wait = wait.map(|seconds| Duration::from_secs(seconds.into()));
+            status::show(&remote()?, json, wait).await?;
+        }
+        Command::Drain { node } => {
+            remote()?.ask_log(Request::Drain(node.clone())).await?;
+            println!(
+                "{node} is draining. `halyard admin status --wait 600` ends once it is empty."
+            );
+        }
+        Command::Undrain { node } => {
+            remote()?.ask_log(Request::Undrain(node.clone())).await?;
+            println!("{node} takes its share again.");
+        }
+        Command::Remove { node } => {
+            remote()?.ask_log(Request::Remove(node.clone())).await?;
+            println!("{node} is no longer in the cluster's map.");
+        }
+        Command::Accounts(command) => accounts::run(&remote()?, command).await?,
+        Command::Backup { folder } => backup::create(&remote()?, &folder).await?,
+        Command::Verify { folder } => println!("{} is whole.", backup::Backup::open(&folder)?),
+        Command::Restore { folder } => backup::restore(&configs()?, &folder)?,
+        Command::ForceRecovery { accept_lost_writes } => {
+            force::run(&remote()?, accept_lost_writes).await?;
+        }
+    }
+    Ok(())
+}

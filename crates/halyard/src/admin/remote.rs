@@ -1,0 +1,118 @@
+//! The operator's way to the nodes, and what they say about themselves.
+//!
+//! A survey asks each node directly and needs no quorum, so it works when the cluster does not.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, bail};
+use futures::future::join_all;
+use halyard_cluster::admin::{self, Request};
+use halyard_log::recovery::Peek;
+use halyard_model::{ClusterMap, Frontier, Placement, Role};
+use halyard_replica::{GroupId, Status};
+use halyard_wire::{Message, Network};
+use itertools::Itertools;
+use tokio::time::timeout;
+
+use super::calls::{Inspect, Inspected};
+use crate::config::{Config, secrets};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub struct Remote {
+    pub config: Config,
+    pub network: Network,
+}
+
+pub struct Survey {
+    /// From the log's leader, or else the newest that a log node has.
+    pub frontier: Arc<Frontier>,
+    /// The log's leader says that a forced recovery is under way.
+    pub is_sealed: bool,
+    /// The log's map, or the configured one until the log has been founded.
+    pub map: Arc<ClusterMap>,
+    /// By name, for each node in the map.
+    pub nodes: BTreeMap<String, Result<Inspected>>,
+}
+
+impl Remote {
+    pub fn new(config: Config) -> Result<Self> {
+        let secret = secrets::read(&config.cluster.secret_file)?;
+        Ok(Self { config, network: Network::new(&secret, "operator") })
+    }
+
+    pub async fn call<M: Message>(&self, address: &str, message: M) -> Result<M::Reply> {
+        let reply = timeout(CALL_TIMEOUT, self.network.call(address, message)).await;
+        let reply = reply.with_context(|| format!("{address} does not answer"))?;
+        reply.with_context(|| address.to_owned())
+    }
+
+    pub async fn ask_log(&self, request: Request) -> Result<Arc<Frontier>> {
+        Ok(admin::ask(&self.network, &self.config.log_addresses(), request).await?.frontier)
+    }
+
+    pub async fn survey(&self) -> Result<Survey> {
+        let configured = self.config.log_addresses();
+        let peeks = join_all(configured.iter().map(|address| self.call(address, Peek))).await;
+        let (peeked, failures): (Vec<_>, Vec<_>) = peeks.into_iter().partition_result();
+        let frontiers = peeked.into_iter().map(|peeked| peeked.frontier);
+        let Some(frontier) = frontiers.max_by_key(|it| (it.map.version, it.position)) else {
+            let failures = failures.iter().map(|error| format!("{error:#}")).join("; ");
+            bail!("no log node answers. Is the cluster running? ({failures})");
+        };
+        let map = match frontier.map.version {
+            0 => {
+                let nodes = self.config.bootstrap().nodes;
+                let log = Placement::on(self.config.cluster.log.keys().cloned().collect());
+                Arc::new(ClusterMap { nodes, log, ..ClusterMap::default() })
+            }
+            _ => frontier.map.clone(),
+        };
+        let inspections = map
+            .nodes
+            .iter()
+            .map(async |(name, node)| (name.clone(), self.inspect(name, &node.address).await));
+        let nodes = join_all(inspections).await.into_iter().collect();
+        let mut survey = Survey { frontier, is_sealed: false, map, nodes };
+        if let Some(leader) = survey.leader(GroupId::LOG)
+            && let Ok(peeked) = self.call(survey.address(leader), Peek).await
+        {
+            (survey.frontier, survey.is_sealed) = (peeked.frontier, peeked.is_sealed);
+        }
+        Ok(survey)
+    }
+
+    async fn inspect(&self, name: &str, address: &str) -> Result<Inspected> {
+        let inspected = self.call(address, Inspect).await?;
+        anyhow::ensure!(inspected.name == name, "{} now has its address", inspected.name);
+        Ok(inspected)
+    }
+}
+
+impl Survey {
+    /// The log, then each partition, with the role that holds it and its place in the map.
+    pub fn groups(&self) -> impl Iterator<Item = (GroupId, Role, &Placement)> {
+        let partitions = (0..).map(GroupId).zip(&self.map.partitions);
+        let partitions = partitions.map(|(group, placement)| (group, Role::Store, placement));
+        [(GroupId::LOG, Role::Log, &self.map.log)].into_iter().chain(partitions)
+    }
+
+    pub fn answering(&self) -> impl Iterator<Item = (&str, &Inspected)> {
+        self.nodes.iter().filter_map(|(name, node)| Some((name.as_str(), node.as_ref().ok()?)))
+    }
+
+    pub fn replicas(&self, group: GroupId) -> impl Iterator<Item = (&str, &Status)> {
+        self.answering().filter_map(move |(name, node)| {
+            Some((name, node.replicas.iter().find(|replica| replica.group == group)?))
+        })
+    }
+
+    pub fn leader(&self, group: GroupId) -> Option<&str> {
+        let leading = self.replicas(group).filter(|(_, replica)| replica.leads);
+        leading.max_by_key(|(_, replica)| replica.term).map(|(name, _)| name)
+    }
+
+    pub fn address(&self, node: &str) -> &str {
+        &self.map.nodes[node].address
+    }
+}

@@ -1,0 +1,208 @@
+//! Turns a survey into a report: the nodes, the groups, and what is not in order.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io::{self, Write},
+    time::Duration,
+};
+
+use anyhow::{Result, ensure};
+use halyard_model::{Placement, Role};
+use halyard_replica::{GroupId, Phase, Status};
+use itertools::Itertools;
+use serde::Serialize;
+use tabwriter::TabWriter;
+use tokio::time::{Instant, sleep};
+
+use super::remote::{Remote, Survey};
+
+const WAIT_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Serialize)]
+struct Report {
+    /// In hexadecimal, because many JSON readers round large numbers.
+    epoch: String,
+    position: u64,
+    nodes: Vec<NodeReport>,
+    groups: Vec<GroupReport>,
+    problems: Vec<String>,
+}
+
+#[derive(Serialize)]
+struct NodeReport {
+    name: String,
+    roles: BTreeSet<Role>,
+    address: String,
+    client_url: Option<String>,
+    version: Option<String>,
+    /// `up`, `down`, `starting`, `disk-full`, `draining` or `drained`.
+    state: &'static str,
+    replicas: usize,
+    leads: usize,
+}
+
+#[derive(Serialize)]
+struct GroupReport {
+    name: String,
+    leader: Option<String>,
+    /// The newest commit of a partition that the log has ordered.
+    commit: Option<u64>,
+    /// By node.
+    replicas: BTreeMap<String, ReplicaReport>,
+    /// Its members are not yet the ones that it should have.
+    moving: bool,
+}
+
+#[derive(Serialize)]
+struct ReplicaReport {
+    /// `ready`, `catching-up`, `waiting` or `absent`.
+    phase: &'static str,
+    waits_for: Vec<String>,
+}
+
+pub async fn show(remote: &Remote, json: bool, wait: Option<Duration>) -> Result<()> {
+    let deadline = Instant::now() + wait.unwrap_or_default();
+    let report = loop {
+        let report = remote.survey().await.map(|survey| Report::of(&survey));
+        if report.as_ref().is_ok_and(|it| it.problems.is_empty()) || Instant::now() >= deadline {
+            break report?;
+        }
+        sleep(WAIT_INTERVAL).await;
+    };
+    match json {
+        true => writeln!(io::stdout(), "{}", serde_json::to_string_pretty(&report)?)?,
+        false => report.write(TabWriter::new(io::stdout()))?,
+    }
+    ensure!(wait.is_none() || report.problems.is_empty(), "the cluster is not yet in order");
+    Ok(())
+}
+
+impl Report {
+    fn of(survey: &Survey) -> Self {
+        let groups: Vec<_> = survey.groups().map(|it| GroupReport::of(survey, it)).collect();
+        let nodes: Vec<_> =
+            survey.nodes.keys().map(|name| NodeReport::of(survey, name, &groups)).collect();
+
+        let mut problems = Vec::new();
+        if survey.is_sealed {
+            problems.push("a forced recovery has not finished; run it again".into());
+        }
+        for NodeReport { name, state, replicas, .. } in &nodes {
+            problems.push(match (&survey.nodes[name], *state) {
+                (Err(error), _) => format!("{name} is down ({error:#})"),
+                (_, "starting") => format!("{name} is starting"),
+                (_, "disk-full") => format!("{name}'s disk is nearly full"),
+                (_, "draining") => format!("{name} is draining, with {replicas} replicas to go"),
+                _ => continue,
+            });
+        }
+        let troubles = groups.iter().filter_map(|group| Some((group.trouble()?, &group.name)));
+        for (trouble, names) in troubles.into_group_map().into_iter().sorted() {
+            problems.push(format!("{trouble}: {}", names.iter().join(", ")));
+        }
+        let (epoch, position) = (survey.frontier.epoch.0, survey.frontier.position.0);
+        Self { epoch: format!("{epoch:016x}"), position, nodes, groups, problems }
+    }
+
+    fn write(&self, mut out: impl Write) -> io::Result<()> {
+        writeln!(out, "The log is at position {} of epoch {}.\n", self.position, self.epoch)?;
+        writeln!(out, "NODE\tROLES\tSTATE\tADDRESS\tVERSION\tREPLICAS\tLEADS")?;
+        for NodeReport { name, roles, address, version, state, replicas, leads, .. } in &self.nodes
+        {
+            let roles = roles.iter().map(|role| format!("{role:?}").to_lowercase()).join(",");
+            let version = version.as_deref().unwrap_or("-");
+            writeln!(out, "{name}\t{roles}\t{state}\t{address}\t{version}\t{replicas}\t{leads}")?;
+        }
+        writeln!(out, "\nGROUP\tLEADER\tCOMMIT\tREPLICAS")?;
+        for GroupReport { name, leader, commit, replicas, .. } in &self.groups {
+            let described = replicas.iter().map(|(node, replica)| match replica.phase {
+                "ready" => node.clone(),
+                _ if !replica.waits_for.is_empty() => {
+                    format!("{node} (waits for {})", replica.waits_for.join(" and "))
+                }
+                phase => format!("{node} ({phase})"),
+            });
+            let commit = commit.map_or("-".into(), |commit| commit.to_string());
+            let leader = leader.as_deref().unwrap_or("-");
+            writeln!(out, "{name}\t{leader}\t{commit}\t{}", described.format(", "))?;
+        }
+        match &self.problems[..] {
+            [] => writeln!(out, "\nEverything is in order.")?,
+            problems => writeln!(out, "\nNot in order:\n- {}", problems.join("\n- "))?,
+        }
+        out.flush()
+    }
+}
+
+impl NodeReport {
+    fn of(survey: &Survey, name: &str, groups: &[GroupReport]) -> Self {
+        let (listed, inspected) = (&survey.map.nodes[name], survey.nodes[name].as_ref().ok());
+        let replicas = groups.iter().filter(|group| group.replicas.contains_key(name)).count();
+        Self {
+            name: name.into(),
+            roles: listed.roles.clone(),
+            address: listed.address.clone(),
+            client_url: listed.client_url.clone(),
+            version: inspected.map(|node| node.version.clone()),
+            state: match inspected {
+                None => "down",
+                Some(node) if !node.is_started || !listed.live => "starting",
+                Some(_) if listed.draining && replicas > 0 => "draining",
+                Some(_) if listed.draining => "drained",
+                Some(node) if node.is_disk_full => "disk-full",
+                Some(_) => "up",
+            },
+            replicas,
+            leads: groups.iter().filter(|group| group.leader.as_deref() == Some(name)).count(),
+        }
+    }
+}
+
+impl GroupReport {
+    fn of(survey: &Survey, (group, role, placement): (GroupId, Role, &Placement)) -> Self {
+        let statuses: BTreeMap<_, _> = survey.replicas(group).collect();
+        let replica = |node: &String| (node.clone(), ReplicaReport::of(statuses.get(&**node)));
+        let leader = survey.leader(group);
+        let able = survey.map.nodes.values().filter(|node| node.serves(role)).count();
+        let is_as_wanted = |status: &Status| {
+            status.learners.is_empty()
+                && status.voters.iter().eq(placement.replicas.iter().sorted())
+        };
+        Self {
+            name: group.to_string(),
+            leader: leader.map(str::to_owned),
+            commit: survey.frontier.partitions.get(group.0 as usize).map(|it| it.commit.0),
+            replicas: placement.holders().map(replica).collect(),
+            moving: placement.moving
+                || placement.replicas.len() < able.min(halyard_log::COPIES)
+                || leader.is_some_and(|leader| !is_as_wanted(statuses[leader])),
+        }
+    }
+
+    fn trouble(&self) -> Option<String> {
+        let awaited = self.replicas.values().flat_map(|replica| &replica.waits_for);
+        let awaited = awaited.sorted().dedup().join(" and ");
+        if !awaited.is_empty() {
+            Some(format!("waiting for {awaited}"))
+        } else if self.leader.is_none() {
+            Some("without a leader".into())
+        } else if self.moving {
+            Some("moving".into())
+        } else {
+            let is_whole = self.replicas.values().all(|replica| replica.phase == "ready");
+            (!is_whole).then(|| "short of a ready replica".into())
+        }
+    }
+}
+
+impl ReplicaReport {
+    fn of(status: Option<&&Status>) -> Self {
+        let (phase, waits_for) = match status.map(|status| &status.phase) {
+            Some(Phase::Ready) => ("ready", Vec::new()),
+            Some(Phase::CatchingUp) => ("catching-up", Vec::new()),
+            Some(Phase::Waiting(nodes)) => ("waiting", nodes.clone()),
+            Some(Phase::Stopped) | None => ("absent", Vec::new()),
+        };
+        Self { phase, waits_for }
+    }
+}

@@ -1,0 +1,49 @@
+//! The HTTP listener on `admin_listen`, which every role has.
+
+use std::sync::{Arc, OnceLock};
+
+use axum::{Router, http::StatusCode, routing::get};
+use halyard_cluster::Cluster;
+use halyard_replica::{GroupId, Host, Phase, Status};
+use tokio::net::TcpListener;
+
+/// What a node can say about itself, from the moment that it listens.
+#[derive(Clone)]
+pub struct Vitals {
+    pub name: String,
+    pub host: Option<Host>,
+    /// Set once all of its roles run.
+    pub cluster: Arc<OnceLock<Cluster>>,
+}
+
+impl Vitals {
+    pub fn replicas(&self) -> Vec<Status> {
+        self.host.as_ref().map(Host::statuses).unwrap_or_default()
+    }
+
+    /// Whether it has started, and counts in every group that the map gives it.
+    fn is_healthy(&self) -> bool {
+        let Some(cluster) = self.cluster.get() else { return false };
+        let (map, replicas) = (cluster.map(), self.replicas());
+        let groups = (0..).map(GroupId).zip(&map.partitions).chain([(GroupId::LOG, &map.log)]);
+        // After a wipe, its name is among the voters as its former self, and among the learners.
+        let counts = |replica: &Status| {
+            replica.phase == Phase::Ready
+                && replica.voters.contains(&self.name)
+                && !replica.learners.contains(&self.name)
+        };
+        groups
+            .filter(|(_, placement)| placement.replicas.contains(&self.name))
+            .all(|(group, _)| replicas.iter().any(|it| it.group == group && counts(it)))
+    }
+}
+
+pub async fn serve(listener: TcpListener, vitals: Vitals) {
+    let health = move || async move {
+        match vitals.is_healthy() {
+            true => (StatusCode::OK, "ok\n"),
+            false => (StatusCode::SERVICE_UNAVAILABLE, "starting or catching up\n"),
+        }
+    };
+    let _ = axum::serve(listener, Router::new().route("/health", get(health))).await;
+}
