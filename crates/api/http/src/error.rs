@@ -27,14 +27,22 @@ impl From<Error> for ApiError {
     }
 }
 
+/// A failure as the client is told it.
+pub struct Refusal {
+    pub status: StatusCode,
+    pub retry_after_s: Option<u64>,
+    pub body: Value,
+}
+
 impl ApiError {
-    pub async fn respond(self, request_arrived: Instant) -> Response {
+    pub async fn into_refusal(self, request_arrived: Instant) -> Refusal {
         match self {
-            Self::Detailed(status, body) => (status, axum::Json(body)).into_response(),
-            Self::Standard(Error::Refused { status, code, message }) => {
-                let status = StatusCode::from_u16(status).unwrap_or(StatusCode::BAD_REQUEST);
-                (status, axum::Json(json!({ "errcode": code, "error": message }))).into_response()
-            }
+            Self::Detailed(status, body) => Refusal { status, retry_after_s: None, body },
+            Self::Standard(Error::Refused { status, code, message }) => Refusal {
+                status: StatusCode::from_u16(status).unwrap_or(StatusCode::BAD_REQUEST),
+                retry_after_s: None,
+                body: json!({ "errcode": code, "error": message }),
+            },
             Self::Standard(Error::Overloaded { retry_after_ms }) => {
                 let body = json!({
                     "errcode": "M_LIMIT_EXCEEDED",
@@ -54,8 +62,15 @@ impl ApiError {
     }
 }
 
-fn retry_later(status: StatusCode, seconds: u64, body: Value) -> Response {
+fn retry_later(status: StatusCode, seconds: u64, body: Value) -> Refusal {
     metrics::counter!("halyard_refusals_total", "status" => status.as_u16().to_string())
         .increment(1);
-    (status, [(RETRY_AFTER, seconds)], axum::Json(body)).into_response()
+    Refusal { status, retry_after_s: Some(seconds), body }
+}
+
+impl IntoResponse for Refusal {
+    fn into_response(self) -> Response {
+        let retry = self.retry_after_s.map(|seconds| [(RETRY_AFTER, seconds)]);
+        (self.status, retry, axum::Json(self.body)).into_response()
+    }
 }

@@ -10,7 +10,7 @@ mod routes;
 mod services;
 mod signed;
 
-pub use error::{ApiError, ApiResult};
+pub use error::{ApiError, ApiResult, Refusal};
 pub use extract::{Client, Extract, Incoming, Open, access_token};
 pub use limiter::Limiter;
 pub use routes::{JsonReply, PeerAddress, Reply, Routes};

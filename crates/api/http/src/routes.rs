@@ -83,7 +83,7 @@ impl Routes {
             };
             match answer.await {
                 Ok(response) => response,
-                Err(error) => error.respond(arrived).await,
+                Err(error) => error.into_refusal(arrived).await.into_response(),
             }
         };
         Self(self.0.route(path, on(method, serve)))
@@ -97,7 +97,7 @@ impl Routes {
         let unrecognized = |status, message| {
             move || {
                 let error = Error::refused(status, "M_UNRECOGNIZED", message);
-                ApiError::from(error).respond(Instant::now())
+                ApiError::from(error).into_refusal(Instant::now())
             }
         };
         self.0

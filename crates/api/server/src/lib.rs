@@ -1,7 +1,9 @@
 //! The HTTP listener of a sync node, and `/sync` itself.
 
 mod about;
+mod connection;
 mod listener;
+mod socket;
 mod sync;
 
 use std::time::Duration;
@@ -14,7 +16,7 @@ use tower_http::{
     cors::{Any, CorsLayer},
 };
 
-pub use listener::serve;
+pub use listener::{listen, serve};
 
 const SMALLEST_COMPRESSED_BYTES: u16 = 4096;
 

@@ -1,26 +1,60 @@
-//! Accepts connections and serves HTTP/1.1 on each.
+//! Accepts connections, up to a limit, until the node drains.
 
-use std::{convert::Infallible, time::Duration};
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
-use axum::Router;
+use bytes::Bytes;
 use halyard_http::{Ctx, PeerAddress};
-use hyper::{Request, body::Incoming, server::conn::http1, service::service_fn};
-use hyper_util::rt::{TokioIo, TokioTimer};
-use tokio::net::{TcpListener, TcpStream};
-use tower::ServiceExt;
+use nix::sys::resource::{Resource, getrlimit};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
-use crate::sync;
+use crate::{
+    connection::{Server, converse},
+    socket::Socket,
+};
 
-/// How long a connection may sit between requests, or take to send a request's head.
-const HEAD_TIMEOUT: Duration = Duration::from_secs(75);
+/// After a failover, thousands of clients connect at once. The kernel caps this at `somaxconn`.
+const BACKLOG: u32 = 65_535;
+/// Clients may not use these, which the disk, other nodes and other homeservers need.
+const RESERVED_FILES: usize = 1500;
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
+const TURN_AWAY_TIMEOUT: Duration = Duration::from_millis(200);
+const FULL: &str = "HTTP/1.1 429 Too Many Requests\r\n\
+    content-type: application/json\r\naccess-control-allow-origin: *\r\n\
+    retry-after: 5\r\nconnection: close\r\n\r\n\
+    {\"errcode\":\"M_LIMIT_EXCEEDED\",\"error\":\"Too many connections\",\"retry_after_ms\":5000}";
 
-pub async fn serve(listener: TcpListener, ctx: Ctx) {
-    let router = crate::router(ctx.clone());
-    loop {
-        match listener.accept().await {
-            Ok((stream, peer)) => {
-                tokio::spawn(converse(stream, PeerAddress(peer.ip()), ctx.clone(), router.clone()));
+pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
+/// Once `draining` is cancelled, it stops accepting, answers every parked poll, and returns when
+/// the requests under way have been answered.
+pub async fn serve(listener: TcpListener, ctx: Ctx, draining: CancellationToken) {
+    let server = Arc::new(Server { router: crate::router(ctx.clone()), ctx });
+    let files = getrlimit(Resource::RLIMIT_NOFILE).map_or(usize::MAX, |(soft, _)| soft as usize);
+    let reserved = RESERVED_FILES.min(files / 2);
+    let (connections, refusals) = (TaskTracker::new(), TaskTracker::new());
+    while let Some(accepted) = draining.run_until_cancelled(listener.accept()).await {
+        match accepted {
+            Ok((stream, peer)) if connections.len() < files - reserved => {
+                // A token of its own, so that connections share no lock.
+                let (server, draining) = (server.clone(), draining.child_token());
+                connections.spawn(async move {
+                    let (socket, peer) = (Socket::new(stream), PeerAddress(peer.ip()));
+                    if let Err(error) = converse(&server, socket, peer, &draining).await {
+                        tracing::debug!(%error, "a client's connection ended");
+                    }
+                });
+            }
+            Ok((stream, _)) => {
+                metrics::counter!("halyard_refusals_total", "status" => "429").increment(1);
+                if refusals.len() < reserved / 4 {
+                    refusals.spawn(tokio::time::timeout(TURN_AWAY_TIMEOUT, turn_away(stream)));
+                }
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a client's connection");
@@ -28,25 +62,15 @@ pub async fn serve(listener: TcpListener, ctx: Ctx) {
             }
         }
     }
+    drop(listener);
+    connections.close();
+    connections.wait().await;
 }
 
-async fn converse(stream: TcpStream, peer: PeerAddress, ctx: Ctx, router: Router) {
-    let _ = stream.set_nodelay(true);
-    let service = service_fn(|mut request: Request<Incoming>| {
-        let (ctx, router) = (&ctx, &router);
-        async move {
-            if sync::is_sync(&request) {
-                return Ok::<_, Infallible>(sync::answer(ctx, request.map(drop)).await);
-            }
-            request.extensions_mut().insert(peer);
-            router.clone().oneshot(request).await
-        }
-    });
-    let served = http1::Builder::new()
-        .timer(TokioTimer::new())
-        .header_read_timeout(HEAD_TIMEOUT)
-        .serve_connection(TokioIo::new(stream), service);
-    if let Err(error) = served.await {
-        tracing::debug!(%error, "a client's connection ended");
-    }
+/// Reads on after answering, because closing on unread bytes would reset the connection.
+async fn turn_away(stream: TcpStream) -> io::Result<()> {
+    let mut socket = Socket::new(stream);
+    socket.send(&[Bytes::from_static(FULL.as_bytes())]).await?;
+    tokio::io::AsyncWriteExt::shutdown(&mut socket).await?;
+    tokio::io::copy(&mut socket, &mut tokio::io::sink()).await.map(drop)
 }

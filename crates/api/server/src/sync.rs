@@ -1,15 +1,19 @@
-//! `GET /sync`. It bypasses the router, because its body comes in shared, ready-compressed pieces.
+//! `GET /sync`. It bypasses the router, so that a parked poll holds next to nothing and its
+//! answer goes out as the worker's shared pieces.
 
-use std::{convert::Infallible, time::Duration};
+use std::{borrow::Cow, time::Duration};
 
-use axum::{body::Body, extract::Query, response::Response};
+use axum::extract::Query;
+use bytes::Bytes;
 use halyard_http::{ApiError, ApiResult, Client, Ctx, Services, access_token};
 use halyard_model::{Error, Result};
-use halyard_worker::{Dialect, SyncParams};
-use http::{HeaderValue, Method, Request, header};
+use halyard_worker::{Body, Dialect, SyncParams};
+use http::{HeaderName, Method, Request, StatusCode, Version, header};
+use hyper::body::{Body as _, Incoming};
 use ruma::api::client::keys::get_key_changes::v3 as key_changes;
 use serde::Deserialize;
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 #[derive(Deserialize)]
 struct Parameters {
@@ -25,41 +29,83 @@ struct Parameters {
     use_unstable_state_after: bool,
 }
 
+pub struct SyncRequest {
+    /// The access token, and what is asked.
+    asked: Result<(String, SyncParams)>,
+    closes: bool,
+}
+
+/// A whole HTTP response.
+pub struct SyncResponse {
+    pub pieces: Vec<Bytes>,
+    pub closes: bool,
+}
+
 pub fn is_sync<B>(request: &Request<B>) -> bool {
     request.method() == Method::GET
         && matches!(request.uri().path(), "/_matrix/client/v3/sync" | "/_matrix/client/r0/sync")
 }
 
-pub async fn answer(services: &Services, request: Request<()>) -> Response {
-    let arrived = Instant::now();
-    let mut response = match poll(services, request).await {
-        Ok(response) => response,
-        Err(error) => ApiError::from(error).respond(arrived).await,
-    };
-    let any = HeaderValue::from_static("*");
-    response.headers_mut().insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, any);
-    response
-}
-
-async fn poll(services: &Services, request: Request<()>) -> Result<Response> {
-    let token = access_token(&request)?;
-    let params = params(&request)?;
-    drop(request);
-    let body = services.worker.sync(&token, params).await?;
-    let mut response = Response::builder()
-        .header(header::CONTENT_TYPE, "application/json")
-        .header(header::CONTENT_LENGTH, body.pieces.iter().map(|piece| piece.len()).sum::<usize>());
-    if body.gzip {
-        response = response.header(header::CONTENT_ENCODING, "gzip");
+impl SyncRequest {
+    pub fn of(request: &Request<Incoming>) -> Self {
+        let asked = access_token(request).and_then(|token| Ok((token, params(request)?)));
+        // A body is never read, so nothing after it could be told from it.
+        let closes = request.version() != Version::HTTP_11
+            || !request.body().is_end_stream()
+            || lists(request, header::CONNECTION, "close");
+        Self { asked, closes }
     }
-    let pieces = futures::stream::iter(body.pieces.into_iter().map(Ok::<_, Infallible>));
-    Ok(response.body(Body::from_stream(pieces)).expect("the headers are valid"))
+
+    pub async fn answer(self, services: &Services, draining: &CancellationToken) -> SyncResponse {
+        let arrived = Instant::now();
+        let (status, headers, mut pieces) = match poll(services, self.asked, draining).await {
+            Ok(body) => {
+                let encoding = if body.gzip { "content-encoding: gzip\r\n" } else { "" };
+                (StatusCode::OK, Cow::from(encoding), body.pieces)
+            }
+            Err(error) => {
+                let refusal = ApiError::from(error).into_refusal(arrived).await;
+                let retry = refusal.retry_after_s.map(|wait| format!("retry-after: {wait}\r\n"));
+                let body = vec![refusal.body.to_string().into()];
+                (refusal.status, retry.unwrap_or_default().into(), body)
+            }
+        };
+        let closes = self.closes || draining.is_cancelled();
+        let closing = if closes { "connection: close\r\n" } else { "" };
+        let length: usize = pieces.iter().map(Bytes::len).sum();
+        let head = format!(
+            "HTTP/1.1 {status}\r\ncontent-type: application/json\r\ncontent-length: {length}\r\n\
+             access-control-allow-origin: *\r\ncache-control: no-store\r\n{headers}{closing}\r\n"
+        );
+        pieces.insert(0, head.into());
+        SyncResponse { pieces, closes }
+    }
 }
 
-fn params(request: &Request<()>) -> Result<SyncParams> {
+/// A draining node answers at once, so that the device's next poll goes elsewhere.
+async fn poll(
+    services: &Services,
+    asked: Result<(String, SyncParams)>,
+    draining: &CancellationToken,
+) -> Result<Body> {
+    let (token, params) = asked?;
+    match draining.run_until_cancelled(services.worker.sync(&token, params.clone())).await {
+        Some(answer) => answer,
+        None => {
+            services.worker.sync(&token, SyncParams { timeout: Duration::ZERO, ..params }).await
+        }
+    }
+}
+
+/// Whether a comma-separated header has this item.
+fn lists<B>(request: &Request<B>, name: HeaderName, item: &str) -> bool {
+    let values = request.headers().get_all(name).iter().filter_map(|value| value.to_str().ok());
+    values.flat_map(|list| list.split(',')).any(|listed| listed.trim().eq_ignore_ascii_case(item))
+}
+
+fn params<B>(request: &Request<B>) -> Result<SyncParams> {
     let Query(query) = Query::<Parameters>::try_from_uri(request.uri())
         .map_err(|error| Error::invalid_param(error.body_text()))?;
-    let encodings = request.headers().get(header::ACCEPT_ENCODING).and_then(|it| it.to_str().ok());
     Ok(SyncParams {
         since: query.since,
         filter: query.filter,
@@ -69,7 +115,7 @@ fn params(request: &Request<()>) -> Result<SyncParams> {
             stable: query.use_state_after,
             unstable: query.use_unstable_state_after,
         },
-        gzip: encodings.is_some_and(|list| list.split(',').any(|name| name.trim() == "gzip")),
+        gzip: lists(request, header::ACCEPT_ENCODING, "gzip"),
     })
 }
 
