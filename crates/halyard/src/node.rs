@@ -12,7 +12,8 @@ use halyard_replica::{Disk, DiskConfig, Host};
 use halyard_rooms::Server;
 use halyard_wire::Network;
 use halyard_worker::Worker;
-use tokio::net::TcpListener;
+use tokio::{net::TcpListener, time::timeout};
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
     admin,
@@ -24,6 +25,7 @@ use crate::{
 /// The exit code after a disk error. Starting again is the cure: the node then checks its disk, and
 /// rebuilds it from the others if need be.
 pub const DISK_FAILED: i32 = 75;
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Runs a node until it is asked to stop.
@@ -54,6 +56,8 @@ pub struct Node {
     network: Network,
     storage: Option<(Disk, Host)>,
     vitals: Vitals,
+    draining: CancellationToken,
+    serving_clients: TaskTracker,
 }
 
 impl Node {
@@ -73,7 +77,8 @@ impl Node {
             network.spawn(monitor::serve(listen(address, "operators").await?, vitals.clone()));
         }
         network.spawn(network.serve(listen(config.node.bind_address(), "other nodes").await?));
-        Ok(Self { config, secret, identity, network, storage, vitals })
+        let (draining, serving_clients) = Default::default();
+        Ok(Self { config, secret, identity, network, storage, vitals, draining, serving_clients })
     }
 
     /// Returns once every role runs, which takes a working log.
@@ -105,7 +110,10 @@ impl Node {
             }
             if let Some(address) = node.client_listen {
                 let services = self.start_worker(cluster.clone(), feed)?;
-                network.spawn(halyard_server::serve(listen(address, "clients").await?, services));
+                let listener = halyard_server::listen(address)
+                    .with_context(|| format!("cannot listen for clients on {address}"))?;
+                let serving = halyard_server::serve(listener, services, self.draining.clone());
+                network.spawn(self.serving_clients.track_future(serving));
             }
         }
         self.vitals.cluster.get_or_init(|| cluster.clone());
@@ -150,10 +158,13 @@ impl Node {
         }
     }
 
-    /// Hands over what this node leads, so that nobody waits for an election.
+    /// Answers its clients, then hands over what it leads, so that nobody waits for an election.
     pub async fn stop(&self) {
+        self.draining.cancel();
+        self.serving_clients.close();
+        let _ = timeout(DRAIN_TIMEOUT, self.serving_clients.wait()).await;
         if let Some((_, host)) = &self.storage {
-            let _ = tokio::time::timeout(HAND_OVER_TIMEOUT, host.shutdown()).await;
+            let _ = timeout(HAND_OVER_TIMEOUT, host.shutdown()).await;
         }
         self.network.close();
     }
