@@ -4,6 +4,7 @@
 //! of a position. Nothing here names the event graph's logic, so the sync side can depend on it.
 
 pub mod accounts;
+pub mod forks;
 pub mod history;
 pub mod outgoing;
 mod request;

@@ -15,6 +15,7 @@ mod change;
 mod conflict;
 mod graph;
 mod local;
+mod outline;
 mod pdu;
 mod receive;
 mod redaction;

@@ -29,6 +29,7 @@ pub fn register(builder: &mut Builder, server: Server) {
         .query(query(&server, queries::admit_server))
         .query(query(&server, queries::read_allowed_rooms))
         .query(query(&server, queries::read_graph))
+        .query(query(&server, queries::read_outline))
         .query(query(&server, queries::find_unknown));
 }
 

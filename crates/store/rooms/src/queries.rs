@@ -4,6 +4,7 @@
 use halyard_graph::{Graph, Server};
 use halyard_model::Result;
 use halyard_partition::View;
+use halyard_protocol::forks::{Outline, ReadOutline};
 use halyard_protocol::rooms::{
     AdmitServer, FindEvent, FindUnknown, GraphEvents, ReadAllowedRooms, ReadGraph, ReadRoomVersion,
 };
@@ -42,6 +43,10 @@ pub fn read_allowed_rooms(
 pub fn read_graph(server: &Server, view: &View, query: ReadGraph) -> Result<GraphEvents> {
     read(server, view, &query.room, |graph| graph.serve(&query.server, &query.walk))?
         .ok_or_else(unknown_room)
+}
+
+pub fn read_outline(server: &Server, view: &View, query: ReadOutline) -> Result<Option<Outline>> {
+    read(server, view, &query.room, |graph| graph.outline(query.around.as_deref()))
 }
 
 pub fn find_unknown(server: &Server, view: &View, query: FindUnknown) -> Result<Vec<OwnedEventId>> {
