@@ -61,6 +61,9 @@ impl<'a> Turn<'a> {
         let reply = work(&mut graph)?;
         if let Some((writes, change)) = graph.finish()? {
             tables::write(self.txn, self.room, &writes);
+            if let tips @ 2.. = writes.head.tip_count() {
+                metrics::histogram!("halyard_room_tips").record(tips as f64);
+            }
             self.publish(change, had_remote_members || writes.head.has_remote_members());
             self.cache.get_or_insert_with(|| Box::new(unkept)).absorb(writes);
             self.new_head = None;
