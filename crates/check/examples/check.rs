@@ -23,12 +23,15 @@ enum Command {
         /// The server's executable
         #[arg(long)]
         halyard: PathBuf,
-        /// Gets a folder for each seed. Only the verdict is kept of a seed that passes
+        /// Gets a folder for each seed. Of a seed that passes, only the verdict is kept
         #[arg(long)]
         out: PathBuf,
         /// The path of libfaketimeMT.so.1, for seeds with clock jumps
         #[arg(long)]
         faketime: Option<PathBuf>,
+        /// Keep the folders of seeds that pass too
+        #[arg(long)]
+        keep: bool,
     },
     /// Load a running cluster named halyard.test while something else breaks it, and save the record
     Record {
@@ -62,12 +65,13 @@ async fn main() -> Result<ExitCode> {
         Command::Show { seeds } => {
             seeds.into_iter().for_each(|seed| println!("{:?}", Schedule::new(seed)))
         }
-        Command::Seeds { seeds, halyard, out, faketime } => {
+        Command::Seeds { seeds, halyard, out, faketime, keep } => {
             for seed in seeds {
                 let dir = std::path::absolute(out.join(seed.to_string()))?;
                 let setup =
                     Setup { executable: halyard.canonicalize()?, dir, faketime: faketime.clone() };
-                passed &= play_seed(seed, &setup).await.with_context(|| format!("seed {seed}"))?;
+                passed &=
+                    play_seed(seed, &setup, keep).await.with_context(|| format!("seed {seed}"))?;
             }
         }
         Command::Record { urls, remote, seconds, pace, out } => {
@@ -98,12 +102,12 @@ async fn main() -> Result<ExitCode> {
     Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-async fn play_seed(seed: u64, setup: &Setup) -> Result<bool> {
+async fn play_seed(seed: u64, setup: &Setup, keep: bool) -> Result<bool> {
     let verdict = judge(&play(&Schedule::new(seed), setup).await?);
     let passed = verdict.violations.is_empty();
     println!("seed {seed} {}: {verdict}", if passed { "passed" } else { "FAILED" });
     fs::write(setup.dir.with_extension("json"), serde_json::to_vec(&verdict)?)?;
-    if passed {
+    if passed && !keep {
         fs::remove_dir_all(&setup.dir)?;
     }
     Ok(passed)

@@ -11,7 +11,7 @@ use halyard_check::{
 };
 use tempfile::TempDir;
 
-const SEEDS: [u64; 4] = [1, 7, 8, 9];
+const SEEDS: [u64; 5] = [1, 4, 7, 8, 9];
 
 #[test]
 fn the_seeds_cover_every_fault_that_needs_no_library() {

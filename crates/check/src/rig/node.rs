@@ -37,7 +37,13 @@ pub struct Node {
     executable: PathBuf,
     dir: PathBuf,
     pid: watch::Sender<Option<nix::unistd::Pid>>,
-    supervisor: Option<(oneshot::Sender<()>, JoinHandle<Result<Vec<String>>>)>,
+    supervisor: Option<Supervisor>,
+}
+
+struct Supervisor {
+    /// Dropping this kills the node.
+    stop: oneshot::Sender<()>,
+    exits: JoinHandle<Result<Vec<String>>>,
 }
 
 impl Node {
@@ -84,14 +90,15 @@ impl Node {
         command.args(["node", "--config"]).arg(config).envs(&self.environment).kill_on_drop(true);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let (stop, stopped) = oneshot::channel();
-        self.supervisor = Some((stop, tokio::spawn(supervise(command, self.pid.clone(), stopped))));
+        let exits = tokio::spawn(supervise(command, self.pid.clone(), stopped));
+        self.supervisor = Some(Supervisor { stop, exits });
         Ok(())
     }
 
     pub async fn kill(&mut self) -> Result<()> {
-        let Some((stop, supervisor)) = self.supervisor.take() else { return Ok(()) };
+        let Some(Supervisor { stop, exits }) = self.supervisor.take() else { return Ok(()) };
         drop(stop);
-        let exits = supervisor.await??;
+        let exits = exits.await??;
         if !self.may_exit {
             self.unprovoked_exits.extend(exits.iter().map(|how| format!("{}: {how}", self.name)));
         }
