@@ -13,7 +13,7 @@ position is known only after the rows are replicated. A query translates at its 
 |---|---|
 | One row for each version, keyed by commit | On paper. Every read is a range scan with no help from bloom filters, and listing a room's state passes over every old version |
 | **The newest value in its own row, and older ones in a second table** | Built, as `Versioned`. The usual read is one lookup, and only keys that changed since the position cost a seek |
-| **The last eight values inside the row** | Built, as `Recent`, for read marks and the like, which would otherwise grow without end. A reader more than eight writes behind sees a value that is too new |
+| **The last eight values inside the row** | Built, as `Recent`, for read marks and the like, which would otherwise grow without end. A reader more than eight writes behind is refused and asks again |
 
 Members and other state have separate key ranges, so a lazy-loading client never pays for the members. In a release
 build with three replicas in one process, on a shared machine, two reads of each took:
@@ -46,3 +46,24 @@ own, that threads are not counted apart, and that a redacted message stays count
 
 We meant to index only local users. But a remote user's device change must find the rooms that we share with them, and
 so must `device_lists.left`. It costs one more row for each remote member.
+
+## Overwritten rows, and a receipt that went missing
+
+The fault checker (seed 4) found a sync that lacked an acknowledged receipt. Receipts are indexed by the commit that last
+wrote them. A second receipt, applied on the replica but after the reader's horizon, had moved the entry out of the range
+being read, and the first value was gone. We had argued that a later range would deliver it, which is true and breaks Fresh.
+
+We then went through every overwritten row that sync reads.
+
+| Row | Was | Is |
+|---|---|---|
+| Receipts | Missing if overwritten after the range | `Recent`. The index is scanned to its end, and later entries are wound back |
+| Account data, markers, key counts, sessions | After eight overwrites since the horizon, a value that might have no position yet | The query is refused with 429, and a retry has a newer horizon |
+| Read marks | The same, and the mark could lie beyond the room's tally | Held within the tally. Refusing would let one fast sender fail the load of 128 users |
+| Forgotten rooms | Not forgotten, if forgotten again after the horizon | `Versioned` |
+| A deleted device | Gone once the replica has applied the deletion | Unchanged: its inbox goes in the same commit, so an early 401 is the safe answer |
+
+Keeping every version would be exact with no refusals, but receipts and markers outnumber events and would never be deleted.
+
+Redacted messages still count as unread. The counts are a room's tally less a member's mark, so lowering the tally would
+move the mark of everyone who has read past the message. Only mentions by name are withdrawn.

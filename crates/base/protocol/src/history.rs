@@ -100,7 +100,8 @@ pub struct Changes {
     pub totals: RoomTotals,
 }
 
-/// Receipts last written in a range. One that was overwritten later is left to a later range.
+/// The receipts written in a range, as they stood at its end. One that has been overwritten many
+/// times since comes with a later value, though never one from after the horizon.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadReceipts {
     pub room: OwnedRoomId,

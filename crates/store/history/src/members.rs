@@ -15,7 +15,7 @@ use crate::{events, state, totals, unread};
 
 /// Remote users are here too: their key changes must find their rooms.
 const STANDINGS: Table<(OwnedUserId, OwnedRoomId), Standing> = Table::new(25);
-const FORGOTTEN: Table<(OwnedUserId, OwnedRoomId), ()> = Table::new(26);
+const FORGOTTEN: Versioned<(OwnedUserId, OwnedRoomId), ()> = Versioned::new(26);
 const JOINED_BY_SERVER: Table<(OwnedRoomId, OwnedServerName), i64> = Table::new(27);
 /// The keys of `JOINED_BY_SERVER` in one row, because every local event reads them.
 const SERVERS: Table<OwnedRoomId, Vec<OwnedServerName>> = Table::new(28);
@@ -131,7 +131,7 @@ pub fn servers(rows: &Rows, room: &RoomId) -> Vec<OwnedServerName> {
 pub fn forget(txn: &mut Txn, room: &RoomId, user: &UserId) -> bool {
     let known = STANDINGS.contains(txn, (user, room));
     if known {
-        FORGOTTEN.put(txn, (user, room), &());
+        FORGOTTEN.put(txn, (user, room), ());
     }
     known
 }
@@ -182,7 +182,7 @@ fn member_room(
             .stamped(view, (user, &room))
             .and_then(|forgot| view.at(forgot))
             .is_some_and(|forgot| forgot.position > last.position);
-    let read_mark = unread::mark(view, &room, user);
     let latest = view.at(totals::stamped_at(view, &room, view.upto()))?;
+    let read_mark = unread::mark_within(view, &room, user, latest.value.tally);
     Some(MemberRoom { room, memberships, forgotten, read_mark, latest })
 }

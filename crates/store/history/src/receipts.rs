@@ -1,16 +1,22 @@
 //! Read receipts. Each user has one for each kind and thread, and a newer one replaces it.
 
 use halyard_model::{CommitNo, Error, Json, Membership, Receipt, Result};
-use halyard_partition::{THIS_COMMIT, Table, Txn, View};
+use halyard_partition::{Recent, THIS_COMMIT, Table, Txn, View};
 use halyard_protocol::history::{ReadReceipts, SetReceipt};
-use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, ServerName};
+use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, ServerName, UserId};
 use serde_json::json;
 
 use crate::{commit, events, members, state, unread::Marks};
 
-/// By whether it is private, and by thread. The row's commit finds it in `BY_COMMIT`.
-const RECEIPTS: Table<(OwnedRoomId, OwnedUserId, bool, String), OwnedEventId> = Table::new(33);
+/// The event and the time, by whether the receipt is private, and by thread.
+const RECEIPTS: Recent<(OwnedRoomId, OwnedUserId, bool, String), (OwnedEventId, u64)> =
+    Recent::new(33);
+/// Each key's newest receipt, under the commit that wrote it.
 const BY_COMMIT: Table<(OwnedRoomId, CommitNo), Receipt> = Table::new(34);
+
+fn key<'a>(room: &'a RoomId, receipt: &'a Receipt) -> (&'a RoomId, &'a UserId, bool, &'a str) {
+    (room, &receipt.user, receipt.private, receipt.thread.as_deref().unwrap_or_default())
+}
 
 pub fn set(txn: &mut Txn, server_name: &ServerName, command: SetReceipt) -> Result<()> {
     let SetReceipt { room, receipt } = command;
@@ -24,16 +30,15 @@ pub fn set(txn: &mut Txn, server_name: &ServerName, command: SetReceipt) -> Resu
         return Err(Error::not_found("The room has no such event"));
     }
 
-    let key =
-        (&room, &receipt.user, receipt.private, receipt.thread.as_deref().unwrap_or_default());
-    if let Some((written, event)) = RECEIPTS.stamped(txn, key) {
+    let key = key(&room, &receipt);
+    if let Some((written, (event, _))) = RECEIPTS.stamped(txn, key) {
         let places = target.as_ref().zip(events::find(txn, &room, &event));
         if event == receipt.event || places.is_some_and(|(new, old)| new.place < old.place) {
             return Ok(());
         }
         BY_COMMIT.delete(txn, (&room, written));
     }
-    RECEIPTS.put(txn, key, &receipt.event);
+    RECEIPTS.put(txn, key, (receipt.event.clone(), receipt.ts));
     BY_COMMIT.put(txn, (&room, THIS_COMMIT), &receipt);
 
     let mut body = commit::empty_body(txn, &room);
@@ -72,8 +77,17 @@ fn tell_other_servers(
     halyard_outgoing::send_edu(txn, servers, &Json::of(&edu))
 }
 
+/// The index is scanned to its end, because a later receipt moves a key's entry there.
 pub fn read(view: &View, query: ReadReceipts) -> Result<Vec<Receipt>> {
-    let range =
-        state::between(&query.room, view.commit_at(query.after), view.commit_at(query.upto));
-    Ok(BY_COMMIT.range(view, range).map(|row| row.value).collect())
+    let (room, after, upto) =
+        (&query.room, view.commit_at(query.after), view.commit_at(query.upto));
+    let index = BY_COMMIT.range(view, state::between(room, after, THIS_COMMIT));
+    let receipts = index.filter_map(|row| {
+        if row.commit <= upto {
+            return Some(row.value);
+        }
+        let (commit, (event, ts)) = RECEIPTS.stamped_near(view, key(room, &row.value), upto)?;
+        (commit > after).then_some(Receipt { event, ts, ..row.value })
+    });
+    Ok(receipts.collect())
 }

@@ -13,8 +13,18 @@ const MARKS: Recent<(OwnedUserId, OwnedRoomId), ReadMark> = Recent::new(31);
 /// Unread mentions, by the room's count of notifying events at each.
 const MENTIONS: Table<(OwnedUserId, OwnedRoomId, u64), ()> = Table::new(32);
 
-pub fn mark(rows: &Rows, room: &RoomId, user: &UserId) -> ReadMark {
-    MARKS.get(rows, (user, room)).unwrap_or_default()
+fn mark(rows: &Rows, room: &RoomId, user: &UserId) -> ReadMark {
+    MARKS.get_or_later(rows, (user, room)).unwrap_or_default()
+}
+
+/// The mark at a horizon where the room's tally is `tally`. One busy sender must not get a whole
+/// batch of users refused, so a mark that has since moved many times reads as "all read".
+pub fn mark_within(rows: &Rows, room: &RoomId, user: &UserId, tally: Tally) -> ReadMark {
+    let mark = mark(rows, room, user);
+    match tally.notifying.checked_sub(mark.tally.notifying) {
+        Some(unread) if unread >= mark.mentions.into() => mark,
+        _ => ReadMark { tally, mentions: 0 },
+    }
 }
 
 /// The marks that one commit moves.

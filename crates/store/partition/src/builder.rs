@@ -4,7 +4,7 @@ use std::{any::Any, collections::HashMap, sync::Arc};
 
 use futures::{FutureExt, future::BoxFuture};
 use halyard_cluster::Cluster;
-use halyard_model::{Commit, CommitNo, Result, RoomCommit};
+use halyard_model::{Commit, CommitNo, Error, Result, RoomCommit};
 use halyard_protocol::{Command, Portable, Query};
 
 use crate::{
@@ -62,7 +62,16 @@ impl Builder {
         answer: impl Fn(&View, Q) -> Result<Q::Reply> + Send + Sync + 'static,
     ) -> &mut Self {
         self.mounts.push(serve_query::<Q>);
-        self.register::<Answer<Q>>(Q::NAME, Arc::new(answer))
+        let exactly = move |view: &View, query| {
+            let reply = answer(view, query);
+            // Not `Unavailable`, after which the same horizon would be tried on other replicas.
+            if view.overtaken.get() {
+                Err(Error::Overloaded { retry_after_ms: 100 })
+            } else {
+                reply
+            }
+        };
+        self.register::<Answer<Q>>(Q::NAME, Arc::new(exactly))
     }
 
     /// `run` is retried until it succeeds or is refused, and may be repeated after a failover.

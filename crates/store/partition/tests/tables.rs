@@ -96,9 +96,10 @@ fn a_recent_table_keeps_its_last_eight_values() {
         partition.position()
     };
     let positions: Vec<_> = (0..20).map(&mut put).collect();
-    let read = |position: &Position| RECENT.get(&partition.view_at(*position), "key").unwrap();
-    let values: Vec<_> = positions[10..].iter().map(read).collect();
-    assert_eq!(values, [12, 12, 12, 13, 14, 15, 16, 17, 18, 19]);
+    let read = |position: &Position| RECENT.get(&partition.view_at(*position), "key");
+    assert!(positions[12..].iter().map(read).eq((12..20).map(Some)));
+    assert_eq!(read(&positions[11]), None);
+    assert_eq!(RECENT.get_or_later(&partition.view_at(positions[11]), "key"), Some(12));
 }
 
 #[test]

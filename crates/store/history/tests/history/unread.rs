@@ -1,8 +1,8 @@
 use halyard_model::{Error, Position};
-use halyard_protocol::history::ReadReceipts;
+use halyard_protocol::history::{Forget, ReadReceipts, RoomOf};
 use serde_json::json;
 
-use crate::room::{Room, event, member, message, room_id, state};
+use crate::room::{Room, event, member, message, room_id, state, user};
 
 #[test]
 fn counts_follow_the_default_push_rules() {
@@ -73,4 +73,44 @@ fn a_redaction_withdraws_an_unread_mention_once_and_leaves_the_notification() {
     }
     room.receipt("bob", "b").unwrap();
     assert_eq!(room.unread("bob"), (0, 0));
+}
+
+#[test]
+fn a_receipt_that_is_overwritten_after_the_horizon_is_read_as_it_was_or_not_at_all() {
+    let mut room = Room::with(&["ann", "bob"]);
+    let names = Vec::from_iter((0..10).map(|number| number.to_string()));
+    let before = room.send(names.iter().map(|name| message(name, "ann", json!({}))));
+    let at = Vec::from_iter(names.iter().map(|name| {
+        room.receipt("bob", name).unwrap();
+        room.0.position()
+    }));
+    let read = |after, upto, horizon| {
+        let receipts = room.0.read_at(horizon, ReadReceipts { room: room_id(), after, upto });
+        receipts
+            .map(|receipts| Vec::from_iter(receipts.into_iter().map(|one| one.event.to_string())))
+    };
+    assert_eq!(read(before, at[8], at[8]).unwrap(), ["$8"]);
+    assert_eq!(read(at[3], at[4], at[9]).unwrap(), ["$4"]);
+    assert!(read(at[4], at[4], at[9]).unwrap().is_empty());
+    // The first two are no longer kept.
+    assert_eq!(read(before, at[0], at[2]).unwrap(), ["$2"]);
+    assert!(matches!(read(before, at[0], at[1]), Err(Error::Overloaded { .. })));
+}
+
+#[test]
+fn a_mark_or_a_forgetting_that_is_overwritten_after_the_horizon_stays_within_it() {
+    let mut room = Room::with(&["ann", "bob"]);
+    let forget = || Forget { room: room_id(), user: user("bob") };
+    room.send([message("first", "ann", json!({})), member("leave", "bob", "leave")]);
+    room.0.write(forget()).unwrap();
+    let horizon = room.0.position();
+    for number in 0..10 {
+        room.0.write(forget()).unwrap();
+        room.send([message(&number.to_string(), "ann", json!({}))]);
+    }
+    let standing = |name| {
+        room.0.read_at(horizon, RoomOf { room: room_id(), user: user(name) }).unwrap().unwrap()
+    };
+    assert!(standing("bob").forgotten);
+    assert_eq!(standing("ann").read_mark.tally, standing("ann").latest.value.tally);
 }

@@ -8,7 +8,7 @@ mod merge;
 mod table;
 mod versioned;
 
-use std::{collections::BTreeMap, ops::Bound, sync::Arc};
+use std::{cell::Cell, collections::BTreeMap, ops::Bound, sync::Arc};
 
 use bytes::Bytes;
 use halyard_model::CommitNo;
@@ -100,11 +100,13 @@ pub struct Rows {
     pending: Overlay,
     applied: Arc<dyn Applied>,
     upto: CommitNo,
+    /// A value that the query needs has been overwritten too often since its horizon.
+    pub(crate) overtaken: Cell<bool>,
 }
 
 impl Rows {
     pub(crate) fn new(applied: Arc<dyn Applied>, pending: Overlay, upto: CommitNo) -> Self {
-        Self { own: BTreeMap::new(), pending, applied, upto }
+        Self { own: BTreeMap::new(), pending, applied, upto, overtaken: Cell::new(false) }
     }
 
     /// The newest commit that the reader is meant to see: its horizon's in a query, and
@@ -118,6 +120,14 @@ impl Rows {
             return change.unnumbered();
         }
         self.pending.get(key).map_or_else(|| self.resolve(self.applied.get(key)?), surviving)
+    }
+
+    fn within_horizon<V>(&self, (commit, value): (CommitNo, V)) -> Option<(CommitNo, V)> {
+        if commit > self.upto {
+            self.overtaken.set(true);
+            return None;
+        }
+        Some((commit, value))
     }
 
     fn resolve(&self, row: Stamped) -> Option<Stamped> {

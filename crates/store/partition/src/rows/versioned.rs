@@ -102,7 +102,7 @@ impl<K: Key, V: Serialize + DeserializeOwned> Versioned<K, V> {
 }
 
 /// Keeps each key's last few values, for small values that are overwritten without end. A query
-/// whose horizon is older than all of them gets the oldest that is left.
+/// whose horizon is older than all of them is refused, and its caller asks again with a newer one.
 pub struct Recent<K, V>(Table<K, Versions<V>>);
 
 const SUPERSEDED_KEPT: usize = 7;
@@ -115,13 +115,14 @@ struct Versions<V> {
 }
 
 impl<V> Versions<V> {
-    fn at(mut self, written: CommitNo, at: CommitNo) -> Option<(CommitNo, V)> {
+    /// The value just after commit `at`, or the oldest that is left if that one is gone.
+    fn nearest(mut self, written: CommitNo, at: CommitNo) -> Option<(CommitNo, V)> {
         if written <= at {
             return Some((written, self.newest));
         }
         let place = self.superseded.iter().rposition(|(commit, _)| *commit <= at).unwrap_or(0);
         let (commit, value) = self.superseded.swap_remove(place);
-        Some((commit.min(at), value?))
+        Some((commit, value?))
     }
 }
 
@@ -138,8 +139,24 @@ impl<K: Key, V: Serialize + DeserializeOwned> Recent<K, V> {
 
     /// The value, with the commit that wrote it. That is never after the horizon.
     pub fn stamped(&self, rows: &Rows, key: impl AsKey<Key = K>) -> Option<(CommitNo, V)> {
+        self.stamped_near(rows, key, rows.upto())
+    }
+
+    /// The value just after commit `at`. If that is gone, a later one, but none after the horizon.
+    pub fn stamped_near(
+        &self,
+        rows: &Rows,
+        key: impl AsKey<Key = K>,
+        at: CommitNo,
+    ) -> Option<(CommitNo, V)> {
         let (written, versions) = self.0.stamped(rows, key)?;
-        versions.at(written, rows.upto())
+        rows.within_horizon(versions.nearest(written, at)?)
+    }
+
+    /// Never refuses the query, and so may give a value from after its horizon.
+    pub fn get_or_later(&self, rows: &Rows, key: impl AsKey<Key = K>) -> Option<V> {
+        let (written, versions) = self.0.stamped(rows, key)?;
+        Some(versions.nearest(written, rows.upto())?.1)
     }
 
     pub fn scan<'a, P: AsKey>(
@@ -151,7 +168,8 @@ impl<K: Key, V: Serialize + DeserializeOwned> Recent<K, V> {
         K: StartsWith<P::Key>,
     {
         self.0.scan(rows, prefix).filter_map(|row| {
-            let (commit, value) = row.value.at(row.commit, rows.upto())?;
+            let (commit, value) =
+                rows.within_horizon(row.value.nearest(row.commit, rows.upto())?)?;
             Some(Row { key: row.key, value, commit })
         })
     }
@@ -161,10 +179,11 @@ impl<K: Key, V: Serialize + DeserializeOwned> Recent<K, V> {
             None => vec![(CommitNo(0), None)],
             Some((THIS_COMMIT, versions)) => versions.superseded,
             Some((written, Versions { newest, mut superseded })) => {
-                if superseded.len() == SUPERSEDED_KEPT {
-                    superseded.remove(0);
-                }
                 superseded.push((written, Some(newest)));
+                if superseded.iter().filter(|(_, value)| value.is_some()).count() > SUPERSEDED_KEPT
+                {
+                    superseded.drain(..superseded.len() - SUPERSEDED_KEPT);
+                }
                 superseded
             }
         };
