@@ -104,10 +104,7 @@ impl Rig {
 }
 
 async fn is_healthy(node: &Node) -> bool {
-    if node.role != Role::Sync {
-        return tokio::net::TcpStream::connect(address(node, NODE_PORT)).await.is_ok();
-    }
-    let url = format!("http://{}", address(node, CLIENT_PORT));
+    let url = format!("http://{}", address(node, ADMIN_PORT));
     let server = Homeserver::new(SERVER_NAME, &[url]).expect("an address makes a URL");
     server.request(Method::GET, "/health", None).await.is_ok_and(|reply| reply.status == 200)
 }
