@@ -2,9 +2,10 @@
 
 use std::sync::{Arc, OnceLock};
 
-use axum::{Router, http::StatusCode, routing::get};
+use axum::{http::StatusCode, routing::get};
 use halyard_cluster::Cluster;
 use halyard_replica::{GroupId, Host, Phase, Status};
+use halyard_status::Monitor;
 use tokio::net::TcpListener;
 
 /// What a node can say about itself, from the moment that it listens.
@@ -38,12 +39,12 @@ impl Vitals {
     }
 }
 
-pub async fn serve(listener: TcpListener, vitals: Vitals) {
+pub async fn serve(listener: TcpListener, vitals: Vitals, monitor: Monitor) {
     let health = move || async move {
         match vitals.is_healthy() {
             true => (StatusCode::OK, "ok\n"),
             false => (StatusCode::SERVICE_UNAVAILABLE, "starting or catching up\n"),
         }
     };
-    let _ = axum::serve(listener, Router::new().route("/health", get(health))).await;
+    let _ = axum::serve(listener, monitor.router().route("/health", get(health))).await;
 }

@@ -10,6 +10,7 @@ use halyard_model::Role;
 use halyard_peers::{PeerSettings, Peers};
 use halyard_replica::{Disk, DiskConfig, Host};
 use halyard_rooms::Server;
+use halyard_status::Monitor;
 use halyard_wire::Network;
 use halyard_worker::Worker;
 use tokio::{net::TcpListener, time::timeout};
@@ -56,6 +57,7 @@ pub struct Node {
     network: Network,
     storage: Option<(Disk, Host)>,
     vitals: Vitals,
+    monitor: Monitor,
     draining: CancellationToken,
     serving_clients: TaskTracker,
 }
@@ -63,6 +65,7 @@ pub struct Node {
 impl Node {
     /// Reads the secrets, opens the disk, and listens for other nodes.
     pub async fn open(config: Config) -> Result<Self> {
+        halyard_status::start_recording();
         let secret = secrets::read(&config.cluster.secret_file)?;
         let signing_key = secrets::read(&config.cluster.signing_key_file)?;
         let identity = Identity::new(config.server_name.clone(), &signing_key);
@@ -71,14 +74,27 @@ impl Node {
         let disk = config.node.keeps_data().then(|| open_disk(&config)).transpose()?;
         let storage = disk.map(|disk| (disk.clone(), Host::new(disk, network.clone())));
         let host = storage.as_ref().map(|(_, host)| host.clone());
+        let monitor =
+            Monitor::start(&secret, network.clone(), config.log_addresses(), host.clone());
         let vitals = Vitals { name: config.node.name.clone(), host, cluster: Arc::default() };
         admin::serve(&network, vitals.clone());
         if let Some(address) = config.node.admin_listen {
-            network.spawn(monitor::serve(listen(address, "operators").await?, vitals.clone()));
+            let listener = listen(address, "operators").await?;
+            network.spawn(monitor::serve(listener, vitals.clone(), monitor.clone()));
         }
         network.spawn(network.serve(listen(config.node.bind_address(), "other nodes").await?));
         let (draining, serving_clients) = Default::default();
-        Ok(Self { config, secret, identity, network, storage, vitals, draining, serving_clients })
+        Ok(Self {
+            config,
+            secret,
+            identity,
+            network,
+            storage,
+            vitals,
+            monitor,
+            draining,
+            serving_clients,
+        })
     }
 
     /// Returns once every role runs, which takes a working log.
@@ -94,6 +110,7 @@ impl Node {
         entry.client_url = node.client_url();
         let (name, log) = (node.name.clone(), config.log_addresses());
         let cluster = Cluster::join(network.clone(), log, name, entry).await;
+        self.monitor.watch_cluster(cluster.clone());
 
         if let Some(host) = host(Role::Store) {
             let mut store = halyard_partition::Store::builder();
@@ -105,6 +122,7 @@ impl Node {
         }
         if node.has(Role::Relay) || node.has(Role::Sync) {
             let feed = Feed::start(cluster.clone()).await;
+            self.monitor.watch_feed(feed.clone());
             if node.has(Role::Relay) {
                 halyard_relay::start(&cluster, &feed);
             }

@@ -12,7 +12,7 @@ use halyard_wire::{Message, Network};
 use metrics::{gauge, histogram};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::{net::TcpListener, task::spawn_blocking, time::sleep};
+use tokio::{task::spawn_blocking, time::sleep};
 
 use crate::{
     recorder::RECORDER,
@@ -118,10 +118,8 @@ impl Monitor {
         });
     }
 
-    pub async fn serve(self, listener: TcpListener) {
-        if let Err(error) = axum::serve(listener, routes::router(self)).await {
-            tracing::error!(%error, "the admin listener has stopped");
-        }
+    pub fn router(self) -> axum::Router {
+        routes::router(self)
     }
 }
 

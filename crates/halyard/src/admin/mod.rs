@@ -12,12 +12,15 @@ mod status;
 
 use std::{path::PathBuf, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use halyard_cluster::admin::Request;
 
 use self::remote::Remote;
 pub(crate) use self::{backup::ensure_not_half_restored, calls::serve};
-use crate::{config::Config, local};
+use crate::{
+    config::{Config, secrets},
+    local,
+};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -42,6 +45,8 @@ enum Command {
         #[arg(long, value_name = "SECONDS")]
         wait: Option<u32>,
     },
+    /// Print the address of the status page, and its password
+    Page,
     /// Start moving a node's replicas and work to the others
     Drain { node: String },
     /// Take back a drain
@@ -75,6 +80,12 @@ pub async fn run(Args { config, dir, command }: Args) -> Result<()> {
         Command::Status { json, wait } => {
             let wait = wait.map(|seconds| Duration::from_secs(seconds.into()));
             status::show(&remote()?, json, wait).await?;
+        }
+        Command::Page => {
+            let Config { node, cluster, .. } = configs()?.swap_remove(0);
+            let address = node.admin_listen.context("this node has no `admin_listen`")?;
+            let password = halyard_status::password(&secrets::read(&cluster.secret_file)?);
+            println!("url: http://{address}/\nuser: admin\npassword: {password}");
         }
         Command::Drain { node } => {
             remote()?.ask_log(Request::Drain(node.clone())).await?;

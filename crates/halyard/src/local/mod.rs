@@ -49,6 +49,9 @@ pub struct ServeArgs {
     /// The folder for data, secrets and configuration
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
+    /// Where metrics and the status page are served [default: as before, or a port on loopback]
+    #[arg(long, value_name = "ADDR")]
+    admin_listen: Option<SocketAddr>,
     #[command(flatten)]
     server: ServerArgs,
 }
@@ -92,6 +95,9 @@ pub async fn serve(args: ServeArgs) -> Result<()> {
         "{} holds a cluster of several nodes; start it with `halyard cluster up`",
         args.data.display()
     );
+    if args.admin_listen.is_some() {
+        folder.plan.nodes[0].admin_listen = args.admin_listen;
+    }
     crate::node::run(Config::load(&folder.write()?[0])?).await
 }
 
