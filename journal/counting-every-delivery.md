@@ -27,6 +27,10 @@ millisecond coarse.
 **Slices meet in a room on the server under test.** A coordinator (on paper) would be one more address to configure, and
 the server is the one thing that every slice can already reach.
 
+**Slices take blocks of accounts.** We first dealt out every N-th account, which balances load perfectly. But then a small
+room has at most one member in each slice, and no slice knows both when a write was acknowledged and when it arrived, so
+Fresh and Prompt would hardly be judged at scale. With blocks of 512, most small rooms lie within one slice.
+
 ## Measured
 
 Release build, on a 32-core machine that other work kept at a load average of 50 to 100. The CPU costs are usable; the
@@ -36,6 +40,7 @@ latencies of these runs are not, and the report said so for the steady run.
 |---|---|---|
 | `steady.toml` | 170,020/s, 6.9 a response | 7.9 µs a delivery, or 1.3 cores |
 | `wake-10k.toml` | one a response | 38 µs a delivery |
+| `wake-200k.toml`, 14 processes | one a response | 45 µs a delivery |
 
 At one delivery a response, 170,000/s would take about 6.5 cores. We have not run that on a quiet machine.
 
@@ -44,6 +49,9 @@ At one delivery a response, 170,000/s would take about 6.5 cores. We have not ru
 - **A restart raced the kill.** `forks-10k.toml` first failed with "address already in use". We had waited for each killed
   process to become a zombie, but Linux shows that as soon as the first thread has gone, while the others still hold the
   sockets. It never showed with 72 devices. The launcher now waits for every thread.
+- **The launcher's port was taken.** It asked the kernel for a free port and released it for the server, and about one test
+  run in three on a busy machine failed to start. Outgoing connections draw on the same range, which is the likely cause.
+  It now picks below that range.
 - **The oracle's time showed as the server's.** With 500 tips, messages had a p99 of 786 ms to delivery but 27 ms to
   acknowledgement: they were queued behind the oracle's full resolutions. Timing from the moment of sending would have
   hidden the server's own stalls as well. The actor now keeps a clock that advances only while it waits for the server.

@@ -5,6 +5,7 @@
 use std::{
     fs,
     net::{SocketAddr, TcpListener},
+    ops::Range,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
     time::{Duration, Instant},
@@ -23,6 +24,9 @@ use tempfile::TempDir;
 
 use crate::{Homeserver, Remotes, homeserver::PATIENCE};
 
+/// Below the ports that the kernel hands out and that `cluster up` picks, so that nothing else
+/// takes the server's port before it has started or while it is down.
+const PORTS: Range<u16> = 1100..10_000;
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -76,7 +80,7 @@ impl Launch {
         self.flags.extend(remotes.peers().into_iter().flat_map(|peer| ["--peer".into(), peer]));
         let listen = match self.listen {
             Some(address) => address,
-            None => TcpListener::bind("127.0.0.1:0")?.local_addr()?,
+            None => free_address()?,
         };
         let homeserver = Homeserver::new(&self.server_name, &[format!("http://{listen}")])?;
         remotes.connect(&homeserver);
@@ -226,6 +230,12 @@ impl Drop for Launched {
             eprintln!("The end of the server's log:\n{}", self.log_tail());
         }
     }
+}
+
+fn free_address() -> Result<SocketAddr> {
+    let mut ports = PORTS.map(|_| rand::random_range(PORTS));
+    let free = ports.find_map(|port| TcpListener::bind(("127.0.0.1", port)).ok());
+    Ok(free.context("no loopback port is free")?.local_addr()?)
 }
 
 /// Threads are listed only for processes that are asked for by id.
