@@ -1,6 +1,9 @@
 //! Lets one of our users join, leave or knock on a room that we are not in, through a server that is.
 
-use std::{collections::HashSet, time::Duration};
+use std::{
+    collections::HashSet,
+    time::{Duration, Instant},
+};
 
 use halyard_http::{Ctx, Services};
 use halyard_identity::{ROOM_VERSIONS, rules_of};
@@ -171,6 +174,7 @@ impl Guest<'_> {
 
     async fn join(&self, server: OwnedServerName) -> Result<()> {
         let (peers, room) = (&self.services.peers, self.room);
+        let started = Instant::now();
         let mut request = make_join::Request::new(room.into(), self.draft.sender.clone());
         request.ver = ROOM_VERSIONS.into();
         let template = peers.send(&server, request).await?;
@@ -178,6 +182,7 @@ impl Guest<'_> {
         let ours = self.complete(&template.event, &version)?;
         let request = send_join::Request::new(room.into(), ours.id.clone(), ours.pdu.to_raw());
         let answer = peers.send_within(&server, request, Limits::BULK).await?.room_state;
+        let fetched = started.elapsed();
         if answer.members_omitted {
             return Err(bad_answer(format!("{server} left members out of the room's state")));
         }
@@ -196,12 +201,20 @@ impl Guest<'_> {
             peers.check_events(room, &rules, answer.state),
             peers.check_events(room, &rules, chain),
         );
-        let branch = Branch::of_join(join, state.passed, chain.passed);
-        if branch.is_empty() {
+        let (checked, events) = (started.elapsed(), state.passed.len());
+        let dropped = state.dropped.len();
+        let (owned, source) = (room.to_owned(), Source::RemoteJoin(version));
+        let command = tokio::task::spawn_blocking(move || {
+            Branch::of_join(join, state.passed, chain.passed).command(&owned, source)
+        });
+        let command = command.await.map_err(Error::unavailable)?;
+        if command.events.is_empty() {
             return Err(bad_answer(format!("{server} gave no state that authorises our join")));
         }
-        match self.services.cluster.write(branch.command(room, Source::RemoteJoin(version))).await?
-        {
+        let received = self.services.cluster.write(command).await?;
+        let committed = started.elapsed();
+        tracing::info!(%room, %server, events, dropped, ?fetched, ?checked, ?committed, "took a room's state");
+        match received {
             Received::Done { rejected } => match rejected.iter().find(|(id, _)| *id == ours.id) {
                 Some((_, why)) => Err(Error::forbidden(why)),
                 None => Ok(()),

@@ -15,7 +15,7 @@ use ruma::{
     },
 };
 
-use crate::room::{admit, raw};
+use crate::room::{admit, raw, raw_state};
 
 pub const MAX_MISSING_EVENTS: u32 = 1000;
 pub const MAX_BACKFILL_EVENTS: u32 = 100;
@@ -81,7 +81,8 @@ async fn backfill(ctx: Ctx, request: Signed<backfill::Request>) -> ApiResult<bac
 async fn state(ctx: Ctx, request: Signed<state::Request>) -> ApiResult<state::Response> {
     let Signed { origin, body } = request;
     let state = walk(&ctx, origin, body.room_id, Walk::StateBefore(body.event_id)).await?;
-    Ok(state::Response::new(raw(state.auth_chain), raw(state.events)))
+    let (events, auth_chain) = raw_state(state).await;
+    Ok(state::Response::new(auth_chain, events))
 }
 
 async fn state_ids(

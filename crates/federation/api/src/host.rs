@@ -20,7 +20,7 @@ use serde_json::{json, value::RawValue};
 
 use crate::{
     preview,
-    room::{add_handshake, admit, is_resident, member_of, not_resident, own_graph, raw},
+    room::{add_handshake, admit, is_resident, member_of, not_resident, own_graph, raw_state},
 };
 
 pub fn routes() -> Routes {
@@ -164,8 +164,7 @@ async fn send_join(
     let join = handshake.accept(&body.event_id, handshake.vouch(body.pdu).await?).await?;
     let before = own_graph(&ctx, &body.room_id, Walk::StateBefore(join.id)).await?;
     let mut state = send_join::RoomState::new();
-    state.state = raw(before.events);
-    state.auth_chain = raw(before.auth_chain);
+    (state.state, state.auth_chain) = raw_state(before).await;
     state.event = Some(join.pdu.to_raw());
     Ok(send_join::Response::new(state))
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use halyard_http::Services;
 use halyard_model::{Error, Event, Membership, Result, SignedEvent, StateKey};
+use halyard_peers::by_size;
 use halyard_protocol::{
     history::{ReadServers, ReadState},
     rooms::{
@@ -107,6 +108,12 @@ pub async fn add_handshake(services: &Services, room: &RoomId, event: SignedEven
             Err(Error::invalid_param("The event cites events that this server does not have"))
         }
     }
+}
+
+/// The events and the auth chain, ready to send. A large room's take a while.
+pub async fn raw_state(state: GraphEvents) -> (Vec<Box<RawValue>>, Vec<Box<RawValue>>) {
+    let bytes = state.events.iter().map(|event| event.pdu.as_str().len()).sum();
+    by_size(bytes, || (raw(state.events), raw(state.auth_chain))).await
 }
 
 pub fn raw(events: Vec<SignedEvent>) -> Vec<Box<RawValue>> {

@@ -109,7 +109,10 @@ fn unauthorized(message: String) -> Error {
 }
 
 /// Runs `work` on `bytes` of JSON, off the async threads if that is enough to hold them up.
-async fn by_size<T: Send + 'static>(bytes: usize, work: impl FnOnce() -> T + Send + 'static) -> T {
+pub async fn by_size<T: Send + 'static>(
+    bytes: usize,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
     if bytes <= PARSED_IN_PLACE_BYTES {
         return work();
     }

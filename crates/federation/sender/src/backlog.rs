@@ -58,6 +58,8 @@ pub struct Transaction {
     pub queued_at_ms: Option<u64>,
     /// How many of the payloads are durable.
     pub held: usize,
+    /// More is waiting than fitted.
+    pub is_full: bool,
 }
 
 impl Lane {
@@ -146,11 +148,8 @@ impl Backlog {
         let fitting: Vec<_> = fitting.map(|held| &held.owed).collect();
         let queued_at_ms = fitting.iter().map(|owed| owed.queued_at_ms).max();
         payloads.extend(fitting.iter().map(|owed| owed.payload.clone()));
-        (!payloads.is_empty()).then_some(Transaction {
-            payloads,
-            queued_at_ms,
-            held: fitting.len(),
-        })
+        let (held, is_full) = (fitting.len(), fitting.len() < self.held.len());
+        (!payloads.is_empty()).then_some(Transaction { payloads, queued_at_ms, held, is_full })
     }
 
     pub fn delivered(&mut self, transaction: Transaction) {

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use ruma::OwnedServerName;
 use tokio::{
     sync::Notify,
-    time::{Instant, sleep},
+    time::{Instant, sleep, sleep_until},
 };
 
 use crate::{
@@ -23,6 +23,10 @@ use crate::{
 const KEPT_FOR_MS: u64 = 7 * 24 * 3600 * 1000;
 /// However often a failing server is heard from, it is tried no more often than this.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
+
+/// Transactions that are not full start at least this far apart. Each costs a signature and a
+/// request, and a near peer answers too soon for anything to gather meanwhile.
+const PACE: Duration = Duration::from_millis(50);
 
 pub struct Destination {
     server: OwnedServerName,
@@ -61,6 +65,7 @@ impl Destination {
                 }
                 continue;
             };
+            let (started, is_full) = (Instant::now(), transaction.is_full);
             match self.deliver(&sender, &transaction).await {
                 // Halving finds the payload at fault, so that it alone is lost.
                 Outcome::Indigestible if transaction.held > 1 => most = transaction.held / 2,
@@ -71,6 +76,9 @@ impl Destination {
                     self.backlog().delivered(transaction);
                     most = most.saturating_mul(2);
                 }
+            }
+            if !is_full && !behind {
+                sleep_until(started + PACE).await;
             }
         }
     }

@@ -7,7 +7,10 @@ use std::{
 
 use halyard_model::{CommitNo, PartitionId, Result};
 use halyard_protocol::outgoing::{Addressees, Progress, ReadProgress, ReadQueue, SaveProgress};
-use tokio::{sync::Notify, time::sleep};
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep, sleep_until},
+};
 
 use crate::{
     Sender,
@@ -17,6 +20,8 @@ use crate::{
 
 /// A new owner repeats about this much.
 const SAVE_EVERY: Duration = Duration::from_secs(2);
+/// A quiet queue is read at once, and a busy one in batches.
+const READ_AT_MOST_EVERY: Duration = Duration::from_millis(25);
 
 pub struct Queue<'a> {
     sender: &'a Sender,
@@ -58,7 +63,9 @@ impl<'a> Queue<'a> {
 
     async fn keep_reading(&self) {
         loop {
+            let started = Instant::now();
             if !persist(|| self.read_page()).await {
+                sleep_until(started + READ_AT_MOST_EVERY).await;
                 self.grown.notified().await;
             }
         }
