@@ -2,13 +2,13 @@
 
 use std::collections::HashMap;
 
-use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use halyard_http::Services;
 use halyard_model::{Receipt, Record, Result, TypingRecord};
 use halyard_protocol::history::SetReceipt;
 use ruma::{
     OwnedRoomId, OwnedUserId, ServerName,
-    api::federation::transactions::edu::{Edu, ReceiptData},
+    api::federation::transactions::edu::{DirectDeviceContent, Edu, ReceiptData},
     serde::Raw,
 };
 
@@ -20,6 +20,7 @@ use crate::{
 /// The EDU does not say for how long, and its sender repeats it.
 const TYPING_MS: u32 = 60_000;
 const MAX_RECEIPTS: usize = 5000;
+const ACCOUNT_WRITES_AT_ONCE: usize = 128;
 
 /// One room's EDUs. A user's later one replaces an earlier one.
 #[derive(Default)]
@@ -29,8 +30,8 @@ pub struct RoomEdus {
 }
 
 pub type ForRooms = HashMap<OwnedRoomId, RoomEdus>;
-/// By the user whom they come from, in order.
-pub type ForAccounts = HashMap<OwnedUserId, Vec<Edu>>;
+/// By the user whom they come from and the one, if any, whom they are for. Only these keep order.
+pub type ForAccounts = HashMap<(OwnedUserId, Option<OwnedUserId>), Vec<Edu>>;
 
 /// Leaves out EDUs that are malformed, of a kind that we ignore, or about another server's user.
 pub fn sort(origin: &ServerName, edus: Vec<Raw<Edu>>) -> (ForRooms, ForAccounts) {
@@ -38,7 +39,19 @@ pub fn sort(origin: &ServerName, edus: Vec<Raw<Edu>>) -> (ForRooms, ForAccounts)
     let mut receipts = Vec::new();
     for edu in edus.iter().filter_map(|edu| edu.deserialize().ok()) {
         let user = match &edu {
-            Edu::DirectToDevice(message) => &message.sender,
+            Edu::DirectToDevice(batch) => {
+                for (user, devices) in &batch.messages {
+                    let (sender, id) = (batch.sender.clone(), batch.message_id.clone());
+                    let mut part =
+                        DirectDeviceContent::new(sender.clone(), batch.ev_type.clone(), id);
+                    part.messages.insert(user.clone(), devices.clone());
+                    accounts
+                        .entry((sender, Some(user.clone())))
+                        .or_default()
+                        .push(Edu::DirectToDevice(part));
+                }
+                continue;
+            }
             Edu::DeviceListUpdate(update) => &update.user_id,
             Edu::SigningKeyUpdate(update) => &update.user_id,
             Edu::Typing(typing) if typing.user_id.server_name() == origin => {
@@ -55,7 +68,7 @@ pub fn sort(origin: &ServerName, edus: Vec<Raw<Edu>>) -> (ForRooms, ForAccounts)
             }
             _ => continue,
         };
-        accounts.entry(user.clone()).or_default().push(edu);
+        accounts.entry((user.clone(), None)).or_default().push(edu);
     }
     for (room, receipt) in receipts.into_iter().take(MAX_RECEIPTS) {
         let key = (receipt.user.clone(), receipt.thread.clone());
@@ -79,13 +92,14 @@ pub async fn into_accounts(
     origin: &ServerName,
     edus: ForAccounts,
 ) -> Result<()> {
-    let users = edus.into_values().map(|edus| async move {
+    let streams = stream::iter(edus.into_values()).map(Ok);
+    let applied = streams.try_for_each_concurrent(ACCOUNT_WRITES_AT_ONCE, |edus| async move {
         for edu in edus {
             halyard_account_api::receive_edu(services, origin, edu).await?;
         }
         Ok(())
     });
-    try_join_all(users).await.map(drop)
+    applied.await
 }
 
 pub async fn into_rooms(services: &Services, origin: &ServerName, edus: ForRooms) -> Result<()> {
