@@ -18,6 +18,12 @@ pub trait Command: Owned + Portable {
     const NAME: &'static str;
     const LANE: Lane = Lane::Quick;
     type Reply: Portable;
+
+    /// Whether the command's own rows make a repeat harmless, and give it the first reply, however
+    /// late it comes. The partition then keeps nothing for that purpose.
+    fn tells_repeats(&self) -> bool {
+        false
+    }
 }
 
 /// A query that is not [`Owned`] is put to every partition.
@@ -35,11 +41,12 @@ pub trait Query: Portable {
 /// Declares a [`Command`] or [`Query`]: `request!(Command Send by room -> OwnedEventId)`.
 #[macro_export]
 macro_rules! request {
-    ($kind:ident $name:ident $(in $lane:ident)? $(by $owner:ident)? -> $reply:ty) => {
+    ($kind:ident $name:ident $(in $lane:ident)? $(by $owner:ident)? -> $reply:ty $({ $($item:item)* })?) => {
         impl $crate::$kind for $name {
             const NAME: &'static str = concat!(stringify!($kind), ".", stringify!($name));
             $(const LANE: halyard_wire::Lane = halyard_wire::Lane::$lane;)?
             type Reply = $reply;
+            $($($item)*)?
         }
         $(impl $crate::Owned for $name {
             fn owner(&self) -> &str {

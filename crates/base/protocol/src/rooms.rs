@@ -42,7 +42,11 @@ pub struct SendEvent {
     /// sets `join_authorised_via_users_server`.
     pub member_of: Vec<OwnedRoomId>,
 }
-request!(Command SendEvent by room -> OwnedEventId);
+request!(Command SendEvent by room -> OwnedEventId {
+    fn tells_repeats(&self) -> bool {
+        self.transaction.is_some()
+    }
+});
 
 /// Places a draft on the tips and checks it, without adding it: the template for `make_join` and
 /// its kin, or a signed invite that a remote server must sign too.

@@ -11,7 +11,7 @@ use halyard_model::{Commit, CommitNo, CommitRecord, Hint, PartitionId, Position,
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Table,
+    Table, positions,
     rows::{Change, Stamped, Written, encode},
     staging::{DEFERRED, Piece, Staged},
     txn::Draft,
@@ -20,8 +20,6 @@ use crate::{
 pub(crate) const HEAD: Table<(), Head> = Table::new(0);
 /// The recent commits. Those after [`Head::recorded`] are the outbox to the log.
 pub(crate) const COMMITS: Table<CommitNo, Summary> = Table::new(1);
-pub(crate) const POSITIONS: Table<CommitNo, Position> = Table::new(2);
-pub(crate) const COMMITS_BY_POSITION: Table<(Position,), CommitNo> = Table::new(3);
 /// The replies of the recent commits, by request id.
 pub(crate) const REPLIES: Table<u128, Reply> = Table::new(4);
 pub(crate) const JOBS: Table<(String, CommitNo, u32), QueuedJob> = Table::new(5);
@@ -34,7 +32,7 @@ pub(crate) const COMMITS_KEPT: u64 = 1 << 19;
 pub(crate) struct Head {
     pub entry: u64,
     pub commit: CommitNo,
-    /// Every commit up to here has its position in [`POSITIONS`].
+    /// Every commit up to here has its position in [`positions`].
     pub recorded: CommitNo,
 }
 
@@ -147,12 +145,7 @@ impl Head {
             return false;
         }
         self.entry = entry.id;
-        for position in entry.positions {
-            let commit = self.recorded.next();
-            target.write(POSITIONS.change(commit, Some(&position)), commit);
-            target.write(COMMITS_BY_POSITION.change((position,), Some(&commit)), commit);
-            self.recorded = commit;
-        }
+        positions::record(target, &mut self.recorded, &entry.positions);
         for Sealed { summary, changes, adopts } in entry.commits {
             let commit = self.commit.next();
             if let Some(staged) = adopts {

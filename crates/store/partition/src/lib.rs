@@ -11,6 +11,7 @@ mod builder;
 mod engine;
 mod ledger;
 mod memo;
+mod positions;
 mod rows;
 mod staging;
 pub mod testing;

@@ -106,14 +106,14 @@ impl Txn {
     /// Runs `decide`, unless `request` has already had its effect. Then the first reply stands.
     pub(crate) fn once(
         &mut self,
-        request: u128,
+        request: Option<u128>,
         decide: impl FnOnce(&mut Self) -> Result<Bytes>,
     ) -> Result<Reply> {
-        if let Some(first) = REPLIES.get(self, request) {
+        if let Some(first) = request.and_then(|request| REPLIES.get(self, request)) {
             return Ok(first);
         }
         let reply = Reply { encoded: decide(self)?, awaits_jobs: self.awaits_jobs };
-        if self.wrote() {
+        if let Some(request) = request.filter(|_| self.wrote()) {
             REPLIES.put(self, request, &reply);
         }
         Ok(reply)

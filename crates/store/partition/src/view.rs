@@ -5,10 +5,7 @@ use std::ops::Deref;
 use halyard_model::{CommitNo, Horizon, Position};
 use halyard_protocol::At;
 
-use crate::{
-    Rows,
-    ledger::{COMMITS_BY_POSITION, POSITIONS},
-};
+use crate::{Rows, positions};
 
 /// A snapshot of a replica that has applied at least its horizon's commit.
 pub struct View {
@@ -36,7 +33,7 @@ impl View {
         let unrecorded = &self.horizon.ordered.unrecorded;
         Some(match unrecorded.binary_search_by_key(&commit, |(commit, _)| *commit) {
             Ok(found) => unrecorded[found].1,
-            Err(_) => POSITIONS.get(self, commit).expect("the log keeps unrecorded positions"),
+            Err(_) => positions::of(self, commit).expect("the log keeps unrecorded positions"),
         })
     }
 
@@ -51,10 +48,7 @@ impl View {
         let unrecorded = &self.horizon.ordered.unrecorded;
         match unrecorded[..unrecorded.partition_point(|(_, at)| *at <= position)].last() {
             Some((commit, _)) => *commit,
-            None => COMMITS_BY_POSITION
-                .range(self, ..=(position,))
-                .next_back()
-                .map_or(CommitNo(0), |row| row.value),
+            None => positions::commit_at(self, position),
         }
     }
 }

@@ -241,7 +241,7 @@ fn decide(task: Task, rows: Rows, pace: Pace, memo: Memo) -> Decided {
         Verdict::Reply(reply) => Some(Outcome { commit: None, starts_jobs: false, reply }),
         Verdict::Commit(draft, reply) => Some(Outcome {
             starts_jobs: draft.has_jobs,
-            commit: Some(Prepared::whole(draft, Some(task.request)).cut_if_large()),
+            commit: Some(Prepared::whole(draft, task.request).cut_if_large()),
             reply: Ok(reply),
         }),
     };

@@ -1,15 +1,19 @@
 //! Joins the ledger to a Raft group. On disk, a row is its commit's number and then its value.
 
-use std::{io, sync::Arc};
+use std::{
+    io::{self, Read},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use halyard_model::{CommitNo, Position};
-use halyard_replica::{Batch, Machine, View};
+use halyard_replica::{Batch, Machine, Slice, View};
 use tokio::sync::watch;
 
 use crate::{
     Rows, THIS_COMMIT,
-    ledger::{COMMITS, Entry, HEAD, Head, POSITIONS, Target},
+    ledger::{COMMITS, Entry, HEAD, Head, Target},
+    positions,
     rows::{Applied, Overlay, Scan, Stamped, Written, bounds},
 };
 
@@ -36,7 +40,7 @@ pub fn progress(view: View) -> (CommitNo, Vec<(CommitNo, Position)>) {
     let head = HEAD.get(&rows, ()).unwrap_or_default();
     let known = COMMITS.get(&rows, head.commit).map_or(CommitNo(0), |summary| summary.recorded);
     let commits = (known.0..=head.recorded.0).map(CommitNo);
-    let positions = commits.filter_map(|commit| Some((commit, POSITIONS.get(&rows, commit)?)));
+    let positions = commits.filter_map(|commit| Some((commit, positions::of(&rows, commit)?)));
     (head.commit, positions.collect())
 }
 
@@ -90,7 +94,11 @@ impl Target for Batch {
 
     fn set(&mut self, key: Bytes, (commit, value): Written) {
         match value {
-            Some(value) => self.put(&*key, [&commit.0.to_be_bytes(), &*value].concat()),
+            Some(value) => {
+                let stamp = commit.0.to_be_bytes();
+                let row = Slice::from_reader(&mut stamp.chain(&*value), stamp.len() + value.len());
+                self.put(&*key, row.expect("memory can be read"));
+            }
             None => self.delete(&*key),
         }
     }

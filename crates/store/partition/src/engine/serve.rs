@@ -32,7 +32,7 @@ pub(crate) fn serve_command<C: Command>(store: &Store) {
             let (caller, reply) = oneshot::channel();
             let task = Task {
                 owner: command.owner().into(),
-                request,
+                request: (!command.tells_repeats()).then_some(request),
                 decide: Box::new(move |txn| Ok(encode(&decide(txn, command.clone())?))),
                 caller,
             };

@@ -20,7 +20,8 @@ type Decide = Box<dyn Fn(&mut Txn) -> Result<Bytes> + Send>;
 
 pub struct Task {
     pub owner: Arc<str>,
-    pub request: u128,
+    /// `None` if the command tells its own repeats.
+    pub request: Option<u128>,
     pub decide: Decide,
     pub caller: Caller,
 }

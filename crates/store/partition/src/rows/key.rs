@@ -4,6 +4,7 @@
 //! value shares, whatever characters its strings hold.
 
 use halyard_model::{CommitNo, Position};
+use smallvec::SmallVec;
 
 /// In a key that a command writes, stands for the number that its commit will get. It sorts after
 /// every real number, as that commit will.
@@ -12,16 +13,19 @@ pub const THIS_COMMIT: CommitNo = CommitNo(u64::MAX);
 /// A command that writes a longer key is refused.
 pub(crate) const KEY_BYTES_MAX: usize = 4096;
 
+/// Most keys are only looked up, and fit on the stack.
+pub(crate) type KeyBytes = SmallVec<[u8; 192]>;
+
 #[doc(hidden)]
 pub struct Encoded {
-    pub(crate) bytes: Vec<u8>,
+    pub(crate) bytes: KeyBytes,
     /// Where [`THIS_COMMIT`] stands.
     pub(crate) blank: Option<u16>,
 }
 
 impl Encoded {
     pub(crate) fn new(table: [u8; 2], key: &impl AsKey) -> Self {
-        let mut encoded = Self { bytes: Vec::with_capacity(128), blank: None };
+        let mut encoded = Self { bytes: KeyBytes::new(), blank: None };
         encoded.bytes.extend(table);
         key.encode(&mut encoded);
         // Still too long to name a row, and still in the same place among those that exist.
@@ -30,8 +34,10 @@ impl Encoded {
     }
 
     /// The first key after all those that start with this one.
-    pub(crate) fn successor(mut self) -> Vec<u8> {
-        while self.bytes.pop_if(|last| *last == u8::MAX).is_some() {}
+    pub(crate) fn successor(mut self) -> KeyBytes {
+        while self.bytes.last() == Some(&u8::MAX) {
+            self.bytes.pop();
+        }
         *self.bytes.last_mut().expect("the table's own bytes are below 255") += 1;
         self.bytes
     }
@@ -64,7 +70,10 @@ impl AsKey for str {
     type Key = String;
     /// UTF-8 never uses the byte 255, so adding one to each byte frees 0 to end the string.
     fn encode(&self, out: &mut Encoded) {
-        out.bytes.extend(self.bytes().map(|byte| byte + 1).chain([0]));
+        let start = out.bytes.len();
+        out.bytes.extend_from_slice(self.as_bytes());
+        out.bytes[start..].iter_mut().for_each(|byte| *byte += 1);
+        out.bytes.push(0);
     }
 }
 
@@ -79,7 +88,7 @@ impl Key for String {
 impl<const N: usize> AsKey for [u8; N] {
     type Key = Self;
     fn encode(&self, out: &mut Encoded) {
-        out.bytes.extend(self);
+        out.bytes.extend_from_slice(self);
     }
 }
 

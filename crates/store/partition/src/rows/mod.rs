@@ -22,7 +22,10 @@ use self::merge::Merge;
 use crate::staging;
 
 pub(crate) fn encode(value: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(value).expect("stored types have a binary form").into()
+    // Measuring first is cheaper than growing, and an exact buffer needs no second allocation.
+    let size = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default());
+    let encoded = size.and_then(|size| postcard::to_extend(value, Vec::with_capacity(size)));
+    encoded.expect("stored types have a binary form").into()
 }
 
 pub(crate) fn decode<V: DeserializeOwned>(bytes: &[u8]) -> V {

@@ -9,7 +9,10 @@ use bytes::Bytes;
 use halyard_model::CommitNo;
 use serde::{Serialize, de::DeserializeOwned};
 
-use super::{AsKey, Change, Key, Rows, Stamped, StartsWith, decode, encode, key::Encoded};
+use super::{
+    AsKey, Change, Key, Rows, Stamped, StartsWith, decode, encode,
+    key::{Encoded, KeyBytes},
+};
 use crate::Txn;
 
 /// Values are stored with `postcard`, so JSON goes in as a `Json`, and `#[serde(flatten)]`,
@@ -82,7 +85,7 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
         let start = match range.start_bound() {
             Bound::Included(key) => Encoded::new(self.name, key).bytes,
             Bound::Excluded(key) => Encoded::new(self.name, key).successor(),
-            Bound::Unbounded => self.name.to_vec(),
+            Bound::Unbounded => self.name[..].into(),
         };
         let end = match range.end_bound() {
             Bound::Included(key) => Encoded::new(self.name, key).successor(),
@@ -94,8 +97,8 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
 
     fn between(
         rows: &Rows,
-        start: Vec<u8>,
-        end: Vec<u8>,
+        start: KeyBytes,
+        end: KeyBytes,
     ) -> impl DoubleEndedIterator<Item = Row<K, V>> + use<'_, K, V> {
         rows.range(&start, &end).map(|(key, (commit, value))| Row {
             key: K::decode(&mut &key[2..]),
@@ -133,6 +136,6 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
 
     pub(crate) fn change(&self, key: impl AsKey<Key = K>, value: Option<&V>) -> Change {
         let Encoded { bytes, blank } = Encoded::new(self.name, &key);
-        Change { key: Bytes::from(bytes), blank, value: value.map(encode) }
+        Change { key: Bytes::copy_from_slice(&bytes), blank, value: value.map(encode) }
     }
 }

@@ -1,0 +1,74 @@
+//! The recorded positions of a partition's commits, in rows of many, so that recording costs one
+//! write for each entry instead of two for each commit.
+
+use halyard_model::{CommitNo, Position};
+
+use crate::{Rows, Table, ledger::Target};
+
+/// By the first commit of each run.
+const RUNS: Table<CommitNo, Vec<Position>> = Table::new(2);
+/// By the position of each run's first commit.
+const RUN_STARTS: Table<(Position,), CommitNo> = Table::new(3);
+
+const RUN_LENGTH: u64 = 32;
+
+/// The first commit of the run that holds `commit`, and its place there.
+fn locate(commit: CommitNo) -> Option<(CommitNo, usize)> {
+    let place = commit.0.checked_sub(1)? % RUN_LENGTH;
+    Some((CommitNo(commit.0 - place), place as usize))
+}
+
+/// Records the positions of the commits after `recorded`, and moves it past them.
+pub(crate) fn record(target: &mut impl Target, recorded: &mut CommitNo, mut new: &[Position]) {
+    while !new.is_empty() {
+        let (first, place) = locate(recorded.next()).expect("it follows another");
+        let mut run = if place == 0 {
+            target.write(RUN_STARTS.change((new[0],), Some(&first)), first);
+            Vec::new()
+        } else {
+            RUNS.stamped_with(first, |key| target.get(key)).expect("the run has begun").1
+        };
+        let fitting;
+        (fitting, new) = new.split_at(new.len().min(RUN_LENGTH as usize - place));
+        run.extend(fitting);
+        recorded.0 += fitting.len() as u64;
+        target.write(RUNS.change(first, Some(&run)), *recorded);
+    }
+}
+
+pub(crate) fn of(rows: &Rows, commit: CommitNo) -> Option<Position> {
+    let (first, place) = locate(commit)?;
+    RUNS.get(rows, first)?.get(place).copied()
+}
+
+/// The newest commit whose recorded position is at or before `position`.
+pub(crate) fn commit_at(rows: &Rows, position: Position) -> CommitNo {
+    let Some(start) = RUN_STARTS.range(rows, ..=(position,)).next_back() else {
+        return CommitNo(0);
+    };
+    let run = RUNS.get(rows, start.value).expect("a run is written with its start");
+    CommitNo(start.value.0 + run.partition_point(|at| *at <= position) as u64 - 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::{THIS_COMMIT, rows::Overlay};
+
+    #[test]
+    fn commits_and_positions_translate_however_they_were_batched() {
+        let all = Vec::from_iter((1..=100).map(|commit| Position(10 * commit)));
+        for batch in [1, 7, 32, 70] {
+            let (mut applied, mut recorded) = (Overlay::new(), CommitNo(0));
+            all.chunks(batch).for_each(|new| record(&mut applied, &mut recorded, new));
+            let rows = Rows::new(Arc::new(applied), Overlay::new(), THIS_COMMIT);
+            assert_eq!(recorded, CommitNo(100));
+            assert!((0..=101).filter_map(|commit| of(&rows, CommitNo(commit))).eq(all.clone()));
+            for position in 0..1020 {
+                assert_eq!(commit_at(&rows, Position(position)).0, (position / 10).min(100));
+            }
+        }
+    }
+}
