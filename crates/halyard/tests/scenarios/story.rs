@@ -38,7 +38,7 @@ pub async fn before_alice_joins(tell: impl AsyncFn(Story) -> Result<()>) -> Resu
 }
 
 impl Story {
-    /// On several processes, with Alice joined.
+    /// On several processes, with Alice joined. A node that dies stays down.
     pub async fn on_cluster() -> Result<Self> {
         Self::start(Topology::CLUSTER, "12").await?.with_alice().await
     }
@@ -50,7 +50,11 @@ impl Story {
 
     async fn start(topology: Topology, version: &'static str) -> Result<Self> {
         let remotes = Remotes::start(&["far.test"]).await?;
-        let server = Launch::new(env!("CARGO_BIN_EXE_halyard"), topology).start(&remotes).await?;
+        let mut launch = Launch::new(env!("CARGO_BIN_EXE_halyard"), topology);
+        if topology != Topology::Serve {
+            launch.flags.push("--no-restart".into());
+        }
+        let server = launch.start(&remotes).await?;
         let far = remotes.get("far.test")?.clone();
         let olive = server.homeserver.register("olive").await?;
         let alice = server.homeserver.register("alice").await?;
