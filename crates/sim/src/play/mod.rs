@@ -2,6 +2,7 @@
 
 mod barrier;
 mod forks;
+mod meter;
 mod poller;
 mod slices;
 mod stats;
@@ -15,9 +16,10 @@ use anyhow::{Result, ensure};
 use barrier::Barrier;
 use forks::{Actor, Cast};
 use futures::future::try_join_all;
+use meter::Meter;
 use nix::sys::resource::{Resource, getrlimit};
 use poller::Poller;
-use target::{Meter, Target};
+use target::Target;
 use tokio::{
     runtime::{Handle, Runtime},
     sync::{mpsc, oneshot},
@@ -123,26 +125,27 @@ impl Conductor<'_> {
         let world = self.world.clone();
         let actors = self.build_rooms().await?;
         let mut server = Meter::default();
-        let idle_bytes = server.sample(&self.target.pids())?;
+        let idle_bytes = server.sample(self.target.processes())?;
         self.barrier.meet("measured").await?;
 
         self.say("Making initial syncs");
         let (mut polling, stops) = self.start_devices(&actors).await?;
         sleep(QUIET).await;
         let start = self.barrier.meet("polling").await?;
-        let parked_bytes = server.sample(&self.target.pids())?.saturating_sub(idle_bytes);
+        let parked_bytes = server.sample(self.target.processes())?.saturating_sub(idle_bytes);
         let start = start.max(clock::now());
         sleep(clock::until(start)).await;
 
         self.say(&format!("Playing for {} s", world.plan.workload.duration_s.0));
-        let (mut own, own_pid) = (Meter::default(), [std::process::id()]);
-        own.sample(&own_pid)?;
-        let (server_cpu_before, own_cpu_before) = (server.cpu_s(), own.cpu_s());
+        let (mut own, own_pid) = (Meter::default(), || vec![(std::process::id(), None)]);
+        own.sample(own_pid())?;
+        server.sample(self.target.processes())?;
+        own.restart_cpu();
+        server.restart_cpu();
         let (ended, failed) = (self.play(start, actors, &mut server), first_error(&mut polling));
         let ended = tokio::select! { ended = ended => ended?, error = failed => return Err(error) };
-        let pids = self.target.pids();
-        server.sample(&pids)?;
-        own.sample(&own_pid)?;
+        server.sample(self.target.processes())?;
+        own.sample(own_pid())?;
 
         self.barrier.meet("written").await?;
         self.say("Checking that every device has everything");
@@ -151,10 +154,11 @@ impl Conductor<'_> {
             done??;
         }
 
-        let (elapsed, simulator_cpu_s) = (seconds(ended - start), own.cpu_s() - own_cpu_before);
+        let (elapsed, simulator_cpu_s) = (seconds(ended - start), own.cpu_s());
         let cores = std::thread::available_parallelism()?.get() as f64;
         let usage = ServerUsage {
-            cpu_s: server.cpu_s() - server_cpu_before,
+            cpu_s: server.cpu_s(),
+            roles: server.by_role(elapsed),
             peak_bytes: server.peak_bytes,
             parked_bytes,
         };
@@ -163,7 +167,7 @@ impl Conductor<'_> {
             name: world.name.clone(),
             slices: vec![world.plan.slice],
             seconds: elapsed,
-            server: (!pids.is_empty()).then_some(usage),
+            server: (server.peak_bytes > 0).then_some(usage),
             simulator_cpu_s,
             simulator_load: simulator_cpu_s / elapsed / cores,
             digests: digests.filter_map(|(room, digest)| Some((room, digest?))).collect(),
@@ -258,7 +262,7 @@ impl Conductor<'_> {
             tokio::select! {
                 () = sleep(clock::until(next_fault)), if !faults.is_empty() => {
                     let victim = faults.pop().expect("there is a fault").kill;
-                    server.sample(&self.target.pids())?;
+                    server.sample(self.target.processes())?;
                     self.say(&format!("Killing: {victim:?}"));
                     self.target.strike(victim).await?;
                     world.stats.local().count(Counter::Faults, 1);
@@ -268,7 +272,7 @@ impl Conductor<'_> {
                     break;
                 }
                 _ = samples.tick() => {
-                    server.sample(&self.target.pids())?;
+                    server.sample(self.target.processes())?;
                     if turn % SAMPLES_PER_PROGRESS_LINE == 1 && turn > 1 {
                         self.say_progress();
                     }

@@ -1,14 +1,12 @@
-//! The server under test during a run: started or found, measured, and sometimes killed.
+//! The server under test during a run: started or found, and sometimes killed.
 
-use std::{collections::HashMap, net::SocketAddr};
+use std::net::SocketAddr;
 
 use anyhow::{Context, Result};
-use itertools::Itertools;
 use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
 };
-use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 
 use crate::{
     Homeserver, Launch, Launched, Remotes,
@@ -58,8 +56,15 @@ impl Target {
         })
     }
 
-    pub fn pids(&self) -> Vec<u32> {
-        self.launched.as_ref().map_or_else(|| self.given_pids.clone(), Launched::pids)
+    /// The server's processes, each with its roles if it is a node of a cluster that we started.
+    pub fn processes(&self) -> Vec<(u32, Option<String>)> {
+        let Some(launched) = &self.launched else {
+            return self.given_pids.iter().map(|&pid| (pid, None)).collect();
+        };
+        let nodes = launched.nodes().unwrap_or_default();
+        let roles =
+            |pid| nodes.iter().find(|node| node.pid == pid).map(|node| node.roles.join("+"));
+        launched.pids().into_iter().map(|pid| (pid, roles(pid))).collect()
     }
 
     pub fn log_tail(&self) -> Option<String> {
@@ -76,33 +81,5 @@ impl Target {
         let node = launched.nodes()?.into_iter().find(|node| node.roles.contains(&role));
         let pid = node.with_context(|| format!("the cluster has no {role} node to kill"))?.pid;
         Ok(kill(Pid::from_raw(pid.cast_signed()), Signal::SIGKILL)?)
-    }
-}
-
-/// Adds up the CPU time and memory of a set of processes that may come and go.
-#[derive(Default)]
-pub struct Meter {
-    /// Each process's CPU time when it was last seen.
-    cpu_ms: HashMap<u32, u64>,
-    pub peak_bytes: u64,
-}
-
-impl Meter {
-    /// Returns the memory in use now.
-    pub fn sample(&mut self, pids: &[u32]) -> Result<u64> {
-        let pids = pids.iter().copied().map(sysinfo::Pid::from_u32).collect_vec();
-        let wanted = ProcessRefreshKind::nothing().without_tasks().with_cpu().with_memory();
-        let mut system = System::new()?;
-        system.refresh_processes_specifics(ProcessesToUpdate::Some(&pids), true, wanted);
-        let processes = system.processes().values();
-        self.cpu_ms
-            .extend(processes.clone().map(|it| (it.pid().as_u32(), it.accumulated_cpu_time())));
-        let bytes = processes.map(sysinfo::Process::memory).sum();
-        self.peak_bytes = self.peak_bytes.max(bytes);
-        Ok(bytes)
-    }
-
-    pub fn cpu_s(&self) -> f64 {
-        self.cpu_ms.values().sum::<u64>() as f64 / 1e3
     }
 }

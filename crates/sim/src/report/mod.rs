@@ -86,6 +86,15 @@ pub struct ServerUsage {
     pub peak_bytes: u64,
     /// What memory grew by between the last join and every poll being parked.
     pub parked_bytes: u64,
+    pub roles: BTreeMap<String, RoleUsage>,
+}
+
+/// The nodes of one role together, and the busiest and the largest of them.
+#[derive(Debug, Default, Clone, Serialize, Deserialize)]
+pub struct RoleUsage {
+    pub cores: f64,
+    pub busiest_cores: f64,
+    pub largest_mib: u64,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt};
 use itertools::Itertools;
 use serde::Serialize;
 
-use super::{Breaches, Buckets, Counter, Latencies, Outcome, Second, ServerUsage};
+use super::{Breaches, Buckets, Counter, Latencies, Outcome, RoleUsage, Second, ServerUsage};
 use crate::{checks::Promise, workload::Series};
 
 /// Beyond these, the latencies say more about the simulator than about the server.
@@ -50,6 +50,7 @@ struct ServerCost {
     cpu_us_per_delivery: f64,
     peak_mib: u64,
     kib_per_parked_poll: f64,
+    roles: BTreeMap<String, RoleUsage>,
 }
 
 impl Row {
@@ -106,6 +107,7 @@ impl Report {
             cpu_us_per_delivery: usage.cpu_s * 1e6 / deliveries,
             peak_mib: usage.peak_bytes >> 20,
             kib_per_parked_poll: usage.parked_bytes as f64 / 1024.0 / devices,
+            roles: usage.roles.clone(),
         };
         let breaches = |promise| outcome.violations.get(&promise).cloned().unwrap_or_default();
         Self {
@@ -151,14 +153,23 @@ impl fmt::Display for Report {
             writeln!(f, "{}", line.join(", "))?;
         }
         writeln!(f, "\n{:.0} deliveries/s over {:.1} s", self.deliveries_per_s, self.seconds)?;
-        if let Some(ServerCost { cores, cpu_us_per_delivery, peak_mib, kib_per_parked_poll }) =
-            self.server
+        if let Some(ServerCost {
+            cores,
+            cpu_us_per_delivery,
+            peak_mib,
+            kib_per_parked_poll,
+            roles,
+        }) = &self.server
         {
             writeln!(
                 f,
                 "Server: {cores:.1} cores, {cpu_us_per_delivery:.1} µs a delivery, {peak_mib} MiB at \
                  most, {kib_per_parked_poll:.1} KiB a parked poll"
             )?;
+            for (role, RoleUsage { cores, busiest_cores, largest_mib }) in roles {
+                let node = format!("{busiest_cores:.2} cores and {largest_mib} MiB");
+                writeln!(f, "  {role:<6} {cores:.2} cores; at most {node} a node")?;
+            }
         }
         writeln!(f, "Simulator: {:.1} µs a delivery", self.simulator_cpu_us_per_delivery)?;
         for warning in &self.warnings {
