@@ -1,43 +1,36 @@
 //! Takes in what another server says about its users' devices.
 
+use std::collections::BTreeSet;
+
+use futures::future::try_join;
 use halyard_http::Services;
-use halyard_model::{Error, Result};
+use halyard_model::Result;
 use halyard_protocol::accounts::NoteRemoteKeys;
-use ruma::{ServerName, UserId, api::federation::transactions::edu::Edu};
+use ruma::{ServerName, api::federation::transactions::edu::Edu};
 
-use crate::to_device;
+use crate::{to_device, write_all};
 
-/// Handles a to-device, device-list or signing-key EDU, and ignores any other kind.
+/// Handles a transaction's to-device, device-list and signing-key EDUs, with one command for each
+/// user whom they concern. Those that are malformed or speak for another server's user are dropped.
 ///
-/// It returns only once the effect is committed. An EDU that is refused is dropped, since sending
-/// it again would not help. So after an error the transaction must fail, for `origin` to retry.
-pub async fn receive_edu(services: &Services, origin: &ServerName, edu: Edu) -> Result<()> {
-    match apply(services, origin, edu).await {
-        Err(error) if error.is_refusal() => {
-            tracing::debug!(%origin, %error, "dropped an EDU");
-            Ok(())
+/// It returns only once the effect is committed. After an error the transaction must fail, for
+/// `origin` to retry.
+pub async fn receive_edus(services: &Services, origin: &ServerName, edus: Vec<Edu>) -> Result<()> {
+    let (mut batches, mut rekeyed) = (Vec::new(), BTreeSet::new());
+    for edu in edus {
+        // We keep no copy of remote keys, so an update's content and its order don't matter.
+        match edu {
+            Edu::DirectToDevice(batch) => batches.push(batch),
+            Edu::DeviceListUpdate(update) => rekeyed.extend([update.user_id]),
+            Edu::SigningKeyUpdate(update) => rekeyed.extend([update.user_id]),
+            _ => {}
         }
-        outcome => outcome,
     }
-}
-
-async fn apply(services: &Services, origin: &ServerName, edu: Edu) -> Result<()> {
-    let check_origin = |user: &UserId| {
-        let own_user = user.server_name() == origin;
-        own_user
-            .then_some(())
-            .ok_or_else(|| Error::forbidden("It speaks for another server's user"))
-    };
-    // We keep no copy of remote keys, so an update's content and its place in the stream don't matter.
-    let user = match edu {
-        Edu::DirectToDevice(batch) => {
-            check_origin(&batch.sender)?;
-            return to_device::deliver(services, batch).await;
-        }
-        Edu::DeviceListUpdate(update) => update.user_id,
-        Edu::SigningKeyUpdate(update) => update.user_id,
-        _ => return Ok(()),
-    };
-    check_origin(&user)?;
-    services.cluster.write(NoteRemoteKeys { user }).await
+    batches.retain(|batch| {
+        batch.sender.server_name() == origin
+            && to_device::check(&batch.ev_type.to_string(), &batch.messages).is_ok()
+    });
+    rekeyed.retain(|user| user.server_name() == origin);
+    let notes = rekeyed.into_iter().map(|user| NoteRemoteKeys { user }).collect();
+    try_join(to_device::deliver(services, batches), write_all(services, notes)).await.map(drop)
 }

@@ -24,7 +24,7 @@ mod switched_off;
 mod to_device;
 
 pub use aliases::resolve_alias;
-pub use edus::receive_edu;
+pub use edus::receive_edus;
 use futures::{StreamExt, TryStreamExt, stream};
 use halyard_http::{Routes, Services};
 use halyard_model::{Error, Result};

@@ -4,11 +4,17 @@
 //! sender is answered when all have committed. Every part carries the same delivery id, so after a
 //! failure halfway a retry fills in the rest and repeats nothing.
 
-use futures::future::try_join;
+use std::collections::BTreeMap;
+
+use futures::{StreamExt, TryStreamExt, future::try_join, stream};
 use halyard_http::{ApiResult, Client, Ctx, Routes, Services};
 use halyard_model::{Error, Json, Result};
-use halyard_protocol::{accounts::DeliverToDevice, outgoing::QueueEdu};
+use halyard_protocol::{
+    accounts::{DeliverToDevice, Delivery},
+    outgoing::QueueEdu,
+};
 use ruma::{
+    OwnedUserId,
     api::{
         client::to_device::send_event_to_device as send,
         federation::transactions::edu::{DirectDeviceContent, DirectDeviceMessages, Edu},
@@ -17,7 +23,7 @@ use ruma::{
 };
 use serde::Serialize;
 
-use crate::{remote, write_all};
+use crate::{FAN_OUT, remote, write_all};
 
 const MAX_MESSAGE_BYTES: usize = 65_536;
 const MAX_TYPE_BYTES: usize = 255;
@@ -34,7 +40,7 @@ fn hash(parts: &[&str]) -> u128 {
     u128::from_be_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }
 
-fn check(kind: &str, messages: &DirectDeviceMessages) -> Result<()> {
+pub fn check(kind: &str, messages: &DirectDeviceMessages) -> Result<()> {
     if kind.len() > MAX_TYPE_BYTES {
         return Err(Error::invalid_param(format!("A type has at most {MAX_TYPE_BYTES} bytes")));
     }
@@ -52,8 +58,26 @@ fn check(kind: &str, messages: &DirectDeviceMessages) -> Result<()> {
     Ok(())
 }
 
-/// Puts the messages for our own users in their inboxes.
-pub async fn deliver(services: &Services, batch: DirectDeviceContent) -> Result<()> {
+/// Puts the messages for our own users in their inboxes, in order. They must have passed [`check`].
+pub async fn deliver(services: &Services, batches: Vec<DirectDeviceContent>) -> Result<()> {
+    let mut by_recipient = BTreeMap::<_, Vec<_>>::new();
+    for (user, delivery) in batches.into_iter().flat_map(deliveries) {
+        if services.is_local(&user) {
+            by_recipient.entry(user).or_default().push(delivery);
+        }
+    }
+    let recipients = stream::iter(by_recipient).map(Ok);
+    let delivering = recipients.try_for_each_concurrent(FAN_OUT, |(user, mut left)| async move {
+        while !left.is_empty() {
+            let command = DeliverToDevice { user: user.clone(), deliveries: left.clone() };
+            left.drain(..services.cluster.write(command).await?);
+        }
+        Ok(())
+    });
+    delivering.await
+}
+
+fn deliveries(batch: DirectDeviceContent) -> impl Iterator<Item = (OwnedUserId, Delivery)> {
     #[derive(Serialize)]
     struct Event<'a, C> {
         #[serde(rename = "type")]
@@ -62,21 +86,18 @@ pub async fn deliver(services: &Services, batch: DirectDeviceContent) -> Result<
         content: C,
     }
 
-    let (kind, sender) = (&batch.ev_type.to_string(), batch.sender.as_str());
-    check(kind, &batch.messages)?;
-    let delivery = hash(&[sender, batch.message_id.as_str()]);
-    let mut commands = Vec::new();
-    for (user, devices) in batch.messages.into_iter().filter(|(user, _)| services.is_local(user)) {
+    let (kind, sender) = (batch.ev_type.to_string(), batch.sender);
+    let id = hash(&[sender.as_str(), batch.message_id.as_str()]);
+    batch.messages.into_iter().map(move |(user, devices)| {
         let messages = devices.into_iter().map(|(target, content)| {
             let device = match target {
                 DeviceIdOrAllDevices::DeviceId(device) => Some(device),
                 DeviceIdOrAllDevices::AllDevices => None,
             };
-            (device, Json::of(&Event { kind, sender, content }))
+            (device, Json::of(&Event { kind: &kind, sender: sender.as_str(), content }))
         });
-        commands.push(DeliverToDevice { user, delivery, messages: messages.collect() });
-    }
-    write_all(services, commands).await.map(drop)
+        (user, Delivery { id, messages: messages.collect() })
+    })
 }
 
 /// Cuts one server's messages into parts of about one EDU's size, the same way each time.
@@ -120,6 +141,6 @@ async fn send(
             edu: Json::of(&Edu::DirectToDevice(batch(part, messages))),
         }));
     }
-    try_join(deliver(&ctx, batch(0, local)), write_all(&ctx, queued)).await?;
+    try_join(deliver(&ctx, vec![batch(0, local)]), write_all(&ctx, queued)).await?;
     Ok(send::v3::Response::new())
 }

@@ -2,13 +2,13 @@
 
 use std::collections::HashMap;
 
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures::future::try_join_all;
 use halyard_http::Services;
 use halyard_model::{Receipt, Record, Result, TypingRecord};
 use halyard_protocol::history::SetReceipt;
 use ruma::{
     OwnedRoomId, OwnedUserId, ServerName,
-    api::federation::transactions::edu::{DirectDeviceContent, Edu, ReceiptData},
+    api::federation::transactions::edu::{Edu, ReceiptData},
     serde::Raw,
 };
 
@@ -20,7 +20,6 @@ use crate::{
 /// The EDU does not say for how long, and its sender repeats it.
 const TYPING_MS: u32 = 60_000;
 const MAX_RECEIPTS: usize = 5000;
-const ACCOUNT_WRITES_AT_ONCE: usize = 128;
 
 /// One room's EDUs. A user's later one replaces an earlier one.
 #[derive(Default)]
@@ -30,51 +29,33 @@ pub struct RoomEdus {
 }
 
 pub type ForRooms = HashMap<OwnedRoomId, RoomEdus>;
-/// By the user whom they come from and the one, if any, whom they are for. Only these keep order.
-pub type ForAccounts = HashMap<(OwnedUserId, Option<OwnedUserId>), Vec<Edu>>;
 
-/// Leaves out EDUs that are malformed, of a kind that we ignore, or about another server's user.
-pub fn sort(origin: &ServerName, edus: Vec<Raw<Edu>>) -> (ForRooms, ForAccounts) {
-    let (mut rooms, mut accounts) = (ForRooms::new(), ForAccounts::new());
+/// Sorts typing and receipts by room, and passes on the other kinds. Leaves out EDUs that are
+/// malformed, and typing and receipts of another server's user.
+pub fn sort(origin: &ServerName, edus: Vec<Raw<Edu>>) -> (ForRooms, Vec<Edu>) {
+    let (mut rooms, mut others) = (ForRooms::new(), Vec::new());
     let mut receipts = Vec::new();
     for edu in edus.iter().filter_map(|edu| edu.deserialize().ok()) {
-        let user = match &edu {
-            Edu::DirectToDevice(batch) => {
-                for (user, devices) in &batch.messages {
-                    let (sender, id) = (batch.sender.clone(), batch.message_id.clone());
-                    let mut part =
-                        DirectDeviceContent::new(sender.clone(), batch.ev_type.clone(), id);
-                    part.messages.insert(user.clone(), devices.clone());
-                    accounts
-                        .entry((sender, Some(user.clone())))
-                        .or_default()
-                        .push(Edu::DirectToDevice(part));
-                }
-                continue;
-            }
-            Edu::DeviceListUpdate(update) => &update.user_id,
-            Edu::SigningKeyUpdate(update) => &update.user_id,
+        match edu {
             Edu::Typing(typing) if typing.user_id.server_name() == origin => {
-                let room = rooms.entry(typing.room_id.clone()).or_default();
-                room.typing.insert(typing.user_id.clone(), typing.typing);
-                continue;
+                let room = rooms.entry(typing.room_id).or_default();
+                room.typing.insert(typing.user_id, typing.typing);
             }
+            Edu::Typing(_) => {}
             Edu::Receipt(content) => {
                 for (room, all) in &content.receipts {
                     let own = all.read.iter().filter(|(user, _)| user.server_name() == origin);
                     receipts.extend(own.filter_map(|each| Some((room.clone(), receipt(each)?))));
                 }
-                continue;
             }
-            _ => continue,
-        };
-        accounts.entry((user.clone(), None)).or_default().push(edu);
+            other => others.push(other),
+        }
     }
     for (room, receipt) in receipts.into_iter().take(MAX_RECEIPTS) {
         let key = (receipt.user.clone(), receipt.thread.clone());
         rooms.entry(room).or_default().receipts.insert(key, receipt);
     }
-    (rooms, accounts)
+    (rooms, others)
 }
 
 fn receipt((user, read): (&OwnedUserId, &ReceiptData)) -> Option<Receipt> {
@@ -85,21 +66,6 @@ fn receipt((user, read): (&OwnedUserId, &ReceiptData)) -> Option<Receipt> {
         event: read.event_ids.first()?.clone(),
         ts: read.data.ts.map_or(0, |ts| ts.0.into()),
     })
-}
-
-pub async fn into_accounts(
-    services: &Services,
-    origin: &ServerName,
-    edus: ForAccounts,
-) -> Result<()> {
-    let streams = stream::iter(edus.into_values()).map(Ok);
-    let applied = streams.try_for_each_concurrent(ACCOUNT_WRITES_AT_ONCE, |edus| async move {
-        for edu in edus {
-            halyard_account_api::receive_edu(services, origin, edu).await?;
-        }
-        Ok(())
-    });
-    applied.await
 }
 
 pub async fn into_rooms(services: &Services, origin: &ServerName, edus: ForRooms) -> Result<()> {

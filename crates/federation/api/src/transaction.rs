@@ -50,7 +50,7 @@ pub async fn receive(ctx: Ctx, request: Signed<send::Request>) -> ApiResult<send
         verdicts.into_iter().collect::<Result<Vec<_>>>()
     };
     let (verdicts, accounts) =
-        futures::join!(rooms, edus::into_accounts(&ctx, &origin, for_accounts));
+        futures::join!(rooms, halyard_account_api::receive_edus(&ctx, &origin, for_accounts));
     accounts?;
     Ok(send::Response::new(verdicts?.into_iter().flatten().collect()))
 }

@@ -41,6 +41,21 @@ async fn a_remote_message_arrives_once_and_only_from_its_senders_own_server() ->
     Ok(())
 }
 
+/// Together they are too large for one commit.
+#[tokio::test]
+async fn a_transactions_messages_for_one_device_arrive_once_and_in_order() -> Result<()> {
+    let Stage { ann, far, server: _server, _remotes, .. } = Stage::new().await?;
+    let ids: Vec<_> = (0..60).map(|number| number.to_string()).collect();
+    let edus = ids.iter().chain(&ids[..5]).map(|id| {
+        let mut edu = message_for(&ann, CARA, id);
+        edu["content"]["messages"][&ann.user_id]["*"]["padding"] = "x".repeat(50_000).into();
+        edu
+    });
+    far.transaction(vec![], edus.collect()).await?;
+    assert_eq!(inbox(&ann).await?, ids);
+    Ok(())
+}
+
 /// <https://github.com/element-hq/synapse/pull/17127>
 #[tokio::test]
 async fn a_remote_message_is_not_acknowledged_while_storage_is_away() -> Result<()> {

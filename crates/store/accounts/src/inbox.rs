@@ -5,7 +5,7 @@
 
 use halyard_model::{AccountChange, Result, ToDeviceMessage};
 use halyard_partition::{Builder, Rows, Txn, View};
-use halyard_protocol::accounts::{AcknowledgeToDevice, DeliverToDevice, ReadToDevice};
+use halyard_protocol::accounts::{AcknowledgeToDevice, DeliverToDevice, Delivery, ReadToDevice};
 use ruma::{DeviceId, UserId};
 
 use crate::{
@@ -15,6 +15,8 @@ use crate::{
 
 /// A retry is recognised until its recipient has had this many further deliveries.
 const DELIVERIES_REMEMBERED: u64 = 4096;
+/// A message to all of a user's devices is stored once for each, so only we know a command's size.
+const BYTES_A_COMMIT: usize = 1 << 20;
 
 pub fn register(builder: &mut Builder) {
     builder.command(deliver).command(acknowledge).query(
@@ -50,38 +52,50 @@ pub fn clear(txn: &mut Txn, user: &UserId, device: &DeviceId) {
     ACKNOWLEDGED.delete(txn, (user, device));
 }
 
-fn deliver(txn: &mut Txn, command: DeliverToDevice) -> Result<()> {
-    let DeliverToDevice { user, delivery, messages } = command;
-    if DELIVERIES.contains(txn, (&user, delivery)) {
-        return Ok(());
+fn deliver(txn: &mut Txn, DeliverToDevice { user, deliveries }: DeliverToDevice) -> Result<usize> {
+    let (mut taken, mut bytes) = (0, 0);
+    for delivery in deliveries {
+        taken += 1;
+        bytes += deliver_one(txn, &user, delivery);
+        if bytes >= BYTES_A_COMMIT {
+            break;
+        }
     }
-    let mut counts = MAIL_COUNTS.get(txn, &user).unwrap_or_default();
-    let messages_before = counts.messages;
+    Ok(taken)
+}
+
+/// Returns the bytes that it stored.
+fn deliver_one(txn: &mut Txn, user: &UserId, Delivery { id, messages }: Delivery) -> usize {
+    if DELIVERIES.contains(txn, (user, id)) {
+        return 0;
+    }
+    let mut counts = MAIL_COUNTS.get(txn, user).unwrap_or_default();
+    let mut bytes = 0;
     for (target, event) in messages {
         let recipients = match target {
-            Some(device) if DEVICES.contains(txn, (&user, &device)) => vec![device],
+            Some(device) if DEVICES.contains(txn, (user, &device)) => vec![device],
             Some(_) => Vec::new(),
-            None => devices::all(txn, &user),
+            None => devices::all(txn, user),
         };
         for device in recipients {
             counts.messages += 1;
-            INBOXES.put(txn, (&user, &device, counts.messages), &event);
+            bytes += event.as_str().len();
+            INBOXES.put(txn, (user, &device, counts.messages), &event);
             let message = ToDeviceMessage { number: counts.messages, event: event.clone() };
-            txn.publish_account(&user, AccountChange::ToDevice(device, message));
+            txn.publish_account(user, AccountChange::ToDevice(device, message));
         }
     }
-    if counts.messages == messages_before {
-        return Ok(());
+    if bytes > 0 {
+        let place = (user, counts.deliveries % DELIVERIES_REMEMBERED);
+        if let Some(oldest) = DELIVERY_RING.get(txn, place) {
+            DELIVERIES.delete(txn, (user, oldest));
+        }
+        DELIVERY_RING.put(txn, place, &id);
+        DELIVERIES.put(txn, (user, id), &());
+        counts.deliveries += 1;
+        MAIL_COUNTS.put(txn, user, &counts);
     }
-    let place = (&user, counts.deliveries % DELIVERIES_REMEMBERED);
-    if let Some(oldest) = DELIVERY_RING.get(txn, place) {
-        DELIVERIES.delete(txn, (&user, oldest));
-    }
-    DELIVERY_RING.put(txn, place, &delivery);
-    DELIVERIES.put(txn, (&user, delivery), &());
-    counts.deliveries += 1;
-    MAIL_COUNTS.put(txn, &user, &counts);
-    Ok(())
+    bytes
 }
 
 fn acknowledge(txn: &mut Txn, command: AcknowledgeToDevice) -> Result<()> {

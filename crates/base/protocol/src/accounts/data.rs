@@ -38,13 +38,22 @@ pub struct StoreFilter {
 }
 request!(Command StoreFilter by user -> String);
 
-/// Adds messages to one user's inboxes. Those for devices that don't exist are dropped.
+/// Adds messages to one user's inboxes, in order. Those for devices that don't exist are dropped.
+///
+/// Replies with how many of the deliveries it took, which is fewer than all only if they would make
+/// a large commit.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeliverToDevice {
     pub user: OwnedUserId,
+    pub deliveries: Vec<Delivery>,
+}
+request!(Command DeliverToDevice by user -> usize);
+
+/// What one request or EDU has for one user.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Delivery {
     /// A hash of the sender and their transaction or message id. A repeat has no effect.
-    pub delivery: u128,
+    pub id: u128,
     /// Whole events, each for one device, or for all of them if it names none.
     pub messages: Vec<(Option<OwnedDeviceId>, Json)>,
 }
-request!(Command DeliverToDevice by user -> ());

@@ -5,7 +5,8 @@ use super::*;
 
 fn send(store: &mut MemoryPartition, device: Option<&str>, number: u32) {
     let messages = vec![(device.map(Into::into), Json::of(&number))];
-    store.write(DeliverToDevice { user: ann(), delivery: number.into(), messages }).unwrap();
+    let deliveries = vec![Delivery { id: number.into(), messages }];
+    store.write(DeliverToDevice { user: ann(), deliveries }).unwrap();
 }
 
 /// Each message's cursor and content.
