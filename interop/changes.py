@@ -1,9 +1,15 @@
 """Random changes to a room, of the kinds that state resolution has to settle."""
 
-from users import Refused
+from __future__ import annotations
+
+from random import Random
+
+from users import Refused, User
 
 
-async def change(random, room, anchor, locals_, targets):
+async def change(
+    random: Random, room: str, anchor: User, locals_: list[User], targets: list[User]
+) -> bool:
     """Tries one change, by `anchor` or one of `locals_`. Says whether the room allowed it.
 
     Only `targets` are ever removed or demoted. Anchors keep full power on every branch, so each
@@ -20,7 +26,9 @@ async def change(random, room, anchor, locals_, targets):
             lambda: local.enter("knock", room, local.server),
             lambda: local.leave(room),
             lambda: local.say(room, text),
-            lambda: local.set_state(room, "m.room.member", local.id, membership="join", displayname=text),
+            lambda: local.set_state(
+                room, "m.room.member", local.id, membership="join", displayname=text
+            ),
             lambda: actor.act_on("invite", room, local),
             lambda: actor.act_on("kick", room, target),
             lambda: actor.act_on("ban", room, target),

@@ -1,17 +1,22 @@
 """Each way into and out of a room on another server, with Halyard and Synapse in both parts."""
 
+from __future__ import annotations
+
 import asyncio
 import itertools
 import sys
 import uuid
+from collections.abc import Awaitable, Callable
+from typing import Any, Self
 
-from servers import World
-from users import Follower, Refused, User, eventually
+from servers import Server, World
+from users import Follower, Json, Refused, User, eventually
 
-STORIES = []
+Story = Callable[["Cast"], Awaitable[None]]
+STORIES: list[Story] = []
 
 
-def story(function):
+def story(function: Story) -> None:
     STORIES.append(function)
 
 
@@ -19,39 +24,41 @@ class Cast:
     """Ann's server is in her rooms, and Bob's is not until he joins."""
 
     @classmethod
-    async def register(cls, host, guest, version):
+    async def register(cls, host: Server, guest: Server, version: str) -> Self:
         cast = cls()
         cast.version = version
         cast.ann, cast.bob = await User.register(host, "ann"), await User.register(guest, "bob")
         cast.anns, cast.bobs = Follower(cast.ann, False), Follower(cast.bob, False)
         return cast
 
-    async def room(self, preset="public_chat", **fields):
+    async def room(self, preset: str = "public_chat", **fields: Any) -> str:
         return await self.ann.create(self.version, preset, name="The room", **fields)
 
-    async def bob_joins(self, room):
+    async def bob_joins(self, room: str) -> None:
         await self.bob.enter("join", room, self.ann.server)
         await self.anns.gets(room, await self.bob.say(room, "hello"))
         await self.bobs.gets(room, await self.ann.say(room, "welcome"))
         assert await self.ann.state(room) == await self.bob.state(room)
 
-    async def bob_previews(self, room, section):
+    async def bob_previews(self, room: str, section: str) -> None:
         await self.bobs.finds(room, section)
         assert {"name": "The room"} in [event["content"] for event in self.bobs.previews[room]]
 
-    async def ann_sees_bob(self, room, membership):
-        async def probe():
-            content = await self.ann.call("GET", "rooms", room, "state", "m.room.member", self.bob.id)
+    async def ann_sees_bob(self, room: str, membership: str) -> None:
+        async def probe() -> bool:
+            content = await self.ann.call(
+                "GET", "rooms", room, "state", "m.room.member", self.bob.id
+            )
             return content["membership"] == membership
 
         await eventually(f"Bob's membership is {membership}", probe)
 
 
-def rule(join_rule, **fields):
+def rule(join_rule: str, **fields: Any) -> list[Json]:
     return [{"type": "m.room.join_rules", "content": {"join_rule": join_rule, **fields}}]
 
 
-async def is_refused(attempt):
+async def is_refused(attempt: Awaitable[None]) -> bool:
     try:
         await attempt
     except Refused as refusal:
@@ -59,7 +66,7 @@ async def is_refused(attempt):
 
 
 @story
-async def an_invite_is_accepted(cast):
+async def an_invite_is_accepted(cast: Cast) -> None:
     room = await cast.room("private_chat")
     assert await is_refused(cast.bob.enter("join", room, cast.ann.server))
     await cast.ann.act_on("invite", room, cast.bob)
@@ -68,7 +75,7 @@ async def an_invite_is_accepted(cast):
 
 
 @story
-async def an_invite_is_rejected(cast):
+async def an_invite_is_rejected(cast: Cast) -> None:
     room = await cast.room("private_chat", invite=[cast.bob.id])
     await cast.bob_previews(room, "invite")
     await cast.bob.leave(room)
@@ -77,7 +84,7 @@ async def an_invite_is_rejected(cast):
 
 
 @story
-async def an_invite_is_withdrawn(cast):
+async def an_invite_is_withdrawn(cast: Cast) -> None:
     room = await cast.room("private_chat", invite=[cast.bob.id])
     await cast.bobs.finds(room, "invite")
     await cast.ann.act_on("kick", room, cast.bob)
@@ -85,7 +92,7 @@ async def an_invite_is_withdrawn(cast):
 
 
 @story
-async def a_knock_is_taken_back_and_another_answered(cast):
+async def a_knock_is_taken_back_and_another_answered(cast: Cast) -> None:
     room = await cast.room(initial_state=rule("knock"))
     await cast.bob.enter("knock", room, cast.ann.server)
     await cast.bob_previews(room, "knock")
@@ -99,7 +106,7 @@ async def a_knock_is_taken_back_and_another_answered(cast):
 
 
 @story
-async def a_restricted_room_admits_the_members_of_another(cast):
+async def a_restricted_room_admits_the_members_of_another(cast: Cast) -> None:
     space = await cast.room()
     allow = [{"type": "m.room_membership", "room_id": space}]
     room = await cast.room(initial_state=rule("restricted", allow=allow))
@@ -109,7 +116,7 @@ async def a_restricted_room_admits_the_members_of_another(cast):
 
 
 @story
-async def a_server_comes_back_to_a_room_that_has_changed(cast):
+async def a_server_comes_back_to_a_room_that_has_changed(cast: Cast) -> None:
     room = await cast.room()
     await cast.bob_joins(room)
     await cast.bob.leave(room)
@@ -123,20 +130,20 @@ async def a_server_comes_back_to_a_room_that_has_changed(cast):
 
 
 @story
-async def history_from_before_a_join_is_fetched(cast):
+async def history_from_before_a_join_is_fetched(cast: Cast) -> None:
     room, said = await cast.room(), [str(number) for number in range(90)]
     for body in said:
         await cast.ann.say(room, body)
     await cast.bob_joins(room)
 
-    async def has_all():
+    async def has_all() -> bool:
         return await cast.bob.history(room) == [*said, "hello", "welcome"]
 
     await eventually("Bob has the whole history", has_all)
 
 
 @story
-async def hidden_history_stays_hidden(cast):
+async def hidden_history_stays_hidden(cast: Cast) -> None:
     room = await cast.room()
     await cast.ann.set_state(room, "m.room.history_visibility", history_visibility="joined")
     await cast.ann.say(room, "secret")
@@ -145,7 +152,7 @@ async def hidden_history_stays_hidden(cast):
 
 
 @story
-async def typing_and_receipts_cross(cast):
+async def typing_and_receipts_cross(cast: Cast) -> None:
     room = await cast.room()
     await cast.bob_joins(room)
     event = await cast.bob.say(room, "read me")
@@ -159,7 +166,7 @@ async def typing_and_receipts_cross(cast):
 
 
 @story
-async def an_acl_shuts_a_server_out(cast):
+async def an_acl_shuts_a_server_out(cast: Cast) -> None:
     room = await cast.room()
     await cast.ann.set_state(room, "m.room.server_acl", allow=["*"], deny=["elsewhere.test"])
     await cast.bob_joins(room)
@@ -173,7 +180,7 @@ async def an_acl_shuts_a_server_out(cast):
 
 
 @story
-async def aliases_and_profiles_are_looked_up(cast):
+async def aliases_and_profiles_are_looked_up(cast: Cast) -> None:
     name = uuid.uuid4().hex
     room = await cast.room(room_alias_name=name)
     await cast.ann.call("PUT", "profile", cast.ann.id, "displayname", displayname="Ann")
@@ -182,7 +189,7 @@ async def aliases_and_profiles_are_looked_up(cast):
     assert joined["room_id"] == room
 
 
-async def play(story, host, guest, version):
+async def play(story: Story, host: Server, guest: Server, version: str) -> bool:
     title = f"{story.__name__}, version {version}, hosted by {type(host).__name__}"
     cast = await Cast.register(host, guest, version)
     try:
@@ -197,11 +204,13 @@ async def play(story, host, guest, version):
         cast.bobs.close()
 
 
-async def main():
+async def main() -> None:
     async with World() as world:
         parts = itertools.permutations(await world.halyard_and_synapse())
         plays = itertools.product(STORIES, parts, ["10", "11", "12"])
-        passed = await asyncio.gather(*(play(story, *pair, version) for story, pair, version in plays))
+        passed = await asyncio.gather(
+            *(play(story, *pair, version) for story, pair, version in plays)
+        )
         print(f"{sum(passed)} of {len(passed)} passed")
         if not all(passed):
             sys.exit(1)

@@ -1,8 +1,13 @@
 """Links between servers that a test can cut, and the private CA that vouches for them."""
 
+from __future__ import annotations
+
 import asyncio
 import contextlib
 import ssl
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Self
 
 import trustme
 
@@ -10,7 +15,7 @@ import trustme
 class Authority:
     """A CA that exists only in `file`, and one certificate from it for 127.0.0.1."""
 
-    def __init__(self, directory):
+    def __init__(self, directory: Path) -> None:
         authority = trustme.CA()
         self.file = directory / "ca.pem"
         authority.cert_pem.write_to_path(self.file)
@@ -22,27 +27,29 @@ class Link:
     """A TCP proxy to one port on loopback. Cutting it also resets whatever is in flight."""
 
     @classmethod
-    async def to(cls, port, tls=None):
+    async def to(cls, port: int, tls: ssl.SSLContext | None = None) -> Self:
         link = cls()
         link.target, link.is_cut, link.streams = port, False, set()
         link.listener = await asyncio.start_server(link.connect, "127.0.0.1", 0, ssl=tls)
-        link.address = "127.0.0.1:%d" % link.listener.sockets[0].getsockname()[1]
+        link.address = f"127.0.0.1:{link.listener.sockets[0].getsockname()[1]}"
         link.url = f"{'https' if tls else 'http'}://{link.address}"
         return link
 
-    def set_cut(self, is_cut):
+    def set_cut(self, is_cut: bool) -> None:
         self.is_cut = is_cut
         if is_cut:
             for stream in self.streams:
                 stream.transport.abort()
 
-    async def close(self):
+    async def close(self) -> None:
         self.listener.close()
         self.set_cut(True)
         while self.streams:
             await asyncio.sleep(0.05)
 
-    async def connect(self, from_caller, to_caller):
+    async def connect(
+        self, from_caller: asyncio.StreamReader, to_caller: asyncio.StreamWriter
+    ) -> None:
         with contextlib.suppress(OSError), self.holding(to_caller):
             if not self.is_cut:
                 from_server, to_server = await asyncio.open_connection("127.0.0.1", self.target)
@@ -50,7 +57,7 @@ class Link:
                     await asyncio.gather(pump(from_caller, to_server), pump(from_server, to_caller))
 
     @contextlib.contextmanager
-    def holding(self, stream):
+    def holding(self, stream: asyncio.StreamWriter) -> Iterator[None]:
         self.streams.add(stream)
         try:
             yield
@@ -59,7 +66,7 @@ class Link:
             stream.transport.abort()
 
 
-async def pump(reader, writer):
+async def pump(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
     with contextlib.suppress(OSError), contextlib.closing(writer):
         while data := await reader.read(1 << 16):
             writer.write(data)

@@ -5,6 +5,8 @@ state, and every message that any server acknowledged must have reached every cl
 sender's order.
 """
 
+from __future__ import annotations
+
 import argparse
 import asyncio
 import itertools
@@ -22,11 +24,11 @@ SPLITS_A_ROUND = 3
 
 
 class Mesh:
-    def __init__(self, options):
+    def __init__(self, options: argparse.Namespace) -> None:
         self.options, self.random = options, Random(options.seed)
         self.said, self.tally = defaultdict(list), Counter()
 
-    async def start(self, world):
+    async def start(self, world: World) -> None:
         self.servers = [Halyard(world) for _ in range(self.options.servers)]
         for number, server in enumerate(self.servers):
             server.name = f"s{number}.test"
@@ -34,7 +36,9 @@ class Mesh:
         self.links = {(source, target): await Link.to(target.port) for source, target in pairs}
         world.links += self.links.values()
         for server in self.servers:
-            peers = {to.name: link.url for (source, to), link in self.links.items() if source is server}
+            peers = {
+                to.name: link.url for (source, to), link in self.links.items() if source is server
+            }
             await server.start("serve", peers, TOKIO_WORKER_THREADS="2")
         register = lambda name: asyncio.gather(*(User.register(it, name) for it in self.servers))
         self.anchors, self.others = await register("anchor"), await register("other")
@@ -42,7 +46,7 @@ class Mesh:
         self.rooms = await asyncio.gather(*map(self.create, ["10", "11", "12"]))
         await self.converge()
 
-    async def create(self, version):
+    async def create(self, version: str) -> str:
         host, *guests = self.random.sample(self.anchors, len(self.anchors))
         room = await host.create(version)
         await host.set_power(room, {guest.id: 100 for guest in guests})
@@ -54,7 +58,7 @@ class Mesh:
         await asyncio.gather(*(follower.gets(room, welcome) for follower in self.followers))
         return room
 
-    def split(self):
+    def split(self) -> str:
         """Into sides, or so that each link is down by chance, in one direction or both."""
         sides = self.random.randint(1, 4)
         side = {server: self.random.randrange(sides) for server in self.servers}
@@ -62,14 +66,16 @@ class Mesh:
             link.set_cut(side[source] != side[target] if sides > 1 else self.random.random() < 0.4)
         return f"{sides} sides" if sides > 1 else "40% of the links down"
 
-    async def say(self, anchor, room):
+    async def say(self, anchor: User, room: str) -> str:
         event = await anchor.say(room, "hello")
         self.said[room, anchor].append(event)
         return event
 
-    async def load(self, anchor, other, seed, until):
+    async def load(self, anchor: User, other: User, seed: float, until: float) -> None:
         random = Random(seed)
-        while (pause := random.expovariate(self.options.rate / len(self.servers))) < until - time.monotonic():
+        while (
+            pause := random.expovariate(self.options.rate / len(self.servers))
+        ) < until - time.monotonic():
             await asyncio.sleep(pause)
             room = random.choice(self.rooms)
             if random.random() < 0.4:
@@ -80,11 +86,11 @@ class Mesh:
                 self.tally["changes"] += allowed
         await asyncio.sleep(until - time.monotonic())
 
-    async def everyone_speaks(self, room):
+    async def everyone_speaks(self, room: str) -> None:
         markers = await asyncio.gather(*(self.say(anchor, room) for anchor in self.anchors))
         await asyncio.gather(*(follower.gets(room, *markers) for follower in self.followers))
 
-    async def converge(self):
+    async def converge(self) -> float:
         """Returns how long it took until every server had every event."""
         healed = time.monotonic()
         await asyncio.gather(*map(self.everyone_speaks, self.rooms))
@@ -95,9 +101,9 @@ class Mesh:
             await self.check(room)
         return caught_up
 
-    async def check(self, room):
+    async def check(self, room: str) -> None:
         states = await asyncio.gather(*(anchor.state(room) for anchor in self.anchors))
-        for server, state in zip(self.servers, states):
+        for server, state in zip(self.servers, states, strict=True):
             assert state == states[0], f"{server} differs in {room}: {difference(state, states[0])}"
         for follower in self.followers:
             who, held, timeline = follower.user.id, follower.state[room], follower.timeline[room]
@@ -110,18 +116,18 @@ class Mesh:
                 places = [place[event] for event in self.said[room, anchor]]
                 assert places == sorted(places), f"{who} got {anchor.id} out of order in {room}"
 
-    async def round(self, number):
+    async def round(self, number: int) -> None:
         for _ in range(SPLITS_A_ROUND):
             print(f"round {number}: {self.split()}")
             until = time.monotonic() + self.options.split_seconds
-            users = zip(self.anchors, self.others)
+            users = zip(self.anchors, self.others, strict=True)
             await asyncio.gather(*(self.load(*pair, self.random.random(), until) for pair in users))
         for link in self.links.values():
             link.set_cut(False)
         print(f"round {number}: healed; all caught up in {await self.converge():.1f} s, and agree")
 
 
-async def main(options):
+async def main(options: argparse.Namespace) -> None:
     async with World() as world:
         mesh = Mesh(options)
         await mesh.start(world)
@@ -132,7 +138,7 @@ async def main(options):
             follower.close()
         print(
             f"{options.servers} servers and {len(mesh.followers)} clients agree after",
-            f"{mesh.tally['changes']} changes and {mesh.tally['messages']} messages made while split",
+            "{changes} changes made while split, and {messages} messages".format_map(mesh.tally),
         )
 
 

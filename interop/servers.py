@@ -1,5 +1,7 @@
 """Starts Halyard and Synapse on loopback, each able to reach only the peers that it is given."""
 
+from __future__ import annotations
+
 import asyncio
 import contextlib
 import json
@@ -11,8 +13,10 @@ import sys
 import tempfile
 from ipaddress import ip_network
 from pathlib import Path
+from typing import Self
 
 import aiohttp
+
 from links import Authority, Link
 from users import eventually
 
@@ -24,7 +28,7 @@ UNLIMITED = {"per_second": 1e6, "burst_count": 1000000}
 class Server:
     """Holds its port from the start, so that links can be made before it runs."""
 
-    def __init__(self, world):
+    def __init__(self, world: World) -> None:
         self.world, self.name = world, None
         # Bound but not listening, which keeps others off the port and lets the server bind it.
         reserved = world.cleanup.enter_context(socket.socket())
@@ -35,14 +39,18 @@ class Server:
         self.directory = world.directory / f"{type(self).__name__.lower()}-{self.port}"
         self.directory.mkdir()
 
-    async def run(self, command, **environment):
+    def spawn(self, command: list[str | Path], **environment: str) -> subprocess.Popen:
         with open(self.directory / "log", "a") as log:
             environment = {**environment, **os.environ}
             process = subprocess.Popen(command, stdout=log, stderr=log, env=environment)
         self.world.cleanup.callback(process.wait)
         self.world.cleanup.callback(process.terminate)
+        return process
 
-        async def is_up():
+    async def run(self, command: list[str | Path], **environment: str) -> None:
+        process = self.spawn(command, **environment)
+
+        async def is_up() -> bool | None:
             assert process.poll() is None, f"{self} exited; see {self.directory}/log"
             with contextlib.suppress(aiohttp.ClientError):
                 async with self.world.http.get(f"{self.url}/health") as response:
@@ -50,22 +58,26 @@ class Server:
 
         await eventually(f"{self} is up", is_up)
 
-    def __str__(self):
+    def __str__(self) -> str:
         return f"{type(self).__name__} {self.name}"
 
 
 class Halyard(Server):
-    async def start(self, form, peers, *options, **environment):
+    async def start(
+        self, form: str, peers: dict[str, str], *options: str | Path, **environment: str
+    ) -> None:
         """`form` is `serve` or `cluster`, and `peers` maps names to URLs."""
         forms = {"serve": ["serve", "--data"], "cluster": ["cluster", "up", "--dir"]}
         command = [HALYARD, *forms[form], self.directory / "data", *options]
         command += ["--listen", f"127.0.0.1:{self.port}", "--server-name", self.name]
         command += ["--open-registration", "--no-rate-limits"]
-        await self.run(command + [f"--peer={name}={url}" for name, url in peers.items()], **environment)
+        await self.run(
+            command + [f"--peer={name}={url}" for name, url in peers.items()], **environment
+        )
 
 
 class Synapse(Server):
-    async def start(self, peers, authority):
+    async def start(self, peers: dict[str, str], authority: Authority) -> None:
         listener = {"port": self.port, "bind_addresses": ["127.0.0.1"], "type": "http"}
         settings = {
             "server_name": self.name,
@@ -104,20 +116,20 @@ class Synapse(Server):
         config = self.directory / "homeserver.yaml"
         config.write_text(json.dumps(settings))
         command = [sys.executable, "-m", "synapse.app.homeserver", "-c", config]
-        subprocess.run([*command, "--generate-keys"], check=True, capture_output=True)
+        await asyncio.to_thread(self.spawn([*command, "--generate-keys"]).wait)
         await self.run(command)
 
 
 class World:
     """Owns a test's processes and files. The files are kept if the test fails."""
 
-    async def __aenter__(self):
+    async def __aenter__(self) -> Self:
         self.directory = Path(tempfile.mkdtemp(prefix="halyard-interop-"))
         self.cleanup, self.links = contextlib.ExitStack(), []
         self.http = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0))
         return self
 
-    async def __aexit__(self, failure, *_):
+    async def __aexit__(self, failure: object, *_: object) -> None:
         await asyncio.gather(*(link.close() for link in self.links))
         await self.http.close()
         self.cleanup.close()
@@ -126,7 +138,7 @@ class World:
         else:
             shutil.rmtree(self.directory)
 
-    async def halyard_and_synapse(self):
+    async def halyard_and_synapse(self) -> tuple[Halyard, Synapse]:
         """Each is named after the TLS proxy in front of it, so that no name needs DNS."""
         authority, halyard, synapse = Authority(self.directory), Halyard(self), Synapse(self)
         self.links = [await Link.to(server.port, authority.tls) for server in (halyard, synapse)]
@@ -136,6 +148,6 @@ class World:
         await synapse.start([halyard.name], authority)
         return halyard, synapse
 
-    def set_cut(self, is_cut):
+    def set_cut(self, is_cut: bool) -> None:
         for link in self.links:
             link.set_cut(is_cut)
