@@ -174,3 +174,17 @@ async fn a_server_that_the_acl_denies_is_not_heard() -> Result<()> {
     assert!(s.far.join(&s.room, "@another:far.test").await.is_err());
     s.near.send(&s.room, Draft::message(NED, "allowed").after([&s.base])).await.map(drop)
 }
+
+#[tokio::test]
+async fn a_kick_reaches_our_user_though_its_server_answers_us_no_more() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let room = s.far.create_room(FAY, "12", "public")?;
+    s.alice.join_via(&room, s.far.name()).await?;
+    let lost = s.far.build(&room, Draft::message(FAY, "lost")).await?;
+    s.far.set_hidden(&room, &lost, true)?;
+    s.far.answer(&format!("/v1/state_ids/{room}"), json!({}));
+
+    s.far.send(&room, Draft::member(FAY, &s.alice.user_id, "leave").after([&lost])).await?;
+    assert_eq!(s.alice.get("/joined_rooms").await?["joined_rooms"], json!([s.room]));
+    Ok(())
+}
