@@ -21,7 +21,7 @@ use std::{fs, time::Duration};
 
 use anyhow::Result;
 use halyard_sim::{Homeserver, Remotes};
-use record::{Outage, Record, Span};
+use record::{Outage, Record, Severity, Span};
 use rig::Rig;
 pub use rig::Setup;
 use schedule::Schedule;
@@ -43,7 +43,11 @@ pub async fn play(schedule: &Schedule, setup: &Setup) -> Result<Record> {
     let (mut outages, mut breakdowns) = (Vec::new(), Vec::new());
     sleep(CALM).await;
     for episode in &schedule.episodes {
-        rig.prepare(episode).await?;
+        let start = workload.now();
+        if let Some(name) = rig.prepare(episode).await? {
+            let span = Span { start, end: workload.now() };
+            outages.push(Outage { name, severity: Severity::Single, span });
+        }
         let start = workload.now();
         let name = rig.inflict(episode).await?;
         sleep(episode.lasts).await;

@@ -184,7 +184,7 @@ pub struct Outage {
 }
 
 /// Which time bounds hold during an outage.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Severity {
     /// One process died: all of them.
     Death,

@@ -8,7 +8,7 @@ use serde::Serialize;
 use super::{Promise, Verdict};
 use crate::record::{Micros, NEVER, Outcome, Reader, Record, SECOND, Severity, Span};
 
-/// A row for the time before the first outage, and one from the start of each.
+/// A row for calm times, and one for each outage. A delay counts for the gravest that it overlaps.
 #[derive(Debug, Default, Serialize)]
 pub struct Times(pub Vec<Worst>);
 
@@ -69,17 +69,17 @@ fn measure(
     what: impl fmt::Display,
 ) {
     let took = span.end - span.start;
-    let row = record.outages.partition_point(|outage| outage.span.start <= span.end);
-    let row = &mut verdict.times.0[row];
-    let (worst, bound, bounded): (_, _, &[Severity]) = match promise {
-        Promise::WritesResume => (&mut row.write, SECOND, &[Severity::Death]),
-        Promise::Takeover => (&mut row.takeover, 2 * SECOND, &[Severity::Death]),
-        _ => (&mut row.wake, 2 * SECOND, &[Severity::Death, Severity::Single]),
+    let during = record.outages.iter().zip(1..).filter(|(outage, _)| outage.span.overlaps(span));
+    let gravest = during.max_by_key(|(outage, _)| outage.severity);
+    let row = &mut verdict.times.0[gravest.map_or(0, |(_, row)| row)];
+    let (worst, bound, holds_through) = match promise {
+        Promise::WritesResume => (&mut row.write, SECOND, Severity::Death),
+        Promise::Takeover => (&mut row.takeover, 2 * SECOND, Severity::Death),
+        _ => (&mut row.wake, 2 * SECOND, Severity::Single),
     };
     *worst = took.max(*worst);
-    let mut during = record.outages.iter().filter(|outage| outage.span.overlaps(span));
-    if took > bound && during.all(|outage| bounded.contains(&outage.severity)) {
-        let evidence = format!("{what} took {} ms, {span:?}, after: {}", took / 1000, row.outage);
+    if took > bound && row.severity <= Some(holds_through) {
+        let evidence = format!("{what} took {} ms, {span:?}, during: {}", took / 1000, row.outage);
         verdict.broken(promise, evidence);
     }
 }

@@ -43,18 +43,19 @@ impl Rig {
         peers
     }
 
-    /// Copies the disks that the episode may roll back, and lets the copies grow old.
-    pub async fn prepare(&self, episode: &Episode) -> Result<()> {
+    /// If the episode rolls a disk back, pauses its node for a copy and lets the copy grow old.
+    /// That is a fault too, so it returns what was done.
+    pub async fn prepare(&self, episode: &Episode) -> Result<Option<String>> {
         let rolls_back =
             |fault: &&Fault| matches!(fault.kind, Kind::OldDisk | Kind::RollBackQuorum);
-        let Some(fault) = episode.faults.iter().find(rolls_back) else { return Ok(()) };
+        let Some(fault) = episode.faults.iter().find(rolls_back) else { return Ok(None) };
         let node = &self.nodes[self.targets(fault.role, fault.rank)[0]];
         let (data, old) = (node.path("data"), node.path("old"));
         node.signal(Signal::SIGSTOP);
         spawn_blocking(move || disks::copy(&data, &old)).await??;
         node.signal(Signal::SIGCONT);
         sleep(2 * MEANWHILE).await;
-        Ok(())
+        Ok(Some(format!("Copy {}", node.name)))
     }
 
     /// Returns what was done, in words.
