@@ -47,6 +47,8 @@ names are asked.
 
 Other servers send us a room's events as soon as they have our join, which is before we have its state, and they may
 reach another node. A join therefore leaves a mark in the room's partition, and those transactions wait for it.
+The mark first lasted five minutes, so a crash during a join would have held up every server in that room for as long.
+It is now a 20 s lease that the join renews.
 
 A server that kicks our last user may answer none of our questions afterwards. If the kick's parents cannot be had, we
 judge it against our own current state. Dropping it would leave the user in a dead room.

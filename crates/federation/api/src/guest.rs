@@ -1,18 +1,12 @@
 //! Lets one of our users join, leave or knock on a room that we are not in, through a server that is.
 
-use std::{
-    collections::HashSet,
-    time::{Duration, Instant},
-};
+use std::{collections::HashSet, time::Instant};
 
 use halyard_http::{Ctx, Services};
 use halyard_identity::{ROOM_VERSIONS, rules_of};
 use halyard_model::{Error, MEMBER, Membership, Result, SignedEvent};
 use halyard_peers::{Limits, bad_answer, now_ms};
-use halyard_protocol::{
-    outgoing::{MarkJoining, ReadJoining},
-    rooms::{Draft, ReadRoomVersion, Received, RecordMembership, Source},
-};
+use halyard_protocol::rooms::{Draft, ReadRoomVersion, Received, RecordMembership, Source};
 use itertools::Itertools;
 use ruma::{
     OwnedServerName, RoomId, RoomVersionId, ServerName,
@@ -26,16 +20,12 @@ use serde_json::{Value, json, value::RawValue};
 
 use crate::{
     branch::Branch,
+    joining::while_marked,
     preview,
     room::{member_event, servers},
 };
 
 const SERVERS_TRIED: usize = 8;
-/// The longest that a join holds up the events which others send for its room.
-const JOIN_TIME_MS: u64 = 300_000;
-/// How long one of their transactions waits before it is put off.
-const JOIN_WAIT: Duration = Duration::from_secs(10);
-const JOIN_POLL: Duration = Duration::from_millis(50);
 const AUTHORISER: &str = "join_authorised_via_users_server";
 
 /// Joins, and takes the room's whole state in one commit. `draft` is the user's member event.
@@ -45,27 +35,9 @@ pub async fn join(ctx: &Ctx, room: &RoomId, draft: Draft, via: Vec<OwnedServerNa
     let joining = tokio::spawn(async move {
         let guest = Guest { services: &ctx, room: &room, draft: &draft };
         let servers = guest.candidates(via).await?;
-        let attempt = rand::random();
-        let mark =
-            |until_ms| ctx.cluster.write(MarkJoining { room: room.clone(), attempt, until_ms });
-        mark(Some(now_ms() + JOIN_TIME_MS)).await?;
-        let joined = first_success(servers, |server| guest.join(server)).await;
-        mark(None).await.and(joined)
+        while_marked(&ctx, &room, first_success(servers, |server| guest.join(server))).await
     });
     joining.await.map_err(Error::unavailable)?
-}
-
-/// Waits until no node is joining `room`. Other servers send us its events from the moment that
-/// they have our join, which is before we have its state.
-pub async fn await_joins(services: &Services, room: &RoomId) -> Result<()> {
-    let ended = async {
-        while services.read(ReadJoining { room: room.into() }).await? > Some(now_ms()) {
-            tokio::time::sleep(JOIN_POLL).await;
-        }
-        Ok(())
-    };
-    let ended = tokio::time::timeout(JOIN_WAIT, ended).await;
-    ended.map_err(|_| Error::unavailable(format!("still joining {room}")))?
 }
 
 pub async fn knock(

@@ -11,6 +11,7 @@ mod guest;
 mod history;
 mod host;
 mod invites;
+mod joining;
 mod keys;
 mod preview;
 mod room;

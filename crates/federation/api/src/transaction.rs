@@ -22,8 +22,8 @@ use crate::{
     branch::Branch,
     edus,
     fetch::{Fetch, Rejected, unless_refused},
-    guest::await_joins,
     invites::receive_withdrawal,
+    joining::await_joins,
     room::is_resident,
 };
 
