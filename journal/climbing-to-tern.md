@@ -29,6 +29,7 @@ All on one 32-core machine that other work kept oversubscribed.
 | A tenth, killing a log node, a store, a relay, a worker and then everything, then a wipe of 2,000 members | up to 550 | **Failed Prompt 301 times**, with polls blocked for 2.2 to 3.4 s in the examples kept. The other six promises held. Devices needed up to 72 s to poll again after the restart |
 
 The last run is void as a measurement: the server got 3.5 cores where it had used 5.5 without faults, and the simulator
-was 485 ms late at p99. It is no pass either. Two violations came just after the worker was killed, and the rest after the
+was 485 ms late at p99. It is no pass either. Of the first slice's 67 violations,
+two came just after the worker was killed, and the rest after the
 restart, while 60,000 devices reconnected and a backlog of writes drained. Whether a cold takeover delays a worker's other
 polls past 2 s on a machine with CPU to spare is open. The same kills at 520 devices (`failover.toml`) break nothing.
