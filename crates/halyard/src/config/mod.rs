@@ -153,7 +153,12 @@ impl Config {
     }
 
     fn overridden(self) -> Result<Self, config::ConfigError> {
-        let environment = config::Environment::with_prefix(ENVIRONMENT_PREFIX).separator("__");
+        let environment = config::Environment::with_prefix(ENVIRONMENT_PREFIX)
+            .separator("__")
+            .try_parsing(true)
+            .list_separator(",")
+            .with_list_parse_key("node.roles")
+            .with_list_parse_key("clients.trusted_proxies");
         config::Config::builder()
             .add_source(config::File::from_str(&self.to_toml(), config::FileFormat::Toml))
             .add_source(environment)

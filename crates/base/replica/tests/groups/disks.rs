@@ -36,6 +36,31 @@ fn a_write_on_two_replicas_survives_one_being_rolled_back_while_the_other_is_dow
     cluster.settle();
 }
 
+/// Raft would take node 0 back as it is, with rows that the others do not have.
+#[test]
+fn a_leader_that_was_only_asleep_during_a_forced_recovery_gives_up_its_disk() {
+    let mut cluster = Cluster::started(3, 0);
+    cluster.copy_disk(1);
+    let behind = cluster.pause(2);
+    cluster.write_through(&[0, 1], 2_000, 2_000);
+    let asleep = cluster.pause(0);
+    cluster.kill(1);
+    cluster.roll_back(1);
+    cluster.start(1);
+    drop(behind);
+    (1..3).for_each(|node| cluster.node(node).host.force_recovery(GROUP));
+    cluster.write_through(&[1, 2], 10, 100);
+
+    drop(asleep);
+    let cause = eventually("node 0 stops", || cluster.node(0).host.disk().failed().now_or_never());
+    assert!(cause.contains("without this node"), "{cause}");
+    cluster.restart(0);
+    eventually("node 0 has the group's rows", || {
+        let [ours, theirs] = [0, 1].map(|node| digest(&cluster.node(node).group.view()));
+        (ours == theirs).then_some(())
+    });
+}
+
 /// Here node 1 has heard from both peers, so only its floor keeps it from voting for node 2.
 #[test]
 fn a_rolled_back_replica_votes_for_no_log_behind_the_one_it_has_heard_of() {

@@ -1,0 +1,199 @@
+//! Backing up, verifying and restoring, and what clients see afterwards.
+
+use std::{cell::Cell, fs};
+
+use anyhow::Result;
+use futures::future::try_join_all;
+use halyard_sim::{Device, Dialect};
+use serde_json::{Value, json};
+
+use crate::{
+    load::{Load, RESET},
+    site::{LOGS, STORES, SYNCS, Site, assert_refused, halyard, output},
+};
+
+async fn restore_single_node(site: &mut Site) -> Result<()> {
+    site.kill(&["node-1"]).await?;
+    fs::remove_dir_all(site.path("data"))?;
+    site.admin("restore backup").await?;
+    site.start(&["node-1"])
+}
+
+#[tokio::test]
+async fn a_backup_under_load_is_one_moment_of_the_whole_cluster() -> Result<()> {
+    let mut site = Site::full().await?;
+    let ann = site.homeserver.register("ann").await?;
+    let rooms = try_join_all((0..12).map(|_| ann.create_room(json!({})))).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+
+    // One write after another, round and round the partitions.
+    let (acknowledged, is_done) = (Cell::new(0), Cell::new(false));
+    let write = async || {
+        let number = acknowledged.get() + 1;
+        ann.set_state(&rooms[number % rooms.len()], "count", "", json!({ "n": number })).await?;
+        acknowledged.set(number);
+        anyhow::Ok(())
+    };
+    for _ in &rooms {
+        write().await?;
+    }
+    let before = acknowledged.get();
+    let writing = async {
+        while !is_done.get() {
+            write().await?;
+        }
+        Ok(())
+    };
+    let backing_up = async { site.admin("backup backup").await.inspect(|_| is_done.set(true)) };
+    let (_, report) = load.during(async { tokio::try_join!(writing, backing_up) }).await?;
+    print!("{report}");
+    let after = acknowledged.get();
+    write().await?;
+
+    site.kill(&[&LOGS[..], &STORES, &SYNCS].concat()).await?;
+    assert_refused(site.admin("restore backup").await, "is not empty");
+    fs::rename(site.path("data"), site.path("old"))?;
+    // Onto a cluster of another shape, one machine at a time.
+    site.replan(&["store-4"], &[]).await?;
+    let keepers = [&LOGS[..], &STORES, &["store-4"]].concat();
+    for node in &keepers {
+        let mut restore = halyard();
+        restore.args(["admin", "--config"]).arg(site.config(node));
+        output(restore.arg("restore").arg(site.path("backup")), "").await?;
+    }
+    site.start(&[&keepers[..], &SYNCS].concat())?;
+    site.settle().await?;
+
+    let mut counts = Vec::new();
+    for room in &rooms {
+        let content = ann.get(&format!("/rooms/{room}/state/count/")).await?;
+        counts.push(content["n"].as_u64().unwrap() as usize);
+    }
+    counts.sort();
+    assert_eq!(counts, Vec::from_iter(counts[0]..counts[0] + rooms.len()));
+    assert!((before..=after).contains(&counts[rooms.len() - 1]));
+    load.take_reset().await?;
+
+    // A disk from before the restore, started by mistake, is set aside.
+    load.during(async {
+        site.stop("store-1").await?;
+        fs::remove_dir_all(site.data("store-1"))?;
+        fs::rename(site.path("old/store-1"), site.data("store-1"))?;
+        site.start(&["store-1"])?;
+        assert!(!site.ended("store-1").await?.success());
+        site.start(&["store-1"])?;
+        site.settle().await.map(drop)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn each_restore_of_one_backup_starts_an_epoch_of_its_own() -> Result<()> {
+    let mut site = Site::of(&["node-1"]).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    let said = load.said();
+    site.admin("backup backup").await?;
+    for _ in 0..2 {
+        load.step().await?;
+        restore_single_node(&mut site).await?;
+        load.take_reset().await?;
+        assert_eq!(load.said(), said);
+    }
+    Ok(())
+}
+
+async fn mail(from: &Device, to: &Device, text: &str) -> Result<()> {
+    let messages = json!({ &to.user_id: { &to.device_id: { "text": text } } });
+    from.put(&format!("/sendToDevice/m.test/{text}"), json!({ "messages": messages })).await?;
+    Ok(())
+}
+
+fn mail_in(response: &Value) -> Vec<&str> {
+    let events = response["to_device"]["events"].as_array().into_iter().flatten();
+    events.filter_map(|event| event["content"]["text"].as_str()).collect()
+}
+
+#[tokio::test]
+async fn a_cursor_from_before_a_restore_swallows_no_to_device_message() -> Result<()> {
+    let mut site = Site::of(&["node-1"]).await?;
+    let ann = site.homeserver.register("ann").await?;
+    let bob = site.homeserver.register("bob").await?;
+    let mut syncer = ann.syncer(Dialect::StateAfter, false);
+    mail(&bob, &ann, "kept").await?;
+    site.admin("backup backup").await?;
+    mail(&bob, &ann, "second").await?;
+    mail(&bob, &ann, "third").await?;
+    assert_eq!(mail_in(&syncer.sync().await?), ["kept", "second", "third"]);
+
+    restore_single_node(&mut site).await?;
+    mail(&bob, &ann, "after").await?;
+    // As if the first response were lost.
+    assert_eq!(mail_in(&syncer.clone().sync().await?), ["kept", "after"]);
+    assert_eq!(mail_in(&syncer.sync().await?), ["kept", "after"]);
+    mail(&bob, &ann, "later").await?;
+    assert_eq!(mail_in(&syncer.sync().await?), ["later"]);
+    Ok(())
+}
+
+/// Otherwise Ann would go on encrypting for the devices that she has cached.
+#[tokio::test]
+async fn a_reset_makes_a_client_fetch_the_keys_that_changed_while_it_was_away() -> Result<()> {
+    let mut site = Site::of(&["node-1"]).await?;
+    let ann = site.homeserver.register("ann").await?;
+    let bob = site.homeserver.register("bob").await?;
+    let content = json!({ "algorithm": "m.megolm.v1.aes-sha2" });
+    let state = json!([{ "type": "m.room.encryption", "content": content }]);
+    let room = ann.create_room(json!({ "preset": "public_chat", "initial_state": state })).await?;
+    bob.join(&room).await?;
+    let mut syncer = ann.syncer(Dialect::Classic, true);
+    syncer.sync().await?;
+
+    let phone = site.homeserver.login("bob").await?;
+    let keys = json!({
+        "user_id": phone.user_id,
+        "device_id": phone.device_id,
+        "algorithms": ["m.olm.v1.curve25519-aes-sha2"],
+        "keys": { format!("ed25519:{}", phone.device_id): "public" },
+        "signatures": {},
+    });
+    phone.post("/keys/upload", json!({ "device_keys": keys })).await?;
+    site.admin("backup backup").await?;
+    restore_single_node(&mut site).await?;
+
+    let response = syncer.sync().await?;
+    assert_eq!(response[RESET], true);
+    assert_eq!(response["rooms"]["join"][&room]["timeline"]["limited"], true);
+    assert!(response["device_lists"]["changed"].as_array().unwrap().contains(&json!(bob.user_id)));
+    let found = ann.post("/keys/query", json!({ "device_keys": { &bob.user_id: [] } })).await?;
+    assert_eq!(found["device_keys"][&bob.user_id][&phone.device_id]["keys"], keys["keys"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_backup_that_is_damaged_foreign_or_of_an_unknown_version_is_refused() -> Result<()> {
+    let mut site = Site::of(&["node-1"]).await?;
+    site.admin("backup backup").await?;
+    assert_refused(site.admin("backup backup").await, "is not empty");
+    assert!(site.admin("verify backup").await?.contains("is whole"));
+    site.kill(&["node-1"]).await?;
+    fs::remove_dir_all(site.path("data"))?;
+
+    let edits = [
+        ("partition-2.rows", "rows 1", "rows 2", "partition-2.rows is damaged"),
+        ("manifest.json", "\"position\": ", "\"position\": 7", "manifest.json is damaged"),
+        ("manifest.json", "\"version\": 1", "\"version\": 2", "has format version 2"),
+    ];
+    for (file, from, to, complaint) in edits {
+        let path = site.path("backup").join(file);
+        let whole = fs::read(&path)?;
+        fs::write(&path, String::from_utf8_lossy(&whole).replacen(from, to, 1))?;
+        assert_refused(site.admin("verify backup").await, complaint);
+        assert_refused(site.admin("restore backup").await, complaint);
+        fs::write(&path, whole)?;
+    }
+
+    let other = Site::planned(&["node-1"]).await?;
+    fs::rename(site.path("backup"), other.path("backup"))?;
+    assert_refused(other.admin("restore backup").await, "is not the secret");
+    Ok(())
+}

@@ -1,0 +1,102 @@
+//! What a node makes of its file, its environment, its secrets and its data directory.
+
+use std::fs;
+
+use anyhow::Result;
+use halyard::config::Config;
+
+use crate::site::{Site, assert_refused, output, terminate};
+
+async fn start(site: &Site) -> Result<String> {
+    output(&mut site.node_command("node-1"), "").await
+}
+
+#[tokio::test]
+async fn a_mistake_names_its_key_and_its_line() -> Result<()> {
+    let site = Site::planned(&["node-1"]).await?;
+    let good = fs::read_to_string(site.config("node-1"))?;
+    let mistakes = [
+        ("rate_limits", "rate_limit = true", "unknown field `rate_limit`"),
+        ("open_registration", "open_registration = \"yes\"", "expected a boolean"),
+        ("roles", "roles = [\"logs\"]", "unknown variant `logs`"),
+        ("address", "address = \"db1\"", "needs a port"),
+        ("partitions", "partitions = 0", "nonzero"),
+        ("name", "name = web-1", "must be quoted"),
+    ];
+    for (key, wrong, complaint) in mistakes {
+        let mut lines: Vec<_> = good.lines().collect();
+        let index = lines.iter().position(|line| line.starts_with(key)).unwrap();
+        lines[index] = wrong;
+        fs::write(site.config("node-1"), lines.join("\n"))?;
+        for words in ["node-1.toml", &format!("line {}", index + 1), wrong, complaint] {
+            assert_refused(start(&site).await, words);
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_file_saved_on_windows_reads_the_same() -> Result<()> {
+    let site = Site::planned(&["node-1"]).await?;
+    let (path, expected) = (site.config("node-1"), Config::load(&site.config("node-1"))?);
+    let text = format!("\u{feff}{}", fs::read_to_string(&path)?.replace('\n', "\r\n"));
+    let utf16 = text.encode_utf16().flat_map(u16::to_le_bytes).collect();
+    for bytes in [text.into_bytes(), utf16] {
+        fs::write(&path, bytes)?;
+        assert_eq!(Config::load(&path)?, expected);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_environment_overrides_the_file_and_its_mistakes_are_named() -> Result<()> {
+    let site = Site::planned(&["node-1"]).await?;
+    let with = |variable: &str, value: &str| {
+        let mut command = site.node_command("node-1");
+        command.env(variable, value);
+        command
+    };
+    for (variable, value, complaint) in [
+        ("HALYARD__CLIENTS__RATE_LIMIT", "true", "rate_limit"),
+        ("HALYARD__CLUSTER__PARTITIONS", "many", "cluster.partitions"),
+        ("HALYARD__NODE__ROLES", "log,store", "only then"),
+    ] {
+        assert_refused(output(&mut with(variable, value), "").await, complaint);
+    }
+
+    fs::rename(site.path("config/signing.key"), site.path("elsewhere.key"))?;
+    assert_refused(start(&site).await, "signing.key");
+    let mut command = with("HALYARD__CLUSTER__SIGNING_KEY_FILE", "../elsewhere.key");
+    command.env("HALYARD__CLIENTS__OPEN_REGISTRATION", "false").env("HALYARD_LOG", "halyard=warn");
+    let mut node = command.env("HALYARD__CLIENTS__TRUSTED_PROXIES", "127.0.0.1,::1").spawn()?;
+    site.settle().await?;
+    assert!(site.homeserver.register("ann").await.is_err());
+    terminate(&mut node).await
+}
+
+#[tokio::test]
+async fn a_secret_that_is_malformed_or_another_clusters_is_refused() -> Result<()> {
+    let mut site = Site::of(&["node-1"]).await?;
+    fs::write(site.path("config/cluster.key"), "hunter2\n")?;
+    assert_refused(start(&site).await, "cluster.key must hold 32 bytes in base64");
+    fs::copy(site.path("config/signing.key"), site.path("config/cluster.key"))?;
+    assert_refused(site.admin("status").await, "secret");
+    site.stop("node-1").await?;
+    assert_refused(start(&site).await, "belongs to another cluster");
+    Ok(())
+}
+
+#[tokio::test]
+async fn data_of_an_unknown_format_version_is_refused_and_left_alone() -> Result<()> {
+    let mut site = Site::of(&["node-1", "node-2", "node-3"]).await?;
+    site.stop("node-1").await?;
+    let path = site.data("node-1").join("identity");
+    let mut identity = fs::read(&path)?;
+    let (checksum, body) = identity.split_at_mut(4);
+    body[0] = 2;
+    checksum.copy_from_slice(&crc32fast::hash(body).to_le_bytes());
+    fs::write(&path, &identity)?;
+    assert_refused(start(&site).await, "has format version 2, but this build reads only version 1");
+    assert_eq!(fs::read(path)?, identity);
+    Ok(())
+}

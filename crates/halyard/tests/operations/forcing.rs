@@ -1,0 +1,118 @@
+//! Going on without a node that the others are waiting for.
+
+use std::fs;
+
+use anyhow::Result;
+use halyard::{config::{Config, secrets}, node::DISK_FAILED};
+use halyard_log::recovery::Suspend;
+use halyard_sim::Method;
+use halyard_wire::Network;
+
+use crate::{
+    load::Load,
+    site::{LOGS, STORES, SYNCS, Site, assert_refused, copy_dir},
+};
+
+const FORCE: &str = "force-recovery --accept-lost-writes";
+
+#[tokio::test]
+async fn a_cluster_that_restarts_without_a_machine_waits_until_an_operator_accepts_the_risk()
+-> Result<()> {
+    let mut site = Site::of(&["node-1", "node-2", "node-3"]).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    let said = load.said();
+    site.kill(&["node-1", "node-2", "node-3"]).await?;
+    site.start(&["node-2"])?;
+    site.until("status", "waiting for node-1 and node-3: log").await?;
+    assert_refused(site.admin(FORCE).await, "cannot make up a majority");
+
+    site.start(&["node-3"])?;
+    site.until("status", "waiting for node-1: log").await?;
+    assert!(!site.is_healthy("node-2").await?);
+    assert_refused(site.admin("force-recovery").await, "writes that were acknowledged are lost");
+    site.admin(FORCE).await?;
+    load.take_reset().await?;
+    assert_eq!(load.said(), said);
+
+    load.during(async {
+        site.replan(&["node-4"], &["node-1"]).await?;
+        site.start(&["node-4"])?;
+        site.until("remove node-1", "no longer").await?;
+        site.settle().await
+    })
+    .await
+    .map(drop)
+}
+
+/// Two of the three go back to old disks, and the third, which has the rest, falls silent. Every
+/// other node keeps running. Returns what was said before and after the copies were made.
+async fn force_onto_old_disks(group: [&str; 3]) -> Result<(Load, [Vec<u64>; 2])> {
+    let mut site = Site::of(&[&LOGS[..], &STORES, &SYNCS, &["relay-1"]].concat()).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    let (old, silent) = (&group[..2], group[2]);
+    for node in old {
+        site.stop(node).await?;
+        copy_dir(&site.data(node), &site.path(node)).await?;
+        site.start(&[node])?;
+        site.settle().await?;
+    }
+    let early = load.said();
+    for _ in 0..5 {
+        load.step().await?;
+    }
+    let late = load.said();
+    site.kill(&group).await?;
+    for node in old {
+        fs::remove_dir_all(site.data(node))?;
+        fs::rename(site.path(node), site.data(node))?;
+    }
+    site.start(old)?;
+    site.until("status", &format!("waiting for {silent}:")).await?;
+    site.admin(FORCE).await?;
+    load.take_reset().await?;
+    let after_reset = load.clone();
+
+    // Its rows are from the history that was given up, so it must not rejoin with them.
+    load.during(async {
+        site.start(&[silent])?;
+        assert_eq!(site.ended(silent).await?.code(), Some(DISK_FAILED));
+        site.start(&[silent])?;
+        site.settle().await?;
+        assert!(site.data(silent).join("set-aside-1").exists());
+        site.kill(&[old[0]]).await
+    })
+    .await?;
+    Ok((after_reset, [early, late]))
+}
+
+#[tokio::test]
+async fn partitions_that_lost_ordered_commits_go_on_without_them() -> Result<()> {
+    let (load, [early, _]) = force_onto_old_disks(STORES).await?;
+    assert_eq!(load.said(), early);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_log_that_lost_positions_gets_every_commit_back_from_the_partitions() -> Result<()> {
+    let (load, [_, late]) = force_onto_old_disks(LOGS).await?;
+    assert_eq!(load.said(), late);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_forced_recovery_that_was_cut_short_serves_nobody_until_it_is_finished() -> Result<()> {
+    let mut site = Site::of(&["log-1", "store-1", "sync-1"]).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    let config = Config::load(&site.config("log-1"))?;
+    let network = Network::new(&secrets::read(&config.cluster.secret_file)?, "operator");
+    network.call(&config.log_addresses()[0], Suspend).await?;
+    site.until("status", "a forced recovery has not finished").await?;
+
+    site.stop("log-1").await?;
+    site.start(&["log-1"])?;
+    site.until("status", "a forced recovery has not finished").await?;
+    assert_eq!(load.0[0].syncer.device.request(Method::GET, "/sync", None).await?.status, 503);
+    site.admin(FORCE).await?;
+    load.take_reset().await?;
+    load.step().await
+}

@@ -1,0 +1,9 @@
+//! The procedures of `docs/runbook.md`, carried out on real processes.
+
+mod accounts;
+mod backups;
+mod configuration;
+mod forcing;
+mod load;
+mod nodes;
+mod site;

@@ -1,0 +1,146 @@
+//! Adding, draining, replacing and restarting nodes, while users notice nothing.
+
+use std::{fs, process::Stdio, time::Duration};
+
+use anyhow::Result;
+use halyard_sim::{Homeserver, Method};
+use serde_json::Value;
+
+use crate::{
+    load::Load,
+    site::{
+        LOGS, SERVER, STORES, SYNCS, Site, assert_refused, halyard, machine, node, output,
+        terminate,
+    },
+};
+
+#[tokio::test]
+async fn added_nodes_take_their_share_and_drained_ones_can_be_removed() -> Result<()> {
+    let mut site = Site::full().await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    load.during(async {
+        site.replan(&["log-4", "store-4", "sync-3"], &[]).await?;
+        site.start(&["log-4", "store-4", "sync-3"])?;
+        site.until("status", ", store-4").await?;
+
+        assert_refused(site.admin("drain store-9").await, "no node is named store-9");
+        assert_refused(site.admin("remove store-1").await, "still holds");
+        site.admin("drain store-2").await?;
+        site.admin("undrain store-2").await?;
+        for old in ["log-1", "store-1", "sync-1"] {
+            site.admin(&format!("drain {old}")).await?;
+            assert_eq!(node(&site.settle().await?, old).unwrap()["state"], "drained");
+            assert_refused(site.admin(&format!("remove {old}")).await, "stop it");
+            site.stop(old).await?;
+            site.until(&format!("remove {old}"), "no longer").await?;
+            site.replan(&[], &[old]).await?;
+        }
+        let status = site.settle().await?;
+        assert_eq!(node(&status, "store-1"), None);
+        assert_eq!(node(&status, "store-4").unwrap()["replicas"], 4);
+        assert_eq!(node(&status, "log-4").unwrap()["replicas"], 1);
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test]
+async fn nodes_that_are_gone_for_good_are_rebuilt_on_new_ones() -> Result<()> {
+    let mut site = Site::full().await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    load.during(async {
+        site.kill(&["log-1", "store-1"]).await?;
+        site.until("status", "store-1 is down").await?;
+        assert_refused(site.admin("force-recovery --accept-lost-writes").await, "nothing to force");
+
+        site.replan(&["log-4", "store-4"], &["log-1", "store-1"]).await?;
+        site.start(&["log-4", "store-4"])?;
+        site.until("remove log-1", "no longer").await?;
+        site.until("remove store-1", "no longer").await?;
+        site.settle().await?;
+        // Only with the new copies do the groups still have a majority.
+        site.kill(&["log-2", "store-2"]).await
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_node_whose_disk_was_replaced_comes_back_under_its_own_name() -> Result<()> {
+    let mut site = Site::full().await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    load.during(async {
+        for name in ["log-1", "store-1"] {
+            site.kill(&[name]).await?;
+            fs::remove_dir_all(site.data(name))?;
+            site.start(&[name])?;
+            site.settle().await?;
+        }
+        site.kill(&["log-2", "store-2"]).await
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_rolling_restart_loses_no_write_and_resets_no_client() -> Result<()> {
+    let mut site = Site::full().await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    load.during(async {
+        for name in [&LOGS[..], &STORES, &SYNCS].concat() {
+            site.stop(name).await?;
+            site.start(&[name])?;
+            site.settle().await?;
+            assert!(site.is_healthy(name).await?);
+        }
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_node_answers_its_parked_polls_before_it_stops() -> Result<()> {
+    let mut site = Site::of(&["node-1"]).await?;
+    let ann = site.homeserver.register("ann").await?;
+    let token = ann.get("/sync").await?["next_batch"].take();
+    let path = format!("/sync?timeout=600000&since={}", token.as_str().unwrap());
+    let stop = async {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        site.stop("node-1").await
+    };
+    let (reply, ()) = tokio::try_join!(ann.request(Method::GET, &path, None), stop)?;
+    assert!(reply.ok()?["next_batch"].is_string());
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_single_process_grows_into_a_cluster_with_its_data_and_tokens() -> Result<()> {
+    let (dir, listen) = (tempfile::tempdir()?, format!("{}:8008", machine()));
+    let homeserver = Homeserver::new(SERVER, &[format!("http://{listen}")])?;
+    let start = |command: &str| {
+        let flags = ["--server-name", SERVER, "--open-registration", "--no-rate-limits"];
+        let mut server = halyard();
+        server.current_dir(&dir).args(command.split(' ')).args(["--listen", &listen]).args(flags);
+        server.stderr(Stdio::null()).spawn()
+    };
+    let admin = async |command: &str| {
+        output(halyard().arg("admin").args(command.split(' ')).arg("--dir").arg(dir.path()), "")
+            .await
+    };
+    let mut single = start("serve --data .")?;
+    let mut load = Load::new(&homeserver).await?;
+    terminate(&mut single).await?;
+
+    let mut cluster = start("cluster up --dir . --log 4 --store 4")?;
+    let grown = load.during(async {
+        while !dir.path().join("cluster.json").exists() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        admin("status --wait 180").await?;
+        // With nothing left on the first node, whatever the users see has been copied.
+        admin("drain node-1").await?;
+        Ok(serde_json::from_str::<Value>(&admin("status --json --wait 180").await?)?)
+    });
+    let status = grown.await;
+    terminate(&mut cluster).await?;
+    assert_eq!(node(&status?, "node-1").unwrap()["replicas"], 0);
+    Ok(())
+}

@@ -1,0 +1,219 @@
+//! A cluster set up as the runbook says: a plan, a file for each node, and a process for each.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    net::Ipv4Addr,
+    path::{Path, PathBuf},
+    process::{ExitStatus, Stdio},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use halyard_sim::Homeserver;
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
+use serde_json::Value;
+use tempfile::TempDir;
+use tokio::{
+    io::AsyncWriteExt,
+    process::{Child, Command},
+    time::timeout,
+};
+
+pub const SERVER: &str = "halyard.test";
+pub const PATIENCE: Duration = Duration::from_secs(180);
+pub const LOGS: [&str; 3] = ["log-1", "log-2", "log-3"];
+pub const STORES: [&str; 3] = ["store-1", "store-2", "store-3"];
+pub const SYNCS: [&str; 2] = ["sync-1", "sync-2"];
+
+pub fn halyard() -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_halyard"));
+    command.stdin(Stdio::null()).kill_on_drop(true);
+    command
+}
+
+/// Standard output, or an error that holds standard error.
+pub async fn output(command: &mut Command, input: &str) -> Result<String> {
+    command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut child = command.spawn()?;
+    child.stdin.take().context("it has a pipe")?.write_all(input.as_bytes()).await?;
+    let output = child.wait_with_output().await?;
+    let [out, errors] = [output.stdout, output.stderr].map(String::from_utf8);
+    ensure!(output.status.success(), "{}{}", out?, errors?);
+    Ok(out?)
+}
+
+#[track_caller]
+pub fn assert_refused(outcome: Result<String>, words: &str) {
+    let error = outcome.expect_err("it should be refused").to_string();
+    assert!(error.contains(words), "{words:?} is not in: {error}");
+}
+
+/// Each machine is an address of its own in 127/8, so that all can use the same ports.
+pub fn machine() -> Ipv4Addr {
+    let [b, c, d] = [(); 3].map(|()| rand::random_range(1..255));
+    Ipv4Addr::new(127, b, c, d)
+}
+
+pub async fn terminate(child: &mut Child) -> Result<()> {
+    kill(Pid::from_raw(child.id().context("it has ended")?.cast_signed()), Signal::SIGTERM)?;
+    let status = timeout(PATIENCE, child.wait()).await??;
+    ensure!(status.success(), "it ended with {status}");
+    Ok(())
+}
+
+pub struct Site {
+    pub homeserver: Homeserver,
+    machines: BTreeMap<String, Ipv4Addr>,
+    running: BTreeMap<String, Child>,
+    dir: TempDir,
+}
+
+impl Site {
+    pub async fn full() -> Result<Self> {
+        Self::of(&[&LOGS[..], &STORES, &SYNCS].concat()).await
+    }
+
+    pub async fn of(nodes: &[&str]) -> Result<Self> {
+        let mut site = Self::planned(nodes).await?;
+        site.start(nodes)?;
+        site.settle().await?;
+        Ok(site)
+    }
+
+    /// A node's name starts with its role. `node-N` has all roles.
+    pub async fn planned(nodes: &[&str]) -> Result<Self> {
+        let homeserver = Homeserver::new(SERVER, &[format!("http://{}:8008", machine())])?;
+        let (machines, running) = Default::default();
+        let mut site = Self { homeserver, machines, running, dir: TempDir::new()? };
+        site.replan(nodes, &[]).await?;
+        Ok(site)
+    }
+
+    pub async fn replan(&mut self, added: &[&str], removed: &[&str]) -> Result<()> {
+        self.machines.extend(added.iter().map(|name| (name.to_string(), machine())));
+        self.machines.retain(|name, _| !removed.contains(&name.as_str()));
+        let mut plan = format!(
+            "server_name = '{SERVER}'\npartitions = 4\n\
+             clients = {{ open_registration = true, rate_limits = false }}\n"
+        );
+        let mut urls = Vec::new();
+        for (name, ip) in &self.machines {
+            let roles = match name.split_once('-') {
+                Some(("node", _)) | None => vec!["log", "store", "sync"],
+                Some((role, _)) => vec![role],
+            };
+            plan += &format!(
+                "[[nodes]]\nname = '{name}'\nroles = {roles:?}\naddress = '{ip}:7400'\n\
+                 admin_listen = '{ip}:9400'\ndata_dir = '../data/{name}'\n"
+            );
+            if roles.contains(&"sync") {
+                plan += &format!("client_listen = '{ip}:8008'\n");
+                urls.push(format!("http://{ip}:8008"));
+            }
+        }
+        fs::write(self.path("plan.toml"), plan)?;
+        let arguments = ["cluster", "plan", "plan.toml", "--out", "config"];
+        output(halyard().current_dir(&self.dir).args(arguments), "").await?;
+        self.homeserver.set_urls(&urls)
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    pub fn config(&self, node: &str) -> PathBuf {
+        self.path(&format!("config/{node}.toml"))
+    }
+
+    pub fn data(&self, node: &str) -> PathBuf {
+        self.path(&format!("data/{node}"))
+    }
+
+    pub fn node_command(&self, node: &str) -> Command {
+        let mut command = halyard();
+        command.args(["node", "--config"]).arg(self.config(node));
+        command
+    }
+
+    pub fn start(&mut self, nodes: &[&str]) -> Result<()> {
+        for node in nodes {
+            let log = fs::File::options().create(true).append(true).open(self.path("log"))?;
+            self.running.insert(node.to_string(), self.node_command(node).stderr(log).spawn()?);
+        }
+        Ok(())
+    }
+
+    fn take(&mut self, node: &str) -> Result<Child> {
+        self.running.remove(node).with_context(|| format!("{node} is not running"))
+    }
+
+    pub async fn stop(&mut self, node: &str) -> Result<()> {
+        terminate(&mut self.take(node)?).await
+    }
+
+    pub async fn kill(&mut self, nodes: &[&str]) -> Result<()> {
+        for node in nodes {
+            self.take(node)?.kill().await?;
+        }
+        Ok(())
+    }
+
+    pub async fn ended(&mut self, node: &str) -> Result<ExitStatus> {
+        Ok(timeout(PATIENCE, self.take(node)?.wait()).await??)
+    }
+
+    pub async fn admin(&self, command: &str) -> Result<String> {
+        self.admin_with_input(command, "").await
+    }
+
+    pub async fn admin_with_input(&self, command: &str, input: &str) -> Result<String> {
+        let mut admin = halyard();
+        admin.current_dir(&self.dir).args(["admin", "--dir", "."]).args(command.split(' '));
+        output(&mut admin, input).await
+    }
+
+    /// Waits until the status shows nothing amiss, and returns it.
+    pub async fn settle(&self) -> Result<Value> {
+        let command = format!("status --json --wait {}", PATIENCE.as_secs());
+        Ok(serde_json::from_str(&self.admin(&command).await.with_context(|| self.log_tail())?)?)
+    }
+
+    /// Repeats a command until it succeeds and its output holds `words`.
+    pub async fn until(&self, command: &str, words: &str) -> Result<()> {
+        let deadline = tokio::time::Instant::now() + PATIENCE;
+        loop {
+            match self.admin(command).await {
+                Ok(output) if output.contains(words) => return Ok(()),
+                last if tokio::time::Instant::now() > deadline => {
+                    bail!("`{command}` never said {words:?}: {last:?}\n{}", self.log_tail());
+                }
+                _ => tokio::time::sleep(Duration::from_millis(250)).await,
+            }
+        }
+    }
+
+    pub async fn is_healthy(&self, node: &str) -> Result<bool> {
+        let client = reqwest::Client::builder().no_proxy().build()?;
+        let response = client.get(format!("http://{}:9400/health", self.machines[node])).send();
+        Ok(response.await?.status().is_success())
+    }
+
+    fn log_tail(&self) -> String {
+        let log = fs::read_to_string(self.path("log")).unwrap_or_default();
+        let lines: Vec<_> = log.lines().collect();
+        lines[lines.len().saturating_sub(40)..].join("\n")
+    }
+}
+
+pub async fn copy_dir(from: &Path, to: &Path) -> Result<()> {
+    output(Command::new("cp").arg("-R").args([from, to]), "").await.map(drop)
+}
+
+/// One node's entry in a status.
+pub fn node<'a>(status: &'a Value, name: &str) -> Option<&'a Value> {
+    status["nodes"].as_array()?.iter().find(|node| node["name"] == name)
+}
