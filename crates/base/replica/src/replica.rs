@@ -62,7 +62,7 @@ pub struct Replica {
     /// While catching up, the log that a candidate must have to get this replica's vote.
     pub floor: Mutex<Option<LogId>>,
     pub incoming: tokio::sync::Mutex<Option<Incoming>>,
-    pub allegiance: Mutex<Allegiance>,
+    pub allegiance: Arc<Mutex<Allegiance>>,
     /// While it leads, the index of the entry that opened its leadership.
     pub opening: watch::Sender<Option<u64>>,
     /// Ends a leadership, so that a new one starts from the applied rows.
@@ -83,7 +83,7 @@ impl Replica {
             group,
             disk,
             network,
-            allegiance: Mutex::new(Allegiance::to(storage.term())),
+            allegiance: Arc::new(Mutex::new(Allegiance::to(storage.term()))),
             storage,
             members: watch::Sender::new(members),
             phase: watch::Sender::new(Phase::Waiting(Vec::new())),

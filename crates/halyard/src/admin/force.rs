@@ -47,7 +47,7 @@ pub async fn run(remote: &Remote, is_accepted: bool) -> Result<()> {
     let ended = persist(async || seal(remote).await).await.context("cannot seal the log")?;
     persist(async || renew(remote, ended).await)
         .await
-        .context("the log stays sealed. Start the nodes that remain and run this again")?;
+        .context("the log stays sealed until this is run again, or a backup is restored")?;
     println!("The cluster is in a new epoch. Replace the lost nodes before restarting any other.");
     Ok(())
 }
@@ -77,16 +77,18 @@ fn stuck_groups(survey: &Survey) -> Vec<GroupId> {
     survey.groups().map(|(group, ..)| group).filter(is_stuck).collect()
 }
 
-/// A group without a majority would keep the log sealed, and so stop all the others too.
+/// A group without a majority would keep the log sealed, and so stop all the others too. A store
+/// that still waits for the log has not opened its replicas, so those are taken on trust at first.
 fn ensure_majorities(survey: &Survey) -> Result<()> {
     for (group, _, placement) in survey.groups() {
-        let answers = |node: &&String| survey.nodes.get(*node).is_some_and(Result::is_ok);
-        let copies = placement.replicas.len();
+        let is_empty = |node| survey.replicas(group).any(|it| it.0 == node && it.1.last_index == 0);
+        let remaining = survey.answering().filter(|(node, _)| {
+            placement.holders().any(|holder| holder == node) && !is_empty(*node)
+        });
         ensure!(
-            survey.leader(group).is_some()
-                || placement.holders().filter(answers).count() > copies / 2,
-            "most nodes of {group} ({}) do not answer, and forcing cannot make up a majority. \
-             Start them, or restore a backup",
+            survey.leader(group).is_some() || remaining.count() > placement.replicas.len() / 2,
+            "most copies of {group} ({}) are silent or empty, and forcing cannot make up a \
+             majority. Start them with their data, or restore a backup",
             placement.replicas.join(", ")
         );
     }
@@ -124,6 +126,7 @@ async fn renew(remote: &Remote, ended: Epoch) -> Result<()> {
     if !survey.is_sealed && survey.frontier.epoch != ended {
         return Ok(());
     }
+    ensure_majorities(survey)?;
     try_join_all(stuck_groups(survey).into_iter().map(|group| force(remote, survey, group)))
         .await?;
 

@@ -3,7 +3,10 @@
 use std::fs;
 
 use anyhow::Result;
-use halyard::{config::{Config, secrets}, node::DISK_FAILED};
+use halyard::{
+    config::{Config, secrets},
+    node::DISK_FAILED,
+};
 use halyard_log::recovery::Suspend;
 use halyard_sim::Method;
 use halyard_wire::Network;
@@ -42,6 +45,30 @@ async fn a_cluster_that_restarts_without_a_machine_waits_until_an_operator_accep
     })
     .await
     .map(drop)
+}
+
+#[tokio::test]
+async fn a_cluster_that_restarts_with_one_empty_disk_can_be_forced_but_not_with_two() -> Result<()>
+{
+    let all = ["node-1", "node-2", "node-3"];
+    let mut site = Site::of(&all).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    let said = load.said();
+    site.kill(&all).await?;
+    fs::remove_dir_all(site.data("node-1"))?;
+    site.start(&all)?;
+    site.until("status", "waiting for node-1: log").await?;
+    site.admin(FORCE).await?;
+    load.take_reset().await?;
+    assert_eq!(load.said(), said);
+    load.during(site.settle()).await?;
+
+    site.kill(&all).await?;
+    all[..2].iter().try_for_each(|node| fs::remove_dir_all(site.data(node)))?;
+    site.start(&all)?;
+    site.until("status", "waiting for node-1 and node-2: log").await?;
+    assert_refused(site.admin(FORCE).await, "restore a backup");
+    Ok(())
 }
 
 /// Two of the three go back to old disks, and the third, which has the rest, falls silent. Every

@@ -1,6 +1,6 @@
 //! The calling side. One append to each follower is in flight, and takes all that has gathered.
 
-use std::{error::Error, time::Duration};
+use std::{error::Error, sync::Arc, time::Duration};
 
 use halyard_wire::{Message, Network};
 use openraft::{
@@ -13,11 +13,15 @@ use openraft::{
     },
     type_config::alias::SnapshotOf,
 };
+use parking_lot::Mutex;
 use tokio::{sync::watch, time::timeout};
 
-use super::{Append, AskVote, InstallSnapshot, LargeAppend, Refusal, SnapshotPiece, TakeOver, To};
+use super::{
+    Append, Appended, AskVote, InstallSnapshot, LargeAppend, Refusal, SnapshotPiece, TakeOver, To,
+};
 use crate::{
     disk::{View, blocking},
+    generation::Allegiance,
     replica::Replica,
     storage::{Pieces, SnapshotRows},
     types::{GroupId, Member, Members, ReplicaId, Types, Vote, entry_bytes},
@@ -35,12 +39,13 @@ pub struct Peers {
     group: GroupId,
     network: Network,
     members: watch::Receiver<Members>,
+    allegiance: Arc<Mutex<Allegiance>>,
 }
 
 impl Peers {
     pub fn new(replica: &Replica) -> Self {
         let (network, members) = (replica.network.clone(), replica.members.subscribe());
-        Self { group: replica.group, network, members }
+        Self { group: replica.group, network, members, allegiance: replica.allegiance.clone() }
     }
 }
 
@@ -72,12 +77,22 @@ impl Peer {
         timeout(limit, call).await.map_err(unreachable)?.map_err(unreachable)?.map_err(unreachable)
     }
 
+    /// Raft saves a higher vote that it finds in a reply, and after a restart that would pass for
+    /// having been admitted to its generation.
+    fn heed(&self, vote: &Vote) -> Result<(), Unreachable<Types>> {
+        let is_admitted = self.peers.allegiance.lock().admits(vote.leader_id.term, false);
+        is_admitted.then_some(()).ok_or_else(|| unreachable(Refusal::Recovering))
+    }
+
     async fn ask_vote(
         &self,
         request: VoteRequest<Types>,
         is_pre_vote: bool,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        Ok(self.call(AskVote { to: self.to, request, is_pre_vote }, SMALL_CALL_TIMEOUT).await?)
+        let ask = AskVote { to: self.to, request, is_pre_vote };
+        let response = self.call(ask, SMALL_CALL_TIMEOUT).await?;
+        self.heed(&response.vote)?;
+        Ok(response)
     }
 
     async fn send_snapshot(
@@ -92,7 +107,9 @@ impl Peer {
             let read = blocking(move || Ok((pieces.read()?, pieces)));
             let (piece, rest) = read.await.map_err(unreachable)?;
             if piece.is_empty() {
-                return self.call(InstallSnapshot { to, transfer, vote }, DATA_CALL_TIMEOUT).await;
+                let install = InstallSnapshot { to, transfer, vote };
+                let response = self.call(install, DATA_CALL_TIMEOUT).await?;
+                return self.heed(&response.vote).map(|()| response);
             }
             self.call(SnapshotPiece { to, transfer, is_first, piece }, DATA_CALL_TIMEOUT).await?;
             (pieces, is_first) = (rest, false);
@@ -115,6 +132,9 @@ impl RaftNetworkV2<Types> for Peer {
             1..LARGE_APPEND_BYTES => self.call(append, DATA_CALL_TIMEOUT).await?,
             _ => self.call(LargeAppend(append), DATA_CALL_TIMEOUT).await?,
         };
+        if let Appended::HigherVote(vote) = &appended {
+            self.heed(vote)?;
+        }
         Ok(appended.into())
     }
 
