@@ -5,7 +5,7 @@
 
 use std::io::{self, Read};
 
-use futures::executor::block_on;
+use tokio::task::coop::unconstrained;
 
 use crate::{
     disk::{Disk, Draft, Durability, Kind, View},
@@ -79,6 +79,11 @@ impl Disk {
         drop(earlier.map(|earlier| Draft::new(self.clone(), earlier)));
         Ok(())
     }
+}
+
+/// On one of tokio's threads, a future that has used up its task's budget would never be ready.
+fn block_on<T>(future: impl Future<Output = T>) -> T {
+    futures::executor::block_on(unconstrained(future))
 }
 
 fn read_piece(input: &mut impl Read) -> io::Result<Piece> {

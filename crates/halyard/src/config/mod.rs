@@ -158,6 +158,7 @@ impl Config {
             .try_parsing(true)
             .list_separator(",")
             .with_list_parse_key("node.roles")
+            .with_list_parse_key("federation.notaries")
             .with_list_parse_key("clients.trusted_proxies");
         config::Config::builder()
             .add_source(config::File::from_str(&self.to_toml(), config::FileFormat::Toml))

@@ -111,10 +111,12 @@ impl Storage {
         batch.insert(&seed, RESERVED, encode(&applied));
         self.disk.write(batch, Durability::Visible).await?;
         self.rows.replace(seed).await?;
+        // Only now: a peer that saw neither seed nor history here would found the group as well.
+        self.drop_seed().await?;
         self.adopt_term(term).await
     }
 
-    /// Forgets imported rows that the group was not founded from.
+    /// Forgets imported rows, and deletes them unless the group was founded from them.
     pub async fn drop_seed(&self) -> io::Result<()> {
         let Some(seed) = self.disk.keyspace(Kind::Seed, self.group)? else { return Ok(()) };
         let mut batch = self.disk.batch();

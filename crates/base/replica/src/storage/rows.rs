@@ -77,7 +77,6 @@ impl Rows {
         self.disk.write(self.disk.batch(), Durability::Synced).await?;
         let mut batch = self.disk.batch();
         batch.insert(self.disk.raft(), Kind::Rows.key(self.group), encode(&&**new.name()));
-        batch.remove(self.disk.raft(), Kind::Seed.key(self.group));
         self.disk.write(batch, Durability::Synced).await?;
         let old = self.keyspace.swap(Arc::new(new));
         drop(Draft::new(self.disk.clone(), Keyspace::clone(&old)));

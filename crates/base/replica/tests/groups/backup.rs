@@ -1,6 +1,7 @@
 //! Exporting a group's rows, and founding a group from them.
 
 use halyard_replica::Disk;
+use tokio::task::coop;
 
 use crate::{
     cluster::{Cluster, GROUP, eventually},
@@ -33,6 +34,21 @@ fn a_group_is_founded_from_the_rows_as_they_were_when_the_view_was_taken() {
     }
 }
 
+/// A second founder would have no need of a snapshot, and would keep its own rows.
+#[test]
+fn of_several_members_with_imported_rows_only_the_first_founds_the_group() {
+    let backups = [1, 2, 3].map(backup_of);
+    for _ in 0..5 {
+        let mut cluster = Cluster::stopped(3, &[0, 1, 2]);
+        for (node, backup) in backups.iter().enumerate() {
+            Disk::open(cluster.disk_config(node)).unwrap().import(GROUP, &backup[..]).unwrap();
+        }
+        (0..3).for_each(|node| cluster.start(node));
+        cluster.settle();
+        assert_eq!(numbers(&cluster.node(2).group.view()).unwrap(), [0]);
+    }
+}
+
 #[test]
 fn a_damaged_or_short_backup_is_refused_and_so_is_a_disk_with_a_replica() {
     let backup = backup_of(3);
@@ -50,4 +66,16 @@ fn a_damaged_or_short_backup_is_refused_and_so_is_a_disk_with_a_replica() {
     let node = cluster.node(0);
     assert!(numbers(&node.group.view()).unwrap().is_empty());
     assert!(node.host.disk().import(GROUP, &backup[..]).is_err());
+}
+
+#[test]
+fn an_import_ends_even_when_its_task_has_no_budget_left() {
+    let cluster = Cluster::stopped(1, &[0]);
+    let disk = Disk::open(cluster.disk_config(0)).unwrap();
+    tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(async {
+        while coop::has_budget_remaining() {
+            coop::consume_budget().await;
+        }
+        disk.import_rows(GROUP, vec![(vec![1], vec![2])]).unwrap();
+    });
 }
