@@ -36,7 +36,7 @@ pub struct Refusal {
 
 impl ApiError {
     pub async fn into_refusal(self, request_arrived: Instant) -> Refusal {
-        match self {
+        let refusal = match self {
             Self::Detailed(status, body) => Refusal { status, retry_after_s: None, body },
             Self::Standard(Error::Refused { status, code, message }) => Refusal {
                 status: StatusCode::from_u16(status).unwrap_or(StatusCode::BAD_REQUEST),
@@ -58,13 +58,16 @@ impl ApiError {
                 let body = json!({ "errcode": "M_UNKNOWN", "error": message });
                 retry_later(StatusCode::SERVICE_UNAVAILABLE, 1, body)
             }
+        };
+        if matches!(refusal.status.as_u16(), 408 | 413 | 429 | 503) {
+            let status = refusal.status.as_str().to_owned();
+            metrics::counter!("halyard_refusals_total", "status" => status).increment(1);
         }
+        refusal
     }
 }
 
 fn retry_later(status: StatusCode, seconds: u64, body: Value) -> Refusal {
-    metrics::counter!("halyard_refusals_total", "status" => status.as_u16().to_string())
-        .increment(1);
     Refusal { status, retry_after_s: Some(seconds), body }
 }
 

@@ -3,6 +3,7 @@
 //! A handler is an `async fn(Ctx, X) -> ApiResult<impl Reply>`. `X` is an [`Extract`], which
 //! names the endpoint by its `ruma` request type and says who may call it.
 
+mod body;
 mod error;
 mod extract;
 mod limiter;

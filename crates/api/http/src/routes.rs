@@ -1,6 +1,6 @@
 //! Mounts handlers on every path that `ruma` knows for their endpoint, `/r0` included.
 
-use std::{net::IpAddr, time::Duration};
+use std::net::IpAddr;
 
 use axum::{
     Router,
@@ -13,11 +13,12 @@ use bytes::BytesMut;
 use halyard_model::Error;
 use ruma::api::{Metadata, OutgoingResponse, OutgoingResponseExt, path_builder::PathBuilder};
 use serde::Serialize;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
-use crate::{ApiError, ApiResult, Ctx, Extract, Incoming};
-
-const BODY_TIMEOUT: Duration = Duration::from_secs(30);
+use crate::{
+    ApiError, ApiResult, Ctx, Extract, Incoming,
+    body::{self, Charge},
+};
 
 /// The other end of a request's connection. The server puts it in the request's extensions.
 #[derive(Clone, Copy)]
@@ -77,7 +78,7 @@ impl Routes {
         let serve = move |State(ctx): State<Ctx>, request: Request| async move {
             let arrived = Instant::now();
             let answer = async {
-                let incoming = read(request, X::BODY_LIMIT).await?;
+                let (incoming, _charge) = read(request, X::BODY_LIMIT).await?;
                 let extracted = X::extract(&ctx, incoming).await?;
                 handler(ctx, extracted).await?.into_reply()
             };
@@ -107,14 +108,11 @@ impl Routes {
     }
 }
 
-async fn read(request: Request, limit: usize) -> ApiResult<Incoming> {
+async fn read(request: Request, limit: usize) -> ApiResult<(Incoming, Charge)> {
     let (mut parts, body) = request.into_parts();
     let Path(path_args) = Path::<Vec<String>>::from_request_parts(&mut parts, &())
         .await
         .map_err(|error| Error::invalid_param(error.body_text()))?;
-    let body = timeout(BODY_TIMEOUT, axum::body::to_bytes(body, limit))
-        .await
-        .map_err(|_| Error::refused(408, "M_UNKNOWN", "The body did not arrive within 30 s"))?
-        .map_err(|_| Error::too_large(format!("The body is cut short or over {limit} bytes")))?;
-    Ok(Incoming { request: http::Request::from_parts(parts, body), path_args })
+    let (body, charge) = body::read(body, limit).await?;
+    Ok((Incoming { request: http::Request::from_parts(parts, body), path_args }, charge))
 }

@@ -1,0 +1,84 @@
+//! Many large, slow and nested requests at once, against a process that dies if it takes 3 GiB.
+
+#![cfg(target_os = "linux")]
+
+use std::{collections::BTreeSet, fs};
+
+use anyhow::{Context, Result};
+use futures::future::try_join_all;
+use halyard_sim::{Dialect, Launched, escape};
+use serde_json::json;
+
+use crate::{
+    raw::{Connection, TRANSACTION, bearer, length},
+    serve_under,
+};
+
+const CAP: [&str; 4] = ["env", "TOKIO_WORKER_THREADS=8", "prlimit", "--data=3221225472"];
+const OF_EACH_KIND: usize = 60;
+const SLOW_SENDERS: usize = 400;
+
+/// A list of `item` under one key, of nearly `bytes` in all.
+fn filled(item: &str, bytes: usize) -> String {
+    format!("{{\"a\":[{}0]}}", format!("{item},").repeat((bytes - 20) / (item.len() + 1)))
+}
+
+fn peak_mib(server: &Launched) -> Result<u64> {
+    let status = fs::read_to_string(format!("/proc/{}/status", server.pids()[0]))?;
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).context("it died")?;
+    Ok(peak.trim_end_matches("kB").trim().parse::<u64>()? >> 10)
+}
+
+#[tokio::test]
+async fn a_flood_of_bodies_is_refused_within_the_cap_while_a_chat_goes_on() -> Result<()> {
+    let (server, remotes) = serve_under(&CAP).await?;
+    let ann = server.homeserver.register("ann").await?;
+    let mal = server.homeserver.register("mal").await?;
+    let room = ann.create_room(json!({})).await?;
+    let mut syncer = ann.syncer(Dialect::StateAfter, false);
+    let mut chat = async || {
+        let said = ann.say(&room, "Still here").await?;
+        assert!(syncer.sync().await?.to_string().contains(&said));
+        anyhow::Ok(())
+    };
+    let send = async |line: &str, credentials: &str, body: &str, withheld: usize| {
+        let headers = [length(body.len() + withheld), credentials.to_owned()];
+        let mut connection = Connection::begin(&server, line, &headers).await?;
+        connection.send(body).await?;
+        anyhow::Ok(connection)
+    };
+
+    let as_client = format!("PUT /_matrix/client/v3/user/{}/account_data/x", escape(&mal.user_id));
+    let client = bearer(&mal.access_token);
+    // The key is real, so the body is parsed to check the signature.
+    let signed = remotes.get("far.test")?.sign(json!({}))?;
+    let key = signed["signatures"]["far.test"].as_object().and_then(|keys| keys.keys().next());
+    let key = key.context("no signature")?;
+    let remote = format!("authorization: X-Matrix origin=far.test,key=\"{key}\",sig=AAAA");
+    let kinds = [
+        (&*as_client, &client, filled("{\"\":0}", 4 << 20)),
+        (&*as_client, &client, "[".repeat(4 << 20)),
+        (TRANSACTION, &remote, filled("{\"\":0}", 10 << 20)),
+    ];
+    let mut outcomes = BTreeSet::new();
+    for (line, credentials, body) in &kinds {
+        let one = async |_| send(line, credentials, body, 0).await?.outcome().await;
+        let (answers, ()) = futures::try_join!(try_join_all((0..OF_EACH_KIND).map(one)), chat())?;
+        outcomes.extend(answers);
+        println!("{line}: {outcomes:?}, at most {} MiB so far", peak_mib(&server)?);
+    }
+
+    let nearly_all = "x".repeat((10 << 20) - 1);
+    let slow = (0..SLOW_SENDERS).map(|_| send(TRANSACTION, &remote, &nearly_all, 1));
+    let slow = try_join_all(slow).await?;
+    chat().await?;
+    outcomes.extend(try_join_all(slow.into_iter().map(async |mut it| it.outcome().await)).await?);
+    println!("slow: {outcomes:?}, at most {} MiB so far", peak_mib(&server)?);
+    let is_refusal = |outcome: &String| outcome.starts_with('4') && outcome.contains(" M_");
+    assert!(outcomes.iter().all(is_refusal), "{outcomes:?}");
+
+    // The budget is whole again.
+    let (line, credentials, body) = &kinds[2];
+    assert_eq!(send(line, credentials, body, 0).await?.outcome().await?, "401 M_UNAUTHORIZED");
+    Ok(())
+}

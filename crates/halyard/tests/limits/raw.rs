@@ -1,0 +1,60 @@
+//! Requests that an HTTP library would not send.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use halyard_sim::{Launched, Reply};
+use tokio::{
+    io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
+    net::TcpStream,
+    time::timeout,
+};
+
+pub const PATIENCE: Duration = Duration::from_secs(180);
+pub const LOGIN: &str = "POST /_matrix/client/v3/login";
+pub const TRANSACTION: &str = "PUT /_matrix/federation/v1/send/1";
+pub const VERSIONS: &str = "GET /_matrix/client/versions";
+
+pub struct Connection(pub BufReader<TcpStream>);
+
+impl Connection {
+    pub async fn open(server: &Launched) -> Result<Self> {
+        let address = server.homeserver.urls()[0].replace("http://", "");
+        Ok(Self(BufReader::new(TcpStream::connect(address).await?)))
+    }
+
+    /// Sends a request's head, with these headers.
+    pub async fn begin(server: &Launched, line: &str, headers: &[String]) -> Result<Self> {
+        let mut connection = Self::open(server).await?;
+        let headers: String = headers.iter().map(|header| format!("{header}\r\n")).collect();
+        connection.send(format!("{line} HTTP/1.1\r\nhost: test\r\n{headers}\r\n")).await?;
+        Ok(connection)
+    }
+
+    pub async fn send(&mut self, bytes: impl AsRef<[u8]>) -> Result<()> {
+        Ok(self.0.write_all(bytes.as_ref()).await?)
+    }
+
+    /// The status and Matrix code of the next response.
+    pub async fn outcome(&mut self) -> Result<String> {
+        Ok(crate::outcome(&timeout(PATIENCE, self.reply()).await??))
+    }
+
+    async fn reply(&mut self) -> Result<Reply> {
+        let mut head = String::new();
+        while self.0.read_line(&mut head).await? > "\r\n".len() {}
+        let status = head.split(' ').nth(1).context("closed without an answer")?.parse()?;
+        let length = head.lines().find_map(|line| line.strip_prefix("content-length: "));
+        let mut body = Vec::new();
+        (&mut self.0).take(length.map_or(Ok(u64::MAX), str::parse)?).read_to_end(&mut body).await?;
+        Ok(Reply { status, body: serde_json::from_slice(&body).unwrap_or_default() })
+    }
+}
+
+pub fn length(bytes: usize) -> String {
+    format!("content-length: {bytes}")
+}
+
+pub fn bearer(token: &str) -> String {
+    format!("authorization: Bearer {token}")
+}

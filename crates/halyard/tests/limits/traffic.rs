@@ -1,0 +1,108 @@
+//! Rates, connections, and clients that take their time.
+
+use anyhow::Result;
+use futures::future::try_join_all;
+use halyard_sim::{Method, escape};
+use serde_json::json;
+use tokio::{io::AsyncReadExt, time::timeout};
+
+use crate::{
+    outcome,
+    raw::{Connection, LOGIN, PATIENCE, VERSIONS, length},
+    serve_under,
+};
+
+const LIMITED: &str = "429 M_LIMIT_EXCEEDED";
+const WITH_RATE_LIMITS: [&str; 2] = ["env", "HALYARD__CLIENTS__RATE_LIMITS=true"];
+
+#[tokio::test]
+async fn guesses_at_a_password_are_limited_by_account_and_by_address() -> Result<()> {
+    let (server, _remotes) = serve_under(&WITH_RATE_LIMITS).await?;
+    let guess = async |user: String, address: String| {
+        let identifier = json!({ "type": "m.id.user", "user": user });
+        let body = json!({ "type": "m.login.password", "identifier": identifier, "password": "?" });
+        let body = body.to_string();
+        let headers = [length(body.len()), format!("x-forwarded-for: {address}")];
+        let mut connection = Connection::begin(&server, LOGIN, &headers).await?;
+        connection.send(body).await?;
+        connection.outcome().await
+    };
+    let one_account = (0..60).map(|n| guess("ann".into(), format!("192.0.2.{n}")));
+    let one_address = (0..60).map(|n| guess(format!("u{n}"), "192.0.2.200".into()));
+    for outcomes in [try_join_all(one_account).await?, try_join_all(one_address).await?] {
+        let count = |wanted| outcomes.iter().filter(|outcome| *outcome == wanted).count();
+        assert!(count("403 M_FORBIDDEN") >= 30 && count(LIMITED) > 0, "{outcomes:?}");
+    }
+    assert_eq!(guess("bob".into(), "192.0.2.201".into()).await?, "403 M_FORBIDDEN");
+    Ok(())
+}
+
+#[tokio::test]
+async fn one_users_writes_are_paced_and_anothers_are_not() -> Result<()> {
+    let (server, _remotes) = serve_under(&WITH_RATE_LIMITS).await?;
+    let ann = server.homeserver.register("ann").await?;
+    let bob = server.homeserver.register("bob").await?;
+    // It is refused after the limiter has counted it, so no disk sets the pace.
+    let (path, body) = (format!("/user/{}/account_data/x", escape(&bob.user_id)), json!({}));
+    let mut allowed = 0;
+    let refusal = timeout(PATIENCE, async {
+        loop {
+            let round = (0..100).map(|_| ann.request(Method::PUT, &path, Some(&body)));
+            let (limited, others): (Vec<_>, Vec<_>) =
+                try_join_all(round).await?.into_iter().partition(|reply| reply.status == 429);
+            allowed += others.len();
+            if let Some(refusal) = limited.into_iter().next() {
+                return anyhow::Ok(refusal);
+            }
+        }
+    });
+    let refusal = refusal.await??;
+    assert_eq!(outcome(&refusal), LIMITED);
+    assert!(refusal.body["retry_after_ms"].is_u64() && allowed >= 500, "{allowed}: {refusal:?}");
+    assert_eq!(bob.request(Method::PUT, &path, Some(&body)).await?.status, 200);
+    Ok(())
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn clients_cannot_take_the_files_that_the_disk_needs() -> Result<()> {
+    let (server, _remotes) = serve_under(&["prlimit", "--nofile=600"]).await?;
+    let ann = server.homeserver.register("ann").await?;
+    let mut held = Vec::new();
+    let refusal = loop {
+        let mut connection = Connection::begin(&server, VERSIONS, &[]).await?;
+        match connection.outcome().await? {
+            answer if answer == "200" => held.push(connection),
+            refusal => break refusal,
+        }
+    };
+    assert_eq!(refusal, LIMITED);
+    assert!((290..=300).contains(&held.len()), "{} connections were served", held.len());
+    // Over the connection that she already has.
+    ann.create_room(json!({})).await?;
+    drop(held);
+    server.homeserver.register("bob").await.map(drop)
+}
+
+#[tokio::test]
+async fn a_client_that_goes_quiet_is_dropped() -> Result<()> {
+    let (server, _remotes) = serve_under(&[]).await?;
+    let silent = Connection::open(&server).await?;
+    let mut in_head = Connection::open(&server).await?;
+    in_head.send(VERSIONS).await?;
+    let mut between_requests = Connection::begin(&server, VERSIONS, &[]).await?;
+    assert_eq!(between_requests.outcome().await?, "200");
+    let mut in_body = Connection::begin(&server, LOGIN, &[length(100)]).await?;
+    in_body.send("{").await?;
+
+    // It asks without ever reading, until the answers have filled the buffers both ways.
+    let mut deaf = Connection::open(&server).await?;
+    let requests = format!("{VERSIONS} HTTP/1.1\r\nhost: test\r\n\r\n").repeat(1000);
+    timeout(PATIENCE, async { while deaf.send(&requests).await.is_ok() {} }).await?;
+
+    assert_eq!(in_body.outcome().await?, "408 M_UNKNOWN");
+    for mut connection in [silent, in_head, between_requests, in_body] {
+        timeout(PATIENCE, connection.0.read_to_end(&mut Vec::new())).await??;
+    }
+    Ok(())
+}
