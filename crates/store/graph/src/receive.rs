@@ -116,7 +116,7 @@ impl Graph<'_> {
         if held.is_none()
             && let Err(reason) = self.check_own_auth(&node, &auth)
         {
-            node.verdict = Verdict::Rejected(reason);
+            node.verdict = rejection(&reason);
         }
         if *is_outlier {
             let node = self.place(node, None);
@@ -134,7 +134,7 @@ impl Graph<'_> {
         };
         if node.verdict == Verdict::Accepted {
             if let Err(reason) = self.check_against(&node, before) {
-                node.verdict = Verdict::Rejected(reason);
+                node.verdict = rejection(&reason);
             } else if self.soft_fails(&node, before, gap, intake)? {
                 node.verdict = Verdict::SoftFailed;
             }
@@ -263,4 +263,9 @@ impl Graph<'_> {
             rejected.iter().find(|(id, _)| *id == event.id).map(|(_, reason)| reason.as_str());
         Err(Error::forbidden(reason.unwrap_or("the room's current state does not allow the event")))
     }
+}
+
+/// Drops the detail after the colon, which may quote content: reasons are logged and shown.
+fn rejection(reason: &str) -> Verdict {
+    Verdict::Rejected(reason.split_once(": ").map_or(reason, |(gist, _)| gist).to_owned())
 }
