@@ -6,6 +6,8 @@
 
 mod error;
 mod frame;
+#[cfg(test)]
+mod fuzz;
 mod handlers;
 mod inbound;
 mod message;

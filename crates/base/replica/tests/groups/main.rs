@@ -4,6 +4,7 @@ mod backup;
 mod cluster;
 mod disks;
 mod failover;
+mod fuzz;
 mod members;
 mod register;
 mod schedules;
