@@ -1,0 +1,75 @@
+//! What goes into a kept folder: a little of everything that the store holds.
+
+use anyhow::{Context, Result, ensure};
+use halyard_sim::{Device, Draft, Homeserver, RemoteServer, escape};
+use serde_json::json;
+
+use crate::Kept;
+
+const MODERATOR: &str = "@moderator:far.test";
+/// Fields that depend on when a request is made.
+const PASSING: [&str; 3] = ["next_batch", "valid_until_ts", "signatures"];
+
+fn first_message(room: &str) -> String {
+    format!("/rooms/{}/send/m.room.message/first", escape(room))
+}
+
+pub async fn tell(server: &Homeserver, far: &RemoteServer) -> Result<Kept> {
+    let (ann, bob) = (server.register("ann").await?, server.register("bob").await?);
+    let room =
+        ann.create_room(json!({ "preset": "public_chat", "room_alias_name": "quay" })).await?;
+    let (here, own) = (format!("/rooms/{}", escape(&room)), format!("/user/{}", ann.user_id));
+    bob.join(&room).await?;
+    far.join(&room, MODERATOR).await?;
+    ann.put(&first_message(&room), json!({ "body": "Before the token" })).await?;
+    let fork = ann.set_power(&room, &[(MODERATOR, 100)]).await?;
+    far.send(&room, Draft::join("@cara:far.test").after([&fork])).await?;
+    let filter = json!({ "room": { "timeline": { "limit": 3 } } });
+    let filter = ann.post(&format!("{own}/filter"), filter).await?;
+    let filter = filter["filter_id"].as_str().context("no filter")?;
+    let sync = ann.get(&format!("/sync?filter={filter}")).await?;
+    let since = sync["next_batch"].as_str().context("no sync token")?;
+    let page = sync["rooms"]["join"][&room]["timeline"]["prev_batch"].as_str();
+    let page = page.context("no pagination token")?;
+
+    let regret = bob.say(&room, "A regret").await?;
+    bob.put(&format!("{here}/redact/{}/1", escape(&regret)), json!({})).await?;
+    let read = bob.say(&room, "After the token").await?;
+    bob.post(&format!("{here}/receipt/m.read/{}", escape(&read)), json!({})).await?;
+    // The room is left forked, with Cara's join resolved away.
+    far.send(&room, Draft::join_rule(MODERATOR, "invite").after([&fork])).await?;
+    bob.put("/sendToDevice/x/1", json!({ "messages": { &ann.user_id: { "*": { "a": 1 } } } }))
+        .await?;
+    ann.put(&format!("{own}/account_data/x"), json!({ "a": 1 })).await?;
+    ann.put(&format!("{own}{here}/tags/m.favourite"), json!({})).await?;
+    ann.post("/keys/upload", json!({ "one_time_keys": { "curve25519:a": "key" } })).await?;
+    ann.post("/room_keys/version", json!({ "algorithm": "x", "auth_data": {} })).await?;
+
+    let mut answers = Vec::new();
+    for path in [
+        format!("/sync?use_state_after=true&since={since}"),
+        format!("/sync?filter={filter}&since={since}"),
+        format!("{here}/messages?dir=b&limit=100&from={page}"),
+        format!("{here}/state"),
+        format!("/directory/room/%23quay:{}", server.name()),
+        "/account/whoami".into(),
+        "/room_keys/version".into(),
+        "/_matrix/key/v2/server".into(),
+    ] {
+        let mut answer = ann.get(&path).await?;
+        if let Some(fields) = answer.as_object_mut() {
+            fields.retain(|field, _| !PASSING.contains(&&**field));
+        }
+        answers.push((path, answer));
+    }
+    Ok(Kept { access_token: ann.access_token, room, answers })
+}
+
+/// The old graph takes a new event, and an old transaction id still makes none.
+pub async fn carry_on(ann: &Device, room: &str) -> Result<()> {
+    let merge = ann.say(room, "After the upgrade").await?;
+    ann.put(&first_message(room), json!({ "body": "Before the token" })).await?;
+    let newest = ann.get(&format!("/rooms/{}/messages?dir=b&limit=1", escape(room))).await?;
+    ensure!(newest["chunk"][0]["event_id"] == merge, "{merge} is not the newest of {newest}");
+    Ok(())
+}
