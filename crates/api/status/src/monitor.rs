@@ -7,7 +7,7 @@ use std::{
 
 use halyard_answer::Tokens;
 use halyard_cluster::{Cluster, Feed};
-use halyard_replica::{Host, Phase, Status};
+use halyard_replica::{GroupId, Host, Phase, Status};
 use halyard_wire::{Message, Network};
 use metrics::{gauge, histogram};
 use parking_lot::Mutex;
@@ -165,7 +165,9 @@ fn report_replicas(host: &Host) {
     in_phase("waiting").set(count(&|it| matches!(it.phase, Phase::Waiting(_))));
     in_phase("catching_up").set(count(&|it| it.phase == Phase::CatchingUp));
     in_phase("ready").set(count(&|it| it.phase == Phase::Ready));
-    gauge!("halyard_replicas_leading").set(count(&|it| it.leader.as_deref() == Some(host.name())));
+    let leads = |it: &Status| it.leader.as_deref() == Some(host.name());
+    gauge!("halyard_replicas_leading").set(count(&leads));
+    gauge!("halyard_log_leader").set(count(&|it| it.group == GroupId::LOG && leads(it)));
     gauge!("halyard_replicas_leaderless").set(count(&|it| it.leader.is_none()));
     let unapplied = replicas.iter().map(|it| it.last_index.saturating_sub(it.applied_index));
     gauge!("halyard_replica_unapplied_entries").set(unapplied.max().unwrap_or(0) as f64);

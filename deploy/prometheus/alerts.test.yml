@@ -1,0 +1,30 @@
+rule_files:
+  - alerts.yml
+
+tests:
+  - name: a deposed leader's last count of down nodes is ignored
+    interval: 1m
+    input_series:
+      - { series: 'halyard_log_leader{instance="old"}', values: 0x10 }
+      - { series: 'halyard_map_nodes{instance="old", state="down"}', values: 1x10 }
+      - { series: 'halyard_log_leader{instance="new"}', values: 1x10 }
+      - { series: 'halyard_map_nodes{instance="new", state="down"}', values: 0x5 2x5 }
+    alert_rule_test:
+      - { eval_time: 5m, alertname: HalyardNodeDown }
+      - { eval_time: 5m, alertname: HalyardLogHasNoLeader }
+      - eval_time: 10m
+        alertname: HalyardNodeDown
+        exp_alerts:
+          - exp_labels: { instance: new, state: down, severity: warning }
+            exp_annotations:
+              summary: 2 nodes send no heartbeat. Start them, or replace them as the runbook says.
+
+  - name: a log whose nodes cannot even be scraped has no leader
+    interval: 1m
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: HalyardLogHasNoLeader
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: No node leads the log, so nothing is written or synced. A majority of the log's nodes must be up.

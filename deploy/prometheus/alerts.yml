@@ -1,0 +1,126 @@
+# The thresholds are starting points. `promtool test rules alerts.test.yml` checks the rules.
+groups:
+  - name: halyard
+    rules:
+      - alert: HalyardScrapeFailing
+        expr: up{job="halyard"} == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes. See `halyard admin status`."
+
+      - alert: HalyardLogHasNoLeader
+        expr: max(halyard_log_leader) == 0 or absent(halyard_log_leader)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "No node leads the log, so nothing is written or synced. A majority of the log's nodes must be up."
+
+      - alert: HalyardOutOfTouchWithLog
+        expr: halyard_feed_stalled == 1 or halyard_joined == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach the log, and serves no client."
+
+      - alert: HalyardGroupHasNoLeader
+        expr: halyard_replicas_leaderless > 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} know no leader. Writes to their rooms and accounts may fail."
+
+      - alert: HalyardNodeDown
+        expr: halyard_map_nodes{state="down"} > 0 and on (instance) halyard_log_leader == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} nodes send no heartbeat. Start them, or replace them as the runbook says."
+
+      - alert: HalyardReplicaNotReady
+        expr: halyard_replicas{phase!="ready"} > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} are {{ $labels.phase }}. `halyard admin status` says for whom they wait."
+
+      - alert: HalyardLeadersFlapping
+        expr: sum by (instance) (increase(halyard_replica_leaderships_total[10m])) > 5 * sum by (instance) (halyard_replicas)
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps winning and losing elections. Look at its disk and its network."
+
+      - alert: HalyardDiskFull
+        expr: halyard_disk_full == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has no room, and takes no writes."
+
+      - alert: HalyardDiskFilling
+        expr: predict_linear(halyard_disk_free_bytes[6h], 24 * 3600) < 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "At this rate the disk of {{ $labels.instance }} is full within a day."
+
+      - alert: HalyardDiskSetAside
+        expr: halyard_disk_set_aside_total > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} found its database damaged, and rebuilds it from the others. Check the hardware."
+
+      - alert: HalyardDiskSlow
+        expr: histogram_quantile(0.99, sum by (le, instance) (rate(halyard_disk_sync_seconds_bucket[5m]))) > 0.25
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Syncs on {{ $labels.instance }} are slow, and every write waits for one."
+
+      - alert: HalyardWritesSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(halyard_partition_command_seconds_bucket[5m]))) > 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "One write in a hundred takes over a second to get its position."
+
+      - alert: HalyardLogLag
+        expr: histogram_quantile(0.9, sum by (le, instance) (rate(halyard_feed_lag_seconds_bucket[5m]))) > 0.5
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is more than half a second behind the log."
+
+      - alert: HalyardWakesSlow
+        expr: histogram_quantile(0.99, sum by (le, instance) (rate(halyard_sync_wake_seconds_bucket[5m]))) > 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is slow to fetch commits and wake their polls."
+
+      - alert: HalyardFallingOffLog
+        expr: increase(halyard_feed_restarts_total[15m]) > 2
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps falling behind the log's tail, and reloads its users each time."
+
+      - alert: HalyardRefusingRequests
+        expr: sum(rate(halyard_refusals_total{status="503"}[5m])) > 0.1
+        for: 10m
+        labels: { severity: critical }
+        annotations:
+          summary: "Clients are being told to try again later."
+
+      - alert: HalyardStoreOverloaded
+        expr: rate(halyard_partition_overloaded_total[5m]) > 0.1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The queues on {{ $labels.instance }} are full. Add store nodes, or find the busy room."
+
+      - alert: HalyardFederationDropping
+        expr: increase(halyard_federation_payloads_dropped_total[1h]) > 0
+        labels: { severity: info }
+        annotations:
+          summary: "{{ $labels.instance }} gave up on what it owed another homeserver."
