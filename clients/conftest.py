@@ -16,7 +16,7 @@ NODE = HERE / "node_modules/.bin/node"
 
 
 def pytest_addoption(parser):
-    extras = ["matrix-sdk", "hydrogen"]
+    extras = ["matrix-sdk", "hydrogen", "status-page"]
     parser.addoption("--with", dest="extras", action="append", default=[], choices=extras)
     parser.addoption("--spec", type=Path, help="a checkout of matrix-org/matrix-spec")
 
@@ -30,6 +30,8 @@ def pytest_generate_tests(metafunc):
 def pytest_ignore_collect(collection_path, config):
     if collection_path.name == "test_hydrogen.py":
         return "hydrogen" not in config.option.extras
+    if collection_path.name == "test_status_page.py":
+        return "status-page" not in config.option.extras
 
 
 @cache

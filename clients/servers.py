@@ -66,6 +66,7 @@ class Halyard:
         self.url = f"http://{self.address}"
 
     def start(self, directory, peers, *options):
+        self.directory = directory
         command = [self.binary, "cluster", "up", "--dir", directory, *options]
         command += ["--listen", self.address, "--server-name", self.name]
         command += ["--open-registration", "--no-rate-limits"]

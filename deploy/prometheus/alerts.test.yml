@@ -11,7 +11,6 @@ tests:
       - { series: 'halyard_map_nodes{instance="new", state="down"}', values: 0x5 2x5 }
     alert_rule_test:
       - { eval_time: 5m, alertname: HalyardNodeDown }
-      - { eval_time: 5m, alertname: HalyardLogHasNoLeader }
       - eval_time: 10m
         alertname: HalyardNodeDown
         exp_alerts:
@@ -19,12 +18,17 @@ tests:
             exp_annotations:
               summary: 2 nodes send no heartbeat. Start them, or replace them as the runbook says.
 
-  - name: a log whose nodes cannot even be scraped has no leader
+  - name: the log is unavailable once every reader is stalled, whatever its leader says
     interval: 1m
+    input_series:
+      - { series: 'halyard_log_leader{instance="log"}', values: 1x10 }
+      - { series: 'halyard_feed_stalled{instance="a"}', values: 1x10 }
+      - { series: 'halyard_feed_stalled{instance="b"}', values: 0x5 1x5 }
     alert_rule_test:
-      - eval_time: 2m
-        alertname: HalyardLogHasNoLeader
+      - { eval_time: 5m, alertname: HalyardLogUnavailable }
+      - eval_time: 10m
+        alertname: HalyardLogUnavailable
         exp_alerts:
           - exp_labels: { severity: critical }
             exp_annotations:
-              summary: No node leads the log, so nothing is written or synced. A majority of the log's nodes must be up.
+              summary: No node can follow the log, so nothing is written or synced. A majority of the log's nodes must be up.

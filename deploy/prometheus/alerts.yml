@@ -9,12 +9,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer scrapes. See `halyard admin status`."
 
-      - alert: HalyardLogHasNoLeader
-        expr: max(halyard_log_leader) == 0 or absent(halyard_log_leader)
+      - alert: HalyardLogUnavailable
+        # A leader that has lost its majority still says that it leads, so this asks the readers.
+        expr: min(halyard_feed_stalled) == 1 or absent(halyard_feed_stalled)
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "No node leads the log, so nothing is written or synced. A majority of the log's nodes must be up."
+          summary: "No node can follow the log, so nothing is written or synced. A majority of the log's nodes must be up."
 
       - alert: HalyardOutOfTouchWithLog
         expr: halyard_feed_stalled == 1 or halyard_joined == 0
@@ -29,6 +30,13 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value }} replicas on {{ $labels.instance }} know no leader. Writes to their rooms and accounts may fail."
+
+      - alert: HalyardPartitionsWithoutMajority
+        expr: max(halyard_partitions_without_majority) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} partitions have lost most of their replicas, and take no writes."
 
       - alert: HalyardNodeDown
         expr: halyard_map_nodes{state="down"} > 0 and on (instance) halyard_log_leader == 1

@@ -12,7 +12,7 @@ use tokio::time::timeout;
 
 use super::problem;
 use crate::{
-    monitor::{GetVitals, LATENCIES, LOADS, Shared, Vitals},
+    monitor::{GetVitals, LATENCIES, LOADS, Shared, Vitals, has_majority},
     scrape::Latency,
 };
 
@@ -104,6 +104,9 @@ fn group_row(group: GroupId, ordered: Option<u64>, on: &Placement, answers: &Ans
                     } " "
                 }
                 @if on.moving { span.tag.warn { "moving" } }
+                @if !has_majority(on, |name| answers.contains_key(name)) {
+                    span.tag.bad { "no majority" }
+                }
             }
         }
     }

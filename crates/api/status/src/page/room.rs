@@ -137,7 +137,8 @@ impl Page<'_> {
         let arrived = new.as_ref().and_then(|new| self.findings.positions.get(&new.id));
         html! {
             div.delta {
-                @if key.is_member() { code { (key.key) } } @else { b { (key.kind) } " " code { (key.key) } }
+                @if !key.is_member() { b { (key.kind) } @if !key.key.is_empty() { " " } }
+                code { (key.key) }
                 ": " (self.side(old.as_ref().map(|old| (&*old.id, old.membership))))
                 " → " (self.side(new.as_ref().map(|new| (&*new.id, new.membership)))) " "
                 @if new.is_none() {
