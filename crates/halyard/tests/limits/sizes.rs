@@ -73,6 +73,7 @@ async fn each_thing_that_a_client_stores_is_bounded() -> Result<()> {
         let key = |number| (format!("curve25519:{count}.{bytes}.{number}"), text(bytes).into());
         json!({ "one_time_keys": (0..count).map(key).collect::<Map<_, _>>() })
     };
+    let signed_keys = |count: usize| json!({ id: (0..count).map(|number| (number.to_string(), json!({}))).collect::<Map<_, _>>() });
 
     type Request<'a> = &'a dyn Fn(usize) -> (Method, String, Value);
     #[rustfmt::skip]
@@ -92,6 +93,7 @@ async fn each_thing_that_a_client_stores_is_bounded() -> Result<()> {
         ("password", 512, 0, "400 M_WEAK_PASSWORD", &|n| post("/register", json!({ "username": format!("u{n}"), "password": text(n), "auth": { "type": "m.login.dummy" } }))),
         ("one-time key", 4096, MARGIN, TOO_LARGE, &|n| post("/keys/upload", one_time_keys(1, n))),
         ("one-time keys", 10_000, 1, TOO_LARGE, &|n| post("/keys/upload", one_time_keys(n, 43))),
+        ("keys signed", 1000, 0, TOO_LARGE, &|n| post("/keys/signatures/upload", signed_keys(n))),
         ("backup's auth data", 65_536, MARGIN, TOO_LARGE, &|n| post("/room_keys/version", json!({ "algorithm": "x", "auth_data": content(n) }))),
     ];
     let (mut got, mut expected) = (Vec::new(), Vec::new());
