@@ -104,10 +104,22 @@ async fn set_rule(
 ) -> ApiResult<set_pushrule::v3::Response> {
     let insert = |rules: &mut Ruleset| {
         let (after, before) = (body.after.as_deref(), body.before.as_deref());
-        rules.insert(body.rule.clone(), after, before).map_err(|error| match error {
+        let (kind, id) = (body.rule.kind(), body.rule.rule_id());
+        let enabled = rules.get(kind.clone(), id).is_none_or(|rule| rule.enabled());
+        // `ruma` finds the new place while the rule is still in its old one. That is one too far
+        // when it moves down, and a panic at the end of the list.
+        if after.is_some() || before.is_some() {
+            _ = rules.remove(kind.clone(), id);
+        }
+        let placed = match after == Some(id) || before == Some(id) {
+            true => Err(InsertPushRuleError::UnknownRuleId),
+            false => rules.insert(body.rule.clone(), after, before),
+        };
+        placed.map_err(|error| match error {
             InsertPushRuleError::UnknownRuleId => Error::not_found(error),
             _ => Error::invalid_param(error),
-        })
+        })?;
+        rules.set_enabled(kind, id, enabled).map_err(Error::not_found)
     };
     edit(&ctx, user, insert).await?;
     Ok(set_pushrule::v3::Response::new())

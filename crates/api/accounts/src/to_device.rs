@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, future::try_join, stream};
 use halyard_http::{ApiResult, Client, Ctx, Routes, Services};
+use halyard_identity::nests_too_deeply;
 use halyard_model::{Error, Json, Result};
 use halyard_protocol::{
     accounts::{DeliverToDevice, Delivery},
@@ -46,8 +47,9 @@ pub fn check(kind: &str, messages: &DirectDeviceMessages) -> Result<()> {
     }
     for content in messages.values().flat_map(|devices| devices.values()) {
         let content = content.json().get();
-        if !content.starts_with('{') {
-            return Err(Error::bad_json("A message's content must be an object"));
+        // A device never acknowledges a message that it cannot parse, or any after it.
+        if !content.starts_with('{') || nests_too_deeply(content.as_bytes()) {
+            return Err(Error::bad_json("A message's content must be an object, not too deep"));
         }
         if content.len() > MAX_MESSAGE_BYTES {
             return Err(Error::too_large(format!(

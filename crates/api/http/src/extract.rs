@@ -3,7 +3,7 @@
 use std::net::{IpAddr, Ipv4Addr};
 
 use bytes::Bytes;
-use halyard_identity::{MAX_NESTING, nests_too_deeply};
+use halyard_identity::{MAX_NESTING, RESERVED_KEY, holds_reserved_key, nests_too_deeply};
 use halyard_model::{Error, Result};
 use halyard_worker::Device;
 use http::Method;
@@ -52,11 +52,15 @@ impl Incoming {
         )
     }
 
-    fn check_nesting(&self) -> Result<()> {
+    /// Refuses JSON that we or a client could not parse again once it is stored.
+    fn decode_from_client<R: IncomingRequest>(self) -> Result<R> {
         if nests_too_deeply(self.request.body()) {
             return Err(Error::bad_json(format!("JSON may nest at most {MAX_NESTING} levels")));
         }
-        Ok(())
+        if holds_reserved_key(self.request.body()) {
+            return Err(Error::bad_json(format!("The key {RESERVED_KEY} is reserved")));
+        }
+        self.decode()
     }
 
     fn client_address(&self, trusted_proxies: &[IpAddr]) -> IpAddr {
@@ -94,7 +98,7 @@ impl<R: IncomingRequest + Send + 'static> Extract for Open<R> {
 
     async fn extract(services: &Services, incoming: Incoming) -> ApiResult<Self> {
         let address = incoming.client_address(&services.settings.trusted_proxies);
-        Ok(Self { address, body: incoming.decode()? })
+        Ok(Self { address, body: incoming.decode_from_client()? })
     }
 }
 
@@ -114,7 +118,6 @@ impl<R: IncomingRequest + Send + 'static> Extract for Client<R> {
         if R::METHOD != Method::GET {
             services.write_limiter.check(user.as_str())?;
         }
-        incoming.check_nesting()?;
-        Ok(Self { user, device, body: incoming.decode()? })
+        Ok(Self { user, device, body: incoming.decode_from_client()? })
     }
 }

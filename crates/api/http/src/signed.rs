@@ -1,5 +1,8 @@
 //! Requests that another homeserver has signed.
 
+use std::borrow::Cow;
+
+use halyard_identity::without_reserved_keys;
 use ruma::{OwnedServerName, api::IncomingRequest};
 
 use crate::{ApiResult, Extract, Incoming, Services};
@@ -14,8 +17,11 @@ impl<R: IncomingRequest + Send + 'static> Extract for Signed<R> {
     /// A full transaction: 50 PDUs and 100 EDUs of 64 KiB each.
     const BODY_LIMIT: usize = 10 << 20;
 
-    async fn extract(services: &Services, incoming: Incoming) -> ApiResult<Self> {
+    async fn extract(services: &Services, mut incoming: Incoming) -> ApiResult<Self> {
         let origin = services.peers.verify_request(&incoming.request).await?;
+        if let Cow::Owned(renamed) = without_reserved_keys(incoming.request.body()) {
+            *incoming.request.body_mut() = renamed.into();
+        }
         Ok(Self { origin, body: incoming.decode()? })
     }
 }

@@ -1,5 +1,6 @@
 //! Client endpoints for rooms.
 
+mod canonical_alias;
 mod create;
 mod ephemeral;
 mod join;

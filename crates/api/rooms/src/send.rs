@@ -1,7 +1,7 @@
 //! Sending messages, state and redactions.
 
 use halyard_http::{ApiResult, Client, Ctx, Routes};
-use halyard_model::{Error, Json, MEMBER, Membership, Result, Transaction};
+use halyard_model::{Error, Json, MEMBER, Membership, Result, StateKey, Transaction};
 use halyard_protocol::rooms::{Draft, SendEvent};
 use ruma::{
     UserId,
@@ -14,7 +14,9 @@ use serde::Deserialize;
 use serde_json::json;
 
 use crate::{
+    canonical_alias,
     membership::{plain_send, send_as_member},
+    reader::{Reader, Select},
     state::paths_without_state_key,
 };
 
@@ -46,13 +48,20 @@ async fn redact(ctx: Ctx, request: Client<redact::Request>) -> ApiResult<redact:
 }
 
 async fn send_state(ctx: Ctx, request: Client<state::Request>) -> ApiResult<state::Response> {
-    let Client { user, body, .. } = request;
+    let Client { user, device, body } = request;
     let draft = Draft {
-        sender: user,
+        sender: user.clone(),
         kind: body.event_type.to_string(),
         state_key: Some(body.state_key),
         content: (&body.body).into(),
     };
+    if draft.kind == "m.room.canonical_alias" {
+        let reader = Reader::open(ctx.clone(), body.room_id.clone(), user, device).await?;
+        let key = Select::Keys(vec![StateKey::new(&draft.kind, "")]);
+        let current = reader.state(None, key).await?.pop();
+        let current = current.as_ref().map(|event| &event.content);
+        canonical_alias::check(&ctx, &body.room_id, current, &draft.content).await?;
+    }
     let event = match invitee(&draft)? {
         Some(user) if !ctx.is_local(user) => {
             halyard_federation::invite(&ctx, &body.room_id, draft).await?

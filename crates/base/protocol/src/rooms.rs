@@ -97,6 +97,7 @@ pub enum Received {
     /// Committed. These events were rejected, each for this reason.
     Done { rejected: Vec<(OwnedEventId, String)> },
     /// Nothing was committed. Fetch these, or the state before their children, and ask again.
+    /// One that was in the request is malformed, and must be done without.
     Missing { parents: Vec<OwnedEventId>, outliers: Vec<OwnedEventId>, tips: Vec<OwnedEventId> },
 }
 

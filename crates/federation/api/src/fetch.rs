@@ -32,7 +32,7 @@ const MAX_BRANCH_BYTES: usize = 112 << 20;
 const MAX_FETCH_TIME: Duration = Duration::from_secs(300);
 const MAX_GAPS: usize = 50;
 /// Giving up on one event can open a gap before another, which takes a further round.
-const MAX_ROUNDS: usize = 4;
+const MAX_ROUNDS: usize = 6;
 const MAX_AUTH_DEPTH: usize = 100;
 /// With more than this to fetch at a gap, the whole state comes in one answer.
 const FETCHED_SINGLY: usize = 64;
@@ -90,6 +90,10 @@ impl Fetch<'_> {
                 Received::Done { rejected } => return Ok(rejected),
                 Received::Missing { parents, outliers, tips } => (parents, outliers, tips),
             };
+            // What the room misses although we gave it is malformed.
+            let unusable = parents.iter().filter(|id| branch.event(id).is_some());
+            let unusable = unusable.chain(outliers.iter().filter(|id| branch.holds(id)));
+            branch.lose(unusable.cloned().collect());
             branch.reopen(parents);
             if matches!(source, Source::Transaction) {
                 self.walk(branch, tips, walk_ends).await?;

@@ -2,10 +2,11 @@
 //!
 //! Each is a handshake: we hand out a template, and the other server sends it back signed.
 
+use futures::future::try_join_all;
 use halyard_http::{ApiError, ApiResult, Ctx, Routes, Services, Signed};
 use halyard_identity::rules_of;
 use halyard_model::{Error, Json, MEMBER, Membership, Result, SignedEvent};
-use halyard_protocol::rooms::{Draft, PrepareEvent, Walk};
+use halyard_protocol::rooms::{Draft, PrepareEvent, ReadAllowedRooms, Walk};
 use http::StatusCode;
 use ruma::{
     EventId, OwnedUserId, RoomId, RoomVersionId, ServerName, UserId,
@@ -81,7 +82,21 @@ impl<'a> Handshake<'a> {
             content: Json::of(&json!({ "membership": self.membership })),
         };
         let prepare = PrepareEvent { room: self.room.into(), draft, member_of };
-        Ok(self.services.cluster.write(prepare).await?.1.to_raw())
+        match self.services.cluster.write(prepare).await {
+            Err(Error::Refused { status: 403, .. })
+                if self.membership == Membership::Join && !self.sees_allowed_rooms().await? =>
+            {
+                let message = "This server is not in every room whose members may join";
+                Err(Error::refused(400, "M_UNABLE_TO_AUTHORISE_JOIN", message))
+            }
+            outcome => Ok(outcome?.1.to_raw()),
+        }
+    }
+
+    async fn sees_allowed_rooms(&self) -> Result<bool> {
+        let allowed = self.services.read(ReadAllowedRooms { room: self.room.into() }).await?;
+        let seen = try_join_all(allowed.iter().map(|room| is_resident(self.services, room)));
+        Ok(!seen.await?.contains(&false))
     }
 
     async fn accept(&self, id: &EventId, event: Box<RawValue>) -> Result<SignedEvent> {

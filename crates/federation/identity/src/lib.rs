@@ -1,5 +1,7 @@
 //! This server's name and signing key, and the ids of events. No IO happens here.
 
+mod untrusted;
+
 use std::sync::Arc;
 
 use halyard_model::{Error, Json, Result, SignedEvent};
@@ -11,6 +13,9 @@ use ruma::{
     signatures::{self, Ed25519KeyPair, JsonError},
 };
 use serde_json::Value;
+pub use untrusted::{
+    MAX_NESTING, RESERVED_KEY, holds_reserved_key, nests_too_deeply, without_reserved_keys,
+};
 
 /// The room versions that we can take part in.
 pub const ROOM_VERSIONS: [RoomVersionId; 3] =
@@ -18,9 +23,6 @@ pub const ROOM_VERSIONS: [RoomVersionId; 3] =
 
 /// The spec's limit on an event's canonical JSON, signatures included.
 pub const MAX_EVENT_BYTES: usize = 65_536;
-
-/// Clients' parsers stop at 128 levels, and a sync response wraps content in a few more.
-pub const MAX_NESTING: usize = 100;
 
 /// Clones share the key.
 #[derive(Clone, Debug)]
@@ -111,20 +113,6 @@ pub fn canonical(json: &[u8]) -> Result<Json> {
         serde_json::from_slice(json).map_err(|error| Error::refused(400, "M_NOT_JSON", error))?;
     value.sort_all_objects();
     Ok(Json::of(&value))
-}
-
-/// Whether JSON has more than [`MAX_NESTING`] levels. Text that is not JSON may count as such.
-pub fn nests_too_deeply(json: &[u8]) -> bool {
-    fn depth(value: &Value) -> usize {
-        match value {
-            Value::Array(items) => 1 + items.iter().map(depth).max().unwrap_or(0),
-            Value::Object(fields) => 1 + fields.values().map(depth).max().unwrap_or(0),
-            _ => 0,
-        }
-    }
-
-    json.iter().filter(|byte| matches!(byte, b'{' | b'[')).count() > MAX_NESTING
-        && serde_json::from_slice(json).map_or(true, |value| depth(&value) > MAX_NESTING)
 }
 
 fn refusal(error: JsonError) -> Error {

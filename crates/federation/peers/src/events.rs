@@ -231,13 +231,19 @@ fn verify(event: Unverified, keys: &Keys, rules: &RoomVersionRules) -> Result<Pd
     let dropped = |why: String| (Some(pdu.signed.id.clone()), Error::forbidden(why));
     let verified = signatures::verify_event(&valid_keys, &object, rules)
         .map_err(|error| dropped(format!("the event's signature does not hold: {error}")))?;
-    let Content { content } = pdu.signed.pdu.parse().map_err(|error| dropped(error.to_string()))?;
     // One such event would stop every client in the room from parsing its sync.
-    let too_deep = nests_too_deeply(content.get().as_bytes());
-    if verified == Verified::Signatures || too_deep {
+    let too_deep = |pdu: &Json| {
+        let Content { content } = pdu.parse().map_err(|error| dropped(error.to_string()))?;
+        Ok(nests_too_deeply(content.get().as_bytes()))
+    };
+    if verified == Verified::Signatures || too_deep(&pdu.signed.pdu)? {
         redact_in_place(&mut object, &rules.redaction, None)
             .map_err(|error| dropped(error.to_string()))?;
-        pdu.signed.pdu = Json::of(&object);
+        let redacted = Json::of(&object);
+        if too_deep(&redacted)? {
+            return Err(dropped("the event nests too deeply, even when redacted".into()));
+        }
+        pdu.signed.pdu = redacted;
     }
     Ok(pdu)
 }

@@ -1,7 +1,7 @@
 //! Signs the requests that we send, and verifies those that we get.
 
 use bytes::{Bytes, BytesMut};
-use halyard_identity::{Identity, canonical};
+use halyard_identity::{Identity, canonical, without_reserved_keys};
 use halyard_model::{Error, Result};
 use halyard_protocol::outgoing::Payload;
 use http::{Method, header::AUTHORIZATION};
@@ -44,6 +44,7 @@ impl Peers {
         let response = self.0.transport.exchange(self.identity(), server, request, limits).await?;
         let (parts, body) = response.into_parts();
         let decode = by_size(body.len(), move || {
+            let body = without_reserved_keys(&body);
             let response = http::Response::from_parts(parts, &body[..]);
             <R::IncomingResponse>::try_from_http_response_inner(response)
         });
@@ -91,11 +92,17 @@ impl Peers {
         let (from, to) = (origin.clone(), us.clone());
         let verify = by_size(request.body().len(), move || {
             let uri = request.uri().path_and_query().map_or("", |uri| uri.as_str());
-            let body = canonical_body(request.body())?;
-            let signed = signed_bytes(&from, &to, request.method(), uri, &body);
-            let algorithm = SigningKeyAlgorithm::Ed25519;
-            verify_canonical_json_bytes(&algorithm, &public, sig.as_bytes(), &signed)
-                .map_err(|_| unauthorized("The request's signature is wrong".into()))
+            let covers = |body: &[u8]| {
+                let signed = signed_bytes(&from, &to, request.method(), uri, body);
+                let algorithm = SigningKeyAlgorithm::Ed25519;
+                verify_canonical_json_bytes(&algorithm, &public, sig.as_bytes(), &signed).is_ok()
+            };
+            // Most servers send the very bytes that they signed. Parsing those would let one
+            // user's event, too deep to parse, hold up all that their server has for us.
+            let holds = covers(request.body()) || covers(&canonical_body(request.body())?);
+            holds
+                .then_some(())
+                .ok_or_else(|| unauthorized("The request's signature is wrong".into()))
         });
         verify.await?;
         // Nobody may be listening.

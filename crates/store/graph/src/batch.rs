@@ -61,15 +61,14 @@ impl<'r> Batch<'r> {
         self.index.get(id).map(|index| &self.arrivals[*index])
     }
 
-    /// What must be fetched before the batch can be judged, if anything.
+    /// What must be fetched before the batch can be judged, if anything. An event that is
+    /// left out as malformed counts as absent.
     pub fn missing(&self, graph: &Graph) -> Option<Received> {
         let will_be_placed = |id: &EventId| {
             self.get(id).is_some_and(|arrival| !arrival.is_outlier)
                 || graph.state_after(id).is_some()
         };
-        let is_absent = |id: &&OwnedEventId| {
-            self.get(id).is_none() && !self.malformed.contains_key(*id) && graph.find(id).is_none()
-        };
+        let is_absent = |id: &&OwnedEventId| self.get(id).is_none() && graph.find(id).is_none();
         let (mut parents, mut outliers) = (BTreeSet::new(), BTreeSet::new());
         for Arrival { pdu, is_outlier, given_state } in &self.arrivals {
             if !is_outlier && given_state.is_none() {

@@ -174,6 +174,10 @@ impl<'a> Graph<'a> {
 
     /// Returns whether `change` changed anything.
     pub(crate) fn mark(&mut self, id: &EventId, change: impl FnOnce(&mut Marks)) -> bool {
+        // No event has so long an id, and a row under it would fail the whole commit.
+        if id.as_str().len() > ruma::ID_MAX_BYTES {
+            return false;
+        }
         let old = self.marks(id);
         let mut new = old.clone();
         change(&mut new);

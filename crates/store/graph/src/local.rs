@@ -126,6 +126,10 @@ impl Graph<'_> {
         if is_own_membership && (is_stale || !self.head.has_state()) {
             return Err(Error::not_found("this server is not in the room"));
         }
+        // The auth rules' reasons would tell an outsider about the room's members.
+        if !is_own_membership && self.membership(draft.sender.as_str()) != Some(Membership::Join) {
+            return Err(Error::forbidden("you are not in the room"));
+        }
         if draft.kind == MEMBER {
             // Our signature vouches for this field, so no client may set it.
             content.remove(AUTHORISED_VIA);
@@ -167,12 +171,10 @@ impl Graph<'_> {
     fn repeated_state(&self, draft: &Draft, content: &CanonicalJsonObject) -> Option<Arc<Node>> {
         let key = StateKey::new(&draft.kind, draft.state_key.as_ref()?);
         let current = self.at_key(self.head.current, &key)?;
-        let may_know = key.key == draft.sender.as_str()
-            || self.membership(draft.sender.as_str()) == Some(Membership::Join);
         let is_same = current.pdu.fields.sender == draft.sender
             && current.redacted_by.is_none()
             && current.pdu.fields.content.get() == Json::of(content).as_str();
-        (may_know && is_same).then_some(current)
+        is_same.then_some(current)
     }
 
     fn compose(

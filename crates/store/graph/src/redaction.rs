@@ -35,7 +35,10 @@ impl Graph<'_> {
 
     /// Acts on an accepted event if it is a redaction. Returns whether clients may see the event.
     pub(crate) fn apply_redaction(&mut self, event: &Node) -> bool {
-        let Some(id) = event.pdu.redacts(&self.rules) else { return true };
+        let Some(id) = event.pdu.redacts(&self.rules) else {
+            // Clients would take a target from where this room version has none.
+            return event.pdu.fields.kind != ruma::events::TimelineEventType::RoomRedaction;
+        };
         if let Some(target) = self.find(&id) {
             return self.redact(&target, event);
         }

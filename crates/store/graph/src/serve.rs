@@ -111,7 +111,6 @@ impl Graph<'_> {
             self.find(id).and_then(|event| event.states).is_some_and(|states| is_in(states.before))
         };
         is_in(self.head.current)
-            || self.visibility(self.head.current) == Visibility::WorldReadable
             || (1..=MAX_PARENTS).contains(&anchors.len()) && anchors.iter().all(was_in_at)
     }
 

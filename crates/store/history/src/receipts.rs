@@ -3,7 +3,9 @@
 use halyard_model::{CommitNo, Error, Json, Membership, Receipt, Result};
 use halyard_partition::{Recent, THIS_COMMIT, Table, Txn, View};
 use halyard_protocol::history::{ReadReceipts, SetReceipt};
-use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, ServerName, UserId};
+use ruma::{
+    EventId, ID_MAX_BYTES, OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, ServerName, UserId,
+};
 use serde_json::json;
 
 use crate::{commit, events, members, state, unread::Marks};
@@ -28,6 +30,16 @@ pub fn set(txn: &mut Txn, server_name: &ServerName, command: SetReceipt) -> Resu
     let target = events::find(txn, &room, &receipt.event);
     if is_local && target.is_none() {
         return Err(Error::not_found("The room has no such event"));
+    }
+    // Every member is sent each thread's receipt, so threads are not to be made up.
+    let root = receipt.thread.as_deref().filter(|thread| *thread != "main");
+    let is_known = |root: &str| {
+        <&EventId>::try_from(root)
+            .is_ok_and(|id| !is_local || events::find(txn, &room, id).is_some())
+    };
+    let longest = receipt.event.as_str().len().max(root.map_or(0, str::len));
+    if longest > ID_MAX_BYTES || !root.is_none_or(is_known) {
+        return Err(Error::invalid_param("The receipt names no event or thread of this room"));
     }
 
     let key = key(&room, &receipt);

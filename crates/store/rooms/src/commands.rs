@@ -4,9 +4,10 @@ use halyard_graph::{Head, Server};
 use halyard_model::{Error, Json, Result};
 use halyard_partition::Txn;
 use halyard_protocol::rooms::{
-    CreateRoom, PrepareEvent, ReceiveEvents, Received, RecordMembership, SendEvent, Source,
+    CreateRoom, Draft, PrepareEvent, ReceiveEvents, Received, RecordMembership, SendEvent, Source,
 };
 use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, RoomVersionId};
+use serde_json::Value;
 
 use crate::{
     tables::TRANSACTIONS,
@@ -33,26 +34,34 @@ pub fn create_room(server: &Server, txn: &mut Txn, command: CreateRoom) -> Resul
 
 pub fn send_event(server: &Server, txn: &mut Txn, command: SendEvent) -> Result<OwnedEventId> {
     let SendEvent { room, draft, transaction, target_is, member_of } = command;
-    let key = transaction.as_ref().map(|transaction| {
-        (&room, &draft.sender, &transaction.device, &draft.kind, &transaction.id)
-    });
+    let endpoint = endpoint(&draft);
+    let key = transaction
+        .as_ref()
+        .map(|transaction| (&room, &draft.sender, &transaction.device, &endpoint, &transaction.id));
     if let Some(first) = key.and_then(|key| TRANSACTIONS.get(txn, key)) {
         return Ok(first);
     }
     let mut turn = draft_turn(server, txn, &room, !member_of.is_empty())?;
     let event = turn.run(|graph| {
-        if !target_is.is_empty() {
-            let target = draft.state_key.as_ref().and_then(|user| graph.membership(user));
-            if !target.is_some_and(|membership| target_is.contains(&membership)) {
-                return Err(Error::forbidden("the user's membership does not allow this change"));
-            }
+        let target = draft.state_key.as_ref().and_then(|user| graph.membership(user));
+        let event = graph.send(&draft, &member_of, transaction.clone(), now_ms())?;
+        // After the auth rules, so that an outsider learns nothing about the target.
+        if !target_is.is_empty() && !target.is_some_and(|held| target_is.contains(&held)) {
+            return Err(Error::forbidden("the user's membership does not allow this change"));
         }
-        graph.send(&draft, &member_of, transaction.clone(), now_ms())
+        Ok(event)
     })?;
     if let Some(key) = key {
         TRANSACTIONS.put(turn.txn, key, &event);
     }
     Ok(event)
+}
+
+/// What a transaction id is scoped to in a room: the event's type, and a redaction's target.
+fn endpoint(draft: &Draft) -> String {
+    let content = (draft.kind == "m.room.redaction").then(|| draft.content.parse::<Value>().ok());
+    let target = content.flatten().map(|content| content["redacts"].to_string());
+    draft.kind.clone() + &target.unwrap_or_default()
 }
 
 pub fn prepare_event(

@@ -15,7 +15,7 @@ const PAGES: Table<(OwnedRoomId, u32), Arc<Page>> = Table::new(67);
 const MARKS: Table<(OwnedRoomId, OwnedEventId), Marks> = Table::new(68);
 /// By type, then a member's server, then state key.
 const SLOTS: Table<(OwnedRoomId, String, String, String), SlotNo> = Table::new(69);
-/// By sender, device, event type and transaction id.
+/// By sender, device, endpoint and transaction id.
 pub const TRANSACTIONS: Table<
     (OwnedRoomId, OwnedUserId, OwnedDeviceId, String, String),
     OwnedEventId,

@@ -1,0 +1,117 @@
+//! Finds what must not reach a JSON parser from outside, in one pass and without parsing.
+//!
+//! `serde_json` keeps one object key for itself, and fails wherever an object starts with it. So
+//! JSON that holds it elsewhere parses once, and never again after its keys have been sorted.
+
+use std::{borrow::Cow, ops::Range};
+
+/// Clients' parsers stop at 128 levels, and a sync response wraps content in a few more.
+pub const MAX_NESTING: usize = 100;
+
+pub const RESERVED_KEY: &str = "$serde_json::private::RawValue";
+const STAND_IN: &[u8] = br#""org.halyard.reserved""#;
+/// `\u0024`
+const LONGEST_ESCAPE: usize = 6;
+
+enum Token {
+    Open,
+    Close,
+    /// With its quotes.
+    Key(Range<usize>),
+}
+
+/// Whether JSON has more than [`MAX_NESTING`] levels.
+pub fn nests_too_deeply(json: &[u8]) -> bool {
+    let mut depth = 0_usize;
+    tokens(json).any(|token| {
+        match token {
+            Token::Open => depth += 1,
+            Token::Close => depth = depth.saturating_sub(1),
+            Token::Key(_) => {}
+        }
+        depth > MAX_NESTING
+    })
+}
+
+pub fn holds_reserved_key(json: &[u8]) -> bool {
+    reserved_keys(json).next().is_some()
+}
+
+/// Renames each use of the reserved key. An event that had one then fails its content hash and is
+/// kept redacted, and whatever came with it is unharmed.
+pub fn without_reserved_keys(json: &[u8]) -> Cow<'_, [u8]> {
+    let (mut renamed, mut copied) = (Vec::new(), 0);
+    for key in reserved_keys(json) {
+        renamed.extend_from_slice(&json[copied..key.start]);
+        renamed.extend_from_slice(STAND_IN);
+        copied = key.end;
+    }
+    if renamed.is_empty() {
+        return json.into();
+    }
+    renamed.extend_from_slice(&json[copied..]);
+    renamed.into()
+}
+
+fn reserved_keys(json: &[u8]) -> impl Iterator<Item = Range<usize>> {
+    let lengths = RESERVED_KEY.len() + 2..=RESERVED_KEY.len() * LONGEST_ESCAPE + 2;
+    tokens(json).filter_map(move |token| match token {
+        Token::Key(key) if lengths.contains(&key.len()) => {
+            let name: String = serde_json::from_slice(&json[key.clone()]).ok()?;
+            (name == RESERVED_KEY).then_some(key)
+        }
+        _ => None,
+    })
+}
+
+fn tokens(json: &[u8]) -> impl Iterator<Item = Token> {
+    let mut next = 0;
+    std::iter::from_fn(move || {
+        loop {
+            let start = next;
+            next += 1;
+            match json.get(start)? {
+                b'{' | b'[' => return Some(Token::Open),
+                b'}' | b']' => return Some(Token::Close),
+                b'"' => {
+                    while *json.get(next)? != b'"' {
+                        next += if json[next] == b'\\' { 2 } else { 1 };
+                    }
+                    next += 1;
+                    if json[next..].trim_ascii_start().starts_with(b":") {
+                        return Some(Token::Key(start..next));
+                    }
+                }
+                _ => {}
+            }
+        }
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_reserved_key_is_renamed_however_it_is_spelled_and_only_as_a_key() {
+        let json =
+            br#"{"a\"":"$serde_json::private::RawValue","\u0024serde_json::private::RawValue" :1}"#;
+        let renamed = br#"{"a\"":"$serde_json::private::RawValue","org.halyard.reserved" :1}"#;
+        assert_eq!(*without_reserved_keys(json), *renamed);
+        assert!(holds_reserved_key(json) && !holds_reserved_key(renamed));
+    }
+
+    #[test]
+    fn only_brackets_outside_strings_are_levels() {
+        let nested = |levels| "[".repeat(levels) + &"]".repeat(levels);
+        assert!(nests_too_deeply(nested(MAX_NESTING + 1).as_bytes()));
+        assert!(!nests_too_deeply(nested(MAX_NESTING).repeat(2).as_bytes()));
+        assert!(!nests_too_deeply(format!(r#""\"{}""#, nested(500)).as_bytes()));
+    }
+
+    #[test]
+    fn text_that_is_cut_short_is_left_to_the_parser() {
+        let json = br#"{"a\\":["\"",{}]}"#;
+        assert!((0..json.len()).all(|end| *without_reserved_keys(&json[..end]) == json[..end]));
+    }
+}

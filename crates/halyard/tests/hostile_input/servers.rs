@@ -1,0 +1,99 @@
+//! Events and questions from another server.
+
+use super::*;
+
+/// An id that no event has, and that is too long for a row's key.
+fn endless_id() -> String {
+    format!("${}", "a".repeat(5000))
+}
+
+#[tokio::test]
+async fn a_redaction_of_an_endless_id_does_not_hold_up_the_events_after_it() -> Result<()> {
+    let s = Stage::start().await?;
+    let redaction = Draft::new(FAY, "m.room.redaction", json!({ "redacts": endless_id() }));
+    let redaction = s.withheld(redaction, &s.base).await?;
+    let later = s.far.send(&s.room, Draft::message(FAY, "later").after([&redaction])).await?;
+    s.shown(&later).await.map(drop)
+}
+
+/// `base <- malformed <- later`. The signature holds, so only the room can tell.
+#[tokio::test]
+async fn a_malformed_parent_leaves_a_gap_and_the_room_goes_on() -> Result<()> {
+    let s = Stage::start().await?;
+    let malformed = s.withheld(Draft::new(FAY, &"x".repeat(300), json!({})), &s.base).await?;
+    let later = s.far.send(&s.room, Draft::message(FAY, "later").after([&malformed])).await?;
+    assert!(s.shown(&later).await.is_ok() && s.shown(&malformed).await.is_err());
+    Ok(())
+}
+
+/// `base <- a join with too many parents <- its user's message <- later`.
+#[tokio::test]
+async fn a_malformed_auth_event_costs_only_the_events_that_it_authorises() -> Result<()> {
+    let s = Stage::start().await?;
+    let user = s.far.user("new");
+    let mut parents = Vec::new();
+    for number in 0..21 {
+        parents.push(
+            s.far.send(&s.room, Draft::message(FAY, &number.to_string()).after([&s.base])).await?,
+        );
+    }
+    let join = s.far.build(&s.room, Draft::join(&user).after(&parents)).await?;
+    let message = s.withheld(Draft::message(&user, "unauthorised"), &join).await?;
+    let later = s.far.send(&s.room, Draft::message(FAY, "later").after([&message])).await?;
+    assert!(s.shown(&later).await.is_ok() && s.shown(&message).await.is_err());
+    Ok(())
+}
+
+/// Version 10 names the target outside the content, but clients look in both places.
+#[tokio::test]
+async fn a_redaction_whose_target_was_not_checked_is_not_shown() -> Result<()> {
+    let s = Stage::in_version("10").await?;
+    let said = s.alice.say(&s.room, "hello").await?;
+    let redaction = Draft::new(FAY, "m.room.redaction", json!({ "redacts": said }));
+    s.far.send(&s.room, redaction.after([&said])).await?;
+    assert!(!s.alice.get("/sync").await?.to_string().contains("redacts"));
+    Ok(())
+}
+
+#[tokio::test]
+async fn opening_a_room_does_not_give_strangers_its_earlier_history() -> Result<()> {
+    let s = Stage::start().await?;
+    let secret = s.alice.say(&s.room, "secret").await?;
+    let open = json!({ "history_visibility": "world_readable" });
+    let opened = s.alice.set_state(&s.room, "m.room.history_visibility", "", open).await?;
+    let backfill = format!("/v1/backfill/{}?v={}&limit=10", escape(&s.room), escape(&opened));
+    for path in [format!("/v1/event/{}", escape(&secret)), backfill] {
+        let answer = s.stranger.request(Method::GET, &path, None).await?;
+        assert!(!answer.body.to_string().contains("secret"), "{path}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_receipt_with_an_endless_id_is_not_passed_on() -> Result<()> {
+    let s = Stage::start().await?;
+    let long_thread = json!({ "ts": 1, "thread_id": endless_id()[..1000] });
+    for (event, data) in [(endless_id(), json!({ "ts": 1 })), (s.base.clone(), long_thread)] {
+        let read = json!({ "m.read": { FAY: { "event_ids": [event], "data": data } } });
+        let edu = json!({ "edu_type": "m.receipt", "content": { &s.room: read } });
+        s.far.transaction(Vec::new(), vec![edu]).await?;
+    }
+    assert!(!s.alice.get("/sync").await?.to_string().contains("m.receipt"));
+    Ok(())
+}
+
+/// After a 403, the joining server would not try one that is in the other room.
+#[tokio::test]
+async fn a_restricted_join_that_we_cannot_judge_is_sent_elsewhere() -> Result<()> {
+    let s = Stage::start().await?;
+    let known = s.eve.create_room(json!({})).await?;
+    let path = format!("/v1/make_join/{}/{}?ver=12", escape(&s.room), s.far.user("new"));
+    for (room, code) in [("!space:far.test", "M_UNABLE_TO_AUTHORISE_JOIN"), (&known, "M_FORBIDDEN")]
+    {
+        let allow = json!([{ "type": "m.room_membership", "room_id": room }]);
+        let rule = json!({ "join_rule": "restricted", "allow": allow });
+        s.alice.set_state(&s.room, "m.room.join_rules", "", rule).await?;
+        assert_eq!(s.far.request(Method::GET, &path, None).await?.body["errcode"], code);
+    }
+    Ok(())
+}
