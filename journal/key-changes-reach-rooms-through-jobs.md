@@ -34,8 +34,9 @@ server for each query, and no keys for a server that is down, which the client i
 our own updates without gaps, and send them to the servers of all the user's rooms, encrypted or not, because those
 servers do cache.
 
-**Known gap.** When Ann signs Bob's master key, her other devices see Ann in `changed`, but not Bob. They learn of the
-signature at their next query for him.
+**Signing another user.** When Ann signs Bob's master key, her other devices must see Bob in `changed`. A job notes his
+keys as changed in the smallest encrypted room that they share. Its other members make one needless query. A list of
+signed users for each account would spare them that, at the price of one more stream for workers to follow.
 
 **A fault found by rereading.** We first put all of one request's to-device messages for a server in one EDU. A room key
 for a big room would have made megabytes, which a peer may refuse, and then nothing behind it in that queue moves. They

@@ -3,6 +3,10 @@ use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
 };
+use ruma::{
+    serde::Base64,
+    signatures::{Ed25519KeyPair, sign_json},
+};
 
 use super::*;
 
@@ -65,5 +69,44 @@ async fn no_one_time_key_goes_out_twice_while_a_store_node_dies() -> Result<()> 
         let left = sync(bob, &Value::Null).await?["device_one_time_keys_count"][OLM].as_u64();
         assert!(left.is_some_and(|left| left as usize <= 1000 - claimed.len()), "{left:?}");
     }
+    Ok(())
+}
+
+/// A cross-signing key of `owner`'s, with the pair that signs for it.
+fn signing_key(owner: &Device, usage: &str) -> Result<(Value, Ed25519KeyPair)> {
+    let document = Ed25519KeyPair::generate();
+    let public = Ed25519KeyPair::from_der(&document, String::new())?.public_key();
+    let public = <Base64>::new(public.to_vec()).encode();
+    let keys = json!({ format!("ed25519:{public}"): public });
+    let key = json!({ "user_id": owner.user_id, "usage": [usage], "keys": keys });
+    Ok((key, Ed25519KeyPair::from_der(&document, public)?))
+}
+
+fn signed(key: &Value, signer: &Device, pair: &Ed25519KeyPair) -> Result<Value> {
+    let mut object = serde_json::from_value(key.clone())?;
+    sign_json(&signer.user_id, pair, &mut object)?;
+    Ok(json!(object))
+}
+
+/// Otherwise her other devices go on showing him as unverified.
+#[tokio::test]
+async fn signing_another_user_lists_them_as_changed_for_the_signer() -> Result<()> {
+    let stage = Stage::new().await?;
+    let (ann, bob) = (&stage.ann, &stage.bob);
+    stage.room().await?;
+    let (master, master_pair) = signing_key(ann, "master")?;
+    let (user_signing, pair) = signing_key(ann, "user_signing")?;
+    let user_signing = signed(&user_signing, ann, &master_pair)?;
+    let keys = json!({ "master_key": master, "user_signing_key": user_signing });
+    ann.post("/keys/device_signing/upload", keys).await?;
+    let (his, his_pair) = signing_key(bob, "master")?;
+    bob.post("/keys/device_signing/upload", json!({ "master_key": his })).await?;
+    let before = sync(ann, &Value::Null).await?;
+
+    let upload = json!({ &bob.user_id: { his_pair.version(): signed(&his, ann, &pair)? } });
+    assert_eq!(ann.post("/keys/signatures/upload", upload).await?["failures"], json!({}));
+
+    let changed = sync(ann, &before).await?["device_lists"]["changed"].take();
+    assert_eq!(changed, json!([ann.user_id, bob.user_id]));
     Ok(())
 }

@@ -30,6 +30,13 @@ pub struct AnnounceKeys {
     pub edus: Vec<Json>,
 }
 
+/// `signer` signed another user's master key, which their other devices must fetch again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AnnounceSignature {
+    pub signer: OwnedUserId,
+    pub signed: OwnedUserId,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AnnounceProfile {
     pub user: OwnedUserId,
@@ -45,6 +52,10 @@ impl Job for AnnounceKeys {
     const NAME: &'static str = "AnnounceKeys";
 }
 
+impl Job for AnnounceSignature {
+    const NAME: &'static str = "AnnounceSignature";
+}
+
 impl Job for AnnounceProfile {
     const NAME: &'static str = "AnnounceProfile";
 }
@@ -57,6 +68,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
     let server_name = server_name.to_owned();
     builder
         .job(move |cluster, job| announce_keys(cluster, server_name.clone(), job))
+        .job(announce_signature)
         .job(announce_profile)
         .job(|cluster, LeaveRooms { user }| {
             let from = &[Membership::Join, Membership::Invite, Membership::Knock];
@@ -92,6 +104,23 @@ async fn announce_keys(cluster: Cluster, us: OwnedServerName, job: AnnounceKeys)
         }
     }
     Ok(())
+}
+
+/// One shared room is enough to reach the signer, and the smallest troubles the fewest others.
+async fn announce_signature(cluster: Cluster, job: AnnounceSignature) -> Result<()> {
+    let AnnounceSignature { signer, signed } = job;
+    let frontier = cluster.frontier().await?;
+    let (own, theirs) = futures::try_join!(
+        rooms_of(&cluster, &frontier, &signer, &[Membership::Join]),
+        rooms_of(&cluster, &frontier, &signed, &[Membership::Join, Membership::Invite]),
+    )?;
+    let theirs: BTreeSet<_> = theirs.into_iter().map(|room| room.room).collect();
+    let shared =
+        own.into_iter().filter(|room| room.latest.value.encrypted && theirs.contains(&room.room));
+    match shared.min_by_key(|room| room.latest.value.joined) {
+        Some(room) => cluster.write(NoteKeyChange { room: room.room, user: signed }).await,
+        None => Ok(()),
+    }
 }
 
 async fn announce_profile(cluster: Cluster, job: AnnounceProfile) -> Result<()> {

@@ -11,6 +11,7 @@ use halyard_protocol::accounts::{
 use ruma::{DeviceId, OwnedDeviceId, OwnedUserId, UserId};
 
 use crate::{
+    announcements::AnnounceSignature,
     device_keys::announce,
     devices,
     signed::SignedKey,
@@ -116,6 +117,7 @@ fn add_signature(
         let (master, _) = parse_signing_key(signed, &name.owner, "master")?;
         let master = master.signed_by(user, &signer(&own.user_signing))?;
         SIGNED_USERS.put(txn, (user, &name.owner), &master.to_json());
+        txn.enqueue_awaited(&AnnounceSignature { signer: user.into(), signed: name.owner.clone() });
         changed.other_users = true;
         return Ok(());
     }
