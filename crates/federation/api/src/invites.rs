@@ -58,7 +58,8 @@ pub async fn receive(ctx: Ctx, request: Signed<v2::Request>) -> ApiResult<v2::Re
     let (room, version) = (body.room_id, body.room_version);
     let rules = rules_of(&version).map_err(|_| incompatible(&version))?;
     let known = ctx.read(AdmitServer { room: room.clone(), server: origin.clone() }).await?;
-    if known.is_some_and(|known| known != version) {
+    // Of a room that we are not in, we may know only what an earlier inviter claimed.
+    if known.is_some_and(|known| known != version) && is_resident(&ctx, &room).await? {
         return Err(Error::invalid_param(format!("{room} is not of version {version}")).into());
     }
     let invite = ctx.peers.check_event(&room, &rules, body.event).await?;

@@ -239,6 +239,9 @@ fn verify(event: Unverified, keys: &Keys, rules: &RoomVersionRules) -> Result<Pd
     if verified == Verified::Signatures || too_deep(&pdu.signed.pdu)? {
         redact_in_place(&mut object, &rules.redaction, None)
             .map_err(|error| dropped(error.to_string()))?;
+        // A third-party invite needs no signature, but redaction can make an ordinary one of it.
+        signatures::verify_event(&valid_keys, &object, rules)
+            .map_err(|error| dropped(format!("the redacted event is not signed: {error}")))?;
         let redacted = Json::of(&object);
         if too_deep(&redacted)? {
             return Err(dropped("the event nests too deeply, even when redacted".into()));

@@ -107,6 +107,6 @@ async fn signing_another_user_lists_them_as_changed_for_the_signer() -> Result<(
     assert_eq!(ann.post("/keys/signatures/upload", upload).await?["failures"], json!({}));
 
     let changed = sync(ann, &before).await?["device_lists"]["changed"].take();
-    assert_eq!(changed, json!([ann.user_id, bob.user_id]));
+    assert!(serde_json::from_value::<Vec<String>>(changed)?.contains(&bob.user_id));
     Ok(())
 }

@@ -89,3 +89,21 @@ async fn a_room_cannot_advertise_another_rooms_alias() -> Result<()> {
     assert_eq!(set(json!({ "alias": "", "alt_aliases": [own] })).await?, 200);
     Ok(())
 }
+
+/// Everyone who encrypts for the device fetches its keys, with all their signatures.
+#[tokio::test]
+async fn repeated_uploads_cannot_grow_a_devices_keys_without_end() -> Result<()> {
+    let s = Stage::start().await?;
+    for (key, expected) in [("ed25519:one", 200), ("ed25519:two", 413)] {
+        let keys = json!({
+            "user_id": s.eve.user_id,
+            "device_id": s.eve.device_id,
+            "algorithms": [],
+            "keys": {},
+            "signatures": { &s.eve.user_id: { key: "x".repeat(40_000) } },
+        });
+        let upload = json!({ "device_keys": keys });
+        assert_eq!(status(&s.eve, Method::POST, "/keys/upload", upload).await?, expected);
+    }
+    Ok(())
+}

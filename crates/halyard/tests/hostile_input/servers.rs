@@ -97,3 +97,35 @@ async fn a_restricted_join_that_we_cannot_judge_is_sent_elsewhere() -> Result<()
     }
     Ok(())
 }
+
+/// A third-party invite needs no signature from its sender's server. With a wrong hash it is
+/// redacted, and in version 10 that leaves an ordinary invite.
+#[tokio::test]
+async fn an_unsigned_third_party_invite_does_not_become_an_ordinary_one() -> Result<()> {
+    for version in ["10", "11"] {
+        let s = Stage::in_version(version).await?;
+        let intruder = s.stranger.user("intruder");
+        let invite = s.withheld(Draft::member(&s.alice.user_id, &intruder, "invite"), &s.base);
+        let mut forged = s.pdu(&invite.await?).await?;
+        forged["content"]["third_party_invite"] = json!({});
+
+        s.stranger.transaction(vec![forged], Vec::new()).await?;
+
+        assert!(s.alice.state_id(&s.room, "m.room.member", &intruder).await.is_err());
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_false_claim_about_a_rooms_version_does_not_block_its_invites() -> Result<()> {
+    let s = Stage::start().await?;
+    let room = s.far.create_room(FAY, "11", "invite")?;
+    let bogus = Draft::member(&s.stranger.user("liar"), &s.eve.user_id, "invite");
+    let bogus = s.stranger.build(&room, bogus).await?;
+    let body = json!({ "room_version": "10", "event": s.far.pdu(&room, &bogus).await?.json, "invite_room_state": [] });
+    let path = format!("/v2/invite/{}/{}", escape(&room), escape(&bogus));
+    s.stranger.request(Method::PUT, &path, Some(&body)).await?.ok()?;
+
+    s.far.invite(&room, FAY, &s.alice.user_id).await?;
+    s.alice.join_via(&room, s.far.name()).await.map(drop)
+}

@@ -153,7 +153,7 @@ fn merge(
     if !key.same_key(&signed) {
         return Err(Error::invalid_param("The signed object is not the key that was uploaded"));
     }
-    key.add_signatures_of(&signed.signed_by(user, signers)?);
+    key.add_signatures_of(&signed.signed_by(user, signers)?)?;
     Ok(Some(key.to_json()).filter(|merged| merged != stored))
 }
 
@@ -161,7 +161,7 @@ fn add_own_signatures(view: &View, query: AddOwnSignatures) -> Result<Vec<(Owned
     let signed = query.master_keys.into_iter().filter_map(|(owner, current)| {
         let signed = SignedKey::stored(&SIGNED_USERS.get(view, (&query.user, &owner))?);
         let mut current = SignedKey::parse(&current).ok().filter(|key| key.same_key(&signed))?;
-        current.add_signatures_of(&signed);
+        current.add_signatures_of(&signed).ok()?;
         Some((owner, current.to_json()))
     });
     Ok(signed.collect())

@@ -59,7 +59,7 @@ fn set_identity(
     if let Some(stored) = row.keys.as_ref().map(SignedKey::stored) {
         // A repeated upload must not drop the cross-signatures that came in between.
         if stored.same_key(&keys) {
-            keys.add_signatures_of(&stored);
+            keys.add_signatures_of(&stored)?;
         } else if stored.public_keys() != keys.public_keys() {
             // Nobody could open a session that began with the old identity's one-time keys.
             pre_keys::clear(txn, user, device);

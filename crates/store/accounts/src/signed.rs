@@ -99,9 +99,11 @@ impl SignedKey {
         Ok(self)
     }
 
-    pub fn add_signatures_of(&mut self, other: &Self) {
+    /// Refused if the key would outgrow its limit.
+    pub fn add_signatures_of(&mut self, other: &Self) -> Result<()> {
         for (user, signatures) in &other.signatures {
             self.signatures.entry(user.clone()).or_default().extend(signatures.clone());
         }
+        check_size("A key with its signatures", self.to_json().as_str(), MAX_BYTES)
     }
 }
