@@ -14,7 +14,7 @@ use crate::clock::Micros;
 /// The writers' record of one stream.
 #[derive(Default)]
 pub struct Stream {
-    planned: u32,
+    pub planned: u32,
     acks: Vec<(u32, Micros)>,
     /// For each message, how many of `acks` there were when it was sent.
     acks_before: FxHashMap<u32, usize>,

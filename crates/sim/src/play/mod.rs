@@ -3,6 +3,7 @@
 mod barrier;
 mod forks;
 mod meter;
+mod peers;
 mod poller;
 mod slices;
 mod stats;
@@ -149,6 +150,7 @@ impl Conductor<'_> {
 
         self.barrier.meet("written").await?;
         self.say("Checking that every device has everything");
+        peers::check_durable(&world, &self.servers).await;
         drop(stops);
         while let Some(done) = polling.join_next().await {
             done??;
@@ -191,6 +193,7 @@ impl Conductor<'_> {
         self.say("Joining rooms");
         world.join_rooms().await?;
         self.barrier.meet("joined").await?;
+        peers::join(world, &self.servers).await?;
         world.record_plain_state().await?;
 
         if !forked.is_empty() {

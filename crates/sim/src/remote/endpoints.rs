@@ -1,6 +1,7 @@
 //! What a remote server answers when the homeserver calls.
 //!
-//! The homeserver's signatures on requests and events are verified, as a real peer would.
+//! The homeserver's signatures on requests and events are verified, as a real peer would, except
+//! for a workload's messages in rooms that the server only listens to.
 
 use std::{
     collections::VecDeque,
@@ -53,6 +54,9 @@ async fn handle(
         |status, code, reason: String| (status, Json(json!({"errcode": code, "error": reason})));
     if server.0.offline.load(Relaxed) {
         return refuse(StatusCode::SERVICE_UNAVAILABLE, "M_UNKNOWN", "offline".into());
+    }
+    if server.listening().note(&body) {
+        return (StatusCode::OK, Json(json!({"pdus": {}})));
     }
     let body = serde_json::from_slice(&body).ok();
     let answer = match uri.path().strip_prefix("/_matrix/federation") {

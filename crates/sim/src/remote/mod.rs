@@ -6,6 +6,7 @@
 mod draft;
 mod endpoints;
 pub(crate) mod graph;
+mod listening;
 mod pdu;
 mod resolve;
 mod server;

@@ -18,6 +18,7 @@ use serde_json::{Value, from_value, json};
 use super::{
     Draft, Pdu, Shared,
     graph::{Graph, State},
+    listening::Listening,
 };
 use crate::{Homeserver, MEMBER, Reply, escape, homeserver::Call, text};
 
@@ -31,6 +32,7 @@ pub(super) struct Inner {
     pub key: Ed25519KeyPair,
     pub shared: Arc<Shared>,
     pub offline: AtomicBool,
+    listening: Listening,
     pub received_pdus: Mutex<VecDeque<Arc<Pdu>>>,
     pub received_edus: Mutex<VecDeque<Value>>,
     pub canned: Mutex<HashMap<String, Value>>,
@@ -46,6 +48,7 @@ impl RemoteServer {
             key: Ed25519KeyPair::from_der(&Ed25519KeyPair::generate(), key_id)?,
             shared,
             offline: AtomicBool::new(false),
+            listening: Listening::default(),
             received_pdus: Mutex::default(),
             received_edus: Mutex::default(),
             canned: Mutex::default(),
@@ -67,6 +70,10 @@ impl RemoteServer {
 
     pub(super) fn homeserver(&self) -> Result<&Homeserver> {
         self.0.shared.homeserver.get().context("the remote servers are not connected yet")
+    }
+
+    pub(crate) fn listening(&self) -> &Listening {
+        &self.0.listening
     }
 
     pub(crate) fn graph(&self, room: &str) -> Result<Arc<Mutex<Graph>>> {

@@ -167,6 +167,8 @@ pub struct Group {
     pub to_device_per_s: Rate,
     pub key_changes_per_s: Rate,
     pub initial_syncs_per_s: Rate,
+    /// A remote server listens in each room for every so many members.
+    pub members_per_peer: Option<NonZeroUsize>,
     pub forks: Option<Forks>,
 }
 
@@ -191,6 +193,7 @@ impl Default for Group {
             to_device_per_s: UpTo(0.0),
             key_changes_per_s: UpTo(0.0),
             initial_syncs_per_s: UpTo(0.0),
+            members_per_peer: None,
             forks: None,
         }
     }
@@ -334,6 +337,9 @@ impl Workload {
             require(at(), !group.versions.is_empty(), "`versions` is empty");
             let tracked = group.encrypted || group.key_changes_per_s.0 == 0.0;
             require(at(), tracked, "`key_changes_per_s` needs `encrypted = true`");
+            let can_listen = self.remotes.servers > 0 && group.forks.is_none();
+            let rule = "`members_per_peer` needs `remotes.servers`, and no `forks`";
+            require(at(), can_listen || group.members_per_peer.is_none(), rule);
             let Some(forks) = &group.forks else { continue };
             let enough = forks.servers.get() <= self.remotes.servers.into();
             require(at(), enough, "`forks.servers` is more than `remotes.servers`");

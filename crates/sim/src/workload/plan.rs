@@ -53,6 +53,7 @@ pub enum Series {
     Bulk { group: usize, index: usize },
     Accept { group: usize },
     AcceptState { group: usize },
+    Federated,
     ToDevice,
     Signal,
     FirstSync,
@@ -161,6 +162,13 @@ impl Plan {
         forks.is_some_and(|forks| every(forks.private_history.0, self.rooms[room].rank + 1))
     }
 
+    /// How many remote servers listen in a room.
+    pub fn peers(&self, room: usize) -> usize {
+        let wanted =
+            self.group_of(room).members_per_peer.map_or(0, |each| self.rooms[room].size / each);
+        wanted.min(self.workload.remotes.servers.into())
+    }
+
     pub fn forked_rooms(&self) -> Vec<usize> {
         (0..self.rooms.len()).filter(|&room| self.group_of(room).forks.is_some()).collect_vec()
     }
@@ -172,6 +180,7 @@ impl Plan {
             Series::Accept { group } => format!("{}: message accepted", name(group)),
             Series::AcceptState { group } => format!("{}: state accepted", name(group)),
             Series::Bulk { group, index } => format!("{}: bulk change {}", name(group), index + 1),
+            Series::Federated => "message sent to a remote server".into(),
             Series::ToDevice => "to-device delivered".into(),
             Series::Signal => "typing, receipt, marker or keys".into(),
             Series::FirstSync => "initial sync, cold".into(),
