@@ -8,7 +8,7 @@ use std::io::{self, Read};
 use tokio::task::coop::unconstrained;
 
 use crate::{
-    disk::{Disk, Draft, Durability, Kind, View},
+    disk::{Disk, Durability, Kind, View},
     storage::{Piece, Pieces},
     types::{GroupId, decode, encode},
 };
@@ -62,21 +62,19 @@ impl Disk {
             let problem = format!("{group} already has a replica here: restore into an empty disk");
             return Err(io::Error::new(io::ErrorKind::AlreadyExists, problem));
         }
-        let draft = self.draft(group)?;
-        loop {
-            let piece = next()?;
-            let is_last = piece.is_empty();
-            let durability = if is_last { Durability::Synced } else { Durability::Visible };
-            block_on(self.write(piece.into_batch(self, draft.keyspace()), durability))?;
-            if is_last {
-                break;
-            }
+        let draft = self.forest().draft(group)?;
+        while let piece = next()?
+            && !piece.is_empty()
+        {
+            block_on(piece.write_to(&draft))?;
         }
-        let earlier = self.keyspace(Kind::Seed, group)?;
+        draft.flush()?;
+        self.forest().keep(&draft);
+        let earlier = self.tree(Kind::Seed, group)?;
         let mut batch = self.batch();
-        batch.insert(self.raft(), Kind::Seed.key(group), encode(&&**draft.keep().name()));
+        batch.insert(self.raft(), Kind::Seed.key(group), encode(&draft.name()));
         block_on(self.write(batch, Durability::Synced))?;
-        drop(earlier.map(|earlier| Draft::new(self.clone(), earlier)));
+        earlier.inspect(|earlier| self.forest().discard(earlier));
         Ok(())
     }
 }

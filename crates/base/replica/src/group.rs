@@ -110,7 +110,7 @@ impl<M: Machine> Group<M> {
             let wanted =
                 unwanted.map(|members| members.wanted.clone()).expect("we hold the sender");
             let peers = replica.ask(&wanted).await;
-            if let Ok(own) = replica.report().await
+            if let Ok(own) = replica.report()
                 && peers.values().any(|peer| is_removed(&own, peer))
                 && !members.borrow().wants(replica.name())
             {

@@ -67,7 +67,8 @@ impl Host {
         let storage = Storage::load_or_create(disk, group).await?;
         let proposals = Arc::new(Proposals::new());
         let applier = Box::new(Applier::new(machine, proposals.clone()));
-        let machine = StateMachine::new(storage.rows.clone(), applier)?;
+        let mut machine = StateMachine::new(storage.rows.clone(), applier)?;
+        machine.replay(storage.log.clone()).await?;
         let replica =
             Arc::new(Replica::new(group, disk.clone(), network.clone(), storage, members));
         open.write().insert(group, Arc::downgrade(&replica));
@@ -137,14 +138,12 @@ impl Replicas {
             return Err(Refusal::NoSuchReplica);
         }
         if let Some(replica) = self.get(group) {
-            return Ok(replica.report().await?);
+            return Ok(replica.report()?);
         }
         let _changing = self.changing.read().await;
         match self.get(group) {
-            Some(replica) => Ok(replica.report().await?),
-            None => {
-                Ok(stored_report(&self.disk, Storage::load(&self.disk, group)?.as_ref()).await?)
-            }
+            Some(replica) => Ok(replica.report()?),
+            None => Ok(stored_report(&self.disk, Storage::load(&self.disk, group)?.as_ref())?),
         }
     }
 }

@@ -145,7 +145,7 @@ async fn steer(replica: &Replica, raft: &Raft) -> io::Result<ReplicaId> {
             continue;
         }
         let members = replica.members.borrow().clone();
-        let mut reports = replica.own_report().await?;
+        let mut reports = replica.own_report()?;
         reports.extend(replica.ask(&members.wanted).await);
         let stored = raft.metrics().borrow_watched().membership_config.clone();
         let change = match next_step(replica.name(), stored.membership(), &members, &reports) {

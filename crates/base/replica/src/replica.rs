@@ -113,8 +113,8 @@ impl Replica {
         self.phase.subscribe().wait_for(|now| *now == phase).await.expect("we hold the sender");
     }
 
-    pub async fn report(&self) -> io::Result<Report> {
-        let stored = stored_report(&self.disk, Some(&self.storage)).await?;
+    pub fn report(&self) -> io::Result<Report> {
+        let stored = stored_report(&self.disk, Some(&self.storage))?;
         Ok(Report {
             wanted: self.members.borrow().wanted_names(),
             is_ready: self.is_ready(),
@@ -123,8 +123,8 @@ impl Replica {
         })
     }
 
-    pub async fn own_report(&self) -> io::Result<Reports> {
-        Ok(Reports::from([(self.name().to_owned(), self.report().await?)]))
+    pub fn own_report(&self) -> io::Result<Reports> {
+        Ok(Reports::from([(self.name().to_owned(), self.report()?)]))
     }
 
     /// The reports of those among `nodes` that answer in time.
@@ -199,13 +199,13 @@ impl Replica {
 }
 
 /// What the disk alone can say, whether or not the group is open.
-pub async fn stored_report(disk: &Disk, storage: Option<&Storage>) -> io::Result<Report> {
+pub fn stored_report(disk: &Disk, storage: Option<&Storage>) -> io::Result<Report> {
     let mut report = Report { has_set_aside: disk.has_set_aside(), ..Report::default() };
     if let Some(storage) = storage {
         report.id = Some(storage.id);
         // In this order, because founding turns the seed into history.
         report.has_seed = storage.has_seed()?;
-        report.history = storage.history().await?;
+        report.history = storage.history()?;
     }
     Ok(report)
 }

@@ -146,7 +146,7 @@ async fn wait_for_peers(replica: &Replica) -> io::Result<Admission> {
 /// Asks the wanted members, then whichever nodes their answers show to matter.
 async fn survey(replica: &Replica, widely: bool) -> io::Result<Verdict> {
     let members = replica.members.borrow().clone();
-    let mut reports = replica.own_report().await?;
+    let mut reports = replica.own_report()?;
     let mut asked = BTreeSet::new();
     let mut next = members.wanted.clone();
     if widely {

@@ -3,7 +3,7 @@
 //! | Name | Holds |
 //! |---|---|
 //! | `identity` | the format version, the cluster and the node |
-//! | `db/` | the database |
+//! | `db/` | the logs and the catalogue, and under `rows/` a tree for each group |
 //! | `syncs` | how many syncs the database has completed |
 //! | `damage` | why the database is not to be trusted, if a read found it damaged |
 //! | `suspect` | nothing; the last run ended in a failure, so the next reads every table |

@@ -36,8 +36,8 @@ impl Health {
         Self { config, directory, failure: watch::Sender::new(None), space: AtomicU8::new(0) }
     }
 
-    pub fn check<T>(&self, result: fjall::Result<T>) -> io::Result<T> {
-        result.map_err(|error| self.report(error))
+    pub fn check<T>(&self, result: Result<T, impl Into<fjall::Error>>) -> io::Result<T> {
+        result.map_err(|error| self.report(error.into()))
     }
 
     pub fn report(&self, error: fjall::Error) -> io::Error {

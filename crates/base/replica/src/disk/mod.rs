@@ -1,35 +1,40 @@
-//! The node's one database.
+//! The node's logs and rows.
 //!
-//! The keyspace `raft` holds every group's log, vote and catalogue entry. Each group's rows have a
-//! keyspace of their own, so that a snapshot replaces them by changing one name in the catalogue.
-//! They share one journal, so a crash keeps a prefix of the writes to all of them.
+//! One fjall keyspace holds every group's log, vote and catalogue entry, so that all share one
+//! sync. Each group's rows are a [`Tree`] of their own, so that a snapshot replaces them by
+//! changing one name in the catalogue. A crash takes rows back to their last flush, and the log is
+//! never purged beyond that.
 
 mod directory;
+mod forest;
 mod health;
 mod journal;
+mod tree;
 mod view;
 mod writer;
 
 use std::{io, path::PathBuf, sync::Arc};
 
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, OwnedWriteBatch, PersistMode};
-use rustc_hash::FxHashSet;
 
 pub use self::{
     directory::OpenError,
     health::Space,
+    tree::Tree,
     view::{RESERVED, Scan, View},
     writer::Durability,
 };
 use self::{
     directory::{Directory, SyncCount},
+    forest::{Forest, large_values},
     health::{Health, open_error},
     writer::Writer,
 };
 use crate::types::{GroupId, decode};
 
 const RAFT_KEYSPACE: &str = "raft";
-const BLOCK_CACHE_BYTES: u64 = 256 << 20;
+/// Only followers that are catching up read the log from its files.
+const BLOCK_CACHE_BYTES: u64 = 16 << 20;
 /// Bounds the time that a start spends on replay.
 const JOURNAL_BYTES: u64 = 128 << 20;
 const MEMTABLE_BYTES: u64 = 16 << 20;
@@ -52,13 +57,15 @@ pub struct DiskConfig {
 pub enum Kind {
     SyncCount,
     ReplicaId,
-    /// The name of the keyspace with the group's rows.
+    /// The name of the tree with the group's rows.
     Rows,
-    /// The name of a keyspace with imported rows, from which to found the group.
+    /// The name of a tree with imported rows, from which to found the group.
     Seed,
     Vote,
     Purged,
     Entry,
+    /// How many entries the rows reflect, flushed or not.
+    Applied,
 }
 
 impl Kind {
@@ -74,6 +81,7 @@ pub struct Disk(Arc<Shared>);
 struct Shared {
     // First, so that it has finished before the database closes.
     writer: Writer,
+    forest: Forest,
     raft: Keyspace,
     db: Database,
     health: Arc<Health>,
@@ -109,33 +117,22 @@ impl Disk {
         let stored = raft.get([Kind::SyncCount as u8]).map_err(failed)?;
         let syncs = SyncCount::open(directory, stored.map_or(Ok(0), |count| decode(&count))?)?;
 
-        let mut in_use = FxHashSet::from_iter([RAFT_KEYSPACE.to_owned()]);
-        for row in raft.range([Kind::Rows as u8]..[Kind::Vote as u8]) {
-            let name: String = decode(&row.value().map_err(failed)?)?;
-            if !db.keyspace_exists(&name) {
-                return Err(directory.damaged(format!("the keyspace {name} is missing")));
-            }
-            in_use.insert(name);
-        }
-        // What a crash left of a snapshot's transfer or of a replica's deletion.
-        for name in db.list_keyspace_names().iter().filter(|name| !in_use.contains(&***name)) {
-            let leftover = db.keyspace(name, keyspace_options).map_err(failed)?;
-            db.delete_keyspace(leftover).map_err(failed)?;
-        }
+        let names = raft.range([Kind::Rows as u8]..[Kind::Vote as u8]);
+        let names = names.map(|row| Ok(decode(&row.value().map_err(failed)?)?));
+        let in_use = names.collect::<Result<_, OpenError>>()?;
+        let health = Arc::new(Health::new(config.clone(), directory.clone()));
+        let forest = Forest::open(directory.database().join("rows"), in_use, health.clone())
+            .map_err(|error| failed(error.into()))?;
 
         directory.clear_suspicion(|| {
             tracing::warn!("the last run ended in a disk failure: checking every table");
-            let verify = |name: &String| {
-                db.keyspace(name, keyspace_options)?
-                    .iter()
-                    .try_for_each(|row| row.value().map(drop))
-            };
-            in_use.iter().try_for_each(verify).map_err(failed)
+            raft.iter().try_for_each(|row| row.value().map(drop)).map_err(failed)?;
+            forest.all().iter().try_for_each(Tree::verify).map_err(|error| failed(error.into()))
         })?;
 
-        let health = Arc::new(Health::new(config.clone(), directory.clone()));
         Ok(Self(Arc::new(Shared {
             writer: Writer::start(db.clone(), raft.clone(), health.clone(), syncs)?,
+            forest,
             raft,
             db,
             health,
@@ -161,9 +158,10 @@ impl Disk {
         self.raft_view().prefix(&[Kind::Rows as u8]).map(|row| Ok(group(&row?.0))).collect()
     }
 
-    /// A group's rows as they are on this disk, which may be behind the group.
-    pub fn view(&self, group: GroupId) -> io::Result<Option<View>> {
-        Ok(self.keyspace(Kind::Rows, group)?.map(|rows| self.view_of(rows)))
+    /// A group's rows as they are on this disk, which may be behind the group. Until its replica
+    /// is opened they lack whatever was not flushed.
+    pub(crate) fn view(&self, group: GroupId) -> io::Result<Option<View>> {
+        Ok(self.tree(Kind::Rows, group)?.map(|rows| rows.view()))
     }
 
     pub(crate) fn node(&self) -> &str {
@@ -192,25 +190,18 @@ impl Disk {
     }
 
     pub(crate) fn raft_view(&self) -> View {
-        self.view_of(self.0.raft.clone())
+        let snapshot = self.0.writer.snapshot();
+        View::new(self.0.raft.tree.clone(), snapshot.seqno(), snapshot, self.0.health.clone())
     }
 
-    pub(crate) fn view_of(&self, keyspace: Keyspace) -> View {
-        View::new(self.0.writer.snapshot(), keyspace, self.0.health.clone())
+    pub(crate) fn forest(&self) -> &Forest {
+        &self.0.forest
     }
 
-    /// The keyspace that the catalogue names under `kind`.
-    pub(crate) fn keyspace(&self, kind: Kind, group: GroupId) -> io::Result<Option<Keyspace>> {
+    /// The tree that the catalogue names under `kind`.
+    pub(crate) fn tree(&self, kind: Kind, group: GroupId) -> io::Result<Option<Tree>> {
         let name = self.raft_view().decoded::<String>(&kind.key(group))?;
-        name.map(|name| self.0.health.check(self.0.db.keyspace(&name, keyspace_options)))
-            .transpose()
-    }
-
-    /// Blocks.
-    pub(crate) fn draft(&self, group: GroupId) -> io::Result<Draft> {
-        let name = format!("{group}-{:016x}", rand::random::<u64>());
-        let keyspace = self.0.health.check(self.0.db.keyspace(&name, keyspace_options))?;
-        Ok(Draft::new(self.clone(), keyspace))
+        Ok(name.and_then(|name| self.0.forest.get(&name)))
     }
 
     pub(crate) fn batch(&self) -> OwnedWriteBatch {
@@ -239,38 +230,10 @@ impl Disk {
     }
 }
 
-/// A keyspace that the catalogue does not name. It is deleted unless it is kept.
-pub struct Draft {
-    disk: Disk,
-    keyspace: Keyspace,
-    kept: bool,
-}
-
-impl Draft {
-    pub fn new(disk: Disk, keyspace: Keyspace) -> Self {
-        Self { disk, keyspace, kept: false }
-    }
-
-    pub fn keyspace(&self) -> &Keyspace {
-        &self.keyspace
-    }
-
-    pub fn keep(mut self) -> Keyspace {
-        self.kept = true;
-        self.keyspace.clone()
-    }
-}
-
-impl Drop for Draft {
-    fn drop(&mut self) {
-        if !self.kept {
-            self.disk.0.writer.delete(self.keyspace.clone());
-        }
-    }
-}
-
 fn keyspace_options() -> KeyspaceCreateOptions {
-    KeyspaceCreateOptions::default().max_memtable_size(MEMTABLE_BYTES)
+    KeyspaceCreateOptions::default()
+        .max_memtable_size(MEMTABLE_BYTES)
+        .with_kv_separation(large_values())
 }
 
 /// Runs file IO off the async threads.

@@ -1,4 +1,4 @@
-//! The one thread that writes. Whatever gathered during the last fsync shares the next one.
+//! The one thread that writes the logs and the catalogue. Whatever gathered during the last fsync shares the next one.
 //!
 //! fjall holds its journal's lock while it syncs, so any other thread that wrote would stall behind
 //! the disk. This thread also takes the snapshots that readers use: one taken elsewhere can show
@@ -34,7 +34,6 @@ type Done = Box<dyn FnOnce(io::Result<()>) + Send>;
 
 enum Job {
     Write(OwnedWriteBatch, Durability, Done),
-    Delete(Keyspace),
     Stop,
 }
 
@@ -62,10 +61,6 @@ impl Writer {
 
     pub fn submit(&self, batch: OwnedWriteBatch, durability: Durability, done: Done) {
         self.send(Job::Write(batch, durability, done));
-    }
-
-    pub fn delete(&self, keyspace: Keyspace) {
-        self.send(Job::Delete(keyspace));
     }
 
     pub fn snapshot(&self) -> Arc<Snapshot> {
@@ -115,7 +110,6 @@ impl Rounds {
                             Durability::Synced => synced.push(done),
                         }
                     }
-                    Job::Delete(keyspace) => self.attempt(|| self.db.delete_keyspace(keyspace)),
                     Job::Stop => stopping = true,
                 }
             }

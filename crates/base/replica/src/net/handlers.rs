@@ -16,7 +16,7 @@ use super::{
     TakeOver, To,
 };
 use crate::{
-    disk::{Draft, Durability, Space, blocking},
+    disk::{Space, Tree, blocking},
     host::Replicas,
     replica::Replica,
     storage::SnapshotRows,
@@ -26,7 +26,7 @@ use crate::{
 /// The pieces of a snapshot that have arrived so far.
 pub struct Incoming {
     transfer: u64,
-    draft: Draft,
+    draft: Tree,
 }
 
 pub fn register(network: &Network, host: &Weak<Replicas>) {
@@ -121,13 +121,13 @@ async fn store_piece(host: Arc<Replicas>, message: SnapshotPiece) -> Result<(), 
     }
     if is_first {
         let disk = disk.clone();
-        *incoming =
-            Some(Incoming { transfer, draft: blocking(move || disk.draft(to.group)).await? });
+        *incoming = Some(Incoming {
+            transfer,
+            draft: blocking(move || disk.forest().draft(to.group)).await?,
+        });
     }
     let current = incoming.as_ref().filter(|incoming| incoming.transfer == transfer);
-    let keyspace = current.ok_or(Refusal::TransferReplaced)?.draft.keyspace();
-    // Synced piece by piece, so that no other group's sync has a whole snapshot to wait for.
-    Ok(disk.write(piece.into_batch(disk, keyspace), Durability::Synced).await?)
+    Ok(piece.write_to(&current.ok_or(Refusal::TransferReplaced)?.draft).await?)
 }
 
 async fn install_snapshot(
@@ -137,7 +137,6 @@ async fn install_snapshot(
     let (replica, raft) = led(&host, to, &vote)?;
     let arrived = replica.incoming.lock().await.take_if(|incoming| incoming.transfer == transfer);
     let draft = arrived.ok_or(Refusal::TransferReplaced)?.draft;
-    let view = replica.disk.view_of(draft.keyspace().clone());
-    let snapshot = SnapshotRows { view, draft: Some(draft) }.described()?;
+    let snapshot = SnapshotRows::of(draft)?;
     raft.install_full_snapshot(vote, snapshot).await.map_err(failed)
 }

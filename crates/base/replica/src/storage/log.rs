@@ -13,14 +13,15 @@ use std::{
 
 use fjall::OwnedWriteBatch;
 use openraft::{
-    LogIdOptionExt, LogState, RaftLogReader,
+    EntryPayload, LogIdOptionExt, LogState, RaftLogReader,
     storage::{IOFlushed, RaftLogStorage},
 };
 use parking_lot::Mutex;
 
+use super::{Applied, Rows};
 use crate::{
     disk::{Disk, Durability, Kind, View, blocking},
-    types::{Entry, GroupId, LogId, Types, Vote, decode, encode, entry_bytes},
+    types::{Entry, GroupId, LogId, StoredMembership, Types, Vote, decode, encode, entry_bytes},
 };
 
 /// Entries that are not yet written stay in memory even beyond this.
@@ -32,6 +33,7 @@ const CALL_BYTES: usize = 1 << 20;
 pub struct Log {
     disk: Disk,
     group: GroupId,
+    rows: Rows,
     tail: Arc<Mutex<Tail>>,
 }
 
@@ -45,11 +47,20 @@ struct Tail {
     recent_bytes: usize,
     /// Entries below this index can be read from the disk.
     written: u64,
+    /// Those in the log, oldest first, but for any that the rows had when it was loaded.
+    memberships: Vec<StoredMembership>,
 }
 
 impl Tail {
     fn indexes(&self) -> Range<u64> {
         self.purged.next_index()..self.last.next_index()
+    }
+
+    fn note(&mut self, entry: &Entry) {
+        self.last = Some(entry.log_id);
+        if let EntryPayload::Membership(membership) = &entry.payload {
+            self.memberships.push(StoredMembership::new(self.last, membership.clone()));
+        }
     }
 
     fn forget_oldest_while(&mut self, forget: impl Fn(&Self, u64) -> bool) {
@@ -63,7 +74,7 @@ impl Tail {
 }
 
 impl Log {
-    pub fn load(disk: Disk, group: GroupId) -> io::Result<Self> {
+    pub fn load(disk: Disk, group: GroupId, rows: Rows) -> io::Result<Self> {
         let view = disk.raft_view();
         let purged = view.decoded(&Kind::Purged.key(group))?;
         let last = match view.prefix(&Kind::Entry.key(group)).next_back() {
@@ -71,8 +82,12 @@ impl Log {
             None => purged,
         };
         let vote = view.decoded(&Kind::Vote.key(group))?;
-        let tail = Tail { vote, purged, last, written: last.next_index(), ..Tail::default() };
-        Ok(Self { disk, group, tail: Arc::new(Mutex::new(tail)) })
+        let mut tail = Tail { vote, purged, last, written: last.next_index(), ..Tail::default() };
+        let unapplied = Applied::of(&rows.view())?.last.next_index()..u64::MAX;
+        for entry in stored(&view, group, unapplied) {
+            tail.note(&entry?);
+        }
+        Ok(Self { disk, group, rows, tail: Arc::new(Mutex::new(tail)) })
     }
 
     pub fn vote(&self) -> Option<Vote> {
@@ -81,6 +96,11 @@ impl Log {
 
     pub fn last(&self) -> Option<LogId> {
         self.tail.lock().last
+    }
+
+    /// The newest in the log, unless the rows have it.
+    pub fn membership(&self) -> Option<StoredMembership> {
+        self.tail.lock().memberships.last().cloned()
     }
 
     pub async fn append_synced(&self, entry: Entry) -> io::Result<()> {
@@ -209,7 +229,7 @@ impl RaftLogStorage<Types> for Log {
             batch.insert(self.disk.raft(), key, encode(&entry));
             end = entry.log_id.index + 1;
             let mut tail = self.tail.lock();
-            tail.last = Some(entry.log_id);
+            tail.note(&entry);
             tail.recent_bytes += entry_bytes(&entry);
             tail.recent.push_back(entry);
         }
@@ -238,6 +258,7 @@ impl RaftLogStorage<Types> for Log {
             while let Some(entry) = tail.recent.pop_back_if(|entry| entry.log_id.index >= end) {
                 tail.recent_bytes -= entry_bytes(&entry);
             }
+            tail.memberships.retain(|membership| membership.log_id().next_index() <= end);
             if end < tail.indexes().end {
                 tail.last = last.max(tail.purged);
             }
@@ -250,17 +271,19 @@ impl RaftLogStorage<Types> for Log {
     }
 
     async fn purge(&mut self, upto: LogId) -> io::Result<()> {
+        self.rows.persist(upto).await?;
         let mut batch = self.disk.batch();
         let mut tail = self.tail.lock();
         let held = tail.indexes();
         self.remove(held.start..held.end.min(upto.index + 1), &mut batch);
         batch.insert(self.disk.raft(), Kind::Purged.key(self.group), encode(&upto));
         tail.forget_oldest_while(|_, index| index <= upto.index);
+        tail.memberships.retain(|membership| membership.log_id().index() > Some(upto.index));
         tail.purged = Some(upto);
         if held.end <= upto.index + 1 {
             tail.last = Some(upto);
         }
-        // The rows that these entries made are earlier in the journal. A failure stops the node.
+        // A failure stops the node.
         self.disk.submit(batch, Durability::Visible, drop);
         Ok(())
     }

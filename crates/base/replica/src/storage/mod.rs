@@ -8,7 +8,7 @@ mod tests;
 
 use std::io;
 
-use openraft::{EntryPayload, RaftLogReader, storage::RaftLogStorage};
+use openraft::{EntryPayload, LogIdOptionExt, storage::RaftLogStorage};
 
 pub use self::{
     log::Log,
@@ -16,7 +16,7 @@ pub use self::{
     state_machine::{Apply, SnapshotRows, StateMachine},
 };
 use crate::{
-    disk::{Disk, Draft, Durability, Kind, RESERVED, blocking},
+    disk::{Disk, Durability, Kind, RESERVED, blocking},
     generation::Generation,
     recovery::History,
     types::{Entry, GroupId, LogId, Membership, NOBODY, ReplicaId, StoredMembership, Vote, encode},
@@ -34,11 +34,11 @@ pub struct Storage {
 impl Storage {
     pub fn load(disk: &Disk, group: GroupId) -> io::Result<Option<Self>> {
         let id = disk.raft_view().decoded(&Kind::ReplicaId.key(group))?;
-        let Some((id, keyspace)) = id.zip(disk.keyspace(Kind::Rows, group)?) else {
+        let Some((id, tree)) = id.zip(disk.tree(Kind::Rows, group)?) else {
             return Ok(None);
         };
-        let log = Log::load(disk.clone(), group)?;
-        let rows = Rows::new(disk.clone(), group, keyspace);
+        let rows = Rows::new(disk.clone(), group, tree);
+        let log = Log::load(disk.clone(), group, rows.clone())?;
         Ok(Some(Self { id, log, rows, disk: disk.clone(), group }))
     }
 
@@ -47,30 +47,28 @@ impl Storage {
             return Ok(storage);
         }
         let drafting = disk.clone();
-        let rows = blocking(move || drafting.draft(group)).await?.keep();
+        let rows = blocking(move || drafting.forest().draft(group)).await?;
+        disk.forest().keep(&rows);
         let id: ReplicaId = rand::random_range(NOBODY + 1..=ReplicaId::MAX);
         let mut batch = disk.batch();
         batch.insert(disk.raft(), Kind::ReplicaId.key(group), encode(&id));
-        batch.insert(disk.raft(), Kind::Rows.key(group), encode(&&**rows.name()));
+        batch.insert(disk.raft(), Kind::Rows.key(group), encode(&rows.name()));
+        // A deleted replica's last apply may have finished after its deletion.
+        batch.remove(disk.raft(), Kind::Applied.key(group));
         disk.write(batch, Durability::Synced).await?;
         Ok(Self::load(disk, group)?.expect("it was just written"))
     }
 
     /// `None` until the replica has taken part in anything. Includes what is not yet synced: a
     /// leader may already have sent that to others, and may yet count their acknowledgements.
-    pub async fn history(&self) -> io::Result<Option<History>> {
+    pub fn history(&self) -> io::Result<Option<History>> {
         let term = self.log.vote().map(|vote| vote.leader_id.term);
-        let Applied { last: applied, mut membership, .. } = Applied::of(&self.rows.view())?;
-        let unapplied = applied.map_or(0, |applied| applied.index + 1)..;
-        let mut last = applied;
-        for entry in self.log.clone().try_get_log_entries(unapplied).await? {
-            last = last.max(Some(entry.log_id));
-            if let EntryPayload::Membership(newer) = entry.payload {
-                membership = StoredMembership::new(Some(entry.log_id), newer);
-            }
-        }
-        // A snapshot may have been installed since the rows were read.
-        let last = last.max(self.log.last());
+        // The log first: it forgets a membership only after the rows have taken it in.
+        let (last, logged) = (self.log.last(), self.log.membership());
+        let Applied { last: applied, membership, .. } = Applied::of(&self.rows.view())?;
+        let is_unapplied = |it: &StoredMembership| it.log_id().next_index() > applied.next_index();
+        let membership = logged.filter(is_unapplied).unwrap_or(membership);
+        let last = last.max(applied);
         Ok((term.is_some() || last.is_some()).then(|| History {
             term: term.max(last.map(|last| last.leader_id.term)).unwrap_or_default(),
             last,
@@ -97,7 +95,7 @@ impl Storage {
 
     /// Starts the group's history, from the imported rows if there are any.
     pub async fn found(&self, membership: Membership) -> io::Result<()> {
-        let Some(seed) = self.disk.keyspace(Kind::Seed, self.group)? else {
+        let Some(seed) = self.disk.tree(Kind::Seed, self.group)? else {
             let log_id = LogId::new_term_index(0, 0);
             let entry = Entry { log_id, payload: EntryPayload::Membership(membership) };
             return self.log.append_synced(entry).await;
@@ -107,9 +105,7 @@ impl Storage {
         // With the first entry applied but not in the log, the others are sent a snapshot.
         let membership = StoredMembership::new(Some(first), membership);
         let applied = Applied { last: Some(first), membership, ..Applied::default() };
-        let mut batch = self.disk.batch();
-        batch.insert(&seed, RESERVED, encode(&applied));
-        self.disk.write(batch, Durability::Visible).await?;
+        seed.write([(RESERVED.into(), Some(encode(&applied).into()))], 1).await?;
         self.rows.replace(seed).await?;
         // Only now: a peer that saw neither seed nor history here would found the group as well.
         self.drop_seed().await?;
@@ -118,24 +114,26 @@ impl Storage {
 
     /// Forgets imported rows, and deletes them unless the group was founded from them.
     pub async fn drop_seed(&self) -> io::Result<()> {
-        let Some(seed) = self.disk.keyspace(Kind::Seed, self.group)? else { return Ok(()) };
+        let Some(seed) = self.disk.tree(Kind::Seed, self.group)? else { return Ok(()) };
         let mut batch = self.disk.batch();
         batch.remove(self.disk.raft(), Kind::Seed.key(self.group));
         self.disk.write(batch, Durability::Synced).await?;
-        if seed.name() != self.rows.view().keyspace().name() {
-            drop(Draft::new(self.disk.clone(), seed));
+        if seed.name() != self.rows.tree().name() {
+            self.disk.forest().discard(&seed);
         }
         Ok(())
     }
 
     pub async fn delete(&self) -> io::Result<()> {
         let mut batch = self.disk.batch();
-        for kind in [Kind::ReplicaId, Kind::Rows, Kind::Seed, Kind::Vote, Kind::Purged] {
+        let kinds =
+            [Kind::ReplicaId, Kind::Rows, Kind::Seed, Kind::Vote, Kind::Purged, Kind::Applied];
+        for kind in kinds {
             batch.remove(self.disk.raft(), kind.key(self.group));
         }
         self.log.remove_all(&mut batch);
         self.disk.write(batch, Durability::Synced).await?;
-        drop(Draft::new(self.disk.clone(), self.rows.view().keyspace().clone()));
+        self.disk.forest().discard(&self.rows.tree());
         Ok(())
     }
 }

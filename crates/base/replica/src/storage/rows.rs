@@ -1,15 +1,19 @@
 //! A group's rows. They record how much of the log they reflect, so any view of them is a snapshot.
 
-use std::{io, ops::Bound, sync::Arc};
+use std::{
+    io,
+    ops::{Bound, Range},
+    sync::Arc,
+};
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
-use fjall::{Keyspace, OwnedWriteBatch};
+use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
 use crate::{
-    disk::{Disk, Draft, Durability, Kind, RESERVED, Scan, View},
+    disk::{Disk, Durability, Kind, RESERVED, Scan, Tree, View, blocking},
     machine::Batch,
     types::{GroupId, LogId, StoredMembership, Turn, encode},
 };
@@ -34,7 +38,7 @@ impl Applied {
 pub struct Rows {
     disk: Disk,
     group: GroupId,
-    keyspace: Arc<ArcSwap<Keyspace>>,
+    tree: Arc<ArcSwap<Tree>>,
     writing: Arc<Mutex<()>>,
 }
 
@@ -44,9 +48,8 @@ pub struct Pause {
 }
 
 impl Rows {
-    pub fn new(disk: Disk, group: GroupId, keyspace: Keyspace) -> Self {
-        let keyspace = Arc::new(ArcSwap::from_pointee(keyspace));
-        Self { disk, group, keyspace, writing: Arc::default() }
+    pub fn new(disk: Disk, group: GroupId, tree: Tree) -> Self {
+        Self { disk, group, tree: Arc::new(ArcSwap::from_pointee(tree)), writing: Arc::default() }
     }
 
     pub async fn pause(&self) -> Pause {
@@ -54,32 +57,48 @@ impl Rows {
     }
 
     pub fn view(&self) -> View {
-        self.disk.view_of(Keyspace::clone(&self.keyspace.load()))
+        self.tree.load().view()
+    }
+
+    pub fn tree(&self) -> Tree {
+        Tree::clone(&self.tree.load())
     }
 
     /// Needs no sync: after a crash the entries are applied again from the log.
     pub async fn write(&self, batch: Batch, applied: &Applied) -> io::Result<()> {
         let _writing = self.writing.lock().await;
-        let keyspace = self.keyspace.load_full();
-        let mut write = self.disk.batch();
-        for (key, value) in batch.into_writes() {
-            match value {
-                Some(value) => write.insert(&keyspace, key, value),
-                None => write.remove(&keyspace, key),
-            }
+        let rows = batch.into_writes().chain([(RESERVED.into(), Some(encode(applied).into()))]);
+        let entries = applied.last.next_index();
+        self.tree().write(rows, entries).await?;
+        let mut batch = self.disk.batch();
+        batch.insert(self.disk.raft(), Kind::Applied.key(self.group), encode(&entries));
+        self.disk.submit(batch, Durability::Visible, drop);
+        Ok(())
+    }
+
+    /// The entries that were applied before the node stopped, but whose rows were not flushed.
+    pub fn lost(&self) -> io::Result<Range<u64>> {
+        let applied = self.disk.raft_view().decoded(&Kind::Applied.key(self.group))?;
+        Ok(Applied::of(&self.view())?.last.next_index()..applied.unwrap_or(0))
+    }
+
+    /// Returns once no crash can make the rows need `upto` or an earlier entry again.
+    pub async fn persist(&self, upto: LogId) -> io::Result<()> {
+        let tree = self.tree();
+        if tree.flushed_entries() > upto.index {
+            return Ok(());
         }
-        write.insert(&keyspace, RESERVED, encode(applied));
-        self.disk.write(write, Durability::Visible).await
+        blocking(move || tree.flush()).await
     }
 
     /// A crash leaves either the old rows or the new ones.
-    pub async fn replace(&self, new: Keyspace) -> io::Result<()> {
-        self.disk.write(self.disk.batch(), Durability::Synced).await?;
+    pub async fn replace(&self, new: Tree) -> io::Result<()> {
+        let new = blocking(move || new.flush().map(|()| new)).await?;
+        self.disk.forest().keep(&new);
         let mut batch = self.disk.batch();
-        batch.insert(self.disk.raft(), Kind::Rows.key(self.group), encode(&&**new.name()));
+        batch.insert(self.disk.raft(), Kind::Rows.key(self.group), encode(&new.name()));
         self.disk.write(batch, Durability::Synced).await?;
-        let old = self.keyspace.swap(Arc::new(new));
-        drop(Draft::new(self.disk.clone(), Keyspace::clone(&old)));
+        self.disk.forest().discard(&self.tree.swap(Arc::new(new)));
         Ok(())
     }
 }
@@ -99,12 +118,9 @@ impl Piece {
         self.0.is_empty()
     }
 
-    pub fn into_batch(self, disk: &Disk, keyspace: &Keyspace) -> OwnedWriteBatch {
-        let mut batch = disk.batch();
-        for (key, value) in self.0 {
-            batch.insert(keyspace, &key[..], &value[..]);
-        }
-        batch
+    pub async fn write_to(self, tree: &Tree) -> io::Result<()> {
+        tree.write(self.0.iter().map(|(key, value)| (key[..].into(), Some(value[..].into()))), 0)
+            .await
     }
 }
 

@@ -1,17 +1,17 @@
 //! Applies committed entries to the rows, and swaps the rows for a snapshot's.
 
-use std::{io, mem};
+use std::{io, mem, ops::Range};
 
-use futures::{Stream, StreamExt};
+use futures::{Stream, StreamExt, stream};
 use openraft::{
-    EntryPayload, RaftSnapshotBuilder, Snapshot, SnapshotMeta,
+    EntryPayload, RaftLogReader, RaftSnapshotBuilder, Snapshot, SnapshotMeta,
     storage::{ApplyResponder, EntryResponder, RaftStateMachine},
     type_config::alias::{SnapshotMetaOf, SnapshotOf},
 };
 
-use super::{Applied, Rows};
+use super::{Applied, Log, Rows};
 use crate::{
-    disk::{Draft, View},
+    disk::{Tree, View},
     machine::Batch,
     types::{LogId, Proposal, StoredMembership, Types, entry_bytes},
 };
@@ -28,8 +28,8 @@ pub trait Apply: Send + 'static {
 
 pub struct SnapshotRows {
     pub view: View,
-    /// Set on the receiving side, so that rows which Raft turns down are deleted.
-    pub draft: Option<Draft>,
+    /// On the receiving side a draft, so that rows which Raft turns down are deleted.
+    tree: Tree,
 }
 
 pub struct StateMachine {
@@ -50,6 +50,21 @@ impl StateMachine {
         let view = self.rows.view();
         self.applied = Applied::of(&view)?;
         self.machine.get_mut().load(&view)
+    }
+
+    /// Applies again what the last stop undid. Raft would do so only once it had a quorum, and
+    /// recovery must know sooner how far this replica had come.
+    pub async fn replay(&mut self, mut log: Log) -> io::Result<()> {
+        let Range { mut start, end } = self.rows.lost()?;
+        while start < end {
+            let entries = log.limited_get_log_entries(start, end).await?;
+            if entries.first().map(|entry| entry.log_id.index) != Some(start) {
+                return Err(io::Error::other(format!("the log lacks the applied entry {start}")));
+            }
+            start += entries.len() as u64;
+            self.apply(stream::iter(entries).map(|entry| Ok((entry, None)))).await?;
+        }
+        Ok(())
     }
 
     async fn finish(
@@ -114,8 +129,7 @@ impl RaftStateMachine<Types> for StateMachine {
         _: &SnapshotMetaOf<Types>,
         snapshot: SnapshotRows,
     ) -> io::Result<()> {
-        snapshot.draft.map(Draft::keep);
-        self.rows.replace(snapshot.view.keyspace().clone()).await?;
+        self.rows.replace(snapshot.tree).await?;
         metrics::counter!("halyard_replica_snapshots_installed_total").increment(1);
         self.load()
     }
@@ -132,14 +146,15 @@ impl RaftSnapshotBuilder<Types> for Rows {
     type SnapshotData = SnapshotRows;
 
     async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, SnapshotRows>> {
-        SnapshotRows { view: self.view(), draft: None }.described()
+        SnapshotRows::of(self.tree())
     }
 }
 
 impl SnapshotRows {
-    pub fn described(self) -> io::Result<SnapshotOf<Types, Self>> {
-        let Applied { last, membership, .. } = Applied::of(&self.view)?;
+    pub fn of(tree: Tree) -> io::Result<SnapshotOf<Types, Self>> {
+        let view = tree.view();
+        let Applied { last, membership, .. } = Applied::of(&view)?;
         let meta = SnapshotMeta { last_log_id: last, last_membership: membership };
-        Ok(Snapshot { meta, snapshot: self })
+        Ok(Snapshot { meta, snapshot: Self { view, tree } })
     }
 }

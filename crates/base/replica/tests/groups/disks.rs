@@ -196,20 +196,20 @@ fn the_only_copy_is_refused_and_left_in_place_when_it_has_lost_synced_writes() {
     assert!(cluster.dir(0).join("db").exists());
 }
 
-/// Node 2 keeps running, with a bad block in its log and another in its rows.
+/// Node 2 keeps running, with bad blocks in the files of its rows: the keys and the large values.
 fn with_damaged_tables() -> Cluster {
     let mut cluster = Cluster::started(3, 0);
-    // Enough to be flushed into tables. Nothing reads them yet, which would cache their blocks.
+    // Enough to be flushed. Nothing reads the values yet, which would cache them.
     cluster.write_through(&[0, 1, 2], 2_000, 10_000);
-    let large_tables = |cluster: &Cluster| {
-        let mut tables = files(&cluster.dir(2).join("db/keyspaces"));
-        tables.retain(|file| file.metadata().is_ok_and(|file| file.len() > 15 << 20));
-        tables
-    };
-    eventually("the log and the rows are flushed", || {
-        (large_tables(&cluster).len() > 1).then_some(())
-    });
-    large_tables(&cluster).iter().for_each(|table| overwrite(table, 1 << 20));
+    for (folder, offset) in [("tables", 100), ("blobs", 1 << 20)] {
+        let flushed = eventually("the rows are flushed", || {
+            let mut files = files(&cluster.dir(2).join("db/rows"));
+            files.retain(|file| file.parent().is_some_and(|parent| parent.ends_with(folder)));
+            files.retain(|file| file.metadata().is_ok_and(|file| file.len() > 2 * offset));
+            (!files.is_empty()).then_some(files)
+        });
+        flushed.iter().for_each(|file| overwrite(file, offset));
+    }
     cluster
 }
 
@@ -234,6 +234,27 @@ fn damage_found_by_a_read_is_an_error_and_the_next_start_sets_it_aside() {
     cluster.restart(2);
     assert!(cluster.dir(2).join("set-aside-1").exists());
     cluster.settle();
+}
+
+#[test]
+fn rows_come_back_whole_from_files_and_log_after_the_log_is_purged() {
+    let mut cluster = Cluster::started(1, 0);
+    for _ in 0..2 {
+        cluster.write_through(&[0], 13_000, 600);
+        let before = digest(&cluster.node(0).group.view());
+        cluster.restart(0);
+        assert_eq!(digest(&cluster.node(0).group.view()), before);
+        cluster.assert_holds_all(0);
+    }
+}
+
+#[test]
+fn a_tree_that_has_lost_its_root_file_is_not_taken_for_an_empty_one() {
+    let mut cluster = Cluster::started(1, 0);
+    cluster.kill(0);
+    let mut files = files(&cluster.dir(0).join("db/rows")).into_iter();
+    fs::remove_file(files.find(|file| file.ends_with("current")).unwrap()).unwrap();
+    assert!(matches!(cluster.open_error(cluster.disk_config(0)), OpenError::Damaged { .. }));
 }
 
 #[test]
@@ -316,8 +337,10 @@ fn no_flipped_byte_in_the_journal_changes_the_rows_unnoticed() {
         fs::write(&journal, flipped).unwrap();
         match Disk::open(cluster.disk_config(0)) {
             Ok(disk) => {
-                let view = disk.view(GROUP).unwrap().unwrap();
-                assert_eq!(contents(view), expected, "byte {offset}");
+                drop(disk);
+                cluster.start(0);
+                assert_eq!(contents(cluster.node(0).group.view()), expected, "byte {offset}");
+                cluster.kill(0);
             }
             Err(error) => assert!(matches!(error, OpenError::Damaged { .. }), "{offset}: {error}"),
         }

@@ -1,6 +1,6 @@
 //! Random damage to the files and streams that we parse. `fuzz/run` runs it for longer.
 
-use std::fs;
+use std::{cell::RefCell, fs};
 
 use halyard_replica::{Disk, OpenError, View};
 use proptest::{collection::vec, prelude::*, sample::Index, test_runner::TestRunner};
@@ -60,12 +60,20 @@ fn a_damaged_journal_or_identity_is_refused_or_leaves_the_rows_as_they_were() {
     cluster.kill(0);
     cluster.copy_stopped_disk(0);
     let files = prop_oneof![8 => Just("db/0.jnl"), 1 => Just("identity"), 1 => Just("syncs")];
+    let cluster = RefCell::new(cluster);
     let tried = runner().run(&(files, splices()), |(file, splices)| {
+        let mut cluster = cluster.borrow_mut();
         cluster.roll_back(0);
         let path = cluster.dir(0).join(file);
         fs::write(&path, damaged(&fs::read(&path)?, splices))?;
         match Disk::open(cluster.disk_config(0)) {
-            Ok(disk) => prop_assert_eq!(&contents(disk.view(GROUP)?.unwrap()), &expected),
+            Ok(disk) => {
+                drop(disk);
+                cluster.start(0);
+                let found = contents(cluster.node(0).group.view());
+                cluster.kill(0);
+                prop_assert_eq!(&found, &expected);
+            }
             Err(error) => prop_assert!(matches!(error, OpenError::Damaged { .. }), "{}", error),
         }
         Ok(())

@@ -7,7 +7,7 @@ use halyard_log::Bootstrap;
 use halyard_model::{Node, PartitionId, Role};
 use halyard_partition::Store;
 use halyard_protocol::{Declined, Write};
-use halyard_replica::{Disk, DiskConfig, Host};
+use halyard_replica::{Disk, DiskConfig, Host, OpenError};
 use halyard_wire::Network;
 use tempfile::TempDir;
 use tokio::{net::TcpSocket, runtime::Runtime};
@@ -113,7 +113,14 @@ fn launch(bootstrap: &Bootstrap, dir: &TempDir, name: &str) -> (Runtime, Network
         let (node_name, replicated) = (name.clone(), name != "log");
         let disk =
             DiskConfig { dir, cluster: SECRET, node: node_name, replicated, quota_bytes: None };
-        let host = Host::new(Disk::open(disk).unwrap(), network.clone());
+        // A slow command's thread can outlive its killed node, and holds the directory till then.
+        let disk = loop {
+            match Disk::open(disk.clone()) {
+                Err(OpenError::InUse(_)) => tokio::time::sleep(Duration::from_millis(10)).await,
+                opened => break opened.unwrap(),
+            }
+        };
+        let host = Host::new(disk, network.clone());
         if name == "log" {
             halyard_log::start(&host, &network, bootstrap).await.unwrap();
         } else {
