@@ -4,13 +4,14 @@ mod untrusted;
 
 use std::sync::Arc;
 
+use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair as _};
 use halyard_model::{Error, Json, Result, SignedEvent};
 use ruma::{
-    CanonicalJsonObject, OwnedEventId, OwnedServerName, OwnedServerSigningKeyId, RoomVersionId,
-    ServerName,
+    AnyKeyName, CanonicalJsonObject, OwnedEventId, OwnedServerName, OwnedServerSigningKeyId,
+    OwnedSigningKeyId, RoomVersionId, ServerName,
     room_version_rules::RoomVersionRules,
     serde::Base64,
-    signatures::{self, Ed25519KeyPair, JsonError},
+    signatures::{self, JsonError, KeyPair, Signature},
 };
 use serde_json::Value;
 pub use untrusted::{
@@ -28,34 +29,47 @@ pub const MAX_EVENT_BYTES: usize = 65_536;
 #[derive(Clone, Debug)]
 pub struct Identity {
     pub server_name: OwnedServerName,
-    key: Arc<Ed25519KeyPair>,
+    key: Arc<SigningKey>,
+}
+
+/// In place of `ruma`'s own key pair, which is slower, since every local event is signed.
+#[derive(Debug)]
+pub struct SigningKey {
+    id: OwnedSigningKeyId<AnyKeyName>,
+    pair: Ed25519KeyPair,
+}
+
+impl KeyPair for SigningKey {
+    fn sign(&self, message: &[u8]) -> Signature {
+        Signature::new(self.id.clone(), self.pair.sign(message).as_ref().to_vec())
+    }
 }
 
 impl Identity {
     /// The key's id comes from the key itself, so a new seed never reuses an id that other servers
     /// have cached.
     pub fn new(server_name: OwnedServerName, seed: &[u8; 32]) -> Self {
-        let public = ed25519_dalek::SigningKey::from_bytes(seed).verifying_key().to_bytes();
-        let version = public[..4].iter().map(|byte| format!("{byte:02x}")).collect();
-        let key = Ed25519KeyPair::new(ed25519_dalek::pkcs8::ALGORITHM_OID, seed, None, version)
-            .expect("any 32 bytes are an ed25519 seed");
-        Self { server_name, key: Arc::new(key) }
+        let pair = Ed25519KeyPair::from_seed_unchecked(seed).expect("any 32 bytes are a seed");
+        let public = pair.public_key().as_ref();
+        let version: String = public[..4].iter().map(|byte| format!("{byte:02x}")).collect();
+        let id = format!("ed25519:{version}").try_into().expect("hex digits make a key id");
+        Self { server_name, key: Arc::new(SigningKey { id, pair }) }
     }
 
     pub fn is_ours(&self, server: &ServerName) -> bool {
         server == self.server_name
     }
 
-    pub fn key_pair(&self) -> &Ed25519KeyPair {
+    pub fn key_pair(&self) -> &SigningKey {
         &self.key
     }
 
     pub fn key_id(&self) -> OwnedServerSigningKeyId {
-        format!("ed25519:{}", self.key.version()).try_into().expect("hex digits make a key id")
+        self.key.id.as_str().try_into().expect("hex digits make a key id")
     }
 
     pub fn public_key(&self) -> Base64 {
-        Base64::new(self.key.public_key().to_vec())
+        Base64::new(self.key.pair.public_key().as_ref().to_vec())
     }
 
     pub fn sign_json(&self, object: &mut CanonicalJsonObject) -> Result<()> {
