@@ -6,7 +6,6 @@
 //! never purged beyond that.
 
 mod directory;
-mod entries;
 mod forest;
 mod health;
 mod journal;
@@ -27,7 +26,6 @@ pub use self::{
 };
 use self::{
     directory::{Directory, SyncCount},
-    entries::Entries,
     forest::{Forest, large_values},
     health::{Health, open_error},
     writer::Writer,
@@ -65,6 +63,7 @@ pub enum Kind {
     Seed,
     Vote,
     Purged,
+    Entry,
     /// How many entries the rows reflect, flushed or not.
     Applied,
 }
@@ -82,7 +81,6 @@ pub struct Disk(Arc<Shared>);
 struct Shared {
     // First, so that it has finished before the database closes.
     writer: Writer,
-    entries: Entries,
     forest: Forest,
     raft: Keyspace,
     db: Database,
@@ -134,7 +132,6 @@ impl Disk {
 
         Ok(Self(Arc::new(Shared {
             writer: Writer::start(db.clone(), raft.clone(), health.clone(), syncs)?,
-            entries: Entries::open(directory.database().join("entries"))?,
             forest,
             raft,
             db,
@@ -195,10 +192,6 @@ impl Disk {
     pub(crate) fn raft_view(&self) -> View {
         let snapshot = self.0.writer.snapshot();
         View::new(self.0.raft.tree.clone(), snapshot.seqno(), snapshot, self.0.health.clone())
-    }
-
-    pub(crate) fn entries(&self) -> &Entries {
-        &self.0.entries
     }
 
     pub(crate) fn forest(&self) -> &Forest {

@@ -11,6 +11,7 @@ use std::{
     sync::Arc,
 };
 
+use fjall::OwnedWriteBatch;
 use openraft::{
     EntryPayload, LogIdOptionExt, LogState, RaftLogReader,
     storage::{IOFlushed, RaftLogStorage},
@@ -19,8 +20,8 @@ use parking_lot::Mutex;
 
 use super::{Applied, Rows};
 use crate::{
-    disk::{Disk, Durability, Kind, blocking},
-    types::{Entry, GroupId, LogId, StoredMembership, Types, Vote, encode, entry_bytes},
+    disk::{Disk, Durability, Kind, View, blocking},
+    types::{Entry, GroupId, LogId, StoredMembership, Types, Vote, decode, encode, entry_bytes},
 };
 
 /// Entries that are not yet written stay in memory even beyond this.
@@ -76,15 +77,14 @@ impl Log {
     pub fn load(disk: Disk, group: GroupId, rows: Rows) -> io::Result<Self> {
         let view = disk.raft_view();
         let purged = view.decoded(&Kind::Purged.key(group))?;
-        let newest = disk
-            .entries()
-            .last_index(group)
-            .and_then(|index| disk.entries().read(group, index..index + 1).next());
-        let last = newest.transpose()?.map(|entry| entry.log_id).max(purged);
+        let last = match view.prefix(&Kind::Entry.key(group)).next_back() {
+            Some(row) => Some(decode::<Entry>(&row?.1)?.log_id),
+            None => purged,
+        };
         let vote = view.decoded(&Kind::Vote.key(group))?;
         let mut tail = Tail { vote, purged, last, written: last.next_index(), ..Tail::default() };
         let unapplied = Applied::of(&rows.view())?.last.next_index()..u64::MAX;
-        for entry in disk.entries().read(group, unapplied) {
+        for entry in stored(&view, group, unapplied) {
             tail.note(&entry?);
         }
         Ok(Self { disk, group, rows, tail: Arc::new(Mutex::new(tail)) })
@@ -104,14 +104,18 @@ impl Log {
     }
 
     pub async fn append_synced(&self, entry: Entry) -> io::Result<()> {
-        self.tail.lock().note(&entry);
-        let (done, synced) = tokio::sync::oneshot::channel();
-        self.disk.entries().append(self.group, &[entry], |result| drop(done.send(result)));
-        synced.await.map_err(io::Error::other)?
+        self.clone().append([entry], IOFlushed::noop()).await?;
+        self.disk.write(self.disk.batch(), Durability::Synced).await
     }
 
-    pub fn remove_all(&self) {
-        self.disk.entries().remove(self.group, None);
+    pub fn remove_all(&self, batch: &mut OwnedWriteBatch) {
+        self.remove(self.tail.lock().indexes(), batch);
+    }
+
+    fn remove(&self, indexes: Range<u64>, batch: &mut OwnedWriteBatch) {
+        for index in indexes {
+            batch.remove(self.disk.raft(), entry_key(self.group, index));
+        }
     }
 
     /// The entries that exist in `wanted`, up to the one that reaches `max_bytes`.
@@ -125,11 +129,31 @@ impl Log {
             let recent = tail.recent.range(offset(start.min(end))..offset(end));
             let recent = take_bytes(recent.cloned().map(Ok), max_bytes)?;
             let older = start..end.min(boundary);
-            ((!older.is_empty()).then(|| self.disk.entries().read(self.group, older)), recent)
+            ((!older.is_empty()).then(|| (older, self.disk.raft_view())), recent)
         };
-        let Some(older) = older else { return Ok(recent) };
-        blocking(move || take_bytes(older.chain(recent.into_iter().map(Ok)), max_bytes)).await
+        let Some((older, view)) = older else { return Ok(recent) };
+        let group = self.group;
+        blocking(move || {
+            take_bytes(stored(&view, group, older).chain(recent.into_iter().map(Ok)), max_bytes)
+        })
+        .await
     }
+}
+
+fn entry_key(group: GroupId, index: u64) -> [u8; 13] {
+    let mut key = [0; 13];
+    key[..5].copy_from_slice(&Kind::Entry.key(group));
+    key[5..].copy_from_slice(&index.to_be_bytes());
+    key
+}
+
+fn stored(
+    view: &View,
+    group: GroupId,
+    indexes: Range<u64>,
+) -> impl Iterator<Item = io::Result<Entry>> + use<> {
+    let (start, end) = (entry_key(group, indexes.start), entry_key(group, indexes.end));
+    view.range((Bound::Included(&start), Bound::Excluded(&end))).map(|row| decode(&row?.1))
 }
 
 fn take_bytes(
@@ -198,9 +222,11 @@ impl RaftLogStorage<Types> for Log {
     where
         I: IntoIterator<Item = Entry> + Send,
     {
-        let entries = Vec::from_iter(entries);
+        let mut batch = self.disk.batch();
         let mut end = 0;
-        for entry in entries.iter().cloned() {
+        for entry in entries {
+            let key = entry_key(self.group, entry.log_id.index);
+            batch.insert(self.disk.raft(), key, encode(&entry));
             end = entry.log_id.index + 1;
             let mut tail = self.tail.lock();
             tail.note(&entry);
@@ -208,7 +234,7 @@ impl RaftLogStorage<Types> for Log {
             tail.recent.push_back(entry);
         }
         let tail = self.tail.clone();
-        self.disk.entries().append(self.group, &entries, move |result| {
+        self.disk.submit(batch, Durability::Synced, move |result| {
             if result.is_ok() {
                 let mut tail = tail.lock();
                 tail.written = tail.written.max(end);
@@ -224,9 +250,11 @@ impl RaftLogStorage<Types> for Log {
     }
 
     async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        let mut batch = self.disk.batch();
         let end = last.next_index();
         {
             let mut tail = self.tail.lock();
+            self.remove(end..tail.indexes().end, &mut batch);
             while let Some(entry) = tail.recent.pop_back_if(|entry| entry.log_id.index >= end) {
                 tail.recent_bytes -= entry_bytes(&entry);
             }
@@ -235,10 +263,8 @@ impl RaftLogStorage<Types> for Log {
                 tail.last = last.max(tail.purged);
             }
         }
-        // The engine drops the entries when others replace them. This waits for earlier appends.
-        let (done, synced) = tokio::sync::oneshot::channel();
-        self.disk.entries().append(self.group, &[], |result| drop(done.send(result)));
-        synced.await.map_err(io::Error::other)??;
+        // Synced, so that every earlier append has reported and `written` can be set back.
+        self.disk.write(batch, Durability::Synced).await?;
         let mut tail = self.tail.lock();
         tail.written = tail.written.min(end);
         Ok(())
@@ -247,17 +273,18 @@ impl RaftLogStorage<Types> for Log {
     async fn purge(&mut self, upto: LogId) -> io::Result<()> {
         self.rows.persist(upto).await?;
         let mut batch = self.disk.batch();
-        batch.insert(self.disk.raft(), Kind::Purged.key(self.group), encode(&upto));
-        self.disk.write(batch, Durability::Synced).await?;
         let mut tail = self.tail.lock();
         let held = tail.indexes();
+        self.remove(held.start..held.end.min(upto.index + 1), &mut batch);
+        batch.insert(self.disk.raft(), Kind::Purged.key(self.group), encode(&upto));
         tail.forget_oldest_while(|_, index| index <= upto.index);
         tail.memberships.retain(|membership| membership.log_id().index() > Some(upto.index));
         tail.purged = Some(upto);
         if held.end <= upto.index + 1 {
             tail.last = Some(upto);
         }
-        self.disk.entries().remove(self.group, Some(upto.index + 1));
+        // A failure stops the node.
+        self.disk.submit(batch, Durability::Visible, drop);
         Ok(())
     }
 }

@@ -131,7 +131,7 @@ impl Storage {
         for kind in kinds {
             batch.remove(self.disk.raft(), kind.key(self.group));
         }
-        self.log.remove_all();
+        self.log.remove_all(&mut batch);
         self.disk.write(batch, Durability::Synced).await?;
         self.disk.forest().discard(&self.rows.tree());
         Ok(())
