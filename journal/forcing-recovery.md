@@ -47,6 +47,15 @@ passed for admission, so replies are checked too.
 A restore takes its generation from the clock, because it cannot ask the disks that it replaces, and two restores of one
 backup must differ. The clock matters only if such a disk is started by mistake.
 
+With the check removed, the returning replica trips one of openraft's debug assertions, which a release build lacks.
+
+## A bug: a survivor remembered a commit that was lost
+
+The test of a leader that sleeps through a forced recovery failed in 14 of 59 runs on a loaded machine. A survivor crashed
+while applying up to index 512 of a log that ended at 14. Our reading: the other survivor had been told of that commit
+without receiving its entries, and announced it once it led. In plain Raft that is harmless, because a committed entry
+never disappears. A follower now takes no commit beyond what it holds, and the test passed 106 runs of 106.
+
 ## What is left
 
 Forcing cannot make a majority. When the log is down, stores have not opened their replicas, so the command can learn that

@@ -77,12 +77,18 @@ fn failed(error: impl Display) -> Refusal {
     Refusal::Failed(error.to_string())
 }
 
-async fn append(host: Arc<Replicas>, Append(to, request): Append) -> Result<Appended, Refusal> {
+async fn append(host: Arc<Replicas>, Append(to, mut request): Append) -> Result<Appended, Refusal> {
     let (replica, raft) = led(&host, to, &request.vote)?;
     let has_data = |entry: &Entry| matches!(entry.payload, EntryPayload::Normal(_));
     if replica.disk.space() == Space::Exhausted && request.entries.iter().any(has_data) {
         return Err(Refusal::DiskFull);
     }
+    // Raft would remember a commit beyond this replica's log, and as leader announce it. After a
+    // forced recovery, that entry may no longer exist.
+    let sent = request.entries.last().map(|entry| entry.log_id).or(request.prev_log_id);
+    let term = request.vote.leader_id.term;
+    let held = replica.storage.log.last().filter(|last| last.leader_id.term == term);
+    request.leader_commit = request.leader_commit.min(sent.max(held));
     raft.append_entries(request).await.map(Appended::from).map_err(failed)
 }
 
