@@ -89,7 +89,8 @@ fn a_damaged_export_is_never_imported() {
     let disk = Disk::open(empty.disk_config(0)).unwrap();
     let tried = runner().run(&splices(), |splices| {
         let stream = damaged(&whole, splices);
-        prop_assert_eq!(disk.import(GROUP, &stream[..]).is_ok(), stream.starts_with(&whole));
+        let is_imported = disk.import(GROUP, &stream[..]).is_ok();
+        prop_assert_eq!(is_imported, stream.starts_with(&whole), "{:?} from {:?}", stream, whole);
         Ok(())
     });
     tried.unwrap();
