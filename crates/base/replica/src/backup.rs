@@ -1,11 +1,13 @@
 //! A group's rows as a stream of bytes.
 //!
-//! After the header come pieces, each with its length and checksum. An empty piece marks the end,
-//! so a truncated stream is refused.
+//! After the header come pieces, each with its length and a checksum of all the pieces so far. An
+//! empty piece marks the end. So a stream that is cut short, or lacks a piece, is refused.
 
 use std::io::{self, Read};
 
 use tokio::task::coop::unconstrained;
+
+use crc32fast::Hasher;
 
 use crate::{
     disk::{Disk, Durability, Kind, View},
@@ -19,11 +21,12 @@ const HEADER: &[u8; 15] = b"halyard rows 1\n";
 pub struct Export {
     header: &'static [u8],
     pieces: Option<Pieces>,
+    so_far: Hasher,
 }
 
 impl View {
     pub fn export(&self) -> Export {
-        Export { header: HEADER, pieces: Some(Pieces::of_backup(self)) }
+        Export { header: HEADER, pieces: Some(Pieces::of_backup(self)), so_far: Hasher::new() }
     }
 }
 
@@ -34,7 +37,8 @@ impl Iterator for Export {
         Some(self.pieces.as_mut()?.read().map(|piece| {
             self.pieces.take_if(|_| piece.is_empty());
             let body = encode(&piece);
-            let (length, checksum) = (body.len() as u32, crc32fast::hash(&body));
+            let length = body.len() as u32;
+            let checksum = extend(&mut self.so_far, length, &body);
             let header = std::mem::take(&mut self.header);
             [header, &length.to_le_bytes(), &checksum.to_le_bytes(), &body].concat()
         }))
@@ -48,7 +52,8 @@ impl Disk {
         if read_array(&mut input)? != *HEADER {
             return Err(invalid("this is not a backup, or its format version is unknown"));
         }
-        self.seed(group, || read_piece(&mut input))
+        let mut so_far = Hasher::new();
+        self.seed(group, || read_piece(&mut input, &mut so_far))
     }
 
     /// Like [`Self::import`], for a few rows that the caller has made.
@@ -84,12 +89,18 @@ fn block_on<T>(future: impl Future<Output = T>) -> T {
     futures::executor::block_on(unconstrained(future))
 }
 
-fn read_piece(input: &mut impl Read) -> io::Result<Piece> {
+fn extend(so_far: &mut Hasher, length: u32, body: &[u8]) -> u32 {
+    so_far.update(&length.to_le_bytes());
+    so_far.update(body);
+    so_far.clone().finalize()
+}
+
+fn read_piece(input: &mut impl Read, so_far: &mut Hasher) -> io::Result<Piece> {
     let length = u32::from_le_bytes(read_array(input)?);
     let checksum = u32::from_le_bytes(read_array(input)?);
     let mut body = Vec::new();
     input.take(length.into()).read_to_end(&mut body)?;
-    if crc32fast::hash(&body) != checksum {
+    if extend(so_far, length, &body) != checksum {
         return Err(invalid("the backup is damaged or cut short"));
     }
     decode(&body)

@@ -56,7 +56,12 @@ fn a_damaged_or_short_backup_is_refused_and_so_is_a_disk_with_a_replica() {
     let disk = Disk::open(cluster.disk_config(0)).unwrap();
     let mut flipped = backup.clone();
     flipped[100] ^= 1;
-    for bad in [&flipped[..], &backup[..backup.len() - 9], &backup[1..], &[]] {
+    // The header, then the empty last piece alone; and that piece claiming one more byte.
+    let last = backup.len() - 9;
+    let gutted = [&backup[..15], &backup[last..]].concat();
+    let mut overlong = backup.clone();
+    overlong[last] += 1;
+    for bad in [&flipped[..], &gutted, &overlong, &backup[..last], &backup[1..], &[]] {
         assert_eq!(disk.import(GROUP, bad).unwrap_err().kind(), std::io::ErrorKind::InvalidData);
     }
     drop(disk);
