@@ -13,8 +13,13 @@ use anyhow::Result;
 use halyard_sim::{Device, Draft, RemoteServer, escape};
 use rand::RngExt;
 use serde_json::{Value, json};
+use tokio::time::timeout;
 
-use super::{Run, caller::Caller, writers::note_content};
+use super::{
+    PATIENCE, Run,
+    caller::{Caller, SILENCE},
+    writers::note_content,
+};
 use crate::record::{Key, Message, NEVER, Note, NoteId, Span, Version};
 
 const POWER_LEVELS: &str = "m.room.power_levels";
@@ -80,7 +85,8 @@ impl Forker {
     ) -> Result<String> {
         caller.pause(150).await;
         let id = self.remote.build(&self.room, draft).await?;
-        let (span, delivered) = timed(&caller.run, self.remote.deliver(&self.room, &[&id])).await;
+        let (span, delivered) =
+            timed(&caller.run, || self.remote.deliver(&self.room, std::slice::from_ref(&id))).await;
         caller.run.record().versions.extend(outcomes.iter().map(|&(name, value)| Version {
             key: Key::new(&self.room, Key::STATE, name),
             value: value.clone(),
@@ -97,7 +103,7 @@ impl Forker {
             ids.push(self.remote.build(&self.room, draft).await?);
         }
         let sent = &ids[caller.rng.random_range(1..=2)..];
-        let (span, delivered) = timed(&caller.run, self.remote.deliver(&self.room, sent)).await;
+        let (span, delivered) = timed(&caller.run, || self.remote.deliver(&self.room, sent)).await;
         let cited = [None, Some(labels[0].clone())];
         caller.run.record().messages.extend(labels.into_iter().zip(cited).map(|(label, after)| {
             Message { room: self.room.clone(), label, after, event_ids: [].into(), span }
@@ -125,7 +131,9 @@ pub async fn notes(mut caller: Caller, remote: RemoteServer, recipient: Device) 
                 "messages": note_content(id, &recipient),
             }})
         });
-        let (span, sent) = timed(&caller.run, remote.transaction(Vec::new(), edus.collect())).await;
+        let edus: Vec<_> = edus.collect();
+        let (span, sent) =
+            timed(&caller.run, || remote.transaction(Vec::new(), edus.clone())).await;
         caller.run.record().notes.extend(ids.into_iter().map(|id| Note { id, span }));
         if let Err(error) = sent {
             caller.run.break_down(format!("remote to-device messages: {error:#}"));
@@ -134,8 +142,19 @@ pub async fn notes(mut caller: Caller, remote: RemoteServer, recipient: Device) 
     }
 }
 
-async fn timed<T>(run: &Run, write: impl Future<Output = Result<T>>) -> (Span, Result<T>) {
+/// Sends again after a silence, since a power cut drops connections without closing them.
+async fn timed<T, F>(run: &Run, write: impl Fn() -> F) -> (Span, Result<T>)
+where
+    F: Future<Output = Result<T>>,
+{
     let start = run.now();
-    let outcome = write.await;
+    let answered = async {
+        loop {
+            if let Ok(outcome) = timeout(SILENCE, write()).await {
+                return outcome;
+            }
+        }
+    };
+    let outcome = timeout(PATIENCE, answered).await.unwrap_or_else(|late| Err(late.into()));
     (Span { start, end: if outcome.is_ok() { run.now() } else { NEVER } }, outcome)
 }
