@@ -95,7 +95,8 @@ request!(Query ReadChanges by room -> Changes);
 pub struct Changes {
     /// Every delta in the range, oldest first and not folded.
     pub deltas: Vec<At<Delta>>,
-    pub key_changes: Vec<OwnedUserId>,
+    /// Each user's last in the range, oldest first.
+    pub key_changes: Vec<At<OwnedUserId>>,
     /// The totals at `upto`.
     pub totals: RoomTotals,
 }
@@ -108,7 +109,7 @@ pub struct ReadReceipts {
     pub after: Position,
     pub upto: Position,
 }
-request!(Query ReadReceipts by room -> Vec<Receipt>);
+request!(Query ReadReceipts by room -> Vec<At<Receipt>>);
 
 /// Up to `limit` events strictly between two cursors, from the newest if `backwards`.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -2,7 +2,10 @@
 
 use halyard_model::{CommitNo, Error, Json, Membership, Receipt, Result};
 use halyard_partition::{Recent, THIS_COMMIT, Table, Txn, View};
-use halyard_protocol::history::{ReadReceipts, SetReceipt};
+use halyard_protocol::{
+    At,
+    history::{ReadReceipts, SetReceipt},
+};
 use ruma::{
     EventId, ID_MAX_BYTES, OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, ServerName, UserId,
 };
@@ -90,16 +93,16 @@ fn tell_other_servers(
 }
 
 /// The index is scanned to its end, because a later receipt moves a key's entry there.
-pub fn read(view: &View, query: ReadReceipts) -> Result<Vec<Receipt>> {
+pub fn read(view: &View, query: ReadReceipts) -> Result<Vec<At<Receipt>>> {
     let (room, after, upto) =
         (&query.room, view.commit_at(query.after), view.commit_at(query.upto));
     let index = BY_COMMIT.range(view, state::between(room, after, THIS_COMMIT));
     let receipts = index.filter_map(|row| {
         if row.commit <= upto {
-            return Some(row.value);
+            return Some((row.commit, row.value));
         }
         let (commit, (event, ts)) = RECEIPTS.stamped_near(view, key(room, &row.value), upto)?;
-        (commit > after).then_some(Receipt { event, ts, ..row.value })
+        (commit > after).then_some((commit, Receipt { event, ts, ..row.value }))
     });
-    Ok(receipts.collect())
+    Ok(receipts.filter_map(|receipt| view.at(receipt)).collect())
 }

@@ -120,10 +120,14 @@ pub fn between(
 pub fn read_changes(view: &View, query: ReadChanges) -> Result<Changes> {
     let (room, after, upto) =
         (&query.room, view.commit_at(query.after), view.commit_at(query.upto));
-    let key_changes = KEY_CHANGES.range(view, between(room, after, upto));
+    let newest_first = KEY_CHANGES.range(view, between(room, after, upto)).rev();
+    let last_of_each = newest_first.unique_by(|row| row.value.clone());
+    let mut key_changes =
+        last_of_each.filter_map(|row| view.at((row.commit, row.value))).collect_vec();
+    key_changes.reverse();
     Ok(Changes {
         deltas: deltas(view, room, after, upto).filter_map(|delta| view.at(delta)).collect(),
-        key_changes: key_changes.map(|row| row.value).unique().collect(),
+        key_changes,
         totals: totals::at(view, room, upto),
     })
 }

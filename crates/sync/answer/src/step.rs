@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use halyard_model::{
     Cursor, Delta, Membership, Position, Receipt, RoomCommit, RoomTotals, TimelineEvent,
 };
-use halyard_protocol::history::{Changes, Entry};
+use halyard_protocol::history::Entry;
 use ruma::{OwnedUserId, UserId};
 
 use crate::{List, Shown, StateList, UserList, list::Item};
@@ -17,7 +17,6 @@ pub(crate) const ENCRYPTION: (&str, &str) = ("m.room.encryption", "");
 pub struct Step {
     /// Of the last commit covered.
     pub position: Position,
-    pub totals: RoomTotals,
     /// The last value of each key that changed. A deleted key stays, as a tombstone: leaving it
     /// out would look like "unchanged" to the client.
     pub state: Option<Arc<StateList>>,
@@ -28,16 +27,11 @@ pub struct Step {
 }
 
 impl Step {
-    pub fn of_changes(upto: Position, changes: &Changes) -> Self {
-        let deltas = changes.deltas.iter().map(|delta| &delta.value);
-        Self::new(upto, deltas, &changes.key_changes, changes.totals)
-    }
-
-    fn new<'a>(
+    pub fn new<'a>(
         position: Position,
         deltas: impl Iterator<Item = &'a Delta> + Clone,
-        key_changes: &[OwnedUserId],
-        totals: RoomTotals,
+        key_changes: impl Iterator<Item = &'a OwnedUserId>,
+        encrypted: bool,
     ) -> Self {
         let value = |delta: &Delta| match &delta.new {
             Some(event) => Some(Shown::new(event.clone())),
@@ -45,8 +39,8 @@ impl Step {
         };
         let state = list_of(deltas.clone().filter_map(value));
         let mut present: BTreeMap<&str, bool> =
-            key_changes.iter().map(|user| (user.as_str(), true)).collect();
-        for delta in deltas.filter(|delta| totals.encrypted && delta.key.is_member()) {
+            key_changes.map(|user| (user.as_str(), true)).collect();
+        for delta in deltas.filter(|delta| encrypted && delta.key.is_member()) {
             let old = delta.old.as_ref().and_then(|old| old.membership);
             let new = delta.new.as_ref().and_then(|new| new.membership);
             if old != new && (is_present(old) || is_present(new)) {
@@ -57,7 +51,7 @@ impl Step {
             let users = present.iter().filter(|(_, present)| **present == wanted);
             list_of(users.filter_map(|(user, _)| UserId::parse(user).ok()))
         };
-        Self { position, totals, state, rekeyed: those(true), departed: those(false) }
+        Self { position, state, rekeyed: those(true), departed: those(false) }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -97,6 +91,7 @@ impl Placed {
 #[derive(Debug)]
 pub struct Prepared {
     pub step: Arc<Step>,
+    pub totals: RoomTotals,
     pub timeline: Vec<Arc<Placed>>,
     pub receipts: Vec<Receipt>,
     /// Roughly the memory that it takes.
@@ -105,7 +100,8 @@ pub struct Prepared {
 
 impl Prepared {
     pub fn new(position: Position, commit: &RoomCommit) -> Self {
-        let step = Step::new(position, commit.deltas.iter(), &commit.key_changes, commit.totals);
+        let RoomCommit { deltas, key_changes, totals, .. } = commit;
+        let step = Step::new(position, deltas.iter(), key_changes.iter(), totals.encrypted);
         let place = |(index, event): (i64, &TimelineEvent)| {
             let (cursor, gap) = (Cursor { position, index }, commit.gap && index == 0);
             Placed::new(Entry { cursor, event: event.clone(), gap })
@@ -113,6 +109,12 @@ impl Prepared {
         let timeline: Vec<_> = (0..).zip(&commit.timeline).map(place).collect();
         let events: usize = timeline.iter().map(|placed| placed.shown.weight()).sum();
         let weight = step.weight() + events + 200 * (commit.receipts.len() + 1);
-        Self { step: Arc::new(step), timeline, receipts: commit.receipts.clone(), weight }
+        Self {
+            step: Arc::new(step),
+            totals: *totals,
+            timeline,
+            receipts: commit.receipts.clone(),
+            weight,
+        }
     }
 }

@@ -95,8 +95,8 @@ impl Directory {
         (room, changed.max(typed))
     }
 
-    pub fn unfollow(&mut self, room: &Room, user: &User) {
-        if !room.remove_follower(user) {
+    pub fn drop_if_deserted(&mut self, room: &Room) {
+        if !room.has_followers() {
             self.rooms.remove(room.id.as_str(), room);
         }
     }

@@ -10,10 +10,12 @@
 mod account;
 mod backend;
 mod directory;
+mod elsewhere;
 mod follow;
 mod load;
 mod memberships;
 mod memo;
+mod past;
 mod pending;
 mod poll;
 mod recent;

@@ -83,7 +83,7 @@ impl Memberships {
         if standing.memberships.last().map(|last| last.value) != Some(value) {
             let position = step.position;
             Arc::make_mut(standing).memberships.push(At { position, value });
-            let latest = At { position, value: step.totals };
+            let latest = At { position, value: commit.totals };
             let known = Known { as_of: position, latest, read_mark: None };
             self.follow_if_joined(user, directory, place, known);
         }
@@ -154,7 +154,7 @@ impl Memberships {
             (own.followed, position) = (Some(room), position.max(changed));
             self.followed_upto = directory.routed.position;
         } else if let Some(room) = own.followed.take() {
-            directory.write().unfollow(&room, user);
+            room.remove_follower(user);
         }
         self.note_change(place, position);
     }

@@ -12,6 +12,8 @@ use quick_cache::{
     sync::{Cache, DefaultLifecycle},
 };
 
+use crate::past::Span;
+
 /// Few, so that the state of the largest room fits in one.
 const SHARDS: usize = 2;
 const TYPICAL_WEIGHT: u64 = 4096;
@@ -35,7 +37,8 @@ pub enum Key {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Fact {
-    Step { after: Position, upto: Position },
+    Changes { after: Position, upto: Position },
+    Step(Span),
     Timeline { after: Cursor, before: Cursor, limit: usize },
     Receipts { after: Position, upto: Position },
     State(Position, Selection),

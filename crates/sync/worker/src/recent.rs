@@ -7,11 +7,13 @@ use std::{
     sync::Arc,
 };
 
-use halyard_answer::{Few, Prepared, Stretch};
+use halyard_answer::{Few, Prepared, Shown, Stretch};
 use halyard_model::{Cursor, Event, MEMBER, Position, RoomTotals};
 
 /// Enough that a device which is a few seconds behind a busy room needs no read of the store.
-const MOST_COMMITS: usize = 256;
+const MOST_COMMITS: usize = 320;
+/// Reads of the store end where these commits begin, and are shared only while that stays put.
+const DROPPED_AT_ONCE: usize = 64;
 
 #[derive(Clone)]
 pub struct Recent {
@@ -63,7 +65,7 @@ impl Recent {
         self.weight += commit.weight;
         self.commits.push_back((commit, versions));
         if self.commits.len() > MOST_COMMITS {
-            self.drop_upto(self.commits[0].0.step.position);
+            self.drop_upto(self.commits[DROPPED_AT_ONCE - 1].0.step.position);
         }
     }
 
@@ -89,7 +91,7 @@ impl Recent {
         while let Some((commit, versions)) =
             self.commits.pop_front_if(|(commit, _)| commit.step.position <= position)
         {
-            (self.from, self.totals_then) = (commit.step.position, Some(commit.step.totals));
+            (self.from, self.totals_then) = (commit.step.position, Some(commit.totals));
             self.versions_then = versions;
             self.weight -= commit.weight;
         }
@@ -113,9 +115,22 @@ impl Recent {
         }
     }
 
+    /// The member's value at `at` if one of these commits set it, and otherwise the position under
+    /// which a read of it is filed.
+    pub fn member(&self, at: Position, user: &str) -> Result<&Arc<Shown>, Position> {
+        let mut changed = self.versions(at).state;
+        while let Some((commit, _)) = self.last_upto(changed) {
+            match commit.step.state.as_ref().and_then(|state| state.get((MEMBER, user))) {
+                Some(member) => return Ok(member),
+                None => changed = self.versions(changed.previous()).state,
+            }
+        }
+        Err(changed)
+    }
+
     pub fn totals(&self, at: Position) -> Option<RoomTotals> {
         let before_all = self.totals_then.filter(|_| at >= self.from);
-        self.last_upto(at).map(|(commit, _)| commit.step.totals).or(before_all)
+        self.last_upto(at).map(|(commit, _)| commit.totals).or(before_all)
     }
 
     /// Like [`halyard_answer::RoomSource::timeline`], for a `before` that is later than `from`.

@@ -1,4 +1,4 @@
-//! A room that this worker follows, because one of its users is joined to it.
+//! A room that this worker follows, because one of its users is joined to it, or just was.
 
 use std::{
     collections::HashMap,
@@ -35,6 +35,8 @@ struct State {
     recent: Arc<Recent>,
     typing: Typing,
     followers: HashMap<Arc<str>, Follower>,
+    /// How many sweeps in a row have found no follower.
+    deserted: usize,
 }
 
 pub struct Follower {
@@ -60,7 +62,7 @@ impl Room {
         Arc::new(Self {
             id,
             serial: FOLLOWED.fetch_add(1, Ordering::Relaxed),
-            state: Mutex::new(State { pending, recent, typing, followers }),
+            state: Mutex::new(State { pending, recent, typing, followers, deserted: 0 }),
             settled: Notify::new(),
         })
     }
@@ -69,14 +71,23 @@ impl Room {
         self.state.lock().followers.insert(name, follower);
     }
 
-    /// Returns whether any follower remains.
-    pub fn remove_follower(&self, user: &User) -> bool {
+    pub fn remove_follower(&self, user: &User) {
         let followers = &mut self.state.lock().followers;
         // The same user may have been loaded anew meanwhile.
         if followers.get(&user.name).is_some_and(|known| std::ptr::eq(known.user.as_ptr(), user)) {
             followers.remove(&user.name);
         }
-        !followers.is_empty()
+    }
+
+    pub fn has_followers(&self) -> bool {
+        !self.state.lock().followers.is_empty()
+    }
+
+    /// Counts a sweep, and returns how many in a row have found no follower.
+    pub fn count_deserted(&self) -> usize {
+        let mut state = self.state.lock();
+        state.deserted = if state.followers.is_empty() { state.deserted + 1 } else { 0 };
+        state.deserted
     }
 
     /// Each with this room's place in their list.

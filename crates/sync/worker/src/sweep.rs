@@ -61,6 +61,7 @@ async fn bound_memory<B>(shared: &Shared<B>) {
         positions.push_back(shared.published.borrow().position);
         let aged = (positions.len() > SWEEPS_KEPT).then(|| positions.pop_front()).flatten();
         sweep_users(shared, aged.unwrap_or_default()).await;
+        drop_deserted_rooms(shared).await;
         let mut weight = trim_rooms(shared, aged.unwrap_or_default()).await;
         while weight > shared.config.recent_bytes
             && let Some(position) = positions.pop_front()
@@ -88,10 +89,21 @@ async fn sweep_users<B>(shared: &Shared<B>, aged: Position) {
     }
 }
 
+/// A room outlasts its last follower, so that users who are removed together share their answers.
+async fn drop_deserted_rooms<B>(shared: &Shared<B>) {
+    let rooms: Vec<_> = shared.directory.read().rooms.iter().cloned().collect();
+    metrics::gauge!("halyard_sync_rooms").set(rooms.len() as f64);
+    for room in rooms {
+        if room.count_deserted() > SWEEPS_KEPT {
+            shared.directory.write().drop_if_deserted(&room);
+        }
+        consume_budget().await;
+    }
+}
+
 /// Returns the weight of the commits that remain.
 async fn trim_rooms<B>(shared: &Shared<B>, upto: Position) -> usize {
     let rooms: Vec<_> = shared.directory.read().rooms.iter().cloned().collect();
-    metrics::gauge!("halyard_sync_rooms").set(rooms.len() as f64);
     let mut weight = 0;
     for room in rooms {
         weight += room.trim(upto);

@@ -191,7 +191,7 @@ impl User {
         directory.write().users.remove(self.id.as_str(), self);
         let Some(rooms) = state.rooms.loaded.take() else { return };
         for room in rooms.value.all().iter().filter_map(|own| own.followed.as_ref()) {
-            directory.write().unfollow(room, self);
+            room.remove_follower(self);
         }
     }
 

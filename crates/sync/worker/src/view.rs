@@ -1,33 +1,28 @@
 //! One room as one answer reads it: recent commits from memory, and anything older from the store.
 
-use std::{
-    any::Any,
-    collections::{BTreeSet, HashMap},
-    sync::Arc,
-};
+use std::{any::Any, sync::Arc};
 
-use futures::future::try_join_all;
 use halyard_answer::{
     Few, List, OUTLINE, Placed, RoomSource, Selection, Shown, StateList, Step, Stretch, UserList,
-    Viewer, is_present,
+    is_present,
 };
 use halyard_model::{
-    AccountData, Cursor, Error, Frontier, MEMBER, Membership, PartitionId, Position, ReadMark,
-    Receipt, Result, RoomTotals, StateKey,
+    AccountData, Cursor, Error, Frontier, MEMBER, Membership, Position, ReadMark, Receipt, Result,
+    RoomTotals, StateKey,
 };
 use halyard_protocol::{
     At, Owned, Query,
-    history::{
-        MemberRoom, ReadChanges, ReadHeroes, ReadReceipts, ReadState, ReadTimeline, RoomOf, RoomsOf,
-    },
+    history::{MemberRoom, ReadChanges, ReadHeroes, ReadReceipts, ReadState, ReadTimeline, RoomOf},
 };
 use ruma::{OwnedRoomId, OwnedUserId, RoomId, UserId};
 
 use crate::{
     Backend,
+    elsewhere::Elsewhere,
     follow::off_thread_if_long,
     memberships::{OwnRoom, Standing},
     memo::{Fact, Key},
+    past::{Past, widen},
     recent::{Recent, Versions},
     room::Glance,
     user::User,
@@ -35,18 +30,14 @@ use crate::{
 };
 
 /// Roughly the memory that a receipt or an id in a list takes.
-const SMALL_ITEM: usize = 200;
-const USERS_PER_READ: usize = 2048;
-
-/// For each room, places in a list of users.
-type Whereabouts = HashMap<OwnedRoomId, Vec<u32>>;
+pub const SMALL_ITEM: usize = 200;
 
 pub struct View<'a, B> {
     shared: &'a Shared<B>,
     user: &'a User,
     frontier: &'a Frontier,
     standing: Arc<Standing>,
-    /// `None` for a room that the user is not in, of which the worker keeps nothing.
+    /// `None` for a room that none of this worker's users is in, or was a moment ago.
     followed: Option<Glance>,
 }
 
@@ -60,7 +51,11 @@ impl<'a, B: Backend> View<'a, B> {
     ) -> Vec<Self> {
         let mut views = Vec::with_capacity(rooms.len());
         for OwnRoom { standing, followed, .. } in rooms {
-            let followed = match followed {
+            let as_others_follow_it = || {
+                let directory = shared.directory.read();
+                directory.room(&standing.room).filter(|_| directory.routed.epoch == frontier.epoch)
+            };
+            let followed = match followed.or_else(as_others_follow_it) {
                 Some(room) => Some(room.glance(&user.name, frontier.position).await),
                 None => None,
             };
@@ -105,15 +100,34 @@ impl<'a, B: Backend> View<'a, B> {
         self.shared.memo.get_or_read(self.key(fact), read)
     }
 
-    async fn stored_step(&self, after: Position, upto: Position) -> Result<Arc<Step>> {
+    /// The start of the range to read for this one, if the reply will be remembered.
+    fn widened(&self, after: Position, upto: Position) -> Position {
+        if self.followed.is_some() { widen(after, upto) } else { after }
+    }
+
+    async fn past(&self, after: Position, upto: Position) -> Result<Arc<Past>> {
         let read = || async move {
-            let changes = self.read(ReadChanges { room: self.room(), after, upto }).await?;
-            let items = changes.deltas.len();
-            let step = off_thread_if_long(items, move || Step::of_changes(upto, &changes)).await;
-            let weight = step.weight();
-            Ok((Arc::new(step), weight))
+            let past = Past::new(self.read(ReadChanges { room: self.room(), after, upto }).await?);
+            let weight = past.weight();
+            Ok((Arc::new(past), weight))
         };
-        self.remembered(Fact::Step { after, upto }, read).await
+        self.remembered(Fact::Changes { after, upto }, read).await
+    }
+
+    async fn stored_steps(&self, after: Position, upto: Position) -> Result<Few<Arc<Step>>> {
+        let past = self.past(self.widened(after, upto), upto).await?;
+        let mut steps = Few::new();
+        for span in past.spans_after(after) {
+            let past = past.clone();
+            let fold = || async move {
+                let step =
+                    off_thread_if_long(past.count_deltas(span), move || past.step(span)).await;
+                let weight = step.weight();
+                Ok((Arc::new(step), weight))
+            };
+            steps.push(self.remembered(Fact::Step(span), fold).await?);
+        }
+        Ok(steps)
     }
 
     fn state_query(&self, at: Position) -> ReadState {
@@ -149,34 +163,6 @@ impl<'a, B: Backend> View<'a, B> {
         Box::pin(self.shared.read(self.frontier, query)).await
     }
 
-    async fn whereabouts(
-        &self,
-        users: &UserList,
-        at: Position,
-        partition: PartitionId,
-    ) -> Result<Arc<Whereabouts>> {
-        let read = || async move {
-            let (mut found, mut places, mut weight) = (Whereabouts::new(), 0.., 0);
-            for users in users.items().chunks(USERS_PER_READ) {
-                let query = RoomsOf { users: users.to_vec() };
-                let replies = self.shared.backend.read(self.frontier, partition, query).await?;
-                for ((user, rooms), place) in users.iter().zip(replies).zip(&mut places) {
-                    for room in rooms.into_iter().filter(|room| room.latest.value.encrypted) {
-                        if is_present(
-                            Viewer { user, memberships: &room.memberships }.membership_at(at),
-                        ) {
-                            found.entry(room.room).or_default().push(place);
-                            weight += SMALL_ITEM;
-                        }
-                    }
-                }
-            }
-            Ok((Arc::new(found), weight))
-        };
-        let key = Key::Whereabouts { list: users.identity(), at, partition };
-        self.shared.memo.get_or_read(Some(key), read).await
-    }
-
     fn room(&self) -> OwnedRoomId {
         self.standing.room.clone()
     }
@@ -198,7 +184,7 @@ impl<B: Backend> RoomSource for View<'_, B> {
     async fn steps(&self, after: Position, upto: Position) -> Result<Few<Arc<Step>>> {
         let mut steps = Few::new();
         if let Some(end) = self.stored_upto(after, upto) {
-            steps.push(self.stored_step(after, end).await?);
+            steps = Box::pin(self.stored_steps(after, end)).await?;
         }
         let commits = self.recent().into_iter().flat_map(|recent| recent.between(after, upto));
         steps.extend(commits.map(|commit| &commit.step).filter(|step| !step.is_empty()).cloned());
@@ -212,8 +198,9 @@ impl<B: Backend> RoomSource for View<'_, B> {
         if let Some(recent) = self.recent().filter(|recent| before.position > recent.from) {
             return Ok(recent.timeline(after, before, limit));
         }
+        let wide = after.min(Cursor::end_of(self.widened(after.position, before.position)));
         let read = || async move {
-            let (room, limit) = (self.room(), limit as u32);
+            let (room, after, limit) = (self.room(), wide, limit as u32);
             let page =
                 self.read(ReadTimeline { room, after, before, backwards: true, limit }).await?;
             let older = page.entries.last().filter(|_| page.more).map(|entry| entry.cursor);
@@ -221,21 +208,27 @@ impl<B: Backend> RoomSource for View<'_, B> {
             let weight = events.iter().map(|placed| placed.shown.weight()).sum();
             Ok((Arc::new(Stretch { events, older }), weight))
         };
-        Ok(Arc::unwrap_or_clone(
-            self.remembered(Fact::Timeline { after, before, limit }, read).await?,
-        ))
+        let read = self.remembered(Fact::Timeline { after: wide, before, limit }, read).await?;
+        let events = read.events.iter().take_while(|placed| after < placed.entry.cursor);
+        Ok(Stretch {
+            events: events.cloned().collect(),
+            older: read.older.filter(|older| after < *older),
+        })
     }
 
     async fn receipts(&self, after: Position, upto: Position) -> Result<Vec<Receipt>> {
         let mut receipts = Vec::new();
         if let Some(upto) = self.stored_upto(after, upto) {
+            let wide = self.widened(after, upto);
             let read = || async move {
-                let receipts = self.read(ReadReceipts { room: self.room(), after, upto }).await?;
+                let query = ReadReceipts { room: self.room(), after: wide, upto };
+                let receipts = self.read(query).await?;
                 let weight = receipts.len() * SMALL_ITEM;
                 Ok((Arc::new(receipts), weight))
             };
-            receipts =
-                Arc::unwrap_or_clone(self.remembered(Fact::Receipts { after, upto }, read).await?);
+            let read = self.remembered(Fact::Receipts { after: wide, upto }, read).await?;
+            let newer = read.iter().filter(|receipt| receipt.position > after);
+            receipts.extend(newer.map(|receipt| receipt.value.clone()));
         }
         let commits = self.recent().into_iter().flat_map(|recent| recent.between(after, upto));
         receipts.extend(commits.flat_map(|commit| &commit.receipts).cloned());
@@ -247,7 +240,7 @@ impl<B: Backend> RoomSource for View<'_, B> {
             return Ok(totals);
         }
         let at = self.stored_upto(Position(0), at).unwrap_or(at);
-        Ok(self.stored_step(at, at).await?.totals)
+        Ok(self.past(at, at).await?.totals())
     }
 
     async fn state(&self, at: Position, selection: Selection) -> Result<Arc<StateList>> {
@@ -268,16 +261,23 @@ impl<B: Backend> RoomSource for View<'_, B> {
     }
 
     async fn members(&self, at: Position, users: &[&str]) -> Result<Few<Arc<Shown>>> {
-        let at = self.versions(at).state;
-        let (mut members, mut unknown) = (Few::new(), Vec::new());
+        let (mut members, mut unknown, mut filed_at) = (Few::new(), Vec::new(), at);
         for &user in users {
-            match self.key(Fact::Member(at, user.into())).and_then(|key| self.shared.memo.get(&key))
-            {
+            let known = match self.recent().map_or(Err(at), |recent| recent.member(at, user)) {
+                Ok(member) => Some(member.clone()),
+                Err(at) => {
+                    filed_at = at;
+                    self.key(Fact::Member(at, user.into()))
+                        .and_then(|key| self.shared.memo.get(&key))
+                }
+            };
+            match known {
                 Some(member) => members.push(member),
                 None => unknown.push(user),
             }
         }
         if !unknown.is_empty() {
+            let at = filed_at;
             let fact = Fact::Members(at, unknown.iter().map(|&user| user.into()).collect());
             let read = self.remembered(fact, || self.read_members(at, &unknown)).await?;
             members.extend(read.items().iter().cloned());
@@ -341,21 +341,7 @@ impl<B: Backend> RoomSource for View<'_, B> {
         at: Position,
         tokens: [Position; 2],
     ) -> Result<Vec<OwnedUserId>> {
-        let is_other_joined = |own: &&Arc<Standing>| {
-            let viewer = Viewer { user: &self.user.id, memberships: &own.memberships };
-            own.room != self.id()
-                && tokens.map(|at| viewer.membership_at(at)) == [Some(Membership::Join); 2]
-        };
-        let others = self.user.with_rooms(self.frontier.position, |rooms| -> Vec<_> {
-            rooms.all().iter().map(|own| &own.standing).filter(is_other_joined).cloned().collect()
-        });
-        let others =
-            others.await.map_err(|_| Error::unavailable("the account is being reloaded"))?;
-        let partition_of = |own: &Arc<Standing>| self.frontier.map.partition_of(own.room.as_str());
-        let partitions: BTreeSet<_> = others.iter().map(partition_of).collect();
-        let reads: Vec<_> = partitions.iter().map(|id| self.whereabouts(users, at, *id)).collect();
-        let found: HashMap<_, _> = partitions.iter().zip(try_join_all(reads).await?).collect();
-        let places = others.iter().filter_map(|own| found[&partition_of(own)].get(&own.room));
-        Ok(places.flatten().map(|place| users.items()[*place as usize].clone()).collect())
+        let Self { shared, user, frontier, .. } = *self;
+        Elsewhere { shared, frontier, users, at }.shared_with(user, self.id(), tokens).await
     }
 }

@@ -119,7 +119,8 @@ fn only_members_of_encrypted_rooms_have_key_changes_noted() {
         note(&mut room, name).unwrap();
     }
     let all = ReadChanges { room: room_id(), after: Position(0), upto: room.0.position() };
-    assert_eq!(room.0.read(all).unwrap().key_changes, [user("ann")]);
+    let noted = room.0.read(all).unwrap().key_changes;
+    assert!(noted.into_iter().map(|change| change.value).eq([user("ann")]));
 }
 
 #[test]

@@ -52,7 +52,9 @@ fn a_receipt_moves_forward_only_and_replaces_the_last() {
         assert_eq!(room.unread("bob"), unread);
     }
     let all = ReadReceipts { room: room_id(), after: Position(0), upto: room.0.position() };
-    assert!(room.0.read(all).unwrap().iter().map(|receipt| receipt.event.as_str()).eq(["$b"]));
+    assert!(
+        room.0.read(all).unwrap().iter().map(|receipt| receipt.value.event.as_str()).eq(["$b"])
+    );
     assert!(room.0.commits(room.0.position().previous())[0].1.outgoing);
 
     assert!(matches!(room.receipt("stranger", "a"), Err(Error::Refused { status: 403, .. })));
@@ -86,8 +88,9 @@ fn a_receipt_that_is_overwritten_after_the_horizon_is_read_as_it_was_or_not_at_a
     }));
     let read = |after, upto, horizon| {
         let receipts = room.0.read_at(horizon, ReadReceipts { room: room_id(), after, upto });
-        receipts
-            .map(|receipts| Vec::from_iter(receipts.into_iter().map(|one| one.event.to_string())))
+        receipts.map(|receipts| {
+            Vec::from_iter(receipts.into_iter().map(|one| one.value.event.to_string()))
+        })
     };
     assert_eq!(read(before, at[8], at[8]).unwrap(), ["$8"]);
     assert_eq!(read(at[3], at[4], at[9]).unwrap(), ["$4"]);

@@ -98,6 +98,67 @@ async fn an_old_token_costs_reads_only_for_the_rooms_that_changed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn different_old_tokens_share_reads_and_the_rendering_of_a_mass_change() {
+    let world = World::new();
+    let worker = world.worker();
+    let mut clients = crowd(&world, &worker, 200).await;
+    for (number, client) in clients.iter_mut().enumerate() {
+        world.send("r", [message("cara", &number.to_string())]);
+        client.sync(&worker).await;
+    }
+    let joins = (0..1000).map(|n| member(&format!("m{n}"), "join"));
+    world.commit("r", Change { timeline: Vec::new(), ..Change::of(joins) }, |_| {});
+    world.send("r", [message("cara", "200")]);
+
+    let cold = world.worker();
+    reads_since_last_asked(&world);
+    let mut first_blocks = Vec::new();
+    for (number, client) in clients.iter().enumerate() {
+        let body = cold.sync(&client.access_token, client.params.clone()).await.unwrap();
+        let missed: Vec<_> = ((number + 1).max(191)..=200).map(|n| n.to_string()).collect();
+        assert_eq!(bodies(&parse(&body), "r"), missed);
+        first_blocks.push(body.pieces[1].clone());
+    }
+    assert!(first_blocks.iter().all(|block| block.as_ptr() == first_blocks[0].as_ptr()));
+    let mut reads = reads_since_last_asked(&world);
+    reads.retain(|read| !["Query.RoomsOf", "Query.LoadAccounts"].contains(read));
+    assert!(reads.len() < 40, "{reads:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn users_who_are_removed_together_share_their_reads() {
+    let world = World::new();
+    let worker = world.worker();
+    let mut clients = crowd(&world, &worker, 300).await;
+    let polls = join_all(clients.iter().map(|client| client.park(&worker))).await;
+    reads_since_last_asked(&world);
+    let state = (0..300).map(|n| (StateKey::member(user(&format!("u{n}"))), None)).collect();
+    world.commit("r", Change { state, ..Change::default() }, |_| {});
+    for (client, poll) in clients.iter_mut().zip(polls) {
+        let response = client.woken(poll).await;
+        assert_eq!(client.rooms[room("r").as_str()].section, "leave");
+        assert_eq!(response["device_lists"]["left"].as_array().unwrap().len(), 300);
+    }
+    assert_eq!(reads_since_last_asked(&world), ["Query.ReadState"], "one list of who was there");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sender_is_not_read_again_when_others_come_and_go() {
+    let world = World::new();
+    let worker = world.worker();
+    let mut ann = crowd(&world, &worker, 1).await.remove(0);
+    world.send("r", [event("cara", "m.room.name", Some(""), json!({"name": "Hall"}))]);
+    ann.sync(&worker).await;
+    reads_since_last_asked(&world);
+    world.send("r", [member("dan", "join")]);
+    ann.sync(&worker).await;
+    world.send("r", [message("cara", "hello"), message("dan", "hi")]);
+    let response = ann.sync(&worker).await;
+    assert_eq!(joined(&response, "r")["state_after"]["events"].as_array().unwrap().len(), 2);
+    assert_eq!(reads_since_last_asked(&world), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_warm_initial_sync_reads_nothing() {
     let (world, worker, mut ann) = ann_and_bob().await;
     world.send("r", [message("bob", "hi")]);

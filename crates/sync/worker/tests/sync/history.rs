@@ -13,6 +13,10 @@ pub struct History {
     pub acknowledged: BTreeMap<OwnedDeviceId, u64>,
 }
 
+fn all_at<T: Clone>(position: Position, values: &[T]) -> impl Iterator<Item = At<T>> {
+    values.iter().map(move |value| At { position, value: value.clone() })
+}
+
 impl History {
     pub fn of_room(
         &self,
@@ -72,7 +76,7 @@ impl History {
             ReadTimeline: |query| self.read_timeline(query, now),
             ReadReceipts: |query| {
                 let commits = self.of_room(&query.room, query.upto).filter(|(at, _)| *at > query.after);
-                commits.flat_map(|(_, commit)| commit.receipts.clone()).collect()
+                commits.flat_map(|(position, commit)| all_at(position, &commit.receipts)).collect()
             },
             ReadHeroes: |query| {
                 let members = self.state(&query.room, query.at).into_values();
@@ -139,10 +143,8 @@ impl History {
         for (position, commit) in self.of_room(&query.room, query.upto) {
             changes.totals = commit.totals;
             if position > query.after {
-                changes.deltas.extend(
-                    commit.deltas.iter().map(|delta| At { position, value: delta.clone() }),
-                );
-                changes.key_changes.extend_from_slice(&commit.key_changes);
+                changes.deltas.extend(all_at(position, &commit.deltas));
+                changes.key_changes.extend(all_at(position, &commit.key_changes));
             }
         }
         changes

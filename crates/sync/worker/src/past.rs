@@ -1,0 +1,86 @@
+//! Lets devices with different old tokens share reads of the store, and what is rendered from them.
+//!
+//! A range is widened to one of a few that end at the same position. The reply carries positions,
+//! so each reader cuts off what its token already covers.
+
+use halyard_answer::{Few, LONG_LIST, Step};
+use halyard_model::{Position, RoomTotals};
+use halyard_protocol::{At, history::Changes};
+
+/// Roughly the memory that a delta takes, besides its event's content.
+const DELTA_WEIGHT: usize = 700;
+
+/// The start of a range that ends at `upto` and is less than twice as long as the one given.
+pub fn widen(after: Position, upto: Position) -> Position {
+    Position(upto.0.saturating_sub((upto.0 - after.0).next_power_of_two()))
+}
+
+/// What changed in a room over a range.
+pub struct Past {
+    changes: Changes,
+    /// The commits with long lists. Each makes a step of its own, whatever range it is read in.
+    long: Vec<Position>,
+}
+
+/// A run of commits, named by the first and last that changed anything.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Span {
+    first: Position,
+    last: Position,
+    encrypted: bool,
+}
+
+impl Past {
+    pub fn new(changes: Changes) -> Self {
+        let commits = changes.deltas.chunk_by(|a, b| a.position == b.position);
+        let long =
+            commits.filter(|all| all.len() >= LONG_LIST).map(|all| all[0].position).collect();
+        Self { changes, long }
+    }
+
+    /// At the range's end.
+    pub fn totals(&self) -> RoomTotals {
+        self.changes.totals
+    }
+
+    pub fn weight(&self) -> usize {
+        let Changes { deltas, key_changes, .. } = &self.changes;
+        let events = deltas.iter().filter_map(|delta| delta.value.new.as_ref());
+        let contents: usize = events.map(|event| event.content.as_str().len()).sum();
+        contents + DELTA_WEIGHT * (deltas.len() + key_changes.len())
+    }
+
+    /// Spans that cover every change after `after`, oldest first.
+    pub fn spans_after(&self, mut after: Position) -> Few<Span> {
+        let long = &self.long[self.long.partition_point(|position| *position <= after)..];
+        let ends = long.iter().flat_map(|position| [position.previous(), *position]);
+        let span = |upto| self.span(std::mem::replace(&mut after, upto), upto);
+        ends.chain([Position(u64::MAX)]).filter_map(span).collect()
+    }
+
+    pub fn count_deltas(&self, span: Span) -> usize {
+        within(&self.changes.deltas, span.first.previous(), span.last).len()
+    }
+
+    pub fn step(&self, Span { first, last, encrypted }: Span) -> Step {
+        let deltas = within(&self.changes.deltas, first.previous(), last);
+        let rekeyed = within(&self.changes.key_changes, first.previous(), last);
+        let deltas = deltas.iter().map(|delta| &delta.value);
+        Step::new(last, deltas, rekeyed.iter().map(|user| &user.value), encrypted)
+    }
+
+    fn span(&self, after: Position, upto: Position) -> Option<Span> {
+        let Changes { deltas, key_changes, totals } = &self.changes;
+        let ends = ends(within(deltas, after, upto)).chain(ends(within(key_changes, after, upto)));
+        Some(Span { first: ends.clone().min()?, last: ends.max()?, encrypted: totals.encrypted })
+    }
+}
+
+fn within<T>(ordered: &[At<T>], after: Position, upto: Position) -> &[At<T>] {
+    let count_upto = |position| ordered.partition_point(|item| item.position <= position);
+    &ordered[count_upto(after)..count_upto(upto)]
+}
+
+fn ends<T>(items: &[At<T>]) -> impl Iterator<Item = Position> + Clone {
+    [items.first(), items.last()].map(|end| end.map(|item| item.position)).into_iter().flatten()
+}
