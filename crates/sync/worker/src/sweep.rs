@@ -7,7 +7,8 @@ use std::{
     time::Duration,
 };
 
-use halyard_model::{Position, Record};
+use halyard_model::{Position, Record, Shard};
+use rustc_hash::FxHashSet;
 use tokio::{task::consume_budget, time::sleep};
 
 use crate::{Backend, follow::wake, user::Halt, worker::Shared};
@@ -76,6 +77,8 @@ async fn sweep_users<B>(shared: &Shared<B>, aged: Position) {
     let sweep = shared.sweeps.fetch_add(1, Relaxed);
     let users: Vec<_> = shared.directory.read().users.iter().cloned().collect();
     metrics::gauge!("halyard_sync_users").set(users.len() as f64);
+    let shards: FxHashSet<_> = users.iter().map(|user| Shard::of(&user.id)).collect();
+    metrics::gauge!("halyard_sync_shards").set(shards.len() as f64);
     let is_crowded = users.len() > shared.config.most_users / 2;
     let idle_sweeps = if is_crowded { 1 } else { IDLE_SWEEPS };
     for user in users {
