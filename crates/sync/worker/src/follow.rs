@@ -3,12 +3,20 @@
 //! A position is published only after everyone whom its records may concern knows that a body is
 //! due. Nothing here waits for a body before reading on.
 
-use std::{collections::BTreeMap, sync::Arc, time::Instant};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Instant,
+};
 
 use futures::{Stream, StreamExt};
 use halyard_answer::{Few, LONG_LIST, Prepared};
 use halyard_cluster::{Batch, Update};
 use halyard_model::{Commit, CommitNo, Frontier, PartitionId, Position, Record, Result};
+use tokio::runtime::Handle;
 
 use crate::{
     Backend,
@@ -196,16 +204,23 @@ fn wake_followers(mut rooms: Vec<Arc<Room>>) {
     }
 }
 
-/// Wakes a few users at once, and many in turns.
+/// Wakes a few users at once, and many in turns on every thread. One waker could not keep the
+/// threads busy, because each turn waits behind the next requests of those it has woken.
 pub fn wake(users: Vec<Arc<User>>) {
     let ring = |users: &[Arc<User>]| users.iter().for_each(|user| user.bell.notify_waiters());
     if users.len() <= USERS_PER_TURN {
         return ring(&users);
     }
-    tokio::spawn(async move {
-        for turn in users.chunks(USERS_PER_TURN) {
-            ring(turn);
-            tokio::task::yield_now().await;
-        }
-    });
+    let threads = Handle::current().metrics().num_workers();
+    let wakers = threads.min(users.len() / USERS_PER_TURN);
+    let turns = Arc::new((users, AtomicUsize::new(0)));
+    for turns in std::iter::repeat_n(turns, wakers) {
+        tokio::spawn(async move {
+            let (users, next) = &*turns;
+            while let Some(turn) = users.chunks(USERS_PER_TURN).nth(next.fetch_add(1, Relaxed)) {
+                ring(turn);
+                tokio::task::yield_now().await;
+            }
+        });
+    }
 }
