@@ -16,6 +16,9 @@ const GZIP_HEADER: [u8; 10] = [0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0xff];
 const LAST_EMPTY_BLOCK: [u8; 2] = [3, 0];
 /// Setting up a compressor costs more than sending this much as it is.
 const WORTH_DEFLATING: usize = 8 << 10;
+/// One buffer of megabytes would be copied as it grows, and come as fresh pages from the kernel.
+const PIECE_BYTES: usize = 48 << 10;
+const PIECE_CAPACITY: usize = 80 << 10;
 
 /// The pieces of a response, to be sent one after the other.
 #[derive(Debug)]
@@ -57,8 +60,8 @@ fn deflate(text: &[u8], level: Compression) -> Bytes {
 }
 
 pub(crate) struct Writer {
-    /// Each shared block, after the response's own text that comes before it.
-    spliced: Vec<(Vec<u8>, Block)>,
+    /// Each piece of the response's own text, with any shared block that follows it.
+    spliced: Vec<(Vec<u8>, Option<Block>)>,
     text: Vec<u8>,
 }
 
@@ -70,11 +73,19 @@ impl JsonText for Writer {
 
 impl Writer {
     pub fn with_capacity(bytes: usize) -> Self {
-        Self { spliced: Vec::new(), text: Vec::with_capacity(bytes) }
+        Self { spliced: Vec::new(), text: Vec::with_capacity(bytes.min(PIECE_CAPACITY)) }
     }
 
     pub fn splice(&mut self, block: &Block) {
-        self.spliced.push((std::mem::take(&mut self.text), block.clone()));
+        self.spliced.push((std::mem::take(&mut self.text), Some(block.clone())));
+    }
+
+    /// Starts a new piece if this one is long. It must not follow an opening bracket.
+    pub fn break_if_long(&mut self) {
+        if self.text.len() >= PIECE_BYTES {
+            let next = Vec::with_capacity(PIECE_CAPACITY);
+            self.spliced.push((std::mem::replace(&mut self.text, next), None));
+        }
     }
 
     pub fn finish(self, accepts_gzip: bool) -> Body {
@@ -84,8 +95,7 @@ impl Writer {
         if gzip {
             pieces.push(Bytes::from_static(&GZIP_HEADER));
         }
-        let spliced = self.spliced.into_iter().map(|(own, block)| (own, Some(block)));
-        for (own, block) in spliced.chain([(self.text, None)]) {
+        for (own, block) in self.spliced.into_iter().chain([(self.text, None)]) {
             let own = Some(own).filter(|own| !own.is_empty());
             if !gzip {
                 pieces

@@ -89,6 +89,7 @@ impl Response<'_> {
                         Section::Knock(preview) => stripped(out, "knock_state", preview),
                         Section::Leave(contents) => self.contents(out, id, contents),
                     });
+                    out.break_if_long();
                 }
             });
         }
@@ -142,7 +143,7 @@ impl Response<'_> {
         let Question { user, device, filter, .. } = self.question;
         match (own_transaction(&shown.event, user, device), filter.keeps_events_whole()) {
             (None, true) => out.raw(shown.json()),
-            (transaction, true) => shown.write(out, None, transaction),
+            (Some(transaction), true) => shown.write_for_sender(out, transaction),
             (transaction, false) => {
                 let mut whole = Vec::new();
                 shown.write(&mut whole, filter.wants_room_ids().then_some(room), transaction);

@@ -72,6 +72,13 @@ impl Shown {
         })
     }
 
+    /// [`Self::json`] with a transaction id in `unsigned`, which is its last member.
+    pub(crate) fn write_for_sender(&self, out: &mut Vec<u8>, transaction: &str) {
+        out.raw(self.json().strip_suffix(b"}}").expect("an event ends with `unsigned`"));
+        out.field("transaction_id").value(transaction);
+        out.raw("}}");
+    }
+
     pub(crate) fn write(
         &self,
         out: &mut Vec<u8>,

@@ -169,6 +169,22 @@ async fn a_warm_initial_sync_reads_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_long_response_comes_in_pieces_that_make_one_document() {
+    let (world, worker, ann) = ann_and_bob().await;
+    let text = "x".repeat(20_000);
+    for number in 0..20 {
+        world.send(&format!("n{number}"), [member("ann", "join"), message("ann", &text)]);
+    }
+    for gzip in [false, true] {
+        let params = halyard_worker::SyncParams { since: None, gzip, ..ann.params.clone() };
+        let body = worker.sync(&ann.access_token, params).await.unwrap();
+        assert!(body.pieces.len() > 5 && body.pieces.iter().all(|piece| piece.len() < 80_000));
+        let response = parse(&body);
+        assert!((0..20).all(|number| bodies(&response, &format!("n{number}")) == [text.as_str()]));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_join_to_a_named_room_reads_nothing() {
     let (world, worker, mut ann) = ann_and_bob().await;
     world.send("r", [event("bob", "m.room.name", Some(""), json!({"name": "Hall"}))]);
