@@ -197,6 +197,7 @@ mod tests {
             room: None,
             users: Vec::new(),
             outgoing: false,
+            body: None,
         })
     }
 

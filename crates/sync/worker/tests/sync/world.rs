@@ -258,6 +258,7 @@ impl Inner {
             room,
             users,
             outgoing: false,
+            body: None,
         }));
     }
 
