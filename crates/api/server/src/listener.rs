@@ -17,6 +17,10 @@ use crate::{
 const BACKLOG: u32 = 65_535;
 /// Clients may not use these, which the disk, other nodes and other homeservers need.
 const RESERVED_FILES: usize = 1500;
+/// The rest of a slow reader's response stays in blocks that responses share. The kernel would
+/// otherwise take a copy of up to 4 MiB for each connection.
+#[cfg(target_os = "linux")]
+const MOST_UNSENT_BYTES: u32 = 128 << 10;
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 const TURN_AWAY_TIMEOUT: Duration = Duration::from_millis(200);
 const FULL: &str = "HTTP/1.1 429 Too Many Requests\r\n\
@@ -27,6 +31,8 @@ const FULL: &str = "HTTP/1.1 429 Too Many Requests\r\n\
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MOST_UNSENT_BYTES)?;
     socket.bind(address)?;
     socket.listen(BACKLOG)
 }

@@ -20,10 +20,12 @@ use tokio::{
 
 /// A client that takes no bytes for this long is dropped, with its hold on the response.
 const WRITE_PATIENCE: Duration = Duration::from_secs(60);
+const MOST_PIPELINED_BYTES: usize = 16 << 10;
+const PIPELINED_BYTES_PER_READ: usize = 1 << 10;
 
 pub struct Socket {
     stream: TcpStream,
-    /// What `hyper` had read past the request that it last gave up.
+    /// What was read past the request that `hyper` last gave up.
     unread: Bytes,
     /// `hyper` may still hold part of a response.
     unflushed: Arc<AtomicBool>,
@@ -54,10 +56,21 @@ impl Socket {
         if self.unread.is_empty() { self.stream.readable().await } else { Ok(()) }
     }
 
-    pub async fn hung_up(&self) {
-        if self.stream.peek(&mut [0]).await.is_ok_and(|pipelined| pipelined > 0) {
-            std::future::pending().await
+    /// Sets aside what the client sends meanwhile, because the end of the stream comes after that.
+    pub async fn hung_up(&mut self) {
+        while self.unread.len() < MOST_PIPELINED_BYTES {
+            let mut read = Vec::new();
+            let outcome = self.stream.readable().await.and_then(|()| {
+                read.reserve(PIPELINED_BYTES_PER_READ);
+                self.stream.try_read_buf(&mut read)
+            });
+            match outcome {
+                Ok(1..) => self.unread = [&self.unread, &read[..]].concat().into(),
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                Ok(0) | Err(_) => return,
+            }
         }
+        std::future::pending().await
     }
 
     pub async fn send(&mut self, pieces: &[Bytes]) -> io::Result<()> {

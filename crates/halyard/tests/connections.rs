@@ -1,0 +1,203 @@
+//! `/sync` is answered outside `hyper`, so the rules of HTTP/1 are checked here on bare sockets.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use halyard_sim::{Device, Launch, Launched, Remotes, Topology};
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
+use serde_json::{Value, json};
+use tokio::{
+    io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
+    net::TcpStream,
+    time::{sleep, timeout},
+};
+
+/// Far longer than any answer takes, and far shorter than a poll.
+const PATIENCE: Duration = Duration::from_secs(30);
+const TIME_TO_PARK: Duration = Duration::from_millis(500);
+const VERSIONS: &str = "GET /_matrix/client/versions HTTP/1.1\r\nhost: h\r\n\r\n";
+
+struct Stage {
+    server: Launched,
+    ann: Device,
+    room: String,
+    since: String,
+}
+
+struct Wire(BufReader<TcpStream>);
+
+struct Answer {
+    head: String,
+    body: Value,
+}
+
+impl Stage {
+    async fn start() -> Result<Self> {
+        let launch = Launch::new(env!("CARGO_BIN_EXE_halyard"), Topology::Serve);
+        let server = launch.start(&Remotes::default()).await?;
+        let ann = server.homeserver.register("ann").await?;
+        let room = ann.create_room(json!({})).await?;
+        let since = ann.get("/sync").await?["next_batch"].as_str().context("a token")?.to_owned();
+        Ok(Self { server, ann, room, since })
+    }
+
+    async fn send(&self, requests: &str) -> Result<Wire> {
+        let url = self.server.homeserver.urls().remove(0);
+        let stream = TcpStream::connect(url.trim_start_matches("http://")).await?;
+        stream.set_nodelay(true)?;
+        let mut wire = Wire(BufReader::new(stream));
+        wire.send(requests).await?;
+        Ok(wire)
+    }
+
+    fn sync(&self, query: &str, version: &str, headers: &str) -> String {
+        format!(
+            "GET /_matrix/client/v3/sync?{query} HTTP/{version}\r\nhost: h\r\n\
+             authorization: Bearer {}\r\n{headers}\r\n",
+            self.ann.access_token
+        )
+    }
+
+    fn poll(&self, timeout_ms: u32) -> String {
+        self.sync(&format!("since={}&timeout={timeout_ms}", self.since), "1.1", "")
+    }
+
+    /// Makes a timeline of 12 MB, which is more than sockets hold, and gives the query for it.
+    async fn fill_room(&self) -> Result<&'static str> {
+        for _ in 0..200 {
+            self.ann.say(&self.room, &"x".repeat(60_000)).await?;
+        }
+        Ok("filter=%7B%22room%22:%7B%22timeline%22:%7B%22limit%22:200%7D%7D%7D")
+    }
+
+    fn count_events(&self, answer: &Answer) -> usize {
+        let events = &answer.body["rooms"]["join"][&self.room]["timeline"]["events"];
+        events.as_array().map_or(0, Vec::len)
+    }
+}
+
+impl Wire {
+    async fn send(&mut self, requests: &str) -> Result<()> {
+        Ok(self.0.write_all(requests.as_bytes()).await?)
+    }
+
+    async fn answer(&mut self) -> Result<Answer> {
+        let mut head = String::new();
+        while !head.ends_with("\r\n\r\n") {
+            let read = timeout(PATIENCE, self.0.read_line(&mut head)).await??;
+            anyhow::ensure!(read > 0, "the connection ended after {head:?}");
+        }
+        let length = head.lines().find_map(|line| line.strip_prefix("content-length: "));
+        let mut body = vec![0; length.context("no content-length")?.parse()?];
+        timeout(PATIENCE, self.0.read_exact(&mut body)).await??;
+        Ok(Answer { head, body: serde_json::from_slice(&body)? })
+    }
+
+    async fn is_closed(&mut self) -> Result<bool> {
+        Ok(timeout(PATIENCE, self.0.fill_buf()).await??.is_empty())
+    }
+}
+
+#[tokio::test]
+async fn pipelined_requests_are_answered_in_order() -> Result<()> {
+    let s = Stage::start().await?;
+    let (refused, quick) = (s.sync("since=nonsense", "1.1", ""), s.poll(0));
+    let mut wire =
+        s.send(&[VERSIONS, &quick, &refused, &s.poll(600_000), VERSIONS].concat()).await?;
+    assert!(wire.answer().await?.body["versions"].is_array());
+    assert!(wire.answer().await?.body["next_batch"].is_string());
+    assert!(wire.answer().await?.head.starts_with("HTTP/1.1 400 "));
+
+    // More than `hyper` reads at once arrives while the poll is parked.
+    wire.send(&quick.repeat(100)).await?;
+    sleep(TIME_TO_PARK).await;
+    s.ann.say(&s.room, "hello").await?;
+    assert_eq!(s.count_events(&wire.answer().await?), 1);
+    assert!(wire.answer().await?.body["versions"].is_array());
+    for _ in 0..100 {
+        assert_eq!(s.count_events(&wire.answer().await?), 1);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_request_may_be_cut_anywhere() -> Result<()> {
+    let s = Stage::start().await?;
+    let (request, mut wire) = (s.poll(0), s.send("").await?);
+    for cut in 0..request.len() {
+        wire.send(&[&request, &request[..cut]].concat()).await?;
+        assert!(wire.answer().await?.head.starts_with("HTTP/1.1 200 "));
+        wire.send(&request[cut..]).await?;
+        assert!(wire.answer().await?.head.starts_with("HTTP/1.1 200 "));
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn http_1_0_connection_close_and_a_body_each_get_one_answer() -> Result<()> {
+    let s = Stage::start().await?;
+    let with_body =
+        s.sync("", "1.1", &format!("content-length: {}\r\n", VERSIONS.len())) + VERSIONS;
+    for request in [s.sync("", "1.0", ""), s.sync("", "1.1", "connection: Close\r\n"), with_body] {
+        let mut wire = s.send(&request).await?;
+        let answer = wire.answer().await?;
+        assert!(answer.head.contains("connection: close") && s.count_events(&answer) > 0);
+        assert!(wire.is_closed().await?, "{request}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn hanging_up_ends_a_parked_poll() -> Result<()> {
+    let s = Stage::start().await?;
+    for late_bytes in ["", VERSIONS] {
+        let mut wire = s.send(&s.poll(600_000)).await?;
+        sleep(TIME_TO_PARK).await;
+        wire.send(late_bytes).await?;
+        wire.0.shutdown().await?;
+        let ended = timeout(PATIENCE, wire.0.read_to_end(&mut Vec::new())).await?;
+        assert!(matches!(ended, Ok(0) | Err(_)), "after {late_bytes:?}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_slow_reader_delays_nobody_and_loses_nothing() -> Result<()> {
+    let s = Stage::start().await?;
+    let sync = s.sync(s.fill_room().await?, "1.1", "");
+    let page = format!(
+        "GET /_matrix/client/v3/rooms/{}/messages?dir=b&limit=200&access_token={} HTTP/1.1\r\n\r\n",
+        halyard_sim::escape(&s.room),
+        s.ann.access_token
+    );
+    let mut slow = s.send(&[&*page, &sync, &page].concat()).await?;
+    sleep(TIME_TO_PARK).await;
+    assert_eq!(s.count_events(&s.send(&sync).await?.answer().await?), 200);
+
+    let first_page = slow.answer().await?.body;
+    sleep(TIME_TO_PARK).await;
+    assert_eq!(s.count_events(&slow.answer().await?), 200);
+    assert!(first_page["chunk"].is_array() && slow.answer().await?.body == first_page);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_draining_node_answers_parked_polls_and_closes_idle_connections() -> Result<()> {
+    let s = Stage::start().await?;
+    let (mut after_sync, mut after_other) = (s.send(&s.poll(0)).await?, s.send(VERSIONS).await?);
+    after_sync.answer().await?;
+    after_other.answer().await?;
+    let mut parked = s.send(&(s.poll(0) + &s.poll(600_000))).await?;
+    parked.answer().await?;
+
+    kill(Pid::from_raw(s.server.pids()[0].cast_signed()), Signal::SIGTERM)?;
+    let answer = parked.answer().await?;
+    assert!(answer.head.contains("connection: close") && answer.body["next_batch"].is_string());
+    for mut wire in [parked, after_sync, after_other] {
+        assert!(wire.is_closed().await?);
+    }
+    Ok(())
+}
