@@ -1,11 +1,12 @@
 //! Tips may pile up, but sync must not care, and none may be lost or left behind.
 
-use anyhow::Result;
-use halyard_sim::Draft;
+use anyhow::{Context, Result};
+use halyard_sim::{Dialect, Draft};
+use itertools::Itertools;
 use serde_json::json;
 
 use crate::{
-    story::{ADMIN, BOB, Story, ids, in_each_version},
+    story::{ADMIN, BOB, Story, ids, in_each_version, topic},
     watchers::{Watchers, each},
 };
 
@@ -39,6 +40,48 @@ async fn five_hundred_tips_all_count_and_local_events_merge_them_twenty_at_a_tim
     }
     assert_eq!((&cited[..26], &cited[26..]), (&[20; 26][..], &[6, 1][..]));
     alice.check_state(&s.room).await
+}
+
+/// How many queries the worker has made, and how many bodies it has fetched.
+async fn count_reads(s: &Story) -> Result<Vec<String>> {
+    let address = halyard::local::configs(&s.server.data_dir())?[0].node.admin_listen;
+    let url = format!("http://{}/metrics", address.context("no admin_listen")?);
+    let page = reqwest::Client::builder().no_proxy().build()?.get(url).send().await?.text().await?;
+    let names = ["halyard_sync_store_reads_total", "halyard_sync_bodies_fetched_total"];
+    let counts = page.lines().filter(|line| names.iter().any(|name| line.starts_with(name)));
+    Ok(counts.map(str::to_owned).sorted().collect())
+}
+
+/// The same 500 state events as a chain and as siblings. Then a cold worker serves an old token, an
+/// initial sync, a message and a change of state, none of which merges anything.
+#[tokio::test]
+async fn sync_reads_as_much_with_five_hundred_tips_as_with_one() -> Result<()> {
+    let mut counts = Vec::new();
+    for as_siblings in [false, true] {
+        let mut s = Story::once().await?;
+        let mut returning = s.alice.syncer(Dialect::StateAfter, true);
+        returning.sync().await?;
+        let mut last = s.base.clone();
+        for number in 0..500 {
+            let draft = Draft::state(ADMIN, "x.tip", &number.to_string(), json!({}));
+            last = s.remote(draft, &[if as_siblings { &s.base } else { &last }]).await?;
+        }
+        s.server.restart().await?;
+        returning.sync().await?;
+        s.alice.syncer(Dialect::Classic, false).sync().await?;
+        for draft in [Draft::message(ADMIN, "hello"), topic(ADMIN, "tips")] {
+            last = s.remote(draft, &[&last]).await?;
+            returning.sync().await?;
+        }
+        counts.push(count_reads(&s).await?);
+        returning.check_state(&s.room).await?;
+        let hello = s.olive.say(&s.room, "hello").await?;
+        assert_eq!(parents_of(&s, &hello).await?.len(), if as_siblings { 20 } else { 1 });
+    }
+    assert!(counts[0].len() == 2 && counts[0].iter().all(|count| !count.ends_with(" 0")));
+    assert_eq!(counts[0], counts[1]);
+    println!("{counts:?}");
+    Ok(())
 }
 
 /// `Bob joins <- {Bob is banned, A <- F <- B}`, where Bob sent F.
