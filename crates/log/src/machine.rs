@@ -197,7 +197,6 @@ mod tests {
             room: None,
             users: Vec::new(),
             outgoing: false,
-            body: None,
         })
     }
 

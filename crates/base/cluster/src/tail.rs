@@ -12,7 +12,6 @@ use crate::calls::{Followed, Mark, Run};
 
 /// About 20 s of the design's peak load.
 const KEPT_BYTES: usize = 32 << 20;
-const TYPICAL_BODY_BYTES: usize = 2048;
 /// Keeps a reader that is catching up from filling the quick lane.
 const REPLY_BYTES: usize = 1 << 20;
 /// A source that has had no beat for this long sends its readers elsewhere.
@@ -123,9 +122,7 @@ impl Stretch {
 /// Roughly the memory that a run takes.
 fn bytes_of(run: &Run) -> usize {
     let owned = |record: &Record| match record {
-        Record::Commit(commit) => {
-            size_of_val(&commit.users[..]) + usize::from(commit.body.is_some()) * TYPICAL_BODY_BYTES
-        }
+        Record::Commit(commit) => size_of_val(&commit.users[..]),
         Record::Typing(typing) => typing.room.as_str().len() + typing.user.as_str().len(),
         Record::Map(map) => 256 * (map.nodes.len() + map.partitions.len()),
     };
@@ -158,7 +155,6 @@ mod tests {
             room: None,
             users: vec![Hint(0); users],
             outgoing: false,
-            body: None,
         });
         frontier.advance(&record);
         let run = Run::from([record]);

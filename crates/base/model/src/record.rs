@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ruma::{OwnedRoomId, OwnedUserId};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMap, Commit, CommitNo, Hint, PartitionId};
+use crate::{ClusterMap, CommitNo, Hint, PartitionId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Record {
@@ -14,7 +14,7 @@ pub enum Record {
     Map(Arc<ClusterMap>),
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CommitRecord {
     pub partition: PartitionId,
     pub commit: CommitNo,
@@ -25,8 +25,6 @@ pub struct CommitRecord {
     pub users: Vec<Hint>,
     /// The commit queued something for other homeservers.
     pub outgoing: bool,
-    /// A small body that most workers will want, so that they need not fetch it.
-    pub body: Option<Commit>,
 }
 
 /// Typing has no body in any partition, so its record carries full ids.

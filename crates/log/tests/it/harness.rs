@@ -213,7 +213,6 @@ impl Traffic {
             room: None,
             users: Vec::new(),
             outgoing: false,
-            body: None,
         });
         self.commit = self.commit.next();
         let appended = self.writer.append(vec![record.clone()]).await.unwrap();

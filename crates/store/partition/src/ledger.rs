@@ -66,15 +66,7 @@ impl Summary {
 
     pub fn record(&self, partition: PartitionId, commit: CommitNo) -> CommitRecord {
         let Notice { room, users, outgoing } = self.notice.clone();
-        CommitRecord {
-            partition,
-            commit,
-            recorded: self.recorded,
-            room,
-            users,
-            outgoing,
-            body: None,
-        }
+        CommitRecord { partition, commit, recorded: self.recorded, room, users, outgoing }
     }
 }
 

@@ -35,7 +35,6 @@ struct Wanted {
     position: Position,
     commit: CommitNo,
     about_room: bool,
-    inlined: Option<Commit>,
     rooms: Few<Arc<Room>>,
     users: Few<Arc<User>>,
 }
@@ -77,15 +76,8 @@ fn take_in<B: Backend>(shared: &Arc<Shared<B>>, batch: &Batch) {
     shared.published.send_replace(batch.frontier_after.clone());
 
     let mut by_partition: BTreeMap<PartitionId, Vec<Wanted>> = BTreeMap::new();
-    let mut inlined = Vec::new();
-    for (partition, mut wanted) in wanted {
-        match wanted.inlined.take() {
-            Some(body) => inlined.push((wanted, body)),
-            None => by_partition.entry(partition).or_default().push(wanted),
-        }
-    }
-    if !inlined.is_empty() {
-        tokio::spawn(hand_over_inlined(shared.clone(), inlined));
+    for (partition, body) in wanted {
+        by_partition.entry(partition).or_default().push(body);
     }
     for (partition, wanted) in by_partition {
         tokio::spawn(fetch(shared.clone(), partition, wanted, heard));
@@ -111,14 +103,7 @@ fn route(directory: &mut Directory, batch: &Batch) -> Routed {
                 users.sort_unstable_by_key(Arc::as_ptr);
                 users.dedup_by_key(|user| Arc::as_ptr(user));
                 if !rooms.is_empty() || !users.is_empty() {
-                    let body = Wanted {
-                        position,
-                        commit: record.commit,
-                        inlined: record.body.clone(),
-                        about_room,
-                        rooms,
-                        users,
-                    };
+                    let body = Wanted { position, commit: record.commit, about_room, rooms, users };
                     wanted.push((record.partition, body));
                 }
             }
@@ -130,14 +115,6 @@ fn route(directory: &mut Directory, batch: &Batch) -> Routed {
     }
     directory.routed = batch.frontier_after.clone();
     (wanted, typed)
-}
-
-async fn hand_over_inlined<B>(shared: Arc<Shared<B>>, bodies: Vec<(Wanted, Commit)>) {
-    let mut rooms = Vec::new();
-    for (wanted, body) in bodies {
-        rooms.extend(hand_over(&shared, wanted, Ok(body)).await);
-    }
-    wake_followers(rooms);
 }
 
 async fn fetch<B: Backend>(

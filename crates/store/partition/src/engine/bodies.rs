@@ -16,22 +16,11 @@ const BODIES_EXPECTED: usize = 65_536;
 const BODY_OVERHEAD_BYTES: u64 = 512;
 /// A larger body travels in the bulk lane.
 const QUICK_BYTES_MAX: usize = 128 << 10;
-const INLINE_BYTES_MAX: usize = 4 << 10;
-const INLINE_MEMBERS_MIN: u32 = 16;
 
 #[derive(Clone)]
 pub struct Body {
     pub commit: Commit,
     pub bytes: usize,
-}
-
-impl Body {
-    /// The body, if it is to travel in the log.
-    pub fn inlined(&self) -> Option<Commit> {
-        let is_popular =
-            matches!(&self.commit, Commit::Room(room) if room.totals.joined >= INLINE_MEMBERS_MIN);
-        (is_popular && self.bytes <= INLINE_BYTES_MAX).then(|| self.commit.clone())
-    }
 }
 
 #[derive(Clone)]

@@ -215,8 +215,7 @@ impl<'a> Leader<'a> {
         let Consequences { commits, owed, turns_ended, .. } = consequences;
         metrics::counter!("halyard_partition_entries_total").increment(1);
         metrics::counter!("halyard_partition_commits_total").increment(commits.len() as u64);
-        self.outbox.send(commits.into_iter().map(|(mut record, body)| {
-            record.body = body.inlined();
+        self.outbox.send(commits.into_iter().map(|(record, body)| {
             self.store.0.bodies.insert(record.partition, record.commit, body);
             record
         }));

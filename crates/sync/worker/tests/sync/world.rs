@@ -258,7 +258,6 @@ impl Inner {
             room,
             users,
             outgoing: false,
-            body: None,
         }));
     }
 
