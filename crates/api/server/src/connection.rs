@@ -16,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
 use crate::{
+    slow::SlowReaders,
     socket::Socket,
     sync::{self, SyncRequest},
 };
@@ -28,6 +29,7 @@ const LARGEST_HEAD_BYTES: usize = 64 << 10;
 pub struct Server {
     pub ctx: Ctx,
     pub router: Router,
+    pub slow_readers: SlowReaders,
 }
 
 pub async fn converse(
@@ -49,7 +51,13 @@ pub async fn converse(
             response = request.answer(&server.ctx, draining) => response,
             () = socket.hung_up() => return Ok(()),
         };
-        socket.send(&response.pieces).await?;
+        tokio::select! {
+            biased;
+            sent = socket.send(&response.pieces) => sent?,
+            () = server.slow_readers.overflow(&response.pieces) => {
+                return Err(io::Error::other("too many clients are slow to read"));
+            }
+        }
         if response.closes {
             return Ok(());
         }

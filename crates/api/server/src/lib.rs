@@ -3,6 +3,7 @@
 mod about;
 mod connection;
 mod listener;
+mod slow;
 mod socket;
 mod sync;
 

@@ -10,6 +10,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
     connection::{Server, converse},
+    slow::SlowReaders,
     socket::Socket,
 };
 
@@ -21,6 +22,7 @@ const RESERVED_FILES: usize = 1500;
 /// otherwise take a copy of up to 4 MiB for each connection.
 #[cfg(target_os = "linux")]
 const MOST_UNSENT_BYTES: u32 = 128 << 10;
+const SLOW_READERS_BYTES: u32 = 512 << 20;
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 const TURN_AWAY_TIMEOUT: Duration = Duration::from_millis(200);
 const FULL: &str = "HTTP/1.1 429 Too Many Requests\r\n\
@@ -40,7 +42,8 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 /// Once `draining` is cancelled, it stops accepting, answers every parked poll, and returns when
 /// the requests under way have been answered.
 pub async fn serve(listener: TcpListener, ctx: Ctx, draining: CancellationToken) {
-    let server = Arc::new(Server { router: crate::router(ctx.clone()), ctx });
+    let slow_readers = SlowReaders::new(SLOW_READERS_BYTES);
+    let server = Arc::new(Server { router: crate::router(ctx.clone()), slow_readers, ctx });
     let files = getrlimit(Resource::RLIMIT_NOFILE).map_or(usize::MAX, |(soft, _)| soft as usize);
     let reserved = RESERVED_FILES.min(files / 2);
     let (connections, refusals) = (TaskTracker::new(), TaskTracker::new());
