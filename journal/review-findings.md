@@ -11,7 +11,7 @@ Most faults lay where two correct parts met, each assuming that the other had ch
 |---|---|---|
 | **Any server could forge an invite** from a member, in a version 10 room | A third-party invite needs no signature from its sender's server. With a wrong hash we redacted it, which in version 10 removes `third_party_invite` and leaves an ordinary invite | The redacted form is verified too |
 | **Any user could stop a node** by moving a push rule after the last one | `ruma` finds the new place while the rule is in its old one: one too far, and a panic at the end | The rule is taken out first |
-| **Any user could stop a node** with the key `$serde_json::private::RawValue` | `serde_json` fails on an object that starts with it. Sent second it parses; we sort keys, store, and parse again under `expect` | Refused from clients, renamed from servers |
+| **Any user could stop a node** with the key `$serde_json::private::RawValue` | `serde_json` fails on an object that starts with it. Sent second it parses; we sort keys, store, and parse again under `expect` | Refused from clients, renamed from servers. A second reading found it again as a tag, which comes in the path and is stored as a key |
 | One event with that key cost its whole page of history | The page failed to parse | The same renaming |
 | **One event 128 levels deep blocked all traffic from its server** | We parsed the transaction to check its signature, and answered 400 to every retry | The bytes are tried as they came first |
 | **One redaction blocked a room for good** | `ruma` puts no limit on an event id without a colon. The mark under that id was too long a key, which fails the commit, and each later event fetched the redaction again | No marks for ids over 255 bytes |
@@ -23,6 +23,7 @@ Most faults lay where two correct parts met, each assuming that the other had ch
 | A to-device message or an invite could carry JSON too deep for clients | Only PDU content was checked, and redaction keeps some content | Both are dropped |
 | A stranger could block all invites to a room | The version that its invite claimed was held against later ones | Only a room that we are in has a known version |
 | Receipts and device keys could grow without end | Any thread id or length passed, and signatures were merged without a limit | Threads must exist; both are bounded |
+| A login with a very long name got 503 on a cluster | `ruma` does not check the length of an id that it puts together, so the store could not decode it | The id is parsed whole |
 | A room could advertise another room's alias | Not checked | `M_BAD_ALIAS` |
 | A restricted join failed although another server could have allowed it | We answered 403 where we could not see the allowed room | `M_UNABLE_TO_AUTHORISE_JOIN` |
 | Signing a user did not list them in `device_lists.changed` | Only the signer's own keys were announced | See [key changes](key-changes-reach-rooms-through-jobs.md) |

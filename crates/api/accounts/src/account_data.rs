@@ -1,6 +1,7 @@
 //! What users keep for themselves: account data, room tags and sync filters.
 
 use halyard_http::{ApiResult, Client, Ctx, JsonReply, Routes, Services};
+use halyard_identity::RESERVED_KEY;
 use halyard_model::{AccountData, Error, Json, Result};
 use halyard_protocol::accounts::{
     GetAccountData, ReadFilter, SetAccountData, StoreFilter, SwapAccountData,
@@ -136,6 +137,9 @@ async fn create_tag(
     check_own(&user, &body.user_id)?;
     if body.tag.len() > MAX_TAG_BYTES {
         return Err(Error::invalid_param(format!("A tag has at most {MAX_TAG_BYTES} bytes")).into());
+    }
+    if body.tag == RESERVED_KEY {
+        return Err(Error::invalid_param("That tag is reserved").into());
     }
     let add = |content: Option<&Json>| {
         let mut tags = tags_in(content);

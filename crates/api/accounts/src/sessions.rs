@@ -53,7 +53,8 @@ pub fn identified_user(services: &Services, identifier: &UserIdentifier) -> Opti
 fn named_user(services: &Services, name: &str) -> Option<OwnedUserId> {
     let user = UserId::parse_with_server_name(name, &services.server_name).ok()?;
     let localpart = user.localpart().to_ascii_lowercase();
-    let lower_case = UserId::parse_with_server_name(localpart, &services.server_name).ok()?;
+    // Parsed whole, because `ruma` does not check the length of an id that it puts together.
+    let lower_case = UserId::parse(format!("@{localpart}:{}", services.server_name)).ok()?;
     services.is_local(&user).then_some(lower_case)
 }
 

@@ -1,4 +1,4 @@
-//! Requests of a logged-in user.
+//! Requests from clients.
 
 use super::*;
 
@@ -105,5 +105,18 @@ async fn repeated_uploads_cannot_grow_a_devices_keys_without_end() -> Result<()>
         let upload = json!({ "device_keys": keys });
         assert_eq!(status(&s.eve, Method::POST, "/keys/upload", upload).await?, expected);
     }
+    Ok(())
+}
+
+/// On a cluster, since one process passes ids on without decoding them.
+#[tokio::test]
+async fn a_login_name_too_long_for_a_user_id_is_simply_wrong() -> Result<()> {
+    let topology = Topology::Cluster { log: 1, store: 1, relay: 0, sync: 1 };
+    let remotes = Remotes::default();
+    let server = Launch::new(env!("CARGO_BIN_EXE_halyard"), topology).start(&remotes).await?;
+    let user = json!({ "type": "m.id.user", "user": "a".repeat(300) });
+    let body = json!({ "type": "m.login.password", "identifier": user, "password": "any" });
+    let login = server.homeserver.request(Method::POST, "/_matrix/client/v3/login", Some(&body));
+    assert_eq!(login.await?.status, 403);
     Ok(())
 }

@@ -76,3 +76,15 @@ async fn an_event_that_is_too_deep_even_when_redacted_is_not_shown() -> Result<(
     assert!(invite.contains("m.room.create") && !invite.contains("allow"));
     Ok(())
 }
+
+/// A tag comes in the path, and is stored as a key.
+#[tokio::test]
+async fn a_tag_may_not_be_the_reserved_key() -> Result<()> {
+    let s = Stage::start().await?;
+    let own = format!("/user/{}{}", s.alice.user_id, s.path(""));
+    let tag = format!("{own}tags/{}", escape(RESERVED));
+    let tagged = status(&s.alice, Method::PUT, &tag, json!({})).await?;
+    let stored = s.alice.request(Method::GET, &format!("{own}account_data/m.tag"), None).await?;
+    assert_eq!((tagged, stored.status), (400, 404));
+    Ok(())
+}
