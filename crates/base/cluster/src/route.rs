@@ -20,7 +20,7 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 /// A node that answers not even pings for this long is passed over.
 pub const SILENCE: Duration = Duration::from_millis(300);
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
-const LONGEST_PAUSE: Duration = Duration::from_millis(100);
+const LONGEST_PAUSE: Duration = Duration::from_millis(50);
 /// How long readers stay with a stand-in before they try their own first choice again.
 const DETOUR: Duration = Duration::from_secs(5);
 /// When every node is slow, hedging every request would triple the load just when there is no

@@ -5,6 +5,7 @@
 //! comes back with an old, empty or damaged disk: see `recovery`, and `docs/recovery.md`.
 
 mod backup;
+mod campaign;
 mod disk;
 mod generation;
 mod group;

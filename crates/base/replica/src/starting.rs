@@ -6,6 +6,7 @@ use openraft::{Config, SnapshotPolicy, async_runtime::WatchReceiver};
 use tokio::time::sleep;
 
 use crate::{
+    campaign::{LEASE, campaign_when_leader_is_silent},
     leading::lead,
     machine::Machine,
     net::Peers,
@@ -22,8 +23,8 @@ const CATCH_UP_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 const WIDER_TRY: u64 = 20;
 const COMPLAINING_TRY: u64 = 200;
 
-/// A follower campaigns after the upper bound plus a random time between the bounds.
-const ELECTION_TIMEOUT_MS: (u64, u64) = (150, 350);
+/// openraft takes the upper bound as the lease.
+const ELECTION_TIMEOUT_MS: (u64, u64) = (150, LEASE.as_millis() as u64);
 /// A follower further behind than this gets a snapshot.
 const KEPT_ENTRIES: u64 = 20_000;
 
@@ -100,7 +101,11 @@ async fn serve<M: Machine>(
     replica.phase.send_replace(Phase::CatchingUp);
 
     let leading = lead(replica, &raft, proposals);
-    let (_, never) = tokio::try_join!(catch_up(replica, &raft, floor, is_founder), leading)?;
+    let following = async {
+        catch_up(replica, &raft, floor, is_founder).await?;
+        campaign_when_leader_is_silent(&raft).await
+    };
+    let (_, never) = tokio::try_join!(following, leading)?;
     Ok(never)
 }
 
