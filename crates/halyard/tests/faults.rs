@@ -1,7 +1,7 @@
 //! The fault check's fixed schedules, against real processes.
 //!
 //! A busy machine is slow, so delays are printed but not judged; see `docs/promises.md`. A seed
-//! that once found a bug stays here.
+//! that finds a new wrong answer stays here: seed 4 lost a receipt.
 
 use halyard_check::{
     Setup,

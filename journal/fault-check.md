@@ -1,0 +1,62 @@
+# The independent fault check
+
+## The problem
+
+The simulator and the server were written side by side, so they could share a misreading. We wanted a second opinion
+written from the promises and the docs alone. It borrows the simulator's HTTP device and its remote server, which signs
+events, but not its sync client, its oracle or its checks.
+
+## How to know the right answer
+
+| Option | Verdict |
+|---|---|
+| A general linearizability checker | On paper: exponential in concurrent writes, and it has no notion of a token or a fork |
+| Compare each client with `/state` at the end | On paper: blind to an answer that is wrong and later corrected. That was the one wrong answer we found |
+| Run a second resolver | The simulator already does |
+| One writer for each key, and forks with a known outcome | Chosen. A key's versions form a line, so every answer is judged in one pass |
+
+- **Tokens are cuts.** An answer that shows a write must show all that were acknowledged before that write began. This
+  judges a parked poll, about which Fresh says little.
+- **Polls are a tree.** A lost answer or a rewind starts a branch, judged from what the client held at that token.
+- **Writes with no transaction id** can land late if an attempt went unanswered. Allowing for that would excuse real
+  reversions, so the writer gives such a key up and takes a new one.
+- **Hermits.** In a busy room the next message hides a missed wake-up. Four devices poll rooms with one message in 2.5 s.
+- **Partitions without root.** Namespaces need root, and `iptables` too. A proxy before each node finds the calling
+  process in `/proc`, and holds bytes back in either direction.
+
+Each judge is shown to fail on a doctored record in `crates/check/src/judge/tests.rs`.
+
+## What it found
+
+| Finding | Cause |
+|---|---|
+| Seeds 4 and 29, Fresh: a poll from an old token lacked an acknowledged receipt, which the next poll corrected. 2 of the first 27 seeds; no fault was needed | A receipt that was overwritten after the reader's range had left the index. Overwritten rows are now read as of the horizon. Seed 4 is in the fixed set |
+| Seeds 0, 22 and 29: a transaction with 100 to-device messages for one device took seconds; 2.0 to 7.4 s on separate machines | They were committed one after another. It is now one commit a recipient |
+| On separate machines, the slowest ordinary write after a leader's kill took 714 to 1,052 ms, and 2 of 9 kills passed 1 s | Not isolated. Those large transactions kept the stores busy meanwhile. On a later build with that fix, 7 kills gave 717 to 859 ms. An election takes 550 to 720 ms, so the margin is thin |
+
+## What was wrong with the check
+
+- Seed 119 blamed a slow write on a calm moment. The rig had stopped a node to copy its disk, and had not recorded that
+  as a fault. It does now, and the bound on waking polls holds through it.
+- The first power cuts on separate machines never ended. A cut drops connections without closing them, and our remote
+  server waited 180 s on one: all three stuck sends began at the moment of a cut. We had wiped the cluster by then, so
+  that run has no verdict. It now sends again after 4 s of silence, as our clients always did.
+- In the first timed run, a late start made the first three kills fall together.
+
+## Runs
+
+Seeds 100 to 309 ran eight at a time on a 32-core machine that was also compiling, at load averages of 100 to 300. They
+made 590,889 writes and 601,419 polls through 1,266 faults, and none gave a wrong answer, lost a write or failed to
+recover. 79 missed a time bound: 77 the one for writes and 28 the one for waking. All 28 ended in two spells of the
+heaviest load, and some with no fault under way. So those runs say nothing for the bounds, and we measured them on
+separate machines; the figures are in `docs/promises.md`.
+
+Power cuts lose nothing, on 15 machines and on loop devices. Without fsync, on loop devices, the same run fails
+Durable, Once, Monotonic and Recovers. On the 15 machines, twice, the cluster did not come back: stores stopped with "the log
+has lost commits of partition N". We ended those two runs there, without waiting out the check's timeouts.
+
+## Not covered
+
+No schedule restarts a node of a role after another of that role has lost its disk, since the docs say that this can
+wait for an operator. Full disks are a quota, not `ENOSPC`. Nothing adds or drains nodes, restores a backup, or judges
+that a partition without a quorum leaves the others' users alone. The load is small: 13 devices in 12 rooms.
