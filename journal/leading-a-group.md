@@ -12,6 +12,20 @@ the two bounds.
 | 100 to 400 ms | 500 to 800 ms | On paper. If only the slower follower has the newest log, little is left for the retry above us. |
 | 150 to 350 ms | 500 to 700 ms | Built. Writes resumed after 522 to 763 ms in 60 failures, at a load average over 100 on 32 cores. |
 
+That left too little room. On 15 real machines the slowest write after a leader's kill took 714 to 1,052 ms, and 2 of 9
+were over the second. A leader takes no writes once its lease has run out, so the further timeout bought nothing. A
+follower now starts a pre-vote itself when the lease ends (`campaign.rs`), and openraft's timer is only the fallback.
+
+| When a follower campaigns | Failures | Fastest | Median | p90 | Slowest |
+|---|---|---|---|---|---|
+| 20 to 90 ms after the lease, at random; load average 50 to 70 | 60 | 371 ms | 415 ms | 489 ms | 907 ms |
+| The same; load average 100 | 150 | 385 ms | 492 ms | 668 ms | 1,273 ms |
+| In turns 50 ms apart, by rank; run beside the row above | 150 | 367 ms | 484 ms | 622 ms | 1,027 ms |
+
+We guessed that the tail was split votes, which cost a whole timeout, and built the turns for that. They trimmed the tail
+and did not remove it, so the guess was at best half right. Each vote needs a sync, and the disk was shared with
+compilers, but we did not show that this is the rest. We kept the turns.
+
 Pre-vote keeps a returning node from deposing a leader. A leader that can send but not hear would keep its followers'
 leases alive for ever, so it falls silent once its own has run out. The price is that a leader stalled for more than
 350 ms is replaced even if it wakes before the followers' timeout. Leases only decide who may try: reads always ask a

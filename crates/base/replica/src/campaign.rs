@@ -13,16 +13,70 @@ use crate::types::Raft;
 /// For this long after hearing from its leader, a follower votes for nobody else.
 pub const LEASE: Duration = Duration::from_millis(350);
 
+/// Followers campaign in turns this far apart. A split vote costs a whole election timeout.
+const TURN: Duration = Duration::from_millis(50);
+/// The other followers may have heard from the leader a little later.
+const FIRST_TURN: Duration = Duration::from_millis(370);
+
 pub async fn campaign_when_leader_is_silent(raft: &Raft) -> io::Result<Infallible> {
     loop {
-        let contact = raft.metrics().borrow_watched().last_leader_contact;
-        let silence = contact.map_or(Duration::ZERO, |contact| contact.elapsed());
-        // After that, openraft's own slower retries leave each round time to finish.
-        if (LEASE..2 * LEASE).contains(&silence) {
+        let Some(watch) = Watch::of(raft) else {
+            sleep(LEASE).await;
+            continue;
+        };
+        let wait = watch.next_turn();
+        sleep(wait).await;
+        // Later on, openraft's own slower retries leave each round time to finish.
+        let is_due = |now: Watch| (watch.silence + wait..2 * LEASE).contains(&now.silence);
+        if Watch::of(raft).is_some_and(is_due) {
             raft.trigger().elect(true).await.map_err(io::Error::other)?;
         }
-        // The other follower's lease may end a heartbeat later, and the two should not collide.
-        let spread = Duration::from_millis(rand::random_range(20..90));
-        sleep(LEASE.saturating_sub(silence) + spread).await;
+    }
+}
+
+/// What a voter that follows a leader knows.
+struct Watch {
+    silence: Duration,
+    /// Its place among the `followers`.
+    rank: u32,
+    followers: u32,
+}
+
+impl Watch {
+    fn of(raft: &Raft) -> Option<Self> {
+        let metrics = raft.metrics();
+        let now = metrics.borrow_watched();
+        let followers =
+            || now.membership_config.voter_ids().filter(|id| Some(*id) != now.current_leader);
+        Some(Self {
+            silence: now.last_leader_contact?.elapsed(),
+            rank: followers().position(|id| id == now.id)? as u32,
+            followers: followers().count() as u32,
+        })
+    }
+
+    /// How long until this follower may next campaign, if the leader stays silent.
+    fn next_turn(&self) -> Duration {
+        let (first, round) = (FIRST_TURN + TURN * self.rank, TURN * self.followers);
+        let rounds_begun = self
+            .silence
+            .checked_sub(first)
+            .map_or(0, |late| late.div_duration_f32(round) as u32 + 1);
+        (first + round * rounds_begun).saturating_sub(self.silence)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_followers_campaign_alternately() {
+        let turn_at = |rank, silence_ms| {
+            let silence = Duration::from_millis(silence_ms);
+            (silence + Watch { silence, rank, followers: 2 }.next_turn()).as_millis()
+        };
+        assert_eq!([turn_at(0, 30), turn_at(1, 30)], [370, 420]);
+        assert_eq!([turn_at(0, 371), turn_at(1, 421)], [470, 520]);
     }
 }
