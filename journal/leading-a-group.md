@@ -18,7 +18,7 @@ follower now starts a pre-vote itself when the lease ends (`campaign.rs`), and o
 
 | When a follower campaigns | Failures | Fastest | Median | p90 | Slowest |
 |---|---|---|---|---|---|
-| 20 to 90 ms after the lease, at random; load average 50 to 70 | 60 | 371 ms | 415 ms | 489 ms | 907 ms |
+| 20 to 90 ms after the lease, at random; load average 50 to 70 | 60 | 371 ms | 417 ms | 485 ms | 907 ms |
 | The same; load average 100 | 150 | 385 ms | 492 ms | 668 ms | 1,273 ms |
 | In turns 50 ms apart, by rank; run beside the row above | 150 | 367 ms | 484 ms | 622 ms | 1,027 ms |
 
