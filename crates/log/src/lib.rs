@@ -40,21 +40,8 @@ impl Bootstrap {
     }
 }
 
-/// This node's replica of the log.
-#[derive(Clone)]
-pub struct Log {
-    group: Group<LogMachine>,
-}
-
-impl Log {
-    /// Whether this replica has recovered and caught up.
-    pub fn is_ready(&self) -> bool {
-        self.group.is_ready()
-    }
-}
-
 /// Opens this node's replica of the log and serves it on `network`. It does not wait for a quorum.
-pub async fn start(host: &Host, network: &Network, bootstrap: Bootstrap) -> io::Result<Log> {
+pub async fn start(host: &Host, network: &Network, bootstrap: Bootstrap) -> io::Result<()> {
     let first_map = Arc::new(bootstrap.first_map()?);
 
     let tail = Tail::new(Arc::new(Frontier::new(Epoch::default(), Arc::default())));
@@ -63,12 +50,12 @@ pub async fn start(host: &Host, network: &Network, bootstrap: Bootstrap) -> io::
     let group = host.open(GroupId::LOG, machine, members(&first_map)).await?;
     network.spawn(follow_membership(group.clone(), maps));
 
-    let leader = Arc::new(Leader::start(network, group.clone(), tail, is_sealed));
+    let leader = Arc::new(Leader::start(network, group, tail, is_sealed));
     let keeper = Arc::new(Keeper::new(leader.clone(), first_map));
     serve::register(network, &leader, &keeper);
     network.spawn(leader.keep_beating());
     network.spawn(keeper.run());
-    Ok(Log { group })
+    Ok(())
 }
 
 async fn follow_membership(group: Group<LogMachine>, mut maps: watch::Receiver<Arc<ClusterMap>>) {

@@ -25,7 +25,7 @@ pub fn start(cluster: &Cluster, feed: &Feed) {
         return;
     }
     pass_up(cluster, async |cluster, Append(records)| cluster.append(records).await);
-    pass_up(cluster, async |cluster, Fence| cluster.fence_mark().await);
+    pass_up(cluster, async |cluster, Fence| cluster.fence().await);
     pass_up(cluster, async |cluster, GetFrontier| cluster.frontier().await);
     pass_up(cluster, async |cluster, Heartbeat { reports, map_version }| {
         cluster.report(reports).await?;

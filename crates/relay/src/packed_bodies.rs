@@ -54,7 +54,7 @@ impl PackedBodies {
             cluster.packed_body(partition, commit).await
         };
         // Not the feed's epoch: the worker may have seen a new one first.
-        let epoch = cluster.fence_mark().await?.epoch;
+        let epoch = cluster.fence().await?.epoch;
         self.0.get_or_insert_async(&(epoch, partition, commit), fetch).await
     }
 }

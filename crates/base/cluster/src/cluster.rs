@@ -4,9 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use halyard_model::{
-    ClusterMap, Commit, CommitNo, Frontier, Node, PartitionId, Position, Record, Result,
-};
+use halyard_model::{ClusterMap, Commit, CommitNo, Frontier, Node, PartitionId, Record, Result};
 use halyard_protocol::{Command, Owned, Query, Read, Write};
 use halyard_wire::Network;
 use parking_lot::Mutex;
@@ -151,11 +149,7 @@ impl Cluster {
     }
 
     /// A position at or after everything that was ordered before this call.
-    pub async fn fence(&self) -> Result<Position> {
-        Ok(self.fence_mark().await?.position)
-    }
-
-    pub async fn fence_mark(&self) -> Result<Mark> {
+    pub async fn fence(&self) -> Result<Mark> {
         self.0.fences.submit(()).await
     }
 

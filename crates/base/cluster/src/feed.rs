@@ -26,6 +26,7 @@ pub struct Feed(Arc<Shared>);
 
 struct Shared {
     tail: Tail,
+    /// When records or a beat last arrived.
     last_progress: Mutex<Instant>,
     stalled: watch::Sender<bool>,
     fresh: Batcher<(), Arc<Frontier>>,
@@ -104,14 +105,9 @@ impl Feed {
         Subscription { tail: self.0.tail.clone(), frontier: self.current() }
     }
 
-    /// When records or a beat last arrived.
-    pub fn last_progress(&self) -> Instant {
-        *self.0.last_progress.lock()
-    }
-
     /// Whether this node has lost touch with the log, and so must not say "nothing changed".
     pub fn is_stalled(&self) -> bool {
-        self.last_progress().elapsed() >= STALLED_AFTER
+        self.0.last_progress.lock().elapsed() >= STALLED_AFTER
     }
 
     pub fn watch_stalled(&self) -> watch::Receiver<bool> {
@@ -182,7 +178,7 @@ async fn fence_and_reach(
     mut stalled: watch::Receiver<bool>,
 ) -> Result<Arc<Frontier>> {
     let reach = async {
-        let mark = cluster.fence_mark().await?;
+        let mark = cluster.fence().await?;
         let reached = timeout(CATCH_UP_LIMIT, tail.reach(mark)).await;
         reached.map_err(|_| Error::unavailable("this node is too far behind the log"))
     };

@@ -10,7 +10,7 @@ use tokio::{sync::watch, time::timeout};
 
 use crate::calls::{Followed, Mark, Run};
 
-/// About 20 s of the design's peak load.
+/// About 20 s of the peak load in `workloads/tern.toml`.
 const KEPT_BYTES: usize = 32 << 20;
 /// Keeps a reader that is catching up from filling the quick lane.
 const REPLY_BYTES: usize = 1 << 20;

@@ -55,11 +55,6 @@ impl Batch {
         }
     }
 
-    /// The rows without this batch's writes, including those of earlier entries in it.
-    pub fn before(&self) -> &View {
-        &self.before
-    }
-
     fn write(&mut self, key: Slice, value: Option<Slice>) {
         assert!(key.first().is_some_and(|&first| first != RESERVED[0]), "a reserved key");
         self.writes.insert(key, value);

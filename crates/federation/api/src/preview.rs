@@ -1,6 +1,7 @@
 //! The few state events that show an invited or knocking user which room it is.
 
 use futures::future::try_join_all;
+use halyard_answer::OUTLINE;
 use halyard_http::Services;
 use halyard_model::{Json, Result, StateKey};
 use halyard_peers::Pdu;
@@ -14,15 +15,6 @@ use serde_json::value::RawValue;
 
 use crate::room::{current_state, own_graph, raw};
 
-const KINDS: [&str; 7] = [
-    "m.room.create",
-    "m.room.name",
-    "m.room.avatar",
-    "m.room.topic",
-    "m.room.join_rules",
-    "m.room.canonical_alias",
-    "m.room.encryption",
-];
 const MAX_EVENTS: usize = 20;
 
 /// What we show another server, in signed form.
@@ -32,7 +24,7 @@ pub async fn of_room(
     inviter: Option<&UserId>,
 ) -> Result<Vec<RawStrippedState>> {
     let keys =
-        KINDS.iter().map(|kind| StateKey::new(*kind, "")).chain(inviter.map(StateKey::member));
+        OUTLINE.iter().map(|kind| StateKey::new(*kind, "")).chain(inviter.map(StateKey::member));
     let state = current_state(services, room, Some(keys.collect())).await?;
     let reads = state.iter().map(|event| own_graph(services, room, Walk::Event(event.id.clone())));
     let found = try_join_all(reads).await?;

@@ -35,7 +35,7 @@ async fn a_paused_leader_is_replaced_and_gives_no_stale_fence_when_it_wakes() {
     println!("leader paused: {:?}", traffic.deliver(20).await);
     let delivered = feed.current().position;
     let (fence, ()) = tokio::join!(on_leader.fence(), async { drop(paused) });
-    assert!(fence.unwrap() >= delivered);
+    assert!(fence.unwrap().position >= delivered);
     println!("leader woke: {:?}", traffic.deliver(100).await);
 }
 

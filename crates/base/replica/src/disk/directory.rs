@@ -8,7 +8,7 @@
 //! | `damage` | why the database is not to be trusted, if a read found it damaged |
 //! | `suspect` | nothing; the last run ended in a failure, so the next reads every table |
 //! | `cut-off` | the unreadable end of the journal, the last time that it had one |
-//! | `set-aside-N/` | a damaged database, which only an operator deletes |
+//! | `set-aside-N/` | a damaged or superseded database, which only an operator deletes |
 
 use std::{
     cell::RefCell,

@@ -1,4 +1,5 @@
-//! The one thread that writes the logs and the catalogue. Whatever gathered during the last fsync shares the next one.
+//! The one thread that writes the logs and the catalogue. Whatever gathered during the last fsync
+//! shares the next one.
 //!
 //! fjall holds its journal's lock while it syncs, so any other thread that wrote would stall behind
 //! the disk. This thread also takes the snapshots that readers use: one taken elsewhere can show
