@@ -33,6 +33,7 @@ Each judge is shown to fail on a doctored record in `crates/check/src/judge/test
 | Seeds 4 and 29, Fresh: a poll from an old token lacked an acknowledged receipt, which the next poll corrected. 2 of the first 27 seeds; no fault was needed | A receipt that was overwritten after the reader's range had left the index. Overwritten rows are now read as of the horizon. Seed 4 is in the fixed set |
 | Seeds 0, 22 and 29: a transaction with 100 to-device messages for one device took seconds; 2.0 to 7.4 s on separate machines | They were committed one after another. It is now one commit a recipient |
 | On separate machines, the slowest ordinary write after a leader's kill took 714 to 1,052 ms, and 2 of 9 kills passed 1 s | Not isolated. Those large transactions kept the stores busy meanwhile. On a later build with that fix, 7 kills gave 717 to 859 ms. An election takes 550 to 720 ms, so the margin is thin |
+| A store that is cut off from the log's leader and one peer, but not from the rest, can hold writes up for as long as that lasts: 4.2 s in seed 131 | Open. No bound covers it. We guess that it keeps leading partitions whose commits it cannot get ordered |
 
 ## What was wrong with the check
 
@@ -50,6 +51,11 @@ made 590,889 writes and 601,419 polls through 1,266 faults, and none gave a wron
 recover. 79 missed a time bound: 77 the one for writes and 28 the one for waking. All 28 ended in two spells of the
 heaviest load, and some with no fault under way. So those runs say nothing for the bounds, and we measured them on
 separate machines; the figures are in `docs/promises.md`.
+
+After that, followers were made to campaign as soon as the leader's lease ends, and to-device messages were batched. On
+that build we played 25 seeds, five at a time at a load average of about 100: the two that lost a receipt and 23 that had
+missed a bound. All passed, bounds included. After a leader's kill the slowest write took 823 ms (10 kills). The other
+56 seeds that missed a bound were not played again, nor were the runs on separate machines.
 
 Power cuts lose nothing, on 15 machines and on loop devices. Without fsync, on loop devices, the same run fails
 Durable, Once, Monotonic and Recovers. On the 15 machines, twice, the cluster did not come back: stores stopped with "the log
