@@ -23,18 +23,30 @@ SYNAPSE = "synapse"
 
 @dataclass(frozen=True)
 class Case:
-    #: The end of the name of the report's row that this case is about.
-    row: str
-    #: Messages a second. Synapse has its own, because it cannot keep up with the others.
+    #: The ends of the names of the report's rows that this case is about.
+    rows: tuple[str, ...]
+    #: Messages a second in the first group of rooms.
     rates: tuple[float, ...]
-    synapse_rates: tuple[float, ...]
+    #: Synapse has its own, because it cannot keep up with the others. Empty if it does not play.
+    synapse_rates: tuple[float, ...] = ()
 
 
+DELIVERED = ("message delivered",)
+MERGE = Case(("bulk change 1", "outside: message delivered"), (0,))
+TIPS = tuple(
+    f"{room}: {what}"
+    for what in ("message delivered", "message accepted", "state accepted")
+    for room in ("1 tip", "500 tips")
+)
 CASES = {
-    "steady": Case("message delivered", (500, 1750, 3500, 7000), (1, 4)),
-    "pairs": Case("message delivered", (2500, 5000, 10000, 20000), (10, 25)),
-    "wake-10k": Case("message delivered", (1,), (0.1,)),
-    "initial-sync": Case("initial sync, warm", (500,), (10,)),
+    "steady": Case(DELIVERED, (500, 1750, 3500, 7000), (1, 4)),
+    "steady-federated": Case((*DELIVERED, "sent to a remote server"), (3500,)),
+    "pairs": Case(DELIVERED, (2500, 5000, 12000, 20000), (10, 25)),
+    "wake-10k": Case(DELIVERED, (1,), (0.1,)),
+    "initial-sync": Case(("initial sync, warm",), (500,), (10,)),
+    "merge-netsplit": MERGE,
+    "merge-wipe": MERGE,
+    "tips-500": Case(TIPS, (5,)),
 }
 
 
@@ -67,11 +79,14 @@ def pins() -> tuple[list[str], list[str]]:
     return ["taskset", "-c", ",".join(server)], ["taskset", "-c", ",".join(simulator)]
 
 
-def play(simulator: Path, name: str, server: Path | None, case: str, rate: float) -> Run:
+def play(
+    simulator: Path, name: str, server: Path | None, case: str, rate: float, seconds: float | None
+) -> Run:
     """`server` is a Halyard executable, or `None` for Synapse."""
     server_pin, simulator_pin = pins()
     workload = tomllib.loads((ROOT / f"workloads/{case}.toml").read_text())
     workload["rooms"][0]["messages_per_s"] = rate
+    workload["duration_s"] = seconds or workload["duration_s"]
     with ExitStack() as stack:
         if server is None:
             workload["target"] = stack.enter_context(synapse(server_pin))
@@ -91,7 +106,7 @@ def play(simulator: Path, name: str, server: Path | None, case: str, rate: float
         command = [*simulator_pin, str(simulator), "sim", "run", file.name, "--json"]
         played = subprocess.run(command, capture_output=True, text=True, check=False)
     report = json.loads(played.stdout) if played.stdout else None
-    return Run(case, name, rate, CASES[case].row, report, played.stderr[-500:])
+    return Run(case, name, rate, CASES[case].rows, report, played.stderr[-500:])
 
 
 def runs(args: argparse.Namespace) -> Iterator[Run]:
@@ -102,7 +117,7 @@ def runs(args: argparse.Namespace) -> Iterator[Run]:
             for name, server in ({"halyard": this} | others).items():
                 rates = (args.rates or CASES[case].rates) if server else CASES[case].synapse_rates
                 for rate in rates:
-                    yield play(this, name, server, case, rate)
+                    yield play(this, name, server, case, rate, args.seconds)
 
 
 def main() -> None:
@@ -113,6 +128,7 @@ def main() -> None:
     )
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--rates", nargs="+", type=float, help="messages a second, for Halyard")
+    parser.add_argument("--seconds", type=float, help="instead of each workload's duration")
     parser.add_argument("--halyard", type=Path, help="use this executable instead of building")
     parser.add_argument("--out", type=Path, default=ROOT / "target/bench")
     args = parser.parse_args()
@@ -121,7 +137,7 @@ def main() -> None:
     done: list[Run] = []
     for run in runs(args):
         done.append(run)
-        print(run.line())
+        print(*run.lines(), sep="\n")
         (args.out / "runs.json").write_text(json.dumps([vars(run) for run in done]))
     plot(done, args.out / "latency.png")
     print(f"\n{table(done)}\n\nThe reports and the plot are in {args.out}.")

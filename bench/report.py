@@ -1,6 +1,7 @@
 """Turns the simulator's reports into a table and a plot. No run is left out."""
 
 from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from statistics import median
@@ -18,7 +19,8 @@ class Run:
     case: str
     server: str
     rate: float
-    row: str
+    #: The ends of the names of the rows to report. The first is the one that is plotted.
+    rows: tuple[str, ...]
     #: `None` if the run could not be played.
     report: dict[str, Any] | None
     last_output: str
@@ -26,12 +28,12 @@ class Run:
     def kept_promises(self) -> bool:
         return self.report is not None and self.report["passed"]
 
-    def figures(self) -> list[float]:
+    def figures(self, row: str) -> list[float]:
         """In the order of `COLUMNS`. Empty if the run could not be played."""
         if self.report is None:
             return []
-        row = next(row for row in self.report["latencies"] if row["name"].endswith(self.row))
-        latencies = [row["p50_ms"], row["p99_ms"], row["max_ms"]]
+        times = next(it for it in self.report["latencies"] if it["name"].endswith(row))
+        latencies = [times["p50_ms"], times["p99_ms"], times["max_ms"]]
         costs = [
             self.report["server"][key] for key in ("cpu_us_per_delivery", "kib_per_parked_poll")
         ]
@@ -43,12 +45,15 @@ class Run:
         broken = [f"broke {name}" for name, it in self.report["violations"].items() if it["count"]]
         return broken + ["simulator late"] * bool(self.report["warnings"])
 
-    def line(self) -> str:
-        figures = [
-            f"{number(value)} {name}" for value, name in zip(self.figures(), COLUMNS, strict=False)
-        ]
-        told = ", ".join(figures + self.notes()) if self.report else f"failed: {self.last_output}"
-        return f"{self.case} at {self.rate:g}/s on {self.server}: {told}"
+    def lines(self) -> Iterator[str]:
+        title = f"{self.case} at {self.rate:g}/s on {self.server}"
+        if self.report is None:
+            yield f"{title} failed: {self.last_output}"
+            return
+        for row in self.rows:
+            named = zip(self.figures(row), COLUMNS, strict=True)
+            figures = [f"{number(value)} {name}" for value, name in named]
+            yield f"{title}, {row}: {', '.join(figures + self.notes())}"
 
 
 def number(value: float) -> str:
@@ -62,22 +67,23 @@ def grouped(runs: list[Run]) -> dict[tuple[str, str, float], list[Run]]:
     return groups
 
 
-def columns(runs: list[Run]) -> list[tuple[float, ...]]:
-    return list(zip(*(run.figures() for run in runs if run.report), strict=True))
+def columns(runs: list[Run], row: str) -> list[tuple[float, ...]]:
+    return list(zip(*(run.figures(row) for run in runs if run.report), strict=True))
 
 
 def table(runs: list[Run]) -> str:
     """Each figure is the median of the runs, with their range."""
-    heads = ["Case", "Server", "Messages/s", *COLUMNS, "Notes"]
+    heads = ["Case", "Server", "Messages/s", "Timed", *COLUMNS, "Notes"]
     rows = [heads, ["---"] * len(heads)]
     for (case, server, rate), group in grouped(runs).items():
-        cells = [
-            f"{number(median(values))} ({number(min(values))}-{number(max(values))})"
-            for values in columns(group)
-        ]
         notes = [note for run in group for note in run.notes()]
         told = ", ".join(f"{note} in {notes.count(note)}" for note in sorted(set(notes)))
-        rows.append([case, server, f"{rate:g}", *(cells or [""] * len(COLUMNS)), told])
+        for row in group[0].rows:
+            cells = [
+                f"{number(median(values))} ({number(min(values))}-{number(max(values))})"
+                for values in columns(group, row)
+            ]
+            rows.append([case, server, f"{rate:g}", row, *(cells or [""] * len(COLUMNS)), told])
     return "\n".join(f"| {' | '.join(row)} |" for row in rows)
 
 
@@ -85,7 +91,7 @@ def plot(runs: list[Run], file: Path) -> None:
     """p99 against load. Dots are runs, and lines join their medians."""
     curves: dict[str, dict[str, list[list[tuple[float, ...]]]]] = defaultdict(dict)
     for (case, server, _), group in grouped(runs).items():
-        if point := columns(group):
+        if point := columns(group, group[0].rows[0]):
             curves[case].setdefault(server, []).append(point)
     figure = Figure(figsize=(5 * max(len(curves), 1), 3.6), layout="constrained")
     for place, (case, servers) in enumerate(curves.items(), start=1):
