@@ -1,10 +1,9 @@
-//! Merges concurrent requests into batches.
+//! Merges concurrent requests into batches, without timers.
 //!
 //! A batch is whatever gathered while the earlier ones were under way, so a lone request leaves
-//! at once. Only after a crowded batch does the next one linger. A batch always starts after each
-//! of its requests was made, which fences rely on.
+//! at once. A batch always starts after each of its requests was made, which fences rely on.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use halyard_model::{Error, Result};
 use halyard_wire::Network;
@@ -16,8 +15,6 @@ use tokio::sync::{
 
 /// Room for every poll of a mass wake-up to come back at once.
 const MAX_WAITING: usize = 1 << 18;
-const CROWD: usize = 4;
-const LINGER: Duration = Duration::from_millis(1);
 
 /// Takes inputs `I`, and gives all callers in a batch the same output `O`.
 pub struct Batcher<I, O> {
@@ -44,7 +41,6 @@ impl<I: Send + 'static, O: Clone + Send + 'static> Batcher<I, O> {
                 if inputs.is_empty() {
                     continue;
                 }
-                let lingers = (CROWD..max_inputs).contains(&inputs.len());
                 let sending = send(inputs);
                 tokio::spawn(async move {
                     let output = sending.await;
@@ -53,9 +49,6 @@ impl<I: Send + 'static, O: Clone + Send + 'static> Batcher<I, O> {
                         _ = caller.send(output.clone());
                     }
                 });
-                if lingers {
-                    tokio::time::sleep(LINGER).await;
-                }
             }
         });
         Self { queue }

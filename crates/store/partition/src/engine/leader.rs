@@ -38,9 +38,6 @@ use crate::{
 
 /// With one, a commit would wait for the rest of the previous round before starting its own.
 const ENTRIES_IN_FLIGHT: usize = 2;
-/// An entry costs Raft and the disk as much as several commits do. So after one that was shared,
-/// the next gathers for this long. A lone command never waits.
-const LINGER: Duration = Duration::from_millis(3);
 /// How long commands may run before the thread is offered to other tasks.
 const SLICE: Duration = Duration::from_micros(500);
 
@@ -70,7 +67,6 @@ pub(super) struct Leader<'a> {
     pipeline: Pipeline,
     /// Each gives `None` if its entry was lost or refused.
     replicating: FuturesOrdered<BoxFuture<'static, Option<Consequences>>>,
-    lingers_until: Instant,
     outbox: Outbox,
     awaiting_position: VecDeque<(CommitNo, Owed)>,
     jobs: Jobs,
@@ -113,7 +109,6 @@ impl<'a> Leader<'a> {
             deciding_slowly: FuturesUnordered::new(),
             pipeline: Pipeline::new(hosted.id, head, abandoned),
             replicating: FuturesOrdered::new(),
-            lingers_until: Instant::now(),
             outbox,
             awaiting_position: owed.map(|owed| (head.commit, owed)).collect(),
             jobs: Jobs::default(),
@@ -132,7 +127,6 @@ impl<'a> Leader<'a> {
         if has_work {
             tokio::task::yield_now().await;
         }
-        let (is_lingering, lingers_until) = (self.could_propose(), self.lingers_until.into());
         tokio::select! {
             biased;
             Some(applied) = self.replicating.next() => {
@@ -142,7 +136,6 @@ impl<'a> Leader<'a> {
             Some(decided) = self.deciding_slowly.next() => self.conclude(decided),
             Some((owner, deletions)) = self.jobs.finished() => self.forget_jobs(owner, deletions),
             Some(task) = tasks.recv() => self.turns.push(task),
-            () = tokio::time::sleep_until(lingers_until), if is_lingering => {}
             () = std::future::ready(()), if has_work => {}
         }
         Ok(())
@@ -186,18 +179,9 @@ impl<'a> Leader<'a> {
         }
     }
 
-    fn could_propose(&self) -> bool {
-        !self.pipeline.is_empty() && self.replicating.len() < ENTRIES_IN_FLIGHT
-    }
-
     fn propose(&mut self) -> Result<(), Stumble> {
-        while self.could_propose()
-            && (self.pipeline.is_urgent() || Instant::now() >= self.lingers_until)
-        {
+        while !self.pipeline.is_empty() && self.replicating.len() < ENTRIES_IN_FLIGHT {
             let (entry, consequences) = self.pipeline.take_entry();
-            if consequences.owed.len() > 1 {
-                self.lingers_until = Instant::now() + LINGER;
-            }
             let pending =
                 self.hosted.group.propose(self.leadership, entry).map_err(|error| match error {
                     ProposeError::NotLeader => "this node no longer leads",

@@ -95,11 +95,6 @@ impl Pipeline {
         self.entry_bytes >= PIECE_BYTES
     }
 
-    /// Whether waiting would add nothing to the next entry, or would hold up a large commit.
-    pub fn is_urgent(&self) -> bool {
-        self.is_full() || !self.staging.is_empty()
-    }
-
     /// Has the next entry record these positions, as far as they carry on from those recorded.
     pub fn record(&mut self, positions: &[(CommitNo, Position)]) {
         for (commit, position) in positions {
