@@ -10,8 +10,8 @@ async thread may wait for one.
 | Option | Verdict |
 |---|---|
 | Each group writes to fjall itself, and one thread syncs | On paper. fjall holds its journal's lock during a sync, so every apply would block an async thread for that long. |
-| One database for logs and one for rows | On paper. Applying would never queue behind a sync, but two journals have no common order, so each purge of a log would first have to sync the rows. It is the next thing to try for latency. |
-| One database, and one thread that does every write | Built. Applying is a write that needs no sync, and waits at most for the one in progress. |
+| One database for logs and one for rows | On paper. Applying would never queue behind a sync, but two journals have no common order, so each purge of a log would first have to sync the rows. |
+| One database, and one thread that does every write | Built, and since replaced for rows: see [rows without a journal](rows-without-a-journal.md). Applying is a write that needs no sync, and waits at most for the one in progress. |
 
 With one proposal in flight a group of one takes 0.6 ms. With one in flight in each of 16 groups it takes 1.4 ms, for 6.5
 times the throughput. At 256 in flight it makes 55,000 proposals of 1 KB a second, with a p99 of 24 ms that we have not
