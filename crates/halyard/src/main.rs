@@ -68,6 +68,9 @@ async fn main() -> ExitCode {
 async fn run(cli: Cli) -> Result<ExitCode> {
     process::start_logging(cli.log_format)?;
     process::raise_open_file_limit()?;
+    if !matches!(cli.command, Command::Sim(_)) {
+        process::keep_new_files_private();
+    }
     match cli.command {
         Command::Demo(args) => demo::run(args).await?,
         Command::Admin(args) => admin::run(args).await?,

@@ -1,9 +1,12 @@
-//! What a Halyard process sets up for itself: logs, limits and signals.
+//! What a Halyard process sets up for itself: logs, limits, file modes and signals.
 
 use std::io::IsTerminal;
 
 use anyhow::Result;
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use nix::sys::{
+    resource::{Resource, getrlimit, setrlimit},
+    stat::{Mode, umask},
+};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
@@ -31,6 +34,11 @@ pub fn start_logging(format: LogFormat) -> Result<()> {
 pub fn raise_open_file_limit() -> Result<()> {
     let (_, hard) = getrlimit(Resource::RLIMIT_NOFILE)?;
     Ok(setrlimit(Resource::RLIMIT_NOFILE, hard, hard)?)
+}
+
+/// The data holds messages and password hashes, in files that libraries create.
+pub fn keep_new_files_private() {
+    umask(Mode::S_IRWXG | Mode::S_IRWXO);
 }
 
 pub async fn stop_requested() -> Result<()> {

@@ -1,6 +1,6 @@
 //! What a node makes of its file, its environment, its secrets and its data directory.
 
-use std::fs;
+use std::{fs, os::unix::fs::PermissionsExt};
 
 use anyhow::Result;
 use halyard::config::Config;
@@ -98,5 +98,14 @@ async fn data_of_an_unknown_format_version_is_refused_and_left_alone() -> Result
     fs::write(&path, &identity)?;
     assert_refused(start(&site).await, "has format version 2, but this build reads only version 1");
     assert_eq!(fs::read(path)?, identity);
+    Ok(())
+}
+
+#[tokio::test]
+async fn other_users_of_the_machine_cannot_read_the_data() -> Result<()> {
+    let site = Site::of(&["node-1"]).await?;
+    for path in [site.data("node-1").join("db"), site.path("config/cluster.key")] {
+        assert_eq!(fs::metadata(&path)?.permissions().mode() & 0o077, 0, "{}", path.display());
+    }
     Ok(())
 }

@@ -8,7 +8,7 @@ use halyard_replica::{LeadershipLost, NotLeader, Phase, ProposeError};
 
 use crate::cluster::{Cluster, eventually, name};
 
-/// Prints the time that it took; `docs/recovery.md` quotes it.
+/// Prints the time that it took.
 fn write_without_node_0(cluster: &mut Cluster, fault: &str, since: Instant) {
     cluster.write_through(&[1, 2], 1, 100);
     println!("{fault}: writes resumed after {} ms", since.elapsed().as_millis());
