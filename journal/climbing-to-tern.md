@@ -2,10 +2,11 @@
 
 ## The workload
 
-The design gives totals: 5,000 events/s making 260,000 deliveries/s, and 19,000 other writes making 140,000. With 0.3
+Tern is our name for the target population: 2,000,000 accounts with 600,000 devices. It is given as
+totals: 5,000 events/s making 260,000 deliveries/s, and 19,000 other writes making 140,000. With 0.3
 devices an account, an event must reach about 170 members on average, while most of 300,000 rooms are tiny. One Zipf law
 over all rooms cannot give both, and the goal is stated for rooms up to and above 300 members. So `tern.toml` has a group
-for each size class, and a test holds its totals within 5% of the design's.
+for each size class, and a test holds its totals within 5% of the target's.
 
 `--scale` first suggested itself as "fewer rooms, same sizes". On paper that keeps the largest rooms and drops the small
 ones, and at a twentieth it makes 2.7 times too many deliveries in the large group. Room k now takes the size that room
@@ -14,7 +15,7 @@ k / scale had. At a tenth, messages reach 12% fewer devices than in proportion.
 We did not build a bulk admin API for accounts. Registration without a password made 200,000 accounts in 17 s. Joins are
 the slow part: about 1,500 a second into one room, and 50 to 70 s for a tenth of Tern on a starved machine.
 
-Known differences from the design's mix: 11% of the writes in a 40 s run were receipts and markers that the simulator
+Known differences from the target's mix: 11% of the writes in a 40 s run were receipts and markers that the simulator
 skipped, because the room had no new message yet. And each account is in about one room.
 
 ## Many nodes on one machine

@@ -15,7 +15,19 @@ async thread may wait for one.
 
 With one proposal in flight a group of one takes 0.6 ms. With one in flight in each of 16 groups it takes 1.4 ms, for 6.5
 times the throughput. At 256 in flight it makes 55,000 proposals of 1 KB a second, with a p99 of 24 ms that we have not
-taken apart. `docs/recovery.md` has the table.
+taken apart. These are closed loops from `cargo run --release -p halyard-replica --example throughput`, with all nodes in
+one process (four async threads and one disk, 5 s a row, a 32-core AMD EPYC virtual machine at a load average up to 20):
+
+| Replicas | Groups | In flight | Proposals/s | p50 | p99 | A follower applies after the leader, p99 |
+|---|---|---|---|---|---|---|
+| 1 | 1 | 1 | 1,667 | 0.6 ms | 1.1 ms | |
+| 1 | 1 | 256 | 55,503 | 3.7 ms | 23.8 ms | |
+| 1 | 16 | 16 | 10,882 | 1.4 ms | 2.1 ms | |
+| 1 | 16 | 256 | 52,490 | 4.0 ms | 26.9 ms | |
+| 3 | 1 | 1 | 1,144 | 0.9 ms | 1.3 ms | 0.2 ms |
+| 3 | 1 | 256 | 37,305 | 5.2 ms | 37.9 ms | 7.8 ms |
+| 3 | 16 | 16 | 5,338 | 2.2 ms | 11.1 ms | 3.6 ms |
+| 3 | 16 | 256 | 28,371 | 6.7 ms | 49.7 ms | 5.8 ms |
 
 Each group's rows have their own keyspace, and record in it how much of the log they reflect. So any view is a snapshot,
 building one costs nothing, and installing one changes a single name. With a shared keyspace, replacing or dropping a

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Current state is the resolution over all tips, and we never drop a tip. Before the design, ruma's full call took 242 ms
+Current state is the resolution over all tips, and we never drop a tip. In a first trial, ruma's full call took 242 ms
 for two tips that differ in one key in a room of 80,000 members, and 14 s and 8.5 GB for 500 tips. Building the auth
 chains added up to 41 s. We wanted a message on 500 tips to cost at most 10 ms more than on one, and a state event 50 ms.
 

@@ -51,5 +51,5 @@ one's questions and its first write.
 Seeds 10 to 69 of `tests/groups/schedules.rs` passed: 600 faults drawn from restarts, pauses, one-way cuts, old disks,
 wiped disks, whole restarts and moves, with proposals in flight. These tests stop a node by dropping its runtime, which
 loses no write that reached the database. Real processes under SIGKILL, with 24 rooms being written, lost none of 9,231
-acknowledged messages through kills, pauses, old and wiped disks and a restart of all log and store nodes. We have not cut
-real power.
+acknowledged messages through kills, pauses, old and wiped disks and a restart of all log and store nodes. Power cuts
+came later, in [the fault check](fault-check.md).
