@@ -44,11 +44,9 @@ counting allocator and a machine that was busy. 2,000 lazy devices in one room. 
 
 Through `halyard serve`, with the same machine three times oversubscribed, `workloads/initial-sync.toml` had a median of
 17 to 18 ms. We guessed at the response buffer's growth and sized it from the events. That took 0.94 ms to 0.93 in the
-measurement above, so we dropped it. The rest of the gap is not explained yet, and needs a quiet machine.
+measurement above, so we dropped it. That measurement misled us, as [a profile later showed](where-a-delivery-spends-its-time.md).
 
-## What is not shared
+## What was not shared
 
-Store reads are filed by their exact range. Devices that return with different old tokens to a cold room each cost about
-three reads, and if a huge commit lies in the range, each its own rendering. Rounding ranges down would share them, but
-would read ten times too much for the two-person rooms that most are. A huge commit that removes many *local* users
-also costs each of them their own reads, because a worker keeps nothing for a room that its reader has left.
+At first, store reads were filed by their exact range, and a worker kept nothing for a room that its reader had left.
+[Both have changed](sharing-reads-between-tokens.md).

@@ -1,0 +1,37 @@
+# How bodies reach workers
+
+Section 7's first choice. A message in a big room is wanted by every worker, and we feared that their fetches would
+saturate the stores first.
+
+| Option | Verdict |
+|---|---|
+| **Each worker pulls what its users need, in batches, from any replica** | Kept |
+| Bodies of up to 4 KiB, in rooms of 16 or more, ride in the log's record | Built in `52b75c1`, removed in `30949d3` |
+| Stores push to subscribed workers | On paper. It saves the request but still encodes a body for each worker, and needs subscriptions that survive failover, with pulling kept for the gaps |
+
+`workloads/many-workers.toml` for 10 s: 3 log nodes, 3 stores, 2 relays and 24 workers of one thread each, on one quiet
+32-core machine. 500 messages/s go to 500 rooms of 100 down to 2 members. Three alternating runs; CPU is in cores for
+the whole role.
+
+| | Pulled | In the log |
+|---|---|---|
+| Stores | 2.10, 1.94, 2.00 | 1.69, 1.77, 1.75 |
+| Log | 1.67, 1.82, 1.80 | 1.79, 1.82, 1.68 |
+| Relays | 0.90, 0.62, 0.40 | 0.43, 0.80, 0.72 |
+| Workers | 4.22, 4.29, 4.22 | 3.86, 4.03, 4.01 |
+| Delivery, median ms | 13.1, 13.4, 13.8 | 14.0, 12.5, 12.0 |
+| Delivery, p99 ms | 32.3, 29.2, 35.6 | 31.9, 29.4, 31.0 |
+
+At this size the log is the cheaper way: it saves the stores 13% and the workers 5%, and costs the log nothing that we
+can see. Latency is the same within noise. But our fear was wrong. Removing most fetches left seven eighths of the
+stores' work, so writing saturates them first.
+
+We kept pulling, because the saving falls on the roles that grow by adding nodes and the cost on the one that does not.
+This part is arithmetic, not measurement. At the target's 5,000 events/s, with this workload's 36% inlined at 1.3 KB, the log's
+leader would send 23 MB/s more to two followers and eight relays, and every worker would decode them all. Inlining
+also puts message content on the log's disks, and is a second path beside the fetch that a new leader's records still
+need. If a cluster's stores are ever bound by `FetchBodies`, letting relays cache small bodies, as they do large ones,
+is the thing to try first.
+
+A first attempt, on a machine eight times oversubscribed, showed stores' CPU equal within noise and latencies of seconds.
+Starved nodes batch more, which hides the cost of a call.
