@@ -18,7 +18,10 @@ use halyard_protocol::{
 };
 use metrics::Gauge;
 use ruma::OwnedDeviceId;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::{
+    task::block_in_place,
+    time::{Instant, timeout, timeout_at},
+};
 
 use crate::{
     Backend,
@@ -32,6 +35,8 @@ use crate::{
 const LONGEST_POLL: Duration = Duration::from_secs(600);
 /// Reads that wait on one another could otherwise outlast any one read's own limit.
 const LONGEST_ATTEMPT: Duration = Duration::from_secs(60);
+/// Rendering this many takes long enough that other deliveries must move to another thread.
+const LONG_ANSWER_ROOMS: usize = 1000;
 const TO_DEVICE_PER_ANSWER: u32 = 100;
 
 #[derive(Clone, Debug, Default)]
@@ -204,7 +209,9 @@ impl<'a, B: Backend> Poll<'a, B> {
             next_batch: SyncToken { position: upto, to_device, ..self.floor },
             key_counts: &own.key_counts.value,
         };
-        Ok(Attempt::Answer(response.render(update, self.params.gzip)))
+        let is_long = update.rooms.len() >= LONG_ANSWER_ROOMS;
+        let render = || response.render(update, self.params.gzip);
+        Ok(Attempt::Answer(if is_long { block_in_place(render) } else { render() }))
     }
 
     /// Fails if the device was logged out while its poll was parked.

@@ -244,6 +244,8 @@ impl<B: Backend> RoomSource for View<'_, B> {
     }
 
     async fn state(&self, at: Position, selection: Selection) -> Result<Arc<StateList>> {
+        // A warm initial sync of thousands of rooms would otherwise never give way.
+        tokio::task::consume_budget().await;
         let versions = self.versions(at);
         let at = if selection == Selection::All { versions.state } else { versions.non_members };
         let read = || {
