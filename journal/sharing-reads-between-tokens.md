@@ -31,7 +31,7 @@ A member now comes from the recent commit that set it, or else is filed under th
 
 ## Counted
 
-`crates/sync/worker/tests/sync/costs.rs` holds these. We did not time a takeover.
+`crates/sync/worker/tests/sync/costs.rs` holds these. We have no timing of a takeover from before.
 
 | | Reads of the room |
 |---|---|
