@@ -1,8 +1,8 @@
 # Where a delivery spends its time
 
 The read side's figures, what we changed to get them, and what bounds those that miss their goals. Unless a line says
-otherwise they are from a quiet 32-core machine at `30949d3`, give or take a rebase over the store's later changes, with
-runs cut to 5 to 25 s. Three runs each, all shown, and no promise was broken in any.
+otherwise they are from a quiet 32-core machine with the read side as of `30949d3`, before the store's rows moved to
+their own trees, and with runs cut to 5 to 25 s. Three runs each, all shown, and no promise was broken in any.
 
 ## One process on 8 cores
 

@@ -80,7 +80,6 @@ async fn sync_reads_as_much_with_five_hundred_tips_as_with_one() -> Result<()> {
     }
     assert!(counts[0].len() == 2 && counts[0].iter().all(|count| !count.ends_with(" 0")));
     assert_eq!(counts[0], counts[1]);
-    println!("{counts:?}");
     Ok(())
 }
 
