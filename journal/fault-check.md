@@ -44,6 +44,28 @@ Each judge is shown to fail on a doctored record in `crates/check/src/judge/test
   that run has no verdict. It now sends again after 4 s of silence, as our clients always did.
 - In the first timed run, a late start made the first three kills fall together.
 
+## An audit of three changed tests
+
+A second checker, who had written none of them, read each change and compared it with what it replaced.
+
+| Change | As strict as before? |
+|---|---|
+| `d73d549`: the pause for copying a disk is a fault | Nearly. The rewritten rule is equivalent to the old one, and the pause is a real fault, for which we promise no bound on writes. But the outage also covers the 3 s in which the copy ages, where other faults get 2 s to settle. The bounds on writes and takeover go unjudged for those 3 s. Prompt and all that concerns right answers still hold |
+| `f0be8c5`: the remote server sends again after 4 s of silence | Stricter in two ways: it gives up after 120 s, not 180 s, and a resend under a new transaction id tests Once. Delays still count from the first attempt. Looser in one: a live node that never answered one transaction used to break Recovers. Now it shows only as a slow write, so not during faults that have no bound on writes. Local clients have always had that gap |
+| `ad181a6`: matrix-js-sdk finishes its queued requests before it sends | Yes, for the server. No assertion changed, and the call marks no user as changed, so the library still learns of a new device only from our `device_lists`. It no longer races the library's own query. We did not repeat the run with `device_lists` left out |
+
+## Judging the runbook
+
+The runbook's own tests were written with the server, so the second checker added four drills from the docs alone.
+
+- **A restore needs no new oracle.** We judge the run twice: up to the stop as usual, and after it as if writes later
+  than the backup had never been sent. Surviving and lost messages bracket the backup's position, and only writes inside
+  that bracket may go either way. Writing goes on afterwards, so that the new epoch passes the old tokens' positions.
+- **After a forced recovery the client merges** the reset into what it holds, as stock clients do, so a missing tombstone
+  shows. After a restore it starts afresh, since no server can name keys that it has never heard of.
+- **"No poll is lost" needs a margin.** A request that is sent as its worker stops listening fails whatever the server
+  does. We excuse those sent from 0.1 s before SIGTERM on, and only for workers.
+
 ## Runs
 
 Seeds 100 to 309 ran eight at a time on a 32-core machine that was also compiling, at load averages of 100 to 300. They
@@ -63,6 +85,6 @@ has lost commits of partition N". We ended those two runs there, without waiting
 
 ## Not covered
 
-No schedule restarts a node of a role after another of that role has lost its disk, since the docs say that this can
-wait for an operator. Full disks are a quota, not `ENOSPC`. Nothing adds or drains nodes, restores a backup, or judges
+Only the drill for forced recovery restarts a node after another of its role has been lost, since the docs say that this
+can wait for an operator. Full disks are a quota, not `ENOSPC`. No drill meets a second fault, and nothing judges
 that a partition without a quorum leaves the others' users alone. The load is small: 13 devices in 12 rooms.

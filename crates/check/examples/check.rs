@@ -32,6 +32,9 @@ enum Command {
         /// Keep the folders of seeds that pass too
         #[arg(long)]
         keep: bool,
+        /// Carry out one of the runbook's procedures for each seed, in place of its faults
+        #[arg(long)]
+        drills: bool,
     },
     /// Load a running cluster named halyard.test while something else breaks it, and save the record
     Record {
@@ -65,13 +68,15 @@ async fn main() -> Result<ExitCode> {
         Command::Show { seeds } => {
             seeds.into_iter().for_each(|seed| println!("{:?}", Schedule::new(seed)))
         }
-        Command::Seeds { seeds, halyard, out, faketime, keep } => {
+        Command::Seeds { seeds, halyard, out, faketime, keep, drills } => {
             for seed in seeds {
                 let dir = std::path::absolute(out.join(seed.to_string()))?;
                 let setup =
                     Setup { executable: halyard.canonicalize()?, dir, faketime: faketime.clone() };
-                passed &=
-                    play_seed(seed, &setup, keep).await.with_context(|| format!("seed {seed}"))?;
+                let schedule = if drills { Schedule::drill(seed) } else { Schedule::new(seed) };
+                passed &= play_seed(&schedule, &setup, keep)
+                    .await
+                    .with_context(|| format!("seed {seed}"))?;
             }
         }
         Command::Record { urls, remote, seconds, pace, out } => {
@@ -102,10 +107,10 @@ async fn main() -> Result<ExitCode> {
     Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-async fn play_seed(seed: u64, setup: &Setup, keep: bool) -> Result<bool> {
-    let verdict = judge(&play(&Schedule::new(seed), setup).await?);
+async fn play_seed(schedule: &Schedule, setup: &Setup, keep: bool) -> Result<bool> {
+    let verdict = judge(&play(schedule, setup).await?);
     let passed = verdict.violations.is_empty();
-    println!("seed {seed} {}: {verdict}", if passed { "passed" } else { "FAILED" });
+    println!("seed {} {}: {verdict}", schedule.seed, if passed { "passed" } else { "FAILED" });
     fs::write(setup.dir.with_extension("json"), serde_json::to_vec(&verdict)?)?;
     if passed && !keep {
         fs::remove_dir_all(&setup.dir)?;

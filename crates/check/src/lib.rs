@@ -7,10 +7,12 @@
 //! |---|---|
 //! | `schedule` | A seed's cluster and faults |
 //! | `rig` | Runs that cluster on this machine, and does those things to it |
+//! | `drill` | The runbook's procedures, on that cluster |
 //! | `workload` | Writers, forks and readers |
 //! | `record` | What they sent and got |
 //! | `judge` | Whether that keeps the promises |
 
+mod drill;
 pub mod judge;
 pub mod record;
 mod rig;
@@ -19,12 +21,12 @@ mod workload;
 
 use std::{fs, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use halyard_sim::{Homeserver, Remotes};
-use record::{Outage, Record, Severity, Span};
+use record::{Micros, Outage, Record, Severity, Span};
 use rig::Rig;
 pub use rig::Setup;
-use schedule::Schedule;
+use schedule::{Episode, Schedule};
 use tokio::time::sleep;
 pub use workload::Workload;
 
@@ -37,32 +39,57 @@ const CALM: Duration = Duration::from_secs(2);
 /// Plays a schedule. The nodes' logs and `record.json` are left in the setup's directory.
 pub async fn play(schedule: &Schedule, setup: &Setup) -> Result<Record> {
     let remotes = Remotes::start(&[REMOTE_NAME]).await?;
-    let mut rig = Rig::start(schedule, setup, &remotes.servers()[0].url()).await?;
+    let rig = Rig::start(schedule, setup, &remotes.servers()[0].url()).await?;
     let homeserver = Homeserver::new(SERVER_NAME, &rig.client_urls())?;
     let workload = Workload::start(&homeserver, &remotes, schedule.seed, 1).await?;
-    let (mut outages, mut breakdowns) = (Vec::new(), Vec::new());
-    sleep(CALM).await;
-    for episode in &schedule.episodes {
-        let start = workload.now();
-        if let Some(name) = rig.prepare(episode).await? {
-            let span = Span { start, end: workload.now() };
-            outages.push(Outage { name, severity: Severity::Single, span });
-        }
-        let start = workload.now();
-        let name = rig.inflict(episode).await?;
-        sleep(episode.lasts).await;
-        rig.repair().await?;
-        breakdowns.extend(rig.until_healthy().await.err().map(|error| format!("{name}: {error}")));
-        sleep(CALM).await;
-        let span = Span { start, end: workload.now() };
-        outages.push(Outage { name, severity: episode.severity(), span });
-        if !breakdowns.is_empty() {
-            break;
-        }
-    }
-    let mut record = workload.finish().await;
-    record.outages = outages;
-    record.breakdowns.extend(breakdowns.into_iter().chain(rig.stop().await?));
+    let mut session = Session { rig, workload, outages: Vec::new() };
+    let breakdown = session.follow(schedule).await.err().map(|error| format!("{error:#}"));
+    let mut record = session.workload.finish().await;
+    record.outages = session.outages;
+    record.breakdowns.extend(breakdown.into_iter().chain(session.rig.stop().await?));
     fs::write(setup.dir.join("record.json"), serde_json::to_vec(&record)?)?;
     Ok(record)
+}
+
+/// A cluster under load, and what has been done to it.
+struct Session {
+    rig: Rig,
+    workload: Workload,
+    outages: Vec<Outage>,
+}
+
+impl Session {
+    async fn follow(&mut self, schedule: &Schedule) -> Result<()> {
+        sleep(CALM).await;
+        for episode in &schedule.episodes {
+            self.suffer(episode).await?;
+        }
+        if let Some(drill) = schedule.drill {
+            self.drill(drill, schedule.seed).await?;
+            sleep(CALM).await;
+        }
+        Ok(())
+    }
+
+    async fn suffer(&mut self, episode: &Episode) -> Result<()> {
+        let start = self.workload.now();
+        if let Some(name) = self.rig.prepare(episode).await? {
+            self.note(name, Severity::Single, start);
+        }
+        let start = self.workload.now();
+        let name = self.rig.inflict(episode).await?;
+        sleep(episode.lasts).await;
+        self.rig.repair().await?;
+        let recovered = self.rig.until_healthy().await.context(name.clone());
+        sleep(CALM).await;
+        self.note(name, episode.severity(), start);
+        recovered
+    }
+
+    /// Records an outage that ends now.
+    fn note(&mut self, name: String, severity: Severity, start: Micros) -> Span {
+        let span = Span { start, end: self.workload.now() };
+        self.outages.push(Outage { name, severity, span });
+        span
+    }
 }

@@ -46,6 +46,17 @@ pub struct Record {
     pub outages: Vec<Outage>,
     /// Requests that were refused for good or never answered, and nodes that died unprovoked.
     pub breakdowns: Vec<String>,
+    pub restore: Option<Box<Restore>>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Restore {
+    /// While the backup was being made.
+    pub backup: Span,
+    /// When the cluster was stopped. No request was under way.
+    pub at: Micros,
+    /// The run until then, with what the server held then.
+    pub before: Record,
 }
 
 impl Record {
@@ -186,10 +197,16 @@ pub struct Outage {
 /// Which time bounds hold during an outage.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Severity {
+    /// An operator restarts, adds or drains a node: all of them, and no poll fails.
+    Planned,
+    /// A worker gets SIGTERM at the start: all of them, and no poll that it has accepted fails.
+    WorkerStops,
     /// One process died: all of them.
     Death,
     /// One node, not a worker, failed in another way: the bound on waking polls.
     Single,
     /// Several nodes failed, or a worker hangs with nothing to route round it: none.
     Beyond,
+    /// A restore or a forced recovery: none, and earlier tokens get a reset.
+    NewEpoch,
 }

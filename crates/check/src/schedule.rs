@@ -123,11 +123,26 @@ impl Episode {
     }
 }
 
+/// One of the runbook's procedures.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Drill {
+    RollingRestart,
+    Replace,
+    Restore,
+    ForceRecovery,
+}
+
+impl Drill {
+    pub const ALL: [Self; 4] =
+        [Self::RollingRestart, Self::Replace, Self::Restore, Self::ForceRecovery];
+}
+
 #[derive(Debug, Clone)]
 pub struct Schedule {
     pub seed: u64,
     pub nodes: Vec<Role>,
     pub episodes: Vec<Episode>,
+    pub drill: Option<Drill>,
 }
 
 impl Schedule {
@@ -141,7 +156,7 @@ impl Schedule {
             (Role::Sync, rng.random_range(2..=3)),
         ];
         let nodes = counts.iter().flat_map(|&(role, count)| vec![role; count]).collect();
-        let mut schedule = Self { seed, nodes, episodes: Vec::new() };
+        let mut schedule = Self { seed, nodes, episodes: Vec::new(), drill: None };
         let first = Kind::ALL[seed as usize % Kind::ALL.len()];
         let kinds = &Kind::ALL[..Kind::ALL.len() - usize::from(first != Kind::ClockJump)];
         while schedule.episodes.len() < EPISODES {
@@ -153,6 +168,12 @@ impl Schedule {
             }
         }
         schedule
+    }
+
+    /// The seed's cluster, with a drill in place of faults. Consecutive seeds take each in turn.
+    pub fn drill(seed: u64) -> Self {
+        let drill = Some(Drill::ALL[seed as usize % Drill::ALL.len()]);
+        Self { episodes: Vec::new(), drill, ..Self::new(seed) }
     }
 
     pub fn faults(&self) -> impl Iterator<Item = &Fault> {

@@ -12,6 +12,8 @@ use halyard_check::{
 use tempfile::TempDir;
 
 const SEEDS: [u64; 5] = [1, 4, 7, 8, 9];
+/// A restore and a forced recovery: the two procedures that reset tokens.
+const DRILLS: [u64; 2] = [2, 3];
 
 #[test]
 fn the_seeds_cover_every_fault_that_needs_no_library() {
@@ -22,13 +24,14 @@ fn the_seeds_cover_every_fault_that_needs_no_library() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn the_promises_hold_while_nodes_fail() {
+async fn the_promises_hold_while_nodes_fail_and_an_operator_works() {
     let mut failures = Vec::new();
-    for seed in SEEDS {
+    for schedule in SEEDS.map(Schedule::new).into_iter().chain(DRILLS.map(Schedule::drill)) {
+        let seed = format!("{} ({:?})", schedule.seed, schedule.drill);
         let dir = TempDir::with_prefix("halyard-faults-").unwrap();
         let executable = env!("CARGO_BIN_EXE_halyard").into();
         let setup = Setup { executable, dir: dir.path().into(), faketime: None };
-        let failure = match play(&Schedule::new(seed), &setup).await {
+        let failure = match play(&schedule, &setup).await {
             Ok(record) => {
                 let verdict = judge(&record);
                 println!("seed {seed}: {verdict}");

@@ -4,6 +4,7 @@ mod history;
 mod notes;
 mod one_time_keys;
 mod polls;
+mod restore;
 #[cfg(test)]
 mod tests;
 mod timelines;
@@ -35,11 +36,13 @@ pub enum Promise {
     Prompt,
     WritesResume,
     Takeover,
+    /// An operator's restart loses no poll. A starved machine can, so this counts as a time bound.
+    KeepsPolls,
 }
 
 impl Promise {
     pub fn is_time_bound(self) -> bool {
-        matches!(self, Self::Prompt | Self::WritesResume | Self::Takeover)
+        matches!(self, Self::Prompt | Self::WritesResume | Self::Takeover | Self::KeepsPolls)
     }
 }
 
@@ -82,9 +85,19 @@ pub fn judge(record: &Record) -> Verdict {
     for breakdown in &record.breakdowns {
         verdict.broken(Promise::Recovers, breakdown);
     }
-    history::judge(record, &mut verdict);
-    one_time_keys::judge(&record.one_time_keys, &mut verdict);
-    polls::judge(record, &mut verdict);
+    match &record.restore {
+        None => judge_answers(record, &mut verdict),
+        Some(restore) => {
+            judge_answers(&restore.before, &mut verdict);
+            judge_answers(&restore::survivors(record, restore), &mut verdict);
+        }
+    }
     timing::judge(record, &mut verdict);
     verdict
+}
+
+fn judge_answers(record: &Record, verdict: &mut Verdict) {
+    history::judge(record, verdict);
+    one_time_keys::judge(&record.one_time_keys, verdict);
+    polls::judge(record, verdict);
 }

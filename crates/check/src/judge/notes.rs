@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use itertools::Itertools;
 
 use super::{Promise, polls::Case};
-use crate::record::{Note, Record};
+use crate::record::{Note, NoteId, Record};
 
 /// The specification's advice for how many one answer carries. A full answer may leave some over.
 const FULL_ANSWER: usize = 100;
@@ -23,6 +23,10 @@ pub struct Inbox<'a>(imbl::HashMap<&'a str, usize>);
 impl<'a> Inbox<'a> {
     fn next(&self, sender: &str) -> usize {
         self.0.get(sender).copied().unwrap_or(0)
+    }
+
+    pub fn receive(&mut self, note: &'a NoteId) {
+        self.0.insert(&note.sender, self.next(&note.sender).max(note.number + 1));
     }
 
     pub fn absorb(&mut self, other: &Self) {
@@ -49,7 +53,7 @@ impl<'a> Notes<'a> {
             } else if note.number > next.max(acknowledged.next(&note.sender)) {
                 case.broken(Promise::Durable, format!("{note:?} came instead of number {next}"));
             }
-            inbox.0.insert(&note.sender, next.max(note.number + 1));
+            inbox.receive(note);
         }
         if answer.notes.len() >= FULL_ANSWER {
             return;

@@ -5,13 +5,15 @@
 
 use std::{collections::HashMap, fmt};
 
+use itertools::iproduct;
+
 use super::{
     Promise, Verdict,
     notes::{Inbox, Notes},
     timelines::{Cursors, Timelines},
     values::{Held, Values},
 };
-use crate::record::{Answer, Micros, NEVER, Outcome, Poll, Reader, Record};
+use crate::record::{Answer, Micros, NEVER, Outcome, Poll, Reader, Record, Severity, Span};
 
 /// One answer under judgement.
 pub struct Case<'a, 'v> {
@@ -53,7 +55,18 @@ pub fn judge(record: &Record, verdict: &mut Verdict) {
         let mut clients: HashMap<usize, Client> = HashMap::new();
         let mut acknowledged = Inbox::default();
         for (index, poll) in reader.polls.iter().enumerate() {
+            if let Some(restore) = record.restore.as_ref().filter(|r| poll.span.start < r.at) {
+                // Of that time, only the deletion of delivered notes can have reached the backup.
+                let answer = poll.answer().filter(|_| poll.span.end < restore.backup.end);
+                answer.iter().flat_map(|a| &a.notes).for_each(|note| acknowledged.receive(note));
+                clients.insert(index, Client::default());
+                continue;
+            }
             let mut client = poll.since.map(|since| clients[&since].clone()).unwrap_or_default();
+            let due = reset_due(record, reader, poll);
+            if due != Reset::Forbidden && poll.answer().is_some_and(|answer| answer.reset) {
+                client = Client { held: client.held, ..Client::default() };
+            }
             acknowledged.absorb(&client.inbox);
             let Some(answer) = poll.answer() else {
                 judge_refusal(reader, poll, verdict);
@@ -62,9 +75,7 @@ pub fn judge(record: &Record, verdict: &mut Verdict) {
             let shown = timelines.starts(answer).chain(values.starts(answer));
             let complete_until = shown.fold(poll.span.start, Micros::max);
             let case = &mut Case { reader, poll, answer, complete_until, index, verdict };
-            if answer.reset {
-                case.broken(Promise::Monotonic, "a reset, though no backup was restored");
-            }
+            judge_reset(case, due);
             values.judge(case, &mut client.held);
             timelines.judge(case, &values, &mut client.cursors);
             notes.judge(case, &mut client.inbox, &acknowledged);
@@ -72,6 +83,46 @@ pub fn judge(record: &Record, verdict: &mut Verdict) {
         }
     }
     judge_endings(record, verdict);
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Reset {
+    Forbidden,
+    Allowed,
+    Required,
+}
+
+/// A token gets a reset if, and only if, a new epoch has begun since it was issued.
+fn reset_due(record: &Record, reader: &Reader, poll: &Poll) -> Reset {
+    let issued = poll.since.map(|since| reader.polls[since].span);
+    let epochs = record.outages.iter().filter(|outage| outage.severity == Severity::NewEpoch);
+    let due = iproduct!(issued, epochs.map(|outage| outage.span)).map(|(issued, epoch)| {
+        if issued.end < epoch.start && epoch.end < poll.span.start {
+            Reset::Required
+        } else if epoch.overlaps(Span { start: issued.start, end: poll.span.end }) {
+            Reset::Allowed
+        } else {
+            Reset::Forbidden
+        }
+    });
+    due.max().unwrap_or(Reset::Forbidden)
+}
+
+fn judge_reset(case: &mut Case, due: Reset) {
+    let Case { reader, answer, .. } = *case;
+    let mut joined = answer.rooms.iter().filter(|part| reader.rooms.contains(&part.room));
+    match (answer.reset, due) {
+        (true, Reset::Forbidden) => {
+            case.broken(Promise::Monotonic, "a reset, though no new epoch had begun")
+        }
+        (false, Reset::Required) => {
+            case.broken(Promise::Exact, "no reset for a token of an earlier epoch")
+        }
+        (true, _) if joined.any(|part| !part.limited) => {
+            case.broken(Promise::Exact, "a reset with a timeline that is not limited")
+        }
+        _ => {}
+    }
 }
 
 fn judge_refusal(reader: &Reader, poll: &Poll, verdict: &mut Verdict) {

@@ -243,3 +243,48 @@ fn each_time_bound_holds_for_the_outages_that_it_covers() {
     assert_eq!(slow(Severity::Single), [Prompt]);
     assert_eq!(slow(Severity::Beyond), []);
 }
+
+#[test]
+fn an_operator_may_break_only_polls_that_a_stopping_worker_has_not_accepted() {
+    let failed = |severity, start| {
+        broken_by(|r| {
+            r.outages.push(Outage { name: String::new(), severity, span: span(6000, 7000) });
+            let (span, outcome) = (span(start, 6010), Outcome::Unanswered);
+            r.readers[0].polls.push(Poll { since: Some(4), span, outcome });
+        })
+    };
+    assert_eq!(failed(Severity::Planned, 6005), [KeepsPolls]);
+    assert_eq!(failed(Severity::WorkerStops, 5500), [KeepsPolls]);
+    assert_eq!(failed(Severity::WorkerStops, 6005), []);
+    assert_eq!(failed(Severity::Death, 5500), []);
+}
+
+/// The backup is made between the messages `b` and `c`, and Ann presents her newest token.
+fn broken_after_restore(doctor: impl FnOnce(&mut Record)) -> Vec<Promise> {
+    broken_by(|r| {
+        r.restore =
+            Some(Box::new(Restore { backup: span(170, 180), at: 6_000_000, before: r.clone() }));
+        let severity = Severity::NewEpoch;
+        r.outages.push(Outage { name: String::new(), severity, span: span(6000, 7000) });
+        history(r).pop();
+        let state = [topic(Some("branch"))];
+        r.readers[0].polls.push(poll(Some(4), span(7100, 7110), &["a", "b"], &state, &[]));
+        let reset = answer(r, 0, 5);
+        (reset.reset, reset.rooms[0].limited) = (true, true);
+        doctor(r);
+    })
+}
+
+#[test]
+fn a_restore_must_give_a_reset_and_exactly_what_the_backup_held() {
+    assert_eq!(broken_after_restore(|_| {}), []);
+    assert_eq!(broken_after_restore(|r| answer(r, 0, 5).reset = false)[0], Exact);
+    assert_eq!(broken_after_restore(|r| answer(r, 0, 5).rooms[0].limited = false), [Exact]);
+    assert_eq!(broken_after_restore(|r| drop(history(r).pop())), [Durable]);
+    assert_eq!(broken_after_restore(|r| history(r).push("c".into())), [Exact]);
+    assert_eq!(
+        broken_after_restore(|r| answer(r, 0, 5).changes = vec![topic(Some("base"))]),
+        [Fresh]
+    );
+    assert_eq!(broken_after_restore(|r| r.versions[1].span = span(190, 200)), [Exact]);
+}

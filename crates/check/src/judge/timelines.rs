@@ -63,7 +63,7 @@ impl<'a> Timelines<'a> {
     }
 
     fn follow(&self, case: &mut Case, part: &RoomAnswer, (next, after_gap): &mut (usize, bool)) {
-        let is_whole = case.reader.state_after && case.poll.since.is_some();
+        let is_whole = case.reader.state_after && case.poll.since.is_some() && !case.answer.reset;
         if part.limited && is_whole && part.event_count < TIMELINE_LIMIT {
             case.broken(Promise::Exact, format!("limited without need: {part:?}"));
         }

@@ -8,6 +8,9 @@ use serde::Serialize;
 use super::{Promise, Verdict};
 use crate::record::{Micros, NEVER, Outcome, Reader, Record, SECOND, Severity, Span};
 
+/// A poll that is sent just as its worker stops listening cannot be saved.
+const UNTIL_ACCEPTED: Micros = SECOND / 10;
+
 /// A row for calm times, and one for each outage. A delay counts for the gravest that it overlaps.
 #[derive(Debug, Default, Serialize)]
 pub struct Times(pub Vec<Worst>);
@@ -49,6 +52,7 @@ pub fn judge(record: &Record, verdict: &mut Verdict) {
         measure(record, verdict, Promise::Prompt, span, format_args!("{label} reaching {user}"));
     }
     for reader in &record.readers {
+        judge_failed_polls(record, reader, verdict);
         for span in takeovers(reader) {
             measure(
                 record,
@@ -56,6 +60,22 @@ pub fn judge(record: &Record, verdict: &mut Verdict) {
                 Promise::Takeover,
                 span,
                 format_args!("moving {}", reader.user),
+            );
+        }
+    }
+}
+
+fn judge_failed_polls(record: &Record, reader: &Reader, verdict: &mut Verdict) {
+    for poll in reader.polls.iter().filter(|poll| poll.answer().is_none()) {
+        let during = record.outages.iter().filter(|outage| outage.span.overlaps(poll.span));
+        let Some(outage) = during.max_by_key(|outage| outage.severity) else { continue };
+        let was_accepted = poll.span.start + UNTIL_ACCEPTED < outage.span.start;
+        if outage.severity == Severity::Planned
+            || outage.severity == Severity::WorkerStops && was_accepted
+        {
+            verdict.broken(
+                Promise::KeepsPolls,
+                format!("{} lost {poll:?}, during: {}", reader.user, outage.name),
             );
         }
     }

@@ -30,7 +30,7 @@ pub fn fake_clock(node: &mut Node, library: &Path) -> Result<()> {
 
 impl Rig {
     /// The nodes of the fault's role, beginning with the one that it is aimed at.
-    fn targets(&self, role: Role, rank: usize) -> Vec<usize> {
+    pub(super) fn targets(&self, role: Role, rank: usize) -> Vec<usize> {
         let mut peers = self.nodes.iter().positions(|node| node.role == role).collect_vec();
         let leader = match role {
             Role::Log => {

@@ -4,6 +4,7 @@ mod disks;
 mod faults;
 mod links;
 mod node;
+mod operator;
 
 use std::{
     fs,
@@ -27,11 +28,13 @@ use crate::{
     workload::PATIENCE,
 };
 
+const SPARES: [Role; 4] = [Role::Log, Role::Log, Role::Store, Role::Store];
 const PROXY_PORT: u16 = 7400;
 const NODE_PORT: u16 = 7401;
 const CLIENT_PORT: u16 = 7402;
 const ADMIN_PORT: u16 = 7403;
 
+#[derive(Clone)]
 pub struct Setup {
     pub executable: PathBuf,
     /// An absolute path for this run's configuration, data and logs.
@@ -42,7 +45,11 @@ pub struct Setup {
 
 pub struct Rig {
     nodes: Vec<Node>,
+    /// Nodes outside the plan, with those that were removed last.
+    spares: Vec<Node>,
     links: Links,
+    setup: Setup,
+    remote_url: String,
 }
 
 impl Rig {
@@ -51,26 +58,28 @@ impl Rig {
         // A loopback network of its own keeps runs apart, and leaves no port to race for.
         let network = [rand::random_range(1..=254), rand::random()];
         let mut nodes: Vec<Node> = Vec::new();
-        for (host, &role) in (1..).zip(&schedule.nodes) {
+        for (host, &role) in (1..).zip(schedule.nodes.iter().chain(&SPARES)) {
             let number = 1 + nodes.iter().filter(|node| node.role == role).count();
             let ip = Ipv4Addr::new(127, network[0], network[1], host);
             nodes.push(Node::new(format!("{}-{number}", role_name(role)), role, ip, setup));
         }
-        write_configs(&nodes, setup, remote_url)?;
         let endpoints = nodes.iter().map(|node| Endpoint {
             proxy: address(node, PROXY_PORT),
             node: address(node, NODE_PORT),
             pid: node.pid(),
         });
         let links = Links::start(endpoints.collect()).await?;
-        for node in &mut nodes {
+        let spares = nodes.split_off(schedule.nodes.len());
+        let mut rig =
+            Self { nodes, spares, links, setup: setup.clone(), remote_url: remote_url.into() };
+        rig.write_configs()?;
+        for node in &mut rig.nodes {
             if schedule.faults().any(|fault| fault.kind == Kind::ClockJump) {
                 let library = setup.faketime.as_ref().context("clock jumps need libfaketime")?;
                 faults::fake_clock(node, library)?;
             }
             node.start()?;
         }
-        let rig = Self { nodes, links };
         rig.until_healthy().await?;
         Ok(rig)
     }
@@ -94,12 +103,48 @@ impl Rig {
         Ok(())
     }
 
+    fn write_configs(&self) -> Result<()> {
+        let Self { nodes, setup, remote_url, .. } = self;
+        let nodes = nodes.iter().map(|node| {
+            let mut entry = json!({
+                "name": node.name,
+                "roles": [role_name(node.role)],
+                "address": address(node, PROXY_PORT),
+                "listen": address(node, NODE_PORT),
+                "admin_listen": address(node, ADMIN_PORT),
+                "data_dir": node.path("data"),
+            });
+            if node.role == Role::Sync {
+                entry["client_listen"] = json!(address(node, CLIENT_PORT));
+            }
+            entry
+        });
+        let plan = json!({
+            "server_name": SERVER_NAME,
+            "partitions": 8,
+            "clients": {"open_registration": true, "rate_limits": false},
+            "federation": {"peers": {REMOTE_NAME: remote_url}},
+            "nodes": nodes.collect_vec(),
+        });
+        fs::write(setup.dir.join("plan.toml"), toml::to_string(&plan)?)?;
+        let mut command = Command::new(&setup.executable);
+        command.args(["cluster", "plan", "plan.toml", "--out", "config"]).current_dir(&setup.dir);
+        let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
+        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        Ok(())
+    }
+
     /// Returns the exits that no fault explains.
     pub async fn stop(mut self) -> Result<Vec<String>> {
         for node in &mut self.nodes {
             node.kill().await?;
         }
-        Ok(self.nodes.into_iter().flat_map(|node| node.unprovoked_exits).collect())
+        Ok(self
+            .nodes
+            .into_iter()
+            .chain(self.spares)
+            .flat_map(|node| node.unprovoked_exits)
+            .collect())
     }
 }
 
@@ -115,34 +160,4 @@ fn address(node: &Node, port: u16) -> SocketAddr {
 
 fn role_name(role: Role) -> String {
     format!("{role:?}").to_lowercase()
-}
-
-fn write_configs(nodes: &[Node], setup: &Setup, remote_url: &str) -> Result<()> {
-    let nodes = nodes.iter().map(|node| {
-        let mut entry = json!({
-            "name": node.name,
-            "roles": [role_name(node.role)],
-            "address": address(node, PROXY_PORT),
-            "listen": address(node, NODE_PORT),
-            "admin_listen": address(node, ADMIN_PORT),
-            "data_dir": node.path("data"),
-        });
-        if node.role == Role::Sync {
-            entry["client_listen"] = json!(address(node, CLIENT_PORT));
-        }
-        entry
-    });
-    let plan = json!({
-        "server_name": SERVER_NAME,
-        "partitions": 8,
-        "clients": {"open_registration": true, "rate_limits": false},
-        "federation": {"peers": {REMOTE_NAME: remote_url}},
-        "nodes": nodes.collect_vec(),
-    });
-    fs::write(setup.dir.join("plan.toml"), toml::to_string(&plan)?)?;
-    let mut command = Command::new(&setup.executable);
-    command.args(["cluster", "plan", "plan.toml", "--out", "config"]).current_dir(&setup.dir);
-    let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
-    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    Ok(())
 }

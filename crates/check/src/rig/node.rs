@@ -11,16 +11,16 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use nix::sys::signal::{Signal, kill};
 use tokio::{
     process::Command,
     sync::{oneshot, watch},
     task::JoinHandle,
-    time::sleep,
+    time::{sleep, timeout},
 };
 
-use crate::schedule::Role;
+use crate::{schedule::Role, workload::PATIENCE};
 
 const RESTART_PAUSE: Duration = Duration::from_millis(200);
 
@@ -41,7 +41,7 @@ pub struct Node {
 }
 
 struct Supervisor {
-    /// Dropping this kills the node.
+    /// Sending on this stops the node with SIGTERM, and dropping it kills the node.
     stop: oneshot::Sender<()>,
     exits: JoinHandle<Result<Vec<String>>>,
 }
@@ -67,6 +67,10 @@ impl Node {
         self.dir.join(&self.name).with_extension(extension)
     }
 
+    pub fn config(&self) -> PathBuf {
+        self.dir.join("config").join(&self.name).with_extension("toml")
+    }
+
     pub fn pid(&self) -> Pid {
         self.pid.subscribe()
     }
@@ -85,9 +89,12 @@ impl Node {
         }
         let mut log = File::options().create(true).append(true).open(self.path("log"))?;
         writeln!(log, "--- started by the checker with {:?}", self.environment)?;
-        let config = self.dir.join("config").join(&self.name).with_extension("toml");
         let mut command = Command::new(&self.executable);
-        command.args(["node", "--config"]).arg(config).envs(&self.environment).kill_on_drop(true);
+        command
+            .args(["node", "--config"])
+            .arg(self.config())
+            .envs(&self.environment)
+            .kill_on_drop(true);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let (stop, stopped) = oneshot::channel();
         let exits = tokio::spawn(supervise(command, self.pid.clone(), stopped));
@@ -98,6 +105,17 @@ impl Node {
     pub async fn kill(&mut self) -> Result<()> {
         let Some(Supervisor { stop, exits }) = self.supervisor.take() else { return Ok(()) };
         drop(stop);
+        self.await_exit(exits).await
+    }
+
+    pub async fn terminate(&mut self) -> Result<()> {
+        let Some(Supervisor { stop, exits }) = self.supervisor.take() else { return Ok(()) };
+        // It fails only if the supervisor has failed, which `exits` reports.
+        stop.send(()).unwrap_or(());
+        self.await_exit(exits).await
+    }
+
+    async fn await_exit(&mut self, exits: JoinHandle<Result<Vec<String>>>) -> Result<()> {
         let exits = exits.await??;
         if !self.may_exit {
             self.unprovoked_exits.extend(exits.iter().map(|how| format!("{}: {how}", self.name)));
@@ -122,10 +140,18 @@ async fn supervise(
     let mut exits = Vec::new();
     loop {
         let mut child = command.spawn()?;
-        pid.send_replace(child.id().map(|id| nix::unistd::Pid::from_raw(id.cast_signed())));
+        let id = child.id().map(|id| nix::unistd::Pid::from_raw(id.cast_signed()));
+        pid.send_replace(id);
         let exit = tokio::select! {
             status = child.wait() => Some(status?),
-            _ = &mut stopped => None,
+            request = &mut stopped => {
+                if let (Ok(()), Some(id)) = (request, id) {
+                    kill(id, Signal::SIGTERM)?;
+                    let status = timeout(PATIENCE, child.wait()).await.context("SIGTERM is ignored")??;
+                    exits.extend((!status.success()).then(|| format!("{status} after SIGTERM")));
+                }
+                None
+            }
         };
         pid.send_replace(None);
         let Some(status) = exit else {

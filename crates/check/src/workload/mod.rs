@@ -12,6 +12,7 @@ mod remote;
 mod writers;
 
 use std::{
+    mem::take,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
@@ -30,7 +31,7 @@ use remote::Forker;
 use serde_json::json;
 use tokio::task::JoinSet;
 
-use crate::record::{Micros, Reader, Record};
+use crate::record::{Micros, Record, Restore, Span};
 
 /// How long anything is retried: long enough for a whole cluster to restart on a busy machine.
 pub const PATIENCE: Duration = Duration::from_secs(120);
@@ -80,7 +81,9 @@ pub struct Workload {
     run: Run,
     next_seed: u64,
     writers: JoinSet<()>,
-    readers: JoinSet<Reader>,
+    readers: JoinSet<Poller>,
+    /// The readers, while the load is suspended.
+    resting: Vec<Poller>,
     /// Each room, with a lasting member.
     rooms: Vec<(Device, String)>,
     key_owner: Device,
@@ -121,6 +124,7 @@ impl Workload {
             next_seed: seed << 16,
             writers: JoinSet::new(),
             readers: JoinSet::new(),
+            resting: Vec::new(),
             rooms: rooms.map(|(member, room)| (member.clone(), room.clone())).collect(),
             key_owner: members[0].clone(),
         };
@@ -196,20 +200,46 @@ impl Workload {
         self.run.now()
     }
 
-    /// Lets every write end, lets every reader catch up, and reads back what the server holds.
+    /// Stops the load so that this backup can be restored.
+    pub async fn suspend(&mut self, backup: Span) {
+        let before = self.settle().await;
+        let mut record = self.run.record();
+        record.restore = Some(Box::new(Restore { backup, at: self.now(), before }));
+        // Keys that were claimed since the backup can be claimed again.
+        record.one_time_keys = Default::default();
+    }
+
+    /// Readers go on from their old tokens. Writers take new keys, since the old ones went back.
+    pub fn resume(&mut self) {
+        self.run.writing.store(true, Relaxed);
+        self.run.reading.store(true, Relaxed);
+        self.readers.extend(self.resting.drain(..).map(Poller::run));
+        for (member, room) in self.rooms.clone() {
+            self.write(&member, |caller| writers::messages(caller, room.clone(), 200));
+            self.write(&member, |caller| writers::state(caller, room));
+        }
+    }
+
     pub async fn finish(mut self) -> Record {
+        self.settle().await
+    }
+
+    /// Lets every write end, lets every reader catch up, and reads back what the server holds.
+    async fn settle(&mut self) -> Record {
         let (run, owner) = (self.run.clone(), self.key_owner.clone());
         let mut claimer = self.caller(&owner);
         run.writing.store(false, Relaxed);
-        self.writers.join_all().await;
+        take(&mut self.writers).join_all().await;
         run.reading.store(false, Relaxed);
         while writers::claim(&mut claimer, &owner).await {}
-        let readers = self.readers.join_all().await;
+        self.resting.extend(take(&mut self.readers).join_all().await);
+        run.record().final_state.clear();
         let rooms = self.rooms.iter().map(|(member, room)| read_back(member, room, &run));
         if let Err(error) = try_join_all(rooms).await {
             run.break_down(format!("reading the rooms back: {error:#}"));
         }
-        Record { readers, ..std::mem::take(&mut *run.record()) }
+        let readers = self.resting.iter().map(|poller| poller.reader.clone()).collect();
+        Record { readers, ..run.record().clone() }
     }
 }
 

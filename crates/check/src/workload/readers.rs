@@ -25,7 +25,7 @@ pub struct Poller {
     caller: Caller,
     section: &'static str,
     lazy: bool,
-    reader: Reader,
+    pub reader: Reader,
     since: Option<usize>,
 }
 
@@ -57,11 +57,11 @@ impl Poller {
         None
     }
 
-    pub async fn run(mut self) -> Reader {
+    pub async fn run(mut self) -> Self {
         while self.caller.run.is_reading() {
             let before = self.since;
             if self.poll(POLL_TIMEOUT).await.is_none() {
-                return self.reader;
+                return self;
             }
             match self.caller.rng.random_range(0..200) {
                 0..6 => self.since = before.or(self.since),
@@ -73,7 +73,7 @@ impl Poller {
             self.caller.pause(20).await;
         }
         while self.poll(Duration::ZERO).await.is_some_and(|answer| !answer.notes.is_empty()) {}
-        self.reader
+        self
     }
 
     fn rewind(&mut self) {

@@ -1,0 +1,33 @@
+//! Works out which writes a restore had to keep, so that the other judges can hold it to that.
+//!
+//! A backup is one position, reached while the command ran. The messages that survived narrow that
+//! down: it is after each of them began, and before any lost one was acknowledged.
+
+use std::collections::HashSet;
+
+use crate::record::{NEVER, Record, Restore, Span};
+
+const UNSENT: Span = Span { start: NEVER, end: NEVER };
+
+/// The record as if writes after the backup had never been sent, and those round its position
+/// never answered.
+pub fn survivors(record: &Record, restore: &Restore) -> Record {
+    let kept: HashSet<_> = record.histories.values().flatten().collect();
+    let Span { start: mut earliest, end: mut latest } = restore.backup;
+    for message in &restore.before.messages {
+        if kept.contains(&message.label) {
+            earliest = earliest.max(message.span.start.min(restore.backup.end));
+        } else {
+            latest = latest.min(message.span.end.max(restore.backup.start));
+        }
+    }
+    let mut record = record.clone();
+    let messages = record.messages.iter_mut().map(|message| &mut message.span);
+    let versions = record.versions.iter_mut().map(|version| &mut version.span);
+    let spans = messages.chain(versions).chain(record.notes.iter_mut().map(|note| &mut note.span));
+    for span in spans.filter(|span| span.start < restore.at && span.end >= earliest) {
+        *span = if span.start > latest { UNSENT } else { Span { end: NEVER, ..*span } };
+    }
+    record.messages.retain(|message| message.span != UNSENT);
+    record
+}

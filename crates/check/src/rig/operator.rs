@@ -1,0 +1,98 @@
+//! What the runbook has an operator do, with `halyard admin` and the plan.
+
+use std::{fs, process::Output, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use tokio::{
+    process::Command,
+    time::{Instant, sleep},
+};
+
+use super::{Rig, node::Node};
+use crate::{schedule::Role, workload::PATIENCE};
+
+const ASK_AGAIN: Duration = Duration::from_millis(250);
+
+impl Rig {
+    pub fn members(&self) -> Vec<(String, Role)> {
+        self.nodes.iter().map(|node| (node.name.clone(), node.role)).collect()
+    }
+
+    /// For the log, rank zero is its leader.
+    pub fn pick(&self, role: Role, rank: usize) -> String {
+        self.nodes[self.targets(role, rank)[0]].name.clone()
+    }
+
+    pub fn node(&mut self, name: &str) -> &mut Node {
+        self.nodes.iter_mut().find(|node| node.name == name).expect("the name is a member's")
+    }
+
+    pub fn add(&mut self, role: Role) -> Result<()> {
+        let spare = self.spares.iter().position(|node| node.role == role).context("no spare")?;
+        self.nodes.push(self.spares.remove(spare));
+        self.write_configs()?;
+        self.nodes.last_mut().expect("one was pushed").start()
+    }
+
+    /// Takes a stopped node out of the map, once that is allowed, and out of the plan.
+    pub async fn remove(&mut self, name: &str) -> Result<()> {
+        self.admin_until(&["remove", name], |output| output.status.success()).await?;
+        self.spares.extend(self.nodes.extract_if(.., |node| node.name == name));
+        self.write_configs()?;
+        self.until_in_order().await
+    }
+
+    pub async fn restore(&mut self, backup: &str) -> Result<()> {
+        for node in &mut self.nodes {
+            node.kill().await?;
+        }
+        for node in self.nodes.iter().filter(|node| matches!(node.role, Role::Log | Role::Store)) {
+            fs::remove_dir_all(node.path("data"))?;
+            let output = self.admin_on(node, &["restore", backup]).await?;
+            ensure!(output.status.success(), "restoring {}: {output:?}", node.name);
+        }
+        self.nodes.iter_mut().try_for_each(Node::start)?;
+        self.until_in_order().await
+    }
+
+    pub async fn until_in_order(&self) -> Result<()> {
+        self.until_healthy().await?;
+        self.admin(&["status", "--wait", &PATIENCE.as_secs().to_string()]).await
+    }
+
+    pub async fn until_waiting_for(&self, name: &str) -> Result<()> {
+        let words = format!("waiting for {name}");
+        self.admin_until(&["status"], |output| {
+            String::from_utf8_lossy(&output.stdout).contains(&words)
+        })
+        .await
+    }
+
+    pub async fn admin(&self, arguments: &[&str]) -> Result<()> {
+        let output = self.admin_on(self.worker(), arguments).await?;
+        ensure!(output.status.success(), "admin {arguments:?}: {output:?}");
+        Ok(())
+    }
+
+    async fn admin_until(&self, arguments: &[&str], done: impl Fn(&Output) -> bool) -> Result<()> {
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            let output = self.admin_on(self.worker(), arguments).await?;
+            if done(&output) {
+                return Ok(());
+            }
+            ensure!(Instant::now() < deadline, "admin {arguments:?} stays at {output:?}");
+            sleep(ASK_AGAIN).await;
+        }
+    }
+
+    async fn admin_on(&self, node: &Node, arguments: &[&str]) -> Result<Output> {
+        let mut command = Command::new(&self.setup.executable);
+        command.args(["admin", "--config"]).arg(node.config()).args(arguments);
+        Ok(command.current_dir(&self.setup.dir).kill_on_drop(true).output().await?)
+    }
+
+    fn worker(&self) -> &Node {
+        &self.nodes[self.targets(Role::Sync, 0)[0]]
+    }
+}
