@@ -156,6 +156,10 @@ impl<'a, B: Backend> Poll<'a, B> {
 
     async fn attempt(&mut self, must_answer: bool) -> Result<Attempt, Halt> {
         let (shared, user, since) = (self.shared, &*self.user, self.since);
+        // The epoch ended while the poll was parked, so its position will never be reached.
+        if shared.published.borrow().epoch != self.floor.epoch {
+            return Err(Halt::Reload);
+        }
         let frontier = shared.reach(self.floor.epoch, self.floor.position).await?;
         let (after, upto) = (since.position().unwrap_or_default(), frontier.position);
         let own = user.with_account(upto, |account| self.own(account, after, upto)).await??;

@@ -162,3 +162,13 @@ async fn a_token_of_another_epoch_gets_a_reset_that_acknowledges_nothing() {
     assert_eq!(response["device_lists"]["changed"], json!([user("cara"), user("ann")]));
     assert_eq!(pluck(&response["to_device"], "/type"), ["1"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_poll_that_is_parked_when_the_epoch_ends_gets_the_reset() {
+    let (world, worker, mut ann) = ann_and_bob().await;
+    let poll = ann.park(&worker).await;
+    std::sync::Arc::make_mut(&mut world.lock().frontier).epoch = Epoch(9);
+    let restart = halyard_cluster::Update::Restart(world.lock().frontier.clone());
+    world.lock().announce(restart);
+    assert_eq!(ann.woken(poll).await["org.halyard.reset"], true);
+}
