@@ -20,10 +20,18 @@ use super::{
 };
 
 const PATIENCE: Duration = Duration::from_secs(120);
+/// A leader that has just lost its majority has noticed by then.
+const STEP_DOWN_TIME: Duration = Duration::from_secs(2);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 pub async fn run(remote: &Remote, is_accepted: bool) -> Result<()> {
-    let survey = remote.survey().await?;
+    let mut survey = remote.survey().await?;
+    let is_in_doubt =
+        |group| awaited(&survey, group).next().is_some() && survey.leader(group).is_some();
+    if survey.groups().any(|(group, ..)| is_in_doubt(group)) {
+        sleep(STEP_DOWN_TIME).await;
+        survey = remote.survey().await?;
+    }
     let stuck = stuck_groups(&survey);
     ensure!(
         !stuck.is_empty() || survey.is_sealed,
