@@ -34,3 +34,12 @@ was 485 ms late at p99. It is no pass either. Of the first slice's 67 violations
 two came just after the worker was killed, and the rest after the
 restart, while 60,000 devices reconnected and a backlog of writes drained. Whether a cold takeover delays a worker's other
 polls past 2 s on a machine with CPU to spare is open. The same kills at 520 devices (`failover.toml`) break nothing.
+
+## Separate machines
+
+Not run. We asked for borrowed machines twice, for 9 and then for 60, and none could be started either time. So the steps
+of 20, 100, 250 and 1,000 machines are all still to be climbed, and slices have only ever run as processes on one machine.
+
+The first step is ready: `--scale 0.3` on 60 one-core machines (3 log, 14 store, 2 relay, 18 sync, 23 simulators, 42
+partitions), with configurations from `halyard cluster plan`. On loopback a slice of 12,000 devices took 0.3 cores and
+700 MiB, so the whole population should need about 75 simulator machines if real sockets cost twice as much.

@@ -48,8 +48,4 @@ impl Draft {
     pub fn after(self, parents: impl IntoIterator<Item = impl ToString>) -> Self {
         Self { parents: parents.into_iter().map(|id| id.to_string()).collect(), ..self }
     }
-
-    pub fn at(self, timestamp: u64) -> Self {
-        Self { timestamp: Some(timestamp), ..self }
-    }
 }
