@@ -37,7 +37,7 @@ polls past 2 s on a machine with CPU to spare is open. The same kills at 520 dev
 
 ## Separate machines
 
-Not run. We asked for borrowed machines twice, for 9 and then for 60, and none could be started either time. So the steps
+Not run. We tried twice to get machines, 9 and then 60, and none could be started either time. So the steps
 of 20, 100, 250 and 1,000 machines are all still to be climbed, and slices have only ever run as processes on one machine.
 
 The first step is ready: `--scale 0.3` on 60 one-core machines (3 log, 14 store, 2 relay, 18 sync, 23 simulators, 42

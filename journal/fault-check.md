@@ -46,7 +46,7 @@ Each judge is shown to fail on a doctored record in `crates/check/src/judge/test
 
 ## An audit of three changed tests
 
-A second checker, who had written none of them, read each change and compared it with what it replaced.
+An independent audit, by a model that had written none of them, compared each change with what it replaced.
 
 | Change | As strict as before? |
 |---|---|
@@ -56,7 +56,7 @@ A second checker, who had written none of them, read each change and compared it
 
 ## Judging the runbook
 
-The runbook's own tests were written with the server, so the second checker added four drills from the docs alone.
+The runbook's own tests were written with the server, so that audit added four drills from the docs alone.
 
 - **A restore needs no new oracle.** We judge the run twice: up to the stop as usual, and after it as if writes later
   than the backup had never been sent. Surviving and lost messages bracket the backup's position, and only writes inside

@@ -1,6 +1,6 @@
 # How bodies reach workers
 
-Section 7's first choice. A message in a big room is wanted by every worker, and we feared that their fetches would
+A message in a big room is wanted by every worker, and we feared that their fetches would
 saturate the stores first.
 
 | Option | Verdict |

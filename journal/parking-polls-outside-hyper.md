@@ -1,6 +1,6 @@
 # Parking polls outside `hyper`
 
-Section 7's second choice. Most of a sync node's connections do nothing but wait, and the goal is 8 KiB for each.
+Most of a sync node's connections do nothing but wait, and the goal is 8 KiB for each.
 
 | Option | Verdict |
 |---|---|
