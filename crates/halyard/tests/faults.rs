@@ -12,8 +12,9 @@ use halyard_check::{
 use tempfile::TempDir;
 
 const SEEDS: [u64; 5] = [1, 4, 7, 8, 9];
-/// A restore and a forced recovery: the two procedures that reset tokens.
-const DRILLS: [u64; 2] = [2, 3];
+/// The procedures that reset tokens: a restore, and a forced recovery of partitions and of the
+/// log. Seed 15 was once told that there was nothing to force.
+const DRILLS: [u64; 3] = [2, 3, 15];
 
 #[test]
 fn the_seeds_cover_every_fault_that_needs_no_library() {
