@@ -1,6 +1,6 @@
 # How long batches wait
 
-Choice 4 of the design. Each hop sends what has gathered when an earlier batch returns. Fixed costs then rise as load
+Each hop sends what has gathered when an earlier batch returns. Fixed costs then rise as load
 falls: an event took 1,130 µs of CPU at 2,000 events/s and about 470 µs at saturation. A short wait might buy that back.
 
 All runs are `workloads/pairs.toml` on 8 cores with fsync on. Each cell lists every run.

@@ -1,6 +1,6 @@
 # Rows without a journal
 
-Choice 3 of the design: the storage engine and the Raft log's store, judged by the slowest 1% while files are being
+We had to choose the storage engine and the Raft log's store, judged by the slowest 1% while files are being
 flushed and compacted.
 
 ## The problem
