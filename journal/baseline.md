@@ -17,3 +17,30 @@ processes. Later versions are measured against it, with `bench/run --against 190
 | Halfway, every process was killed | Nothing was lost, and every device went on from its old token |
 
 That run shared 32 cores with compilers (load average 136), so its latencies say nothing about the server.
+
+## On a quiet machine
+
+`halyard serve` on 8 cores of a 32-core AMD EPYC virtual machine, in three runs that alternated with `904d47e`. Every run
+is shown, in order, and none broke a promise. In the first round the host was short of CPU: our cores waited 27 s for it in
+all, against 2 to 3 s in the others.
+
+| | Baseline | `904d47e` |
+|---|---|---|
+| `steady`, 170,000 deliveries/s: p99 ms | 120, 100, 114 | 42, 37, 43 |
+| `steady`: µs a delivery | 35.2, 35.2, 34.8 | 41.8, 40.8, 42.4 |
+| `steady`: deliveries a response | 3.3, 3.2, 3.0 | 2.5, 2.3, 2.6 |
+| `pairs`, 5,000 events/s: p99 ms | 264, 181, 99 | not run |
+| `pairs`, 12,000 events/s: p99 ms | 3,998, 2,130, 487 | 96, 57, 41 |
+| `wake-10k`: last answer, ms | 141, 140, 120 | 115, 102, 89 |
+| `wake-10k`: KiB a parked poll | 25.4, 26.4, 24.0 | 6.8, 6.1, 6.4 |
+| `initial-sync`: warm median, ms | 14.0, 12.7, 8.6 | 14.3, 12.5, 8.6 |
+
+**CPU a delivery got worse, and now misses its goal of 40 µs**, which `30949d3` had met with 35 µs and a p99 of 80 ms.
+Writes that commit sooner leave fewer deliveries to share a response: a response costs 94 to 110 µs now, and cost 104 to
+116 at the baseline. We take that for the cause, but did not isolate it.
+
+**The initial sync is no faster than the baseline's.** Our changes to its rendering do not show here, and the rounds
+differ by far more than the two builds do.
+
+We allowed Synapse about three minutes a round for `steady`, having guessed two for its set-up. It finished in none, so
+that ratio still rests on the measurements from before the design.
