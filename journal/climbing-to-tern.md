@@ -32,8 +32,14 @@ All on one 32-core machine that other work kept oversubscribed.
 The last run is void as a measurement: the server got 3.5 cores where it had used 5.5 without faults, and the simulator
 was 485 ms late at p99. It is no pass either. Of the first slice's 67 violations,
 two came just after the worker was killed, and the rest after the
-restart, while 60,000 devices reconnected and a backlog of writes drained. Whether a cold takeover delays a worker's other
-polls past 2 s on a machine with CPU to spare is open. The same kills at 520 devices (`failover.toml`) break nothing.
+restart, while 60,000 devices reconnected and a backlog of writes drained. The same kills at 520 devices (`failover.toml`) break nothing.
+
+We played the same five kills on `7b7a60a`, 10 s apart in a run of 70 s and without the wipe, starting at a load average
+of 10. Every promise was kept, Prompt included, over 2.4 million deliveries. After the restart all 60,000 devices were
+polling within 11 s, and the median delivery took 35 ms. The restart itself drove the load average past 200 and made the
+simulator 71 ms late at p99. That run used 11.7 server cores, twice the figure without faults; we did not find out how
+much of that is the restarts and how much the shorter batches of a machine with cores to spare. One run does not explain
+the failure, but it fits starvation.
 
 ## Separate machines
 
