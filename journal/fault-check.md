@@ -85,6 +85,33 @@ Power cuts lose nothing, on 15 machines and on loop devices. Without fsync, on l
 Durable, Once, Monotonic and Recovers. On the 15 machines, twice, the cluster did not come back: stores stopped with "the log
 has lost commits of partition N". We ended those two runs there, without waiting out the check's timeouts.
 
+## The final commit
+
+All on `7b7a60a`, release build, five clusters at a time on 12 cores of a machine that had other work. No seed was
+played twice.
+
+| Run | Load average | Writes | Polls | Result |
+|---|---|---|---|---|
+| 44 fresh seeds from 1000 on, 262 faults | 25 to 65 | 226,799 | 276,865 | All pass, bounds included |
+| Drills 1000 to 1017 | 25 to 65 | 54,702 | 59,257 | All pass, bounds and Keeps polls included |
+| The first 10 seeds from 1100 on that kill the log's leader alone, since none of the 44 did | 93 at the end | 38,457 | 41,958 | No wrong answer. Four miss a time bound |
+| Seven power cuts on loop devices | | 30,338 | 30,054 | Pass. The slowest write took 3.2 s |
+| The same without fsync | | 13,585 | 7,289 | Fails, as it must: tokens are refused, and stores stop with "the log has lost commits" |
+
+| Seed | Missed |
+|---|---|
+| 1127 | A write took 2.1 s after the log's leader was killed, and one 1.0 s with no fault |
+| 1158 | A write took 7.0 s after the log's leader was killed |
+| 1178 | Writes took 1.6 s and 1.2 s after kills of log nodes. Wake-ups took 3.5 s and 5.3 s with a store cut off |
+| 1218 | A write took 1.1 s after the log's leader was killed, and one 1.5 s with no fault |
+
+Where no bound applies, writes in 1127 and 1218 waited up to 17 s, through several faults in a row. The four ran in the
+same 50 s, two were slow before any fault, and their longest writes all ended within 6 s of each other. The five seeds
+that followed passed. That points at the machine, but it is a guess: we measured neither its disk nor who had those cores.
+
+We asked twice for separate machines, and none could be started. So the time bounds, the power cuts and the run without
+fsync were last tried there on earlier builds, and the drills never. That half of issue 8's second condition is open.
+
 ## Not covered
 
 Only the drill for forced recovery restarts a node after another of its role has been lost, since the docs say that this
