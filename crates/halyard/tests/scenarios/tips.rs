@@ -52,11 +52,14 @@ async fn count_reads(s: &Story) -> Result<Vec<String>> {
     Ok(counts.map(str::to_owned).sorted().collect())
 }
 
-/// The same 500 state events as a chain and as siblings. Then a cold worker serves an old token, an
-/// initial sync, a message and a change of state, none of which merges anything.
+/// The same 500 state events as a chain and as siblings. Then a cold worker serves an initial sync,
+/// and another serves an old token, a message and a change of state, none of which merges anything.
+///
+/// One worker would share reads between the first two or not, depending on how many records the log
+/// happens to hold, since it rounds ranges of positions up to powers of two.
 #[tokio::test]
 async fn sync_reads_as_much_with_five_hundred_tips_as_with_one() -> Result<()> {
-    let mut counts = Vec::new();
+    let mut shapes = Vec::new();
     for as_siblings in [false, true] {
         let mut s = Story::once().await?;
         let mut returning = s.alice.syncer(Dialect::StateAfter, true);
@@ -67,19 +70,24 @@ async fn sync_reads_as_much_with_five_hundred_tips_as_with_one() -> Result<()> {
             last = s.remote(draft, &[if as_siblings { &s.base } else { &last }]).await?;
         }
         s.server.restart().await?;
-        returning.sync().await?;
         s.alice.syncer(Dialect::Classic, false).sync().await?;
+        let mut counts = vec![count_reads(&s).await?];
+        s.server.restart().await?;
+        returning.sync().await?;
+        counts.push(count_reads(&s).await?);
         for draft in [Draft::message(ADMIN, "hello"), topic(ADMIN, "tips")] {
             last = s.remote(draft, &[&last]).await?;
             returning.sync().await?;
+            counts.push(count_reads(&s).await?);
         }
-        counts.push(count_reads(&s).await?);
+        shapes.push(counts);
         returning.check_state(&s.room).await?;
         let hello = s.olive.say(&s.room, "hello").await?;
         assert_eq!(parents_of(&s, &hello).await?.len(), if as_siblings { 20 } else { 1 });
     }
-    assert!(counts[0].len() == 2 && counts[0].iter().all(|count| !count.ends_with(" 0")));
-    assert_eq!(counts[0], counts[1]);
+    let totals = &shapes[0][3];
+    assert!(totals.len() == 2 && totals.iter().all(|count| !count.ends_with(" 0")));
+    assert_eq!(shapes[0], shapes[1]);
     Ok(())
 }
 
