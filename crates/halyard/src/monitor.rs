@@ -3,6 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use axum::{http::StatusCode, routing::get};
+use halyard_account_api::import::Importer;
 use halyard_cluster::Cluster;
 use halyard_replica::{GroupId, Host, Phase, Status};
 use halyard_status::Monitor;
@@ -39,12 +40,13 @@ impl Vitals {
     }
 }
 
-pub async fn serve(listener: TcpListener, vitals: Vitals, monitor: Monitor) {
+pub async fn serve(listener: TcpListener, vitals: Vitals, monitor: Monitor, importer: Importer) {
+    let router = monitor.router(importer.router(vitals.cluster.clone()));
     let health = move || async move {
         match vitals.is_healthy() {
             true => (StatusCode::OK, "ok\n"),
             false => (StatusCode::SERVICE_UNAVAILABLE, "starting or catching up\n"),
         }
     };
-    let _ = axum::serve(listener, monitor.router().route("/health", get(health))).await;
+    let _ = axum::serve(listener, router.route("/health", get(health))).await;
 }

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
+use halyard_account_api::import::Importer;
 use halyard_cluster::{Cluster, Feed};
 use halyard_http::{Limiter, Services, Settings};
 use halyard_identity::Identity;
@@ -80,7 +81,8 @@ impl Node {
         admin::serve(&network, vitals.clone());
         if let Some(address) = config.node.admin_listen {
             let listener = listen(address, "operators").await?;
-            network.spawn(monitor::serve(listener, vitals.clone(), monitor.clone()));
+            let importer = Importer::new(config.server_name.clone(), &secret);
+            network.spawn(monitor::serve(listener, vitals.clone(), monitor.clone(), importer));
         }
         network.spawn(network.serve(listen(config.node.bind_address(), "other nodes").await?));
         let (draining, serving_clients) = Default::default();

@@ -11,6 +11,7 @@ mod backup;
 mod cross_signing;
 mod devices;
 mod edus;
+pub mod import;
 mod key_claims;
 mod key_queries;
 mod passwords;

@@ -1,18 +1,22 @@
-//! Hashes and checks passwords with Argon2id.
+//! Hashes and checks passwords with Argon2id. An imported account may bring a bcrypt hash instead.
 //!
 //! Each hash takes 19 MiB and tens of milliseconds, so it runs off the async threads, on at most
 //! half of the cores. A flood of logins is refused rather than left to starve sync.
 
-use std::{sync::LazyLock, thread::available_parallelism};
+use std::{ops::RangeInclusive, sync::LazyLock, thread::available_parallelism};
 
 use argon2::{
-    Argon2,
+    ARGON2ID_IDENT, Argon2, Params,
     password_hash::{PasswordHasher, PasswordVerifier, phc::PasswordHash},
 };
 use halyard_model::{Error, Result};
 use tokio::sync::Semaphore;
 
 const MAX_PASSWORD_BYTES: usize = 512;
+/// An imported hash sets the cost of checking it, which anyone can cause by trying to log in.
+const BCRYPT_COSTS: RangeInclusive<u32> = 4..=14;
+const MAX_ARGON2_KIB: u32 = 128 << 10;
+const MAX_ARGON2_PASSES: u32 = 8;
 
 static WAITING: Semaphore = Semaphore::const_new(512);
 static RUNNING: LazyLock<Semaphore> =
@@ -33,10 +37,34 @@ pub async fn verify(password: String, hash: Option<String>) -> Result<bool> {
             std::hint::black_box(hash_now(&password));
             return false;
         };
-        let hash = PasswordHash::new(&hash).expect("a stored hash is one that we made");
-        Argon2::default().verify_password(password.as_bytes(), &hash).is_ok()
+        match PasswordHash::new(&hash) {
+            Ok(hash) if hash.algorithm == ARGON2ID_IDENT => {
+                Argon2::default().verify_password(password.as_bytes(), &hash).is_ok()
+            }
+            _ => bcrypt::verify(password, &hash).unwrap_or(false),
+        }
     })
     .await
+}
+
+/// Refuses a hash made elsewhere that [`verify`] could not check, or not in reasonable time.
+pub fn check_foreign(hash: &str) -> Result<()> {
+    let is_bcrypt = |parts: bcrypt::HashParts| BCRYPT_COSTS.contains(&parts.get_cost());
+    let is_argon2id = |hash: PasswordHash| {
+        let is_affordable =
+            |it: Params| it.m_cost() <= MAX_ARGON2_KIB && it.t_cost() <= MAX_ARGON2_PASSES;
+        hash.algorithm == ARGON2ID_IDENT
+            && hash.hash.is_some()
+            && Params::try_from(&hash).is_ok_and(is_affordable)
+    };
+    if hash.parse().is_ok_and(is_bcrypt) || PasswordHash::new(hash).is_ok_and(is_argon2id) {
+        return Ok(());
+    }
+    Err(Error::invalid_param(format!(
+        "`password_hash` must be bcrypt with a cost of at most {}, or Argon2id with m at most \
+         {MAX_ARGON2_KIB} and t at most {MAX_ARGON2_PASSES}",
+        BCRYPT_COSTS.end()
+    )))
 }
 
 fn hash_now(password: &str) -> String {
@@ -66,5 +94,21 @@ mod tests {
         assert_eq!(verify("open sesame".into(), Some(stored.clone())).await, Ok(true));
         assert_eq!(verify("open barley".into(), Some(stored)).await, Ok(false));
         assert_eq!(verify(String::new(), None).await, Ok(false));
+    }
+
+    #[tokio::test]
+    async fn an_imported_hash_is_taken_only_if_it_can_be_checked_in_reasonable_time() {
+        let bcrypt = bcrypt::hash("open sesame", 4).unwrap();
+        let argon2 = hash_now("open sesame");
+        for stored in [&bcrypt, &argon2] {
+            assert_eq!(check_foreign(stored), Ok(()));
+            assert_eq!(verify("open sesame".into(), Some(stored.clone())).await, Ok(true));
+            assert_eq!(verify("open barley".into(), Some(stored.clone())).await, Ok(false));
+        }
+        let costly = [bcrypt.replace("$04$", "$31$"), argon2.replace("m=19456", "m=4000000")];
+        let cut_short = [&bcrypt[..40], argon2.rsplit_once('$').unwrap().0, "", "open sesame"];
+        for stored in costly.iter().map(String::as_str).chain(cut_short) {
+            assert!(check_foreign(stored).is_err(), "{stored}");
+        }
     }
 }

@@ -34,12 +34,21 @@ pub fn new_login(
     display_name: Option<String>,
 ) -> Result<(Login, String)> {
     let device = device.unwrap_or_else(ruma::DeviceId::new);
+    login_with_secret(user, device, display_name, rand::random())
+}
+
+pub fn login_with_secret(
+    user: &UserId,
+    device: OwnedDeviceId,
+    display_name: Option<String>,
+    secret: u128,
+) -> Result<(Login, String)> {
     if device == "" || device == "*" {
         return Err(Error::invalid_param("A device id cannot be empty or \"*\""));
     }
     check_name(Some(device.as_str()))?;
     check_name(display_name.as_deref())?;
-    let token = AccessToken::issue(user, rand::random());
+    let token = AccessToken::issue(user, secret);
     let session = Session { device, token_hash: AccessToken::hash(&token) };
     Ok((Login { session, display_name, ts: now_ts() }, token))
 }

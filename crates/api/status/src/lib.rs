@@ -1,7 +1,7 @@
 //! A node's admin listener: Prometheus metrics at `/metrics`, and a status page behind a password.
 //!
 //! It answers from the moment that the node listens, before the log is reachable, because that is
-//! when an operator needs it. It changes nothing, and shows no event's content.
+//! when an operator needs it. The page changes nothing, and shows no event's content.
 
 mod monitor;
 mod page;

@@ -119,8 +119,9 @@ impl Monitor {
         });
     }
 
-    pub fn router(self) -> axum::Router {
-        routes::router(self)
+    /// `operations` are served too, behind the same password as the page.
+    pub fn router(self, operations: axum::Router) -> axum::Router {
+        routes::router(self, operations)
     }
 }
 

@@ -31,12 +31,13 @@ pub(crate) fn credentials(cluster_secret: &[u8; 32]) -> blake3::Hash {
     blake3::hash(format!("Basic {pair}").as_bytes())
 }
 
-pub(crate) fn router(monitor: Monitor) -> Router {
+pub(crate) fn router(monitor: Monitor, operations: Router) -> Router {
     let style = ([(header::CONTENT_TYPE, "text/css")], include_str!("page/style.css"));
     Router::new()
         .route("/", get(page::cluster))
         .route("/room", get(page::room))
         .route("/style.css", get(style))
+        .merge(operations.with_state(()))
         .layer(from_fn_with_state(monitor.clone(), admit))
         .route("/metrics", get(|| off_thread(|| RECORDER.render())))
         .with_state(monitor)

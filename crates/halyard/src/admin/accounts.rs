@@ -10,26 +10,28 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use halyard_account_api::admin;
+use halyard_account_api::{
+    admin,
+    import::{Entry, Imported, ImportedDevice, Importer, MAX_BATCH},
+};
 use halyard_cluster::Cluster;
 use itertools::Itertools;
-use ruma::{ServerName, UserId};
 
 use super::remote::Remote;
+use crate::config::secrets;
 
-const NAMES_AT_ONCE: usize = 4096;
+/// The device that a line with only a name gets.
+const DEFAULT_DEVICE: &str = "IMPORTED";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Create one account with a password, or many with access tokens
-    #[command(group = clap::ArgGroup::new("who").required(true))]
-    Create {
-        /// The password is asked for, or read from standard input
-        #[arg(group = "who")]
-        name: Option<String>,
-        /// One name a line, or - for standard input. Prints each user, device and access token
-        #[arg(long, group = "who", value_name = "FILE")]
-        from: Option<PathBuf>,
+    /// Create an account. Its password is asked for, or read from standard input
+    Create { name: String },
+    /// Create many accounts, and print their devices and access tokens. Safe to run again
+    Import {
+        /// On each line a name, or a JSON object with `user`, `password_hash` and `devices`.
+        /// - is standard input
+        file: PathBuf,
     },
     /// Set a password, asked for or read from standard input, and log out the user's devices
     ResetPassword { name: String },
@@ -44,23 +46,19 @@ pub enum Command {
 }
 
 pub async fn run(remote: &Remote, command: Command) -> Result<()> {
-    let server = &remote.config.server_name;
-    let cluster = Cluster::visit(remote.network.clone(), remote.config.log_addresses()).await?;
+    let Remote { config, network } = remote;
+    let secret = secrets::read(&config.cluster.secret_file)?;
+    let importer = Importer::new(config.server_name.clone(), &secret);
+    let cluster = Cluster::visit(network.clone(), config.log_addresses()).await?;
     match command {
-        Command::Create { name: Some(name), .. } => {
-            let names = vec![localpart(&name, server)];
-            let created =
-                admin::create_accounts(&cluster, server, names, Some(password()?)).await?;
-            for account in created {
-                println!("{}", account?.user);
-            }
+        Command::Create { name } => {
+            let user = importer.user_id(&name)?;
+            admin::create_account(&cluster, user.clone(), password()?).await?;
+            println!("{user}");
         }
-        Command::Create { from, .. } => {
-            create_many(&cluster, server, &from.expect("clap requires a name or a file")).await?;
-        }
+        Command::Import { file } => import(&cluster, &importer, &file).await?,
         Command::ResetPassword { name } => {
-            let user = UserId::parse(format!("@{}:{server}", localpart(&name, server)))
-                .with_context(|| format!("{name} is not a user of {server}"))?;
+            let user = importer.user_id(&name)?;
             admin::reset_password(&cluster, user.clone(), password()?).await?;
             println!("{user} has a new password, and all of their devices are logged out.");
         }
@@ -70,12 +68,6 @@ pub async fn run(remote: &Remote, command: Command) -> Result<()> {
         }
     }
     Ok(())
-}
-
-/// Takes a bare name, or a whole id of this server.
-fn localpart(name: &str, server: &ServerName) -> String {
-    let bare = name.strip_prefix('@').and_then(|id| id.strip_suffix(&format!(":{server}")));
-    bare.unwrap_or(name).to_ascii_lowercase()
 }
 
 fn password() -> Result<String> {
@@ -90,31 +82,24 @@ fn password() -> Result<String> {
     Ok(password)
 }
 
-/// Goes on past a name that is refused, so that a second run makes the accounts still missing.
-async fn create_many(cluster: &Cluster, server: &ServerName, file: &Path) -> Result<()> {
+/// Goes on past a line that is refused.
+async fn import(cluster: &Cluster, importer: &Importer, file: &Path) -> Result<()> {
     let unreadable = || format!("cannot read {}", file.display());
     let input: Box<dyn io::Read> = match file == Path::new("-") {
         true => Box::new(io::stdin()),
         false => Box::new(File::open(file).with_context(unreadable)?),
     };
-    let lines = BufReader::new(crate::config::decoded(input)).lines();
+    let lines = BufReader::new(crate::config::decoded(input)).lines().zip(1..);
+    let lines = lines.filter(|(line, _)| !line.as_ref().is_ok_and(|line| line.trim().is_empty()));
     let mut refused = 0;
-    for chunk in &lines.zip(1..).chunks(NAMES_AT_ONCE) {
-        let (mut numbers, mut names) = (Vec::new(), Vec::new());
-        for (line, number) in chunk {
-            let name = localpart(line.with_context(unreadable)?.trim(), server);
-            if !name.is_empty() {
-                numbers.push(number);
-                names.push(name);
-            }
-        }
-        let created = admin::create_accounts(cluster, server, names, None).await?;
-        for (number, account) in numbers.into_iter().zip(created) {
-            match account {
-                Ok(admin::NewAccount { user, login }) => {
-                    let (device, token) = login.expect("an account without a password has one");
-                    writeln!(io::stdout(), "{user}\t{device}\t{token}")?;
-                }
+    for batch in &lines.chunks(MAX_BATCH) {
+        let (lines, numbers): (Vec<_>, Vec<usize>) = batch.unzip();
+        let entries = lines.into_iter().map_ok(|line| entry(line.trim())).try_collect();
+        let outcomes = importer.import(cluster, entries.with_context(unreadable)?).await;
+        let outcomes = outcomes.context("the import was cut short; run it again")?;
+        for (number, outcome) in numbers.into_iter().zip(outcomes) {
+            match outcome {
+                Ok(account) => print(account)?,
                 Err(error) => {
                     refused += 1;
                     eprintln!("line {number}: {error}");
@@ -122,6 +107,22 @@ async fn create_many(cluster: &Cluster, server: &ServerName, file: &Path) -> Res
             }
         }
     }
-    ensure!(refused == 0, "{refused} of the names got no account");
+    ensure!(refused == 0, "{refused} of the lines got no account");
     Ok(())
+}
+
+fn entry(line: &str) -> halyard_model::Result<Entry> {
+    if line.starts_with('{') {
+        return Entry::parse(line);
+    }
+    Ok(Entry { user: line.into(), password_hash: None, devices: vec![DEFAULT_DEVICE.into()] })
+}
+
+fn print(Imported { user_id, devices }: Imported) -> io::Result<()> {
+    if devices.is_empty() {
+        return writeln!(io::stdout(), "{user_id}");
+    }
+    devices.into_iter().try_for_each(|ImportedDevice { device_id, access_token }| {
+        writeln!(io::stdout(), "{user_id}\t{device_id}\t{access_token}")
+    })
 }

@@ -45,7 +45,7 @@ enum Command {
         #[arg(long, value_name = "SECONDS")]
         wait: Option<u32>,
     },
-    /// Print the address of the status page, and its password
+    /// Print the address of the status page and the admin API, and their password
     Page,
     /// Start moving a node's replicas and work to the others
     Drain { node: String },

@@ -4,9 +4,12 @@ use std::fs;
 
 use anyhow::Result;
 use halyard_sim::{Device, Method};
-use serde_json::json;
+use serde_json::{Value, json};
 
-use crate::site::{Site, assert_refused};
+use crate::site::{SERVER, Site, assert_refused, halyard, output};
+
+/// Of [`Device::PASSWORD`], made by libxcrypt.
+const BCRYPT_HASH: &str = "$2b$04$lPBKxCNJ/c1hfHMT9OQ.2.rpcB9cdYtCsw4ivnYxmVob88csexyky";
 
 async fn closed_site() -> Result<Site> {
     let mut site = Site::planned(&["node-1"]).await?;
@@ -37,7 +40,7 @@ async fn a_list_of_names_gives_working_tokens_and_names_the_lines_that_were_refu
 {
     let site = closed_site().await?;
     fs::write(site.path("names"), "\u{feff}ann\r\n\r\n @bob:halyard.test \r\n")?;
-    let printed = site.admin("accounts create --from names").await?;
+    let printed = site.admin("accounts import names").await?;
     assert_eq!(printed.lines().count(), 2);
     for (line, name) in printed.lines().zip(["@ann:halyard.test", "@bob:halyard.test"]) {
         let [user, device, token] = Vec::from_iter(line.split('\t'))[..] else { panic!("{line}") };
@@ -45,9 +48,88 @@ async fn a_list_of_names_gives_working_tokens_and_names_the_lines_that_were_refu
         let me = site.homeserver.request(Method::GET, &path, None).await?.ok()?;
         assert_eq!((user, &me["user_id"], &me["device_id"]), (name, &json!(name), &json!(device)));
     }
-    let again = site.admin_with_input("accounts create --from -", "cara\n\nann\n").await;
+    assert_eq!(site.admin("accounts import names").await?, printed);
+    let lines = "{\"user\": \"cara\"}\n\n{\"user\": \"ann\", \"devices\": [\"PHONE\"]}\n";
+    let again = site.admin_with_input("accounts import -", lines).await;
     assert!(again.as_ref().is_err_and(|error| error.to_string().starts_with("@cara:")));
     assert_refused(again, "line 3: M_USER_IN_USE");
+    Ok(())
+}
+
+/// The admin listener's URL and password.
+async fn admin_listener(site: &Site) -> Result<[String; 2]> {
+    let printed = site.admin("page").await?;
+    Ok(["url: ", "password: "].map(|label| {
+        printed.lines().find_map(|line| line.strip_prefix(label)).expect("it is printed").into()
+    }))
+}
+
+async fn import([url, password]: &[String; 2], accounts: &Value) -> Result<(u16, Value)> {
+    let client = reqwest::Client::builder().no_proxy().build()?;
+    let request = client.post(format!("{url}accounts")).basic_auth("admin", Some(password));
+    let response = request.json(&json!({ "accounts": accounts })).send().await?;
+    Ok((response.status().as_u16(), response.json().await.unwrap_or_default()))
+}
+
+#[tokio::test]
+async fn the_admin_api_judges_each_entry_and_a_repeat_has_no_second_effect() -> Result<()> {
+    let site = closed_site().await?;
+    let admin = admin_listener(&site).await?;
+    let accounts = json!([
+        { "user": "ann", "password_hash": BCRYPT_HASH },
+        { "user": "@bob:halyard.test", "devices": ["PHONE", "DESK"] },
+        { "user": "@cara:elsewhere.test" },
+        { "user": "dan", "password": "in the clear" },
+        { "user": "eve", "password_hash": "in the clear" },
+        { "user": "fay", "devices": ["PHONE", "PHONE"] },
+        { "user": "not a name" },
+        7,
+    ]);
+    assert_eq!(import(&[admin[0].clone(), "wrong".into()], &accounts).await?.0, 401);
+    assert!(site.homeserver.login("ann").await.is_err());
+    assert_eq!(import(&admin, &json!(vec![json!({ "user": "ann" }); 1001])).await?.0, 413);
+
+    let (status, first) = import(&admin, &accounts).await?;
+    let codes = first["accounts"].as_array().into_iter().flatten();
+    let codes = Vec::from_iter(codes.map(|each| each["errcode"].as_str().unwrap_or("made")));
+    let (param, json) = ("M_INVALID_PARAM", "M_BAD_JSON");
+    assert_eq!(codes, ["made", "made", param, json, param, param, "M_INVALID_USERNAME", json]);
+    site.homeserver.login("ann").await?;
+    assert_eq!(import(&admin, &accounts).await?, (status, first.clone()));
+
+    let token = first["accounts"][1]["devices"][1]["access_token"].as_str().unwrap();
+    let as_bob = async |method, path| {
+        let path = format!("/_matrix/client/v3/{path}?access_token={token}");
+        site.homeserver.request(method, &path, None).await
+    };
+    assert_eq!(as_bob(Method::GET, "account/whoami").await?.ok()?["device_id"], "DESK");
+    as_bob(Method::POST, "logout").await?.ok()?;
+    assert_eq!(import(&admin, &accounts).await?.1["accounts"][1]["errcode"], "M_USER_IN_USE");
+    assert_eq!(as_bob(Method::GET, "account/whoami").await?.status, 401);
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_simulator_needs_no_registration_if_it_has_the_admin_api() -> Result<()> {
+    let site = closed_site().await?;
+    let [admin_url, password] = admin_listener(&site).await?;
+    let workload = "seed = 1
+        duration_s = 1
+        prompt_s = 25
+        target = { start = 'serve' }
+        rooms = [{ count = 3, members = 20, messages_per_s = 5 }]
+        [population]
+        accounts = 60
+        devices = 90
+        processes = 2
+        audited = 1
+        clients = [{ dialect = 'classic' }]";
+    fs::write(site.path("workload.toml"), workload)?;
+    let mut sim = halyard();
+    sim.args(["sim", "run", "--json"]).arg(site.path("workload.toml"));
+    sim.args(["--url", &site.homeserver.urls()[0], "--server-name", SERVER, "--admin", &admin_url]);
+    let report = output(sim.env("HALYARD_ADMIN_PASSWORD", password), "").await?;
+    assert_eq!(serde_json::from_str::<Value>(&report)?["counters"]["devices"], 90);
     Ok(())
 }
 

@@ -5,8 +5,9 @@ use halyard_partition::{Builder, Rows, Txn, View};
 use halyard_protocol::{
     At,
     accounts::{
-        Account, CreateAccount, Credentials, Deactivate, DeviceStatus, Devices, LoadAccounts,
-        Profile, ProfileField, ReadCredentials, ReadProfile, SetPassword, SetProfile, StartSession,
+        Account, CreateAccount, Credentials, Deactivate, DeviceStatus, Devices, ImportAccount,
+        LoadAccounts, Profile, ProfileField, ReadCredentials, ReadProfile, SetPassword, SetProfile,
+        StartSession,
     },
 };
 use ruma::UserId;
@@ -19,6 +20,7 @@ use crate::{
 pub fn register(builder: &mut Builder) {
     builder
         .command(create)
+        .command(import)
         .command(start_session)
         .command(set_password)
         .command(set_profile)
@@ -50,6 +52,20 @@ fn create(
     let profile = Profile { displayname: Some(user.localpart().to_owned()), avatar_url: None };
     ACCOUNTS.put(txn, &user, &AccountRow { credentials, profile });
     login.map_or(Ok(()), |login| devices::log_in(txn, &user, login))
+}
+
+fn import(txn: &mut Txn, command: ImportAccount) -> Result<()> {
+    let ImportAccount { user, password_hash, logins } = command;
+    let has_session = |Session { device, token_hash }: &Session| {
+        SESSIONS.get(txn, (&user, device)).as_ref() == Some(token_hash)
+    };
+    if active(txn, &user).is_ok_and(|account| account.credentials.password_hash == password_hash)
+        && logins.iter().all(|login| has_session(&login.session))
+    {
+        return Ok(());
+    }
+    create(txn, CreateAccount { user: user.clone(), password_hash, login: None })?;
+    logins.into_iter().try_for_each(|login| devices::log_in(txn, &user, login))
 }
 
 fn start_session(txn: &mut Txn, command: StartSession) -> Result<()> {

@@ -15,6 +15,16 @@ pub struct CreateAccount {
 }
 request!(Command CreateAccount by user -> ());
 
+/// As [`CreateAccount`], but succeeds without a change if the account already has this password
+/// hash and these sessions.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ImportAccount {
+    pub user: OwnedUserId,
+    pub password_hash: Option<String>,
+    pub logins: Vec<Login>,
+}
+request!(Command ImportAccount by user -> ());
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Login {
     pub session: Session,

@@ -1,0 +1,169 @@
+//! Makes accounts in bulk, for `halyard admin` and for `POST /accounts` on the admin listener.
+//!
+//! An access token is derived from the cluster's secret, the user and the device. So a repeated
+//! import finds the accounts as it would have made them, and gives the same tokens again, without
+//! any token having been stored.
+
+use std::sync::{Arc, OnceLock};
+
+use axum::{
+    Json, Router,
+    extract::{DefaultBodyLimit, rejection::JsonRejection},
+    response::IntoResponse,
+    routing::post,
+};
+use futures::{StreamExt, TryStreamExt, stream};
+use halyard_cluster::Cluster;
+use halyard_http::ApiError;
+use halyard_model::{Error, Result};
+use halyard_protocol::accounts::ImportAccount;
+use itertools::Itertools;
+use ruma::{DeviceId, OwnedDeviceId, OwnedServerName, OwnedUserId, UserId};
+use serde::{Deserialize, Serialize};
+use serde_json::{json, value::RawValue};
+use tokio::time::Instant;
+
+use crate::{FAN_OUT, passwords, registration::new_user_id, sessions::login_with_secret};
+
+pub const MAX_BATCH: usize = 1000;
+const MAX_BODY_BYTES: usize = 4 << 20;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "an object such as {\"user\": \"ann\"}")]
+pub struct Entry {
+    /// A bare name, or a whole id on this server.
+    pub user: String,
+    pub password_hash: Option<String>,
+    /// Each is logged in.
+    #[serde(default)]
+    pub devices: Vec<OwnedDeviceId>,
+}
+
+impl Entry {
+    pub fn parse(json: &str) -> Result<Self> {
+        serde_json::from_str(json).map_err(Error::bad_json)
+    }
+}
+
+#[derive(Serialize)]
+pub struct Imported {
+    pub user_id: OwnedUserId,
+    pub devices: Vec<ImportedDevice>,
+}
+
+#[derive(Serialize)]
+pub struct ImportedDevice {
+    pub device_id: OwnedDeviceId,
+    pub access_token: String,
+}
+
+#[derive(Clone)]
+pub struct Importer {
+    server_name: OwnedServerName,
+    token_key: [u8; 32],
+}
+
+impl Importer {
+    pub fn new(server_name: OwnedServerName, cluster_secret: &[u8; 32]) -> Self {
+        let token_key = blake3::derive_key("halyard imported access tokens 1", cluster_secret);
+        Self { server_name, token_key }
+    }
+
+    /// Gives each entry's account or refusal, in order. Any other failure ends the batch, which
+    /// can then be repeated.
+    pub async fn import(
+        &self,
+        cluster: &Cluster,
+        entries: Vec<Result<Entry>>,
+    ) -> Result<Vec<Result<Imported>>> {
+        let import = |entry: Result<Entry>| async move {
+            let (command, imported) = self.prepare(entry?)?;
+            cluster.write(command).await.map(|()| imported)
+        };
+        let outcomes = stream::iter(entries).map(import).buffered(FAN_OUT);
+        let outcomes = outcomes.map(|outcome| match outcome {
+            Err(error) if !error.is_refusal() => Err(error),
+            definite => Ok(definite),
+        });
+        outcomes.try_collect().await
+    }
+
+    fn prepare(&self, entry: Entry) -> Result<(ImportAccount, Imported)> {
+        let Entry { user, password_hash, devices } = entry;
+        let user = self.user_id(&user)?;
+        password_hash.as_deref().map(passwords::check_foreign).transpose()?;
+        if let Some(device) = devices.iter().duplicates().next() {
+            return Err(Error::invalid_param(format!("The device {device} is listed twice")));
+        }
+        let log_in = |device_id: OwnedDeviceId| {
+            let secret = self.token_secret(&user, &device_id);
+            let (login, access_token) = login_with_secret(&user, device_id.clone(), None, secret)?;
+            Ok((login, ImportedDevice { device_id, access_token }))
+        };
+        let (logins, devices) = devices.into_iter().map(log_in).collect::<Result<_>>()?;
+        let imported = Imported { user_id: user.clone(), devices };
+        Ok((ImportAccount { user, password_hash, logins }, imported))
+    }
+
+    pub fn user_id(&self, name: &str) -> Result<OwnedUserId> {
+        let server = &self.server_name;
+        match name.strip_prefix('@').and_then(|id| id.split_once(':')) {
+            None => new_user_id(name, server),
+            Some((localpart, named)) if named == server => new_user_id(localpart, server),
+            Some(_) => Err(Error::invalid_param(format!("{name} is not a user of {server}"))),
+        }
+    }
+
+    fn token_secret(&self, user: &UserId, device: &DeviceId) -> u128 {
+        // A user's id holds no space, so no two pairs give the same text.
+        let hash = blake3::keyed_hash(&self.token_key, format!("{user} {device}").as_bytes());
+        u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+
+    /// The caller puts the admin password in front. `cluster` is set once the node has joined.
+    ///
+    /// Only `application/json` is read, which a browser that remembers the password will not send
+    /// on behalf of another site.
+    pub fn router(self, cluster: Arc<OnceLock<Cluster>>) -> Router {
+        let serve = move |body| async move {
+            let arrived = Instant::now();
+            match self.answer(cluster.get(), body).await {
+                Ok(answer) => Json(answer).into_response(),
+                Err(error) => ApiError::from(error).into_refusal(arrived).await.into_response(),
+            }
+        };
+        Router::new().route("/accounts", post(serve)).layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+    }
+
+    async fn answer(
+        &self,
+        cluster: Option<&Cluster>,
+        body: Result<Json<Batch>, JsonRejection>,
+    ) -> Result<serde_json::Value> {
+        let Json(Batch { accounts }) =
+            body.map_err(|rejection| match rejection.status().as_u16() {
+                413 => Error::too_large(format!("The body is over {MAX_BODY_BYTES} bytes")),
+                _ => Error::bad_json(rejection.body_text()),
+            })?;
+        if accounts.len() > MAX_BATCH {
+            return Err(Error::too_large(format!("A batch has at most {MAX_BATCH} accounts")));
+        }
+        let cluster = cluster.ok_or_else(|| Error::unavailable("this node is starting"))?;
+        let entries = accounts.iter().map(|entry| Entry::parse(entry.get())).collect();
+        let outcomes = self.import(cluster, entries).await?.into_iter().map(|each| match each {
+            Ok(imported) => Ok(json!(imported)),
+            Err(Error::Refused { code, message, .. }) => {
+                Ok(json!({ "errcode": code, "error": message }))
+            }
+            Err(other) => Err(other),
+        });
+        Ok(json!({ "accounts": outcomes.collect::<Result<Vec<_>>>()? }))
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Batch {
+    /// Parsed one by one, so that a mistake costs only its own entry.
+    accounts: Vec<Box<RawValue>>,
+}
