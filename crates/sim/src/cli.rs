@@ -51,6 +51,10 @@ pub struct RunArgs {
     /// The running server's processes, whose CPU and memory to measure
     #[arg(long, value_delimiter = ',', requires = "urls")]
     pub pids: Vec<u32>,
+    /// Make accounts through this admin listener of the running server, instead of registering
+    /// them (repeatable). HALYARD_ADMIN_PASSWORD holds its password
+    #[arg(long = "admin", value_name = "URL", requires = "urls")]
+    pub admin_urls: Vec<String>,
     /// Multiply the accounts, devices, rooms and traffic by this
     #[arg(long, value_name = "FACTOR", default_value_t = 1.0, value_parser = factor)]
     pub scale: f64,

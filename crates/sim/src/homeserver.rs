@@ -18,6 +18,8 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::Value;
 use tokio::time::{Instant, sleep, timeout_at};
 
+use crate::client::accounts::Admin;
+
 /// How long a request is retried: long enough for a whole cluster to restart on a busy machine.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(180);
 const MAX_IDLE_PER_URL: usize = 1024;
@@ -80,11 +82,13 @@ pub struct Homeserver {
     name: Arc<str>,
     addresses: Arc<RwLock<Vec<Authority>>>,
     client: Client<HttpConnector, Full<Bytes>>,
+    pub(crate) admin: Option<Arc<Admin>>,
 }
 
 impl Homeserver {
     pub fn new(name: &str, urls: &[impl AsRef<str>]) -> Result<Self> {
-        let server = Self { name: name.into(), addresses: Arc::default(), client: new_pool() };
+        let server =
+            Self { name: name.into(), addresses: Arc::default(), client: new_pool(), admin: None };
         server.set_urls(urls)?;
         Ok(server)
     }

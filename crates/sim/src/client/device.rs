@@ -7,50 +7,7 @@ use serde_json::{Value, json};
 use super::{Dialect, Syncer};
 use crate::{Homeserver, Reply, escape, homeserver::Call, text};
 
-const PREFIX: &str = "/_matrix/client/v3";
-
-impl Homeserver {
-    /// Makes an account whose password is [`Device::PASSWORD`].
-    pub async fn register(&self, localpart: &str) -> Result<Device> {
-        self.register_with(localpart, true).await
-    }
-
-    pub(crate) async fn register_with(&self, localpart: &str, password: bool) -> Result<Device> {
-        let mut body = json!({"username": localpart, "auth": {"type": "m.login.dummy"}});
-        if password {
-            body["password"] = Device::PASSWORD.into();
-        }
-        self.open_session("/register", &body).await
-    }
-
-    /// Adds a device to an account made by [`Self::register`].
-    pub async fn login(&self, localpart: &str) -> Result<Device> {
-        let user = json!({"type": "m.id.user", "user": localpart});
-        let body =
-            json!({"type": "m.login.password", "identifier": user, "password": Device::PASSWORD});
-        self.open_session("/login", &body).await
-    }
-
-    async fn open_session(&self, path: &str, body: &Value) -> Result<Device> {
-        let path = &format!("{PREFIX}{path}");
-        let route = rand::random::<u16>().into();
-        let call =
-            Call { method: Method::POST, path, authorization: None, body: Some(body), route };
-        let session = self.demand(call).await?;
-        let access_token = text(&session, "access_token")?;
-        Ok(Device {
-            homeserver: self.clone(),
-            user_id: text(&session, "user_id")?,
-            device_id: text(&session, "device_id")?,
-            route: shard_of(&access_token).unwrap_or(route),
-            access_token,
-        })
-    }
-}
-
-fn shard_of(access_token: &str) -> Option<usize> {
-    access_token.strip_prefix("hly_")?.split('_').next()?.parse().ok()
-}
+pub(super) const PREFIX: &str = "/_matrix/client/v3";
 
 /// Paths are relative to `/_matrix/client/v3`, unless they start with `/_`.
 ///

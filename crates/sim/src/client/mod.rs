@@ -1,5 +1,6 @@
 //! The client side: a device's requests, and the state that it accumulates from `/sync`.
 
+pub(crate) mod accounts;
 pub(crate) mod connection;
 mod device;
 pub(crate) mod response;

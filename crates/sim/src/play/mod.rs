@@ -13,7 +13,7 @@ mod writer;
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use barrier::Barrier;
 use forks::{Actor, Cast};
 use futures::future::try_join_all;
@@ -73,7 +73,12 @@ pub async fn run(plan: Plan, args: &RunArgs) -> Result<Outcome> {
     let remotes = side.spawn(async move { target::start_remotes(&settings).await }).await??;
     let mut target = Target::open(plan.workload.target.get_ref(), &remotes).await?;
 
-    let homeserver = target.homeserver.clone();
+    let mut homeserver = target.homeserver.clone();
+    if !args.admin_urls.is_empty() {
+        let password = std::env::var("HALYARD_ADMIN_PASSWORD");
+        let advice = "--admin needs HALYARD_ADMIN_PASSWORD, which `halyard admin page` prints";
+        homeserver.use_admin(&args.admin_urls, &password.context(advice)?)?;
+    }
     let children = (1..slice.count).filter(|_| args.slice.is_none());
     let children = children
         .map(|index| slices::play_in_child(args, &name, &homeserver, Slice { index, ..slice }));

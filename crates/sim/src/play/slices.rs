@@ -31,6 +31,7 @@ pub async fn play_in_child(
         homeserver.name(),
     ]);
     command.args(homeserver.urls().iter().flat_map(|url| ["--url", url]));
+    command.args(args.admin_urls.iter().flat_map(|url| ["--admin", url]));
     command.args(["--scale", &args.scale.to_string()]);
     let output = command.stdin(Stdio::null()).kill_on_drop(true).output().await?;
     read_outcome(result.path()).with_context(|| {

@@ -16,6 +16,7 @@ use super::stats::Stats;
 use crate::{
     Device, Homeserver, MEMBER,
     checks::{Commit, Fact, Follower, Role, RoomRecord, Stream},
+    client::accounts::NewAccount,
     clock::Micros,
     text,
     workload::Plan,
@@ -24,6 +25,8 @@ use crate::{
 /// How many set-up requests are under way at once, over all slices and in one.
 const SETUP_CONCURRENCY: usize = 2048;
 const SETUP_CONCURRENCY_PER_SLICE: usize = 128;
+/// Small enough that all the batches under way fit in the partitions' queues.
+const ACCOUNTS_PER_IMPORT: usize = 25;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 
 pub struct Account {
@@ -80,16 +83,19 @@ pub async fn each<T>(
 impl World {
     /// Registers this slice's accounts and logs their devices in.
     pub async fn register(plan: Plan, name: &str, homeserver: Homeserver) -> Result<Self> {
-        let register = async |account| {
-            let localpart = format!("{name}-{account}");
-            let has_password = plan.population().passwords || plan.devices(account).len() > 1;
-            let mut sessions = vec![homeserver.register_with(&localpart, has_password).await?];
-            for _ in plan.devices(account).skip(1) {
-                sessions.push(homeserver.login(&localpart).await?);
-            }
-            Ok(Account { sessions, inbox: Arc::default() })
-        };
-        let accounts = each(&plan, plan.own_accounts().map(register)).await?;
+        let wanted = plan.own_accounts().map(|account| NewAccount {
+            localpart: format!("{name}-{account}"),
+            devices: plan.devices(account).len(),
+            has_password: plan.population().passwords,
+        });
+        let batch = if homeserver.admin.is_some() { ACCOUNTS_PER_IMPORT } else { 1 };
+        let batches = wanted.batching(|wanted| {
+            Some(wanted.take(batch).collect_vec()).filter(|batch| !batch.is_empty())
+        });
+        let created = each(&plan, batches.map(|batch| homeserver.create_accounts(batch))).await?;
+        let accounts = created.into_iter().flatten();
+        let accounts =
+            accounts.map(|sessions| Account { sessions, inbox: Arc::default() }).collect();
         let rooms = plan.rooms.iter().map(|room| Room {
             id: OnceLock::new(),
             record: Arc::new(RoomRecord { group: room.group, ..RoomRecord::default() }),
