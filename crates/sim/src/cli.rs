@@ -67,6 +67,12 @@ pub struct RunArgs {
     /// Write the result here for `sim merge`, instead of printing a report
     #[arg(long, value_name = "FILE")]
     pub out: Option<PathBuf>,
+    /// Only make the accounts and rooms on the running server, and note them here for `--world`
+    #[arg(long, value_name = "FILE", requires = "urls", conflicts_with_all = ["out", "world"])]
+    pub save_world: Option<PathBuf>,
+    /// Skip set-up: the running server has an unused copy of the data that `--save-world` made
+    #[arg(long, value_name = "FILE", requires = "urls", conflicts_with = "name")]
+    pub world: Option<PathBuf>,
 }
 
 fn factor(text: &str) -> Result<f64, &'static str> {
@@ -79,6 +85,9 @@ pub async fn run(Args { command, json, plot }: Args) -> Result<ExitCode> {
         Command::Merge { results } => merge(&results)?,
         Command::Run(args) => {
             let plan = plan(&args).with_context(|| args.file.display().to_string())?;
+            if let Some(file) = &args.save_world {
+                return play::save_world(plan, &args, file).await.map(|()| ExitCode::SUCCESS);
+            }
             let mut terminated = signal(SignalKind::terminate())?;
             // Dropping the run ends the processes that it started.
             let outcome = tokio::select! {

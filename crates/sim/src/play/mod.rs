@@ -5,13 +5,14 @@ mod forks;
 mod meter;
 mod peers;
 mod poller;
+mod saved;
 mod slices;
 mod stats;
 mod target;
 mod world;
 mod writer;
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{collections::HashMap, path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use barrier::Barrier;
@@ -20,6 +21,7 @@ use futures::future::try_join_all;
 use meter::Meter;
 use nix::sys::resource::{Resource, getrlimit};
 use poller::Poller;
+use saved::SavedWorld;
 use target::Target;
 use tokio::{
     runtime::{Handle, Runtime},
@@ -30,7 +32,7 @@ use tokio::{
 use world::{World, each};
 
 use crate::{
-    RemoteServer,
+    RemoteServer, Remotes,
     checks::{Follower, Role},
     cli::RunArgs,
     clock::{self, Micros, micros, seconds},
@@ -44,8 +46,6 @@ const SPARE_FILES: usize = 1000;
 const FORK_BACKLOG: usize = 100_000;
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const SAMPLES_PER_PROGRESS_LINE: u64 = 5;
-/// How long nothing must happen for polls to count as parked, or deliveries as over.
-const QUIET: Duration = Duration::from_millis(500);
 
 /// Resolving a large room blocks a thread for seconds, so the remote servers and the oracles get
 /// threads of their own, where they delay no device.
@@ -59,10 +59,23 @@ impl Drop for SideRuntime {
     }
 }
 
+/// Makes the accounts and the rooms, and notes them in a file for later runs.
+pub async fn save_world(plan: Plan, args: &RunArgs, file: &Path) -> Result<()> {
+    SavedWorld::check_possible(&plan)?;
+    let target = Target::open(plan.workload.target.get_ref(), &Remotes::default()).await?;
+    let world = World::register(plan, &name_of_run(args), target.homeserver.clone()).await?;
+    world.create_plain_rooms().await?;
+    world.join_rooms().await?;
+    world.saved().write(file)
+}
+
+fn name_of_run(args: &RunArgs) -> String {
+    args.name.clone().unwrap_or_else(|| format!("sim{:06x}", rand::random_range(0..1 << 24)))
+}
+
 pub async fn run(plan: Plan, args: &RunArgs) -> Result<Outcome> {
-    let slice = plan.slice;
-    let name =
-        args.name.clone().unwrap_or_else(|| format!("sim{:06x}", rand::random_range(0..1 << 24)));
+    let (slice, name) = (plan.slice, name_of_run(args));
+    let saved = args.world.as_ref().map(|file| SavedWorld::read(file, &plan)).transpose()?;
     check_open_files(plan.population().devices.div_ceil(slice.count))?;
 
     let runtime = Runtime::new()?;
@@ -84,11 +97,19 @@ pub async fn run(plan: Plan, args: &RunArgs) -> Result<Outcome> {
         .map(|index| slices::play_in_child(args, &name, &homeserver, Slice { index, ..slice }));
     let own = async {
         let began = clock::now();
-        eprintln!("Registering accounts at {}", homeserver.urls().join(" "));
-        let world = Arc::new(World::register(plan, &name, homeserver.clone()).await?);
+        let is_set_up = saved.is_some();
+        let world = Arc::new(match saved {
+            Some(saved) => World::resume(plan, homeserver.clone(), saved),
+            None => {
+                eprintln!("Registering accounts at {}", homeserver.urls().join(" "));
+                World::register(plan, &name, homeserver.clone()).await?
+            }
+        });
         let barrier = Barrier::new(&homeserver, &name, slice).await?;
         let servers = remotes.servers().to_vec();
-        Conductor { world, barrier, target: &mut target, servers, side, began }.conduct().await
+        Conductor { world, is_set_up, barrier, target: &mut target, servers, side, began }
+            .conduct()
+            .await
     };
     let played = tokio::try_join!(own, try_join_all(children));
     let (own, mut outcomes) = played.inspect_err(|error| {
@@ -115,6 +136,8 @@ fn check_open_files(devices: usize) -> Result<()> {
 
 struct Conductor<'a> {
     world: Arc<World>,
+    /// The rooms are there already, with their members.
+    is_set_up: bool,
     barrier: Barrier,
     target: &'a mut Target,
     servers: Vec<RemoteServer>,
@@ -136,7 +159,7 @@ impl Conductor<'_> {
 
         self.say("Making initial syncs");
         let (mut polling, stops) = self.start_devices(&actors).await?;
-        sleep(QUIET).await;
+        sleep(world.plan.workload.settling()).await;
         let start = self.barrier.meet("polling").await?;
         let parked_bytes = server.sample(self.target.processes())?.saturating_sub(idle_bytes);
         let start = start.max(clock::now());
@@ -185,6 +208,9 @@ impl Conductor<'_> {
     /// Returns the forked rooms' actors, each with its room and its cast.
     async fn build_rooms(&self) -> Result<Vec<(usize, Cast, Actor)>> {
         let world = &self.world;
+        if self.is_set_up {
+            return world.record_plain_state().await.map(|()| Vec::new());
+        }
         self.say("Creating rooms");
         world.create_plain_rooms().await?;
         let forked =
@@ -290,7 +316,7 @@ impl Conductor<'_> {
         let ended = clock::now();
         let mut delivered = None;
         while delivered.replace(world.stats.total(Counter::Deliveries)) != delivered {
-            sleep(QUIET).await;
+            sleep(world.plan.workload.settling()).await;
         }
         Ok(ended)
     }

@@ -12,7 +12,10 @@ use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use serde_json::{Value, json};
 
-use super::stats::Stats;
+use super::{
+    saved::{SavedWorld, Session},
+    stats::Stats,
+};
 use crate::{
     Device, Homeserver, MEMBER,
     checks::{Commit, Fact, Follower, Role, RoomRecord, Stream},
@@ -93,16 +96,36 @@ impl World {
             Some(wanted.take(batch).collect_vec()).filter(|batch| !batch.is_empty())
         });
         let created = each(&plan, batches.map(|batch| homeserver.create_accounts(batch))).await?;
-        let accounts = created.into_iter().flatten();
-        let accounts =
-            accounts.map(|sessions| Account { sessions, inbox: Arc::default() }).collect();
+        Ok(Self::new(plan, name, homeserver, created.into_iter().flatten().collect()))
+    }
+
+    pub fn resume(plan: Plan, homeserver: Homeserver, saved: SavedWorld) -> Self {
+        let resume = |all: Vec<Session>| all.into_iter().map(|it| it.resume(&homeserver)).collect();
+        let sessions = saved.sessions.into_iter().map(resume).collect();
+        let mut world = Self::new(plan, &saved.name, homeserver, sessions);
+        world.rooms.iter_mut().zip(saved.room_ids).for_each(|(room, id)| room.id = id.into());
+        world
+    }
+
+    pub fn saved(&self) -> SavedWorld {
+        let sessions = |account: &Account| account.sessions.iter().map(Session::of).collect();
+        SavedWorld {
+            name: self.name.clone(),
+            sessions: self.accounts.iter().map(sessions).collect(),
+            room_ids: self.rooms.iter().map(|room| room.id().to_owned()).collect(),
+        }
+    }
+
+    fn new(plan: Plan, name: &str, homeserver: Homeserver, sessions: Vec<Vec<Device>>) -> Self {
+        let account = |sessions| Account { sessions, inbox: Arc::default() };
+        let accounts = sessions.into_iter().map(account).collect();
         let rooms = plan.rooms.iter().map(|room| Room {
             id: OnceLock::new(),
             record: Arc::new(RoomRecord { group: room.group, ..RoomRecord::default() }),
             latest: Mutex::default(),
         });
         let (rooms, name) = (rooms.collect(), name.to_owned());
-        Ok(Self { plan, name, homeserver, rooms, stats: Stats::new(), accounts })
+        Self { plan, name, homeserver, rooms, stats: Stats::new(), accounts }
     }
 
     /// `None` if it belongs to another slice.

@@ -4,7 +4,7 @@ mod plan;
 mod scale;
 mod schedule;
 
-use std::{net::SocketAddr, num::NonZeroUsize, ops::Range};
+use std::{net::SocketAddr, num::NonZeroUsize, ops::Range, time::Duration};
 
 use anyhow::{Result, bail};
 pub use plan::{Plan, Series, Slice};
@@ -39,6 +39,9 @@ pub struct Workload {
     pub duration_s: Seconds,
     #[serde(default = "promised_prompt")]
     pub prompt_s: Seconds,
+    /// How long nothing must happen for polls to count as parked, or deliveries as over.
+    #[serde(default = "half_a_second")]
+    settle_s: Seconds,
     pub target: Spanned<Target>,
     pub population: Spanned<Population>,
     #[serde(default)]
@@ -50,6 +53,10 @@ pub struct Workload {
 
 fn promised_prompt() -> Seconds {
     UpTo(2.0)
+}
+
+fn half_a_second() -> Seconds {
+    UpTo(0.5)
 }
 
 #[derive(Debug, Deserialize)]
@@ -311,6 +318,10 @@ impl Workload {
             bail!("line {}: {problem}", text[..span.start].matches('\n').count() + 1);
         }
         Ok(workload)
+    }
+
+    pub fn settling(&self) -> Duration {
+        Duration::from_secs_f64(self.settle_s.0)
     }
 
     /// Contradictions between values that are each fine alone.
