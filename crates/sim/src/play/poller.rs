@@ -190,6 +190,11 @@ impl Poller {
         let mut deliveries = findings.other_deliveries;
         for &(series, scheduled) in &findings.deliveries {
             stats.time(series, scheduled, timing.head, timing.end);
+            if let Series::Bulk { group, index } = series
+                && let Some(from) = self.world.stats.uncommitted_at(group)
+            {
+                stats.time(Series::BulkSinceCommit { group, index }, from, timing.head, timing.end);
+            }
             deliveries += usize::from(series != Series::Signal);
         }
         stats.count(Counter::Deliveries, deliveries);

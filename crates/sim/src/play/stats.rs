@@ -50,11 +50,17 @@ impl Shard {
 pub struct Stats {
     shards: Vec<Mutex<Shard>>,
     outcome: Mutex<Outcome>,
+    /// By group, a moment shortly before the commit of its latest bulk change.
+    uncommitted_at: Mutex<FxHashMap<usize, Micros>>,
 }
 
 impl Stats {
     pub fn new() -> Self {
-        Self { shards: (0..SHARDS).map(|_| Mutex::default()).collect(), outcome: Mutex::default() }
+        Self {
+            shards: (0..SHARDS).map(|_| Mutex::default()).collect(),
+            outcome: Mutex::default(),
+            uncommitted_at: Mutex::default(),
+        }
     }
 
     /// This thread's shard, so the lock is almost never contended.
@@ -78,6 +84,15 @@ impl Stats {
 
     pub fn violation_count(&self) -> u64 {
         self.outcome.lock().violation_count()
+    }
+
+    pub fn saw_uncommitted(&self, group: usize, at: Micros) {
+        self.uncommitted_at.lock().insert(group, at);
+    }
+
+    /// `None` in a slice that does not play the remote servers.
+    pub fn uncommitted_at(&self, group: usize) -> Option<Micros> {
+        self.uncommitted_at.lock().get(&group).copied()
     }
 
     pub fn saw_tips(&self, count: usize) {

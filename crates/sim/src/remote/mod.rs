@@ -28,6 +28,9 @@ use tokio::{net::TcpListener, sync::OnceCell, task::JoinSet};
 
 use crate::Homeserver;
 
+/// The most events that the specification allows in a transaction.
+pub const TRANSACTION_SIZE: usize = 50;
+
 #[derive(Default)]
 struct Shared {
     homeserver: OnceLock<Homeserver>,

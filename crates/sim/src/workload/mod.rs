@@ -230,6 +230,8 @@ pub struct Forks {
     pub local_messages: Share,
     /// The share of rooms whose history visibility is `joined`.
     pub private_history: Share,
+    /// How many unmerged tips, each with different state, a room starts with.
+    pub tips: usize,
     pub bulk: Vec<Bulk>,
 }
 
@@ -254,6 +256,7 @@ impl Default for Forks {
             exposed: 2,
             local_messages: UpTo(0.5),
             private_history: UpTo(0.25),
+            tips: 0,
             bulk: Vec::new(),
         }
     }
@@ -289,8 +292,6 @@ pub enum BulkShape {
     Netsplit,
     /// One event makes resolution delete this many joins.
     Wipe,
-    /// Unmerged tips, each with different state.
-    Tips,
 }
 
 #[derive(Debug, Clone, Copy, Deserialize)]

@@ -51,6 +51,7 @@ impl fmt::Display for Slice {
 pub enum Series {
     Delivery { group: usize },
     Bulk { group: usize, index: usize },
+    BulkSinceCommit { group: usize, index: usize },
     Accept { group: usize },
     AcceptState { group: usize },
     Federated,
@@ -180,6 +181,9 @@ impl Plan {
             Series::Accept { group } => format!("{}: message accepted", name(group)),
             Series::AcceptState { group } => format!("{}: state accepted", name(group)),
             Series::Bulk { group, index } => format!("{}: bulk change {}", name(group), index + 1),
+            Series::BulkSinceCommit { group, index } => {
+                format!("{}, from its commit", self.label(Series::Bulk { group, index }))
+            }
             Series::Federated => "message sent to a remote server".into(),
             Series::ToDevice => "to-device delivered".into(),
             Series::Signal => "typing, receipt, marker or keys".into(),

@@ -28,6 +28,7 @@ impl Group {
         self.members = times(self.members, factor);
         if let Some(forks) = &mut self.forks {
             forks.remote_members = (forks.remote_members as f64 * factor) as usize;
+            forks.tips = (forks.tips as f64 * factor) as usize;
             forks.bulk.iter_mut().for_each(|bulk| bulk.size = times(bulk.size, factor));
         }
     }

@@ -2,20 +2,30 @@
 //!
 //! Their events are signed before the run, so that only the server's work is timed.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
+use itertools::Itertools;
 use serde_json::json;
 
-use super::{Actor, Fate, setup::TRANSACTION_SIZE};
-use crate::{Draft, Pdu, clock, stamp::Stamp, workload::BulkShape};
+use super::{Actor, Fate};
+use crate::{
+    Device, Draft, Pdu, Refusal,
+    clock::{self, Micros},
+    escape,
+    play::world::Room,
+    remote::TRANSACTION_SIZE,
+    stamp::Stamp,
+    workload::BulkShape,
+};
+
+const WATCH_INTERVAL: Duration = Duration::from_millis(20);
 
 pub enum Prepared {
     /// The side branch, which the server has not seen.
     Netsplit(Vec<Arc<Pdu>>),
     /// The last event before the joins that will be deleted.
     Wipe(String),
-    Tips(Vec<Arc<Pdu>>),
 }
 
 impl Actor {
@@ -33,41 +43,67 @@ impl Actor {
                     head = self.populate(head, &joins).await?;
                     Prepared::Wipe(base)
                 }
-                BulkShape::Tips => {
-                    let tip = |nth: usize| {
-                        let key = format!("{index}-{nth}");
-                        self.build(
-                            Draft::state(&self.boss, "org.halyard.sim.tip", &key, json!({}))
-                                .after([&head]),
-                        )
-                    };
-                    Prepared::Tips((0..size).map(tip).collect::<Result<_>>()?)
-                }
             };
             self.prepared.insert(index, prepared);
         }
         Ok(head)
     }
 
+    /// Leaves the room with unmerged tips, each with different state.
+    pub(super) async fn prepare_tips(&mut self, head: &str) -> Result<()> {
+        let tip = |nth: usize| {
+            let note = Draft::state(&self.boss, "org.halyard.sim.tip", &nth.to_string(), json!({}));
+            self.build(note.after([head]))
+        };
+        let tips: Vec<_> = (0..self.settings().tips).map(tip).try_collect()?;
+        for transaction in tips.chunks(TRANSACTION_SIZE) {
+            self.transmit(transaction).await?;
+        }
+        let graph = self.graph.lock();
+        tips.iter().try_for_each(|tip| self.oracle.admit(&graph, tip, Fate::Accepted))?;
+        self.oracle.resolve(&graph).map(drop)
+    }
+
     pub(super) async fn bulk(&mut self, index: usize, stamp: Stamp) -> Result<()> {
-        match self.prepared.remove(&index).expect("each bulk change is scheduled once") {
+        let branch = match self.prepared.remove(&index).expect("each is scheduled once") {
             Prepared::Netsplit(mut branch) => {
                 let last = Draft::new(&self.boss, "m.room.message", stamp.message(0));
                 branch.push(self.build(last.after([&branch[branch.len() - 1].id]))?);
-                self.deliver_whole(&branch).await
+                branch
             }
             Prepared::Wipe(base) => {
                 let mut close = Draft::join_rule(&self.boss, "invite").after([base]);
                 close.content = stamp.onto(close.content);
-                self.remote(close).await.map(drop)
+                vec![self.build(close)?]
             }
-            Prepared::Tips(tips) => {
-                let started = self.begin();
-                for transaction in tips.chunks(TRANSACTION_SIZE) {
-                    self.transmit(transaction).await?;
-                }
-                self.commit(started, clock::now(), &tips, Fate::Accepted, true)
-            }
+        };
+        let (world, admin, room) = (self.world.clone(), self.cast.admin.clone(), self.index);
+        let last = branch[branch.len() - 1].id.to_string();
+        let watching = tokio::spawn(async move {
+            watch_for_commit(&world.rooms[room], &admin, &last, |at| {
+                world.stats.saw_uncommitted(world.rooms[room].record.group, at);
+            })
+            .await
+        });
+        self.deliver_whole(&branch).await?;
+        watching.await?
+    }
+}
+
+/// A commit cannot be seen from outside, but it comes after the start of any read that misses it.
+async fn watch_for_commit(
+    room: &Room,
+    member: &Device,
+    event: &str,
+    missed_at: impl Fn(Micros),
+) -> Result<()> {
+    let path = format!("/rooms/{}/event/{}", escape(room.id()), escape(event));
+    loop {
+        let asked = clock::now();
+        match member.get(&path).await {
+            Err(error) if Refusal::status_of(&error) == Some(404) => missed_at(asked),
+            found => return found.map(drop),
         }
+        tokio::time::sleep(WATCH_INTERVAL).await;
     }
 }

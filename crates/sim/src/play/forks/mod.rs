@@ -270,7 +270,8 @@ impl Actor {
             self.recent.truncate(FORK_DEPTH);
         }
 
-        let deltas = self.oracle.resolve(&graph)?;
+        // Other rooms' answers must not wait for this thread meanwhile.
+        let deltas = tokio::task::block_in_place(|| self.oracle.resolve(&graph))?;
         let is_exposed = |user: &str| self.cast.exposed.iter().any(|device| device.user_id == user);
         for ((kind, key), fact) in &deltas {
             let is_old = |id: &str| pdus.len() == 1 && pdus[0].id != id;

@@ -8,12 +8,11 @@ use rand::{SeedableRng, rngs::StdRng};
 
 use super::{Actor, Oracle, oracle::deltas};
 use crate::{
-    Device, Draft, Homeserver, Pdu, RemoteServer, checks::Commit, play::world::World,
-    remote::graph::State,
+    Device, Draft, Homeserver, Pdu, RemoteServer,
+    checks::Commit,
+    play::world::World,
+    remote::{TRANSACTION_SIZE, graph::State},
 };
-
-/// The most events that the specification allows in a transaction.
-pub const TRANSACTION_SIZE: usize = 50;
 
 /// The local users that belong to one forked room, apart from the workload's population.
 #[derive(Clone)]
@@ -89,6 +88,7 @@ impl Actor {
         let head = actor.prepare_bulk(head).await?;
 
         actor.oracle = Oracle::new(&actor.graph.lock(), &head)?;
+        actor.prepare_tips(&head).await?;
         actor.recent.push_front(head);
         let deltas = deltas(&State::new(), &actor.oracle.current);
         actor.room().record.history.write().push(Commit { deltas, ..Commit::default() });
