@@ -1,4 +1,4 @@
-//! `halyard sim`: plays a workload, or merges the results of its slices.
+//! `halyard sim`: plays a workload, times a scripted case, or merges the results of its slices.
 
 use std::{
     fs,
@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
-    play,
+    cases, play,
     report::{Outcome, Report},
     workload::{Plan, Slice, Workload},
 };
@@ -30,7 +30,9 @@ pub struct Args {
 #[derive(Debug, clap::Subcommand)]
 enum Command {
     /// Play a workload and check every promise; exits with 1 on a violation
-    Run(RunArgs),
+    Run(Box<RunArgs>),
+    /// Time a scripted case on a server of its own, and check its answers
+    Time(cases::Args),
     /// Merge the results of a workload's slices into one report
     Merge {
         #[arg(required = true)]
@@ -75,7 +77,7 @@ pub struct RunArgs {
     pub world: Option<PathBuf>,
 }
 
-fn factor(text: &str) -> Result<f64, &'static str> {
+pub fn factor(text: &str) -> Result<f64, &'static str> {
     let in_range = |factor: &f64| (0.0001..=100.0).contains(factor);
     text.parse().ok().filter(in_range).ok_or("expected a number from 0.0001 to 100")
 }
@@ -83,18 +85,22 @@ fn factor(text: &str) -> Result<f64, &'static str> {
 pub async fn run(Args { command, json, plot }: Args) -> Result<ExitCode> {
     let outcome = match command {
         Command::Merge { results } => merge(&results)?,
+        Command::Time(args) => {
+            ensure!(plot.is_none(), "a scripted case has nothing to plot");
+            let figures = unless_stopped(cases::run(&args)).await?;
+            if json {
+                println!("{}", serde_json::to_string(&figures)?);
+            } else {
+                figures.0.iter().for_each(|(name, value)| println!("{value:>10.1}  {name}"));
+            }
+            return Ok(ExitCode::SUCCESS);
+        }
         Command::Run(args) => {
             let plan = plan(&args).with_context(|| args.file.display().to_string())?;
             if let Some(file) = &args.save_world {
                 return play::save_world(plan, &args, file).await.map(|()| ExitCode::SUCCESS);
             }
-            let mut terminated = signal(SignalKind::terminate())?;
-            // Dropping the run ends the processes that it started.
-            let outcome = tokio::select! {
-                outcome = play::run(plan, &args) => outcome?,
-                _ = tokio::signal::ctrl_c() => bail!("interrupted"),
-                _ = terminated.recv() => bail!("terminated"),
-            };
+            let outcome = unless_stopped(play::run(plan, &args)).await?;
             if let Some(path) = &args.out {
                 let written = fs::write(path, serde_json::to_vec(&outcome)?);
                 written.with_context(|| format!("cannot write {}", path.display()))?;
@@ -113,6 +119,16 @@ pub async fn run(Args { command, json, plot }: Args) -> Result<ExitCode> {
         report.plot(&path).with_context(|| format!("cannot draw {}", path.display()))?;
     }
     Ok(exit_code(report.passed))
+}
+
+/// Dropping a run ends the processes that it started.
+async fn unless_stopped<T>(run: impl Future<Output = Result<T>>) -> Result<T> {
+    let mut terminated = signal(SignalKind::terminate())?;
+    tokio::select! {
+        done = run => done,
+        _ = tokio::signal::ctrl_c() => bail!("interrupted"),
+        _ = terminated.recv() => bail!("terminated"),
+    }
 }
 
 fn exit_code(passed: bool) -> ExitCode {

@@ -9,8 +9,10 @@
 //! | `play` | Sets the world up, then writes, forks and polls |
 //! | `checks` | Judges responses against the writers' record, without IO |
 //! | `report` | Adds up one slice's findings, or many slices' |
+//! | `cases` | Scripts and times what a schedule cannot express |
 //! | `client`, `remote`, `launch` | A device, a remote server, and the server under test |
 
+mod cases;
 mod checks;
 mod cli;
 mod client;

@@ -44,8 +44,7 @@ impl Connection {
 
     /// Gives the connection back if it can be used again.
     pub async fn get(mut self: Box<Self>, path: String) -> Result<(Answer, Option<Box<Self>>)> {
-        let mut request = Request::get(path).body(Empty::new())?;
-        *request.headers_mut() = self.headers.clone();
+        let request = self.request(path)?;
         let mut exchange = std::pin::pin!(read(self.sender.send_request(request)));
         tokio::select! {
             biased;
@@ -55,6 +54,30 @@ impl Connection {
             }
             answer = &mut exchange => Ok((answer?, self.sender.is_ready().then_some(self))),
         }
+    }
+
+    /// Reads no further than the response's head.
+    pub async fn get_head(mut self: Box<Self>, path: String) -> Result<Stalled> {
+        let request = self.request(path)?;
+        let response = self.sender.send_request(request);
+        // The driver reads from the socket only as fast as the body is taken from it.
+        tokio::spawn(self.driver);
+        Ok(Stalled(response.await?.into_body()))
+    }
+
+    fn request(&self, path: String) -> Result<Request<Empty<Bytes>>> {
+        let mut request = Request::get(path).body(Empty::new())?;
+        *request.headers_mut() = self.headers.clone();
+        Ok(request)
+    }
+}
+
+/// A response whose body is still to be read.
+pub struct Stalled(hyper::body::Incoming);
+
+impl Stalled {
+    pub async fn read_on(self) -> Result<Bytes> {
+        Ok(self.0.collect().await?.to_bytes())
     }
 }
 

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use super::{Dialect, Syncer};
 use crate::{Homeserver, Reply, escape, homeserver::Call, text};
 
-pub(super) const PREFIX: &str = "/_matrix/client/v3";
+pub(crate) const PREFIX: &str = "/_matrix/client/v3";
 
 /// Paths are relative to `/_matrix/client/v3`, unless they start with `/_`.
 ///

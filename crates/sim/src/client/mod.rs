@@ -8,6 +8,7 @@ mod syncer;
 mod view;
 
 pub use device::Device;
+pub(crate) use device::PREFIX;
 pub use syncer::Syncer;
 pub(crate) use view::Update;
 pub use view::{Dialect, HeldEvent, RoomView, Section, View};

@@ -35,15 +35,18 @@ impl Syncer {
         format!("/_matrix/client/v3/sync?filter={filter}{}", self.view.dialect.query())
     }
 
+    pub(crate) fn poll_path(&self, timeout: Duration) -> String {
+        let since = self.since.iter().map(|token| format!("&since={}", escape(token))).join("");
+        format!("{}&timeout={}{since}", self.path(), timeout.as_millis())
+    }
+
     /// Syncs without waiting, applies the response to the view, and returns it.
     pub async fn sync(&mut self) -> Result<Value> {
         self.poll(Duration::ZERO).await
     }
 
     pub async fn poll(&mut self, timeout: Duration) -> Result<Value> {
-        let since = self.since.iter().map(|token| format!("&since={}", escape(token))).join("");
-        let path = format!("{}&timeout={}{since}", self.path(), timeout.as_millis());
-        let body = self.device.get(&path).await?;
+        let body = self.device.get(&self.poll_path(timeout)).await?;
         let json = body.to_string();
         let response: Response = serde_json::from_str(&json).context("malformed sync response")?;
         self.view.apply(&response);

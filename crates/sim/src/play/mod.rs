@@ -18,7 +18,7 @@ use anyhow::{Context, Result, ensure};
 use barrier::Barrier;
 use forks::{Actor, Cast};
 use futures::future::try_join_all;
-use meter::Meter;
+pub use meter::Meter;
 use nix::sys::resource::{Resource, getrlimit};
 use poller::Poller;
 use saved::SavedWorld;

@@ -206,6 +206,10 @@ impl RemoteServer {
             let pdus = ids.iter().map(|id| Ok(json!(graph.known(id.as_ref())?.json)));
             pdus.collect::<Result<_>>()?
         };
+        self.deliver_json(pdus).await
+    }
+
+    pub(crate) async fn deliver_json(&self, pdus: Vec<Value>) -> Result<()> {
         let answer = self.transaction(pdus, Vec::new()).await?;
         let mut verdicts = answer["pdus"].as_object().into_iter().flatten();
         match verdicts.find(|(_, verdict)| !verdict["error"].is_null()) {

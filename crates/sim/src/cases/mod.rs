@@ -1,0 +1,81 @@
+//! `halyard sim time`: scripted cases that a steady schedule of writes cannot express.
+//!
+//! Each starts a server of its own, checks the answers that it times, and gives named figures.
+
+mod backlog;
+mod beyond_memory;
+mod huge_room;
+mod old_tokens;
+mod slow_readers;
+mod stage;
+
+use std::time::Duration;
+
+use anyhow::Result;
+use itertools::Itertools;
+use serde::Serialize;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    case: Case,
+    /// Multiply the case's size by this
+    #[arg(long, value_name = "FACTOR", default_value_t = 1.0, value_parser = crate::cli::factor)]
+    scale: f64,
+    /// A command to start the server under, such as `taskset -c 0-7`
+    #[arg(last = true)]
+    wrapper: Vec<String>,
+}
+
+#[derive(Debug, Clone, Copy, clap::ValueEnum)]
+enum Case {
+    /// An account in 2,000 rooms syncs with a token that is 20,000 commits old
+    OldTokens,
+    /// A remote server sends 10,000 messages that it had held back
+    Backlog,
+    /// Local users join a remote room of 8,000 members
+    HugeRoom,
+    /// 100 devices stop reading a response that carries 20,000 joins
+    SlowReaders,
+    /// 20,000 messages of 8 KB are written and read while no file stays cached
+    BeyondMemory,
+}
+
+impl Args {
+    fn scaled(&self, usual: usize) -> usize {
+        (usual as f64 * self.scale).ceil() as usize
+    }
+}
+
+/// Names with their values, in the order of measuring. A name ends in its unit.
+#[derive(Default, Serialize)]
+pub struct Figures(pub Vec<(String, f64)>);
+
+impl Figures {
+    fn add(&mut self, name: impl Into<String>, value: f64) {
+        self.0.push((name.into(), value));
+    }
+
+    fn time(&mut self, name: &str, took: Duration) {
+        self.add(format!("{name}, ms"), took.as_secs_f64() * 1e3);
+    }
+
+    fn times(&mut self, name: &str, times: impl IntoIterator<Item = Duration>) {
+        let times = times.into_iter().sorted().collect_vec();
+        self.time(&format!("{name}, median"), times[times.len() / 2]);
+        self.time(&format!("{name}, worst"), times[times.len() - 1]);
+    }
+
+    fn mebibytes(&mut self, name: &str, bytes: u64) {
+        self.add(format!("{name}, MiB"), bytes as f64 / f64::from(1 << 20));
+    }
+}
+
+pub async fn run(args: &Args) -> Result<Figures> {
+    match args.case {
+        Case::OldTokens => old_tokens::run(args).await,
+        Case::Backlog => backlog::run(args).await,
+        Case::HugeRoom => huge_room::run(args).await,
+        Case::SlowReaders => slow_readers::run(args).await,
+        Case::BeyondMemory => beyond_memory::run(args).await,
+    }
+}
