@@ -163,6 +163,7 @@ impl Conductor<'_> {
         let start = self.barrier.meet("polling").await?;
         let parked_bytes = server.sample(self.target.processes())?.saturating_sub(idle_bytes);
         let start = start.max(clock::now());
+        world.stats.start_phases(&world.plan, start);
         sleep(clock::until(start)).await;
 
         self.say(&format!("Playing for {} s", world.plan.workload.duration_s.0));

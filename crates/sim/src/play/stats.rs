@@ -8,8 +8,8 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     checks::Violation,
-    clock::{self, Micros},
-    report::{Buckets, Counter, Latencies, Outcome, Second},
+    clock::{self, Micros, micros},
+    report::{Buckets, Counter, Counters, Latencies, Outcome, PhaseIndex, PhaseTotals, Second},
     workload::{Plan, Series},
 };
 
@@ -19,20 +19,28 @@ const SIGNIFICANT_DIGITS: u8 = 2;
 #[derive(Default)]
 #[repr(align(128))]
 pub struct Shard {
-    counters: FxHashMap<Counter, u64>,
+    phase_starts: Vec<Micros>,
+    counters: FxHashMap<(PhaseIndex, Counter), u64>,
     /// To the end of the response, and to its first byte.
-    latencies: FxHashMap<Series, [Histogram<u64>; 2]>,
+    latencies: FxHashMap<(PhaseIndex, Series), [Histogram<u64>; 2]>,
     by_second: FxHashMap<u64, Second>,
 }
 
 impl Shard {
     pub fn count(&mut self, counter: Counter, amount: usize) {
-        *self.counters.entry(counter).or_default() += amount as u64;
+        *self.counters.entry((self.phase_at(clock::now()), counter)).or_default() += amount as u64;
+    }
+
+    fn phase_at(&self, time: Micros) -> PhaseIndex {
+        self.phase_starts.iter().rposition(|&start| start <= time)
     }
 
     pub fn time(&mut self, series: Series, from: Micros, head: Micros, end: Micros) {
         let empty = || Histogram::new(SIGNIFICANT_DIGITS).expect("the precision is valid");
-        let [to_end, to_head] = self.latencies.entry(series).or_insert_with(|| [empty(), empty()]);
+        let [to_end, to_head] = self
+            .latencies
+            .entry((self.phase_at(from), series))
+            .or_insert_with(|| [empty(), empty()]);
         *to_end += end.saturating_sub(from);
         *to_head += head.saturating_sub(from);
         if matches!(series, Series::Delivery { .. }) {
@@ -63,6 +71,14 @@ impl Stats {
         }
     }
 
+    /// Until the run starts, nothing belongs to a phase.
+    pub fn start_phases(&self, plan: &Plan, start: Micros) {
+        for shard in &self.shards {
+            let starts = plan.phases().map(|(phase, _)| start + micros(phase.at_s.0));
+            shard.lock().phase_starts = starts.collect();
+        }
+    }
+
     /// This thread's shard, so the lock is almost never contended.
     pub fn local(&self) -> MutexGuard<'_, Shard> {
         static THREADS: AtomicUsize = AtomicUsize::new(0);
@@ -71,10 +87,15 @@ impl Stats {
     }
 
     pub fn total(&self, counter: Counter) -> u64 {
-        self.shards.iter().filter_map(|shard| shard.lock().counters.get(&counter).copied()).sum()
+        let in_shard = |shard: &Mutex<Shard>| -> u64 {
+            let counters = &shard.lock().counters;
+            counters.iter().filter(|((_, kind), _)| *kind == counter).map(|(_, count)| count).sum()
+        };
+        self.shards.iter().map(in_shard).sum()
     }
 
     pub fn violated(&self, violation: Violation) {
+        self.local().count(Counter::Violations, 1);
         let mut outcome = self.outcome.lock();
         if !outcome.violations.contains_key(&violation.promise) {
             eprintln!("{:?} is broken: {}", violation.promise, violation.detail);
@@ -102,25 +123,35 @@ impl Stats {
 
     pub fn take(&self, plan: &Plan) -> Outcome {
         let mut outcome = std::mem::take(&mut *self.outcome.lock());
-        let mut sums: FxHashMap<Series, [Histogram<u64>; 2]> = FxHashMap::default();
+        outcome.phases.extend(plan.phases().map(|(phase, seconds)| PhaseTotals {
+            name: phase.name.clone(),
+            seconds,
+            counters: Counters::default(),
+        }));
+        let mut sums: FxHashMap<_, [Histogram<u64>; 2]> = FxHashMap::default();
         for shard in self.shards.iter().map(|shard| std::mem::take(&mut *shard.lock())) {
-            for (counter, count) in shard.counters {
+            for ((phase, counter), count) in shard.counters {
+                if let Some(phase) = phase {
+                    *outcome.phases[phase].counters.entry(counter).or_default() += count;
+                }
                 *outcome.counters.entry(counter).or_default() += count;
             }
             outcome.add_seconds(shard.by_second);
-            for (series, [to_end, to_head]) in shard.latencies {
-                let sum = sums
-                    .entry(series)
-                    .or_insert_with(|| [&to_end, &to_head].map(Histogram::new_from));
+            for (key, [to_end, to_head]) in shard.latencies {
+                let sum =
+                    sums.entry(key).or_insert_with(|| [&to_end, &to_head].map(Histogram::new_from));
                 sum[0] += to_end;
                 sum[1] += to_head;
             }
         }
-        outcome.latencies.extend(sums.into_iter().map(|(series, [to_end, to_head])| Latencies {
-            series,
-            label: plan.label(series),
-            to_end: buckets(&to_end),
-            to_first_byte: buckets(&to_head),
+        outcome.latencies.extend(sums.into_iter().map(|((phase, series), [to_end, to_head])| {
+            Latencies {
+                phase,
+                series,
+                label: plan.label(series),
+                to_end: buckets(&to_end),
+                to_first_byte: buckets(&to_head),
+            }
         }));
         outcome
     }

@@ -1,7 +1,9 @@
 //! What a run found: an [`Outcome`] that can be saved and merged, and the [`Report`] made from it.
 
+mod phase;
 mod plot;
 mod summary;
+mod table;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -41,6 +43,19 @@ pub enum Counter {
     WithheldEvents,
     OwnMembershipChanges,
     Faults,
+    Violations,
+}
+
+pub type Counters = BTreeMap<Counter, u64>;
+
+/// `None` during set-up, and in a workload without phases.
+pub type PhaseIndex = Option<usize>;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PhaseTotals {
+    pub name: String,
+    pub seconds: f64,
+    pub counters: Counters,
 }
 
 #[derive(Debug, Default, Clone, Serialize, Deserialize)]
@@ -54,6 +69,7 @@ pub type Buckets = Vec<(Micros, u64)>;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Latencies {
+    pub phase: PhaseIndex,
     pub series: Series,
     pub label: String,
     pub to_end: Buckets,
@@ -103,7 +119,8 @@ pub struct Outcome {
     pub slices: Vec<Slice>,
     /// From the start of the schedule until the last write was acknowledged.
     pub seconds: f64,
-    pub counters: BTreeMap<Counter, u64>,
+    pub counters: Counters,
+    pub phases: Vec<PhaseTotals>,
     pub most_tips: usize,
     pub violations: BTreeMap<Promise, Breaches>,
     pub latencies: Vec<Latencies>,
@@ -167,8 +184,9 @@ impl Outcome {
         self.server = self.server.take().or(other.server);
         self.simulator_cpu_s += other.simulator_cpu_s;
         self.simulator_load = self.simulator_load.max(other.simulator_load);
-        for (counter, count) in other.counters {
-            *self.counters.entry(counter).or_default() += count;
+        add_counters(&mut self.counters, other.counters);
+        for (phase, more) in self.phases.iter_mut().zip(other.phases) {
+            add_counters(&mut phase.counters, more.counters);
         }
         for (promise, breaches) in other.violations {
             self.add_breaches(promise, breaches);
@@ -180,6 +198,12 @@ impl Outcome {
                 self.add_violation(Promise::Ordered.broken(detail));
             }
         }
+    }
+}
+
+fn add_counters(counters: &mut Counters, more: Counters) {
+    for (counter, count) in more {
+        *counters.entry(counter).or_default() += count;
     }
 }
 
@@ -201,6 +225,36 @@ mod tests {
         let total = Outcome::merge(vec![slice(0, 1), slice(1, 1)]).unwrap();
         assert_eq!(total.counters[&Counter::Deliveries], 20);
         assert!(Report::new(total).passed);
+    }
+
+    #[test]
+    fn a_phase_is_reported_with_only_its_own_counts_and_latencies() {
+        let timed = |phase, latency| Latencies {
+            phase: Some(phase),
+            series: Series::ToDevice,
+            label: String::new(),
+            to_end: vec![(latency, 1)],
+            to_first_byte: Vec::new(),
+        };
+        let phase = |writes| PhaseTotals {
+            name: String::new(),
+            seconds: 2.0,
+            counters: [(Counter::Writes, writes)].into(),
+        };
+        let in_phases = |index| Outcome {
+            phases: vec![phase(10), phase(30)],
+            latencies: vec![timed(0, 1000), timed(1, 9000)],
+            ..slice(index, 1)
+        };
+        let report = Report::new(Outcome::merge(vec![in_phases(0), in_phases(1)]).unwrap());
+        let report = serde_json::json!(report);
+        let figures = |phase: &serde_json::Value| {
+            [&phase["writes_per_s"], &phase["latencies"][0]["max_ms"]]
+                .map(|it| it.as_f64().unwrap())
+        };
+        assert_eq!(figures(&report["phases"][0]), [10.0, 1.0]);
+        assert_eq!(figures(&report["phases"][1]), [30.0, 9.0]);
+        assert_eq!(report["latencies"][0]["count"], 4);
     }
 
     #[test]

@@ -49,6 +49,8 @@ pub struct Workload {
     pub rooms: Vec<Spanned<Group>>,
     #[serde(default)]
     pub faults: Vec<Spanned<Fault>>,
+    #[serde(default)]
+    pub phases: Vec<Spanned<Phase>>,
 }
 
 fn promised_prompt() -> Seconds {
@@ -162,12 +164,16 @@ pub struct Group {
     pub skew: UpTo<10>,
     /// How many of each room's members are the same few accounts.
     pub regulars: usize,
+    /// Every member has a device that polls. None is audited, which spares each slice the state.
+    pub online: bool,
     pub versions: Vec<RoomVersion>,
     pub encrypted: bool,
     /// Evenly spaced writes, instead of random arrivals.
     pub even: bool,
     pub message_bytes: UpTo<30_000>,
     pub messages_per_s: Rate,
+    /// Further messages, in the group's first room.
+    pub messages_at_s: Vec<Seconds>,
     pub typing_per_s: Rate,
     pub receipts_per_s: Rate,
     pub markers_per_s: Rate,
@@ -189,11 +195,13 @@ impl Default for Group {
             min_members: two,
             skew: UpTo(0.0),
             regulars: 0,
+            online: false,
             versions: vec![RoomVersion::V10, RoomVersion::V11, RoomVersion::V12],
             encrypted: false,
             even: false,
             message_bytes: UpTo(700.0),
             messages_per_s: UpTo(0.0),
+            messages_at_s: Vec::new(),
             typing_per_s: UpTo(0.0),
             receipts_per_s: UpTo(0.0),
             markers_per_s: UpTo(0.0),
@@ -301,6 +309,21 @@ pub struct Fault {
     pub kill: Victim,
 }
 
+/// A stretch of the run with its own load and its own part of the report. It lasts until the next.
+#[derive(Debug, Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Phase {
+    pub name: String,
+    pub at_s: Seconds,
+    /// Multiplies every rate.
+    #[serde(default = "usual_load")]
+    pub load: UpTo<100>,
+}
+
+fn usual_load() -> UpTo<100> {
+    UpTo(1.0)
+}
+
 /// Every process, or one node of a role.
 #[derive(Debug, Clone, Copy, PartialEq, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -346,6 +369,12 @@ impl Workload {
             require(at(), fits, "a room has more members than there are `accounts`");
             let few = group.regulars < group.min_members.get();
             require(at(), few, "`regulars` must be below `min_members`");
+            let largest = group.members.max(group.min_members).get();
+            let can_tell = group.online && !population.clients.is_empty();
+            let found = !can_tell || largest <= population.online_accounts().count();
+            require(at(), found, "an `online` room has more members than have unaudited devices");
+            let timely = group.messages_at_s.iter().copied().all(in_run);
+            require(at(), timely, "`messages_at_s` has a time after the run's end");
             require(at(), !group.versions.is_empty(), "`versions` is empty");
             let tracked = group.encrypted || group.key_changes_per_s.0 == 0.0;
             require(at(), tracked, "`key_changes_per_s` needs `encrypted = true`");
@@ -365,6 +394,14 @@ impl Workload {
             let ours = target.start == Some(Start::Cluster)
                 || (target.start.is_some() && fault.kill == Victim::All);
             require(at(), ours, "this fault needs `start = \"cluster\"`");
+        }
+        let mut previous = None;
+        for phase in &self.phases {
+            let (at, phase) = (|| phase.span(), phase.get_ref());
+            require(at(), in_run(phase.at_s), "`at_s` is after the run's end");
+            let start = phase.at_s.0;
+            let follows = previous.replace(start).map_or(start == 0.0, |previous| previous < start);
+            require(at(), follows, "phases must be in order, and the first must have `at_s = 0`");
         }
         problems
     }

@@ -5,7 +5,7 @@ use std::{fmt, ops::Range, str::FromStr};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::{ClientKind, Group, Population, Workload};
+use super::{ClientKind, Group, Phase, Population, Workload};
 
 /// Long blocks keep a small room within one slice, where its writes and its polls can be compared.
 /// Many blocks spread the busy rooms over the slices.
@@ -79,6 +79,8 @@ pub struct Plan {
     pub slice: Slice,
     /// How many consecutive accounts are dealt to a slice at a time.
     block: usize,
+    /// The accounts that `online` rooms draw on. Empty if there is no such room.
+    online: Vec<usize>,
 }
 
 impl Plan {
@@ -91,12 +93,14 @@ impl Plan {
                 let size = group.members.get() as f64 / (rank as f64 + 1.0).powf(group.skew.0);
                 let size = (size as usize).max(group.min_members.get());
                 rooms.push(RoomPlan { group: index, rank, size, offset });
-                offset += size - group.regulars;
+                offset += if group.online { 0 } else { size - group.regulars };
             }
         }
-        let accounts = workload.population.get_ref().accounts.get();
-        let block = (accounts / slice.count / MIN_BLOCKS_PER_SLICE).clamp(1, MAX_BLOCK);
-        Self { workload, rooms, slice, block }
+        let population = workload.population.get_ref();
+        let block = population.accounts.get() / slice.count / MIN_BLOCKS_PER_SLICE;
+        let is_wanted = workload.rooms.iter().any(|group| group.get_ref().online);
+        let online = if is_wanted { population.online_accounts().collect() } else { Vec::new() };
+        Self { workload, rooms, slice, block: block.clamp(1, MAX_BLOCK), online }
     }
 
     /// The account's place among this slice's, if it is one of them.
@@ -128,9 +132,12 @@ impl Plan {
 
     /// The account of a room's `nth` member.
     pub fn member(&self, room: usize, nth: usize) -> usize {
-        let regulars = self.group_of(room).regulars;
+        let (Group { regulars, online, .. }, size) = (self.group_of(room), self.rooms[room].size);
+        if *online {
+            return self.online[nth * self.online.len() / size];
+        }
         let others = self.population().accounts.get() - regulars;
-        match nth.checked_sub(regulars) {
+        match nth.checked_sub(*regulars) {
             Some(nth) => regulars + (self.rooms[room].offset + nth) % others,
             None => nth,
         }
@@ -142,9 +149,7 @@ impl Plan {
 
     /// The polling devices of an account: none, one or several.
     pub fn devices(&self, account: usize) -> Range<usize> {
-        let Population { accounts, devices, .. } = self.population();
-        let first = |account: usize| (account * devices).div_ceil(accounts.get());
-        first(account)..first(account + 1)
+        self.population().devices_of(account)
     }
 
     pub fn client_kind(&self, device: usize) -> ClientKind {
@@ -152,10 +157,15 @@ impl Plan {
         kinds[device % kinds.len()]
     }
 
-    /// Picks whole rounds of devices, so that every client kind is audited alike.
     pub fn is_audited(&self, device: usize) -> bool {
-        let Population { audited, clients, .. } = self.population();
-        every(audited.0, device / clients.len())
+        self.population().is_audited(device)
+    }
+
+    /// Each phase with its length in seconds.
+    pub fn phases(&self) -> impl Iterator<Item = (&Phase, f64)> {
+        let phases = self.workload.phases.iter().map(AsRef::<Phase>::as_ref);
+        let ends = phases.clone().skip(1).map(|next| next.at_s).chain([self.workload.duration_s]);
+        phases.zip(ends).map(|(phase, end)| (phase, end.0 - phase.at_s.0))
     }
 
     pub fn has_private_history(&self, room: usize) -> bool {
@@ -192,6 +202,26 @@ impl Plan {
             Series::Reconnect => "polling again after a fault".into(),
             Series::Lateness => "the simulator's own lateness".into(),
         }
+    }
+}
+
+impl Population {
+    fn devices_of(&self, account: usize) -> Range<usize> {
+        let first = |account: usize| (account * self.devices).div_ceil(self.accounts.get());
+        first(account)..first(account + 1)
+    }
+
+    /// Picks whole rounds of devices, so that every client kind is audited alike.
+    fn is_audited(&self, device: usize) -> bool {
+        every(self.audited.0, device / self.clients.len())
+    }
+
+    /// The accounts that have devices, but no audited one.
+    pub(super) fn online_accounts(&self) -> impl Iterator<Item = usize> {
+        (0..self.accounts.get()).filter(|&account| {
+            let mut devices = self.devices_of(account);
+            !devices.is_empty() && !devices.any(|device| self.is_audited(device))
+        })
     }
 }
 

@@ -15,8 +15,11 @@ impl Workload {
             } else {
                 group.scale_count(factor);
             }
-            group.members = group.members.min(population.accounts);
-            group.min_members = group.min_members.min(population.accounts);
+            let online = group.online.then(|| population.online_accounts().count());
+            let most = online.and_then(NonZeroUsize::new).unwrap_or(population.accounts);
+            group.online &= online != Some(0);
+            group.members = group.members.min(most);
+            group.min_members = group.min_members.min(most);
             group.regulars = group.regulars.min(group.min_members.get() - 1);
         }
     }

@@ -58,10 +58,20 @@ impl Plan {
                 let rng = StdRng::from_rng(&mut seeds);
                 sources.push(Box::new(self.arrivals(first_room, action, rate.0, rng)));
             }
-            for (index, bulk) in forks.iter().flat_map(|forks| &forks.bulk).enumerate() {
-                let (at, action) = (micros(bulk.at_s.0), Action::Bulk(index));
-                let write =
-                    Write { at, action, room: first_room, sender: 0, recipient: 0, bytes: 0 };
+            let bulk = forks.iter().flat_map(|forks| &forks.bulk).enumerate();
+            let bulk = bulk.map(|(index, bulk)| (bulk.at_s, Action::Bulk(index)));
+            for (at, action) in
+                group.messages_at_s.iter().map(|&at| (at, Action::Message)).chain(bulk)
+            {
+                let (sender, bytes) = (self.member(first_room, 0), group.message_bytes.0 as usize);
+                let write = Write {
+                    at: micros(at.0),
+                    action,
+                    room: first_room,
+                    sender,
+                    recipient: sender,
+                    bytes,
+                };
                 sources.push(Box::new([write].into_iter()));
             }
         }
@@ -76,9 +86,10 @@ impl Plan {
         mut rng: StdRng,
     ) -> impl Iterator<Item = Write> {
         let group = self.group_of(first_room);
-        let mut seconds = if group.even { -0.5 / rate } else { 0.0 };
+        let mut at_usual_load = if group.even { -0.5 / rate } else { 0.0 };
         std::iter::from_fn(move || {
-            seconds += if group.even { 1.0 } else { rng.sample(Exp1) } / rate;
+            at_usual_load += if group.even { 1.0 } else { rng.sample(Exp1) } / rate;
+            let seconds = self.time_to_play(at_usual_load);
             let room = first_room + rank(&mut rng, group.count.get(), group.skew.0);
             let size = self.rooms[room].size;
             let nth = match action {
@@ -99,6 +110,17 @@ impl Plan {
                 bytes: ((group.message_bytes.0 * spread) as usize).min(MAX_MESSAGE_BYTES),
             })
         })
+    }
+
+    /// When the run has made as many writes as the usual load makes in `seconds`.
+    fn time_to_play(&self, mut seconds: f64) -> f64 {
+        for (phase, length) in self.phases() {
+            if seconds < length * phase.load.0 {
+                return phase.at_s.0 + seconds / phase.load.0;
+            }
+            seconds -= length * phase.load.0;
+        }
+        if self.workload.phases.is_empty() { seconds } else { self.workload.duration_s.0 }
     }
 }
 

@@ -126,3 +126,32 @@ fn tern_has_the_designed_mix_at_any_scale() {
         assert!(found.iter().zip(designed).all(is_close), "at {factor}: {found:?}");
     }
 }
+
+#[test]
+fn a_phase_multiplies_the_load_while_it_lasts() {
+    let phases = r#"phases = [
+        { name = "usual", at_s = 0 },
+        { name = "pause", at_s = 4, load = 0 },
+        { name = "triple", at_s = 6, load = 3 },
+    ]"#;
+    let plan = plan(&format!("{phases}\n{VALID}even = true\nmessages_at_s = [5]"));
+    let by_second = plan.schedule().map(|write| write.at / 1_000_000);
+    let counts = by_second.fold([0; 10], |mut counts, second| {
+        counts[second as usize] += 1;
+        counts
+    });
+    assert_eq!(counts, [1000, 1000, 1000, 1000, 0, 1, 3000, 3000, 3000, 3000]);
+    let late = refusal("seed = 1", "seed = 1\nphases = [{ name = \"late\", at_s = 1 }]");
+    assert!(late.contains("line 2") && late.contains("at_s = 0"), "{late}");
+}
+
+#[test]
+fn every_member_of_an_online_room_polls_and_none_is_audited() {
+    let text = VALID.replace("devices = 2000", "devices = 120") + "online = true";
+    let plan = plan(&text);
+    let devices: HashSet<_> = plan.members(0).flat_map(|account| plan.devices(account)).collect();
+    assert_eq!(devices.len(), 100);
+    assert!(!devices.iter().any(|&device| plan.is_audited(device)));
+    let too_few = Workload::parse(&text.replace("devices = 120", "devices = 100")).unwrap_err();
+    assert!(too_few.to_string().contains("`online` room"), "{too_few}");
+}

@@ -1,0 +1,56 @@
+//! One phase's part of the report.
+
+use std::fmt;
+
+use serde::Serialize;
+
+use super::{Counter, Outcome, PhaseTotals, table::Table};
+
+#[derive(Serialize)]
+pub(super) struct PhaseReport {
+    name: String,
+    seconds: f64,
+    writes_per_s: f64,
+    deliveries_per_s: f64,
+    responses_per_s: f64,
+    /// Those found during the phase.
+    violations: u64,
+    /// Of what was scheduled during the phase.
+    latencies: Table,
+    warning: Option<String>,
+}
+
+impl PhaseReport {
+    pub fn all(outcome: &Outcome) -> Vec<Self> {
+        let report = |(index, PhaseTotals { name, seconds, counters }): (usize, &PhaseTotals)| {
+            let count = |counter| counters.get(&counter).copied().unwrap_or_default();
+            let latencies =
+                Table::new(outcome.latencies.iter().filter(|part| part.phase == Some(index)));
+            Self {
+                name: name.clone(),
+                seconds: *seconds,
+                writes_per_s: count(Counter::Writes) as f64 / seconds,
+                deliveries_per_s: count(Counter::Deliveries) as f64 / seconds,
+                responses_per_s: count(Counter::Responses) as f64 / seconds,
+                violations: count(Counter::Violations),
+                warning: latencies.lateness_warning(),
+                latencies,
+            }
+        };
+        outcome.phases.iter().enumerate().map(report).collect()
+    }
+}
+
+impl fmt::Display for PhaseReport {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { name, seconds, writes_per_s, deliveries_per_s, responses_per_s, .. } = self;
+        writeln!(
+            f,
+            "Phase \"{name}\", {seconds:.0} s: {writes_per_s:.0} writes/s, {deliveries_per_s:.0} \
+             deliveries/s in {responses_per_s:.0} responses/s, {} violations",
+            self.violations
+        )?;
+        write!(f, "{}", self.latencies)?;
+        self.warning.iter().try_for_each(|why| writeln!(f, "Do not trust these latencies: {why}."))
+    }
+}
