@@ -30,6 +30,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use halyard_http::{Routes, Services};
 use halyard_model::{Error, Result};
 use halyard_protocol::Command;
+pub use reauthentication::require_password;
 use ruma::{MilliSecondsSinceUnixEpoch, UserId};
 
 /// How many commands one request may have under way at once.

@@ -1,14 +1,14 @@
-//! Logging in and out, changing a password, and closing an account.
+//! Logging in and out, and changing a password.
 
 use halyard_http::{ApiResult, Client, Ctx, Open, Routes, Services};
 use halyard_model::{AccessToken, Error, Result, Session};
 use halyard_protocol::accounts::{
-    Deactivate, DeleteDevices, Devices, Login, ReadCredentials, SetPassword, StartSession,
+    DeleteDevices, Devices, Login, ReadCredentials, SetPassword, StartSession,
 };
 use ruma::{
     OwnedDeviceId, OwnedUserId, UserId,
     api::client::{
-        account::{ThirdPartyIdRemovalStatus, change_password, deactivate, whoami},
+        account::{change_password, whoami},
         session::{get_login_types, login, logout, logout_all},
         uiaa::UserIdentifier,
     },
@@ -24,7 +24,6 @@ pub fn routes() -> Routes {
         .ruma(log_out_all)
         .ruma(whoami)
         .ruma(change_password)
-        .ruma(deactivate)
 }
 
 /// A new session, and the access token that only the client will hold.
@@ -151,14 +150,4 @@ async fn change_password(
         if body.logout_devices { Devices::AllBut(device) } else { Devices::These(Vec::new()) };
     ctx.cluster.write(SetPassword { user, password_hash, log_out }).await?;
     Ok(change_password::v3::Response::new())
-}
-
-async fn deactivate(
-    ctx: Ctx,
-    Client { user, body, .. }: Client<deactivate::v3::Request>,
-) -> ApiResult<deactivate::v3::Response> {
-    require_password(&ctx, &user, body.auth.as_ref()).await?;
-    ctx.cluster.write(Deactivate { user }).await?;
-    // The spec asks for "success" when there was nothing to unbind.
-    Ok(deactivate::v3::Response::new(ThirdPartyIdRemovalStatus::Success))
 }

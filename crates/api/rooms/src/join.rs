@@ -69,7 +69,7 @@ async fn locate(
     }
 }
 
-async fn change(
+pub async fn change(
     ctx: &Ctx,
     room: &RoomId,
     change: MemberChange<'_>,

@@ -2,6 +2,7 @@
 
 mod canonical_alias;
 mod create;
+mod deactivation;
 mod ephemeral;
 mod join;
 mod membership;
@@ -19,6 +20,7 @@ pub use new_room::DEFAULT_VERSION;
 pub fn routes() -> Routes {
     Routes::new()
         .ruma(create::create_room)
+        .ruma(deactivation::deactivate)
         .merge(ephemeral::routes())
         .merge(join::routes())
         .merge(membership::routes())

@@ -7,7 +7,7 @@ use halyard_identity::{named, rules_of};
 use halyard_model::{Error, Membership, Result};
 use halyard_peers::{Pdu, bad_answer};
 use halyard_protocol::{
-    accounts::ReadProfile,
+    accounts::ReadCredentials,
     rooms::{AdmitServer, Draft, PrepareEvent, RecordMembership},
 };
 use ruma::{
@@ -73,7 +73,8 @@ pub async fn receive(ctx: Ctx, request: Signed<v2::Request>) -> ApiResult<v2::Re
         }
         _ => return Err(Error::invalid_param("This is not your invite to a user of ours").into()),
     };
-    if ctx.read(ReadProfile { user: user.clone() }).await?.is_none() {
+    let account = ctx.read(ReadCredentials { user: user.clone() }).await?;
+    if account.is_none_or(|account| account.deactivated) {
         return Err(Error::forbidden(format!("There is no user {user}")).into());
     }
     let preview = preview::check(&ctx, &room, &rules, body.invite_room_state).await;

@@ -1,0 +1,54 @@
+//! Closing an account, which also ends its memberships.
+//!
+//! The store leaves the rooms that this server is in, by a durable job. Only a sync node can talk
+//! to other servers, so invites and knocks elsewhere are ended from here, in one attempt.
+
+use futures::{StreamExt, stream};
+use halyard_account_api::require_password;
+use halyard_http::{ApiResult, Client, Ctx};
+use halyard_model::{Membership, Result};
+use halyard_protocol::{accounts::Deactivate, history::RoomsOf};
+use ruma::{
+    OwnedUserId,
+    api::client::account::{ThirdPartyIdRemovalStatus, deactivate::v3 as deactivate},
+};
+
+use crate::{join::change, membership::MemberChange};
+
+const ROOMS_AT_ONCE: usize = 16;
+
+pub async fn deactivate(
+    ctx: Ctx,
+    Client { user, body, .. }: Client<deactivate::Request>,
+) -> ApiResult<deactivate::Response> {
+    require_password(&ctx, &user, body.auth.as_ref()).await?;
+    ctx.cluster.write(Deactivate { user: user.clone() }).await?;
+    // The client need not wait for servers that are down.
+    let network = ctx.cluster.network().clone();
+    network.spawn(async move {
+        if let Err(error) = end_invites_and_knocks(ctx, user).await {
+            tracing::warn!(%error, "cannot list a deactivated account's invites");
+        }
+    });
+    // The spec asks for "success" when there was nothing to unbind.
+    Ok(deactivate::Response::new(ThirdPartyIdRemovalStatus::Success))
+}
+
+async fn end_invites_and_knocks(ctx: Ctx, user: OwnedUserId) -> Result<()> {
+    let frontier = ctx.feed.fresh().await?;
+    let rooms = ctx.cluster.read_all(&frontier, RoomsOf { users: vec![user.clone()] }).await?;
+    let mut pending: Vec<_> = rooms.into_iter().flatten().flatten().collect();
+    pending.retain(|room| {
+        let now = room.memberships.last().and_then(|change| change.value);
+        matches!(now, Some(Membership::Invite | Membership::Knock))
+    });
+    let (ctx, user) = (&ctx, &user);
+    let leaving = stream::iter(pending).for_each_concurrent(ROOMS_AT_ONCE, |room| async move {
+        let leave = MemberChange::own(user, Membership::Leave, None);
+        if let Err(error) = change(ctx, &room.room, leave, Vec::new()).await {
+            tracing::debug!(room = %room.room, %error, "a deactivated account did not leave");
+        }
+    });
+    leaving.await;
+    Ok(())
+}
