@@ -164,6 +164,7 @@ impl Node {
             peers,
             write_limiter: limiter(500, 20),
             login_limiter: limiter(30, 5000),
+            server_limiter: limiter(2000, 10),
             settings: Settings {
                 open_registration: clients.open_registration,
                 trusted_proxies: clients.trusted_proxies,

@@ -27,6 +27,8 @@ pub struct Services {
     pub write_limiter: Limiter,
     /// Paces logins and registrations, by account and by client address.
     pub login_limiter: Limiter,
+    /// Paces each other homeserver's requests.
+    pub server_limiter: Limiter,
 }
 
 #[derive(Clone, Debug, Default)]

@@ -19,6 +19,8 @@ impl<R: IncomingRequest + Send + 'static> Extract for Signed<R> {
 
     async fn extract(services: &Services, mut incoming: Incoming) -> ApiResult<Self> {
         let origin = services.peers.verify_request(&incoming.request).await?;
+        // Only now, or anyone could spend another server's allowance.
+        services.server_limiter.check(origin.as_str())?;
         if let Cow::Owned(renamed) = without_reserved_keys(incoming.request.body()) {
             *incoming.request.body_mut() = renamed.into();
         }

@@ -33,7 +33,7 @@ pub struct ServerArgs {
     /// Let anyone register
     #[arg(long)]
     open_registration: bool,
-    /// Turn off the limits on how fast clients may write and log in
+    /// Turn off the limits on how fast clients may write and log in, and other servers may ask
     #[arg(long)]
     no_rate_limits: bool,
     /// Reach a homeserver at this URL instead of by discovery; plain HTTP is allowed

@@ -63,6 +63,31 @@ async fn one_users_writes_are_paced_and_anothers_are_not() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test]
+async fn another_servers_requests_are_paced() -> Result<()> {
+    let (server, remotes) = serve_under(&WITH_RATE_LIMITS).await?;
+    let path = "/_matrix/federation/v1/query/directory?room_alias=x";
+    // It is refused after the limiter has counted it. The simulated server would retry a 429.
+    let signed = remotes.get("far.test")?.authorization(&Method::GET, path, None)?;
+    let ask = async || {
+        let (line, headers) = (format!("GET {path}"), [format!("authorization: {signed}")]);
+        Connection::begin(&server, &line, &headers).await?.outcome().await
+    };
+    let mut allowed = 0;
+    timeout(PATIENCE, async {
+        loop {
+            let round = try_join_all((0..100).map(|_| ask())).await?;
+            allowed += round.iter().filter(|outcome| *outcome == "400 M_INVALID_PARAM").count();
+            if round.iter().any(|outcome| outcome == LIMITED) {
+                return anyhow::Ok(());
+            }
+        }
+    })
+    .await??;
+    assert!(allowed >= 2000, "{allowed}");
+    Ok(())
+}
+
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn clients_cannot_take_the_files_that_the_disk_needs() -> Result<()> {

@@ -93,20 +93,30 @@ impl RemoteServer {
         graph.remember(&event)
     }
 
+    /// The `Authorization` header of a request. `path` starts at the root.
+    pub fn authorization(
+        &self,
+        method: &Method,
+        path: &str,
+        body: Option<&Value>,
+    ) -> Result<String> {
+        let homeserver = self.homeserver()?;
+        let (origin, destination) = (self.name(), homeserver.name());
+        let signed = self.sign(request_json(method, path, origin, destination, body))?;
+        let key = format!("ed25519:{}", self.0.key.version());
+        let sig = text(&signed["signatures"][origin], &key)?;
+        Ok(format!(
+            r#"X-Matrix origin="{origin}",destination="{destination}",key="{key}",sig="{sig}""#
+        ))
+    }
+
     /// A signed request, retried until it gets a definite answer. `path` is relative to
     /// `/_matrix/federation`.
     pub async fn request(&self, method: Method, path: &str, body: Option<&Value>) -> Result<Reply> {
-        let homeserver = self.homeserver()?;
-        let (origin, destination) = (self.name(), homeserver.name());
         let path = &format!("/_matrix/federation{path}");
-        let signed = self.sign(request_json(&method, path, origin, destination, body))?;
-        let key = format!("ed25519:{}", self.0.key.version());
-        let sig = text(&signed["signatures"][origin], &key)?;
-        let header = format!(
-            r#"X-Matrix origin="{origin}",destination="{destination}",key="{key}",sig="{sig}""#
-        );
+        let authorization = Some(&*self.authorization(&method, path, body)?);
         let route = self.0.address.port().into();
-        homeserver.insist(Call { method, path, authorization: Some(&header), body, route }).await
+        self.homeserver()?.insist(Call { method, path, authorization, body, route }).await
     }
 
     async fn demand(&self, method: Method, path: &str, body: Option<&Value>) -> Result<Value> {
