@@ -64,3 +64,18 @@ rereading, not in a test. A refusal now counts only if the same server accepts a
 
 Doubling up to a cap makes a short outage cost up to its own length again. We wait a quarter of the time that the server
 has been failing, and not at all once it calls us. The call may land on any node, which passes the word to the owner.
+
+## Bounding the destinations
+
+The sender kept a task and a backlog for every server that it had ever written to, and `/sendToDevice` can name any
+server. Reading the code showed it; no run had enough names to notice. Idle destinations are now swept, and a new owner
+loads only the cursors that are still open. The property test sweeps at random moments, and everything still arrives in
+order.
+
+That leaves made-up names, which fail and were retried for seven days each. We weighed three bounds on paper:
+
+| Option | Verdict |
+|---|---|
+| Limit the servers in one request, or a user's rate of them | Any limit that lets a room key reach a large room allows millions of names in seven days |
+| A cap on all failing destinations | Made-up names would push out real servers that are down, and lose their events |
+| **A cap on failing servers whose keys we have never held** | Chosen. We hold a key of every server whose events we have, so those lose nothing |

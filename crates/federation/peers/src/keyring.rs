@@ -123,6 +123,12 @@ impl Peers {
         }
     }
 
+    /// Whether we have ever held a key of the server's, as we do for any whose events we have.
+    pub async fn knows(&self, server: &ServerName) -> Result<bool> {
+        Ok(!self.keys_at_hand(server).is_empty()
+            || !self.0.keyring.archive.load(server.to_owned()).await?.is_empty())
+    }
+
     /// What is in memory, with no attempt to improve on it.
     pub(crate) fn keys_at_hand(&self, server: &ServerName) -> Arc<[ServerKey]> {
         entry(&self.0.keyring.servers, server).keys.lock().clone()

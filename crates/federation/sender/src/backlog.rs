@@ -164,6 +164,13 @@ impl Backlog {
         }
     }
 
+    /// Nothing is owed, and every cursor has been saved. A new backlog would do as well.
+    pub fn is_settled(&self) -> bool {
+        self.held.is_empty()
+            && self.fleeting.is_empty()
+            && self.lanes.values().all(|lane| !lane.changed && !lane.is_behind())
+    }
+
     /// The cursor, if it has changed since this was last called, and the rows that it passed.
     pub fn take_progress(
         &mut self,

@@ -1,6 +1,12 @@
 //! Delivers one server's backlog, one transaction at a time.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures::future::join_all;
 use halyard_model::Error;
@@ -33,6 +39,8 @@ pub struct Destination {
     backlog: Mutex<Backlog>,
     changed: Notify,
     pub heard: Notify,
+    was_updated: AtomicBool,
+    retired: Notify,
 }
 
 enum Outcome {
@@ -43,12 +51,23 @@ enum Outcome {
 
 impl Destination {
     pub fn new(server: OwnedServerName) -> Self {
-        Self { server, backlog: Mutex::default(), changed: Notify::new(), heard: Notify::new() }
+        let (backlog, changed, heard, was_updated, retired) = Default::default();
+        Self { server, backlog, changed, heard, was_updated, retired }
     }
 
     pub fn update(&self, change: impl FnOnce(&mut Backlog)) {
         change(&mut self.backlog.lock());
+        self.was_updated.store(true, Relaxed);
         self.changed.notify_one();
+    }
+
+    /// Ends its task if nothing is owed, and nothing has been offered since the last call.
+    pub fn retire_if_idle(&self) -> bool {
+        let is_idle = !self.was_updated.swap(false, Relaxed) && self.backlog().is_settled();
+        if is_idle {
+            self.retired.notify_one();
+        }
+        is_idle
     }
 
     pub fn backlog(&self) -> parking_lot::MutexGuard<'_, Backlog> {
@@ -56,9 +75,16 @@ impl Destination {
     }
 
     pub async fn serve(self: Arc<Self>, sender: Sender) {
+        tokio::select! {
+            () = self.keep_delivering(&sender) => {}
+            () = self.retired.notified() => {}
+        }
+    }
+
+    async fn keep_delivering(&self, sender: &Sender) {
         let mut most = usize::MAX;
         loop {
-            let behind = self.catch_up(&sender).await;
+            let behind = self.catch_up(sender).await;
             let Some(transaction) = self.backlog().next(most) else {
                 if !behind {
                     self.changed.notified().await;
@@ -66,7 +92,7 @@ impl Destination {
                 continue;
             };
             let (started, is_full) = (Instant::now(), transaction.is_full);
-            match self.deliver(&sender, &transaction).await {
+            match self.deliver(sender, &transaction).await {
                 // Halving finds the payload at fault, so that it alone is lost.
                 Outcome::Indigestible if transaction.held > 1 => most = transaction.held / 2,
                 outcome => {
@@ -99,6 +125,7 @@ impl Destination {
 
     async fn deliver(&self, sender: &Sender, transaction: &Transaction) -> Outcome {
         let (id, started) = (rand::random(), Instant::now());
+        let mut place = None;
         let outcome = loop {
             let sent = sender.peers.send_transaction(&self.server, id, &transaction.payloads);
             let error = match sent.await {
@@ -111,12 +138,16 @@ impl Destination {
             metrics::counter!("halyard_federation_send_failures_total").increment(1);
             // Typing is stale by the next try.
             let Some(queued_at_ms) = transaction.queued_at_ms else { return Outcome::Done };
-            if !std::mem::replace(&mut self.backlog().stalled, true) {
-                tracing::info!(server = %self.server, %error, "cannot deliver; will keep trying");
+            let is_stranger = matches!(sender.peers.knows(&self.server).await, Ok(false));
+            if is_stranger && place.is_none() {
+                place = sender.strangers.try_acquire().ok();
             }
-            if queued_at_ms + KEPT_FOR_MS < now_ms() {
+            if queued_at_ms + KEPT_FOR_MS < now_ms() || (is_stranger && place.is_none()) {
                 self.count_dropped(transaction);
                 return Outcome::Done;
+            }
+            if !std::mem::replace(&mut self.backlog().stalled, true) {
+                tracing::info!(server = %self.server, %error, "cannot deliver; will keep trying");
             }
             sleep(SHORTEST_PAUSE).await;
             tokio::select! {

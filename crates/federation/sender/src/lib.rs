@@ -18,8 +18,12 @@ use halyard_model::{ClusterMap, Node, Role};
 use halyard_peers::Peers;
 use halyard_protocol::outgoing::Slots;
 use parking_lot::RwLock;
+use tokio::sync::Semaphore;
 
 use crate::shift::Shift;
+
+/// A user can address any name, and each that fails would be held for days.
+const STRANGERS_RETRIED: usize = 128;
 
 #[derive(Clone)]
 struct Sender {
@@ -28,11 +32,14 @@ struct Sender {
     peers: Peers,
     /// Absent while this node serves no slot.
     shift: Arc<RwLock<Option<Arc<Shift>>>>,
+    /// A place for each failing server that we have never heard from.
+    strangers: Arc<Semaphore>,
 }
 
 /// Runs until the cluster's network closes.
 pub fn start(cluster: Cluster, feed: Feed, peers: Peers) {
-    let sender = Sender { cluster, feed, peers, shift: Arc::default() };
+    let strangers = Arc::new(Semaphore::new(STRANGERS_RETRIED));
+    let sender = Sender { cluster, feed, peers, shift: Arc::default(), strangers };
     nudges::start(&sender);
     sender.cluster.network().spawn(sender.clone().follow_map());
 }

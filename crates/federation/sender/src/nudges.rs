@@ -48,9 +48,7 @@ pub fn start(sender: &Sender) {
                 match nudge {
                     Nudge::Heard => shift.find(&server).iter().for_each(|it| it.heard.notify_one()),
                     Nudge::Edu(edu) => {
-                        shift
-                            .destination(&server)
-                            .update(|it| it.offer_fleeting(Payload::Edu(edu)));
+                        shift.update(&server, |it| it.offer_fleeting(Payload::Edu(edu)));
                     }
                 }
             }

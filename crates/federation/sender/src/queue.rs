@@ -54,8 +54,7 @@ impl<'a> Queue<'a> {
         });
         let stored = stored.await;
         for (server, cursor) in stored.cursors {
-            let destination = self.shift.destination(&server);
-            destination.update(|backlog| backlog.resume(self.partition, cursor));
+            self.shift.update(&server, |backlog| backlog.resume(self.partition, cursor));
         }
         self.scanned.store(stored.scanned.0, Ordering::Release);
         tokio::join!(self.keep_reading(), self.keep_saving(stored.scanned));
@@ -82,8 +81,7 @@ impl<'a> Queue<'a> {
         let page = self.sender.cluster.read_partition(&frontier, self.partition, read).await?;
         for (commit, parcels) in page.rows {
             for (server, row) in by_destination(parcels) {
-                let destination = self.shift.destination(&server);
-                destination.update(|backlog| backlog.offer(self.partition, commit, row));
+                self.shift.update(&server, |backlog| backlog.offer(self.partition, commit, row));
             }
         }
         self.scanned.store(page.upto.0, Ordering::Release);

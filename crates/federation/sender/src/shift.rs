@@ -6,19 +6,20 @@ use futures::future::join_all;
 use halyard_cluster::Update;
 use halyard_model::Record;
 use halyard_protocol::outgoing::Slots;
-use parking_lot::RwLock;
+use parking_lot::Mutex;
 use ruma::{OwnedServerName, ServerName};
-use tokio::{sync::mpsc, task::JoinSet};
+use tokio::{sync::mpsc, task::JoinSet, time::sleep};
 
-use crate::{Sender, destination::Destination, nudges, queue::Queue};
+use crate::{Sender, backlog::Backlog, destination::Destination, nudges, queue::Queue};
 
 /// The wait after the cluster itself failed to answer.
 pub const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const SWEEP_EVERY: Duration = Duration::from_secs(60);
 const TYPING_WAITING: usize = 4096;
 
 pub struct Shift {
     pub slots: Slots,
-    destinations: RwLock<HashMap<OwnedServerName, Arc<Destination>>>,
+    destinations: Mutex<HashMap<OwnedServerName, Arc<Destination>>>,
     /// Destinations that have no task yet. Each passes through once.
     new: mpsc::UnboundedSender<Arc<Destination>>,
 }
@@ -27,7 +28,7 @@ impl Shift {
     /// Never returns.
     pub async fn work(sender: &Sender, slots: Slots) {
         let (new, mut arrivals) = mpsc::unbounded_channel();
-        let shift = Arc::new(Self { slots, destinations: RwLock::default(), new });
+        let shift = Arc::new(Self { slots, destinations: Mutex::default(), new });
         *sender.shift.write() = Some(shift.clone());
         // Before any queue is read, so that no row falls between a read and the first record.
         let mut records = sender.feed.subscribe();
@@ -58,36 +59,69 @@ impl Shift {
         let serve_destinations = async {
             let mut tasks = JoinSet::new();
             while let Some(destination) = arrivals.recv().await {
+                while tasks.try_join_next().is_some() {}
                 tasks.spawn(destination.serve(sender.clone()));
+            }
+        };
+        let forget_the_idle = async {
+            loop {
+                sleep(SWEEP_EVERY).await;
+                shift.sweep();
             }
         };
         let read_queues = join_all(queues.iter().map(Queue::follow));
         tokio::join!(
             watch_feed,
             serve_destinations,
+            forget_the_idle,
             read_queues,
             nudges::send_typing(sender, typed)
         );
     }
 
     pub fn find(&self, server: &ServerName) -> Option<Arc<Destination>> {
-        self.destinations.read().get(server).cloned()
+        self.destinations.lock().get(server).cloned()
     }
 
-    pub fn destination(&self, server: &ServerName) -> Arc<Destination> {
-        self.find(server).unwrap_or_else(|| {
-            let mut destinations = self.destinations.write();
-            let destination = destinations.entry(server.into()).or_insert_with(|| {
-                let destination = Arc::new(Destination::new(server.into()));
-                // This fails only once the shift has ended.
-                let _ = self.new.send(destination.clone());
-                destination
-            });
-            destination.clone()
-        })
+    /// Holds the map's lock meanwhile, so that no sweep forgets a backlog as it gains a row.
+    pub fn update(&self, server: &ServerName, change: impl FnOnce(&mut Backlog)) {
+        let mut destinations = self.destinations.lock();
+        let destination = destinations.entry(server.into()).or_insert_with(|| {
+            let destination = Arc::new(Destination::new(server.into()));
+            // This fails only once the shift has ended.
+            let _ = self.new.send(destination.clone());
+            destination
+        });
+        destination.update(change);
+    }
+
+    fn sweep(&self) {
+        self.destinations.lock().retain(|_, destination| !destination.retire_if_idle());
     }
 
     pub fn all(&self) -> Vec<(OwnedServerName, Arc<Destination>)> {
-        self.destinations.read().clone().into_iter().collect()
+        self.destinations.lock().clone().into_iter().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use halyard_model::Json;
+    use halyard_protocol::outgoing::Payload;
+    use ruma::server_name;
+
+    use super::*;
+
+    #[test]
+    fn only_a_destination_that_is_idle_and_owed_nothing_is_forgotten() {
+        let new = mpsc::unbounded_channel().0;
+        let shift = Shift { slots: Slots::ALL, destinations: Mutex::default(), new };
+        let (idle, owed) = (server_name!("idle.test"), server_name!("owed.test"));
+        shift.update(idle, |_| {});
+        shift.update(owed, |backlog| backlog.offer_fleeting(Payload::Edu(Json::empty_object())));
+        shift.sweep();
+        assert_eq!(shift.all().len(), 2);
+        shift.sweep();
+        assert!(shift.find(idle).is_none() && shift.find(owed).is_some());
     }
 }

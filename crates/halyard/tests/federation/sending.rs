@@ -1,11 +1,12 @@
 //! What we owe other servers reaches them, through their outages and ours.
 
 use anyhow::Result;
-use halyard_sim::{RemoteServer, Topology};
+use halyard_sim::{Launch, RemoteServer, Remotes, Topology};
 use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
 };
+use serde_json::{Value, json};
 
 use crate::{Stage, eventually};
 
@@ -65,4 +66,31 @@ async fn another_node_takes_over_a_stopped_nodes_destinations() -> Result<()> {
         arrived?;
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn only_so_many_failing_strangers_are_retried_and_a_known_server_always_is() -> Result<()> {
+    let (retried, surplus) = (128, 5);
+    let names = Vec::from_iter((0..=retried + surplus).map(|n| format!("s{n}.test")));
+    let remotes = Remotes::start(&names).await?;
+    let server =
+        Launch::new(env!("CARGO_BIN_EXE_halyard"), Topology::Serve).start(&remotes).await?;
+    let alice = server.homeserver.register("alice").await?;
+    let (known, strangers) = remotes.servers().split_at(1);
+    known[0].transaction(vec![], vec![]).await?;
+    remotes.servers().iter().for_each(|remote| remote.set_offline(true));
+    let send = async |id: &str, to: &[RemoteServer]| {
+        let messages: Value = to.iter().map(|it| (it.user("ann"), json!({ "*": {} }))).collect();
+        alice.put(&format!("/sendToDevice/org.test/{id}"), json!({ "messages": messages })).await
+    };
+    let logged = |words| server.log().matches(words).count();
+
+    send("1", strangers).await?;
+    eventually("the surplus is dropped", || logged("dropped what a server") == surplus).await?;
+    send("2", known).await?;
+    eventually("the rest are kept", || logged("will keep trying") == retried + 1).await?;
+    remotes.servers().iter().for_each(|remote| remote.set_offline(false));
+    let reached =
+        |all: &[RemoteServer]| all.iter().filter(|it| !it.received_edus().is_empty()).count();
+    eventually("they arrive", || (reached(known), reached(strangers)) == (1, retried)).await
 }

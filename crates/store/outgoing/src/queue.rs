@@ -81,9 +81,11 @@ pub fn read_queue(view: &View, read: ReadQueue) -> Result<QueuePage> {
 
 pub fn read_progress(view: &View, read: ReadProgress) -> Result<Progress> {
     let scanned = read.slots.iter().map(|slot| SCANNED.get(view, slot).unwrap_or_default()).min();
+    let scanned = scanned.unwrap_or_default();
     let cursors = read.slots.iter().flat_map(|slot| CURSORS.scan(view, (slot,)));
-    let cursors = cursors.map(|row| (row.key.1, row.value)).collect();
-    Ok(Progress { scanned: scanned.unwrap_or_default(), cursors })
+    // A sender need not hold the others, which are all the servers that were ever written to.
+    let open = cursors.filter(|row| row.value.newest > row.value.delivered.min(scanned));
+    Ok(Progress { scanned, cursors: open.map(|row| (row.key.1, row.value)).collect() })
 }
 
 pub fn save_progress(txn: &mut Txn, save: SaveProgress) -> Result<()> {

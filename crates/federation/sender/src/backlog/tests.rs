@@ -116,6 +116,7 @@ enum Step {
     Deliver(usize),
     Stall(usize),
     Save,
+    Sweep,
     Crash,
 }
 
@@ -128,6 +129,7 @@ fn step() -> impl Strategy<Value = Step> {
         5 => (0..SERVERS).prop_map(Step::Deliver),
         1 => (0..SERVERS).prop_map(Step::Stall),
         2 => Just(Step::Save),
+        3 => Just(Step::Sweep),
         1 => Just(Step::Crash),
     ]
 }
@@ -149,6 +151,7 @@ proptest! {
                 Step::Deliver(index) => drop(world.deliver(node, index)),
                 Step::Stall(index) => node.backlogs.entry(server(index)).or_default().stalled = true,
                 Step::Save => world.save(node),
+                Step::Sweep => node.backlogs.retain(|_, backlog| !backlog.is_settled()),
                 Step::Crash => *node = world.start(),
             }
         }
@@ -157,6 +160,8 @@ proptest! {
             prop_assert_eq!(&got.iter().copied().unique().collect_vec(), owed);
         }
         prop_assert!(world.page(CommitNo(0), Addressees::Slots(Slots::ALL)).rows.is_empty());
+        prop_assert!(nodes[0].backlogs.values().all(Backlog::is_settled));
+        prop_assert!(world.start().backlogs.is_empty());
     }
 }
 
