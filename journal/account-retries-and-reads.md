@@ -19,7 +19,17 @@ not mark it unused. The fingerprint leaves out signatures, which a client may ma
 
 The delivery id hashes the sender and the message id. Our own clients' message ids hash their device, event type and
 transaction id, so local and remote senders share one code path, and another server sees the same `message_id` on a
-retry. Each recipient remembers their last 4,096 deliveries. That bound is a count, not a time, so no clock is involved.
+retry.
+
+At first each recipient remembered their last 4,096 deliveries, a count, so that no clock was involved. That broke "a
+retry has no second effect" for a busy recipient: at 100 messages a second the count lasts 41 s, and another server
+retries for hours. Keeping every id, as rooms do for transactions, would add 350 million rows a day at the target's 4,000
+messages a second, for messages that are themselves deleted. So an id is forgotten only when it is both a day old and
+4,096 deliveries back. A wrong clock can then do no worse than the count alone did.
+
+A message to all of a user's devices is stored once for each, so 64 KiB to 1,000 devices made one commit of 64 MiB.
+Refusing it would lose a message that another server has already accepted from its user. Instead the delivery's row
+notes the device that it has reached, each commit stops at about 1 MiB, and the caller, or its retry, goes on from there.
 
 Messages are numbered per user, not per device, so a device id that is deleted and used again never repeats a
 number that an old token could acknowledge. The stored mark of what was acknowledged is the last message really
@@ -45,3 +55,17 @@ token describes them, so we did not pay for versions there.
 
 Every flow that we offer has one stage. The request that passes it also does the work, so the `session` is only
 echoed, and the second request may land on any node.
+
+## A bulk import can be repeated without storing tokens
+
+A batch whose answer is lost has made accounts whose access tokens nobody holds, and the store keeps only their hashes.
+
+| Option | Verdict |
+|---|---|
+| Keep each batch's answer under an idempotency key | Tokens on disk and in backups, and rows to expire |
+| Let the caller choose the tokens | Ours carry the shard and the user, so only the secret part is free, and a script would choose it badly |
+| Issue new tokens on a repeat | A second effect: it logs out whoever got the first answer |
+| **Derive the token from the cluster's secret, the user and the device** | Chosen. The store compares hashes, and a repeat makes no commit |
+
+The price is that the admin password can get such a token again while its session lasts. After a logout the hashes no
+longer match, so a repeat is refused and revives nothing.

@@ -24,9 +24,10 @@ use ruma::{
 };
 use serde::Serialize;
 
-use crate::{FAN_OUT, remote, write_all};
+use crate::{FAN_OUT, now_ts, remote, write_all};
 
 const MAX_MESSAGE_BYTES: usize = 65_536;
+const MAX_SERVERS: usize = 1000;
 const MAX_TYPE_BYTES: usize = 255;
 /// Servers size a transaction for EDUs of 64 KiB. One that they refuse would block all behind it.
 const PART_BYTES: usize = 60_000;
@@ -71,7 +72,8 @@ pub async fn deliver(services: &Services, batches: Vec<DirectDeviceContent>) -> 
     let recipients = stream::iter(by_recipient).map(Ok);
     let delivering = recipients.try_for_each_concurrent(FAN_OUT, |(user, mut left)| async move {
         while !left.is_empty() {
-            let command = DeliverToDevice { user: user.clone(), deliveries: left.clone() };
+            let command =
+                DeliverToDevice { user: user.clone(), deliveries: left.clone(), now_ts: now_ts() };
             left.drain(..services.cluster.write(command).await?);
         }
         Ok(())
@@ -135,6 +137,10 @@ async fn send(
         batch
     };
     let (local, remote) = remote::split_by_server(&ctx, body.messages);
+    if remote.len() > MAX_SERVERS {
+        let message = format!("One request may address at most {MAX_SERVERS} other servers");
+        return Err(Error::too_large(message).into());
+    }
     let mut queued = Vec::new();
     for (server, messages) in remote {
         queued.extend(parts(messages).into_iter().enumerate().map(|(part, messages)| QueueEdu {

@@ -1,6 +1,7 @@
 use std::collections::HashSet;
 
 use futures::future::join;
+use halyard_sim::Refusal;
 use nix::sys::signal::Signal;
 
 use super::{keys::signal, *};
@@ -155,5 +156,34 @@ async fn a_room_key_for_many_remote_devices_goes_out_in_edus_of_the_usual_size()
     assert!(edus.iter().all(|edu| edu.to_string().len() < 65_536));
     let ids: HashSet<_> = edus.iter().map(|edu| &edu["content"]["message_id"]).collect();
     assert_eq!(ids.len(), edus.len());
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_deactivated_account_rejects_remote_invites_and_gets_no_more() -> Result<()> {
+    let Stage { bob, far, server: _server, _remotes, .. } = Stage::new().await?;
+    let invite = async || {
+        let room = far.create_room(CARA, "11", "invite")?;
+        far.invite(&room, CARA, &bob.user_id).await.map(|invite| (room, invite))
+    };
+    let (room, invited) = invite().await?;
+    bob.post("/account/deactivate", json!({ "auth": password_of("bob", Device::PASSWORD) }))
+        .await?;
+
+    eventually("the invite is answered", async || Ok(far.tips(&room)? != [&*invited])).await?;
+    let answer = json!(far.pdu(&room, &far.tips(&room)?[0]).await?.json);
+    assert_eq!(answer["sender"], bob.user_id);
+    assert_eq!(answer["content"]["membership"], "leave");
+    assert_eq!(invite().await.err().as_ref().and_then(Refusal::status_of), Some(403));
+    Ok(())
+}
+
+#[tokio::test]
+async fn one_request_cannot_address_any_number_of_servers() -> Result<()> {
+    let Stage { ann, server: _server, .. } = Stage::new().await?;
+    let messages: Value = (0..1001).map(|n| (format!("@cara:{n}.invalid"), json!({}))).collect();
+    let body = json!({ "messages": messages });
+    let outcome = attempt(&ann, Method::PUT, "/sendToDevice/org.test/1", body).await?;
+    assert_eq!(outcome, "413 M_TOO_LARGE");
     Ok(())
 }

@@ -3,18 +3,24 @@
 //! A message is deleted only when its device shows a cursor at or past it, or when the device
 //! itself is deleted. Nothing here looks at positions to decide that, or at a clock.
 
-use halyard_model::{AccountChange, Result, ToDeviceMessage};
+use std::collections::BTreeMap;
+
+use halyard_model::{AccountChange, Json, Result, ToDeviceMessage};
 use halyard_partition::{Builder, Rows, Txn, View};
 use halyard_protocol::accounts::{AcknowledgeToDevice, DeliverToDevice, Delivery, ReadToDevice};
-use ruma::{DeviceId, UserId};
+use ruma::{DeviceId, OwnedDeviceId, UserId};
 
 use crate::{
     devices,
-    tables::{ACKNOWLEDGED, DELIVERIES, DELIVERY_RING, DEVICES, INBOXES, MAIL_COUNTS},
+    tables::{ACKNOWLEDGED, DELIVERIES, DELIVERY_ORDER, DEVICES, INBOXES, MAIL_COUNTS, MailCounts},
 };
 
-/// A retry is recognised until its recipient has had this many further deliveries.
+/// A retry is recognised until its recipient has had this many further deliveries, and a day has
+/// passed. A count alone would last a busy bot for seconds, and a time alone trusts the clocks.
 const DELIVERIES_REMEMBERED: u64 = 4096;
+const REMEMBERED_FOR_MS: u64 = 24 * 3600 * 1000;
+/// More than one, so that what a burst left behind shrinks again.
+const FORGOTTEN_A_DELIVERY: usize = 2;
 /// A message to all of a user's devices is stored once for each, so only we know a command's size.
 const BYTES_A_COMMIT: usize = 1 << 20;
 
@@ -52,50 +58,78 @@ pub fn clear(txn: &mut Txn, user: &UserId, device: &DeviceId) {
     ACKNOWLEDGED.delete(txn, (user, device));
 }
 
-fn deliver(txn: &mut Txn, DeliverToDevice { user, deliveries }: DeliverToDevice) -> Result<usize> {
-    let (mut taken, mut bytes) = (0, 0);
-    for delivery in deliveries {
-        taken += 1;
-        bytes += deliver_one(txn, &user, delivery);
-        if bytes >= BYTES_A_COMMIT {
+fn deliver(txn: &mut Txn, command: DeliverToDevice) -> Result<usize> {
+    let DeliverToDevice { user, deliveries, now_ts } = command;
+    let mut counts = MAIL_COUNTS.get(txn, &user).unwrap_or_default();
+    let (mut finished, mut bytes) = (0, 0);
+    for Delivery { id, messages } in deliveries {
+        let mut mail = by_device(txn, &user, messages);
+        match DELIVERIES.get(txn, (&user, id)) {
+            Some(Some(resume_at)) => mail = mail.split_off(&resume_at),
+            None if !mail.is_empty() => remember(txn, &user, &mut counts, id, now_ts),
+            Some(None) | None => {
+                finished += 1;
+                continue;
+            }
+        }
+        while bytes < BYTES_A_COMMIT
+            && let Some((device, events)) = mail.pop_first()
+        {
+            for event in events {
+                counts.messages += 1;
+                bytes += event.as_str().len();
+                INBOXES.put(txn, (&user, &device, counts.messages), &event);
+                let message = ToDeviceMessage { number: counts.messages, event };
+                txn.publish_account(&user, AccountChange::ToDevice(device.clone(), message));
+            }
+        }
+        let resume_at = mail.into_keys().next();
+        DELIVERIES.put(txn, (&user, id), &resume_at);
+        if resume_at.is_some() {
             break;
         }
-    }
-    Ok(taken)
-}
-
-/// Returns the bytes that it stored.
-fn deliver_one(txn: &mut Txn, user: &UserId, Delivery { id, messages }: Delivery) -> usize {
-    if DELIVERIES.contains(txn, (user, id)) {
-        return 0;
-    }
-    let mut counts = MAIL_COUNTS.get(txn, user).unwrap_or_default();
-    let mut bytes = 0;
-    for (target, event) in messages {
-        let recipients = match target {
-            Some(device) if DEVICES.contains(txn, (user, &device)) => vec![device],
-            Some(_) => Vec::new(),
-            None => devices::all(txn, user),
-        };
-        for device in recipients {
-            counts.messages += 1;
-            bytes += event.as_str().len();
-            INBOXES.put(txn, (user, &device, counts.messages), &event);
-            let message = ToDeviceMessage { number: counts.messages, event: event.clone() };
-            txn.publish_account(user, AccountChange::ToDevice(device, message));
-        }
+        finished += 1;
     }
     if bytes > 0 {
-        let place = (user, counts.deliveries % DELIVERIES_REMEMBERED);
-        if let Some(oldest) = DELIVERY_RING.get(txn, place) {
-            DELIVERIES.delete(txn, (user, oldest));
-        }
-        DELIVERY_RING.put(txn, place, &id);
-        DELIVERIES.put(txn, (user, id), &());
-        counts.deliveries += 1;
-        MAIL_COUNTS.put(txn, user, &counts);
+        MAIL_COUNTS.put(txn, &user, &counts);
     }
-    bytes
+    Ok(finished)
+}
+
+/// Each existing device's events.
+fn by_device(
+    rows: &Rows,
+    user: &UserId,
+    messages: Vec<(Option<OwnedDeviceId>, Json)>,
+) -> BTreeMap<OwnedDeviceId, Vec<Json>> {
+    let mut mail = BTreeMap::<_, Vec<_>>::new();
+    for (target, event) in messages {
+        let recipients = match target {
+            Some(device) if DEVICES.contains(rows, (user, &device)) => vec![device],
+            Some(_) => Vec::new(),
+            None => devices::all(rows, user),
+        };
+        for device in recipients {
+            mail.entry(device).or_default().push(event.clone());
+        }
+    }
+    mail
+}
+
+/// Puts a new delivery in line to be forgotten, and forgets those whose time has come.
+fn remember(txn: &mut Txn, user: &UserId, counts: &mut MailCounts, id: u128, now_ts: u64) {
+    DELIVERY_ORDER.put(txn, (user, counts.deliveries), &(id, now_ts));
+    counts.deliveries += 1;
+    let surplus = counts.forgotten..counts.deliveries.saturating_sub(DELIVERIES_REMEMBERED);
+    for place in surplus.take(FORGOTTEN_A_DELIVERY) {
+        let (oldest, ts) = DELIVERY_ORDER.get(txn, (user, place)).expect("it was not forgotten");
+        if now_ts.saturating_sub(ts) < REMEMBERED_FOR_MS {
+            break;
+        }
+        DELIVERY_ORDER.delete(txn, (user, place));
+        DELIVERIES.delete(txn, (user, oldest));
+        counts.forgotten += 1;
+    }
 }
 
 fn acknowledge(txn: &mut Txn, command: AcknowledgeToDevice) -> Result<()> {

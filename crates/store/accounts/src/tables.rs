@@ -37,9 +37,11 @@ pub const INBOXES: Table<(User, Device, u64), Json> = Table::new(130);
 /// The inbox is empty up to this number.
 pub const ACKNOWLEDGED: Table<(User, Device), u64> = Table::new(131);
 pub const MAIL_COUNTS: Table<User, MailCounts> = Table::new(132);
-/// The ids of the latest deliveries, as a set and as a ring that says which to forget next.
-pub const DELIVERIES: Table<(User, u128), ()> = Table::new(133);
-pub const DELIVERY_RING: Table<(User, u64), u128> = Table::new(134);
+/// The latest deliveries, by id. One that is spread over several commits has, until its end, the
+/// device at which it resumes.
+pub const DELIVERIES: Table<(User, u128), Option<Device>> = Table::new(133);
+/// Their ids and times, in the order in which they are forgotten.
+pub const DELIVERY_ORDER: Table<(User, u64), (u128, u64)> = Table::new(134);
 
 /// Counts each piece of account data's rewrites.
 pub const DATA_REVISIONS: Recent<(User, DataRoom, DataKind), u64> = Recent::new(140);
@@ -82,6 +84,8 @@ pub struct SeenKey {
 pub struct MailCounts {
     pub messages: u64,
     pub deliveries: u64,
+    /// How many of the deliveries are no longer remembered.
+    pub forgotten: u64,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -40,12 +40,13 @@ request!(Command StoreFilter by user -> String);
 
 /// Adds messages to one user's inboxes, in order. Those for devices that don't exist are dropped.
 ///
-/// Replies with how many of the deliveries it took, which is fewer than all only if they would make
-/// a large commit.
+/// Replies with how many of the deliveries it finished, which is fewer than all only if they would
+/// make a large commit. The caller sends the rest again.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeliverToDevice {
     pub user: OwnedUserId,
     pub deliveries: Vec<Delivery>,
+    pub now_ts: u64,
 }
 request!(Command DeliverToDevice by user -> usize);
 

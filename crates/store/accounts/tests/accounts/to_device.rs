@@ -3,10 +3,16 @@ use halyard_protocol::accounts::*;
 
 use super::*;
 
+const DAY_MS: u64 = 24 * 3600 * 1000;
+
 fn send(store: &mut MemoryPartition, device: Option<&str>, number: u32) {
+    send_at(store, device, number, 0);
+}
+
+fn send_at(store: &mut MemoryPartition, device: Option<&str>, number: u32, now_ts: u64) {
     let messages = vec![(device.map(Into::into), Json::of(&number))];
     let deliveries = vec![Delivery { id: number.into(), messages }];
-    store.write(DeliverToDevice { user: ann(), deliveries }).unwrap();
+    store.write(DeliverToDevice { user: ann(), deliveries, now_ts }).unwrap();
 }
 
 /// Each message's cursor and content.
@@ -28,11 +34,49 @@ fn acknowledge(store: &mut MemoryPartition, device: &str, upto: u64) {
 fn ten_thousand_retried_messages_arrive_once_and_in_order() {
     let mut store = with_devices(&["PHONE"]);
     for number in 0..10_000_u32 {
-        send(&mut store, Some("PHONE"), number);
-        send(&mut store, Some("PHONE"), number.saturating_sub(4000));
+        let now_ts = u64::from(number) * DAY_MS;
+        send_at(&mut store, Some("PHONE"), number, now_ts);
+        send_at(&mut store, Some("PHONE"), number.saturating_sub(4000), now_ts);
     }
     let contents = inbox(&store, "PHONE").into_iter().map(|(_, content)| content);
     assert!(contents.eq(0..10_000));
+}
+
+#[test]
+fn a_busy_recipient_recognises_a_retry_for_a_day_and_then_forgets_it() {
+    let mut store = with_devices(&["PHONE"]);
+    (0..5000).for_each(|number| send(&mut store, None, number));
+    send_at(&mut store, None, 5000, DAY_MS - 1);
+    send_at(&mut store, None, 0, DAY_MS - 1);
+    assert_eq!(inbox(&store, "PHONE").len(), 5001);
+
+    send_at(&mut store, None, 5001, DAY_MS);
+    send_at(&mut store, None, 0, DAY_MS);
+    assert_eq!(inbox(&store, "PHONE").len(), 5003);
+}
+
+#[test]
+fn a_large_message_to_many_devices_reaches_each_once_in_small_commits() {
+    let devices = Vec::from_iter((0..100).map(|number| format!("D{number}")));
+    let mut store = with_devices(&Vec::from_iter(devices.iter().map(String::as_str)));
+    let messages = vec![(None, Json::of(&"x".repeat(60_000)))];
+    let deliveries = vec![Delivery { id: 1, messages }];
+    let command = DeliverToDevice { user: ann(), deliveries, now_ts: 0 };
+    let start = store.position();
+    for _first_and_retry in 0..2 {
+        let mut finished = 0;
+        while finished == 0 {
+            let before = store.position();
+            finished = store.write(command.clone()).unwrap();
+            assert!(published(&store, before).len() < 20);
+        }
+    }
+    let mut reached = Vec::from_iter(published(&store, start).into_iter().map(|it| match it {
+        AccountChange::ToDevice(device, _) => device.to_string(),
+        other => panic!("{other:?}"),
+    }));
+    reached.sort_by_key(|device| device[1..].parse::<u32>().unwrap());
+    assert_eq!(reached, devices);
 }
 
 #[test]
