@@ -33,7 +33,7 @@ Each judge is shown to fail on a doctored record in `crates/check/src/judge/test
 | Seeds 4 and 29, Fresh: a poll from an old token lacked an acknowledged receipt, which the next poll corrected. 2 of the first 27 seeds; no fault was needed | A receipt that was overwritten after the reader's range had left the index. Overwritten rows are now read as of the horizon. Seed 4 is in the fixed set |
 | Seeds 0, 22 and 29: a transaction with 100 to-device messages for one device took seconds; 2.0 to 7.4 s on separate machines | They were committed one after another. It is now one commit a recipient |
 | On separate machines, the slowest ordinary write after a leader's kill took 714 to 1,052 ms, and 2 of 9 kills passed 1 s | Not isolated. Those large transactions kept the stores busy meanwhile. On a later build with that fix, 7 kills gave 717 to 859 ms. An election takes 550 to 720 ms, so the margin is thin |
-| A store that is cut off from the log's leader and one peer, but not from the rest, can hold writes up for as long as that lasts: 4.2 s in seed 131 | Open. No bound covers it. We guess that it keeps leading partitions whose commits it cannot get ordered |
+| A store that is cut off from the log's leader and one peer, but not from the rest, can hold writes up for as long as that lasts: 4.2 s in seed 131 | It kept leading partitions whose commits it could not get ordered. Calls now [go round a broken link](going-round-a-broken-link.md) |
 | Drill 15, Recovers: `status` said `waiting for log-2`, and `force-recovery`, run at once, said that there was nothing to force | The old leader had not yet noticed that its majority was gone. The command now lets it notice first. The drill is unchanged, and in the fixed set |
 | Drills 3, 7, 11 and 23: a poll that was parked through a forced recovery waited 5 s more and got a 503. Only its retry got the reset | The end of an epoch did not end parked polls with the reset. It does now. No bound covers this; we saw it in the table of delays |
 

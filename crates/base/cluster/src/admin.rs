@@ -7,7 +7,10 @@ use halyard_protocol::Declined;
 use halyard_wire::{Message, Network};
 use serde::{Deserialize, Serialize};
 
-use crate::route::{Route, Search};
+use crate::{
+    rounds::Candidates,
+    route::{Route, Search},
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
@@ -38,5 +41,7 @@ pub struct Status {
 /// node of the cluster, only know its secret.
 pub async fn ask(network: &Network, log_addresses: &[String], request: Request) -> Result<Status> {
     let search = Search::for_leader("the log");
-    Route::default().ask(network, search, || log_addresses.to_vec(), request).await
+    Route::default()
+        .ask(network, search, || Candidates::only(log_addresses.to_vec()), request)
+        .await
 }

@@ -10,6 +10,7 @@ pub mod calls;
 mod cluster;
 mod feed;
 mod links;
+mod rounds;
 mod route;
 mod tail;
 mod topology;

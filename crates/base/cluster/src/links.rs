@@ -11,6 +11,7 @@ use parking_lot::RwLock;
 use tokio::sync::watch;
 
 use crate::{
+    rounds::Candidates,
     route::{Repeatable, Route, SILENCE, Search},
     topology,
 };
@@ -23,8 +24,9 @@ pub struct Links {
     pub node: Node,
     pub map: watch::Sender<Arc<ClusterMap>>,
     configured_log: Vec<String>,
-    /// Worked out once for each map, because it looks at every node.
+    /// These two are worked out once for each map, because that looks at every node.
     relays: RwLock<Vec<String>>,
+    go_betweens: RwLock<Arc<[String]>>,
     upstream: Route,
     partitions: OnceLock<Vec<PartitionRoutes>>,
 }
@@ -44,6 +46,7 @@ impl Links {
             map: watch::Sender::default(),
             configured_log,
             relays: RwLock::default(),
+            go_betweens: RwLock::default(),
             upstream: Route::default(),
             partitions: OnceLock::new(),
         }
@@ -59,6 +62,7 @@ impl Links {
                 if std::mem::replace(&mut *self.relays.write(), relays.clone()) != relays {
                     self.upstream.forget();
                 }
+                *self.go_betweens.write() = topology::go_betweens_for(map, &self.name, &self.node);
                 *held = map.clone();
             }
             newer
@@ -69,13 +73,17 @@ impl Links {
         !self.relays.read().is_empty()
     }
 
+    fn candidates(&self, addresses: Vec<String>) -> Candidates {
+        Candidates { addresses, go_betweens: self.go_betweens.read().clone() }
+    }
+
     /// Asks the log, through a relay if there is one.
     pub async fn ask_log<T>(&self, message: impl Repeatable<T>) -> Result<T> {
         let search = Search { leader_only: !self.has_relays(), ..Search::for_leader("the log") };
         let candidates = || {
             let map = self.map.borrow();
             let members = topology::leader_candidates(&map, &map.log);
-            [&self.relays.read()[..], &members, &self.configured_log].concat()
+            self.candidates([&self.relays.read()[..], &members, &self.configured_log].concat())
         };
         self.upstream.ask(&self.network, search, candidates, message).await
     }
@@ -97,7 +105,7 @@ impl Links {
         let search = Search::for_leader("the partition's leader");
         let candidates = || {
             let map = self.map.borrow();
-            topology::leader_candidates(&map, &map.partitions[usize::from(id.0)])
+            self.candidates(topology::leader_candidates(&map, &map.partitions[usize::from(id.0)]))
         };
         self.routes(id)?.leader.ask(&self.network, search, candidates, message).await
     }
@@ -106,7 +114,8 @@ impl Links {
         let search = Search { what: "the partition", hedge_after: READ_HEDGE, leader_only: false };
         let candidates = || {
             let map = self.map.borrow();
-            topology::read_candidates(&map, &map.partitions[usize::from(id.0)], &self.name)
+            let placement = &map.partitions[usize::from(id.0)];
+            self.candidates(topology::read_candidates(&map, placement, &self.name))
         };
         self.routes(id)?.replica.ask(&self.network, search, candidates, message).await
     }

@@ -3,25 +3,29 @@
 //! The node that answered last is asked first. A node that fails, declines or goes silent is
 //! passed over at once. One that is only slow keeps its call while the next is asked as well (a
 //! hedge). So a request may be delivered more than once, and must be safe to repeat.
+//! A node that cannot be reached is also tried through another, in case only the link is broken.
 
 use std::{
+    pin::pin,
     sync::atomic::{AtomicU32, Ordering::Relaxed},
     time::Duration,
 };
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::Either, stream::FuturesUnordered};
 use halyard_model::{Error, Result};
 use halyard_protocol::Declined;
 use halyard_wire::{Lane, Message, Network, WireError};
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until};
+
+use crate::rounds::{Candidates, Favourite, Path, Rounds};
 
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 /// A node that answers not even pings for this long is passed over.
 pub const SILENCE: Duration = Duration::from_millis(300);
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
 const LONGEST_PAUSE: Duration = Duration::from_millis(50);
-/// How long readers stay with a stand-in before they try their own first choice again.
+/// How long a stand-in or a go-between is used before the first choice is tried again.
 const DETOUR: Duration = Duration::from_secs(5);
 /// When every node is slow, hedging every request would triple the load just when there is no
 /// room for it. Few hedges suffice, since the winner is asked first from then on.
@@ -52,54 +56,64 @@ impl Search {
 /// What is remembered about reaching one group of nodes.
 #[derive(Default)]
 pub struct Route {
-    answered: Mutex<Option<(String, Instant)>>,
+    answered: Mutex<Option<(Path, Instant)>>,
     hedges: HedgeBudget,
 }
 
 impl Route {
-    /// `candidates` gives addresses, best first. It is called anew for each round of attempts.
+    /// `candidates` is called anew for each round of attempts.
     pub async fn ask<T, M: Repeatable<T>>(
         &self,
         network: &Network,
         search: Search,
-        candidates: impl Fn() -> Vec<String>,
+        candidates: impl Fn() -> Candidates,
         message: M,
     ) -> Result<T> {
         let hedge_after = search.hedge_after * if message.lane() == Lane::Bulk { 10 } else { 1 };
         let started = Instant::now();
         let deadline = started + GIVE_UP_AFTER;
         self.hedges.earn();
-        let mut round = Round::default();
-        round.begin(self.favourite(search), candidates());
-        let mut calls = FuturesUnordered::new();
+        let mut rounds = Rounds::new(network.address());
+        let call = |path: Path| {
+            let (to, message) = (&path.to, message.clone());
+            let reply = match &path.via {
+                None => Either::Left(network.call_unless_silent(to, message, SILENCE)),
+                Some(via) => Either::Right(network.call_via(via, to, message, SILENCE)),
+            };
+            async { (path, reply.await) }
+        };
+        let begin = |rounds: &mut Rounds| rounds.begin(self.favourite(search), candidates());
+        let mut calls: FuturesUnordered<_> = begin(&mut rounds).into_iter().map(call).collect();
         let mut pause = FIRST_PAUSE;
         let mut cause = None;
 
         while Instant::now() < deadline {
-            if calls.is_empty() || started.elapsed() > OVERDUE || self.hedges.spend() {
-                if let Some(address) = round.next() {
-                    let call = network.call_unless_silent(&address, message.clone(), SILENCE);
-                    calls.push(async { (address, call.await) });
+            let mut wait = hedge_after;
+            if rounds.is_idle() || started.elapsed() > OVERDUE || self.hedges.spend() {
+                if let Some(path) = rounds.next() {
+                    calls.push(call(path));
                 } else {
-                    if calls.is_empty() {
-                        tokio::time::sleep(pause.mul_f32(rand::random_range(0.5..1.0))).await;
+                    calls.extend(begin(&mut rounds).into_iter().map(call));
+                    if rounds.is_idle() {
+                        wait = pause.mul_f32(rand::random_range(0.5..1.0));
                         pause = LONGEST_PAUSE.min(2 * pause);
                     }
-                    round.begin(self.favourite(search), candidates());
                 }
             }
 
-            let until = deadline.min(Instant::now() + hedge_after);
-            let Ok(Some((address, reply))) = timeout_at(until, calls.next()).await else {
-                continue;
+            let mut waited = pin!(sleep_until(deadline.min(Instant::now() + wait)));
+            let (path, reply) = tokio::select! {
+                biased;
+                Some(ended) = calls.next() => ended,
+                () = &mut waited => continue,
             };
-            round.finish(&address);
+            rounds.finish(&path, reply.as_ref().map(drop));
             match reply {
                 Ok(Ok(answer)) => {
-                    self.remember(address, search);
+                    self.remember(path);
                     return Ok(answer);
                 }
-                Ok(Err(Declined::Elsewhere { leader })) => round.suggest(leader),
+                Ok(Err(Declined::Elsewhere { leader })) => rounds.suggest(leader),
                 Ok(Err(Declined::Failed(Error::Unavailable(why)))) => cause = Some(why),
                 // `Overloaded` promises that nothing happened, and another attempt is in doubt.
                 Ok(Err(Declined::Failed(Error::Overloaded { .. })))
@@ -110,9 +124,13 @@ impl Route {
                 Ok(Err(Declined::Failed(error))) => return Err(error),
                 Err(error @ WireError::TooLarge(_)) => return Err(Error::too_large(error)),
                 Err(error @ WireError::Malformed(_)) => return Err(Error::unavailable(error)),
-                Err(error) => cause = Some(format!("{address}: {error}")),
+                Err(error) => cause = Some(format!("{}: {error}", path.to)),
             }
             metrics::counter!("halyard_cluster_failed_attempts_total").increment(1);
+            // A probe that fails at once must not cut the pause between rounds short.
+            if wait < hedge_after {
+                waited.await;
+            }
         }
         let cause = cause.unwrap_or_else(|| "no node was ready to answer".into());
         Err(Error::unavailable(format!("cannot reach {} ({cause})", search.what)))
@@ -122,19 +140,18 @@ impl Route {
         *self.answered.lock() = None;
     }
 
-    fn favourite(&self, search: Search) -> Option<String> {
-        let answered = self.answered.lock();
-        let (address, since) = answered.as_ref()?;
-        (search.leader_only || since.elapsed() < DETOUR).then(|| address.clone())
+    fn favourite(&self, search: Search) -> Option<Favourite> {
+        let (path, since) = self.answered.lock().clone()?;
+        let is_stale = since.elapsed() >= DETOUR;
+        (search.leader_only || !is_stale).then_some(Favourite { path, is_stale })
     }
 
-    fn remember(&self, address: String, search: Search) {
+    fn remember(&self, path: Path) {
         let mut answered = self.answered.lock();
-        let known = answered.as_ref().is_some_and(|(known, since)| {
-            *known == address && (search.leader_only || since.elapsed() < DETOUR)
-        });
-        if !known {
-            *answered = Some((address, Instant::now()));
+        let is_known =
+            |(known, since): &(Path, Instant)| *known == path && since.elapsed() < DETOUR;
+        if !answered.as_ref().is_some_and(is_known) {
+            *answered = Some((path, Instant::now()));
         }
     }
 }
@@ -157,42 +174,10 @@ impl HedgeBudget {
     }
 }
 
-/// One pass over the candidates, in which each is asked at most once.
-#[derive(Default)]
-struct Round {
-    /// The next to ask is last.
-    unasked: Vec<String>,
-    asked: Vec<String>,
-    /// Calls under way, from this round or an earlier one.
-    open: Vec<String>,
-}
-
-impl Round {
-    fn begin(&mut self, favourite: Option<String>, candidates: Vec<String>) {
-        self.asked.clear();
-        self.unasked = candidates;
-        self.unasked.reverse();
-        self.suggest(favourite);
-    }
-
-    fn suggest(&mut self, address: Option<String>) {
-        self.unasked.extend(address);
-    }
-
-    fn next(&mut self) -> Option<String> {
-        let address = std::iter::from_fn(|| self.unasked.pop())
-            .find(|address| !self.asked.contains(address) && !self.open.contains(address))?;
-        self.open.push(address.clone());
-        Some(address)
-    }
-
-    fn finish(&mut self, address: &str) {
-        self.asked.extend(self.open.extract_if(.., |open| open == address));
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use tokio::{net::TcpListener, task::JoinHandle};
+
     use super::*;
 
     #[derive(Clone, serde::Serialize, serde::Deserialize)]
@@ -210,7 +195,7 @@ mod tests {
             std::future::ready(Err(first.lock().take().unwrap_or(overloaded)))
         });
         let search = Search::for_leader("the leader");
-        Route::default().ask(&network, search, || vec!["here".into()], Ask).await
+        Route::default().ask(&network, search, || Candidates::only(vec!["here".into()]), Ask).await
     }
 
     #[tokio::test]
@@ -219,6 +204,31 @@ mod tests {
         assert!(matches!(redirected, Err(Error::Overloaded { .. })), "{redirected:?}");
         let in_doubt = overloaded_after(Declined::Failed(Error::unavailable("deposed"))).await;
         assert!(matches!(in_doubt, Err(Error::Unavailable(_))), "{in_doubt:?}");
+    }
+
+    async fn node() -> (Network, JoinHandle<()>) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let network = Network::new(&[0; 32], listener.local_addr().unwrap().to_string());
+        network.on(|Ask| async { Ok(()) });
+        let accepting = tokio::spawn(network.serve(listener));
+        (network, accepting)
+    }
+
+    #[tokio::test]
+    async fn a_group_that_is_out_of_reach_is_asked_through_a_go_between() {
+        let ((leader, accepting), (neighbour, _)) = (node().await, node().await);
+        neighbour.call(leader.address(), Ask).await.unwrap().unwrap();
+        // From here on only the neighbour, which has a connection, reaches the leader.
+        accepting.abort();
+        accepting.await.unwrap_err();
+
+        let (route, caller) = (Route::default(), Network::new(&[0; 32], "caller"));
+        let (to, via) = (leader.address().to_owned(), neighbour.address().to_owned());
+        let candidates =
+            || Candidates { addresses: vec![to.clone()], go_betweens: [via.clone()].into() };
+        let search = Search::for_leader("the leader");
+        assert_eq!(route.ask(&caller, search, candidates, Ask).await, Ok(()));
+        assert_eq!(route.favourite(search).unwrap().path, Path { to, via: Some(via) });
     }
 
     #[test]

@@ -3,7 +3,7 @@
 //! Relays form a tree under the log, in the order of their names. A relay only ever asks relays
 //! with earlier names, so nodes that hold different maps still cannot form a loop.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, sync::Arc};
 
 use halyard_model::{ClusterMap, Node, Placement, Role, affinity};
 use itertools::Itertools;
@@ -14,6 +14,8 @@ const TOP_RELAYS: usize = 8;
 const RELAY_FAN_OUT: usize = 8;
 /// How many relays a node tries before it turns to the log itself.
 const RELAYS_TRIED: usize = 3;
+/// Few, so that an outage does not make every node connect to every other.
+const GO_BETWEENS: usize = 3;
 
 /// The addresses of the relays that `name` should use, best first.
 pub fn relays_for(map: &ClusterMap, name: &str, own: &Node) -> Vec<String> {
@@ -33,6 +35,16 @@ pub fn relays_for(map: &ClusterMap, name: &str, own: &Node) -> Vec<String> {
         relays.sort_by_cached_key(|(relay, _)| Reverse(affinity(relay, name)));
     }
     relays.iter().take(RELAYS_TRIED).map(|(_, node)| node.address.clone()).collect()
+}
+
+/// Whom `name` should ask to pass a call on, when it reaches no member of a group. Nodes with its
+/// own roles come first, since a store that still leads a partition reaches other stores.
+pub fn go_betweens_for(map: &ClusterMap, name: &str, own: &Node) -> Arc<[String]> {
+    let others = map.nodes.iter().filter(|(other, node)| node.live && *other != name);
+    let nearest = others.k_smallest_by_key(GO_BETWEENS, |(other, node)| {
+        (node.roles != own.roles, affinity(other, name))
+    });
+    nearest.map(|(_, node)| node.address.clone()).collect()
 }
 
 /// A group's addresses, with the preferred leader first and the dead last.

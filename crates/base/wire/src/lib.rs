@@ -5,6 +5,7 @@
 //! that has started runs to its end, even if the caller has gone.
 
 mod error;
+mod forward;
 mod frame;
 #[cfg(test)]
 mod fuzz;

@@ -1,6 +1,6 @@
 //! What makes a type a call between nodes.
 
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 pub trait Message: Serialize + DeserializeOwned + Send + 'static {
     /// Unique among all messages, and part of the wire format.
@@ -15,7 +15,7 @@ pub trait Message: Serialize + DeserializeOwned + Send + 'static {
 }
 
 /// Each lane has its own connection, so that large transfers never queue ahead of small ones.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Lane {
     Quick,
     Bulk,

@@ -9,7 +9,8 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     Handler, Lane, Message, WireError,
-    handlers::Handlers,
+    forward::{Forward, Verbatim},
+    handlers::{Handlers, method_of},
     inbound,
     outbound::{Connection, Pending, SILENCE_LIMIT},
     tls::Tls,
@@ -37,14 +38,16 @@ enum Started<Reply> {
 impl Network {
     /// `own_address` is where other nodes reach this one. Calls to it use no socket or encoding.
     pub fn new(secret: &[u8; 32], own_address: impl Into<String>) -> Self {
-        Self(Arc::new(Shared {
+        let network = Self(Arc::new(Shared {
             address: own_address.into(),
             tls: Tls::new(secret),
             handlers: Handlers::default(),
             quick: Connections::default(),
             bulk: Connections::default(),
             closed: CancellationToken::new(),
-        }))
+        }));
+        network.forward_for_others();
+        network
     }
 
     pub fn address(&self) -> &str {
@@ -77,7 +80,8 @@ impl Network {
         let started = if address == self.0.address {
             self.0.handlers.answer_locally(message).map(tokio::spawn).map(Started::Local)
         } else {
-            self.connection(address, message.lane()).send(&message, patience).map(Started::Remote)
+            let connection = self.connection(address, message.lane());
+            connection.send(method_of::<M>(), &message, patience).map(Started::Remote)
         };
         async move {
             match started? {
@@ -85,6 +89,29 @@ impl Network {
                 Started::Remote(pending) => pending.reply::<M>().await,
             }
         }
+    }
+
+    /// Has the node at `via` make [`Self::call_unless_silent`] on this one's behalf.
+    pub fn call_via<M: Message>(
+        &self,
+        via: &str,
+        address: &str,
+        message: M,
+        patience: Duration,
+    ) -> impl Future<Output = Result<M::Reply, WireError>> + Send + use<M> {
+        let forward = Forward::of(address, &message, patience);
+        let call = forward.map(|forward| self.call_unless_silent(via, forward, patience));
+        async { Ok(postcard::from_bytes(&call?.await??)?) }
+    }
+
+    fn forward_for_others(&self) {
+        let shared = Arc::downgrade(&self.0);
+        self.on(move |Forward { address, lane, patience, method, body }| {
+            let network = Self(shared.upgrade().expect("a network outlives its calls' dispatch"));
+            metrics::counter!("halyard_wire_forwarded_calls_total").increment(1);
+            let sent = network.connection(&address, lane).send(method, &Verbatim(&body), patience);
+            async { Ok(sent?.encoded_reply().await?.freeze()) }
+        });
     }
 
     /// Accepts other nodes' connections until [`Self::close`].

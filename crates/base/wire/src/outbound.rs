@@ -15,6 +15,7 @@ use std::{
 use bytes::BytesMut;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use serde::Serialize;
 use tokio::{
     io::AsyncRead,
     sync::{Notify, oneshot},
@@ -24,7 +25,6 @@ use tokio::{
 use crate::{
     Message, WireError,
     frame::{Header, Inbox, Outbox, encode},
-    handlers::method_of,
     tls::Tls,
 };
 
@@ -63,9 +63,13 @@ pub struct Pending {
 }
 
 impl Pending {
-    pub async fn reply<M: Message>(mut self) -> Result<M::Reply, WireError> {
+    pub async fn reply<M: Message>(self) -> Result<M::Reply, WireError> {
+        Ok(postcard::from_bytes(&self.encoded_reply().await?)?)
+    }
+
+    pub async fn encoded_reply(mut self) -> Result<BytesMut, WireError> {
         let stopped = |_| WireError::Disconnected("this node is stopping".into());
-        Ok(postcard::from_bytes(&(&mut self.reply).await.map_err(stopped)??)?)
+        (&mut self.reply).await.map_err(stopped)?
     }
 }
 
@@ -76,13 +80,14 @@ impl Drop for Pending {
 }
 
 impl Connection {
-    pub fn send<M: Message>(
+    pub fn send(
         self: Arc<Self>,
-        message: &M,
+        method: u64,
+        message: &impl Serialize,
         patience: Duration,
     ) -> Result<Pending, WireError> {
         let id = self.next_id.fetch_add(1, Ordering::Relaxed);
-        let frame = encode(&Header::Call { id, method: method_of::<M>() }, message)?;
+        let frame = encode(&Header::Call { id, method }, message)?;
         let (sender, reply) = oneshot::channel();
         {
             let mut state = self.state.lock();

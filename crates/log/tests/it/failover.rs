@@ -40,6 +40,21 @@ async fn a_paused_leader_is_replaced_and_gives_no_stale_fence_when_it_wakes() {
 }
 
 #[tokio::test]
+async fn nodes_that_are_cut_off_from_the_leader_alone_reach_it_through_a_follower() {
+    let mut cluster = TestCluster::start(&["log-1", "log-2", "log-3", "store-1", "sync-1"]).await;
+    let leader = cluster.log_leader().await;
+    for follower in ["log-1", "log-2", "log-3"] {
+        soon(cluster.node(follower).await.0.fence()).await.unwrap();
+    }
+    cluster.refuse_connections(&leader).await;
+    for name in ["store-1", "sync-1"] {
+        cluster.kill(name);
+        cluster.launch(name);
+    }
+    println!("leader out of reach: {:?}", Traffic::new(&cluster).await.deliver(20).await);
+}
+
+#[tokio::test]
 async fn readers_and_writers_leave_a_paused_relay() {
     let cluster = TestCluster::with_relays().await;
     let mut traffic = Traffic::new(&cluster).await;

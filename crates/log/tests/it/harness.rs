@@ -7,6 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use futures::{FutureExt, future::select};
 use halyard_cluster::{
     Cluster, Feed, Subscription, Update,
     admin::{self, Request, Status},
@@ -17,9 +18,9 @@ use halyard_replica::{Disk, DiskConfig, Host};
 use halyard_wire::Network;
 use tempfile::TempDir;
 use tokio::{
-    net::TcpSocket,
+    net::{TcpSocket, TcpStream},
     runtime,
-    sync::{mpsc::UnboundedSender, watch},
+    sync::{mpsc::UnboundedSender, oneshot, watch},
 };
 
 const SECRET: [u8; 32] = [3; 32];
@@ -37,6 +38,8 @@ struct Running {
     /// Sending a receiver pauses the node until its sender is dropped. Closing this stops it.
     pauses: UnboundedSender<mpsc::Receiver<()>>,
     joined: watch::Receiver<Option<(Cluster, Feed)>>,
+    /// Dropping this closes the node's listener.
+    accepting: Option<oneshot::Sender<()>>,
     thread: JoinHandle<()>,
 }
 
@@ -77,9 +80,11 @@ impl TestCluster {
         let (bootstrap, log) = (self.bootstrap.clone(), self.log_addresses());
         let (pauses, mut paused) = tokio::sync::mpsc::unbounded_channel::<mpsc::Receiver<()>>();
         let (announce, joined) = watch::channel(None);
+        let (accepting, refusing) = oneshot::channel();
         let run = async move {
             let network = Network::new(&SECRET, &node.address);
-            tokio::spawn(network.serve(socket.listen(1024).unwrap()));
+            let serving = Box::pin(network.serve(socket.listen(1024).unwrap()));
+            tokio::spawn(select(serving, refusing).map(drop));
             let name = disk.node.clone();
             if node.roles.contains(&Role::Log) {
                 let host = Host::new(Disk::open(disk).unwrap(), network.clone());
@@ -101,7 +106,8 @@ impl TestCluster {
         };
         let runtime = runtime::Builder::new_current_thread().enable_all().build().unwrap();
         let thread = std::thread::spawn(move || runtime.block_on(run));
-        self.running.insert(name.into(), Running { pauses, joined, thread });
+        self.running
+            .insert(name.into(), Running { pauses, joined, accepting: Some(accepting), thread });
     }
 
     pub async fn node(&self, name: &str) -> (Cluster, Feed) {
@@ -120,6 +126,13 @@ impl TestCluster {
         let (guard, pause) = mpsc::channel();
         self.running[name].pauses.send(pause).unwrap();
         guard
+    }
+
+    /// Cuts the node off from all those that have no connection to it yet.
+    pub async fn refuse_connections(&mut self, name: &str) {
+        self.running.get_mut(name).unwrap().accepting = None;
+        let address = self.describe(name).address;
+        soon(async { while TcpStream::connect(&address).await.is_ok() {} }).await;
     }
 
     pub async fn admin(&self, request: Request) -> Result<Status> {

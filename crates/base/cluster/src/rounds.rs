@@ -1,0 +1,173 @@
+//! Whom one request asks next, and by which path. No IO happens here.
+//!
+//! A round asks each candidate at most once. If none had the answer, those that were out of reach
+//! are *probed* through another node. Nothing waits for a probe, because its target is more often
+//! dead than cut off, and the search must find a new leader as soon as there is one.
+
+use std::sync::Arc;
+
+use halyard_wire::WireError;
+use rand::seq::IndexedRandom;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Path {
+    pub to: String,
+    pub via: Option<String>,
+}
+
+impl Path {
+    fn direct(to: String) -> Self {
+        Self { to, via: None }
+    }
+}
+
+pub struct Candidates {
+    /// Best first.
+    pub addresses: Vec<String>,
+    /// Other nodes, which may reach the candidates when this one reaches none.
+    pub go_betweens: Arc<[String]>,
+}
+
+impl Candidates {
+    pub fn only(addresses: Vec<String>) -> Self {
+        Self { addresses, go_betweens: Arc::default() }
+    }
+}
+
+/// The path that answered last.
+pub struct Favourite {
+    pub path: Path,
+    /// If it is a detour, it is time to see whether the direct link has healed.
+    pub is_stale: bool,
+}
+
+#[derive(Default)]
+pub struct Rounds<'a> {
+    own_address: &'a str,
+    /// The next to ask is last.
+    unasked: Vec<Path>,
+    asked: Vec<Path>,
+    /// The other nodes that this round has reached, and those that it has not.
+    reached: Vec<String>,
+    out_of_reach: Vec<String>,
+    /// Calls and probes under way, from this round or an earlier one.
+    open: Vec<Path>,
+    probes: Vec<Path>,
+}
+
+impl<'a> Rounds<'a> {
+    pub fn new(own_address: &'a str) -> Self {
+        Self { own_address, ..Self::default() }
+    }
+
+    /// Begins a round, and returns the probes to send.
+    pub fn begin(&mut self, favourite: Option<Favourite>, candidates: Candidates) -> Vec<Path> {
+        let able =
+            if self.reached.is_empty() { &candidates.go_betweens[..] } else { &self.reached };
+        let detour = |to: String| {
+            let via = able.choose(&mut rand::rng()).filter(|via| **via != to)?.clone();
+            Some(Path { to, via: Some(via) })
+        };
+        let mut probes: Vec<_> = self.out_of_reach.drain(..).filter_map(detour).collect();
+        self.reached.clear();
+        self.asked.clear();
+        self.unasked = candidates.addresses.into_iter().rev().map(Path::direct).collect();
+        if let Some(Favourite { path, is_stale }) = favourite {
+            if is_stale && path.via.is_some() {
+                probes.push(Path::direct(path.to.clone()));
+            }
+            self.unasked.push(path);
+        }
+        probes.retain(|probe| !self.is_under_way(probe));
+        self.probes.extend(probes.iter().cloned());
+        probes
+    }
+
+    pub fn suggest(&mut self, address: Option<String>) {
+        self.unasked.extend(address.map(Path::direct));
+    }
+
+    pub fn next(&mut self) -> Option<Path> {
+        loop {
+            let path = self.unasked.pop()?;
+            if !self.asked.contains(&path) && !self.is_under_way(&path) {
+                self.open.push(path.clone());
+                return Some(path);
+            }
+        }
+    }
+
+    /// Whether no call is under way that is worth waiting for.
+    pub fn is_idle(&self) -> bool {
+        self.open.is_empty()
+    }
+
+    pub fn finish(&mut self, path: &Path, outcome: Result<(), &WireError>) {
+        self.probes.retain(|probe| probe != path);
+        self.open.retain(|open| open != path);
+        self.asked.push(path.clone());
+        match outcome {
+            _ if path.via.is_some() || path.to == self.own_address => {}
+            Err(WireError::Silent | WireError::Disconnected(_)) => {
+                self.out_of_reach.push(path.to.clone());
+            }
+            _ => self.reached.push(path.to.clone()),
+        }
+    }
+
+    fn is_under_way(&self, path: &Path) -> bool {
+        self.open.contains(path) || self.probes.contains(path)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn candidates() -> Candidates {
+        let addresses = ["a", "b", "me"].map(String::from).into();
+        Candidates { addresses, go_betweens: ["neighbour".to_owned()].into() }
+    }
+
+    fn detour(to: &str, via: &str) -> Path {
+        Path { to: to.into(), via: Some(via.into()) }
+    }
+
+    /// Plays a round in which `silent` are out of reach, and returns the probes that follow it.
+    fn fail_round(rounds: &mut Rounds, silent: &[&str]) -> Vec<Path> {
+        while let Some(path) = rounds.next() {
+            let is_silent = silent.contains(&&*path.to);
+            rounds.finish(&path, if is_silent { Err(&WireError::Silent) } else { Ok(()) });
+        }
+        rounds.begin(None, candidates())
+    }
+
+    fn begun() -> Rounds<'static> {
+        let mut rounds = Rounds::new("me");
+        assert_eq!(rounds.begin(None, candidates()), []);
+        rounds
+    }
+
+    #[test]
+    fn a_silent_candidate_is_probed_once_through_one_that_answered_and_not_waited_for() {
+        let mut rounds = begun();
+        assert_eq!(fail_round(&mut rounds, &["a"]), [detour("a", "b")]);
+        assert!(rounds.is_idle());
+        assert_eq!(fail_round(&mut rounds, &["a"]), []);
+    }
+
+    #[test]
+    fn a_go_between_is_used_only_if_no_other_candidate_answered() {
+        assert_eq!(fail_round(&mut begun(), &[]), []);
+        let probes = fail_round(&mut begun(), &["a", "b"]);
+        assert_eq!(probes, [detour("a", "neighbour"), detour("b", "neighbour")]);
+    }
+
+    #[test]
+    fn an_old_detour_stays_in_use_while_the_direct_link_is_probed() {
+        let (mut rounds, path) = (Rounds::new("me"), detour("a", "b"));
+        let favourite = Favourite { path: path.clone(), is_stale: true };
+        assert_eq!(rounds.begin(Some(favourite), candidates()), [Path::direct("a".into())]);
+        assert_eq!(rounds.next(), Some(path));
+    }
+}
