@@ -79,7 +79,8 @@ pub async fn run(Args { config, dir, command }: Args) -> Result<()> {
     match command {
         Command::Status { json, wait } => {
             let wait = wait.map(|seconds| Duration::from_secs(seconds.into()));
-            status::show(&remote()?, json, wait).await?;
+            let expected: Vec<_> = configs()?.into_iter().map(|config| config.node.name).collect();
+            status::show(&remote()?, &expected, json, wait).await?;
         }
         Command::Page => {
             let Config { node, cluster, .. } = configs()?.swap_remove(0);

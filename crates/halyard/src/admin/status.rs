@@ -60,10 +60,16 @@ struct ReplicaReport {
     waits_for: Vec<String>,
 }
 
-pub async fn show(remote: &Remote, json: bool, wait: Option<Duration>) -> Result<()> {
+/// `expected` names nodes that should be in the cluster, although the map may not list them yet.
+pub async fn show(
+    remote: &Remote,
+    expected: &[String],
+    json: bool,
+    wait: Option<Duration>,
+) -> Result<()> {
     let deadline = Instant::now() + wait.unwrap_or_default();
     let report = loop {
-        let report = remote.survey().await.map(|survey| Report::of(&survey));
+        let report = remote.survey().await.map(|survey| Report::of(&survey, expected));
         if report.as_ref().is_ok_and(|it| it.problems.is_empty()) || Instant::now() >= deadline {
             break report?;
         }
@@ -78,7 +84,7 @@ pub async fn show(remote: &Remote, json: bool, wait: Option<Duration>) -> Result
 }
 
 impl Report {
-    fn of(survey: &Survey) -> Self {
+    fn of(survey: &Survey, expected: &[String]) -> Self {
         let groups: Vec<_> = survey.groups().map(|it| GroupReport::of(survey, it)).collect();
         let nodes: Vec<_> =
             survey.nodes.keys().map(|name| NodeReport::of(survey, name, &groups)).collect();
@@ -87,6 +93,8 @@ impl Report {
         if survey.is_sealed {
             problems.push("a forced recovery has not finished; run it again".into());
         }
+        let absent = expected.iter().filter(|name| !survey.nodes.contains_key(*name));
+        problems.extend(absent.map(|name| format!("{name} has not joined")));
         for NodeReport { name, state, replicas, .. } in &nodes {
             problems.push(match (&survey.nodes[name], *state) {
                 (Err(error), _) => format!("{name} is down ({error:#})"),
