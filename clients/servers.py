@@ -18,6 +18,10 @@ TARGET = Path(os.environ.get("CARGO_TARGET_DIR", HERE.parent / "target"))
 PASSWORD = "correct horse battery staple"
 PATIENCE_S = 90
 POOL = urllib3.PoolManager(maxsize=64, retries=False, timeout=PATIENCE_S)
+# A server that is starved for a moment answers 503, with a time after which to ask again.
+AFTER_503 = urllib3.Retry(
+    PATIENCE_S, connect=0, read=0, other=0, allowed_methods=None, status_forcelist=[503]
+)
 
 
 def eventually(what, probe):
@@ -61,8 +65,11 @@ class Halyard:
 
     def __init__(self, name, profile="debug"):
         self.name, self.binary = name, TARGET / profile / "halyard"
-        with socket.create_server(("127.0.0.1", 0)) as probe:
-            self.address = f"127.0.0.1:{probe.getsockname()[1]}"
+        # Bound but not listening, which keeps others off the port and lets the server bind it.
+        self.reserved = socket.socket()
+        self.reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        self.reserved.bind(("127.0.0.1", 0))
+        self.address = f"127.0.0.1:{self.reserved.getsockname()[1]}"
         self.url = f"http://{self.address}"
 
     def start(self, directory, peers, *options):
@@ -84,7 +91,7 @@ class Halyard:
         """Returns the bytes of a successful response. `path` starts after `/_matrix/client`."""
         url = f"{self.url}/_matrix/client{urllib.parse.quote(path, safe='/?=&')}"
         headers = {"Authorization": f"Bearer {token}"} if token else {}
-        response = POOL.request(method, url, json=body, headers=headers)
+        response = POOL.request(method, url, json=body, headers=headers, retries=AFTER_503)
         assert response.status == 200, f"{method} {path}: {response.status} {response.data}"
         return response.data
 

@@ -65,14 +65,17 @@ class User:
         url = "/".join([self.server.url, "_matrix/client/v3", *(quote(part, "") for part in path)])
         headers = {"Authorization": f"Bearer {self.token}"} if self.token else {}
         body = None if method == "GET" else body
-        request = self.server.world.http.request(
-            method, url, params=query, json=body, headers=headers
-        )
-        async with request as response:
-            if not response.ok:
-                what = f"{self.server}: {method} {'/'.join(path)}"
-                raise Refused(what, response.status, await response.text())
-            return await response.json()
+        send = partial(self.server.world.http.request, params=query, json=body, headers=headers)
+        deadline = time.monotonic() + PATIENCE_S
+        while True:
+            async with send(method, url) as response:
+                if response.ok:
+                    return await response.json()
+                pause = response.headers.get("Retry-After")
+                if response.status != 503 or pause is None or time.monotonic() > deadline:
+                    what = f"{self.server}: {method} {'/'.join(path)}"
+                    raise Refused(what, response.status, await response.text())
+            await asyncio.sleep(int(pause))
 
     async def create(self, version: str, preset: str = "public_chat", **fields: Any) -> str:
         room = await self.call("POST", "createRoom", room_version=version, preset=preset, **fields)
@@ -144,12 +147,7 @@ class Follower:
         if self.state_after:
             query["use_state_after"] = "true"
         while True:
-            try:
-                response = await self.user.call("GET", "sync", query=query)
-            except Refused as refusal:
-                if refusal.status == 503:
-                    continue
-                raise
+            response = await self.user.call("GET", "sync", query=query)
             query["since"] = response["next_batch"]
             for section, rooms in response.get("rooms", {}).items():
                 for room, update in rooms.items():
