@@ -3,14 +3,15 @@
 use std::{
     collections::BTreeSet,
     fs,
-    net::TcpListener,
     process::Stdio,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
-use halyard_sim::{Device, Dialect, Launch, Launched, Method, Node, Remotes, Topology};
+use halyard_sim::{
+    Device, Dialect, Launch, Launched, Method, Node, Remotes, Topology, free_address,
+};
 use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
@@ -42,7 +43,7 @@ impl Stage {
         let mut workers = server.nodes()?;
         workers.retain(|node| node.client_url.is_some());
 
-        let listen = TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string();
+        let listen = free_address()?.to_string();
         let config = server.data_dir().join("haproxy.cfg");
         fs::write(&config, [CONFIG, NAME_THE_WORKER].concat())?;
         let addresses = server.homeserver.urls().into_iter().map(|url| url.replace("http://", ""));
@@ -136,7 +137,7 @@ async fn with_no_worker_left_a_client_gets_a_matrix_error() -> Result<()> {
     let stage = Stage::new().await?;
     (0..2).try_for_each(|worker| stage.signal(worker, Signal::SIGKILL))?;
     tokio::time::sleep(Duration::from_secs(3)).await;
-    let reply = stage.users[0].request(Method::GET, "/sync", None).await?;
+    let reply = stage.users[0].request_once(Method::GET, "/sync", None).await?;
     assert_eq!((reply.status, &reply.body["errcode"]), (503, &json!("M_UNKNOWN")));
     Ok(())
 }

@@ -6,7 +6,6 @@
 
 use std::{
     collections::{HashMap, HashSet},
-    net::TcpListener,
     sync::Arc,
 };
 
@@ -65,16 +64,15 @@ async fn check_on_a_new_node(seed: u64, adapt: fn(Server) -> Server) -> Result<u
 }
 
 fn one_node(folder: &std::path::Path) -> Result<Config> {
-    let [address, clients] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
     let mut plan = Plan::new(LOCAL_SERVER.try_into()?);
     plan.clients.open_registration = true;
     plan.clients.rate_limits = false;
     plan.nodes.push(config::Node {
         name: "only".into(),
         roles: [Role::Log, Role::Store, Role::Sync].into(),
-        address: address.local_addr()?.into(),
+        address: halyard_sim::free_address()?.into(),
         listen: None,
-        client_listen: Some(clients.local_addr()?),
+        client_listen: Some(halyard_sim::free_address()?),
         admin_listen: None,
         data_dir: "data".into(),
         disk_quota_mib: None,

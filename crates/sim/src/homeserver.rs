@@ -122,9 +122,28 @@ impl Homeserver {
         addresses[(route + failures * stride) % count].clone()
     }
 
-    /// One attempt at a request without credentials. `path` starts at the root.
+    /// A request without credentials, repeated only after a 503. `path` starts at the root.
     pub async fn request(&self, method: Method, path: &str, body: Option<&Value>) -> Result<Reply> {
-        self.attempt(&Call { method, path, authorization: None, body, route: 0 }).await
+        self.once_available(&Call { method, path, authorization: None, body, route: 0 }).await
+    }
+
+    /// Whether the first URL says that it is healthy.
+    pub async fn is_healthy(&self) -> bool {
+        let (method, path) = (Method::GET, "/health");
+        let call = Call { method, path, authorization: None, body: None, route: 0 };
+        self.attempt(&call).await.is_ok_and(|reply| reply.status == 200)
+    }
+
+    /// A server that is starved for a moment answers 503 to anything.
+    pub(crate) async fn once_available(&self, call: &Call<'_>) -> Result<Reply> {
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            let reply = self.attempt(call).await?;
+            if reply.status != 503 || Instant::now() >= deadline {
+                return Ok(reply);
+            }
+            sleep(RETRY_PAUSE).await;
+        }
     }
 
     pub(crate) async fn attempt(&self, call: &Call<'_>) -> Result<Reply> {

@@ -4,7 +4,7 @@
 
 use std::{
     fs,
-    net::{SocketAddr, TcpListener},
+    net::{Ipv4Addr, SocketAddr, TcpListener},
     ops::Range,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
@@ -12,7 +12,6 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use http::Method;
 use itertools::Itertools;
 use nix::{
     sys::signal::{Signal, kill},
@@ -55,7 +54,7 @@ pub struct Launch {
     pub executable: PathBuf,
     pub topology: Topology,
     pub server_name: String,
-    /// By default, a free port on loopback.
+    /// By default, a [`free_address`].
     pub listen: Option<SocketAddr>,
     /// Further flags, such as `--no-restart`.
     pub flags: Vec<String>,
@@ -75,7 +74,8 @@ impl Launch {
         }
     }
 
-    /// Starts the server in a temporary directory, peered with `remotes`, and waits until it serves.
+    /// Starts the server in a temporary directory, peered with `remotes`, and waits until it serves
+    /// and every replica is ready, so that it can survive a fault.
     pub async fn start(mut self, remotes: &Remotes) -> Result<Launched> {
         self.flags.extend(remotes.peers().into_iter().flat_map(|peer| ["--peer".into(), peer]));
         let listen = match self.listen {
@@ -87,6 +87,7 @@ impl Launch {
         let dir = TempDir::with_prefix("halyard-")?;
         let mut launched = Launched { launch: self, listen, homeserver, child: None, dir };
         launched.restart().await?;
+        launched.settle().await?;
         Ok(launched)
     }
 }
@@ -187,6 +188,16 @@ impl Launched {
         Ok(())
     }
 
+    /// Waits until `halyard admin status` shows nothing amiss.
+    pub async fn settle(&self) -> Result<()> {
+        let mut status = tokio::process::Command::new(&self.launch.executable);
+        status.args(["admin", "--dir"]).arg(self.data_dir());
+        status.args(["status", "--wait", &PATIENCE.as_secs().to_string()]);
+        let told = status.kill_on_drop(true).output().await?;
+        ensure!(told.status.success(), "the server did not settle: {told:?}\n{}", self.log_tail());
+        Ok(())
+    }
+
     fn command(&self, dir: &Path) -> Command {
         let Launch { executable, topology, server_name, flags, wrapper, .. } = &self.launch;
         let mut words = wrapper.iter().map(Path::new).chain([executable.as_path()]);
@@ -213,9 +224,7 @@ impl Launched {
         }
         for url in self.homeserver.urls() {
             let node = Homeserver::new(self.homeserver.name(), &[url])?;
-            let health = node.request(Method::GET, "/health", None);
-            let health = tokio::time::timeout(Duration::from_secs(5), health).await;
-            if !matches!(health, Ok(Ok(reply)) if reply.status == 200) {
+            if tokio::time::timeout(Duration::from_secs(5), node.is_healthy()).await != Ok(true) {
                 return Ok(false);
             }
         }
@@ -232,9 +241,17 @@ impl Drop for Launched {
     }
 }
 
-fn free_address() -> Result<SocketAddr> {
-    let mut ports = PORTS.map(|_| rand::random_range(PORTS));
-    let free = ports.find_map(|port| TcpListener::bind(("127.0.0.1", port)).ok());
+/// An address on loopback that nothing else will pick. Linux routes all of 127/8 there.
+pub fn own_loopback() -> Ipv4Addr {
+    let [b, c, d] = [(); 3].map(|()| rand::random_range(1..255));
+    if cfg!(target_os = "linux") { Ipv4Addr::new(127, b, c, d) } else { Ipv4Addr::LOCALHOST }
+}
+
+/// Somewhere for a server to listen. A port alone is not enough to keep servers apart: among 32
+/// that start together, two would pick the same one about once in twenty times.
+pub fn free_address() -> Result<SocketAddr> {
+    let (ip, mut ports) = (own_loopback(), PORTS.map(|_| rand::random_range(PORTS)));
+    let free = ports.find_map(|port| TcpListener::bind((ip, port)).ok());
     Ok(free.context("no loopback port is free")?.local_addr()?)
 }
 

@@ -29,7 +29,7 @@ pub use cli::{Args, run};
 pub use client::{Device, Dialect, HeldEvent, RoomView, Section, Syncer, View};
 pub use homeserver::{Homeserver, Refusal, Reply, escape};
 pub use http::Method;
-pub use launch::{Launch, Launched, Node, Topology};
+pub use launch::{Launch, Launched, Node, Topology, free_address, own_loopback};
 pub use remote::{Draft, Pdu, RemoteServer, Remotes};
 
 /// A state event's type and state key.

@@ -15,7 +15,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use halyard_sim::{Homeserver, Method};
+use halyard_sim::Homeserver;
 use itertools::Itertools;
 use links::{Endpoint, Links};
 use node::Node;
@@ -151,7 +151,7 @@ impl Rig {
 async fn is_healthy(node: &Node) -> bool {
     let url = format!("http://{}", address(node, ADMIN_PORT));
     let server = Homeserver::new(SERVER_NAME, &[url]).expect("an address makes a URL");
-    server.request(Method::GET, "/health", None).await.is_ok_and(|reply| reply.status == 200)
+    server.is_healthy().await
 }
 
 fn address(node: &Node, port: u16) -> SocketAddr {

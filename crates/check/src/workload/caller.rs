@@ -57,7 +57,7 @@ impl Caller {
     ) -> Attempt {
         let device = self.device.via(self.worker);
         let is_connect = hyper_util::client::legacy::Error::is_connect;
-        let attempt = match timeout(wait, device.request(method, path, body)).await {
+        let attempt = match timeout(wait, device.request_once(method, path, body)).await {
             Ok(Ok(reply)) => Attempt::Answered(reply),
             Ok(Err(error)) if error.downcast_ref().is_some_and(is_connect) => Attempt::NotSent,
             _ => Attempt::Unanswered,

@@ -1,8 +1,6 @@
 //! A server started with no flags.
 
-use std::net::TcpListener;
-
-use halyard_sim::Homeserver;
+use halyard_sim::{Homeserver, free_address};
 use tokio::process::Command;
 
 use super::*;
@@ -10,7 +8,7 @@ use super::*;
 #[tokio::test]
 async fn registration_is_closed_and_password_guesses_are_limited() -> Result<()> {
     let dir = tempfile::tempdir()?;
-    let listen = TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string();
+    let listen = free_address()?.to_string();
     let _process = Command::new(env!("CARGO_BIN_EXE_halyard"))
         .args(["serve", "--server-name", "hs.test", "--listen", &listen, "--data"])
         .arg(dir.path())
@@ -18,9 +16,7 @@ async fn registration_is_closed_and_password_guesses_are_limited() -> Result<()>
         .kill_on_drop(true)
         .spawn()?;
     let server = Homeserver::new("hs.test", &[format!("http://{listen}")])?;
-    let health = async || server.request(Method::GET, "/health", None).await;
-    eventually("it serves", async || Ok(health().await.is_ok_and(|reply| reply.status == 200)))
-        .await?;
+    eventually("it serves", async || Ok(server.is_healthy().await)).await?;
     let post = async |path: &str, body: Value| {
         let path = format!("/_matrix/client/v3{path}");
         server.request(Method::POST, &path, Some(&body)).await.map(|reply| outcome(&reply))

@@ -11,7 +11,6 @@ mod story;
 
 use std::{
     env, fs,
-    net::TcpListener,
     path::{Path, PathBuf},
     process::Command,
 };
@@ -66,7 +65,7 @@ async fn open(archive: &Path) -> Result<()> {
     tar("--extract", archive, &folder, &[])?;
     // The folder's own ports may be taken here.
     let mut plan = Plan::load(&folder.join("plan.toml"))?;
-    plan.nodes[0].address = TcpListener::bind("127.0.0.1:0")?.local_addr()?.into();
+    plan.nodes[0].address = halyard_sim::free_address()?.into();
     plan.nodes[0].admin_listen = None;
     fs::write(folder.join("plan.toml"), toml::to_string(&plan)?)?;
     server.restart().await?;

@@ -138,7 +138,7 @@ async fn a_forced_recovery_that_was_cut_short_serves_nobody_until_it_is_finished
     site.stop("log-1").await?;
     site.start(&["log-1"])?;
     site.until("status", "a forced recovery has not finished").await?;
-    assert_eq!(load.0[0].syncer.device.request(Method::GET, "/sync", None).await?.status, 503);
+    assert_eq!(load.0[0].syncer.device.request_once(Method::GET, "/sync", None).await?.status, 503);
     site.admin(FORCE).await?;
     load.take_reset().await?;
     load.step().await

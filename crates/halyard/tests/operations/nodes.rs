@@ -3,15 +3,12 @@
 use std::{fs, process::Stdio, time::Duration};
 
 use anyhow::Result;
-use halyard_sim::{Homeserver, Method};
+use halyard_sim::{Homeserver, Method, own_loopback};
 use serde_json::Value;
 
 use crate::{
     load::Load,
-    site::{
-        LOGS, SERVER, STORES, SYNCS, Site, assert_refused, halyard, machine, node, output,
-        terminate,
-    },
+    site::{LOGS, SERVER, STORES, SYNCS, Site, assert_refused, halyard, node, output, terminate},
 };
 
 #[tokio::test]
@@ -20,6 +17,7 @@ async fn added_nodes_take_their_share_and_drained_ones_can_be_removed() -> Resul
     let mut load = Load::new(&site.homeserver).await?;
     load.during(async {
         site.replan(&["log-4", "store-4", "sync-3"], &[]).await?;
+        assert_refused(site.admin("status --wait 1").await, "store-4 has not joined");
         site.start(&["log-4", "store-4", "sync-3"])?;
         site.until("status", ", store-4").await?;
 
@@ -103,17 +101,19 @@ async fn a_node_answers_its_parked_polls_before_it_stops() -> Result<()> {
     let token = ann.get("/sync").await?["next_batch"].take();
     let path = format!("/sync?timeout=600000&since={}", token.as_str().unwrap());
     let stop = async {
-        tokio::time::sleep(Duration::from_secs(2)).await;
+        while !site.metrics("node-1").await?.contains("halyard_sync_parked_polls 1\n") {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
         site.stop("node-1").await
     };
-    let (reply, ()) = tokio::try_join!(ann.request(Method::GET, &path, None), stop)?;
+    let (reply, ()) = tokio::try_join!(ann.request_once(Method::GET, &path, None), stop)?;
     assert!(reply.ok()?["next_batch"].is_string());
     Ok(())
 }
 
 #[tokio::test]
 async fn a_single_process_grows_into_a_cluster_with_its_data_and_tokens() -> Result<()> {
-    let (dir, listen) = (tempfile::tempdir()?, format!("{}:8008", machine()));
+    let (dir, listen) = (tempfile::tempdir()?, format!("{}:8008", own_loopback()));
     let homeserver = Homeserver::new(SERVER, &[format!("http://{listen}")])?;
     let start = |command: &str| {
         let flags = ["--server-name", SERVER, "--open-registration", "--no-rate-limits"];

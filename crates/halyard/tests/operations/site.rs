@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use halyard_sim::Homeserver;
+use halyard_sim::{Homeserver, own_loopback};
 use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
@@ -52,12 +52,6 @@ pub fn assert_refused(outcome: Result<String>, words: &str) {
     assert!(error.contains(words), "{words:?} is not in: {error}");
 }
 
-/// Each machine is an address of its own in 127/8, so that all can use the same ports.
-pub fn machine() -> Ipv4Addr {
-    let [b, c, d] = [(); 3].map(|()| rand::random_range(1..255));
-    Ipv4Addr::new(127, b, c, d)
-}
-
 pub async fn terminate(child: &mut Child) -> Result<()> {
     kill(Pid::from_raw(child.id().context("it has ended")?.cast_signed()), Signal::SIGTERM)?;
     let status = timeout(PATIENCE, child.wait()).await??;
@@ -67,6 +61,7 @@ pub async fn terminate(child: &mut Child) -> Result<()> {
 
 pub struct Site {
     pub homeserver: Homeserver,
+    /// Each is an address of its own, so that all can use the same ports.
     machines: BTreeMap<String, Ipv4Addr>,
     running: BTreeMap<String, Child>,
     dir: TempDir,
@@ -86,7 +81,7 @@ impl Site {
 
     /// A node's name starts with its role. `node-N` has all roles.
     pub async fn planned(nodes: &[&str]) -> Result<Self> {
-        let homeserver = Homeserver::new(SERVER, &[format!("http://{}:8008", machine())])?;
+        let homeserver = Homeserver::new(SERVER, &[format!("http://{}:8008", own_loopback())])?;
         let (machines, running) = Default::default();
         let mut site = Self { homeserver, machines, running, dir: TempDir::new()? };
         site.replan(nodes, &[]).await?;
@@ -94,7 +89,7 @@ impl Site {
     }
 
     pub async fn replan(&mut self, added: &[&str], removed: &[&str]) -> Result<()> {
-        self.machines.extend(added.iter().map(|name| (name.to_string(), machine())));
+        self.machines.extend(added.iter().map(|name| (name.to_string(), own_loopback())));
         self.machines.retain(|name, _| !removed.contains(&name.as_str()));
         let mut plan = format!(
             "server_name = '{SERVER}'\npartitions = 4\n\
@@ -197,9 +192,16 @@ impl Site {
     }
 
     pub async fn is_healthy(&self, node: &str) -> Result<bool> {
+        Ok(self.admin_page(node, "health").await?.status().is_success())
+    }
+
+    pub async fn metrics(&self, node: &str) -> Result<String> {
+        Ok(self.admin_page(node, "metrics").await?.text().await?)
+    }
+
+    async fn admin_page(&self, node: &str, path: &str) -> Result<reqwest::Response> {
         let client = reqwest::Client::builder().no_proxy().build()?;
-        let response = client.get(format!("http://{}:9400/health", self.machines[node])).send();
-        Ok(response.await?.status().is_success())
+        Ok(client.get(format!("http://{}:9400/{path}", self.machines[node])).send().await?)
     }
 
     fn log_tail(&self) -> String {

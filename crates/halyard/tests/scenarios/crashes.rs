@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use futures::future::select_all;
 use halyard::config::Config;
 use halyard_model::PartitionId;
@@ -50,7 +50,7 @@ async fn a_write_arrives_once_and_whole_wherever_its_store_crashes() -> Result<(
         fs::write(trap(&stores.folder, "crash", step), "")?;
         let woken = alice.woken_by(s.olive.say(&s.room, step)).await?;
         each(woken, |seen| seen.timeline(&s.room).len() == 1 && seen.mentions(step));
-        stores.revive().await.context(step)?;
+        stores.revive(&s).await.context(step)?;
         each(alice.sync().await?, |seen| seen.timeline(&s.room).is_empty());
     }
 
@@ -67,7 +67,7 @@ async fn a_write_arrives_once_and_whole_wherever_its_store_crashes() -> Result<(
     };
     futures::try_join!(s.far.deliver(&s.room, &branch), watch)?;
     assert_eq!(alice.0[0].view.rooms[&s.room].state.len(), before + CROWD);
-    stores.revive().await.context(MIDWAY)?;
+    stores.revive(&s).await.context(MIDWAY)?;
     alice.sync().await?;
     alice.check_state(&s.room).await
 }
@@ -148,9 +148,8 @@ impl Stores {
             }
         }
         let processes = nodes.iter().map(Self::spawn).collect::<Result<_>>()?;
-        let stores = Self { folder: s.server.data_dir(), nodes, processes };
-        stores.settle().await?;
-        Ok(stores)
+        s.server.settle().await?;
+        Ok(Self { folder: s.server.data_dir(), nodes, processes })
     }
 
     fn spawn(node: &Node) -> Result<Child> {
@@ -163,18 +162,10 @@ impl Stores {
     }
 
     /// Fails unless a store has died.
-    async fn revive(&mut self) -> Result<()> {
+    async fn revive(&mut self, s: &Story) -> Result<()> {
         let exits = select_all(self.processes.iter_mut().map(|store| Box::pin(store.wait())));
         let dead = timeout(LONG_POLL, exits).await.context("no store reached the failpoint")?.1;
         self.processes[dead] = Self::spawn(&self.nodes[dead])?;
-        self.settle().await
-    }
-
-    async fn settle(&self) -> Result<()> {
-        let mut status = Command::new(env!("CARGO_BIN_EXE_halyard"));
-        status.args(["admin", "--dir"]).arg(&self.folder).args(["status", "--wait", "120"]);
-        let told = status.output().await?;
-        ensure!(told.status.success(), "the cluster did not settle: {told:?}");
-        Ok(())
+        s.server.settle().await
     }
 }

@@ -11,7 +11,7 @@ pub(crate) const PREFIX: &str = "/_matrix/client/v3";
 
 /// Paths are relative to `/_matrix/client/v3`, unless they start with `/_`.
 ///
-/// Apart from [`Self::request`], every call is retried until the server gives a definite answer,
+/// Apart from the two `request`s, every call is retried until the server gives a definite answer,
 /// and a refusal is an error that downcasts to [`crate::Refusal`].
 #[derive(Clone)]
 pub struct Device {
@@ -39,8 +39,20 @@ impl Device {
         format!("Bearer {}", self.access_token)
     }
 
-    /// One attempt, whatever its status.
+    /// Gives any status. It is repeated only after a 503.
     pub async fn request(&self, method: Method, path: &str, body: Option<&Value>) -> Result<Reply> {
+        let (path, authorization) = (&absolute(path), Some(&*self.authorization()));
+        let call = Call { method, path, authorization, body, route: self.route };
+        self.homeserver.once_available(&call).await
+    }
+
+    /// One attempt, whatever its status.
+    pub async fn request_once(
+        &self,
+        method: Method,
+        path: &str,
+        body: Option<&Value>,
+    ) -> Result<Reply> {
         let (path, authorization) = (&absolute(path), Some(&*self.authorization()));
         self.homeserver
             .attempt(&Call { method, path, authorization, body, route: self.route })
