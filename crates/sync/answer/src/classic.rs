@@ -15,6 +15,9 @@ use crate::{
     list::Item,
 };
 
+/// Room for an ordinary message and its sender.
+const ROOM_BYTES: usize = 3800;
+
 /// Under which names the client asked for `state_after`. With neither, it gets `state`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Dialect {
@@ -34,9 +37,9 @@ pub struct Response<'a> {
 
 impl Response<'_> {
     pub fn render(&self, mut update: Update, accepts_gzip: bool) -> Body {
-        let mut out = Writer::with_capacity(256 + 2048 * update.rooms.len());
+        let mut out = Writer::with_capacity(256 + ROOM_BYTES * update.rooms.len());
         out.object(|out| {
-            out.field("next_batch").value(&self.tokens.print_sync(self.next_batch));
+            out.field("next_batch").plain(&self.tokens.print_sync(self.next_batch));
             if self.question.since == Since::LostEpoch {
                 out.field("org.halyard.reset").raw("true");
             }
@@ -112,7 +115,7 @@ impl Response<'_> {
             out.field("limited").value(&timeline.limited);
             let first = shown.clone().next();
             let start = first.map_or(timeline.end, |first| PageToken::before(first.entry.cursor));
-            out.field("prev_batch").value(&self.tokens.print_page(start, self.next_batch.epoch));
+            out.field("prev_batch").plain(&self.tokens.print_page(start, self.next_batch.epoch));
         });
         if trusts_timeline && !timeline.limited {
             for event in shown.map(|placed| &placed.shown.event) {

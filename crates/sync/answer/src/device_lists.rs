@@ -5,13 +5,11 @@
 
 use std::sync::Arc;
 
-use futures::future::try_join_all;
 use halyard_model::{Membership, Position, Result};
 use ruma::{OwnedUserId, UserId};
 
 use crate::{
-    Merged, RoomSource, Since, UserList, Viewer, list::Item, step::ENCRYPTION,
-    update::ROOMS_AT_ONCE,
+    Merged, RoomSource, Since, UserList, Viewer, list::Item, source::read_each, step::ENCRYPTION,
 };
 
 /// No user is in both lists.
@@ -36,17 +34,12 @@ impl DeviceLists {
             Since::Position(position) => position,
             Since::LostEpoch => Position(0),
         };
-        for rooms in rooms.chunks(ROOMS_AT_ONCE) {
-            let mut pending = Vec::with_capacity(rooms.len());
-            for room in rooms {
-                let viewer = Viewer { user, memberships: room.memberships() }.upto(upto);
-                pending.push(Self::of_room(room, viewer, after, upto));
-            }
-            for lists in try_join_all(pending).await? {
-                all.changed.overlay(lists.changed);
-                all.left.overlay(lists.left);
-            }
-        }
+        let read = |room| Self::of_room(room, user, after, upto);
+        let take = |lists: Self| {
+            all.changed.overlay(lists.changed);
+            all.left.overlay(lists.left);
+        };
+        read_each(rooms, read, take).await?;
         if own_keys_changed || since == Since::LostEpoch {
             all.changed.extend([user.to_owned()]);
         }
@@ -57,10 +50,11 @@ impl DeviceLists {
 
     async fn of_room(
         room: &impl RoomSource,
-        viewer: Viewer<'_>,
+        user: &UserId,
         after: Position,
         upto: Position,
     ) -> Result<Self> {
+        let viewer = Viewer { user, memberships: room.memberships() }.upto(upto);
         let mut lists = Self::default();
         let joined_at = |position| viewer.membership_at(position) == Some(Membership::Join);
         let meets_everyone = match (joined_at(after), joined_at(upto), viewer.last_stay_end()) {

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use halyard_model::{Position, Receipt, Result};
+use halyard_model::{Position, Receipt, Result, RoomTotals};
 use ruma::OwnedUserId;
 use serde_json::Value;
 
 use crate::{
-    Question, RoomSource, Selection, Shown, Unread,
+    Merged, Question, RoomSource, Selection, Shown, Unread,
     filter::{allows_sender, allows_type, limit_of},
+    list::Item,
 };
 
 const MOST_HEROES: usize = 5;
@@ -38,15 +39,10 @@ impl Joined {
         question: &Question<'_>,
         room: &impl RoomSource,
         since: Option<Position>,
-        state_changed: bool,
+        summary: Option<Summary>,
     ) -> Result<Self> {
         let totals = room.totals(question.upto).await?;
         let unread = question.settings.unread(room.id(), totals.tally, room.read_mark().await?);
-        let mut summary = None;
-        if state_changed {
-            let heroes = Box::pin(heroes(question, room)).await?;
-            summary = Some(Summary { joined: totals.joined, invited: totals.invited, heroes });
-        }
 
         let filter = &question.filter.definition.room.ephemeral;
         let is_shown =
@@ -75,22 +71,34 @@ impl Joined {
     }
 }
 
-async fn heroes(
-    question: &Question<'_>,
-    room: &impl RoomSource,
-) -> Result<Option<Vec<Arc<Shown>>>> {
-    let outline = room.state(question.upto, Selection::Outline).await?;
+impl Summary {
+    /// `whole` is the room's state if that has been read, though perhaps without members.
+    pub(crate) async fn read(
+        question: &Question<'_>,
+        room: &impl RoomSource,
+        whole: Option<&Merged<Arc<Shown>>>,
+    ) -> Result<Self> {
+        let RoomTotals { joined, invited, .. } = room.totals(question.upto).await?;
+        let is_named = match whole {
+            Some(state) => is_named(state),
+            None => is_named(&room.state(question.upto, Selection::Outline).await?.into()),
+        };
+        if is_named {
+            return Ok(Self { joined, invited, heroes: None });
+        }
+        let is_other = |hero: &&Arc<Shown>| hero.key().1 != question.user.as_str();
+        let heroes = room.heroes(question.upto).await?;
+        let heroes = heroes.iter().filter(is_other).take(MOST_HEROES).cloned().collect();
+        Ok(Self { joined, invited, heroes: Some(heroes) })
+    }
+}
+
+fn is_named(state: &Merged<Arc<Shown>>) -> bool {
     let has = |kind: &str, field: &str| {
-        let content = outline.get((kind, "")).and_then(|shown| shown.event.content.parse().ok());
+        let content = state.get((kind, "")).and_then(|shown| shown.event.content.parse().ok());
         content.is_some_and(|content: Value| {
             content[field].as_str().is_some_and(|text| !text.is_empty())
         })
     };
-    if has("m.room.name", "name") || has("m.room.canonical_alias", "alias") {
-        return Ok(None);
-    }
-    let is_other =
-        |hero: &&Arc<Shown>| hero.event.state_key.as_deref() != Some(question.user.as_str());
-    let heroes = room.heroes(question.upto).await?;
-    Ok(Some(heroes.iter().filter(is_other).take(MOST_HEROES).cloned().collect()))
+    has("m.room.name", "name") || has("m.room.canonical_alias", "alias")
 }

@@ -19,6 +19,13 @@ pub(crate) trait JsonText: Sized {
         serde_json::to_writer(self.text(), value).expect("the value has a JSON form");
     }
 
+    /// Writes a string that needs no escaping.
+    fn plain(&mut self, text: &str) {
+        self.raw("\"");
+        self.raw(text);
+        self.raw("\"");
+    }
+
     /// Starts an array's next element.
     fn element(&mut self) -> &mut Self {
         if !self.is_at_start() {
@@ -29,9 +36,8 @@ pub(crate) trait JsonText: Sized {
 
     /// Starts a member whose name needs no escaping.
     fn field(&mut self, name: &'static str) -> &mut Self {
-        self.element().raw("\"");
-        self.raw(name);
-        self.raw("\":");
+        self.element().plain(name);
+        self.raw(":");
         self
     }
 

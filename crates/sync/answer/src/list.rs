@@ -6,16 +6,18 @@
 
 use std::{
     collections::BTreeSet,
+    hash::{BuildHasher, RandomState},
     sync::{
-        Arc,
+        Arc, LazyLock,
         atomic::{AtomicU64, Ordering},
     },
 };
 
 use ruma::OwnedUserId;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
-    Shown,
+    Few, Shown,
     body::{Block, Writer},
     json::JsonText,
 };
@@ -58,6 +60,8 @@ impl Item for OwnedUserId {
 pub struct List<T> {
     identity: u64,
     items: Vec<T>,
+    /// Each item's place, after a hash of its key, sorted. A search then looks at no other item.
+    index: Few<(u32, u32)>,
     /// Empty for a short list. Every block but the first starts with a comma.
     blocks: Vec<Block>,
 }
@@ -66,7 +70,8 @@ impl<T: Item> List<T> {
     /// Keeps the last item for each key.
     pub fn new(mut items: Vec<T>) -> Arc<Self> {
         static MADE: AtomicU64 = AtomicU64::new(0);
-        sort_keeping_last(&mut items);
+        let kept = sort_keeping_last(&mut items);
+        items.truncate(kept);
         let render = |(index, chunk): (usize, &[T])| {
             let mut text = Vec::new();
             for item in chunk {
@@ -81,7 +86,9 @@ impl<T: Item> List<T> {
             LONG_LIST.. => items.chunks(ITEMS_PER_BLOCK).enumerate().map(render).collect(),
             _ => Vec::new(),
         };
-        Arc::new(Self { identity: MADE.fetch_add(1, Ordering::Relaxed), items, blocks })
+        let mut index: Few<_> = items.iter().map(|item| hash(item.key())).zip(0..).collect();
+        index.sort_unstable();
+        Arc::new(Self { identity: MADE.fetch_add(1, Ordering::Relaxed), items, index, blocks })
     }
 
     /// Names this list among all in the process, for caching what follows from it.
@@ -94,23 +101,38 @@ impl<T: Item> List<T> {
     }
 
     pub fn get(&self, key: (&str, &str)) -> Option<&T> {
-        find(&self.items, key).map(|index| &self.items[index])
+        self.place_of(key).map(|place| &self.items[place])
     }
+
+    fn place_of(&self, key: (&str, &str)) -> Option<usize> {
+        let wanted = hash(key);
+        let from = &self.index[self.index.partition_point(|(hash, _)| *hash < wanted)..];
+        let alike = from.iter().take_while(|(hash, _)| *hash == wanted);
+        alike.map(|(_, place)| *place as usize).find(|place| self.items[*place].key() == key)
+    }
+}
+
+/// Seeded at random, because other servers choose state keys.
+fn hash((kind, key): (&str, &str)) -> u32 {
+    static SEED: LazyLock<u64> = LazyLock::new(|| RandomState::new().hash_one(()));
+    xxh3_64_with_seed(key.as_bytes(), xxh3_64_with_seed(kind.as_bytes(), *SEED)) as u32
 }
 
 fn find<T: Item>(items: &[T], key: (&str, &str)) -> Option<usize> {
     items.binary_search_by(|item| item.key().cmp(&key)).ok()
 }
 
-fn sort_keeping_last<T: Item>(items: &mut Vec<T>) {
+/// Returns how many items at the front are to be kept.
+fn sort_keeping_last<T: Item>(items: &mut [T]) -> usize {
     items.sort_by(|a, b| a.key().cmp(&b.key()));
-    items.dedup_by(|later, kept| {
-        let same = later.key() == kept.key();
-        if same {
-            std::mem::swap(later, kept);
+    let mut kept = 0;
+    for place in 0..items.len() {
+        if items.get(place + 1).is_none_or(|next| next.key() != items[place].key()) {
+            items.swap(kept, place);
+            kept += 1;
         }
-        same
-    });
+    }
+    kept
 }
 
 /// One response's list: a shared one, less some items and plus others.
@@ -120,12 +142,12 @@ pub struct Merged<T> {
     /// Places in `shared`.
     left_out: BTreeSet<usize>,
     /// Sorted, and with no key that `shared` still supplies.
-    added: Vec<T>,
+    added: Few<T>,
 }
 
 impl<T> Default for Merged<T> {
     fn default() -> Self {
-        Self { shared: None, left_out: BTreeSet::new(), added: Vec::new() }
+        Self { shared: None, left_out: BTreeSet::new(), added: Few::new() }
     }
 }
 
@@ -145,7 +167,7 @@ impl<T: Item> Merged<T> {
     }
 
     pub fn get(&self, key: (&str, &str)) -> Option<&T> {
-        let shared = find(self.shared_items(), key).filter(|index| !self.left_out.contains(index));
+        let shared = self.shared_place(key).filter(|index| !self.left_out.contains(index));
         match shared {
             Some(index) => Some(&self.shared_items()[index]),
             None => find(&self.added, key).map(|index| &self.added[index]),
@@ -168,14 +190,15 @@ impl<T: Item> Merged<T> {
     /// Takes in `items`, which replace those with the same keys.
     pub(crate) fn extend(&mut self, items: impl IntoIterator<Item = T>) {
         for item in items {
-            self.left_out.extend(find(self.shared_items(), item.key()));
+            self.left_out.extend(self.shared_place(item.key()));
             self.added.push(item);
         }
-        sort_keeping_last(&mut self.added);
+        let kept = sort_keeping_last(&mut self.added);
+        self.added.truncate(kept);
     }
 
     pub(crate) fn remove(&mut self, key: (&str, &str)) {
-        self.left_out.extend(find(self.shared_items(), key));
+        self.left_out.extend(self.shared_place(key));
         if let Some(index) = find(&self.added, key) {
             self.added.remove(index);
         }
@@ -192,7 +215,7 @@ impl<T: Item> Merged<T> {
     pub(crate) fn retain(&mut self, keep: impl Fn(&T) -> bool) {
         let shared = self.shared.iter().flat_map(|list| list.items.iter().enumerate());
         self.left_out.extend(shared.filter(|(_, item)| !keep(item)).map(|(index, _)| index));
-        self.added.retain(keep);
+        self.added.retain(|item| keep(item));
     }
 
     /// Writes the array, splicing each block that is whole and giving other items to `write`.
@@ -211,6 +234,10 @@ impl<T: Item> Merged<T> {
             }
             self.added.iter().for_each(|item| write(out.element().text(), item));
         });
+    }
+
+    fn shared_place(&self, key: (&str, &str)) -> Option<usize> {
+        self.shared.as_ref()?.place_of(key)
     }
 
     fn shared_items(&self) -> &[T] {

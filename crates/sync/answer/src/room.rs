@@ -10,7 +10,8 @@ use halyard_model::{AccountData, Cursor, MEMBER, Membership, Position, Result};
 use ruma::RoomId;
 
 use crate::{
-    Few, Joined, Merged, Question, RoomSource, Selection, Shown, Since, Timeline, allows_event,
+    Few, Joined, Merged, Question, RoomSource, Selection, Shown, Since, Summary, Timeline,
+    allows_event,
     filter::{allows_all, allows_type, limit_of},
     list::Item,
 };
@@ -54,7 +55,8 @@ pub(crate) async fn room_update<'a>(
     room: &'a impl RoomSource,
     data: Vec<AccountData>,
 ) -> Result<Option<RoomUpdate<'a>>> {
-    let Some(own) = question.viewer(room).memberships.last() else { return Ok(None) };
+    let own = question.viewer(room).memberships.last();
+    let Some(own) = own.filter(|_| question.filter.allows_room(room.id())) else { return Ok(None) };
     let moved = question.since.position().is_none_or(|since| own.position > since);
     let section = match own.value {
         Some(Membership::Join) => joined(question, room, data).await?,
@@ -75,8 +77,14 @@ async fn joined(
     data: Vec<AccountData>,
 ) -> Result<Option<Section>> {
     let stay = Stay::read(question, room, question.upto, question.upto).await?;
-    let (is_whole, state_changed) = (stay.is_whole, !stay.state.is_empty());
-    let joined = Joined::read(question, room, stay.continues, state_changed).await?;
+    let is_whole = stay.is_whole;
+    let summary = match stay.state.is_empty() {
+        true => None,
+        false => {
+            Some(Box::pin(Summary::read(question, room, is_whole.then_some(&stay.state))).await?)
+        }
+    };
+    let joined = Joined::read(question, room, stay.continues, summary).await?;
     // Account data written while the room was not listed has never been sent.
     let was_unlisted = question.since.position().is_some()
         && stay.continues.is_none()
@@ -189,13 +197,9 @@ impl Stay {
         mut account_data: Vec<AccountData>,
     ) -> Result<Contents> {
         if let Some(at) = self.at.filter(|_| question.filter.is_lazy()) {
+            self.add_members(heroes);
             let members = room.members(at, &self.members_needed(question)).await?;
-            let members = members.into_iter().chain(heroes);
-            let lacking = |member: &Arc<Shown>| {
-                !member.is_tombstone() && self.state.get(member.key()).is_none()
-            };
-            let lacking: Few<_> = members.filter(lacking).collect();
-            self.state.extend(lacking);
+            self.add_members(members);
         }
         let superseded = self.superseded();
         let filter = &question.filter.definition.room;
@@ -205,6 +209,13 @@ impl Stay {
         account_data.retain(|data| allows_type(&filter.account_data, room.id(), &data.kind));
         account_data.truncate(limit_of(filter.account_data.limit));
         Ok(Contents { timeline: self.timeline, state: self.state, superseded, account_data })
+    }
+
+    fn add_members(&mut self, members: impl IntoIterator<Item = Arc<Shown>>) {
+        let lacking =
+            |member: &Arc<Shown>| !member.is_tombstone() && self.state.get(member.key()).is_none();
+        let lacking: Few<_> = members.into_iter().filter(lacking).collect();
+        self.state.extend(lacking);
     }
 
     /// The members that a lazy client needs to show this timeline, beyond those in `state`.

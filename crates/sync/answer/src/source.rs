@@ -4,8 +4,9 @@
 //! from a cache or from the store makes no difference to the answer. Ranges exclude `after` and
 //! include `upto`.
 
-use std::sync::Arc;
+use std::{sync::Arc, task::Poll};
 
+use futures::{StreamExt, poll, stream::FuturesOrdered};
 use halyard_model::{
     AccountData, Cursor, Membership, Position, ReadMark, Receipt, Result, RoomTotals,
 };
@@ -14,6 +15,9 @@ use ruma::{OwnedUserId, RoomId};
 use smallvec::SmallVec;
 
 use crate::{Placed, Shown, StateList, Step, UserList};
+
+/// Bounds the reads that one cold answer has in flight.
+const ROOMS_AT_ONCE: usize = 256;
 
 /// Usually one or two, which then cost no allocation.
 pub type Few<T> = SmallVec<[T; 2]>;
@@ -113,4 +117,32 @@ pub trait RoomSource: Sync {
         at: Position,
         tokens: [Position; 2],
     ) -> impl Future<Output = Result<Vec<OwnedUserId>>> + Send;
+}
+
+/// Reads every room, and gives `take` the results in order.
+pub(crate) async fn read_each<'a, R, T, Reading: Future<Output = Result<T>>>(
+    rooms: &'a [R],
+    mut read: impl FnMut(&'a R) -> Reading,
+    mut take: impl FnMut(T),
+) -> Result<()> {
+    // Most answers are about one room.
+    if let [room] = rooms {
+        return read(room).await.map(take);
+    }
+    let (mut unread, mut reading) = (rooms.iter(), FuturesOrdered::new());
+    loop {
+        if reading.len() < ROOMS_AT_ONCE
+            && let Some(room) = unread.next()
+        {
+            reading.push_back(read(room));
+            // Taking what is ready at once keeps a warm answer from piling up futures.
+            if let Poll::Ready(Some(result)) = poll!(reading.next()) {
+                take(result?);
+            }
+        } else if let Some(result) = reading.next().await {
+            take(result?);
+        } else {
+            return Ok(());
+        }
+    }
 }

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use futures::future::try_join_all;
 use halyard_model::{AccountData, Json, Position, Result};
 use ruma::{DeviceId, OwnedRoomId, UserId};
 
@@ -11,10 +10,8 @@ use crate::{
     filter::limit_of,
     room::room_update,
     settings::{PUSH_RULES, default_push_rules},
+    source::read_each,
 };
-
-/// Bounds the reads that one cold answer has in flight.
-pub(crate) const ROOMS_AT_ONCE: usize = 64;
 
 /// What the device holds already.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -89,15 +86,12 @@ impl<'a> Update<'a> {
         account_data.retain(|data| question.filter.allows_global_data(&data.kind));
         account_data.truncate(limit_of(question.filter.definition.account_data.limit));
 
-        let mut updates = Vec::new();
-        for rooms in rooms.chunks(ROOMS_AT_ONCE) {
-            let mut pending = Vec::with_capacity(rooms.len());
-            for room in rooms.iter().filter(|room| question.filter.allows_room(room.id())) {
-                let data = room_data.remove(room.id()).unwrap_or_default();
-                pending.push(Box::pin(room_update(question, room, data)));
-            }
-            updates.extend(try_join_all(pending).await?.into_iter().flatten());
-        }
+        let mut updates = Vec::with_capacity(rooms.len());
+        let update = |room: &'a _| {
+            let data = room_data.remove(RoomSource::id(room)).unwrap_or_default();
+            room_update(question, room, data)
+        };
+        read_each(rooms, update, |update| updates.extend(update)).await?;
         let (user, since, upto) = (question.user, question.since, question.upto);
         let device_lists =
             DeviceLists::work_out(user, since, upto, rooms, account.own_keys_changed).await?;
