@@ -24,6 +24,9 @@ pub struct RoomCommit {
     pub gap: bool,
     /// The change to current state: at most one delta for each key.
     pub deltas: Vec<Delta>,
+    /// If the commit is a lone message, its sender's member event. A lazy client is sent that, and
+    /// each worker would otherwise have to ask for it.
+    pub sender: Option<Arc<Event>>,
     /// Earlier events that this commit redacts, as they now read. Caches must take these in.
     pub redacted: Vec<Arc<Event>>,
     pub receipts: Vec<Receipt>,

@@ -79,6 +79,7 @@ pub fn commit(txn: &mut Txn, server_name: &ServerName, room: &RoomId, change: Ro
         }
     }
     body.read_marks = counter.marks.save(txn);
+    body.sender = sender(txn, &body, THIS_COMMIT);
     if !(body.timeline.is_empty() && body.deltas.is_empty() && body.redacted.is_empty()) {
         let users = moves.iter().map(|change| Hint::of(change.user.as_str())).collect();
         publish(txn, before, body, users);
@@ -138,6 +139,7 @@ pub fn empty_body(rows: &Rows, room: &RoomId) -> RoomCommit {
         timeline: Vec::new(),
         gap: false,
         deltas: Vec::new(),
+        sender: None,
         redacted: Vec::new(),
         receipts: Vec::new(),
         key_changes: Vec::new(),
@@ -156,6 +158,12 @@ pub fn fill_body(rows: &Rows, commit: CommitNo, body: &mut RoomCommit) {
     body.timeline = timeline::of_commit(rows, &body.room, commit);
     let deltas = state::deltas(rows, &body.room, CommitNo(commit.0 - 1), commit);
     body.deltas = deltas.map(|(_, delta)| delta).collect();
+    body.sender = sender(rows, body, commit);
+}
+
+fn sender(rows: &Rows, body: &RoomCommit, at: CommitNo) -> Option<Arc<Event>> {
+    let ([shown], []) = (&body.timeline[..], &body.deltas[..]) else { return None };
+    state::event_at(rows, &body.room, &StateKey::member(&shown.event.sender), at)
 }
 
 pub fn note_key_change(txn: &mut Txn, NoteKeyChange { room, user }: NoteKeyChange) -> Result<()> {

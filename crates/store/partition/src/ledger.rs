@@ -118,6 +118,7 @@ fn outline(body: &Commit) -> Bytes {
         room: room.room.clone(),
         timeline: Vec::new(),
         deltas: Vec::new(),
+        sender: None,
         redacted: room.redacted.clone(),
         receipts: room.receipts.clone(),
         key_changes: room.key_changes.clone(),

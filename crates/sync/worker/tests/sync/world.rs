@@ -43,6 +43,7 @@ pub struct Inner {
     pub large_body_delay: Duration,
     pub reads: Vec<&'static str>,
     pub bodies_fetched: usize,
+    pub fences: usize,
 }
 
 /// What a test commits to a room. The deltas need have nothing to do with the timeline.
@@ -124,6 +125,7 @@ impl World {
             large_body_delay: Duration::ZERO,
             reads: Vec::new(),
             bodies_fetched: 0,
+            fences: 0,
         })))
     }
 
@@ -210,11 +212,16 @@ impl World {
             .collect();
         let audience = Audience { visibility: change.visibility, exceptions: Vec::new() };
         let place = |event| TimelineEvent { event, audience: audience.clone(), backfill: false };
+        let sender = match (&change.timeline[..], &deltas[..]) {
+            ([event], []) => state.get(&StateKey::member(&event.sender)).cloned(),
+            _ => None,
+        };
         let mut body = RoomCommit {
             room: room.clone(),
             timeline: change.timeline.into_iter().map(place).collect(),
             gap: false,
             deltas,
+            sender,
             redacted: Vec::new(),
             receipts: Vec::new(),
             key_changes: Vec::new(),
@@ -279,7 +286,8 @@ impl Inner {
 
 impl Backend for World {
     async fn fresh(&self) -> Result<Arc<Frontier>> {
-        let inner = self.lock();
+        let mut inner = self.lock();
+        inner.fences += 1;
         if inner.stalled { Err(Error::unavailable("stalled")) } else { Ok(inner.frontier.clone()) }
     }
 
