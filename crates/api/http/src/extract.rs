@@ -4,14 +4,13 @@ use std::net::{IpAddr, Ipv4Addr};
 
 use bytes::Bytes;
 use halyard_identity::{MAX_NESTING, RESERVED_KEY, holds_reserved_key, nests_too_deeply};
-use halyard_model::{Error, Result};
+use halyard_model::{AccessToken, Error, Result};
 use halyard_worker::Device;
-use http::Method;
+use http::{HeaderValue, Method, header::AUTHORIZATION};
 use ruma::{
     OwnedDeviceId, OwnedUserId,
     api::{
         IncomingRequest, IncomingRequestExt,
-        auth_scheme::extract_bearer_or_query_token,
         error::{DeserializationError, FromHttpRequestError},
     },
 };
@@ -79,11 +78,18 @@ fn json_error(error: &serde_json::Error) -> Error {
 }
 
 /// From the `Authorization` header or the `access_token` parameter.
-pub fn access_token<B>(request: &http::Request<B>) -> Result<String> {
-    let missing = |message: String| Error::refused(401, "M_MISSING_TOKEN", message);
-    extract_bearer_or_query_token(request)
-        .map_err(|error| missing(error.to_string()))?
-        .ok_or_else(|| missing("This request needs an access token".into()))
+pub fn access_token(authorization: Option<&[u8]>, query: &str) -> Result<AccessToken> {
+    let missing = |message| Error::refused(401, "M_MISSING_TOKEN", message);
+    let Some(header) = authorization else {
+        let mut parameters = form_urlencoded::parse(query.as_bytes());
+        let (_, token) = (parameters.find(|(name, _)| name == "access_token"))
+            .ok_or_else(|| missing("This request needs an access token"))?;
+        return AccessToken::parse(&token);
+    };
+    match str::from_utf8(header).ok().and_then(|header| header.split_once(' ')) {
+        Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => AccessToken::parse(token),
+        _ => Err(missing("The Authorization header must hold a Bearer token")),
+    }
 }
 
 /// A request that anyone may make.
@@ -113,8 +119,11 @@ impl<R: IncomingRequest + Send + 'static> Extract for Client<R> {
     type Request = R;
 
     async fn extract(services: &Services, incoming: Incoming) -> ApiResult<Self> {
-        let token = access_token(&incoming.request)?;
-        let Device { user, device } = services.worker.authenticate(&token).await?;
+        let authorization =
+            incoming.request.headers().get(AUTHORIZATION).map(HeaderValue::as_bytes);
+        let token =
+            access_token(authorization, incoming.request.uri().query().unwrap_or_default())?;
+        let Device { user, device } = services.worker.authenticate(token).await?;
         if R::METHOD != Method::GET {
             services.write_limiter.check(user.as_str())?;
         }

@@ -1,120 +1,105 @@
 //! One client's connection.
 //!
-//! `hyper` parses every request and answers all but `/sync`. At a `/sync` we take the socket back
-//! and drop `hyper`'s buffers, which are many times the size of everything else that a parked poll
-//! holds.
+//! We read each request's head. A `/sync` is answered here, and `hyper` is set up for each other
+//! request, because its buffers are many times the size of all else that a parked poll holds.
 
-use std::{future::poll_fn, io, pin::Pin, task::Poll, time::Duration};
+use std::{io, pin::pin, time::Duration};
 
 use axum::Router;
-use halyard_http::{Ctx, PeerAddress};
-use hyper::{Request, body::Incoming, server::conn::http1, service::service_fn};
-use hyper_util::rt::{TokioIo, TokioTimer};
-use parking_lot::Mutex;
-use tokio::time::timeout;
-use tokio_util::sync::CancellationToken;
-use tower::ServiceExt;
+use halyard_http::{ApiError, Ctx, PeerAddress};
+use halyard_model::{Error, Result};
+use halyard_worker::Body;
+use tokio::time::Instant;
 
 use crate::{
+    alarm::{Alarm, Drain},
+    head::{self, Head},
+    response::Response,
+    routed,
     slow::SlowReaders,
     socket::Socket,
-    sync::{self, SyncRequest},
+    sync::Asked,
 };
 
 /// How long a connection may sit between requests, or take to send a request's head.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
-const LARGEST_HEAD_BYTES: usize = 64 << 10;
 
 /// What all connections share.
 pub struct Server {
     pub ctx: Ctx,
     pub router: Router,
     pub slow_readers: SlowReaders,
+    pub drain: Drain,
 }
 
-pub async fn converse(
-    server: &Server,
-    mut socket: Socket,
-    peer: PeerAddress,
-    draining: &CancellationToken,
-) -> io::Result<()> {
+pub async fn converse(server: &Server, mut socket: Socket, peer: PeerAddress) -> io::Result<()> {
+    let mut alarm = Alarm::new(&server.drain).await;
     loop {
-        tokio::select! {
+        let head = tokio::select! {
             biased;
-            readable = timeout(IDLE_TIMEOUT, socket.readable()) => readable??,
-            () = draining.cancelled() => return Ok(()),
-        }
-        let until_sync = Box::pin(serve_until_sync(server, &mut socket, peer, draining));
-        let Some(request) = until_sync.await.map_err(io::Error::other)? else { return Ok(()) };
-        let response = tokio::select! {
-            biased;
-            response = request.answer(&server.ctx, draining) => response,
-            () = socket.hung_up() => return Ok(()),
+            head = read_head(&mut socket) => head?,
+            () = alarm.after(IDLE_TIMEOUT) => return Ok(()),
         };
-        tokio::select! {
-            biased;
-            sent = socket.send(&response.pieces) => sent?,
-            () = server.slow_readers.overflow(&response.pieces) => {
-                return Err(io::Error::other("too many clients are slow to read"));
+        let goes_on = match head {
+            Ok(Head::Sync(request, length)) => {
+                socket.consume(length);
+                let arrived = Instant::now();
+                let answer = tokio::select! {
+                    biased;
+                    answer = sync(&server.ctx, &request.asked, &mut alarm) => answer,
+                    () = socket.hung_up() => return Ok(()),
+                };
+                let closes = request.closes || server.drain.has_begun();
+                let response = match answer {
+                    Ok(body) => Response::ok(body, closes),
+                    Err(error) => Response::refusal(refusal(error, arrived).await, closes),
+                };
+                send(server, &mut socket, &response).await?;
+                !closes
             }
-        }
-        if response.closes {
+            Ok(Head::Other(length)) => {
+                let length = length.filter(|_| !server.drain.has_begun());
+                Box::pin(routed::serve(&server.router, &mut socket, peer, length)).await?
+            }
+            Err(error) => {
+                return Box::pin(socket.turn_away(refusal(error, Instant::now()).await)).await;
+            }
+        };
+        if !goes_on {
             return Ok(());
         }
     }
 }
 
-/// `None` means that the connection ended first.
-async fn serve_until_sync(
-    server: &Server,
-    socket: &mut Socket,
-    peer: PeerAddress,
-    draining: &CancellationToken,
-) -> hyper::Result<Option<SyncRequest>> {
-    let found = Mutex::new(None);
-    let service = service_fn(|mut request: Request<Incoming>| {
-        let routed = if sync::is_sync(&request) {
-            *found.lock() = Some(SyncRequest::of(&request));
-            None
-        } else {
-            request.extensions_mut().insert(peer);
-            Some(server.router.clone().oneshot(request))
-        };
-        async {
-            match routed {
-                Some(routed) => routed.await,
-                None => std::future::pending().await,
-            }
+async fn read_head(socket: &mut Socket) -> io::Result<Result<Head>> {
+    let mut seen = 0;
+    loop {
+        if socket.unread().len() == seen {
+            socket.receive().await?;
         }
-    });
-    let is_flushed = socket.flush_watch();
-    let mut connection = http1::Builder::new()
-        .timer(TokioTimer::new())
-        .header_read_timeout(IDLE_TIMEOUT)
-        .max_buf_size(LARGEST_HEAD_BYTES)
-        .serve_connection(TokioIo::new(&mut *socket), service);
+        if let Some(head) = head::parse(socket.unread(), seen).transpose() {
+            return Ok(head);
+        }
+        seen = socket.unread().len();
+    }
+}
 
-    let mut drain = std::pin::pin!(draining.cancelled());
-    let mut is_draining = false;
-    let request = poll_fn(|cx| {
-        loop {
-            if Pin::new(&mut connection).poll(cx)?.is_ready() {
-                return Poll::Ready(Ok(None));
-            }
-            if is_flushed()
-                && let Some(request) = found.lock().take()
-            {
-                return Poll::Ready(hyper::Result::Ok(Some(request)));
-            }
-            if is_draining || drain.as_mut().poll(cx).is_pending() {
-                return Poll::Pending;
-            }
-            is_draining = true;
-            Pin::new(&mut connection).graceful_shutdown();
+/// A draining node answers at once, so that the device's next poll goes elsewhere.
+async fn sync(ctx: &Ctx, asked: &Result<Asked>, alarm: &mut Alarm<'_>) -> Result<Body> {
+    let Asked { access, params, timeout } = asked.as_ref().map_err(Error::clone)?;
+    ctx.worker.sync(access, params, pin!(alarm.after(*timeout))).await
+}
+
+fn refusal(error: Error, arrived: Instant) -> impl Future<Output = halyard_http::Refusal> {
+    Box::pin(ApiError::from(error).into_refusal(arrived))
+}
+
+async fn send(server: &Server, socket: &mut Socket, response: &Response) -> io::Result<()> {
+    tokio::select! {
+        biased;
+        sent = socket.send(response) => sent,
+        () = server.slow_readers.overflow(&response.body.pieces) => {
+            Err(io::Error::other("too many clients are slow to read"))
         }
-    });
-    let request = request.await?;
-    let read_ahead = connection.into_parts().read_buf;
-    socket.put_back(&read_ahead);
-    Ok(request)
+    }
 }

@@ -1,8 +1,12 @@
 //! The HTTP listener of a sync node, and `/sync` itself.
 
 mod about;
+mod alarm;
 mod connection;
+mod head;
 mod listener;
+mod response;
+mod routed;
 mod slow;
 mod socket;
 mod sync;

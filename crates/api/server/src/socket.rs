@@ -1,34 +1,34 @@
-//! A client's socket, which `hyper` and a parked poll use in turns.
+//! A client's socket. It holds a buffer only while there are bytes in it.
 
 use std::{
+    future::poll_fn,
     io::{self, IoSlice},
-    pin::Pin,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    pin::{Pin, pin},
     task::{Context, Poll, ready},
     time::Duration,
 };
 
-use bytes::{Buf, Bytes};
+use bytes::{Buf, BytesMut};
+use halyard_http::Refusal;
+use smallvec::SmallVec;
 use tokio::{
-    io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf},
+    io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
-    time::{Sleep, sleep},
+    time::{Sleep, sleep, timeout},
 };
+
+use crate::response::Response;
 
 /// A client that takes no bytes for this long is dropped, with its hold on the response.
 const WRITE_PATIENCE: Duration = Duration::from_secs(60);
+const TURN_AWAY_TIMEOUT: Duration = Duration::from_millis(200);
 const MOST_PIPELINED_BYTES: usize = 16 << 10;
-const PIPELINED_BYTES_PER_READ: usize = 1 << 10;
+/// Room for an ordinary request, body included.
+const BYTES_PER_READ: usize = 4 << 10;
 
 pub struct Socket {
     stream: TcpStream,
-    /// What was read past the request that `hyper` last gave up.
-    unread: Bytes,
-    /// `hyper` may still hold part of a response.
-    unflushed: Arc<AtomicBool>,
+    unread: BytesMut,
     stalled: Option<Pin<Box<Sleep>>>,
 }
 
@@ -36,106 +36,79 @@ impl Socket {
     pub fn new(stream: TcpStream) -> Self {
         // It fails only on a connection that has already ended.
         let _ = stream.set_nodelay(true);
-        Self { stream, unread: Bytes::new(), unflushed: Arc::default(), stalled: None }
+        Self { stream, unread: BytesMut::new(), stalled: None }
     }
 
-    /// Says, while `hyper` has the socket, whether it has written all that it was given.
-    pub fn flush_watch(&self) -> impl Fn() -> bool + use<> {
-        let unflushed = self.unflushed.clone();
-        move || !unflushed.load(Relaxed)
+    /// What has been received and not yet consumed.
+    pub fn unread(&self) -> &[u8] {
+        &self.unread
     }
 
-    pub fn put_back(&mut self, read: &[u8]) {
-        if !read.is_empty() {
-            self.unread = [read, &self.unread].concat().into();
+    pub fn consume(&mut self, bytes: usize) {
+        self.unread.advance(bytes);
+        if self.unread.is_empty() {
+            self.unread = BytesMut::new();
         }
     }
 
-    /// Waits, holding no buffer, until the client may have sent something.
-    pub async fn readable(&self) -> io::Result<()> {
-        if self.unread.is_empty() { self.stream.readable().await } else { Ok(()) }
+    /// Adds to the unread bytes, and fails if the stream has ended. Safe to cancel.
+    pub fn receive(&mut self) -> impl Future<Output = io::Result<()>> {
+        poll_fn(|cx| self.poll_receive(cx, BYTES_PER_READ))
+    }
+
+    pub fn poll_receive(&mut self, cx: &mut Context<'_>, room: usize) -> Poll<io::Result<()>> {
+        ready!(self.stream.poll_read_ready(cx))?;
+        self.unread.reserve(room);
+        let read = pin!(self.stream.read_buf(&mut self.unread)).poll(cx);
+        self.consume(0);
+        let has_ended = ready!(read)? == 0;
+        Poll::Ready(if has_ended { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(()) })
     }
 
     /// Sets aside what the client sends meanwhile, because the end of the stream comes after that.
     pub async fn hung_up(&mut self) {
         while self.unread.len() < MOST_PIPELINED_BYTES {
-            let mut read = Vec::new();
-            let outcome = self.stream.readable().await.and_then(|()| {
-                read.reserve(PIPELINED_BYTES_PER_READ);
-                self.stream.try_read_buf(&mut read)
-            });
-            match outcome {
-                Ok(1..) => self.unread = [&self.unread, &read[..]].concat().into(),
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                Ok(0) | Err(_) => return,
+            if self.receive().await.is_err() {
+                return;
             }
         }
         std::future::pending().await
     }
 
-    pub async fn send(&mut self, pieces: &[Bytes]) -> io::Result<()> {
-        let mut slices: Vec<_> = pieces.iter().map(|piece| IoSlice::new(piece)).collect();
+    pub async fn send(&mut self, response: &Response) -> io::Result<()> {
+        let head = response.head();
+        let pieces =
+            std::iter::once(&head[..]).chain(response.body.pieces.iter().map(|piece| &piece[..]));
+        let mut slices: SmallVec<[_; 2]> = pieces.map(IoSlice::new).collect();
         let mut rest = &mut slices[..];
         while !rest.is_empty() {
-            let written = self.write_vectored(rest).await?;
+            let written = poll_fn(|cx| self.poll_write(cx, rest)).await?;
             IoSlice::advance_slices(&mut rest, written);
         }
-        self.flush().await
+        Ok(())
     }
-}
 
-impl AsyncRead for Socket {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        if self.unread.is_empty() {
-            return Pin::new(&mut self.stream).poll_read(cx, buffer);
-        }
-        let length = self.unread.len().min(buffer.remaining());
-        buffer.put_slice(&self.unread[..length]);
-        self.unread.advance(length);
-        Poll::Ready(Ok(()))
+    /// Reads on after answering, because closing on unread bytes would reset the connection.
+    pub async fn turn_away(mut self, refusal: Refusal) -> io::Result<()> {
+        let turning_away = async {
+            self.send(&Response::refusal(refusal, true)).await?;
+            self.stream.shutdown().await?;
+            tokio::io::copy(&mut self.stream, &mut tokio::io::sink()).await.map(drop)
+        };
+        timeout(TURN_AWAY_TIMEOUT, turning_away).await?
     }
-}
 
-impl AsyncWrite for Socket {
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
+    pub fn poll_write(
+        &mut self,
         cx: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        self.unflushed.store(true, Relaxed);
-        if let Poll::Ready(written) = Pin::new(&mut self.stream).poll_write_vectored(cx, slices) {
+        if let Poll::Ready(written) = pin!(self.stream.write_vectored(slices)).poll(cx) {
             self.stalled = None;
             return Poll::Ready(written);
         }
-        ready!(
-            self.stalled.get_or_insert_with(|| Box::pin(sleep(WRITE_PATIENCE))).as_mut().poll(cx)
-        );
+        let stalled = self.stalled.get_or_insert_with(|| Box::pin(sleep(WRITE_PATIENCE)));
+        ready!(stalled.as_mut().poll(cx));
         Poll::Ready(Err(io::ErrorKind::TimedOut.into()))
-    }
-
-    fn poll_write(
-        self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        true
-    }
-
-    /// TCP has nothing to flush, but `hyper` calls this only once it has written all that it holds.
-    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.unflushed.store(false, Relaxed);
-        Poll::Ready(Ok(()))
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(cx)
     }
 }

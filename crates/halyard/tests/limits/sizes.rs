@@ -55,7 +55,7 @@ async fn a_request_head_is_bounded() -> Result<()> {
     assert_eq!(Connection::begin(&server, VERSIONS, &padding).await?.outcome().await?, "200");
     let mut endless = Connection::open(&server).await?;
     endless.send(format!("{VERSIONS} HTTP/1.1\r\nx-padding: {}", text(64 << 10))).await?;
-    assert_eq!(endless.outcome().await?, "431");
+    assert_eq!(endless.outcome().await?, "431 M_TOO_LARGE");
     Ok(())
 }
 

@@ -8,7 +8,7 @@ use halyard_model::{
 use halyard_protocol::history::Entry;
 use ruma::{OwnedUserId, UserId};
 
-use crate::{List, Shown, StateList, UserList, list::Item};
+use crate::{Few, List, Shown, StateList, UserList, list::Item};
 
 pub(crate) const ENCRYPTION: (&str, &str) = ("m.room.encryption", "");
 
@@ -92,7 +92,9 @@ impl Placed {
 pub struct Prepared {
     pub step: Arc<Step>,
     pub totals: RoomTotals,
-    pub timeline: Vec<Arc<Placed>>,
+    pub timeline: Few<Arc<Placed>>,
+    /// The member event of the timeline's sender, if the commit brought it.
+    pub sender: Option<Arc<Shown>>,
     pub receipts: Vec<Receipt>,
     /// Roughly the memory that it takes.
     pub weight: usize,
@@ -106,13 +108,16 @@ impl Prepared {
             let (cursor, gap) = (Cursor { position, index }, commit.gap && index == 0);
             Placed::new(Entry { cursor, event: event.clone(), gap })
         };
-        let timeline: Vec<_> = (0..).zip(&commit.timeline).map(place).collect();
+        let timeline: Few<_> = (0..).zip(&commit.timeline).map(place).collect();
         let events: usize = timeline.iter().map(|placed| placed.shown.weight()).sum();
+        let sender = commit.sender.clone().map(Shown::new);
+        let events = events + sender.as_ref().map_or(0, |sender| sender.weight());
         let weight = step.weight() + events + 200 * (commit.receipts.len() + 1);
         Self {
             step: Arc::new(step),
             totals: *totals,
             timeline,
+            sender,
             receipts: commit.receipts.clone(),
             weight,
         }

@@ -2,13 +2,16 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use halyard_answer::{DeviceTag, Settings};
+use halyard_answer::{DeviceTag, Settings, SyncToken};
 use halyard_model::{AccountChange, AccountData, KeyCounts, Position, Session, ToDeviceMessage};
 use halyard_protocol::{At, accounts};
 use ruma::{DeviceId, OwnedDeviceId, UserId};
 
+use crate::filters::NamedFilter;
+
 const DATA_KEPT: usize = 8;
 const MESSAGES_KEPT: usize = 32;
+const HEAVIEST_FILTER_KEPT: usize = 8 << 10;
 
 pub struct Account {
     devices: Vec<DeviceState>,
@@ -20,11 +23,13 @@ pub struct Account {
 }
 
 pub struct DeviceState {
-    pub id: OwnedDeviceId,
+    pub id: Arc<OwnedDeviceId>,
     pub tag: DeviceTag,
     token_hash: [u8; 32],
     pub key_counts: At<Arc<KeyCounts>>,
     pub inbox: Inbox,
+    /// The one that it last asked for.
+    filter: Option<Arc<NamedFilter>>,
 }
 
 /// A device's to-device messages.
@@ -97,7 +102,9 @@ impl Account {
                     self.devices.push(DeviceState::new(user, session.clone(), counts, stored));
                 }
             },
-            AccountChange::SessionEnded(ended) => self.devices.retain(|device| device.id != *ended),
+            AccountChange::SessionEnded(ended) => {
+                self.devices.retain(|device| *device.id != *ended)
+            }
             AccountChange::KeysChanged => self.keys_changed = position,
         }
     }
@@ -128,7 +135,7 @@ impl Account {
     }
 
     fn device(&mut self, id: &DeviceId) -> Option<&mut DeviceState> {
-        self.devices.iter_mut().find(|device| device.id == id)
+        self.devices.iter_mut().find(|device| *device.id == id)
     }
 }
 
@@ -136,11 +143,28 @@ impl DeviceState {
     fn new(user: &UserId, session: Session, counts: At<KeyCounts>, stored: At<u64>) -> Self {
         Self {
             tag: DeviceTag::of(user, &session.device),
-            id: session.device,
+            id: Arc::new(session.device),
             token_hash: session.token_hash,
             key_counts: At { position: counts.position, value: Arc::new(counts.value) },
             inbox: Inbox { acknowledged: 0, stored, kept: None },
+            filter: None,
         }
+    }
+
+    pub fn remember(&mut self, filter: &Arc<NamedFilter>) {
+        self.filter = (filter.weight <= HEAVIEST_FILTER_KEPT).then(|| filter.clone());
+    }
+
+    pub fn filter_if_named(&self, name: Option<&str>) -> Option<&Arc<NamedFilter>> {
+        self.filter.as_ref().filter(|known| known.name.as_deref() == name)
+    }
+
+    /// Whether a request is owed no to-device message, acknowledges none, and has a good filter.
+    pub fn has_all(&self, token: &SyncToken, filter: Option<&str>) -> bool {
+        let Inbox { acknowledged, stored, kept } = &self.inbox;
+        token.to_device.max(stored.value) <= *acknowledged
+            && kept.as_ref().is_some_and(VecDeque::is_empty)
+            && self.filter_if_named(filter).is_some()
     }
 }
 

@@ -3,20 +3,12 @@
 //! A position is published only after everyone whom its records may concern knows that a body is
 //! due. Nothing here waits for a body before reading on.
 
-use std::{
-    collections::BTreeMap,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
-    time::Instant,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
 use futures::{Stream, StreamExt};
 use halyard_answer::{Few, LONG_LIST, Prepared};
 use halyard_cluster::{Batch, Update};
 use halyard_model::{Commit, CommitNo, Frontier, PartitionId, Position, Record, Result};
-use tokio::runtime::Handle;
 
 use crate::{
     Backend,
@@ -24,11 +16,9 @@ use crate::{
     pending::Arrival,
     room::Room,
     user::{Halt, User},
+    wake::News,
     worker::Shared,
 };
-
-/// A mass wake-up gives way to other work after this many users.
-const USERS_PER_TURN: usize = 128;
 
 /// A body, and who is due it.
 struct Wanted {
@@ -55,7 +45,7 @@ fn restart<B>(shared: &Shared<B>, frontier: Arc<Frontier>) {
     let fresh = Directory::new(frontier.clone());
     let stale = std::mem::replace(&mut *shared.directory.write(), fresh);
     stale.users.iter().for_each(|user| user.retire(&shared.directory, Halt::Reload));
-    shared.published.send_replace(frontier);
+    shared.published.set(frontier);
     metrics::counter!("halyard_sync_restarts_total").increment(1);
 }
 
@@ -73,7 +63,7 @@ fn take_in<B: Backend>(shared: &Arc<Shared<B>>, batch: &Batch) {
     for (room, position) in changed {
         room.followers().iter().for_each(|(user, place)| user.note_change(*place, position));
     }
-    shared.published.send_replace(batch.frontier_after.clone());
+    shared.published.set(batch.frontier_after.clone());
 
     let mut by_partition: BTreeMap<PartitionId, Vec<Wanted>> = BTreeMap::new();
     for (partition, body) in wanted {
@@ -82,7 +72,7 @@ fn take_in<B: Backend>(shared: &Arc<Shared<B>>, batch: &Batch) {
     for (partition, wanted) in by_partition {
         tokio::spawn(fetch(shared.clone(), partition, wanted, heard));
     }
-    wake_followers(typed.into_iter().map(|(_, room)| room).collect());
+    shared.waker.wake_followers(typed.into_iter().map(|(_, room)| (room, News::Signals)).collect());
 }
 
 type Routed = (Vec<(PartitionId, Wanted)>, Vec<(Position, Arc<Room>)>);
@@ -137,7 +127,7 @@ async fn fetch<B: Backend>(
             None => drop(tokio::spawn(fetch_large(shared.clone(), partition, wanted, heard))),
         }
     }
-    wake_followers(rooms);
+    shared.waker.wake_followers(rooms);
     shared.counters.wake.record(heard.elapsed());
 }
 
@@ -148,12 +138,16 @@ async fn fetch_large<B: Backend>(
     heard: Instant,
 ) {
     let body = shared.backend.large_body(partition, wanted.commit).await;
-    wake_followers(hand_over(&shared, wanted, body).await.into_vec());
+    shared.waker.wake_followers(hand_over(&shared, wanted, body).await.into_vec());
     shared.counters.wake.record(heard.elapsed());
 }
 
 /// Returns the rooms whose followers are to be woken.
-async fn hand_over<B>(shared: &Shared<B>, wanted: Wanted, body: Result<Commit>) -> Few<Arc<Room>> {
+async fn hand_over<B>(
+    shared: &Shared<B>,
+    wanted: Wanted,
+    body: Result<Commit>,
+) -> Few<(Arc<Room>, News)> {
     let position = wanted.position;
     let arrival = match body {
         Ok(Commit::Room(commit)) => {
@@ -177,7 +171,7 @@ async fn hand_over<B>(shared: &Shared<B>, wanted: Wanted, body: Result<Commit>) 
         user.arrive(&shared.directory, (position, wanted.about_room), &arrival);
         tokio::task::consume_budget().await;
     }
-    wanted.rooms
+    wanted.rooms.into_iter().map(|room| (room, arrival.news())).collect()
 }
 
 /// Rendering and deflating a long list would stall every delivery on this thread.
@@ -193,34 +187,5 @@ pub async fn off_thread_if_long<T: Send + 'static>(
         Err(Ok(panic)) => std::panic::resume_unwind(panic),
         // The runtime is stopping, and will drop this task too.
         Err(Err(_)) => std::future::pending().await,
-    }
-}
-
-fn wake_followers(mut rooms: Vec<Arc<Room>>) {
-    rooms.sort_unstable_by_key(|room| room.serial);
-    rooms.dedup_by_key(|room| room.serial);
-    for room in rooms {
-        wake(room.followers().into_iter().map(|(user, _)| user).collect());
-    }
-}
-
-/// Wakes a few users at once, and many in turns on every thread. One waker could not keep the
-/// threads busy, because each turn waits behind the next requests of those it has woken.
-pub fn wake(users: Vec<Arc<User>>) {
-    let ring = |users: &[Arc<User>]| users.iter().for_each(|user| user.bell.notify_waiters());
-    if users.len() <= USERS_PER_TURN {
-        return ring(&users);
-    }
-    let threads = Handle::current().metrics().num_workers();
-    let wakers = threads.min(users.len() / USERS_PER_TURN);
-    let turns = Arc::new((users, AtomicUsize::new(0)));
-    for turns in std::iter::repeat_n(turns, wakers) {
-        tokio::spawn(async move {
-            let (users, next) = &*turns;
-            while let Some(turn) = users.chunks(USERS_PER_TURN).nth(next.fetch_add(1, Relaxed)) {
-                ring(turn);
-                tokio::task::yield_now().await;
-            }
-        });
     }
 }

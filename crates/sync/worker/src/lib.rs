@@ -8,9 +8,11 @@
 //! Locks are taken in the order user, directory, room, and none is held across an await.
 
 mod account;
+mod attempt;
 mod backend;
 mod directory;
 mod elsewhere;
+mod filters;
 mod follow;
 mod load;
 mod memberships;
@@ -18,12 +20,14 @@ mod memo;
 mod past;
 mod pending;
 mod poll;
+mod published;
 mod recent;
 mod room;
 mod sweep;
 mod typing;
 mod user;
 mod view;
+mod wake;
 mod worker;
 
 pub use backend::{Backend, Live};

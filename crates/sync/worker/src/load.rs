@@ -14,8 +14,9 @@ use crate::{
 };
 
 const MOST_WAITING: usize = 1 << 16;
-const USERS_PER_BATCH: usize = 128;
-const BATCHES_IN_FLIGHT: usize = 4;
+/// A batch of rooms costs a call to every partition, so few and full batches are cheapest.
+const USERS_PER_BATCH: usize = 512;
+const BATCHES_IN_FLIGHT: usize = 2;
 
 #[derive(Clone, Copy)]
 pub enum Part {

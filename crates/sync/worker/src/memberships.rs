@@ -10,6 +10,7 @@ use halyard_model::{MEMBER, Membership, Position};
 use halyard_protocol::{At, history::MemberRoom};
 use parking_lot::RwLock;
 use ruma::{OwnedRoomId, RoomId};
+use smallvec::SmallVec;
 
 use crate::{
     directory::{Directory, Known},
@@ -22,7 +23,7 @@ const RECENT_ROOMS: usize = 32;
 #[derive(Clone)]
 pub struct Standing {
     pub room: OwnedRoomId,
-    pub memberships: Vec<At<Option<Membership>>>,
+    pub memberships: Few<At<Option<Membership>>>,
 }
 
 #[derive(Clone)]
@@ -41,7 +42,7 @@ pub struct Memberships {
     /// Places, in the order of room ids.
     by_id: Vec<u32>,
     /// The places of all rooms that changed after `recent_from`.
-    recent: Vec<u32>,
+    recent: SmallVec<[u32; 4]>,
     recent_from: Position,
     /// Records up to here may have changed a room without waking the user.
     pub followed_upto: Position,
@@ -57,7 +58,8 @@ impl Memberships {
         rooms.sort_unstable_by(|a, b| a.room.cmp(&b.room));
         let mut all = Self { rooms: Vec::with_capacity(rooms.len()), ..Self::default() };
         for MemberRoom { room, memberships, read_mark, latest, .. } in rooms {
-            let place = all.add(all.by_id.len(), Standing { room, memberships });
+            let place =
+                all.add(all.by_id.len(), Standing { room, memberships: memberships.into() });
             let known = Known { as_of, latest, read_mark: Some(read_mark) };
             all.follow_if_joined(user, directory, place, known);
         }
@@ -77,7 +79,7 @@ impl Memberships {
         let Some(own) = own else { return };
         let value = own.event.membership.filter(|_| !own.is_tombstone());
         let place = self.find(room).unwrap_or_else(|rank| {
-            self.add(rank, Standing { room: room.to_owned(), memberships: Vec::new() })
+            self.add(rank, Standing { room: room.to_owned(), memberships: Few::new() })
         });
         let standing = &mut self.rooms[place as usize].standing;
         if standing.memberships.last().map(|last| last.value) != Some(value) {
@@ -109,9 +111,9 @@ impl Memberships {
         &self,
         since: Position,
         also: impl Iterator<Item = &'a RoomId>,
-    ) -> Vec<OwnRoom> {
+    ) -> Few<OwnRoom> {
         let changed = |place: &u32| self.rooms[*place as usize].changed > since;
-        let candidates = if since >= self.recent_from { &self.recent } else { &self.by_id };
+        let candidates = if since >= self.recent_from { &self.recent[..] } else { &self.by_id };
         let also = also.filter_map(|room| self.find(room).ok());
         let mut places: Few<_> = candidates.iter().copied().filter(changed).chain(also).collect();
         places.sort_unstable();

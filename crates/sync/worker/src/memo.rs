@@ -31,8 +31,11 @@ pub enum Key {
         at: Position,
         partition: PartitionId,
     },
-    /// An inline filter's text, or a user id and the id of one of their filters.
-    Filter(String),
+    /// An inline filter has no owner.
+    Filter {
+        owner: Option<Arc<str>>,
+        name: Option<Box<str>>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

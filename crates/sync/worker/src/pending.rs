@@ -5,6 +5,8 @@ use std::{collections::VecDeque, sync::Arc};
 use halyard_answer::Prepared;
 use halyard_model::{AccountCommit, Position, RoomCommit};
 
+use crate::wake::News;
+
 /// How a fetch ended. Hints collide, so a body may turn out to be someone else's.
 #[derive(Clone)]
 pub enum Arrival {
@@ -13,6 +15,17 @@ pub enum Arrival {
     Silent,
     /// No replica gave the body. Whatever it might have changed must be read again.
     Lost,
+}
+
+impl Arrival {
+    pub fn news(&self) -> News {
+        match self {
+            Self::Room(_, commit) if commit.timeline.is_empty() && commit.step.is_empty() => {
+                News::Signals
+            }
+            _ => News::Events,
+        }
+    }
 }
 
 /// Every fetch ends within seconds, one way or the other, which bounds this queue.

@@ -14,6 +14,8 @@ use halyard_model::{Cursor, Event, MEMBER, Position, RoomTotals};
 const MOST_COMMITS: usize = 320;
 /// Reads of the store end where these commits begin, and are shared only while that stays put.
 const DROPPED_AT_ONCE: usize = 64;
+/// How many of the newest commits are searched for a member event that came with a message.
+const SENDERS_SEARCHED: usize = 32;
 
 #[derive(Clone)]
 pub struct Recent {
@@ -23,9 +25,17 @@ pub struct Recent {
     versions_then: Versions,
     /// What was read from the store before this position may since have been redacted.
     pub redacted: Position,
-    /// Each with the versions just after it.
-    commits: VecDeque<(Arc<Prepared>, Versions)>,
+    commits: VecDeque<Kept>,
     pub weight: usize,
+}
+
+#[derive(Clone)]
+struct Kept {
+    /// The commit's own, repeated here so that a search follows no pointer.
+    position: Position,
+    /// Just after the commit.
+    versions: Versions,
+    commit: Arc<Prepared>,
 }
 
 /// Earlier positions with the same state as some position. Reads are filed under these, so that
@@ -63,9 +73,9 @@ impl Recent {
             self.drop_commits_holding(redacted);
         }
         self.weight += commit.weight;
-        self.commits.push_back((commit, versions));
+        self.commits.push_back(Kept { position, versions, commit });
         if self.commits.len() > MOST_COMMITS {
-            self.drop_upto(self.commits[DROPPED_AT_ONCE - 1].0.step.position);
+            self.drop_upto(self.commits[DROPPED_AT_ONCE - 1].position);
         }
     }
 
@@ -74,24 +84,25 @@ impl Recent {
         let holds = |commit: &&Arc<Prepared>| {
             let state = commit.step.state.iter().flat_map(|state| state.items());
             state
+                .chain(&commit.sender)
                 .map(|shown| &**shown)
                 .chain(commit.timeline.iter().map(|placed| &placed.shown))
                 .any(|shown| ids.contains(&shown.event.id))
         };
-        if let Some(commit) = self.commits.iter().map(|(commit, _)| commit).rfind(holds) {
+        if let Some(commit) = self.commits.iter().map(|kept| &kept.commit).rfind(holds) {
             self.drop_upto(commit.step.position);
         }
     }
 
     pub fn has_commits_upto(&self, position: Position) -> bool {
-        self.commits.front().is_some_and(|(commit, _)| commit.step.position <= position)
+        self.commits.front().is_some_and(|kept| kept.position <= position)
     }
 
     pub fn drop_upto(&mut self, position: Position) {
-        while let Some((commit, versions)) =
-            self.commits.pop_front_if(|(commit, _)| commit.step.position <= position)
+        while let Some(Kept { position, versions, commit }) =
+            self.commits.pop_front_if(|kept| kept.position <= position)
         {
-            (self.from, self.totals_then) = (commit.step.position, Some(commit.totals));
+            (self.from, self.totals_then) = (position, Some(commit.totals));
             self.versions_then = versions;
             self.weight -= commit.weight;
         }
@@ -104,22 +115,29 @@ impl Recent {
         upto: Position,
     ) -> impl DoubleEndedIterator<Item = &Prepared> {
         let range = self.count_upto(after.min(upto))..self.count_upto(upto);
-        self.commits.range(range).map(|(commit, _)| &**commit)
+        self.commits.range(range).map(|kept| &*kept.commit)
     }
 
     pub fn versions(&self, at: Position) -> Versions {
         match self.last_upto(at) {
-            Some((_, versions)) => *versions,
+            Some(kept) => kept.versions,
             None if at >= self.from => self.versions_then,
             None => Versions::at(at),
         }
     }
 
-    /// The member's value at `at` if one of these commits set it, and otherwise the position under
+    /// The member's value at `at` if one of these commits has it, and otherwise the position under
     /// which a read of it is filed.
     pub fn member(&self, at: Position, user: &str) -> Result<&Arc<Shown>, Position> {
         let mut changed = self.versions(at).state;
-        while let Some((commit, _)) = self.last_upto(changed) {
+        let newest = self.commits.range(..self.count_upto(at)).rev().take(SENDERS_SEARCHED);
+        let mut senders = (newest.take_while(|kept| kept.position > changed))
+            .filter_map(|kept| kept.commit.sender.as_ref());
+        if let Some(member) = senders.find(|member| member.event.state_key.as_deref() == Some(user))
+        {
+            return Ok(member);
+        }
+        while let Some(Kept { commit, .. }) = self.last_upto(changed) {
             match commit.step.state.as_ref().and_then(|state| state.get((MEMBER, user))) {
                 Some(member) => return Ok(member),
                 None => changed = self.versions(changed.previous()).state,
@@ -130,7 +148,7 @@ impl Recent {
 
     pub fn totals(&self, at: Position) -> Option<RoomTotals> {
         let before_all = self.totals_then.filter(|_| at >= self.from);
-        self.last_upto(at).map(|(commit, _)| commit.totals).or(before_all)
+        self.last_upto(at).map(|kept| kept.commit.totals).or(before_all)
     }
 
     /// Like [`halyard_answer::RoomSource::timeline`], for a `before` that is later than `from`.
@@ -147,11 +165,14 @@ impl Recent {
         Stretch { events: newest, older }
     }
 
-    fn last_upto(&self, position: Position) -> Option<&(Arc<Prepared>, Versions)> {
+    fn last_upto(&self, position: Position) -> Option<&Kept> {
         self.commits.get(self.count_upto(position).checked_sub(1)?)
     }
 
     fn count_upto(&self, position: Position) -> usize {
-        self.commits.partition_point(|(commit, _)| commit.step.position <= position)
+        match self.commits.back() {
+            Some(last) if last.position <= position => self.commits.len(),
+            _ => self.commits.partition_point(|kept| kept.position <= position),
+        }
     }
 }

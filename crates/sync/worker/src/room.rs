@@ -12,13 +12,15 @@ use halyard_model::{Position, ReadMark};
 use halyard_protocol::At;
 use parking_lot::Mutex;
 use ruma::{OwnedRoomId, OwnedUserId};
-use tokio::sync::Notify;
+use tokio::{sync::Notify, time::Instant};
 
 use crate::{
     pending::{Arrival, Pending},
     recent::Recent,
     user::User,
 };
+
+const MOST_MEMBERS_TOLD_AT_ONCE: u32 = 20;
 
 pub type Typing = Option<At<Arc<[OwnedUserId]>>>;
 
@@ -37,6 +39,8 @@ struct State {
     followers: HashMap<Arc<str>, Follower>,
     /// How many sweeps in a row have found no follower.
     deserted: usize,
+    /// Since when there is typing or a receipt that the followers have not been woken for.
+    wake_owed_since: Option<Instant>,
 }
 
 pub struct Follower {
@@ -62,7 +66,14 @@ impl Room {
         Arc::new(Self {
             id,
             serial: FOLLOWED.fetch_add(1, Ordering::Relaxed),
-            state: Mutex::new(State { pending, recent, typing, followers, deserted: 0 }),
+            state: Mutex::new(State {
+                pending,
+                recent,
+                typing,
+                followers,
+                deserted: 0,
+                wake_owed_since: None,
+            }),
             settled: Notify::new(),
         })
     }
@@ -95,6 +106,31 @@ impl Room {
         let followers = &self.state.lock().followers;
         let mut all = Vec::with_capacity(followers.len());
         all.extend(followers.values().filter_map(|one| Some((one.user.upgrade()?, one.place))));
+        all
+    }
+
+    /// Whether it has so many members that typing and receipts should wait for other news.
+    pub fn is_crowded(&self) -> bool {
+        let totals = self.state.lock().recent.totals(Position(u64::MAX));
+        totals.is_none_or(|totals| totals.joined > MOST_MEMBERS_TOLD_AT_ONCE)
+    }
+
+    /// Notes that a wake-up is owed from `now`, unless one already is. Returns whether it is new.
+    pub fn owe_wake(&self, now: Instant) -> bool {
+        let owed = &mut self.state.lock().wake_owed_since;
+        owed.is_none() && owed.replace(now).is_none()
+    }
+
+    pub fn wake_owed_since(&self) -> Option<Instant> {
+        self.state.lock().wake_owed_since
+    }
+
+    /// Whom to wake now, which settles any wake-up that is owed.
+    pub fn take_wake(&self) -> Vec<Arc<User>> {
+        let mut state = self.state.lock();
+        state.wake_owed_since = None;
+        let mut all = Vec::with_capacity(state.followers.len());
+        all.extend(state.followers.values().filter_map(|one| one.user.upgrade()));
         all
     }
 

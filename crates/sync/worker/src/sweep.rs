@@ -1,5 +1,5 @@
-//! What a worker does by the clock: it bounds its memory, ends overdue typing, and wakes parked
-//! polls once the log has gone silent, so that they refuse.
+//! What a worker does by the clock: it bounds its memory, ends overdue typing, fences for parked
+//! polls, and wakes them once the log has gone silent, so that they refuse.
 
 use std::{
     collections::VecDeque,
@@ -11,30 +11,47 @@ use halyard_model::{Position, Record, Shard};
 use rustc_hash::FxHashSet;
 use tokio::{task::consume_budget, time::sleep};
 
-use crate::{Backend, follow::wake, user::Halt, worker::Shared};
+use crate::{Backend, user::Halt, wake::wake, worker::Shared};
 
+/// Long enough that another request's fence often does the job.
+const FENCE_DELAY: Duration = Duration::from_millis(10);
 const STALL_CHECK: Duration = Duration::from_millis(50);
 const TYPING_CHECK: Duration = Duration::from_millis(500);
 const SWEEP: Duration = Duration::from_secs(2);
 /// Commits are kept for 30 s, which covers a device that is between two polls or reconnecting.
 const SWEEPS_KEPT: usize = 15;
+/// Users hold little that ages, and visiting them all empties the processor's caches.
+const SWEEPS_PER_USER_SWEEP: u64 = 5;
 /// A user with no request for five minutes is dropped.
 const IDLE_SWEEPS: u64 = 150;
 
 pub async fn keep_house<B: Backend>(shared: Arc<Shared<B>>) {
-    tokio::join!(watch_for_stalls(&shared), end_typing(&shared), bound_memory(&shared));
+    tokio::join!(
+        fence_for_parked_polls(&shared),
+        watch_for_stalls(&shared),
+        end_typing(&shared),
+        bound_memory(&shared)
+    );
+}
+
+async fn fence_for_parked_polls<B: Backend>(shared: &Shared<B>) {
+    loop {
+        let ticket = shared.published.next_to_pass().await;
+        sleep(FENCE_DELAY).await;
+        // If this fails, each poll tries for itself before it answers.
+        _ = shared.published.pass(&shared.backend, ticket).await;
+    }
 }
 
 async fn watch_for_stalls<B: Backend>(shared: &Shared<B>) {
-    let mut was_stalled = false;
     loop {
         sleep(STALL_CHECK).await;
         let is_stalled = shared.backend.is_stalled();
+        let was_stalled = shared.is_stalled.swap(is_stalled, Relaxed);
         if is_stalled && !was_stalled {
             let users = shared.directory.read().users.iter().cloned().collect();
             wake(users);
         }
-        was_stalled = is_stalled;
     }
 }
 
@@ -59,15 +76,14 @@ async fn bound_memory<B>(shared: &Shared<B>) {
     let mut positions = VecDeque::new();
     loop {
         sleep(SWEEP).await;
-        positions.push_back(shared.published.borrow().position);
+        positions.push_back(shared.published.now().position);
         let aged = (positions.len() > SWEEPS_KEPT).then(|| positions.pop_front()).flatten();
         sweep_users(shared, aged.unwrap_or_default()).await;
-        drop_deserted_rooms(shared).await;
-        let mut weight = trim_rooms(shared, aged.unwrap_or_default()).await;
+        let mut weight = sweep_rooms(shared, aged.unwrap_or_default()).await;
         while weight > shared.config.recent_bytes
             && let Some(position) = positions.pop_front()
         {
-            weight = trim_rooms(shared, position).await;
+            weight = sweep_rooms(shared, position).await;
         }
         metrics::gauge!("halyard_sync_recent_bytes").set(weight as f64);
     }
@@ -75,11 +91,15 @@ async fn bound_memory<B>(shared: &Shared<B>) {
 
 async fn sweep_users<B>(shared: &Shared<B>, aged: Position) {
     let sweep = shared.sweeps.fetch_add(1, Relaxed);
+    let count = shared.directory.read().users.count();
+    metrics::gauge!("halyard_sync_users").set(count as f64);
+    let is_crowded = count > shared.config.most_users / 2;
+    if !is_crowded && !sweep.is_multiple_of(SWEEPS_PER_USER_SWEEP) {
+        return;
+    }
     let users: Vec<_> = shared.directory.read().users.iter().cloned().collect();
-    metrics::gauge!("halyard_sync_users").set(users.len() as f64);
     let shards: FxHashSet<_> = users.iter().map(|user| Shard::of(&user.id)).collect();
     metrics::gauge!("halyard_sync_shards").set(shards.len() as f64);
-    let is_crowded = users.len() > shared.config.most_users / 2;
     let idle_sweeps = if is_crowded { 1 } else { IDLE_SWEEPS };
     for user in users {
         let has_sessions = user.trim(aged);
@@ -92,24 +112,17 @@ async fn sweep_users<B>(shared: &Shared<B>, aged: Position) {
     }
 }
 
-/// A room outlasts its last follower, so that users who are removed together share their answers.
-async fn drop_deserted_rooms<B>(shared: &Shared<B>) {
+/// Returns the weight of the commits that remain.
+async fn sweep_rooms<B>(shared: &Shared<B>, aged: Position) -> usize {
     let rooms: Vec<_> = shared.directory.read().rooms.iter().cloned().collect();
     metrics::gauge!("halyard_sync_rooms").set(rooms.len() as f64);
+    let mut weight = 0;
     for room in rooms {
+        weight += room.trim(aged);
+        // A room outlasts its last follower, so that users removed together share their answers.
         if room.count_deserted() > SWEEPS_KEPT {
             shared.directory.write().drop_if_deserted(&room);
         }
-        consume_budget().await;
-    }
-}
-
-/// Returns the weight of the commits that remain.
-async fn trim_rooms<B>(shared: &Shared<B>, upto: Position) -> usize {
-    let rooms: Vec<_> = shared.directory.read().rooms.iter().cloned().collect();
-    let mut weight = 0;
-    for room in rooms {
-        weight += room.trim(upto);
         consume_budget().await;
     }
     weight

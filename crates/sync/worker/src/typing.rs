@@ -5,6 +5,7 @@
 
 use std::{collections::HashMap, time::Duration};
 
+use halyard_answer::Few;
 use halyard_model::{Position, TypingRecord};
 use halyard_protocol::At;
 use quick_cache::unsync::Cache;
@@ -20,7 +21,8 @@ const QUIET_ROOMS_KEPT: usize = 100_000;
 const PATIENCE: Duration = Duration::from_secs(3);
 
 pub struct Typists {
-    active: HashMap<OwnedRoomId, At<Vec<Typist>>>,
+    /// Searched whole for overdue typists, so they are held in the map's own memory.
+    active: HashMap<OwnedRoomId, At<Few<Typist>>>,
     /// When the last typist stopped, for devices that were told of them and then went away.
     quiet: Cache<OwnedRoomId, Position>,
 }
@@ -50,7 +52,7 @@ impl Typists {
         }
         let until =
             Instant::now() + Duration::from_millis((*timeout_ms).into()).min(LONGEST_TIMEOUT);
-        let list = self.active.entry(room.clone()).or_insert(At { position, value: Vec::new() });
+        let list = self.active.entry(room.clone()).or_insert(At { position, value: Few::new() });
         if let Some(typist) = list.value.iter_mut().find(|typist| typist.user == *user) {
             typist.until = until;
             return false;
@@ -66,7 +68,8 @@ impl Typists {
     fn stop(&mut self, room: &OwnedRoomId, user: &OwnedUserId, position: Position) -> bool {
         let changed = match self.active.get_mut(room) {
             Some(list) => {
-                let stopped = list.value.extract_if(.., |typist| typist.user == *user).count() > 0;
+                let place = list.value.iter().position(|typist| typist.user == *user);
+                let stopped = place.map(|place| list.value.remove(place)).is_some();
                 if !list.value.is_empty() {
                     list.position = if stopped { position } else { list.position };
                     return stopped;

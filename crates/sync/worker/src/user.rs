@@ -53,6 +53,8 @@ struct State {
     retired: Option<Halt>,
     account: Followed<Account>,
     rooms: Followed<Memberships>,
+    /// The newest record that may concern the user, of those routed since they were loaded.
+    changed: Position,
 }
 
 struct Followed<T> {
@@ -109,11 +111,15 @@ impl User {
     }
 
     pub fn expect(&self, position: Position, about_room: bool) {
-        self.state.lock().pending(about_room).expect(position);
+        let mut state = self.state.lock();
+        state.changed = position.max(state.changed);
+        state.pending(about_room).expect(position);
     }
 
     pub fn note_change(&self, place: u32, position: Position) {
-        if let Some(rooms) = &mut self.state.lock().rooms.loaded {
+        let mut state = self.state.lock();
+        state.changed = position.max(state.changed);
+        if let Some(rooms) = &mut state.rooms.loaded {
             rooms.value.note_change(place, position);
         }
     }
@@ -201,6 +207,21 @@ impl User {
             account.value.trim(position);
             account.value.has_sessions()
         })
+    }
+
+    /// Whether no record after `position` is known to concern the user, and `also` holds.
+    pub fn is_unchanged_since(
+        &self,
+        position: Position,
+        also: impl FnOnce(&mut Account) -> bool,
+    ) -> bool {
+        let State { retired, account, rooms, changed } = &mut *self.state.lock();
+        let (None, Some(account), Some(rooms)) = (retired, &mut account.loaded, &rooms.loaded)
+        else {
+            return false;
+        };
+        let known_from = account.position.max(rooms.position).max(rooms.value.followed_upto);
+        known_from.max(*changed) <= position && also(&mut account.value)
     }
 
     /// Calls `read` once the account includes everything up to `upto`. It may include more.

@@ -47,9 +47,9 @@ impl<'a, B: Backend> View<'a, B> {
         shared: &'a Shared<B>,
         user: &'a User,
         frontier: &'a Frontier,
-        rooms: Vec<OwnRoom>,
-    ) -> Vec<Self> {
-        let mut views = Vec::with_capacity(rooms.len());
+        rooms: Few<OwnRoom>,
+    ) -> Few<Self> {
+        let mut views = Few::with_capacity(rooms.len());
         for OwnRoom { standing, followed, .. } in rooms {
             let as_others_follow_it = || {
                 let directory = shared.directory.read();
@@ -85,7 +85,7 @@ impl<'a, B: Backend> View<'a, B> {
     /// Reads as of the newest position, so that the reply shows every redaction that the key does.
     /// Each query names its own range.
     async fn read<Q: Query + Owned>(&self, query: Q) -> Result<Q::Reply> {
-        let newest = self.shared.published.borrow().clone();
+        let newest = self.shared.published.now();
         if newest.epoch != self.frontier.epoch {
             return Err(Error::unavailable("the server was restored during this request"));
         }

@@ -1,37 +1,38 @@
 //! The worker's public face, and the state that its tasks share.
 
 use std::{
+    pin::Pin,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
-    time::Duration,
 };
 
 use futures::{Stream, stream};
 use halyard_answer::{Body, DeviceLists, Since, Tokens};
 use halyard_cluster::{Cluster, Feed, Update};
-use halyard_model::{AccessToken, AccountData, Epoch, Error, Frontier, Position, Result};
+use halyard_model::{AccessToken, AccountData, Error, Frontier, Position, Result};
 use halyard_protocol::{Owned, Query, accounts::ReadAccountData};
 use metrics::{Counter, Gauge, Histogram, counter, gauge, histogram};
 use parking_lot::RwLock;
 use ruma::{OwnedDeviceId, OwnedUserId, UserId};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::Semaphore;
 
 use crate::{
-    Backend, Live, SyncParams,
+    Backend, Live, SyncParams, attempt,
     directory::Directory,
     follow,
     load::{self, Loader, Part},
     memo::Memo,
-    poll, sweep,
+    poll::Poll,
+    published::Published,
+    sweep,
     user::{Halt, User},
     view::View,
+    wake::Waker,
 };
 
 pub(crate) const BUSY: Error = Error::Overloaded { retry_after_ms: 1000 };
-/// How long a request waits for the worker to take in records that the node already has.
-const CATCH_UP_LIMIT: Duration = Duration::from_secs(5);
 const ACKNOWLEDGEMENTS_IN_FLIGHT: usize = 1024;
 
 #[derive(Clone)]
@@ -72,8 +73,10 @@ pub(crate) struct Shared<B> {
     pub backend: B,
     pub config: Config,
     pub directory: RwLock<Directory>,
-    /// Answers are made as of this. Everyone here knows which bodies up to it they are due.
-    pub published: watch::Sender<Arc<Frontier>>,
+    pub published: Published,
+    /// What the backend last said.
+    pub is_stalled: AtomicBool,
+    pub waker: Waker,
     pub memo: Memo,
     pub sweeps: AtomicU64,
     pub acknowledgements: Arc<Semaphore>,
@@ -114,10 +117,13 @@ impl<B: Backend> Worker<B> {
         let (account_loaders, waiting): (Vec<_>, Vec<_>) =
             frontier.map.partition_ids().map(|id| Loader::new(Part::Account(id))).unzip();
         let (room_loader, waiting_for_rooms) = Loader::new(Part::Rooms);
+        let (waker, delayed_wakes) = Waker::new();
         let shared = Arc::new(Shared {
             backend,
             directory: RwLock::new(Directory::new(frontier.clone())),
-            published: watch::Sender::new(frontier),
+            published: Published::new(frontier),
+            is_stalled: AtomicBool::new(false),
+            waker,
             memo: Memo::new(config.memo_bytes),
             config,
             sweeps: AtomicU64::new(0),
@@ -137,6 +143,7 @@ impl<B: Backend> Worker<B> {
         }
         shared.backend.run(follow::follow(shared.clone(), updates));
         shared.backend.run(sweep::keep_house(shared.clone()));
+        shared.backend.run(delayed_wakes);
         Self(shared)
     }
 
@@ -149,12 +156,11 @@ impl<B: Backend> Worker<B> {
     }
 
     /// Sees every login and logout that was acknowledged before the call.
-    pub async fn authenticate(&self, access_token: &str) -> Result<Device> {
-        let token = AccessToken::parse(access_token)?;
+    pub async fn authenticate(&self, token: AccessToken) -> Result<Device> {
         let device = reloading(|| async {
             let (user, frontier) = self.0.fenced(&token.user).await?;
             let device = user.with_account(frontier.position, |account| {
-                account.session(&token.hash).map(|device| device.id.clone())
+                account.session(&token.hash).map(|device| (*device.id).to_owned())
             });
             device.await
         });
@@ -162,9 +168,14 @@ impl<B: Backend> Worker<B> {
         Ok(Device { user: token.user, device })
     }
 
-    /// Answers `/sync`, waiting up to the timeout for something to say.
-    pub async fn sync(&self, access_token: &str, params: SyncParams) -> Result<Body> {
-        poll::sync(&self.0, &AccessToken::parse(access_token)?, &params).await
+    /// Answers `/sync`, waiting for something to say until `patience` ends.
+    pub async fn sync(
+        &self,
+        access: &AccessToken,
+        params: &SyncParams,
+        patience: Pin<&mut impl Future<Output = ()>>,
+    ) -> Result<Body> {
+        Poll::new(&self.0, access, params).run(patience).await
     }
 
     /// The `changed` and `left` of `/keys/changes`, between two sync tokens.
@@ -179,8 +190,8 @@ impl<B: Backend> Worker<B> {
         let lists = reloading(|| async {
             let (user, frontier) = shared.fenced(user).await?;
             shared.follow_rooms(&user);
-            let since = poll::since(&from, &frontier)?;
-            let upto = poll::since(&to, &frontier)?.position().unwrap_or(frontier.position);
+            let since = attempt::since(&from, &frontier)?;
+            let upto = attempt::since(&to, &frontier)?.position().unwrap_or(frontier.position);
             let after = since.position().unwrap_or_default();
             if since != Since::LostEpoch && upto <= after {
                 return Ok(DeviceLists::default());
@@ -196,7 +207,7 @@ impl<B: Backend> Worker<B> {
 }
 
 /// Repeats `attempt` for as long as the user is dropped under it.
-pub(crate) async fn reloading<T, Attempt: Future<Output = Result<T, Halt>>>(
+async fn reloading<T, Attempt: Future<Output = Result<T, Halt>>>(
     attempt: impl Fn() -> Attempt,
 ) -> Result<T> {
     loop {
@@ -215,32 +226,19 @@ impl<B: Backend> Shared<B> {
 
     /// The user, and a published frontier with everything that was ordered before this call.
     pub async fn fenced(&self, user: &UserId) -> Result<(Arc<User>, Arc<Frontier>)> {
-        let fence = self.backend.fresh().await?;
-        let frontier = self.reach(fence.epoch, fence.position).await?;
-        Ok((self.user(user, &frontier)?, frontier))
-    }
-
-    /// The published frontier, once it includes `position`.
-    pub async fn reach(&self, epoch: Epoch, position: Position) -> Result<Arc<Frontier>> {
-        let reaches = |now: &Arc<Frontier>| now.epoch == epoch && now.position >= position;
-        if let Some(now) = Some(self.published.borrow().clone()).filter(reaches) {
-            return Ok(now);
-        }
-        let reached =
-            async { Some(self.published.subscribe().wait_for(reaches).await.ok()?.clone()) };
-        let reached = Box::pin(tokio::time::timeout(CATCH_UP_LIMIT, reached)).await;
-        reached.ok().flatten().ok_or_else(|| Error::unavailable("this worker is behind the log"))
+        self.published.pass(&self.backend, self.published.ticket()).await?;
+        Ok((self.user(user)?, self.published.now().clone()))
     }
 
     /// Starts to follow and load the user's account, if they are not here yet.
-    fn user(&self, id: &UserId, frontier: &Frontier) -> Result<Arc<User>> {
+    pub fn user(&self, id: &UserId) -> Result<Arc<User>> {
         let known = self.directory.read().user(id);
-        let user = known.map_or_else(|| self.admit(id, frontier), Ok)?;
+        let user = known.map_or_else(|| self.admit(id), Ok)?;
         user.last_used.store(self.sweeps.load(Relaxed), Relaxed);
         Ok(user)
     }
 
-    fn admit(&self, id: &UserId, frontier: &Frontier) -> Result<Arc<User>> {
+    fn admit(&self, id: &UserId) -> Result<Arc<User>> {
         let mut directory = self.directory.write();
         if let Some(user) = directory.user(id) {
             return Ok(user);
@@ -251,8 +249,8 @@ impl<B: Backend> Shared<B> {
         let user = User::new(id.to_owned());
         directory.users.insert(id.as_str(), user.clone());
         drop(directory);
-        self.account_loaders[usize::from(frontier.map.partition_of(id.as_str()).0)]
-            .ask(self, &user);
+        let partition = self.published.now().map.partition_of(id.as_str());
+        self.account_loaders[usize::from(partition.0)].ask(self, &user);
         Ok(user)
     }
 

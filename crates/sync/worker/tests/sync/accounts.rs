@@ -120,7 +120,10 @@ async fn a_logout_ends_a_parked_poll() {
     world.change_account("ann", AccountChange::SessionEnded("ann".into()));
     let ended = tokio::time::timeout(Duration::from_secs(1), poll).await.unwrap().unwrap();
     assert_eq!(ended.unwrap_err(), AccessToken::unknown());
-    assert_eq!(worker.authenticate(&ann.access_token).await, Err(AccessToken::unknown()));
+    assert_eq!(
+        worker.authenticate(AccessToken::parse(&ann.access_token).unwrap()).await,
+        Err(AccessToken::unknown())
+    );
 }
 
 #[tokio::test(start_paused = true)]

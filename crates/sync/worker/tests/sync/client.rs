@@ -1,8 +1,8 @@
 //! A device that applies responses as stock clients do: it merges, and never forgets a room's state.
 
-use std::{collections::BTreeMap, io::Read, time::Duration};
+use std::{collections::BTreeMap, io::Read, pin::pin, time::Duration};
 
-use halyard_model::{Result, StateKey};
+use halyard_model::{AccessToken, Result, StateKey};
 use halyard_worker::{Body, Dialect, SyncParams, Worker};
 use serde_json::Value;
 use tokio::task::JoinHandle;
@@ -18,6 +18,7 @@ pub const POLL: Duration = Duration::from_secs(30);
 pub struct Client {
     pub access_token: String,
     pub params: SyncParams,
+    pub timeout: Duration,
     pub rooms: BTreeMap<String, Held>,
 }
 
@@ -31,7 +32,12 @@ pub struct Held {
 impl Client {
     pub fn new(world: &World, name: &str) -> Self {
         let params = SyncParams { dialect: STABLE, ..SyncParams::default() };
-        Self { access_token: world.log_in(name, name), params, rooms: BTreeMap::new() }
+        Self {
+            access_token: world.log_in(name, name),
+            params,
+            timeout: Duration::ZERO,
+            rooms: BTreeMap::new(),
+        }
     }
 
     pub fn filtered(mut self, filter: Value) -> Self {
@@ -39,8 +45,14 @@ impl Client {
         self
     }
 
+    /// Leaves the client as it was.
+    pub async fn ask(&self, worker: &Worker<World>) -> Result<Body> {
+        let access = AccessToken::parse(&self.access_token)?;
+        worker.sync(&access, &self.params, pin!(tokio::time::sleep(self.timeout))).await
+    }
+
     pub async fn try_sync(&mut self, worker: &Worker<World>) -> Result<Value> {
-        let response = parse(&worker.sync(&self.access_token, self.params.clone()).await?);
+        let response = parse(&self.ask(worker).await?);
         self.apply(&response);
         Ok(response)
     }
@@ -51,9 +63,8 @@ impl Client {
 
     /// Starts a long poll from the current token, and returns once it is parked.
     pub async fn park(&self, worker: &Worker<World>) -> JoinHandle<Result<Body>> {
-        let (worker, token) = (worker.clone(), self.access_token.clone());
-        let params = SyncParams { timeout: POLL, ..self.params.clone() };
-        let poll = tokio::spawn(async move { worker.sync(&token, params).await });
+        let (worker, client) = (worker.clone(), Self { timeout: POLL, ..self.clone() });
+        let poll = tokio::spawn(async move { client.ask(&worker).await });
         tokio::time::sleep(Duration::from_millis(1)).await;
         assert!(!poll.is_finished(), "the poll had nothing to say, and should have parked");
         poll

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use halyard_model::StateKey;
+use halyard_model::{AccessToken, Record, StateKey, TypingRecord};
 use serde_json::json;
 use tokio::time::sleep;
 
@@ -34,7 +34,7 @@ async fn a_message_costs_one_fetch_and_no_read_however_many_polls_it_wakes() {
     let count = |name| reads.iter().filter(|read| **read == name).count();
     assert!(count("Query.RoomsOf") < 50 && count("Query.LoadAccounts") < 50, "loads are batched");
     assert_eq!(count("Query.ReadTimeline"), 1, "reads are shared");
-    for reads in [&["Query.ReadState"][..], &[]] {
+    for _ in 0..2 {
         let polls = join_all(clients.iter().map(|client| client.park(&worker))).await;
         world.lock().bodies_fetched = 0;
         world.send("elsewhere", [message("bob", "nobody here needs this")]);
@@ -43,8 +43,42 @@ async fn a_message_costs_one_fetch_and_no_read_however_many_polls_it_wakes() {
             assert_eq!(bodies(&client.woken(poll).await, "r"), ["hi"]);
         }
         assert_eq!(world.lock().bodies_fetched, 1);
-        assert_eq!(reads_since_last_asked(&world), reads, "a new sender is looked up once");
+        assert_eq!(reads_since_last_asked(&world), [""; 0], "the body brings its sender");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn typing_in_a_crowded_room_waits_a_little_for_a_message_to_take_it_along() {
+    let world = World::new();
+    let worker = world.worker();
+    let mut ann = crowd(&world, &worker, 30).await.remove(0);
+    for (timeout_ms, said) in [(60_000, &["hi"][..]), (0, &[])] {
+        let poll = ann.park(&worker).await;
+        let typing = TypingRecord { room: room("r"), user: user("cara"), timeout_ms };
+        world.lock().order(Record::Typing(typing));
+        sleep(Duration::from_millis(300)).await;
+        assert!(!poll.is_finished());
+        said.iter().for_each(|text| world.send("r", [message("cara", text)]));
+        let response = ann.woken(poll).await;
+        assert_eq!(bodies(&response, "r"), said);
+        assert_eq!(pluck(&joined(&response, "r")["ephemeral"], "/type"), ["m.typing"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn polls_that_park_share_a_fence_and_need_none_when_they_wake() {
+    let world = World::new();
+    let worker = world.worker();
+    let mut clients = crowd(&world, &worker, 50).await;
+    join_all(clients.iter_mut().map(|client| client.sync(&worker))).await;
+    world.lock().fences = 0;
+    let polls = join_all(clients.iter().map(|client| client.park(&worker))).await;
+    sleep(Duration::from_secs(1)).await;
+    world.send("r", [message("cara", "hi")]);
+    for (client, poll) in clients.iter_mut().zip(polls) {
+        assert_eq!(bodies(&client.woken(poll).await, "r"), ["hi"]);
+    }
+    assert_eq!(world.lock().fences, 1);
 }
 
 #[tokio::test(start_paused = true)]
@@ -61,7 +95,7 @@ async fn a_mass_change_is_rendered_and_deflated_once() {
     for (index, client) in clients.iter_mut().enumerate() {
         client.params.gzip = index < 2;
         client.params.dialect = [LEGACY, STABLE][index % 2];
-        let body = worker.sync(&client.access_token, client.params.clone()).await.unwrap();
+        let body = client.ask(&worker).await.unwrap();
         let response = parse(&body);
         client.apply(&response);
         let state = world.lock().history.state(&room("r"), halyard_model::Position(u64::MAX));
@@ -114,7 +148,7 @@ async fn different_old_tokens_share_reads_and_the_rendering_of_a_mass_change() {
     reads_since_last_asked(&world);
     let mut first_blocks = Vec::new();
     for (number, client) in clients.iter().enumerate() {
-        let body = cold.sync(&client.access_token, client.params.clone()).await.unwrap();
+        let body = client.ask(&cold).await.unwrap();
         let missed: Vec<_> = ((number + 1).max(191)..=200).map(|n| n.to_string()).collect();
         assert_eq!(bodies(&parse(&body), "r"), missed);
         first_blocks.push(body.pieces[1].clone());
@@ -170,14 +204,14 @@ async fn a_warm_initial_sync_reads_nothing() {
 
 #[tokio::test(start_paused = true)]
 async fn a_long_response_comes_in_pieces_that_make_one_document() {
-    let (world, worker, ann) = ann_and_bob().await;
+    let (world, worker, mut ann) = ann_and_bob().await;
     let text = "x".repeat(20_000);
     for number in 0..20 {
         world.send(&format!("n{number}"), [member("ann", "join"), message("ann", &text)]);
     }
     for gzip in [false, true] {
-        let params = halyard_worker::SyncParams { since: None, gzip, ..ann.params.clone() };
-        let body = worker.sync(&ann.access_token, params).await.unwrap();
+        (ann.params.since, ann.params.gzip) = (None, gzip);
+        let body = ann.ask(&worker).await.unwrap();
         assert!(body.pieces.len() > 5 && body.pieces.iter().all(|piece| piece.len() < 80_000));
         let response = parse(&body);
         assert!((0..20).all(|number| bodies(&response, &format!("n{number}")) == [text.as_str()]));
@@ -199,7 +233,15 @@ async fn a_join_to_a_named_room_reads_nothing() {
 async fn checking_an_access_token_loads_no_rooms() {
     let (world, _, ann) = ann_and_bob().await;
     reads_since_last_asked(&world);
-    assert_eq!(world.worker().authenticate(&ann.access_token).await.unwrap().user, user("ann"));
+    assert_eq!(
+        world
+            .worker()
+            .authenticate(AccessToken::parse(&ann.access_token).unwrap())
+            .await
+            .unwrap()
+            .user,
+        user("ann")
+    );
     assert_eq!(reads_since_last_asked(&world), ["Query.LoadAccounts"]);
 }
 

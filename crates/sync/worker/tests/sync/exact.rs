@@ -272,7 +272,7 @@ proptest! {
                     }
                 }
             });
-            client.params.timeout = POLL;
+            client.timeout = POLL;
             let (mut worker, mut since) = (world.worker(), None);
             for polls in 1.. {
                 let (started, fence) = (tokio::time::Instant::now(), world.position());

@@ -12,7 +12,7 @@ use crate::{client::*, rooms::ann_and_bob, world::*};
 #[tokio::test(start_paused = true)]
 async fn an_idle_poll_waits_out_its_timeout_each_time() {
     let (_, worker, mut ann) = ann_and_bob().await;
-    ann.params.timeout = POLL;
+    ann.timeout = POLL;
     for _ in 0..2 {
         let started = Instant::now();
         assert!(ann.sync(&worker).await["rooms"].is_null());
@@ -29,6 +29,21 @@ async fn a_worker_that_is_behind_waits_instead_of_answering_from_the_past() {
     let withheld = world.lock().withheld.take().unwrap();
     withheld.into_iter().for_each(|update| world.lock().announce(update));
     assert_eq!(bodies(&ann.woken(poll).await, "r"), ["acknowledged"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_poll_that_parked_without_a_fence_passes_one_before_it_answers() {
+    let (world, worker, mut ann) = ann_and_bob().await;
+    world.lock().withheld = Some(Vec::new());
+    world.send("r", [message("bob", "first")]);
+    world.send("r", [message("bob", "second")]);
+    let poll = ann.park(&worker).await;
+    let withheld = world.lock().withheld.take().unwrap();
+    for update in withheld {
+        world.lock().announce(update);
+        sleep(Duration::from_millis(100)).await;
+    }
+    assert_eq!(bodies(&ann.woken(poll).await, "r"), ["first", "second"]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,90 @@
+//! The one timer of a connection.
+
+use std::{
+    future::poll_fn,
+    pin::Pin,
+    sync::atomic::{AtomicBool, Ordering::SeqCst},
+    task::{Poll, ready},
+    time::Duration,
+};
+
+use tokio::{
+    sync::{Notify, futures::Notified},
+    time::{Instant, Sleep, sleep},
+};
+
+/// Tells connections that the node is stopping. Asking takes no lock.
+#[derive(Default)]
+pub struct Drain {
+    has_begun: AtomicBool,
+    begun: Notify,
+}
+
+impl Drain {
+    pub fn begin(&self) {
+        self.has_begun.store(true, SeqCst);
+        self.begun.notify_waiters();
+    }
+
+    pub fn has_begun(&self) -> bool {
+        self.has_begun.load(SeqCst)
+    }
+}
+
+/// Ends one task's waits when their time is up, or when the node drains.
+///
+/// Starting or stopping a timer takes a lock that all threads share, and most waits end early. So
+/// the timer is left running, and is moved on only if it goes off too soon.
+pub struct Alarm<'a> {
+    timer: Pin<Box<Sleep>>,
+    drain: &'a Drain,
+    /// Polled once, so that the drain wakes this task.
+    _waker: Pin<Box<Notified<'a>>>,
+}
+
+impl<'a> Alarm<'a> {
+    pub async fn new(drain: &'a Drain) -> Self {
+        let mut waker = Box::pin(drain.begun.notified());
+        _ = futures::poll!(&mut waker);
+        Self { timer: Box::pin(sleep(Duration::MAX)), drain, _waker: waker }
+    }
+
+    /// The time runs from this call.
+    pub fn after(&mut self, wait: Duration) -> impl Future<Output = ()> {
+        let due = Instant::now() + wait;
+        poll_fn(move |cx| {
+            if wait.is_zero() || self.drain.has_begun() {
+                return Poll::Ready(());
+            }
+            if due < self.timer.deadline() {
+                self.timer.as_mut().reset(due);
+            }
+            loop {
+                ready!(self.timer.as_mut().poll(cx));
+                if self.timer.deadline() == due {
+                    return Poll::Ready(());
+                }
+                self.timer.as_mut().reset(due);
+            }
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::timeout;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn each_wait_lasts_its_own_time_whatever_was_abandoned_before() {
+        let (drain, seconds) = (Drain::default(), Duration::from_secs);
+        let mut alarm = Alarm::new(&drain).await;
+        for (abandoned, wait) in [(30, 75), (75, 30), (30, 30), (30, 0)] {
+            assert!(timeout(seconds(1), alarm.after(seconds(abandoned))).await.is_err());
+            let started = Instant::now();
+            alarm.after(seconds(wait)).await;
+            assert_eq!(started.elapsed(), seconds(wait));
+        }
+    }
+}

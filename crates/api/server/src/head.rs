@@ -1,0 +1,142 @@
+//! Reads a request's line and headers, to learn who answers it and where it ends. No IO.
+
+use std::mem::MaybeUninit;
+
+use halyard_model::{Error, Result};
+use httparse::{Request, Status};
+
+use crate::sync::SyncRequest;
+
+pub const LARGEST_HEAD_BYTES: usize = 64 << 10;
+/// The same as `hyper`'s, which therefore never finds too many.
+const MOST_HEADERS: usize = 100;
+
+pub enum Head {
+    /// With the length of its head.
+    Sync(SyncRequest, usize),
+    /// The whole request's length, if the head states it.
+    Other(Option<u64>),
+}
+
+/// `None` if more must arrive. The first `seen` bytes were found too few before.
+pub fn parse(received: &[u8], seen: usize) -> Result<Option<Head>> {
+    let bytes = &received[..received.len().min(LARGEST_HEAD_BYTES)];
+    // A head that comes a byte at a time must not be parsed again for each.
+    if seen == 0 || has_blank_line(&bytes[seen.saturating_sub(2)..]) {
+        let mut headers = [const { MaybeUninit::uninit() }; MOST_HEADERS];
+        let mut request = Request::new(&mut []);
+        match request.parse_with_uninit_headers(bytes, &mut headers) {
+            Ok(Status::Complete(length)) => return Ok(Some(classify(&request, length))),
+            Ok(Status::Partial) => {}
+            Err(httparse::Error::TooManyHeaders) => {
+                return Err(too_large(format!("A request may have {MOST_HEADERS} headers")));
+            }
+            Err(error) => {
+                let message = format!("The request is not valid HTTP/1: {error}");
+                return Err(Error::refused(400, "M_UNRECOGNIZED", message));
+            }
+        }
+    }
+    if bytes.len() == LARGEST_HEAD_BYTES {
+        let message = format!("The request's line and headers are over {LARGEST_HEAD_BYTES} bytes");
+        return Err(too_large(message));
+    }
+    Ok(None)
+}
+
+fn too_large(message: String) -> Error {
+    Error::refused(431, "M_TOO_LARGE", message)
+}
+
+fn has_blank_line(bytes: &[u8]) -> bool {
+    (0..bytes.len()).any(|at| matches!(bytes[at..], [b'\n', b'\n', ..] | [b'\n', b'\r', b'\n', ..]))
+}
+
+fn classify(request: &Request, head_length: usize) -> Head {
+    let (path, query) = split_target(request.path.unwrap_or_default());
+    let (headers, is_sync) = (Headers(request.headers), SyncRequest::PATHS.contains(&path));
+    let body_length = headers.body_length();
+    if !is_sync || request.method != Some("GET") {
+        return Head::Other(body_length.and_then(|body| body.checked_add(head_length as u64)));
+    }
+    // A body is never read, so nothing after it could be told from it.
+    let closes = request.version != Some(1)
+        || body_length != Some(0)
+        || headers.lists("connection", "close");
+    Head::Sync(SyncRequest::new(query, headers, closes), head_length)
+}
+
+/// The path and the query. A proxy may put a scheme and a host before them.
+fn split_target(target: &str) -> (&str, &str) {
+    let (path, query) = target.split_once('?').unwrap_or((target, ""));
+    let after_scheme = path.strip_prefix("http://").or_else(|| path.strip_prefix("https://"));
+    (after_scheme.and_then(|rest| Some(&rest[rest.find('/')?..])).unwrap_or(path), query)
+}
+
+#[derive(Clone, Copy)]
+pub struct Headers<'a>(&'a [httparse::Header<'a>]);
+
+impl<'a> Headers<'a> {
+    pub fn all(self, name: &str) -> impl Iterator<Item = &'a [u8]> {
+        self.0.iter().filter(|header| header.name.eq_ignore_ascii_case(name)).map(|one| one.value)
+    }
+
+    /// Whether a comma-separated header has this item.
+    pub fn lists(self, name: &str, item: &str) -> bool {
+        let mut items = self.all(name).flat_map(|list| list.split(|byte| *byte == b','));
+        items.any(|listed| listed.trim_ascii().eq_ignore_ascii_case(item.as_bytes()))
+    }
+
+    /// `None` unless it is beyond doubt.
+    fn body_length(self) -> Option<u64> {
+        let mut stated = self.all("content-length");
+        match (self.all("transfer-encoding").next(), stated.next(), stated.next()) {
+            (None, None, _) => Some(0),
+            (None, Some(digits), None) if digits.iter().all(u8::is_ascii_digit) => {
+                str::from_utf8(digits).ok()?.parse().ok()
+            }
+            _ => None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_request_has_a_length_only_if_its_head_leaves_no_doubt() {
+        let body_length = |headers: &str| {
+            let head = format!("PUT /a HTTP/1.1\r\n{headers}\r\n");
+            let Ok(Some(Head::Other(length))) = parse(head.as_bytes(), 0) else { panic!("{head}") };
+            length.map(|length| length - head.len() as u64)
+        };
+        assert_eq!(body_length(""), Some(0));
+        assert_eq!(body_length("Content-Length: 12\r\n"), Some(12));
+        for doubtful in [
+            "transfer-encoding: chunked\r\n",
+            "content-length: 1\r\nTransfer-Encoding: chunked\r\n",
+            "content-length: 1\r\ncontent-length: 2\r\n",
+            "content-length: 1, 1\r\n",
+            "content-length: +1\r\n",
+            "content-length: \r\n",
+            "content-length: 18446744073709551615\r\n",
+        ] {
+            assert_eq!(body_length(doubtful), None, "{doubtful}");
+        }
+    }
+
+    #[test]
+    fn a_head_is_found_wherever_it_was_cut() {
+        for head in [
+            "GET /_matrix/client/v3/sync HTTP/1.1\r\nhost: h\r\n\r\n",
+            "\r\nGET http://h/_matrix/client/r0/sync?since=/ HTTP/1.1\nhost: h\n\n",
+        ] {
+            for cut in 0..head.len() {
+                assert!(matches!(parse(&head.as_bytes()[..cut], 0), Ok(None)));
+                let whole = parse(head.as_bytes(), cut);
+                assert!(matches!(whole, Ok(Some(Head::Sync(_, length))) if length == head.len()));
+            }
+        }
+    }
+}

@@ -1,0 +1,232 @@
+//! One try at answering a poll: pass the fence, check the device in, and work out what changed.
+
+use std::sync::Arc;
+
+use halyard_answer::{
+    AccountNews, Body, DeviceTag, Question, Response, Settings, Since, SyncToken, Update,
+};
+use halyard_model::{
+    AccessToken, AccountData, Error, Frontier, KeyCounts, Position, Result, ToDeviceMessage,
+};
+use halyard_protocol::{
+    At,
+    accounts::{AcknowledgeToDevice, ReadToDevice},
+};
+use ruma::{DeviceId, OwnedDeviceId};
+use tokio::task::block_in_place;
+
+use crate::{
+    Backend,
+    account::{Account, DeviceState, Owed},
+    filters::NamedFilter,
+    poll::Poll,
+    user::{Halt, User},
+    view::View,
+    worker::Shared,
+};
+
+/// Rendering this many takes long enough that other deliveries must move to another thread.
+const LONG_ANSWER_ROOMS: usize = 1000;
+const TO_DEVICE_PER_ANSWER: u32 = 100;
+
+pub enum Outcome {
+    Answer(Body),
+    /// Nothing changed up to here. Unless `may_park`, something since may have rung no bell.
+    Quiet {
+        upto: Position,
+        may_park: bool,
+    },
+}
+
+/// What an attempt takes from the account under its lock.
+struct Own {
+    since: Since,
+    device: Arc<OwnedDeviceId>,
+    tag: DeviceTag,
+    /// The last to-device message that this request's token covers.
+    cursor: u64,
+    /// The last that any of the device's tokens has covered.
+    acknowledged: u64,
+    owed: Owed,
+    /// `None` unless the device's last request named the same one.
+    filter: Option<Arc<NamedFilter>>,
+    settings: Arc<Settings>,
+    key_counts: At<Arc<KeyCounts>>,
+    keys_changed: Position,
+    /// `None` if the store must be asked.
+    data: Option<Vec<AccountData>>,
+}
+
+/// What a token says that its device holds. `frontier` must be fenced, so that a token which is
+/// ahead of it cannot have come from a faster worker.
+pub fn since(token: &SyncToken, frontier: &Frontier) -> Result<Since> {
+    match token.position {
+        _ if token.epoch != frontier.epoch => Ok(Since::LostEpoch),
+        position if position <= frontier.position => Ok(Since::Position(position)),
+        _ => Err(Error::invalid_param(
+            "The token was never issued: it is ahead of this server's log",
+        )),
+    }
+}
+
+impl<B: Backend> Poll<'_, B> {
+    pub async fn attempt(&self, user: &Arc<User>, quiet_upto: Position) -> Result<Outcome, Halt> {
+        let shared = &**self.shared;
+        shared.published.pass(&shared.backend, self.ticket).await?;
+        let frontier = shared.published.now();
+        let upto = frontier.position;
+        let own = user.with_account(upto, |account| self.check_in(account, &frontier, quiet_upto));
+        let own = own.await??;
+        shared.follow_rooms(user);
+        let (since, after) = (own.since, own.since.position().unwrap_or_default());
+        let filter = match own.filter {
+            Some(filter) => filter,
+            None => Box::pin(self.look_up_filter(user, &frontier)).await?,
+        };
+        let data = match own.data {
+            Some(data) => data,
+            None => Box::pin(shared.account_data(&frontier, user, after)).await?,
+        };
+        let messages = match own.owed {
+            Owed::Here(messages) => messages,
+            Owed::InStore => {
+                Box::pin(self.stored_messages(user, &frontier, &own.device, own.acknowledged))
+                    .await?
+            }
+        };
+        let changed_after = if self.params.full_state { Position(0) } else { after };
+        let rooms = user.with_rooms(upto, |rooms| {
+            let with_data = data.iter().filter_map(|data| data.room.as_deref());
+            (rooms.changed_since(changed_after, with_data), rooms.followed_upto)
+        });
+        let (rooms, followed_upto) = rooms.await?;
+        let views = View::open_all(shared, user, &frontier, rooms).await;
+
+        let to_device = messages.last().map_or(own.cursor, |last| last.number);
+        let news = AccountNews {
+            data,
+            to_device: messages.into_iter().map(|message| message.event).collect(),
+            own_keys_changed: own.keys_changed > after,
+        };
+        let question = &Question {
+            user: &user.id,
+            device: &own.device,
+            since,
+            upto,
+            full_state: self.params.full_state,
+            filter: &filter.filter,
+            settings: &own.settings,
+        };
+        let update = Update::work_out(question, &views, news).await?;
+        if update.is_empty() && own.key_counts.position <= after {
+            if shared.backend.is_stalled() {
+                return Err(Error::unavailable("this worker is out of touch with the log").into());
+            }
+            if !self.must_answer && since.position().is_some() {
+                let may_park = followed_upto <= upto;
+                if !may_park {
+                    shared.published.reach(frontier.epoch, followed_upto).await?;
+                }
+                return Ok(Outcome::Quiet { upto, may_park });
+            }
+        }
+        let response = Response {
+            question,
+            dialect: self.params.dialect,
+            tokens: shared.tokens(),
+            next_batch: SyncToken {
+                epoch: frontier.epoch,
+                position: upto,
+                to_device,
+                device: own.tag,
+            },
+            key_counts: &own.key_counts.value,
+        };
+        shared.counters.answers.increment(1);
+        let is_long = update.rooms.len() >= LONG_ANSWER_ROOMS;
+        let render = || response.render(update, self.params.gzip);
+        Ok(Outcome::Answer(if is_long { block_in_place(render) } else { render() }))
+    }
+
+    /// Fails if the device is not logged in, even if it was when its poll parked.
+    fn check_in(
+        &self,
+        account: &mut Account,
+        frontier: &Frontier,
+        quiet_upto: Position,
+    ) -> Result<Own> {
+        let device = account.session(&self.access.hash).ok_or_else(AccessToken::unknown)?;
+        let token = self.token.clone()?;
+        let since = match token.as_ref().map(|token| since(token, frontier)).transpose()? {
+            Some(Since::Position(position)) => Since::Position(position.max(quiet_upto)),
+            other => other.unwrap_or(Since::Nothing),
+        };
+        let own = token.filter(|token| token.device == device.tag && since != Since::LostEpoch);
+        let cursor = own.map_or(0, |token| token.to_device);
+        if device.inbox.acknowledge(cursor) {
+            let (user, device) = (self.access.user.clone(), (*device.id).to_owned());
+            delete_delivered(self.shared, AcknowledgeToDevice { user, device, upto: cursor });
+        }
+        Ok(Own {
+            since,
+            device: device.id.clone(),
+            tag: device.tag,
+            cursor,
+            acknowledged: device.inbox.acknowledged(),
+            owed: device.inbox.owed(frontier.position),
+            filter: device.filter_if_named(self.params.filter()).cloned(),
+            key_counts: device.key_counts.clone(),
+            settings: account.settings.clone(),
+            keys_changed: account.keys_changed,
+            data: account.data_between(since.position().unwrap_or_default(), frontier.position),
+        })
+    }
+
+    async fn look_up_filter(
+        &self,
+        user: &User,
+        frontier: &Frontier,
+    ) -> Result<Arc<NamedFilter>, Halt> {
+        let filter = NamedFilter::get(self.shared, frontier, user, self.params.filter()).await?;
+        self.note(user, frontier, |device| device.remember(&filter)).await?;
+        Ok(filter)
+    }
+
+    async fn stored_messages(
+        &self,
+        user: &User,
+        frontier: &Frontier,
+        device: &DeviceId,
+        after: u64,
+    ) -> Result<Vec<ToDeviceMessage>, Halt> {
+        let (device, limit) = (device.to_owned(), TO_DEVICE_PER_ANSWER);
+        let query = ReadToDevice { user: user.id.clone(), device, after, limit };
+        let messages = self.shared.read(frontier, query).await?;
+        if messages.is_empty() {
+            self.note(user, frontier, |device| device.inbox.found_empty(frontier.position)).await?;
+        }
+        Ok(messages)
+    }
+
+    async fn note(
+        &self,
+        user: &User,
+        frontier: &Frontier,
+        note: impl Fn(&mut DeviceState),
+    ) -> Result<(), Halt> {
+        let note = |account: &mut Account| account.session(&self.access.hash).map(&note);
+        user.with_account(frontier.position, note).await.map(drop)
+    }
+}
+
+/// No answer waits for this. If it is skipped or fails, the device's next one covers it.
+fn delete_delivered<B: Backend>(shared: &Arc<Shared<B>>, held: AcknowledgeToDevice) {
+    let Ok(permit) = shared.acknowledgements.clone().try_acquire_owned() else { return };
+    let shared = shared.clone();
+    tokio::spawn(async move {
+        if let Err(error) = shared.backend.acknowledge(held).await {
+            tracing::debug!(%error, "cannot delete delivered to-device messages yet");
+        }
+        drop(permit);
+    });
+}

@@ -1,0 +1,40 @@
+//! Finds the filter that a request names.
+
+use std::sync::Arc;
+
+use halyard_answer::Filter;
+use halyard_model::{Error, Frontier, Result};
+use halyard_protocol::accounts::ReadFilter;
+
+use crate::{Backend, memo::Key, user::User, worker::Shared};
+
+pub struct NamedFilter {
+    /// A stored filter's id, or a filter's JSON.
+    pub name: Option<Box<str>>,
+    pub filter: Filter,
+    /// Roughly the memory that it takes.
+    pub weight: usize,
+}
+
+impl NamedFilter {
+    pub async fn get<B: Backend>(
+        shared: &Shared<B>,
+        frontier: &Frontier,
+        user: &User,
+        name: Option<&str>,
+    ) -> Result<Arc<Self>> {
+        let id = name.filter(|name| !name.starts_with('{'));
+        let parse = |json: &str| {
+            let (filter, weight) = (Filter::parse(json)?, size_of::<Self>() + 4 * json.len());
+            Ok((Arc::new(Self { name: name.map(Box::from), filter, weight }), weight))
+        };
+        let read = || async {
+            let Some(id) = id else { return parse(name.unwrap_or("{}")) };
+            let query = ReadFilter { user: user.id.clone(), id: id.to_owned() };
+            let stored = shared.read(frontier, query).await?;
+            parse(stored.ok_or_else(|| Error::invalid_param("There is no such filter"))?.as_str())
+        };
+        let key = Key::Filter { owner: id.map(|_| user.name.clone()), name: name.map(Box::from) };
+        shared.memo.get_or_read(Some(key), read).await
+    }
+}
