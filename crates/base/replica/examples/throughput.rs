@@ -78,7 +78,9 @@ async fn measure(size: usize, groups: u32, in_flight: usize) -> io::Result<()> {
             let (count, counted) = watch::channel(0);
             replicas.push((host.open(group, Append(0, count), members.clone()).await?, counted));
         }
-        join_all(replicas.iter().map(|(replica, _)| replica.ready())).await;
+        while !replicas.iter().all(|(replica, _)| replica.is_ready()) {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
         all.push(replicas);
     }
 

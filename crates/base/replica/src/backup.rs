@@ -10,7 +10,7 @@ use tokio::task::coop::unconstrained;
 use crc32fast::Hasher;
 
 use crate::{
-    disk::{Disk, Durability, Kind, View},
+    disk::{Disk, Kind, View},
     storage::{Piece, Pieces},
     types::{GroupId, decode, encode},
 };
@@ -78,7 +78,7 @@ impl Disk {
         let earlier = self.tree(Kind::Seed, group)?;
         let mut batch = self.batch();
         batch.insert(self.raft(), Kind::Seed.key(group), encode(&draft.name()));
-        block_on(self.write(batch, Durability::Synced))?;
+        block_on(self.write(batch))?;
         earlier.inspect(|earlier| self.forest().discard(earlier));
         Ok(())
     }

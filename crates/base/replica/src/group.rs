@@ -12,7 +12,7 @@ use crate::{
     machine::Machine,
     proposals::{Leadership, Pending, Proposals, ProposeError},
     recovery::is_removed,
-    replica::{Phase, Replica, Status},
+    replica::{Replica, Status},
     types::{Member, Members},
 };
 
@@ -89,10 +89,6 @@ impl<M: Machine> Group<M> {
     /// Whether the replica has recovered and caught up. Until then it must not serve reads.
     pub fn is_ready(&self) -> bool {
         self.0.replica.is_ready()
-    }
-
-    pub async fn ready(&self) {
-        self.0.replica.reach(Phase::Ready).await;
     }
 
     /// To be called on every replica, also on one that is no longer wanted. The leader acts on it.

@@ -22,7 +22,7 @@ mod storage;
 mod types;
 
 pub use backup::Export;
-pub use disk::{Disk, DiskConfig, OpenError, Scan, View};
+pub use disk::{Disk, DiskConfig, OpenError, Scan, View, lower_priority};
 pub use fjall::Slice;
 pub use group::{Group, NotLeader};
 pub use host::Host;

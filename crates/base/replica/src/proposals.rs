@@ -11,6 +11,7 @@ use std::{
     task::{Context, Poll},
 };
 
+use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -79,6 +80,7 @@ struct Run<M: Machine> {
 struct Waiting<M: Machine> {
     turn: Turn,
     entry: M::Entry,
+    bytes: usize,
     outcome: oneshot::Sender<M::Outcome>,
 }
 
@@ -134,21 +136,23 @@ impl<M: Machine> Proposals<M> {
         entry: M::Entry,
     ) -> Result<Pending<M::Outcome>, ProposeError> {
         let encoded = encode(&entry);
-        let bytes = encoded.len();
+        // Also the only compression that the log's files get.
+        let compressed = Bytes::copy_from_slice(&lz4_flex::compress_prepend_size(&encoded));
         let mut run = self.run.lock();
         let run = run.as_mut().filter(|run| run.leadership == leadership);
         let run = run.ok_or(ProposeError::NotLeader)?;
         let queue = run.queue.as_ref().ok_or(ProposeError::NotLeader)?;
         let is_busy = run.waiting.len() >= MAX_WAITING || run.waiting_bytes >= MAX_WAITING_BYTES;
-        if is_busy || bytes > MAX_ENTRY_BYTES {
+        if is_busy || encoded.len() > MAX_ENTRY_BYTES {
             return Err(ProposeError::Busy);
         }
         let turn = Turn { run: leadership.run, number: run.next_number };
-        queue.send(Proposal { turn, entry: encoded.into() }).or(Err(ProposeError::NotLeader))?;
+        let bytes = encoded.len();
+        queue.send(Proposal { turn, entry: compressed }).or(Err(ProposeError::NotLeader))?;
         let (outcome, pending) = oneshot::channel();
         run.next_number += 1;
         run.waiting_bytes += bytes;
-        run.waiting.push_back(Waiting { turn, entry, outcome });
+        run.waiting.push_back(Waiting { turn, entry, bytes, outcome });
         Ok(Pending(pending))
     }
 
@@ -156,9 +160,15 @@ impl<M: Machine> Proposals<M> {
         let mut run = self.run.lock();
         let run = run.as_mut()?;
         let waiting = run.waiting.pop_front_if(|waiting| waiting.turn == proposal.turn)?;
-        run.waiting_bytes -= proposal.entry.len();
+        run.waiting_bytes -= waiting.bytes;
         Some(waiting)
     }
+}
+
+fn decompress(entry: &[u8]) -> io::Result<Vec<u8>> {
+    let invalid = |error| io::Error::new(io::ErrorKind::InvalidData, error);
+    let (bytes, block) = lz4_flex::block::uncompressed_size(entry).map_err(invalid)?;
+    lz4_flex::decompress(block, bytes.min(MAX_ENTRY_BYTES)).map_err(invalid)
 }
 
 /// Runs the machine, and hands each outcome to its proposer once readers can see the effect.
@@ -184,7 +194,9 @@ impl<M: Machine> Apply for Applier<M> {
             Some(Waiting { entry, outcome, .. }) => {
                 self.outcomes.push((outcome, self.machine.apply(term, entry, batch)?));
             }
-            None => drop(self.machine.apply(term, decode(&proposal.entry)?, batch)?),
+            None => {
+                drop(self.machine.apply(term, decode(&decompress(&proposal.entry)?)?, batch)?)
+            }
         }
         Ok(())
     }

@@ -76,7 +76,7 @@ impl Turn {
     }
 }
 
-/// A machine's entry, encoded once by the leader.
+/// A machine's entry, encoded and compressed once, by the leader.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Proposal {
     pub turn: Turn,

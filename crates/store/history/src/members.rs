@@ -89,7 +89,7 @@ pub fn apply(txn: &mut Txn, room: &RoomId, moves: &[Move], totals: &mut RoomTota
     if let Some(arrivals) = arrivals {
         ARRIVALS.put(txn, room, &arrivals);
         count_servers(txn, room, gains);
-        choose_heroes(txn, room);
+        choose_heroes(txn, room, moves);
     }
 }
 
@@ -109,14 +109,20 @@ fn count_servers(txn: &mut Txn, room: &RoomId, gains: BTreeMap<OwnedServerName, 
     }
 }
 
-fn choose_heroes(txn: &mut Txn, room: &RoomId) {
-    let before = HEROES.get(txn, room).unwrap_or_default();
-    let stay = |hero: &OwnedUserId| is_present(state::membership(txn, room, hero));
-    if before.len() == HEROES_KEPT && before.iter().all(stay) {
-        return;
-    }
-    let heroes: Vec<_> =
-        PRESENT.scan(txn, (room,)).take(HEROES_KEPT).map(|row| row.value).collect();
+fn heroes_at(rows: &Rows, room: &RoomId, at: CommitNo) -> Vec<OwnedUserId> {
+    HEROES.stamped_at(rows, room, at).map(|(_, heroes)| heroes).unwrap_or_default()
+}
+
+fn choose_heroes(txn: &mut Txn, room: &RoomId, moves: &[Move]) {
+    let before = heroes_at(txn, room, THIS_COMMIT);
+    let hero_leaves = |change: &Move| !is_present(change.to) && before.contains(&change.user);
+    let heroes: Vec<_> = if moves.iter().any(hero_leaves) {
+        PRESENT.scan(txn, (room,)).take(HEROES_KEPT).map(|row| row.value).collect()
+    } else {
+        let arriving = moves.iter().filter(|it| !is_present(it.from) && is_present(it.to));
+        let present = before.iter().chain(arriving.map(|change| &change.user));
+        present.take(HEROES_KEPT).cloned().collect()
+    };
     if heroes != before {
         HEROES.put(txn, room, heroes);
     }
@@ -142,7 +148,7 @@ pub fn read_servers(view: &View, query: ReadServers) -> Result<Vec<OwnedServerNa
 
 pub fn read_heroes(view: &View, query: ReadHeroes) -> Result<Vec<Arc<Event>>> {
     let (room, at) = (&query.room, view.commit_at(query.at));
-    let present = HEROES.stamped_at(view, room, at).map(|(_, heroes)| heroes).unwrap_or_default();
+    let present = heroes_at(view, room, at);
     let event = |user| state::event_at(view, room, &StateKey::member(user), at);
     let mut heroes: Vec<_> = present.iter().filter_map(event).collect();
     if heroes.len() <= 1 {
@@ -179,7 +185,7 @@ fn member_room(
     let last = memberships.last()?;
     let forgotten = !is_present(last.value)
         && FORGOTTEN
-            .stamped(view, (user, &room))
+            .stamped_at(view, (user, &room), view.upto())
             .and_then(|forgot| view.at(forgot))
             .is_some_and(|forgot| forgot.position > last.position);
     let latest = view.at(totals::stamped_at(view, &room, view.upto()))?;

@@ -57,7 +57,10 @@ pub fn extend(txn: &mut Txn, room: &RoomId, events: Vec<Stored>) -> Vec<Timeline
 
 /// A copy that is already stored wins, since it may be redacted.
 fn add(txn: &mut Txn, room: &RoomId, mut stored: Stored) -> TimelineEvent {
-    if let Some(known) = events::find(txn, room, &stored.shown.event.id) {
+    // Only an event that this command has composed comes with its transaction.
+    if stored.shown.event.unsigned.transaction.is_none()
+        && let Some(known) = events::find(txn, room, &stored.shown.event.id)
+    {
         stored.shown.event = known.shown.event;
     }
     let (event, Place { commit, index }) = (&stored.shown.event, stored.place);

@@ -9,12 +9,12 @@ use halyard_model::{ReadMark, Tally};
 use halyard_partition::{Recent, Rows, Table, Txn};
 use ruma::{OwnedRoomId, OwnedUserId, RoomId, UserId};
 
-const MARKS: Recent<(OwnedUserId, OwnedRoomId), ReadMark> = Recent::new(31);
+const MARKS: Recent<(OwnedRoomId, OwnedUserId), ReadMark> = Recent::new(31);
 /// Unread mentions, by the room's count of notifying events at each.
 const MENTIONS: Table<(OwnedUserId, OwnedRoomId, u64), ()> = Table::new(32);
 
 fn mark(rows: &Rows, room: &RoomId, user: &UserId) -> ReadMark {
-    MARKS.get_or_later(rows, (user, room)).unwrap_or_default()
+    MARKS.get_or_later(rows, (room, user)).unwrap_or_default()
 }
 
 /// The mark at a horizon where the room's tally is `tally`. One busy sender must not get a whole
@@ -84,7 +84,7 @@ impl<'a> Marks<'a> {
 
     pub fn save(self, txn: &mut Txn) -> Vec<(OwnedUserId, ReadMark)> {
         for (user, mark) in &self.moved {
-            MARKS.put(txn, (user, self.room), *mark);
+            MARKS.put(txn, (self.room, user), *mark);
         }
         self.moved.into_iter().collect()
     }

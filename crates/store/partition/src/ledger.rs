@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Table, positions,
-    rows::{Change, Stamped, Written, encode},
+    rows::{Change, Packed, Stamped, Written, encode},
     staging::{DEFERRED, Piece, Staged},
     txn::Draft,
 };
@@ -99,9 +99,20 @@ pub(crate) struct Entry {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Sealed {
-    pub summary: Summary,
-    pub changes: Vec<Change>,
+    pub rows: Packed,
     pub adopts: Option<Staged>,
+}
+
+impl Sealed {
+    pub fn new(
+        commit: CommitNo,
+        summary: &Summary,
+        mut changes: Vec<Change>,
+        adopts: Option<Staged>,
+    ) -> Self {
+        changes.push(COMMITS.change(commit, Some(summary)));
+        Self { rows: Packed::new(&changes, commit), adopts }
+    }
 }
 
 fn event_bytes(body: &Commit) -> usize {
@@ -134,8 +145,11 @@ pub(crate) trait Target {
     fn set(&mut self, key: Bytes, row: Written);
 
     fn write(&mut self, change: Change, commit: CommitNo) {
-        let (key, row) = change.numbered(commit);
-        self.set(key, row);
+        self.unpack(&Packed::new(&[change], commit));
+    }
+
+    fn unpack(&mut self, packed: &Packed) {
+        packed.rows().for_each(|(key, row)| self.set(key, row));
     }
 }
 
@@ -147,13 +161,12 @@ impl Head {
         }
         self.entry = entry.id;
         positions::record(target, &mut self.recorded, &entry.positions);
-        for Sealed { summary, changes, adopts } in entry.commits {
+        for Sealed { rows, adopts } in entry.commits {
             let commit = self.commit.next();
             if let Some(staged) = adopts {
                 staged.adopt(commit, target);
             }
-            changes.into_iter().for_each(|change| target.write(change, commit));
-            target.write(COMMITS.change(commit, Some(&summary)), commit);
+            target.unpack(&rows);
             self.commit = commit;
             self.expire_oldest(target);
         }

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Table,
     ledger::Target,
-    rows::{Change, Stamped, decode, encode},
+    rows::{Change, Packed, Stamped, decode, encode},
 };
 
 /// By ticket, then by piece.
@@ -82,8 +82,8 @@ impl Piece {
                 continue;
             };
             let replaces = target.get(&key).and_then(|row| resolve(row, |key| target.get(key)));
-            target
-                .set(key, (CommitNo(self.ticket), Some(encode(&Provisional { value, replaces }))));
+            let value = Some(encode(&Provisional { value, replaces }));
+            target.write(Change { key, blank: None, value }, CommitNo(self.ticket));
         }
         if !deferred.is_empty() {
             target.write(DEFERRED.change((self.ticket, self.number), Some(&deferred)), CommitNo(0));
@@ -96,7 +96,7 @@ impl Staged {
     pub fn adopt(self, commit: CommitNo, target: &mut impl Target) {
         for piece in (0..self.pieces).map(|number| (self.ticket, number)) {
             if let Some((_, changes)) = DEFERRED.stamped_with(piece, |key| target.get(key)) {
-                changes.into_iter().for_each(|change| target.write(change, commit));
+                target.unpack(&Packed::new(&changes, commit));
                 target.write(DEFERRED.change(piece, None), commit);
             }
         }

@@ -84,7 +84,7 @@ impl MemoryPartition {
         }
         let positions = (self.head.commit > self.head.recorded).then(|| self.position());
         let summary = Summary::new(&draft, None, self.head.commit);
-        let commits = vec![Sealed { summary, changes: draft.changes, adopts }];
+        let commits = vec![Sealed::new(self.head.commit.next(), &summary, draft.changes, adopts)];
         let entry =
             Entry { positions: positions.into_iter().collect(), commits, ..Entry::default() };
         self.head.apply(entry, &mut self.applied);

@@ -1,12 +1,12 @@
 //! One command's view of its partition, and what it decided.
 //!
 //! An owner's commands run one at a time, and each sees all that the earlier ones wrote, applied
-//! or not. Other owners' commands may run meanwhile, so rows that several owners share must be
-//! written blind, under keys that hold [`THIS_COMMIT`], and never read, changed and put back.
+//! or not. It sees other owners' rows only once they are applied, so rows that several owners share
+//! must be written blind, under keys that hold [`THIS_COMMIT`], and never changed and put back.
 
 use std::{any::Any, ops::Deref, sync::Arc};
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use halyard_model::{AccountChange, AccountCommit, Commit, Error, Hint, Result, RoomCommit};
 use ruma::UserId;
 
@@ -17,8 +17,13 @@ use crate::{
     rows::{Change, KEY_BYTES_MAX, encode},
 };
 
+/// Enough for all the rows of most commands.
+const ARENA_BYTES: usize = 8 << 10;
+
 pub struct Txn {
     rows: Rows,
+    /// What the rows that it writes are cut from.
+    pub(crate) arena: BytesMut,
     owner: Arc<str>,
     pace: Pace,
     memo: Memo,
@@ -77,6 +82,7 @@ impl Txn {
         let notice = Notice::default();
         let mut txn = Self {
             rows,
+            arena: BytesMut::with_capacity(ARENA_BYTES),
             owner,
             pace,
             memo,
@@ -180,7 +186,7 @@ impl Txn {
     /// jobs have succeeded.
     pub fn enqueue<J: Job>(&mut self, job: &J) {
         let queued = QueuedJob { name: J::NAME.to_owned(), job: encode(job) };
-        self.write(JOBS.change((&*self.owner, THIS_COMMIT, self.jobs), Some(&queued)));
+        JOBS.put(self, (&*self.owner.clone(), THIS_COMMIT, self.jobs), &queued);
         self.jobs += 1;
     }
 

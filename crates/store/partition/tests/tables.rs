@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use halyard_model::{CommitNo, Error, Position};
 use halyard_partition::{Recent, THIS_COMMIT, Table, Versioned, testing::MemoryPartition};
 use proptest::prelude::*;
+use ruma::{OwnedUserId, user_id};
 
 const PLAIN: Table<(String, String, i64), u8> = Table::new(250);
 const VERSIONED: Versioned<(String,), u8> = Versioned::new(251);
@@ -53,34 +54,47 @@ proptest! {
     #[test]
     fn a_versioned_table_reads_as_it_was_at_every_position(
         commits in prop::collection::vec(
-            prop::collection::vec((text(), any::<Option<u8>>()), 1..5),
+            prop::collection::vec((text(), any::<u8>()), 1..5),
             1..20,
         ),
     ) {
         let (mut partition, mut model, mut past) = (partition(), BTreeMap::new(), Vec::new());
         for writes in commits {
             partition.transact("owner", |txn| {
-                for (key, value) in &writes {
-                    match value {
-                        Some(value) => VERSIONED.put(txn, (key,), *value),
-                        None => VERSIONED.delete(txn, (key,)),
-                    }
-                }
+                writes.iter().for_each(|(key, value)| VERSIONED.put(txn, (key,), *value));
                 Ok(())
             })?;
             model.extend(writes);
             past.push((partition.position(), model.clone()));
         }
-        for (position, mut model) in past {
+        for (position, expected) in past {
             let view = partition.view_at(position);
-            for (key, value) in &model {
-                prop_assert_eq!(VERSIONED.get(&view, (key,)), *value);
+            for key in model.keys() {
+                let read = VERSIONED.stamped_at(&view, (key,), view.upto());
+                prop_assert_eq!(read.map(|(_, value)| value), expected.get(key).copied());
             }
-            model.retain(|_, value| value.is_some());
-            let rows = VERSIONED.scan(&view, ()).map(|row| (row.key.0, Some(row.value)));
-            prop_assert_eq!(rows.collect::<BTreeMap<_, _>>(), model);
+            let rows = VERSIONED.scan_at(&view, (), view.upto()).map(|row| (row.key.0, row.value));
+            prop_assert_eq!(rows.collect::<BTreeMap<_, _>>(), expected);
         }
     }
+}
+
+#[test]
+fn rows_that_lie_by_owner_stay_apart_by_table_and_by_owner() {
+    const FIRST: Table<(OwnedUserId, u8), ()> = Table::new(0);
+    const SECOND: Table<(OwnedUserId, u8), ()> = Table::new(254);
+    let (ann, longer) = (user_id!("@ann:a"), user_id!("@ann:ab"));
+    let mut partition = partition();
+    let written = partition.transact("owner", |txn| {
+        for (table, user, number) in [(FIRST, ann, 255_u8), (SECOND, ann, 2), (FIRST, longer, 3)] {
+            table.put(txn, (user, number), &());
+        }
+        Ok(())
+    });
+    written.unwrap();
+    let view = partition.view_at(partition.position());
+    assert!(FIRST.scan(&view, (ann,)).map(|row| row.key).eq([(ann.to_owned(), 255)]));
+    assert!(SECOND.scan(&view, (ann,)).map(|row| row.key).eq([(ann.to_owned(), 2)]));
 }
 
 #[test]

@@ -57,7 +57,11 @@ pub struct AcknowledgeToDevice {
     pub device: OwnedDeviceId,
     pub upto: u64,
 }
-request!(Command AcknowledgeToDevice by user -> ());
+request!(Command AcknowledgeToDevice by user -> () {
+    fn tells_repeats(&self) -> bool {
+        true
+    }
+});
 
 /// A stored filter never changes, so it may be cached for good.
 #[derive(Clone, Debug, Serialize, Deserialize)]

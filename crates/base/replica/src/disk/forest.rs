@@ -3,27 +3,24 @@
 use std::{
     fs::{self, File},
     io,
-    num::NonZero,
     path::PathBuf,
     sync::Arc,
-    thread::{self, JoinHandle},
 };
 
 use lsm_tree::{Cache, Config, DescriptorTable, KvSeparationOptions, SequenceNumberCounter};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use super::{Tree, health::Health};
+use super::{Tree, chores::Chores, health::Health};
 use crate::types::GroupId;
 
 const CACHE_BYTES: u64 = 256 << 20;
 const OPEN_FILES: usize = 900;
 const LARGE_VALUE_BYTES: u32 = 512;
-const CORES_PER_THREAD: usize = 4;
 
 /// Larger values, which are mostly events, are written once and never moved by a compaction.
-pub fn large_values() -> Option<KvSeparationOptions> {
-    Some(KvSeparationOptions::default().separation_threshold(LARGE_VALUE_BYTES))
+pub fn large_values() -> KvSeparationOptions {
+    KvSeparationOptions::default().separation_threshold(LARGE_VALUE_BYTES)
 }
 
 pub struct Forest {
@@ -33,25 +30,6 @@ pub struct Forest {
     kept: Mutex<FxHashMap<String, Tree>>,
     chores: Chores,
     health: Arc<Health>,
-    _crews: [Crew; 2],
-}
-
-#[derive(Clone)]
-pub struct Chores {
-    pub flushes: Queue,
-    /// Apart from flushes, which must not wait behind a long one.
-    pub compactions: Queue,
-}
-
-impl Chores {
-    /// If the node stops first, its next start does it.
-    pub fn delete(&self, tree: PathBuf) {
-        self.compactions.add(move || {
-            if let Err(error) = fs::remove_dir_all(&tree) {
-                tracing::warn!(%error, "cannot delete {}", tree.display());
-            }
-        });
-    }
 }
 
 impl Forest {
@@ -66,15 +44,13 @@ impl Forest {
                 fs::remove_dir_all(entry.path())?;
             }
         }
-        let crews = [Crew::start("flush")?, Crew::start("compact")?];
         let forest = Self {
             dir,
             cache: Arc::new(Cache::with_capacity_bytes(CACHE_BYTES)),
             files: Arc::new(DescriptorTable::new(OPEN_FILES)),
             kept: Mutex::default(),
-            chores: Chores { flushes: crews[0].queue.clone(), compactions: crews[1].queue.clone() },
+            chores: Chores::start()?,
             health,
-            _crews: crews,
         };
         for name in in_use {
             // Without this file the library would start an empty tree.
@@ -92,7 +68,7 @@ impl Forest {
             Config::new(path, seqno, SequenceNumberCounter::default())
                 .use_cache(self.cache.clone())
                 .use_descriptor_table(Some(self.files.clone()))
-                .with_kv_separation(large_values())
+                .with_kv_separation(Some(large_values()))
         };
         Tree::open(name, config, self.chores.clone(), self.health.clone())
     }
@@ -126,44 +102,8 @@ impl Forest {
     }
 }
 
-type Chore = Box<dyn FnOnce() + Send>;
-
-/// Bounded by the trees, whose writes wait when their chores are behind.
-#[derive(Clone)]
-pub struct Queue(flume::WeakSender<Chore>);
-
-impl Queue {
-    /// The chore is dropped if the disk is closing.
-    pub fn add(&self, chore: impl FnOnce() + Send + 'static) {
-        drop(self.0.upgrade().map(|queue| queue.send(Box::new(chore))));
-    }
-}
-
-/// Threads that work off one queue. Dropping it waits for the chores that it has taken.
-struct Crew {
-    queue: Queue,
-    sender: Option<flume::Sender<Chore>>,
-    threads: Vec<JoinHandle<()>>,
-}
-
-impl Crew {
-    fn start(name: &str) -> io::Result<Self> {
-        let (sender, chores) = flume::unbounded::<Chore>();
-        let spawn = |_| {
-            let chores = chores.clone();
-            thread::Builder::new()
-                .name(name.into())
-                .spawn(move || chores.iter().for_each(|run| run()))
-        };
-        let cores = thread::available_parallelism().map_or(1, NonZero::get);
-        let threads = (0..cores.div_ceil(CORES_PER_THREAD)).map(spawn).collect::<Result<_, _>>()?;
-        Ok(Self { queue: Queue(sender.downgrade()), sender: Some(sender), threads })
-    }
-}
-
-impl Drop for Crew {
+impl Drop for Forest {
     fn drop(&mut self) {
-        self.sender = None;
-        self.threads.drain(..).for_each(|thread| drop(thread.join()));
+        self.chores.finish();
     }
 }

@@ -5,6 +5,7 @@
 //! changing one name in the catalogue. A crash takes rows back to their last flush, and the log is
 //! never purged beyond that.
 
+mod chores;
 mod directory;
 mod forest;
 mod health;
@@ -15,14 +16,16 @@ mod writer;
 
 use std::{io, path::PathBuf, sync::Arc};
 
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, OwnedWriteBatch, PersistMode};
+use fjall::{
+    CompressionType, Database, Keyspace, KeyspaceCreateOptions, OwnedWriteBatch, PersistMode,
+};
 
 pub use self::{
+    chores::lower_priority,
     directory::OpenError,
     health::Space,
     tree::Tree,
     view::{RESERVED, Scan, View},
-    writer::Durability,
 };
 use self::{
     directory::{Directory, SyncCount},
@@ -107,6 +110,7 @@ impl Disk {
         let db = Database::builder(directory.database())
             .cache_size(BLOCK_CACHE_BYTES)
             .max_journaling_size(JOURNAL_BYTES)
+            .journal_compression(CompressionType::None)
             .manual_journal_persist(true)
             .open()
             .map_err(failed)?;
@@ -208,32 +212,36 @@ impl Disk {
         self.0.db.batch()
     }
 
-    /// Writes happen in the order of these calls. `done` runs on the writer's thread.
+    /// Writes happen in the order of these calls. `done` runs on the writer's thread, after a sync.
     pub(crate) fn submit(
         &self,
         batch: OwnedWriteBatch,
-        durability: Durability,
         done: impl FnOnce(io::Result<()>) + Send + 'static,
     ) {
-        self.0.writer.submit(batch, durability, Box::new(done));
+        self.0.writer.submit(batch, Box::new(done));
+    }
+
+    /// For a write that a crash may undo. It costs no wake-up, and goes with the next of any other.
+    pub(crate) fn submit_unhurried(&self, batch: OwnedWriteBatch) {
+        self.0.writer.submit_unhurried(batch);
     }
 
     /// Submits at once, whether or not the future is awaited.
     pub(crate) fn write(
         &self,
         batch: OwnedWriteBatch,
-        durability: Durability,
     ) -> impl Future<Output = io::Result<()>> + use<> {
         let (done, outcome) = tokio::sync::oneshot::channel();
-        self.submit(batch, durability, move |result| drop(done.send(result)));
+        self.submit(batch, move |result| drop(done.send(result)));
         async move { outcome.await.map_err(io::Error::other)? }
     }
 }
 
+/// Entries come compressed.
 fn keyspace_options() -> KeyspaceCreateOptions {
     KeyspaceCreateOptions::default()
         .max_memtable_size(MEMTABLE_BYTES)
-        .with_kv_separation(large_values())
+        .with_kv_separation(Some(large_values().compression(CompressionType::None)))
 }
 
 /// Runs file IO off the async threads.

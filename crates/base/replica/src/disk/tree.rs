@@ -21,7 +21,7 @@ use lsm_tree::{
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::{View, forest::Chores, health::Health};
+use super::{View, chores::Chores, health::Health};
 
 /// Drawn anew each time, so that groups under equal load do not all flush at once.
 const MEMORY_BYTES: Range<u64> = 4 << 20..12 << 20;
@@ -138,7 +138,7 @@ impl Tree {
         if bytes >= writing.seal_at_bytes || unsealed >= UNSEALED_ENTRIES_MAX {
             let memory = self.seal(&mut writing);
             let tree = self.clone();
-            self.0.chores.flushes.add(move || drop((tree.flush_sealed(), memory)));
+            self.0.chores.flush(move || drop((tree.flush_sealed(), memory)));
         }
         Ok(())
     }
@@ -184,7 +184,7 @@ impl Tree {
 
     pub(super) fn compact_later(&self) {
         let tree = self.clone();
-        self.0.chores.compactions.add(move || {
+        self.0.chores.compact(move || {
             let strategy = Leveled::default()
                 .with_l0_threshold(RUNS_PER_COMPACTION)
                 .with_table_target_size(TABLE_BYTES);

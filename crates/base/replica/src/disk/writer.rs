@@ -7,10 +7,7 @@
 
 use std::{
     io,
-    sync::{
-        Arc,
-        mpsc::{self, RecvTimeoutError},
-    },
+    sync::{Arc, mpsc},
     thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
@@ -23,18 +20,11 @@ use crate::types::encode;
 
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Durability {
-    /// Done once readers see it. A crash may undo it.
-    Visible,
-    /// Done once it, and every earlier write, is on the disk.
-    Synced,
-}
-
 type Done = Box<dyn FnOnce(io::Result<()>) + Send>;
 
 enum Job {
-    Write(OwnedWriteBatch, Durability, Done),
+    /// With `Done`, it and every earlier write are synced.
+    Write(OwnedWriteBatch, Option<Done>),
     Stop,
 }
 
@@ -60,8 +50,13 @@ impl Writer {
         Ok(Self { jobs, snapshot, thread: Some(thread) })
     }
 
-    pub fn submit(&self, batch: OwnedWriteBatch, durability: Durability, done: Done) {
-        self.send(Job::Write(batch, durability, done));
+    pub fn submit(&self, batch: OwnedWriteBatch, done: Done) {
+        self.send(Job::Write(batch, Some(done)));
+        self.wake();
+    }
+
+    pub fn submit_unhurried(&self, batch: OwnedWriteBatch) {
+        self.send(Job::Write(batch, None));
     }
 
     pub fn snapshot(&self) -> Arc<Snapshot> {
@@ -71,11 +66,16 @@ impl Writer {
     fn send(&self, job: Job) {
         self.jobs.send(job).expect("the disk's thread runs until the disk is dropped");
     }
+
+    fn wake(&self) {
+        self.thread.iter().for_each(|thread| thread.thread().unpark());
+    }
 }
 
 impl Drop for Writer {
     fn drop(&mut self) {
         if self.jobs.send(Job::Stop).is_ok() {
+            self.wake();
             self.thread.take().map(JoinHandle::join);
         }
     }
@@ -95,21 +95,15 @@ impl Rounds {
         let mut space_checked = Instant::now();
         let mut stopping = false;
         while !stopping {
-            let first = match queue.recv_timeout(SPACE_CHECK_INTERVAL) {
-                Err(RecvTimeoutError::Disconnected) => return,
-                first => first.ok(),
-            };
+            thread::park_timeout(SPACE_CHECK_INTERVAL);
             // Gathered first, so that a steady stream of writes cannot put off the sync.
-            let jobs: Vec<Job> = first.into_iter().chain(queue.try_iter()).collect();
-            let (mut visible, mut synced) = (Vec::new(), Vec::new());
+            let jobs: Vec<Job> = queue.try_iter().collect();
+            let mut synced = Vec::new();
             for job in jobs {
                 match job {
-                    Job::Write(batch, durability, done) => {
+                    Job::Write(batch, done) => {
                         self.attempt(|| batch.commit());
-                        match durability {
-                            Durability::Visible => visible.push(done),
-                            Durability::Synced => synced.push(done),
-                        }
+                        synced.extend(done);
                     }
                     Job::Stop => stopping = true,
                 }
@@ -117,8 +111,6 @@ impl Rounds {
             if self.health.status().is_ok() {
                 self.snapshot.store(Arc::new(self.db.snapshot()));
             }
-            visible.into_iter().for_each(|done| done(self.health.status()));
-
             if !synced.is_empty() {
                 let started = Instant::now();
                 self.sync();

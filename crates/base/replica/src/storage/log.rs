@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 
 use super::{Applied, Rows};
 use crate::{
-    disk::{Disk, Durability, Kind, View, blocking},
+    disk::{Disk, Kind, View, blocking},
     types::{Entry, GroupId, LogId, StoredMembership, Types, Vote, decode, encode, entry_bytes},
 };
 
@@ -105,7 +105,7 @@ impl Log {
 
     pub async fn append_synced(&self, entry: Entry) -> io::Result<()> {
         self.clone().append([entry], IOFlushed::noop()).await?;
-        self.disk.write(self.disk.batch(), Durability::Synced).await
+        self.disk.write(self.disk.batch()).await
     }
 
     pub fn remove_all(&self, batch: &mut OwnedWriteBatch) {
@@ -215,7 +215,7 @@ impl RaftLogStorage<Types> for Log {
         self.tail.lock().vote = Some(*vote);
         let mut batch = self.disk.batch();
         batch.insert(self.disk.raft(), Kind::Vote.key(self.group), encode(vote));
-        self.disk.write(batch, Durability::Synced).await
+        self.disk.write(batch).await
     }
 
     async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>
@@ -234,7 +234,7 @@ impl RaftLogStorage<Types> for Log {
             tail.recent.push_back(entry);
         }
         let tail = self.tail.clone();
-        self.disk.submit(batch, Durability::Synced, move |result| {
+        self.disk.submit(batch, move |result| {
             if result.is_ok() {
                 let mut tail = tail.lock();
                 tail.written = tail.written.max(end);
@@ -264,7 +264,7 @@ impl RaftLogStorage<Types> for Log {
             }
         }
         // Synced, so that every earlier append has reported and `written` can be set back.
-        self.disk.write(batch, Durability::Synced).await?;
+        self.disk.write(batch).await?;
         let mut tail = self.tail.lock();
         tail.written = tail.written.min(end);
         Ok(())
@@ -284,7 +284,7 @@ impl RaftLogStorage<Types> for Log {
             tail.last = Some(upto);
         }
         // A failure stops the node.
-        self.disk.submit(batch, Durability::Visible, drop);
+        self.disk.submit_unhurried(batch);
         Ok(())
     }
 }

@@ -16,7 +16,7 @@ pub use self::{
     state_machine::{Apply, SnapshotRows, StateMachine},
 };
 use crate::{
-    disk::{Disk, Durability, Kind, RESERVED, blocking},
+    disk::{Disk, Kind, RESERVED, blocking},
     generation::Generation,
     recovery::History,
     types::{Entry, GroupId, LogId, Membership, NOBODY, ReplicaId, StoredMembership, Vote, encode},
@@ -55,7 +55,7 @@ impl Storage {
         batch.insert(disk.raft(), Kind::Rows.key(group), encode(&rows.name()));
         // A deleted replica's last apply may have finished after its deletion.
         batch.remove(disk.raft(), Kind::Applied.key(group));
-        disk.write(batch, Durability::Synced).await?;
+        disk.write(batch).await?;
         Ok(Self::load(disk, group)?.expect("it was just written"))
     }
 
@@ -117,7 +117,7 @@ impl Storage {
         let Some(seed) = self.disk.tree(Kind::Seed, self.group)? else { return Ok(()) };
         let mut batch = self.disk.batch();
         batch.remove(self.disk.raft(), Kind::Seed.key(self.group));
-        self.disk.write(batch, Durability::Synced).await?;
+        self.disk.write(batch).await?;
         if seed.name() != self.rows.tree().name() {
             self.disk.forest().discard(&seed);
         }
@@ -132,7 +132,7 @@ impl Storage {
             batch.remove(self.disk.raft(), kind.key(self.group));
         }
         self.log.remove_all(&mut batch);
-        self.disk.write(batch, Durability::Synced).await?;
+        self.disk.write(batch).await?;
         self.disk.forest().discard(&self.rows.tree());
         Ok(())
     }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
 use crate::{
-    disk::{Disk, Durability, Kind, RESERVED, Scan, Tree, View, blocking},
+    disk::{Disk, Kind, RESERVED, Scan, Tree, View, blocking},
     machine::Batch,
     types::{GroupId, LogId, StoredMembership, Turn, encode},
 };
@@ -72,7 +72,7 @@ impl Rows {
         self.tree().write(rows, entries).await?;
         let mut batch = self.disk.batch();
         batch.insert(self.disk.raft(), Kind::Applied.key(self.group), encode(&entries));
-        self.disk.submit(batch, Durability::Visible, drop);
+        self.disk.submit_unhurried(batch);
         Ok(())
     }
 
@@ -97,7 +97,7 @@ impl Rows {
         self.disk.forest().keep(&new);
         let mut batch = self.disk.batch();
         batch.insert(self.disk.raft(), Kind::Rows.key(self.group), encode(&new.name()));
-        self.disk.write(batch, Durability::Synced).await?;
+        self.disk.write(batch).await?;
         self.disk.forest().discard(&self.tree.swap(Arc::new(new)));
         Ok(())
     }
@@ -119,8 +119,7 @@ impl Piece {
     }
 
     pub async fn write_to(self, tree: &Tree) -> io::Result<()> {
-        tree.write(self.0.iter().map(|(key, value)| (key[..].into(), Some(value[..].into()))), 0)
-            .await
+        tree.write(self.0.into_iter().map(|(key, value)| (key.into(), Some(value.into()))), 0).await
     }
 }
 
@@ -145,7 +144,7 @@ impl Pieces {
         {
             let (key, value) = row?;
             bytes += key.len() + value.len();
-            piece.0.push((Bytes::from_owner(key), Bytes::from_owner(value)));
+            piece.0.push((key.into(), value.into()));
         }
         Ok(piece)
     }

@@ -16,8 +16,8 @@ use crate::{
     types::{LogId, Proposal, StoredMembership, Types, entry_bytes},
 };
 
-/// A batch is written once its entries reach this.
-const BATCH_BYTES: usize = 1 << 20;
+/// A batch is written once its compressed entries reach this.
+const BATCH_BYTES: usize = 256 << 10;
 
 /// A [`crate::Machine`] with its types erased.
 pub trait Apply: Send + 'static {

@@ -47,9 +47,13 @@ impl Jobs {
         !self.due.is_empty() && self.running.len() < OWNERS_RUNNING_MAX
     }
 
-    /// Starts the next owner's jobs, as far as the commit `ordered`.
-    pub fn start_next(&mut self, store: &Store, rows: &Rows, ordered: CommitNo) {
-        let Some(owner) = self.due.pop_front() else { return };
+    /// The owner whose jobs the caller must now [start](Self::start).
+    pub fn take_due(&mut self) -> Option<Arc<str>> {
+        self.can_start().then(|| self.due.pop_front())?
+    }
+
+    /// Starts `owner`'s jobs, as far as the commit `ordered`.
+    pub fn start(&mut self, store: &Store, owner: Arc<str>, rows: &Rows, ordered: CommitNo) {
         let queued = JOBS.range(rows, (&*owner, CommitNo(0))..=(&*owner, ordered));
         let jobs: Vec<_> = queued.take(JOBS_PER_RUN).collect();
         let mut held = self.held.remove(&owner).unwrap_or_default();

@@ -62,7 +62,7 @@ pub(super) struct Leader<'a> {
     hosted: &'a Hosted,
     leadership: Leadership,
     turns: Turns,
-    memos: Memos,
+    memos: Memos<'a>,
     deciding_slowly: FuturesUnordered<BoxFuture<'static, Decided>>,
     pipeline: Pipeline,
     /// Each gives `None` if its entry was lost or refused.
@@ -105,7 +105,7 @@ impl<'a> Leader<'a> {
             hosted,
             leadership,
             turns: Turns::default(),
-            memos: Memos::default(),
+            memos: store.0.memos.for_new_leader(),
             deciding_slowly: FuturesUnordered::new(),
             pipeline: Pipeline::new(hosted.id, head, abandoned),
             replicating: FuturesOrdered::new(),
@@ -141,8 +141,8 @@ impl<'a> Leader<'a> {
         Ok(())
     }
 
-    fn rows(&self) -> Rows {
-        Rows::new(Arc::new(self.hosted.group.view()), self.pipeline.overlay.clone(), THIS_COMMIT)
+    fn rows(&mut self, owner: &str) -> Rows {
+        Rows::new(Arc::new(self.hosted.group.view()), self.pipeline.overlay(owner), THIS_COMMIT)
     }
 
     fn has_work(&self) -> bool {
@@ -150,21 +150,22 @@ impl<'a> Leader<'a> {
     }
 
     fn work(&mut self) {
-        if self.jobs.can_start() {
-            self.jobs.start_next(self.store, &self.rows(), self.outbox.ordered);
+        if let Some(owner) = self.jobs.take_due() {
+            let rows = self.rows(&owner);
+            self.jobs.start(self.store, owner, &rows, self.outbox.ordered);
         }
         let Some(task) = self.turns.begin() else { return };
         if self.store.0.host.disk().is_full() {
             self.turns.end(&task.owner);
             return drop(task.caller.send(Err(Error::unavailable("the disk is full"))));
         }
-        let memo = self.memos.take(&task.owner);
-        self.conclude(decide(task, self.rows(), Pace::Quick, memo));
+        let (memo, rows) = (self.memos.take(&task.owner), self.rows(&task.owner));
+        self.conclude(decide(task, rows, Pace::Quick, memo));
     }
 
     fn conclude(&mut self, Decided { task, memo, outcome }: Decided) {
         let Some(Outcome { commit, starts_jobs, reply }) = outcome else {
-            let rows = self.rows();
+            let rows = self.rows(&task.owner);
             let slowly = move || decide(task, rows, Pace::Slow, memo);
             return self.deciding_slowly.push(self.store.0.threads.at_low_priority(slowly).boxed());
         };

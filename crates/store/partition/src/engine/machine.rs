@@ -1,9 +1,6 @@
-//! Joins the ledger to a Raft group. On disk, a row is its commit's number and then its value.
+//! Joins the ledger to a Raft group.
 
-use std::{
-    io::{self, Read},
-    sync::Arc,
-};
+use std::{io, sync::Arc};
 
 use bytes::Bytes;
 use halyard_model::{CommitNo, Position};
@@ -14,7 +11,7 @@ use crate::{
     Rows, THIS_COMMIT,
     ledger::{COMMITS, Entry, HEAD, Head, Target},
     positions,
-    rows::{Applied, Overlay, Scan, Stamped, Written, bounds},
+    rows::{Applied, Overlay, Scan, Stamped, Written, bounds, unstamp},
 };
 
 pub(super) struct Ledger {
@@ -70,36 +67,30 @@ fn read<T>(result: io::Result<T>) -> T {
     result.unwrap_or_else(|error| panic!("cannot read a partition's rows: {error}"))
 }
 
-fn unstamp(row: impl AsRef<[u8]> + Send + 'static) -> Stamped {
-    let mut row = Bytes::from_owner(row);
-    let stamp = row.first_chunk().copied().expect("a row starts with its commit");
-    (CommitNo(u64::from_be_bytes(stamp)), row.split_off(stamp.len()))
+fn stamped(row: Slice) -> Stamped {
+    unstamp(row.into())
 }
 
 impl Applied for View {
     fn get(&self, key: &[u8]) -> Option<Stamped> {
-        read(View::get(self, key)).map(unstamp)
+        read(View::get(self, key)).map(stamped)
     }
 
     fn range(&self, start: &[u8], end: &[u8]) -> Scan<'_, Stamped> {
         let rows = View::range(self, bounds(start, end)).map(read);
-        Box::new(rows.map(|(key, row)| (Bytes::from_owner(key), unstamp(row))))
+        Box::new(rows.map(|(key, row)| (key.into(), stamped(row))))
     }
 }
 
 impl Target for Batch {
     fn get(&self, key: &[u8]) -> Option<Stamped> {
-        read(Batch::get(self, key)).map(unstamp)
+        read(Batch::get(self, key)).map(stamped)
     }
 
-    fn set(&mut self, key: Bytes, (commit, value): Written) {
-        match value {
-            Some(value) => {
-                let stamp = commit.0.to_be_bytes();
-                let row = Slice::from_reader(&mut stamp.chain(&*value), stamp.len() + value.len());
-                self.put(&*key, row.expect("memory can be read"));
-            }
-            None => self.delete(&*key),
+    fn set(&mut self, key: Bytes, row: Written) {
+        match row {
+            Some(row) => self.put(key, row),
+            None => self.delete(key),
         }
     }
 }

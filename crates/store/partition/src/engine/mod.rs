@@ -18,6 +18,7 @@ mod pipeline;
 mod serve;
 mod threads;
 mod turns;
+mod unapplied;
 
 use std::sync::Arc;
 
@@ -28,7 +29,7 @@ use parking_lot::RwLock;
 pub(crate) use serve::{serve_command, serve_query};
 
 use self::{bodies::BodyCache, hosting::Hosted, threads::Threads};
-use crate::Builder;
+use crate::{Builder, memo::MemoCache};
 
 /// The store role of one node.
 #[derive(Clone)]
@@ -41,6 +42,7 @@ struct Shared {
     /// By partition. Empty where this node holds no copy.
     hosted: Vec<RwLock<Option<Arc<Hosted>>>>,
     bodies: BodyCache,
+    memos: MemoCache,
     threads: Threads,
 }
 
@@ -60,6 +62,7 @@ impl Builder {
             host: host.clone(),
             hosted: map.partition_ids().map(|_| RwLock::default()).collect(),
             bodies: BodyCache::default(),
+            memos: MemoCache::default(),
             threads: Threads::default(),
         }));
         store.0.builder.mounts.iter().for_each(|mount| mount(&store));

@@ -1,16 +1,15 @@
 //! Commits between their decision and their application. No IO happens here.
 //!
-//! A sealed commit's rows go into an overlay at once, so the next command can build on them
+//! A sealed commit's rows are readable at once, so its owner's next command can build on them
 //! without waiting for replication. Commits gather into one Raft entry until it is taken. A large
 //! commit is sent ahead one piece to an entry, between other owners' commits, and gets its number
 //! only after its last piece.
 
 use std::{collections::VecDeque, mem::take, sync::Arc};
 
-use bytes::Bytes;
 use halyard_model::{CommitNo, CommitRecord, PartitionId, Position, Result};
 
-use super::{bodies::Body, turns::Caller};
+use super::{bodies::Body, turns::Caller, unapplied::Unapplied};
 use crate::{
     ledger::{Entry, Head, Reply, Sealed, Summary},
     rows::{Change, Overlay},
@@ -32,7 +31,6 @@ pub struct Consequences {
     pub owed: Vec<(CommitNo, Owed)>,
     /// Owners of large commits, which are not in the overlay and so keep their turn until now.
     pub turns_ended: Vec<Arc<str>>,
-    overlaid: Vec<(Bytes, CommitNo)>,
 }
 
 /// A commit that has no number yet, ready to be sealed at small cost.
@@ -67,7 +65,7 @@ pub struct Pipeline {
     partition: PartitionId,
     /// As it will be once everything here is applied.
     head: Head,
-    pub overlay: Overlay,
+    unapplied: Unapplied,
     entry: Entry,
     entry_bytes: usize,
     consequences: Consequences,
@@ -79,12 +77,17 @@ impl Pipeline {
         Self {
             partition,
             head,
-            overlay: Overlay::new(),
+            unapplied: Unapplied::default(),
             entry: Entry { abandoned, ..Entry::default() },
             entry_bytes: 0,
             consequences: Consequences::default(),
             staging: VecDeque::new(),
         }
+    }
+
+    /// The rows that `owner` has written and the replica may not have applied.
+    pub fn overlay(&mut self, owner: &str) -> Overlay {
+        self.unapplied.overlay(owner)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -125,16 +128,12 @@ impl Pipeline {
     ) {
         let commit = self.head.commit.next();
         self.head.commit = commit;
-        for change in &changes {
-            let (key, row) = change.numbered(commit);
-            self.overlay.insert(key.clone(), row);
-            self.consequences.overlaid.push((key, commit));
-            self.entry_bytes += change.size();
-        }
-        self.entry_bytes += summary.outline.len();
         summary.recorded = self.head.recorded;
+        let sealed = Sealed::new(commit, &summary, changes, adopts);
+        self.entry_bytes += sealed.rows.size();
+        self.unapplied.push(&owed.owner, commit, sealed.rows.clone());
+        self.entry.commits.push(sealed);
         self.consequences.commits.push((summary.record(self.partition, commit), body));
-        self.entry.commits.push(Sealed { summary, changes, adopts });
         self.owe(owed);
     }
 
@@ -157,22 +156,17 @@ impl Pipeline {
         (Entry { id, follows, ..take(&mut self.entry) }, take(&mut self.consequences))
     }
 
-    /// Drops an applied entry's rows from the overlay, unless a later commit has rewritten them.
     pub fn applied(&mut self, consequences: &Consequences) {
-        let newest = consequences.commits.last().map(|(record, _)| record.commit);
-        if newest == Some(self.head.commit) {
-            return self.overlay.clear();
-        }
-        for (key, commit) in &consequences.overlaid {
-            if self.overlay.get(key).is_some_and(|(written, _)| written == commit) {
-                self.overlay.remove(key);
-            }
+        if let Some((newest, _)) = consequences.commits.last() {
+            self.unapplied.forget_upto(newest.commit);
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use bytes::Bytes;
+
     use super::*;
     use crate::{
         Rows, THIS_COMMIT, Table,
@@ -235,6 +229,7 @@ mod tests {
         head.apply(pipeline.take_entry().0, &mut applied);
 
         head.commit = CommitNo(COMMITS_KEPT - 1);
+        pipeline.head = head;
         for kept in [true, false] {
             head.apply(decide(&mut pipeline, 0).0, &mut applied);
             let rows = Rows::new(Arc::new(applied.clone()), Overlay::new(), THIS_COMMIT);
@@ -244,14 +239,24 @@ mod tests {
     }
 
     #[test]
-    fn a_row_stays_in_the_overlay_until_its_newest_write_is_applied() {
-        let (mut head, mut applied) = (Head::default(), Overlay::new());
-        let mut pipeline = Pipeline::new(PartitionId(0), head, vec![]);
-        for (entry, consequences) in [1, 2].map(|value| decide(&mut pipeline, value)) {
-            head.apply(entry, &mut applied);
-            pipeline.applied(&consequences);
-            assert_eq!(read(&applied, &pipeline.overlay), Some(2));
+    fn an_owner_reads_its_newest_write_however_far_applying_lags() {
+        for lag in [0, 1, 5] {
+            let (mut head, mut applied) = (Head::default(), Overlay::new());
+            let mut pipeline = Pipeline::new(PartitionId(0), head, vec![]);
+            let mut in_flight = VecDeque::new();
+            for value in 0..30 + lag {
+                if value < 30 {
+                    in_flight.push_back(decide(&mut pipeline, value));
+                }
+                if value >= lag {
+                    let (entry, consequences) = in_flight.pop_front().unwrap();
+                    head.apply(entry, &mut applied);
+                    pipeline.applied(&consequences);
+                }
+                let overlay = pipeline.overlay("owner");
+                assert_eq!(read(&applied, &overlay), Some(value.min(29)));
+            }
+            assert!(pipeline.overlay("owner").is_empty());
         }
-        assert!(pipeline.overlay.is_empty());
     }
 }

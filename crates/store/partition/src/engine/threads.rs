@@ -3,6 +3,7 @@
 use std::{num::NonZero, sync::Arc};
 
 use halyard_model::{Error, Result};
+use halyard_replica::lower_priority;
 use tokio::sync::{Semaphore, oneshot};
 
 use super::serve::overloaded;
@@ -63,11 +64,4 @@ impl Threads {
             result.await.expect("a slow command does not panic")
         }
     }
-}
-
-/// Only Linux gives each thread a niceness of its own. This one leaves the thread a quarter of a
-/// core that it shares with a busy one.
-fn lower_priority() {
-    #[cfg(target_os = "linux")]
-    rustix::process::nice(5).expect("a thread may always lower its priority");
 }

@@ -2,6 +2,10 @@
 //!
 //! Every part is self-delimiting, so the first parts of a tuple encode to a prefix that no other
 //! value shares, whatever characters its strings hold.
+//!
+//! A key that starts with a room or a user has that id before the table's name. So one owner's rows
+//! lie together, and a command's reads and writes share their path through memory and their blocks
+//! on disk. Such a table is read one owner at a time.
 
 use halyard_model::{CommitNo, Position};
 use smallvec::SmallVec;
@@ -16,6 +20,12 @@ pub(crate) const KEY_BYTES_MAX: usize = 4096;
 /// Most keys are only looked up, and fit on the stack.
 pub(crate) type KeyBytes = SmallVec<[u8; 192]>;
 
+/// The first byte of every key.
+const TABLE_FIRST: u8 = 0;
+const OWNER_FIRST: u8 = 1;
+
+pub(super) type TableName = [u8; 2];
+
 #[doc(hidden)]
 pub struct Encoded {
     pub(crate) bytes: KeyBytes,
@@ -24,10 +34,17 @@ pub struct Encoded {
 }
 
 impl Encoded {
-    pub(crate) fn new(table: [u8; 2], key: &impl AsKey) -> Self {
+    /// `key` is a `K`, or the first parts of one.
+    pub(super) fn new<K: Key>(table: TableName, key: &impl AsKey) -> Self {
         let mut encoded = Self { bytes: KeyBytes::new(), blank: None };
-        encoded.bytes.extend(table);
+        encoded.bytes.push(if K::STARTS_WITH_OWNER { OWNER_FIRST } else { TABLE_FIRST });
+        encoded.bytes.extend_from_slice(&table);
         key.encode(&mut encoded);
+        if K::STARTS_WITH_OWNER {
+            let rest = &mut encoded.bytes[1..];
+            let owner = text_bytes(&rest[table.len()..]).expect("the key names its owner");
+            rest[..table.len() + owner].rotate_left(table.len());
+        }
         // Still too long to name a row, and still in the same place among those that exist.
         encoded.bytes.truncate(KEY_BYTES_MAX + 1);
         encoded
@@ -43,6 +60,21 @@ impl Encoded {
     }
 }
 
+/// Undoes [`Encoded::new`].
+pub(super) fn decode_key<K: Key>(stored: &[u8]) -> K {
+    let stored = &stored[1..];
+    let owner = if K::STARTS_WITH_OWNER { text_bytes(stored) } else { None };
+    let (owner, rest) = stored.split_at(owner.unwrap_or(0));
+    let mut parts = KeyBytes::from_slice(owner);
+    parts.extend_from_slice(&rest[size_of::<TableName>()..]);
+    K::decode(&mut &parts[..])
+}
+
+/// The length of the encoded string that `bytes` start with.
+fn text_bytes(bytes: &[u8]) -> Option<usize> {
+    Some(std::ffi::CStr::from_bytes_until_nul(bytes).ok()?.count_bytes() + 1)
+}
+
 /// A key, or a borrowed form of one: `(&RoomId, &str)` stands for `(OwnedRoomId, String)`.
 pub trait AsKey {
     type Key;
@@ -52,6 +84,8 @@ pub trait AsKey {
 
 /// What a table can be keyed by: strings, Matrix ids, integers, byte arrays, and tuples of them.
 pub trait Key: AsKey<Key = Self> + Sized + 'static {
+    #[doc(hidden)]
+    const STARTS_WITH_OWNER: bool = false;
     #[doc(hidden)]
     fn decode(bytes: &mut &[u8]) -> Self;
 }
@@ -158,9 +192,10 @@ macro_rules! as_text {
 as_text!(String => String);
 
 macro_rules! matrix_ids {
-    ($($borrowed:ident $owned:ident),*) => {$(
+    ($($borrowed:ident $owned:ident $is_owner:literal),*) => {$(
         as_text!(ruma::$borrowed => ruma::$owned, ruma::$owned => ruma::$owned);
         impl Key for ruma::$owned {
+            const STARTS_WITH_OWNER: bool = $is_owner;
             fn decode(bytes: &mut &[u8]) -> Self {
                 String::decode(bytes).as_str().try_into().expect("a key holds a valid id")
             }
@@ -169,8 +204,8 @@ macro_rules! matrix_ids {
 }
 
 matrix_ids!(
-    RoomId OwnedRoomId, UserId OwnedUserId, EventId OwnedEventId, ServerName OwnedServerName,
-    RoomAliasId OwnedRoomAliasId
+    RoomId OwnedRoomId true, UserId OwnedUserId true, EventId OwnedEventId false,
+    ServerName OwnedServerName false, RoomAliasId OwnedRoomAliasId false
 );
 as_text!(ruma::DeviceId => ruma::OwnedDeviceId, ruma::OwnedDeviceId => ruma::OwnedDeviceId);
 
@@ -200,6 +235,7 @@ macro_rules! tuple {
             }
         }
         impl<$($part: Key),*> Key for ($($part,)*) {
+            const STARTS_WITH_OWNER: bool = A::STARTS_WITH_OWNER;
             fn decode(bytes: &mut &[u8]) -> Self {
                 ($($part::decode(bytes),)*)
             }

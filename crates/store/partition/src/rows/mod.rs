@@ -1,8 +1,9 @@
-//! Rows in layers: a command's own writes, over commits not yet applied, over the disk.
+//! Rows in layers: a command's own writes, over its owner's unapplied commits, over the disk.
 //!
 //! Every row carries the number of the commit that wrote it, which is what lets a reader leave
 //! out whatever came after its horizon.
 
+mod change;
 mod key;
 mod merge;
 mod table;
@@ -11,10 +12,11 @@ mod versioned;
 use std::{cell::Cell, collections::BTreeMap, ops::Bound, sync::Arc};
 
 use bytes::Bytes;
+pub(crate) use change::{Change, Packed, Written, unstamp};
 use halyard_model::CommitNo;
 pub(crate) use key::KEY_BYTES_MAX;
 pub use key::{AsKey, Key, StartsWith, THIS_COMMIT};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Serialize, de::DeserializeOwned};
 pub use table::{Row, Table};
 pub use versioned::{Recent, Versioned};
 
@@ -35,13 +37,15 @@ pub(crate) fn decode<V: DeserializeOwned>(bytes: &[u8]) -> V {
 /// A value, and the commit that wrote it.
 pub(crate) type Stamped = (CommitNo, Bytes);
 pub(crate) type Scan<'a, V> = Box<dyn DoubleEndedIterator<Item = (Bytes, V)> + 'a>;
-/// What a commit did to a row, where `None` is a deletion.
-pub(crate) type Written = (CommitNo, Option<Bytes>);
 /// Clones share structure.
 pub(crate) type Overlay = imbl::OrdMap<Bytes, Written>;
 
-fn surviving((commit, value): &Written) -> Option<Stamped> {
-    Some((*commit, value.clone()?))
+fn surviving(row: &Written) -> Option<Stamped> {
+    row.clone().map(unstamp)
+}
+
+fn unnumbered(change: &Change) -> Option<Stamped> {
+    Some((THIS_COMMIT, change.value.clone()?))
 }
 
 /// The rows that a replica has applied.
@@ -62,37 +66,6 @@ impl Applied for Overlay {
     fn range(&self, start: &[u8], end: &[u8]) -> Scan<'_, Stamped> {
         let rows = self.range::<_, [u8]>(bounds(start, end));
         Box::new(rows.filter_map(|(key, row)| Some((key.clone(), surviving(row)?))))
-    }
-}
-
-/// One row put or deleted by a commit that may not have a number yet.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Change {
-    pub key: Bytes,
-    /// Where in the key the commit's number goes.
-    pub blank: Option<u16>,
-    pub value: Option<Bytes>,
-}
-
-impl Change {
-    pub fn size(&self) -> usize {
-        self.key.len() + self.value.as_ref().map_or(0, Bytes::len)
-    }
-
-    pub fn numbered(&self, commit: CommitNo) -> (Bytes, Written) {
-        let key = match self.blank {
-            None => self.key.clone(),
-            Some(blank) => {
-                let mut key = self.key.to_vec();
-                key[blank.into()..][..8].copy_from_slice(&commit.0.to_be_bytes());
-                key.into()
-            }
-        };
-        (key, (commit, self.value.clone()))
-    }
-
-    fn unnumbered(&self) -> Option<Stamped> {
-        Some((THIS_COMMIT, self.value.clone()?))
     }
 }
 
@@ -120,7 +93,7 @@ impl Rows {
 
     fn get(&self, key: &[u8]) -> Option<Stamped> {
         if let Some(change) = self.own.get(key) {
-            return change.unnumbered();
+            return unnumbered(change);
         }
         self.pending.get(key).map_or_else(|| self.resolve(self.applied.get(key)?), surviving)
     }
@@ -149,7 +122,7 @@ impl Rows {
         let pending = self.pending.range::<_, [u8]>(bounds(start, end));
         let pending = pending.map(|(key, row)| (key.clone(), surviving(row)));
         let own = self.own.range::<[u8], _>(bounds(start, end));
-        let own = own.map(|(key, change)| (key.clone(), change.unnumbered()));
+        let own = own.map(|(key, change)| (key.clone(), unnumbered(change)));
         Box::new(Merge::new(own, Merge::new(pending, applied)))
     }
 }

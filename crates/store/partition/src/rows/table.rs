@@ -5,13 +5,13 @@ use std::{
     ops::{Bound, RangeBounds},
 };
 
-use bytes::Bytes;
+use bytes::BytesMut;
 use halyard_model::CommitNo;
 use serde::{Serialize, de::DeserializeOwned};
 
 use super::{
-    AsKey, Change, Key, Rows, Stamped, StartsWith, decode, encode,
-    key::{Encoded, KeyBytes},
+    AsKey, Change, Key, Rows, Stamped, StartsWith, decode,
+    key::{Encoded, KeyBytes, TableName, decode_key},
 };
 use crate::Txn;
 
@@ -22,7 +22,7 @@ use crate::Txn;
 /// matters, compare [`Row::commit`] with [`Rows::upto`], or use [`Versioned`](super::Versioned)
 /// or [`Recent`](super::Recent).
 pub struct Table<K, V> {
-    name: [u8; 2],
+    name: TableName,
     types: PhantomData<fn(K) -> V>,
 }
 
@@ -55,7 +55,7 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
     }
 
     pub fn contains(&self, rows: &Rows, key: impl AsKey<Key = K>) -> bool {
-        rows.get(&Encoded::new(self.name, &key).bytes).is_some()
+        rows.get(&self.encode(&key).bytes).is_some()
     }
 
     /// The rows whose keys start with `prefix`, such as `(room,)`, in order. It is lazy, and
@@ -68,12 +68,12 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
     where
         K: StartsWith<P::Key>,
     {
-        let prefix = Encoded::new(self.name, &prefix);
+        let prefix = self.encode(&prefix);
         Self::between(rows, prefix.bytes.clone(), prefix.successor())
     }
 
     /// The rows whose keys' first parts lie in `range`, such as `(room, from)..=(room, to)`.
-    /// An open end runs to the end of the whole table.
+    /// An open end runs to the end of the whole table, which a table of rooms or users lacks.
     pub fn range<'a, P: AsKey, R: RangeBounds<P>>(
         &self,
         rows: &'a Rows,
@@ -83,14 +83,14 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
         K: StartsWith<P::Key>,
     {
         let start = match range.start_bound() {
-            Bound::Included(key) => Encoded::new(self.name, key).bytes,
-            Bound::Excluded(key) => Encoded::new(self.name, key).successor(),
-            Bound::Unbounded => self.name[..].into(),
+            Bound::Included(key) => self.encode(key).bytes,
+            Bound::Excluded(key) => self.encode(key).successor(),
+            Bound::Unbounded => self.encode(&()).bytes,
         };
         let end = match range.end_bound() {
-            Bound::Included(key) => Encoded::new(self.name, key).successor(),
-            Bound::Excluded(key) => Encoded::new(self.name, key).bytes,
-            Bound::Unbounded => Encoded::new(self.name, &()).successor(),
+            Bound::Included(key) => self.encode(key).successor(),
+            Bound::Excluded(key) => self.encode(key).bytes,
+            Bound::Unbounded => self.encode(&()).successor(),
         };
         Self::between(rows, start, end)
     }
@@ -101,18 +101,23 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
         end: KeyBytes,
     ) -> impl DoubleEndedIterator<Item = Row<K, V>> + use<'_, K, V> {
         rows.range(&start, &end).map(|(key, (commit, value))| Row {
-            key: K::decode(&mut &key[2..]),
+            key: decode_key(&key),
             value: decode(&value),
             commit,
         })
     }
 
     pub fn put(&self, txn: &mut Txn, key: impl AsKey<Key = K>, value: &V) {
-        txn.write(self.change(key, Some(value)));
+        self.write(txn, key, Some(value));
     }
 
     pub fn delete(&self, txn: &mut Txn, key: impl AsKey<Key = K>) {
-        txn.write(self.change(key, None));
+        self.write(txn, key, None);
+    }
+
+    fn write(&self, txn: &mut Txn, key: impl AsKey<Key = K>, value: Option<&V>) {
+        let change = Change::new(&mut txn.arena, self.encode(&key), value);
+        txn.write(change);
     }
 
     /// Deletes every row whose key starts with `prefix`.
@@ -130,12 +135,15 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
         key: impl AsKey<Key = K>,
         get: impl FnOnce(&[u8]) -> Option<Stamped>,
     ) -> Option<(CommitNo, V)> {
-        let (commit, value) = get(&Encoded::new(self.name, &key).bytes)?;
+        let (commit, value) = get(&self.encode(&key).bytes)?;
         Some((commit, decode(&value)))
     }
 
     pub(crate) fn change(&self, key: impl AsKey<Key = K>, value: Option<&V>) -> Change {
-        let Encoded { bytes, blank } = Encoded::new(self.name, &key);
-        Change { key: Bytes::copy_from_slice(&bytes), blank, value: value.map(encode) }
+        Change::new(&mut BytesMut::new(), self.encode(&key), value)
+    }
+
+    fn encode(&self, key: &impl AsKey) -> Encoded {
+        Encoded::new::<K>(self.name, key)
     }
 }

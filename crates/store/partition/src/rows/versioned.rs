@@ -11,9 +11,9 @@ use crate::Txn;
 
 /// Keeps every value that each key ever had.
 pub struct Versioned<K, V> {
-    newest: Table<K, Option<V>>,
+    newest: Table<K, V>,
     /// Superseded values, by the commit that first wrote them.
-    past: Table<(K, CommitNo), Option<V>>,
+    past: Table<(K, CommitNo), V>,
 }
 
 impl<K, V> Versioned<K, V> {
@@ -23,16 +23,7 @@ impl<K, V> Versioned<K, V> {
 }
 
 impl<K: Key, V: Serialize + DeserializeOwned> Versioned<K, V> {
-    pub fn get(&self, rows: &Rows, key: impl AsKey<Key = K>) -> Option<V> {
-        Some(self.stamped(rows, key)?.1)
-    }
-
-    /// The value, with the commit that wrote it.
-    pub fn stamped(&self, rows: &Rows, key: impl AsKey<Key = K>) -> Option<(CommitNo, V)> {
-        self.stamped_at(rows, key, rows.upto())
-    }
-
-    /// The value just after commit `at`.
+    /// The value just after commit `at`, with the commit that wrote it.
     pub fn stamped_at(
         &self,
         rows: &Rows,
@@ -41,17 +32,6 @@ impl<K: Key, V: Serialize + DeserializeOwned> Versioned<K, V> {
     ) -> Option<(CommitNo, V)> {
         let newest = self.newest.stamped(rows, &key)?;
         self.wind_back(rows, &key, newest, at)
-    }
-
-    pub fn scan<'a, P: AsKey>(
-        &'a self,
-        rows: &'a Rows,
-        prefix: P,
-    ) -> impl DoubleEndedIterator<Item = Row<K, V>>
-    where
-        K: StartsWith<P::Key>,
-    {
-        self.scan_at(rows, prefix, rows.upto())
     }
 
     pub fn scan_at<'a, P: AsKey>(
@@ -73,27 +53,18 @@ impl<K: Key, V: Serialize + DeserializeOwned> Versioned<K, V> {
         &self,
         rows: &Rows,
         key: &impl AsKey<Key = K>,
-        (commit, value): (CommitNo, Option<V>),
+        (commit, value): (CommitNo, V),
         at: CommitNo,
     ) -> Option<(CommitNo, V)> {
         if commit <= at {
-            return Some((commit, value?));
+            return Some((commit, value));
         }
         let row = self.past.range(rows, (key, CommitNo(0))..=(key, at)).next_back()?;
-        Some((row.key.1, row.value?))
+        Some((row.key.1, row.value))
     }
 
     pub fn put(&self, txn: &mut Txn, key: impl AsKey<Key = K>, value: V) {
-        self.replace(txn, key, Some(value));
-    }
-
-    pub fn delete(&self, txn: &mut Txn, key: impl AsKey<Key = K>) {
-        self.replace(txn, key, None);
-    }
-
-    fn replace(&self, txn: &mut Txn, key: impl AsKey<Key = K>, value: Option<V>) {
         match self.newest.stamped(txn, &key) {
-            None | Some((_, None)) if value.is_none() => return,
             None | Some((THIS_COMMIT, _)) => {}
             Some((commit, superseded)) => self.past.put(txn, (&key, commit), &superseded),
         }

@@ -2,7 +2,7 @@
 
 use halyard_cluster::Cluster;
 use halyard_model::{AccountChange, Error, Result};
-use halyard_partition::{Builder, Job, THIS_COMMIT, Table, Txn, Versioned, View};
+use halyard_partition::{Builder, Job, Rows, THIS_COMMIT, Table, Txn, Versioned, View};
 use halyard_protocol::request;
 use parking_lot::RwLock;
 use ruma::{OwnedUserId, UserId};
@@ -57,12 +57,16 @@ pub fn register(builder: &mut Builder) {
     });
 }
 
+fn count_of(rows: &Rows, counter: &UserId) -> u64 {
+    COUNTS.stamped_at(rows, counter, rows.upto()).map_or(0, |(_, count)| count)
+}
+
 fn decide(txn: &mut Txn, add: Add) -> Result<u64> {
     if add.gated || add.ballast > 0 {
         txn.need_time()?;
     }
     drop(add.gated.then(|| GATE.read()));
-    let count = COUNTS.get(txn, &add.counter).unwrap_or(0) + 1;
+    let count = count_of(txn, &add.counter) + 1;
     COUNTS.put(txn, &add.counter, count);
     for row in 0..add.ballast {
         BALLAST.put(txn, (&add.counter, THIS_COMMIT, row), &"ballast ".repeat(25));
@@ -78,5 +82,5 @@ fn decide(txn: &mut Txn, add: Add) -> Result<u64> {
 
 fn count(view: &View, Count { counter }: Count) -> Result<(u64, u64)> {
     let ballast = BALLAST.scan(view, (&counter,)).filter(|row| row.key.1 <= view.upto()).count();
-    Ok((COUNTS.get(view, &counter).unwrap_or(0), ballast as u64))
+    Ok((count_of(view, &counter), ballast as u64))
 }

@@ -1,0 +1,72 @@
+//! The background threads that the node's trees share.
+
+use std::{fs, io, num::NonZero, path::PathBuf, sync::Arc, thread};
+
+use rayon_core::{ThreadPool, ThreadPoolBuilder};
+use tokio_util::task::TaskTracker;
+
+const CORES_PER_THREAD: usize = 4;
+
+/// The queues are bounded by the trees, whose writes wait when their chores are behind.
+#[derive(Clone)]
+pub struct Chores {
+    flushes: Arc<ThreadPool>,
+    /// Apart from flushes, which must not wait behind a long one.
+    compactions: Arc<ThreadPool>,
+    unfinished: TaskTracker,
+}
+
+impl Chores {
+    pub fn start() -> io::Result<Self> {
+        let cores = thread::available_parallelism().map_or(1, NonZero::get);
+        let pool = |name: &'static str| {
+            let builder = ThreadPoolBuilder::new()
+                .num_threads(cores.div_ceil(CORES_PER_THREAD))
+                .thread_name(move |_| name.into())
+                .start_handler(|_| lower_priority());
+            builder.build().map(Arc::new).map_err(io::Error::other)
+        };
+        let unfinished = TaskTracker::new();
+        Ok(Self { flushes: pool("flush")?, compactions: pool("compact")?, unfinished })
+    }
+
+    pub fn flush(&self, chore: impl FnOnce() + Send + 'static) {
+        self.add(&self.flushes, chore);
+    }
+
+    pub fn compact(&self, chore: impl FnOnce() + Send + 'static) {
+        self.add(&self.compactions, chore);
+    }
+
+    /// If the node stops first, its next start does it.
+    pub fn delete(&self, tree: PathBuf) {
+        self.compact(move || {
+            if let Err(error) = fs::remove_dir_all(&tree) {
+                tracing::warn!(%error, "cannot delete {}", tree.display());
+            }
+        });
+    }
+
+    fn add(&self, pool: &ThreadPool, chore: impl FnOnce() + Send + 'static) {
+        let unfinished = self.unfinished.token();
+        if !self.unfinished.is_closed() {
+            pool.spawn_fifo(move || {
+                chore();
+                drop(unfinished);
+            });
+        }
+    }
+
+    /// Blocks until the chores that were added are done. Later ones are dropped.
+    pub fn finish(&self) {
+        self.unfinished.close();
+        futures::executor::block_on(self.unfinished.wait());
+    }
+}
+
+/// Leaves the calling thread, for good, a quarter of a core that it shares with a busy one. Only
+/// Linux gives each thread a niceness of its own.
+pub fn lower_priority() {
+    #[cfg(target_os = "linux")]
+    rustix::process::nice(5).expect("a thread may always lower its priority");
+}
