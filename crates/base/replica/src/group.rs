@@ -3,7 +3,10 @@
 use std::{io, sync::Arc, time::Duration};
 
 use openraft::ReadPolicy;
-use tokio::{sync::watch, time::sleep};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
 use tokio_util::sync::DropGuard;
 
 use crate::{
@@ -64,6 +67,12 @@ impl<M: Machine> Group<M> {
             return Err(ProposeError::DiskFull);
         }
         self.0.proposals.propose(leadership, entry)
+    }
+
+    /// For a leader with several writers. It should gather their writes into one entry until the
+    /// instant returned, and followers may not learn of commits before then.
+    pub fn keep_to_beat(&self) -> Instant {
+        self.0.replica.pace.keep_to_beat()
     }
 
     /// Returns once everything committed before the call is applied here. It asks a quorum each

@@ -13,6 +13,7 @@ mod host;
 mod leading;
 mod machine;
 mod net;
+mod pace;
 mod plan;
 mod proposals;
 mod recovery;

@@ -18,6 +18,7 @@ use crate::{
     disk::Disk,
     generation::Allegiance,
     net::{Incoming, Probe},
+    pace::Pace,
     recovery::{Report, Reports},
     storage::{Applied, Storage},
     types::{GroupId, LogId, Member, Members, Raft},
@@ -67,6 +68,7 @@ pub struct Replica {
     pub opening: watch::Sender<Option<u64>>,
     /// Ends a leadership, so that a new one starts from the applied rows.
     pub reopen: Notify,
+    pub pace: Pace,
     pub closing: CancellationToken,
     pub stop: CancellationToken,
 }
@@ -92,6 +94,7 @@ impl Replica {
             incoming: tokio::sync::Mutex::new(None),
             opening: watch::Sender::new(None),
             reopen: Notify::new(),
+            pace: Pace::default(),
             closing: CancellationToken::new(),
             stop: CancellationToken::new(),
         }

@@ -34,11 +34,11 @@ pub fn register(builder: &mut Builder) {
             if current == expected { set(txn, &user, data).map(Ok) } else { Ok(Err(current)) }
         })
         .command(store_filter)
-        .query(|view, GetAccountData { user, room, kind }| {
+        .quick_query(|view, GetAccountData { user, room, kind }| {
             Ok(get(view, &user, &room, &kind).map(|(_, content)| content))
         })
         .query(read_changes)
-        .query(|view, ReadFilter { user, id }| Ok(FILTERS.get(view, (user, id))));
+        .quick_query(|view, ReadFilter { user, id }| Ok(FILTERS.get(view, (user, id))));
 }
 
 fn room_key(room: &Option<OwnedRoomId>) -> &str {

@@ -25,10 +25,10 @@ pub fn register(builder: &mut Builder) {
         .command(set_password)
         .command(set_profile)
         .command(deactivate)
-        .query(|view, ReadCredentials { user }| {
+        .quick_query(|view, ReadCredentials { user }| {
             Ok(ACCOUNTS.get(view, user).map(|account| account.credentials))
         })
-        .query(|view, ReadProfile { user }| {
+        .quick_query(|view, ReadProfile { user }| {
             Ok(ACCOUNTS.get(view, user).map(|account| account.profile))
         })
         .query(|view, LoadAccounts { users }| {

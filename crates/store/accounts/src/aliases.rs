@@ -10,7 +10,9 @@ pub fn register(builder: &mut Builder) {
     builder
         .command(create)
         .command(delete)
-        .query(|view, ResolveAlias { alias }| Ok(ALIASES.get(view, alias).map(|(room, _)| room)))
+        .quick_query(|view, ResolveAlias { alias }| {
+            Ok(ALIASES.get(view, alias).map(|(room, _)| room))
+        })
         .query(|view, ListAliases { room }| {
             Ok(ALIASES_BY_ROOM.scan(view, (room,)).map(|row| row.key.1).collect())
         });

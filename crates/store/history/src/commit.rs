@@ -156,8 +156,7 @@ pub fn publish(txn: &mut Txn, before: RoomTotals, body: RoomCommit, users: Vec<H
 
 pub fn fill_body(rows: &Rows, commit: CommitNo, body: &mut RoomCommit) {
     body.timeline = timeline::of_commit(rows, &body.room, commit);
-    let deltas = state::deltas(rows, &body.room, CommitNo(commit.0 - 1), commit);
-    body.deltas = deltas.map(|(_, delta)| delta).collect();
+    body.deltas = state::deltas_of_commit(rows, &body.room, commit);
     body.sender = sender(rows, body, commit);
 }
 

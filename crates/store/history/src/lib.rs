@@ -27,13 +27,13 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
         .command(commit::note_key_change)
         .command(commit::forget)
         .query(members::rooms_of)
-        .query(members::room_of)
+        .quick_query(members::room_of)
         .query(members::read_heroes)
-        .query(members::read_servers)
+        .quick_query(members::read_servers)
         .query(receipts::read)
         .query(state::read_state)
         .query(state::read_changes)
         .query(timeline::read_timeline)
-        .query(timeline::read_event)
+        .quick_query(timeline::read_event)
         .query(timeline::read_relations);
 }

@@ -33,6 +33,13 @@ struct StoredDelta {
     new: Option<OwnedEventId>,
 }
 
+impl StoredDelta {
+    fn with_event(self, rows: &Rows, room: &RoomId) -> Delta {
+        let Self { key, old, new } = self;
+        Delta { key, old, new: new.map(|id| events::event(rows, room, &id)) }
+    }
+}
+
 fn row_key<'a>(room: &'a RoomId, key: &'a StateKey) -> (&'a RoomId, bool, &'a str, &'a str) {
     (room, key.is_member(), &key.kind, &key.key)
 }
@@ -93,17 +100,21 @@ pub fn note_key_change(txn: &mut Txn, room: &RoomId, user: &OwnedUserId) {
     KEY_CHANGES.put(txn, (room, THIS_COMMIT), user);
 }
 
+/// Point reads, which unlike a scan pass over the files that lack the row.
+pub fn deltas_of_commit(rows: &Rows, room: &RoomId, commit: CommitNo) -> Vec<Delta> {
+    let runs = (0_u32..).map_while(|run| DELTAS.get(rows, (room, commit, run)));
+    runs.flatten().map(|stored| stored.with_event(rows, room)).collect()
+}
+
 /// The deltas of the commits in `(after, upto]`.
-pub fn deltas<'a>(
+fn deltas<'a>(
     rows: &'a Rows,
     room: &'a RoomId,
     after: CommitNo,
     upto: CommitNo,
 ) -> impl Iterator<Item = (CommitNo, Delta)> {
     DELTAS.range(rows, between(room, after, upto)).flat_map(move |row| {
-        row.value.into_iter().map(move |StoredDelta { key, old, new }| {
-            (row.commit, Delta { key, old, new: new.map(|id| events::event(rows, room, &id)) })
-        })
+        row.value.into_iter().map(move |stored| (row.commit, stored.with_event(rows, room)))
     })
 }
 

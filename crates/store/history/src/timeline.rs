@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::events::{self, Place, Stored};
 
 /// Runs of ids, by the index of each run's first.
-const TIMELINE: Table<(OwnedRoomId, CommitNo, i64), Vec<OwnedEventId>> = Table::new(18);
+const TIMELINE: Table<(OwnedRoomId, CommitNo, i64), Run> = Table::new(18);
 /// By parent, then by `rel_type`. Each event is also listed under `ANY_RELATION`.
 const RELATIONS: Table<(OwnedRoomId, OwnedEventId, String, CommitNo, i64), Child> = Table::new(19);
 
@@ -22,6 +22,13 @@ const ANY_RELATION: &str = "";
 const EARLIER: CommitNo = CommitNo(0);
 /// Longer names come only from nonsense, and would not fit in a key.
 const RELATION_BYTES_MAX: usize = 255;
+
+#[derive(Serialize, Deserialize)]
+struct Run {
+    ids: Vec<OwnedEventId>,
+    /// The room's tally after the last of them.
+    tally: Tally,
+}
 
 #[derive(Serialize, Deserialize)]
 struct Child {
@@ -41,7 +48,9 @@ pub fn relation(event: &Event) -> Option<Relation> {
         #[serde(rename = "m.relates_to")]
         relation: Relation,
     }
-    let relation = event.content.parse::<Content>().ok()?.relation;
+    // Content is canonical JSON, so no key is spelt with escapes, and most need not be parsed.
+    let content = Some(&event.content).filter(|it| it.as_str().contains("\"m.relates_to\""))?;
+    let relation = content.parse::<Content>().ok()?.relation;
     let longest = relation.rel_type.len().max(relation.event_id.as_str().len());
     (longest <= RELATION_BYTES_MAX).then_some(relation)
 }
@@ -50,7 +59,8 @@ pub fn relation(event: &Event) -> Option<Relation> {
 pub fn extend(txn: &mut Txn, room: &RoomId, events: Vec<Stored>) -> Vec<TimelineEvent> {
     for run in events.chunks(IDS_PER_ROW) {
         let ids = run.iter().map(|stored| stored.shown.event.id.clone()).collect();
-        TIMELINE.put(txn, (room, run[0].place.commit, run[0].place.index), &ids);
+        let (first, tally) = (run[0].place, run[run.len() - 1].tally);
+        TIMELINE.put(txn, (room, first.commit, first.index), &Run { ids, tally });
     }
     events.into_iter().map(|stored| add(txn, room, stored)).collect()
 }
@@ -103,8 +113,16 @@ pub fn drop_relation(txn: &mut Txn, room: &RoomId, stored: &Stored) {
 }
 
 pub fn of_commit(rows: &Rows, room: &RoomId, commit: CommitNo) -> Vec<TimelineEvent> {
-    let ids = TIMELINE.scan(rows, (room, commit)).flat_map(|row| row.value);
+    // Point reads, which unlike a scan pass over the files that lack the row.
+    let run = |first: i64| TIMELINE.get(rows, (room, commit, first));
+    let ids = (0..).step_by(IDS_PER_ROW).map_while(run).flat_map(|run| run.ids);
     ids.map(|id| events::indexed(rows, room, &id).shown).collect()
+}
+
+/// The room's tally just after commit `at`.
+pub fn tally_at(rows: &Rows, room: &RoomId, at: CommitNo) -> Tally {
+    let last = TIMELINE.range(rows, (room, EARLIER)..=(room, at)).next_back();
+    last.map(|row| row.value.tally).unwrap_or_default()
 }
 
 pub fn read_timeline(view: &View, query: ReadTimeline) -> Result<Page> {
@@ -114,7 +132,7 @@ pub fn read_timeline(view: &View, query: ReadTimeline) -> Result<Page> {
     let ids = TIMELINE
         .range(view, first_run..(room, before.commit, before.index))
         .filter(|run| run.commit <= view.upto())
-        .flat_map(|Row { key: (_, commit, first), value: ids, .. }| {
+        .flat_map(|Row { key: (_, commit, first), value: Run { ids, .. }, .. }| {
             let place = move |offset| Place { commit, index: first + offset as i64 };
             ids.into_iter().enumerate().map(move |(offset, id)| (place(offset), id))
         })

@@ -4,9 +4,11 @@ use halyard_model::{CommitNo, RoomTotals};
 use halyard_partition::{Rows, THIS_COMMIT, Table, Txn};
 use ruma::{OwnedRoomId, RoomId};
 
+use crate::timeline;
+
 /// Rewritten by every commit of the room.
 const NEWEST: Table<OwnedRoomId, RoomTotals> = Table::new(23);
-/// Written only by commits that change the totals, so that receipts leave nothing behind.
+/// Written only by commits that change more than the tally, whose past the timeline keeps.
 const CHANGED: Table<(OwnedRoomId, CommitNo), RoomTotals> = Table::new(24);
 
 pub fn at(rows: &Rows, room: &RoomId, at: CommitNo) -> RoomTotals {
@@ -19,14 +21,15 @@ pub fn stamped_at(rows: &Rows, room: &RoomId, at: CommitNo) -> (CommitNo, RoomTo
         (commit, totals) if commit <= at => (commit, totals),
         _ => {
             let changed = CHANGED.range(rows, (room, CommitNo(0))..=(room, at)).next_back();
-            (at, changed.map(|row| row.value).unwrap_or_default())
+            let tally = timeline::tally_at(rows, room, at);
+            (at, RoomTotals { tally, ..changed.map(|row| row.value).unwrap_or_default() })
         }
     }
 }
 
 pub fn put(txn: &mut Txn, room: &RoomId, before: RoomTotals, after: RoomTotals) {
     NEWEST.put(txn, room, &after);
-    if before != after {
+    if after != (RoomTotals { tally: after.tally, ..before }) {
         CHANGED.put(txn, (room, THIS_COMMIT), &after);
     }
 }

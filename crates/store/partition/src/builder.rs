@@ -12,6 +12,7 @@ use crate::{
     engine::{Store, serve_command, serve_query},
     ledger::Summary,
     rows::decode,
+    txn::Pace,
 };
 
 /// Work that a commit leaves to be done afterwards, such as a write to another partition.
@@ -61,7 +62,23 @@ impl Builder {
         &mut self,
         answer: impl Fn(&View, Q) -> Result<Q::Reply> + Send + Sync + 'static,
     ) -> &mut Self {
-        self.mounts.push(serve_query::<Q>);
+        self.mounts.push(|store| serve_query::<Q>(store, Pace::Slow));
+        self.register_answer(answer)
+    }
+
+    /// For a query that looks up a few rows, which costs less than handing it to another thread.
+    pub fn quick_query<Q: Query>(
+        &mut self,
+        answer: impl Fn(&View, Q) -> Result<Q::Reply> + Send + Sync + 'static,
+    ) -> &mut Self {
+        self.mounts.push(|store| serve_query::<Q>(store, Pace::Quick));
+        self.register_answer(answer)
+    }
+
+    fn register_answer<Q: Query>(
+        &mut self,
+        answer: impl Fn(&View, Q) -> Result<Q::Reply> + Send + Sync + 'static,
+    ) -> &mut Self {
         let exactly = move |view: &View, query| {
             let reply = answer(view, query);
             // Not `Unavailable`, after which the same horizon would be tried on other replicas.

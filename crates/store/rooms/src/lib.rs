@@ -24,10 +24,10 @@ pub fn register(builder: &mut Builder, server: Server) {
         .command(command(&server, commands::prepare_event))
         .command(command(&server, commands::receive_events))
         .command(command(&server, commands::record_membership))
-        .query(queries::read_room_version)
+        .quick_query(queries::read_room_version)
         .query(queries::find_event)
         .query(query(&server, queries::admit_server))
-        .query(query(&server, queries::read_allowed_rooms))
+        .quick_query(query(&server, queries::read_allowed_rooms))
         .query(query(&server, queries::read_graph))
         .query(query(&server, queries::read_outline))
         .query(query(&server, queries::find_unknown));

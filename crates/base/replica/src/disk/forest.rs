@@ -7,7 +7,10 @@ use std::{
     sync::Arc,
 };
 
-use lsm_tree::{Cache, Config, DescriptorTable, KvSeparationOptions, SequenceNumberCounter};
+use lsm_tree::{
+    Cache, Config, DescriptorTable, KvSeparationOptions, SequenceNumberCounter,
+    config::HashRatioPolicy,
+};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
@@ -16,6 +19,8 @@ use crate::types::GroupId;
 
 const CACHE_BYTES: u64 = 256 << 20;
 const OPEN_FILES: usize = 900;
+/// A byte each, and they spare a point read the search of its block.
+const HASH_BUCKETS_PER_ROW: f32 = 1.33;
 const LARGE_VALUE_BYTES: u32 = 512;
 
 /// Larger values, which are mostly events, are written once and never moved by a compaction.
@@ -67,6 +72,7 @@ impl Forest {
         let config = |seqno| {
             Config::new(path, seqno, SequenceNumberCounter::default())
                 .use_cache(self.cache.clone())
+                .data_block_hash_ratio_policy(HashRatioPolicy::all(HASH_BUCKETS_PER_ROW))
                 .use_descriptor_table(Some(self.files.clone()))
                 .with_kv_separation(Some(large_values()))
         };

@@ -14,11 +14,10 @@ use std::{
     },
 };
 
-use arc_swap::ArcSwap;
 use lsm_tree::{
     AbstractTree, AnyTree, Guard, SeqNo, SequenceNumberCounter, Slice, compaction::Leveled,
 };
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
 use super::{View, chores::Chores, health::Health};
@@ -44,7 +43,7 @@ struct Shared {
     seqno: SequenceNumberCounter,
     writing: Mutex<Writing>,
     /// What a new view reads at: never the middle of a write.
-    visible: ArcSwap<SeqNo>,
+    visible: RwLock<Arc<SeqNo>>,
     /// How many of the log's entries the files are known to reflect.
     flushed_entries: AtomicU64,
     is_kept: AtomicBool,
@@ -87,7 +86,7 @@ impl Tree {
             lsm,
             seqno,
             writing: Mutex::new(writing),
-            visible: ArcSwap::new(visible),
+            visible: RwLock::new(visible),
             flushed_entries: AtomicU64::new(0),
             is_kept: AtomicBool::new(false),
             chore_done: Notify::new(),
@@ -105,14 +104,14 @@ impl Tree {
     }
 
     pub fn view(&self) -> View {
-        let visible = self.0.visible.load_full();
+        let visible = self.0.visible.read().clone();
         let (lsm, health) = (self.0.lsm.clone(), self.0.health.clone());
         View::new(lsm, *visible, Arc::new((visible, self.clone())), health)
     }
 
     /// Reads every row. Blocks.
     pub(super) fn verify(&self) -> lsm_tree::Result<()> {
-        let visible = self.0.visible.load_full();
+        let visible = self.0.visible.read().clone();
         self.0.lsm.iter(*visible, None).try_for_each(|row| row.value().map(drop))
     }
 
@@ -214,7 +213,7 @@ impl Tree {
     fn publish(&self, writing: &mut Writing) -> SeqNo {
         let visible = Arc::new(self.0.seqno.get());
         writing.published.push_back(Arc::downgrade(&visible));
-        self.0.visible.store(visible);
+        *self.0.visible.write() = visible;
         writing.published.retain(|published| published.strong_count() > 0);
         *writing.published.iter().find_map(Weak::upgrade).expect("the newest is held")
     }

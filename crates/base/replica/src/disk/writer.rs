@@ -12,13 +12,17 @@ use std::{
     time::{Duration, Instant},
 };
 
-use arc_swap::ArcSwap;
 use fjall::{Database, Keyspace, OwnedWriteBatch, PersistMode, Snapshot};
+use parking_lot::RwLock;
 
 use super::{Kind, directory::SyncCount, health::Health};
 use crate::types::encode;
 
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// A sync costs a small machine a third of a millisecond of CPU. So for a while after one has been
+/// shared, each waits a moment for company. A lone writer's never do.
+const GATHERING: Duration = Duration::from_millis(1);
+const SHARED_LATELY: Duration = Duration::from_millis(50);
 
 type Done = Box<dyn FnOnce(io::Result<()>) + Send>;
 
@@ -31,7 +35,7 @@ enum Job {
 pub struct Writer {
     // Bounded by its callers: each awaits its write, or is within a group's budget of proposals.
     jobs: mpsc::Sender<Job>,
-    snapshot: Arc<ArcSwap<Snapshot>>,
+    snapshot: Arc<RwLock<Arc<Snapshot>>>,
     thread: Option<JoinHandle<()>>,
 }
 
@@ -44,7 +48,7 @@ impl Writer {
     ) -> io::Result<Self> {
         health.measure_space();
         let (jobs, queue) = mpsc::channel();
-        let snapshot = Arc::new(ArcSwap::from_pointee(db.snapshot()));
+        let snapshot = Arc::new(RwLock::new(Arc::new(db.snapshot())));
         let rounds = Rounds { db, raft, health, syncs, snapshot: snapshot.clone() };
         let thread = thread::Builder::new().name("disk".into()).spawn(move || rounds.run(queue))?;
         Ok(Self { jobs, snapshot, thread: Some(thread) })
@@ -60,7 +64,7 @@ impl Writer {
     }
 
     pub fn snapshot(&self) -> Arc<Snapshot> {
-        self.snapshot.load_full()
+        self.snapshot.read().clone()
     }
 
     fn send(&self, job: Job) {
@@ -86,16 +90,20 @@ struct Rounds {
     raft: Keyspace,
     health: Arc<Health>,
     syncs: SyncCount,
-    snapshot: Arc<ArcSwap<Snapshot>>,
+    snapshot: Arc<RwLock<Arc<Snapshot>>>,
 }
 
 impl Rounds {
     fn run(mut self, queue: mpsc::Receiver<Job>) {
         let sync_seconds = metrics::histogram!("halyard_disk_sync_seconds");
         let mut space_checked = Instant::now();
+        let mut shared_at: Option<Instant> = None;
         let mut stopping = false;
         while !stopping {
             thread::park_timeout(SPACE_CHECK_INTERVAL);
+            if shared_at.is_some_and(|at| at.elapsed() < SHARED_LATELY) {
+                thread::sleep(GATHERING);
+            }
             // Gathered first, so that a steady stream of writes cannot put off the sync.
             let jobs: Vec<Job> = queue.try_iter().collect();
             let mut synced = Vec::new();
@@ -109,12 +117,14 @@ impl Rounds {
                 }
             }
             if self.health.status().is_ok() {
-                self.snapshot.store(Arc::new(self.db.snapshot()));
+                let snapshot = Arc::new(self.db.snapshot());
+                *self.snapshot.write() = snapshot;
             }
             if !synced.is_empty() {
                 let started = Instant::now();
                 self.sync();
                 sync_seconds.record(started.elapsed());
+                shared_at = (synced.len() > 1).then_some(started).or(shared_at);
                 synced.into_iter().for_each(|done| done(self.health.status()));
             }
             if space_checked.elapsed() >= SPACE_CHECK_INTERVAL {

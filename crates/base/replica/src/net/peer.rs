@@ -2,11 +2,12 @@
 
 use std::{error::Error, sync::Arc, time::Duration};
 
+use futures::{Stream, future::BoxFuture, stream::BoxStream};
 use halyard_wire::{Message, Network};
 use openraft::{
     RaftNetworkFactory, RaftNetworkV2,
     errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
-    network::RPCOption,
+    network::{RPCOption, stream_append_sequential},
     raft::{
         AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
         TransferLeaderResponse, VoteRequest, VoteResponse,
@@ -22,6 +23,7 @@ use super::{
 use crate::{
     disk::{View, blocking},
     generation::Allegiance,
+    pace::Pace,
     replica::Replica,
     storage::{Pieces, SnapshotRows},
     types::{GroupId, Member, Members, ReplicaId, Types, Vote, entry_bytes},
@@ -40,12 +42,14 @@ pub struct Peers {
     network: Network,
     members: watch::Receiver<Members>,
     allegiance: Arc<Mutex<Allegiance>>,
+    pace: Pace,
 }
 
 impl Peers {
     pub fn new(replica: &Replica) -> Self {
         let (network, members) = (replica.network.clone(), replica.members.subscribe());
-        Self { group: replica.group, network, members, allegiance: replica.allegiance.clone() }
+        let (allegiance, pace) = (replica.allegiance.clone(), replica.pace.clone());
+        Self { group: replica.group, network, members, allegiance, pace }
     }
 }
 
@@ -62,6 +66,8 @@ pub struct Peer {
     node: Member,
     peers: Peers,
 }
+
+type Answer = Result<AppendResult<Types>, RPCError<Types>>;
 
 fn unreachable(error: impl Error + 'static) -> Unreachable<Types> {
     Unreachable::new(&error)
@@ -124,7 +130,7 @@ impl RaftNetworkV2<Types> for Peer {
         &mut self,
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
-    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+    ) -> Answer {
         let bytes: usize = request.entries.iter().map(entry_bytes).sum();
         let append = Append(self.to, request);
         let appended = match bytes {
@@ -136,6 +142,18 @@ impl RaftNetworkV2<Types> for Peer {
             self.heed(vote)?;
         }
         Ok(appended.into())
+    }
+
+    fn stream_append<'s, S>(
+        &'s mut self,
+        requests: S,
+        option: RPCOption,
+    ) -> BoxFuture<'s, Result<BoxStream<'s, Answer>, RPCError<Types>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        let merged = Box::pin(self.peers.pace.clone().merge_commit_notices(requests));
+        stream_append_sequential(self, merged, option)
     }
 
     async fn vote(

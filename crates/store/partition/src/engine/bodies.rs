@@ -2,20 +2,26 @@
 //!
 //! The leader caches each body as it was decided. Other replicas rebuild it from rows, once.
 
-use std::sync::Arc;
+use std::convert::Infallible;
 
 use halyard_model::{Commit, CommitNo, Error, PartitionId, Result};
 use halyard_protocol::{Declined, FetchBodies, FetchLargeBody};
+use itertools::Itertools;
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter, sync::Cache};
 
-use super::{Store, hosting::Hosted};
-use crate::ledger::COMMITS;
+use super::Store;
+use crate::{
+    Rows,
+    ledger::{COMMITS, Summary},
+};
 
-const CACHE_BYTES: u64 = 96 << 20;
-const BODIES_EXPECTED: usize = 65_536;
-const BODY_OVERHEAD_BYTES: u64 = 512;
+const CACHE_BYTES: u64 = 64 << 20;
+const BODIES_EXPECTED: usize = 16_384;
+const BODY_OVERHEAD_BYTES: u64 = 2048;
 /// A larger body travels in the bulk lane.
 const QUICK_BYTES_MAX: usize = 128 << 10;
+/// Rebuilding this much takes less than a millisecond, and stays on the async thread.
+const QUICK_REBUILD_BYTES: usize = 16 << 10;
 
 #[derive(Clone)]
 pub struct Body {
@@ -73,36 +79,60 @@ async fn fetch(
 ) -> Result<Vec<Option<Commit>>, Declined> {
     fail::fail_point!("partition.before_fetch");
     let hosted = store.hosted(partition)?;
-    hosted.reach(commits.iter().max().copied().unwrap_or_default()).await?;
-    let cached = commits.iter().map(|commit| store.0.bodies.0.get(&(partition, *commit)));
-    if let Some(bodies) = cached.collect::<Option<Vec<_>>>() {
-        let within_limit = |body: Body| (body.bytes <= bytes_max).then_some(body.commit);
-        return Ok(bodies.into_iter().map(within_limit).collect());
-    }
-    let reader = store.clone();
-    let rebuilt = store.0.threads.bodies.run(move || rebuild(&reader, &hosted, commits, bytes_max));
-    rebuilt.await.map_err(Declined::Failed)
+    let newest = commits.iter().max().copied().unwrap_or_default();
+    hosted.reach(newest).await?;
+    let fetch = Fetch { rows: hosted.rows(newest), store: store.clone(), partition, bytes_max };
+    let found: Vec<_> = commits.into_iter().map(|commit| fetch.find(commit)).try_collect()?;
+    let is_quick = found.iter().map(Found::bytes_to_rebuild).sum::<usize>() <= QUICK_REBUILD_BYTES;
+    let rebuild = move || Ok(found.into_iter().map(|found| fetch.body(found)).collect());
+    let bodies = if is_quick { rebuild() } else { store.0.threads.bodies.run(rebuild).await };
+    bodies.map_err(Declined::Failed)
 }
 
-fn rebuild(
-    store: &Store,
-    hosted: &Arc<Hosted>,
-    commits: Vec<CommitNo>,
+struct Fetch {
+    store: Store,
+    rows: Rows,
+    partition: PartitionId,
     bytes_max: usize,
-) -> Result<Vec<Option<Commit>>> {
-    let rows = hosted.rows(commits.iter().max().copied().unwrap_or_default());
-    let body = |commit| {
-        let summary = COMMITS.get(&rows, commit);
-        let summary = summary.ok_or_else(|| Error::unavailable("the body is no longer kept"))?;
-        if summary.body_bytes > bytes_max {
-            return Ok(None);
+}
+
+enum Found {
+    Ready(Option<Commit>),
+    ToRebuild(CommitNo, Summary),
+}
+
+impl Found {
+    fn bytes_to_rebuild(&self) -> usize {
+        match self {
+            Self::Ready(_) => 0,
+            Self::ToRebuild(_, summary) => summary.body_bytes,
         }
-        let body = store.0.bodies.0.get_or_insert_with(&(hosted.id, commit), || {
+    }
+}
+
+impl Fetch {
+    fn find(&self, commit: CommitNo) -> Result<Found, Declined> {
+        if let Some(body) = self.store.0.bodies.0.get(&(self.partition, commit)) {
+            return Ok(Found::Ready((body.bytes <= self.bytes_max).then_some(body.commit)));
+        }
+        match COMMITS.get(&self.rows, commit) {
+            Some(summary) if summary.body_bytes > self.bytes_max => Ok(Found::Ready(None)),
+            Some(summary) => Ok(Found::ToRebuild(commit, summary)),
+            None => Err(Declined::Failed(Error::unavailable("the body is no longer kept"))),
+        }
+    }
+
+    fn body(&self, found: Found) -> Option<Commit> {
+        let (commit, summary) = match found {
+            Found::Ready(body) => return body,
+            Found::ToRebuild(commit, summary) => (commit, summary),
+        };
+        let rebuild = || {
             metrics::counter!("halyard_partition_bodies_rebuilt_total").increment(1);
-            let commit = store.0.builder.body(&rows, commit, &summary);
-            Ok(Body { commit, bytes: summary.body_bytes })
-        });
-        body.map(|body| Some(body.commit))
-    };
-    commits.into_iter().map(body).collect()
+            let commit = self.store.0.builder.body(&self.rows, commit, &summary);
+            Ok::<_, Infallible>(Body { commit, bytes: summary.body_bytes })
+        };
+        let Ok(body) = self.store.0.bodies.0.get_or_insert_with(&(self.partition, commit), rebuild);
+        Some(body.commit)
+    }
 }

@@ -3,11 +3,7 @@
 //! It lasts for one leadership. When that ends, or an entry fails, all of it is dropped: callers
 //! are sent elsewhere, and the next leader starts again from the applied rows.
 
-use std::{
-    collections::VecDeque,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use futures::{
     FutureExt, StreamExt,
@@ -17,7 +13,10 @@ use futures::{
 use halyard_model::{CommitNo, Error, Result};
 use halyard_replica::{Leadership, ProposeError};
 use itertools::Itertools;
-use tokio::sync::mpsc;
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep_until},
+};
 
 use super::{
     Store,
@@ -67,6 +66,8 @@ pub(super) struct Leader<'a> {
     pipeline: Pipeline,
     /// Each gives `None` if its entry was lost or refused.
     replicating: FuturesOrdered<BoxFuture<'static, Option<Consequences>>>,
+    /// The next entry waits for this beat, unless it is bulky.
+    beat: Option<Instant>,
     outbox: Outbox,
     awaiting_position: VecDeque<(CommitNo, Owed)>,
     jobs: Jobs,
@@ -109,6 +110,7 @@ impl<'a> Leader<'a> {
             deciding_slowly: FuturesUnordered::new(),
             pipeline: Pipeline::new(hosted.id, head, abandoned),
             replicating: FuturesOrdered::new(),
+            beat: None,
             outbox,
             awaiting_position: owed.map(|owed| (head.commit, owed)).collect(),
             jobs: Jobs::default(),
@@ -136,6 +138,7 @@ impl<'a> Leader<'a> {
             Some(decided) = self.deciding_slowly.next() => self.conclude(decided),
             Some((owner, deletions)) = self.jobs.finished() => self.forget_jobs(owner, deletions),
             Some(task) = tasks.recv() => self.turns.push(task),
+            () = until(self.beat), if !self.pipeline.is_empty() => self.beat = None,
             () = std::future::ready(()), if has_work => {}
         }
         Ok(())
@@ -180,9 +183,19 @@ impl<'a> Leader<'a> {
         }
     }
 
+    fn may_propose(&self) -> bool {
+        let is_due = self.pipeline.is_bulky() || self.beat.is_none_or(|at| at <= Instant::now());
+        is_due && !self.pipeline.is_empty() && self.replicating.len() < ENTRIES_IN_FLIGHT
+    }
+
     fn propose(&mut self) -> Result<(), Stumble> {
-        while !self.pipeline.is_empty() && self.replicating.len() < ENTRIES_IN_FLIGHT {
+        while self.may_propose() {
             let (entry, consequences) = self.pipeline.take_entry();
+            // A lone writer, who waits for each reply, is never held up.
+            let has_company = consequences.owed.len() > 1
+                || !self.replicating.is_empty()
+                || !self.awaiting_position.is_empty();
+            self.beat = has_company.then(|| self.hosted.group.keep_to_beat());
             let pending =
                 self.hosted.group.propose(self.leadership, entry).map_err(|error| match error {
                     ProposeError::NotLeader => "this node no longer leads",
@@ -231,6 +244,13 @@ impl<'a> Leader<'a> {
             let owed = Owed { owner, starts_jobs: false, reply: None };
             self.pipeline.seal(Prepared::whole(Draft::silent(changes), None), owed);
         }
+    }
+}
+
+async fn until(instant: Option<Instant>) {
+    match instant {
+        Some(instant) => sleep_until(instant).await,
+        None => std::future::pending().await,
     }
 }
 

@@ -98,6 +98,11 @@ impl Pipeline {
         self.entry_bytes >= PIECE_BYTES
     }
 
+    /// Whether waiting could not make the next entry any cheaper.
+    pub fn is_bulky(&self) -> bool {
+        self.is_full() || !self.staging.is_empty()
+    }
+
     /// Has the next entry record these positions, as far as they carry on from those recorded.
     pub fn record(&mut self, positions: &[(CommitNo, Position)]) {
         for (commit, position) in positions {

@@ -11,6 +11,7 @@ use crate::{
     View,
     builder::{Answer, Decide},
     rows::{decode, encode},
+    txn::Pace,
 };
 
 pub(super) fn overloaded() -> Error {
@@ -49,7 +50,7 @@ pub(crate) fn serve_command<C: Command>(store: &Store) {
     });
 }
 
-pub(crate) fn serve_query<Q: Query>(store: &Store) {
+pub(crate) fn serve_query<Q: Query>(store: &Store, pace: Pace) {
     let (serving, answer) = (store.clone(), store.0.builder.handler::<Answer<Q>>(Q::NAME));
     let took = metrics::histogram!("halyard_partition_query_seconds", "query" => Q::NAME);
     store.0.cluster.network().on(move |Read { partition, horizon, query }: Read<Q>| {
@@ -59,7 +60,8 @@ pub(crate) fn serve_query<Q: Query>(store: &Store) {
             let upto = horizon.ordered.commit;
             hosted.reach(upto).await?;
             let read = move || answer(&View { rows: hosted.rows(upto), horizon }, query);
-            let reply = store.0.threads.queries.run(read).await;
+            let reply =
+                if pace == Pace::Quick { read() } else { store.0.threads.queries.run(read).await };
             took.record(started.elapsed());
             reply.map_err(Declined::Failed)
         }
