@@ -147,9 +147,10 @@ async fn a_newly_joined_room_comes_with_its_whole_state() -> Result<()> {
 async fn twenty_thousand_memberships_change_at_once_in_both_directions() -> Result<()> {
     const CROWD: usize = 20_000;
     let s = Story::on_cluster().await?;
-    let small = s.olive.create_room(json!({})).await?;
-    let mut olive = Watchers::new(&s.olive, 10).with_filter(|it| it["rooms"] = json!([small]));
-    olive.sync().await?;
+    // No member of the large room, whose polls the crowd's departure rightly wakes.
+    let sam = s.server.homeserver.register("sam").await?;
+    let small = sam.create_room(json!({})).await?;
+    let mut bystander = Watchers::start(&sam, 10).await?;
     let mut alice = Watchers::start(&s.alice, 10).await?;
     let members = |alice: &Watchers| -> Vec<usize> {
         let held = alice.0.iter().map(|syncer| syncer.view.rooms[&s.room].state.keys());
@@ -168,7 +169,7 @@ async fn twenty_thousand_memberships_change_at_once_in_both_directions() -> Resu
     };
     let small_talk = async {
         loop {
-            let said = olive.woken_by(s.olive.say(&small, "still here")).await?;
+            let said = bystander.woken_by(sam.say(&small, "still here")).await?;
             each(said, |seen| seen.timeline(&small).len() == 1);
         }
     };
