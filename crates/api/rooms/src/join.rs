@@ -76,12 +76,19 @@ pub async fn change(
     via: Vec<OwnedServerName>,
 ) -> Result<()> {
     let membership = change.membership;
-    let member_of = match membership {
-        Membership::Join => halyard_federation::member_of(ctx, room, change.sender).await?,
-        _ => Vec::new(),
-    };
+    let user = change.sender;
     let draft = change.draft(ctx).await?;
-    match ctx.cluster.write(SendEvent { member_of, ..plain_send(room, draft.clone()) }).await {
+    let send =
+        |member_of| ctx.cluster.write(SendEvent { member_of, ..plain_send(room, draft.clone()) });
+    let mut sent = send(Vec::new()).await;
+    // Few rooms are restricted, so only a refused join pays for finding out.
+    if membership == Membership::Join && matches!(sent, Err(Error::Refused { status: 403, .. })) {
+        let member_of = halyard_federation::member_of(ctx, room, user).await?;
+        if !member_of.is_empty() {
+            sent = send(member_of).await;
+        }
+    }
+    match sent {
         Err(error) if needs_another_server(&error) => match membership {
             Membership::Join => halyard_federation::join(ctx, room, draft, via).await,
             Membership::Knock => halyard_federation::knock(ctx, room, draft, via).await,
