@@ -1,10 +1,10 @@
 //! Room aliases: making, listing, deleting and resolving them, here or on their own server.
 
 use halyard_http::{ApiResult, Client, Ctx, Open, Routes, Services, Signed};
-use halyard_model::{Error, Json, Membership, Result};
+use halyard_model::{Error, Json, Result};
 use halyard_protocol::{
     accounts::{CreateAlias, DeleteAlias, ListAliases, ResolveAlias},
-    history::{ReadServers, RoomOf},
+    history::ReadServers,
     rooms::{Draft, PrepareEvent},
 };
 use ruma::{
@@ -50,14 +50,6 @@ async fn resolve_local(
     Ok((room, servers))
 }
 
-async fn check_joined(services: &Services, user: &UserId, room: &RoomId) -> Result<()> {
-    let standing = services.read(RoomOf { room: room.to_owned(), user: user.to_owned() }).await?;
-    match standing.and_then(|standing| standing.memberships.last()?.value) {
-        Some(Membership::Join) => Ok(()),
-        _ => Err(Error::forbidden("You are not in that room")),
-    }
-}
-
 /// Whoever may set a room's canonical alias may delete any of its aliases.
 async fn moderates(services: &Services, user: &UserId, room: &RoomId) -> Result<bool> {
     let draft = Draft {
@@ -82,7 +74,7 @@ async fn create(
         let message = format!("An alias made here must end in :{}", ctx.server_name);
         return Err(Error::invalid_param(message).into());
     }
-    check_joined(&ctx, &user, &room).await?;
+    ctx.require_joined(&room, &user).await?;
     ctx.cluster.write(CreateAlias { alias, room, creator: user }).await?;
     Ok(create_alias::v3::Response::new())
 }
@@ -119,7 +111,7 @@ async fn list(
     ctx: Ctx,
     Client { user, body, .. }: Client<aliases::v3::Request>,
 ) -> ApiResult<aliases::v3::Response> {
-    check_joined(&ctx, &user, &body.room_id).await?;
+    ctx.require_joined(&body.room_id, &user).await?;
     let query = ListAliases { room: body.room_id };
     Ok(aliases::v3::Response::new(ctx.cluster.read_all(&ctx.feed.current(), query).await?.concat()))
 }

@@ -15,5 +15,5 @@ pub use error::{ApiError, ApiResult, Refusal};
 pub use extract::{Client, Extract, Incoming, Open, access_token};
 pub use limiter::Limiter;
 pub use routes::{JsonReply, PeerAddress, Reply, Routes};
-pub use services::{Ctx, Services, Settings};
+pub use services::{Ctx, Services, Settings, not_in};
 pub use signed::Signed;

@@ -4,11 +4,11 @@ use std::{net::IpAddr, sync::Arc};
 
 use halyard_cluster::{Cluster, Feed};
 use halyard_identity::Identity;
-use halyard_model::Result;
+use halyard_model::{Error, Membership, Result};
 use halyard_peers::Peers;
-use halyard_protocol::{Owned, Query};
+use halyard_protocol::{Owned, Query, history::RoomOf};
 use halyard_worker::Worker;
-use ruma::{OwnedServerName, UserId};
+use ruma::{OwnedServerName, RoomId, UserId};
 
 use crate::Limiter;
 
@@ -43,9 +43,23 @@ impl Services {
         user.server_name() == self.server_name
     }
 
+    /// For a [`crate::Client`]'s request, which has already passed the fence.
+    pub async fn require_joined(&self, room: &RoomId, user: &UserId) -> Result<()> {
+        let query = RoomOf { room: room.to_owned(), user: user.to_owned() };
+        let standing = self.cluster.read(&self.feed.current(), query).await?;
+        match standing.and_then(|standing| standing.membership()) {
+            Some(Membership::Join) => Ok(()),
+            _ => Err(not_in(room)),
+        }
+    }
+
     /// Answers `query` as of everything committed before this call.
     pub async fn read<Q: Query + Owned>(&self, query: Q) -> Result<Q::Reply> {
         let frontier = self.feed.fresh().await?;
         self.cluster.read(&frontier, query).await
     }
+}
+
+pub fn not_in(room: &RoomId) -> Error {
+    Error::forbidden(format!("You are not in the room {room}"))
 }

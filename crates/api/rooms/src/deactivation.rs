@@ -38,10 +38,8 @@ async fn end_invites_and_knocks(ctx: Ctx, user: OwnedUserId) -> Result<()> {
     let frontier = ctx.feed.fresh().await?;
     let rooms = ctx.cluster.read_all(&frontier, RoomsOf { users: vec![user.clone()] }).await?;
     let mut pending: Vec<_> = rooms.into_iter().flatten().flatten().collect();
-    pending.retain(|room| {
-        let now = room.memberships.last().and_then(|change| change.value);
-        matches!(now, Some(Membership::Invite | Membership::Knock))
-    });
+    pending
+        .retain(|room| matches!(room.membership(), Some(Membership::Invite | Membership::Knock)));
     let (ctx, user) = (&ctx, &user);
     let leaving = stream::iter(pending).for_each_concurrent(ROOMS_AT_ONCE, |room| async move {
         let leave = MemberChange::own(user, Membership::Leave, None);

@@ -15,8 +15,6 @@ use ruma::{
 };
 use serde_json::json;
 
-use crate::reader::require_joined;
-
 const LONGEST_TYPING: Duration = Duration::from_secs(120);
 
 pub fn routes() -> Routes {
@@ -28,7 +26,7 @@ async fn typing(ctx: Ctx, request: Client<typing::Request>) -> ApiResult<typing:
     if body.user_id != user {
         return Err(Error::forbidden("You cannot type for another user").into());
     }
-    require_joined(&ctx, &body.room_id, &user).await?;
+    ctx.require_joined(&body.room_id, &user).await?;
     let timeout_ms = match body.state {
         Typing::Yes(typing) => typing.timeout.min(LONGEST_TYPING).as_millis() as u32,
         Typing::No => 0,
@@ -76,7 +74,7 @@ async fn mark(
             services.cluster.write(SetReceipt { room, receipt }).await
         }
         ReceiptType::FullyRead if thread.is_none() => {
-            require_joined(services, &room, &user).await?;
+            services.require_joined(&room, &user).await?;
             let content = Json::of(&json!({ "event_id": event }));
             let data = AccountData { room: Some(room), kind: "m.fully_read".into(), content };
             services.cluster.write(SetAccountData { user, data }).await

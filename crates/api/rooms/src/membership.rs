@@ -1,6 +1,6 @@
 //! Changing another user's membership, and the member event that every change is made of.
 
-use halyard_http::{ApiResult, Client, Ctx, Routes, Services};
+use halyard_http::{ApiResult, Client, Ctx, Routes, Services, not_in};
 use halyard_model::{Error, Json, MEMBER, Membership, Result};
 use halyard_protocol::{
     accounts::{Profile, ReadProfile},
@@ -14,8 +14,6 @@ use ruma::{
     },
 };
 use serde::Serialize;
-
-use crate::reader::not_in;
 
 pub fn routes() -> Routes {
     Routes::new().ruma(invite).ruma(kick).ruma(ban).ruma(unban)

@@ -4,13 +4,13 @@
 use std::sync::Arc;
 
 use halyard_answer::{PageToken, Viewer, render_event};
-use halyard_http::{Ctx, Services};
+use halyard_http::{Ctx, not_in};
 use halyard_model::{Error, Event, Frontier, Membership, Position, Result, StateKey, Visibility};
 use halyard_protocol::{
     Owned, Query,
     history::{Entry, MemberRoom, ReadEvent, ReadState, RoomOf},
 };
-use ruma::{EventId, OwnedDeviceId, OwnedRoomId, OwnedUserId, RoomId, UserId, serde::Raw};
+use ruma::{EventId, OwnedDeviceId, OwnedRoomId, OwnedUserId, UserId, serde::Raw};
 use serde::Deserialize;
 
 /// Which keys of a room's state to read.
@@ -28,23 +28,6 @@ pub struct Reader {
     device: OwnedDeviceId,
     frontier: Arc<Frontier>,
     standing: Option<MemberRoom>,
-}
-
-pub fn membership(standing: Option<&MemberRoom>) -> Option<Membership> {
-    standing?.memberships.last()?.value
-}
-
-pub async fn require_joined(services: &Services, room: &RoomId, user: &UserId) -> Result<()> {
-    let query = RoomOf { room: room.to_owned(), user: user.to_owned() };
-    let standing = services.cluster.read(&services.feed.current(), query).await?;
-    match membership(standing.as_ref()) {
-        Some(Membership::Join) => Ok(()),
-        _ => Err(not_in(room)),
-    }
-}
-
-pub fn not_in(room: &RoomId) -> Error {
-    Error::forbidden(format!("You are not in the room {room}"))
 }
 
 impl Reader {
@@ -82,7 +65,7 @@ impl Reader {
     }
 
     pub fn is_joined(&self) -> bool {
-        membership(self.standing.as_ref()) == Some(Membership::Join)
+        self.standing.as_ref().and_then(MemberRoom::membership) == Some(Membership::Join)
     }
 
     /// The newest position that the user may read: now, or the commit that removed them.

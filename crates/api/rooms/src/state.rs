@@ -1,6 +1,6 @@
 //! Reading a room's state and members, and a user's list of rooms.
 
-use halyard_http::{ApiResult, Client, Ctx, Routes};
+use halyard_http::{ApiResult, Client, Ctx, Routes, not_in};
 use halyard_model::{Error, Event, Membership, StateKey};
 use halyard_protocol::history::RoomsOf;
 use ruma::{
@@ -17,7 +17,7 @@ use ruma::{
 };
 use serde_json::Value;
 
-use crate::reader::{Reader, Select, membership, not_in};
+use crate::reader::{Reader, Select};
 
 pub fn routes() -> Routes {
     let routes = Routes::new()
@@ -99,6 +99,6 @@ async fn joined_rooms(
     let query = RoomsOf { users: vec![request.user] };
     let rooms = ctx.cluster.read_all(&ctx.feed.current(), query).await?;
     let rooms = rooms.into_iter().flatten().flatten();
-    let joined = rooms.filter(|room| membership(Some(room)) == Some(Membership::Join));
+    let joined = rooms.filter(|room| room.membership() == Some(Membership::Join));
     Ok(joined_rooms::v3::Response::new(joined.map(|room| room.room).collect()))
 }

@@ -44,6 +44,12 @@ pub struct MemberRoom {
     pub latest: At<RoomTotals>,
 }
 
+impl MemberRoom {
+    pub fn membership(&self) -> Option<Membership> {
+        self.memberships.last()?.value
+    }
+}
+
 /// Current state as it was at `at`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadState {

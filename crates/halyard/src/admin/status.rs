@@ -117,7 +117,7 @@ impl Report {
         writeln!(out, "NODE\tROLES\tSTATE\tADDRESS\tVERSION\tREPLICAS\tLEADS")?;
         for NodeReport { name, roles, address, version, state, replicas, leads, .. } in &self.nodes
         {
-            let roles = roles.iter().map(|role| format!("{role:?}").to_lowercase()).join(",");
+            let roles = roles.iter().join(",");
             let version = version.as_deref().unwrap_or("-");
             writeln!(out, "{name}\t{roles}\t{state}\t{address}\t{version}\t{replicas}\t{leads}")?;
         }

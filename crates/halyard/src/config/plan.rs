@@ -92,8 +92,8 @@ impl Plan {
             ensure!(names.insert(name), "two nodes have the name {name}");
             ensure!(addresses.insert(address.to_string()), "two nodes have the address {address}");
         }
-        for (role, name) in [(Role::Log, "log"), (Role::Store, "store"), (Role::Sync, "sync")] {
-            ensure!(self.with_role(role).next().is_some(), "no node has the {name} role");
+        for role in [Role::Log, Role::Store, Role::Sync] {
+            ensure!(self.with_role(role).next().is_some(), "no node has the {role} role");
         }
         Ok(())
     }

@@ -105,23 +105,23 @@ pub async fn cluster_up(args: UpArgs) -> Result<()> {
     let mut folder = Folder::open(&args.dir, &args.server)?;
     let is_new = folder.plan.nodes.len() <= 1;
     let counts = [
-        (Role::Log, "log", args.log, 3),
-        (Role::Store, "store", args.store, 3),
-        (Role::Relay, "relay", args.relay, 0),
-        (Role::Sync, "sync", args.sync, 2),
+        (Role::Log, args.log, 3),
+        (Role::Store, args.store, 3),
+        (Role::Relay, args.relay, 0),
+        (Role::Sync, args.sync, 2),
     ];
-    for (role, name, asked, default) in counts {
+    for (role, asked, default) in counts {
         let present = folder.plan.with_role(role).count();
         let wanted = asked.unwrap_or(if is_new { default } else { present });
         ensure!(
             wanted >= present,
-            "{} has {present} {name} nodes, more than --{name} {wanted}. To shrink, drain a node \
+            "{} has {present} {role} nodes, more than --{role} {wanted}. To shrink, drain a node \
              with `halyard admin`, then take it out of plan.toml",
             args.dir.display()
         );
         for _ in present..wanted {
             let taken = |name: &String| folder.plan.nodes.iter().any(|node| node.name == *name);
-            let free = (1..).map(|number| format!("{name}-{number}")).find(|name| !taken(name));
+            let free = (1..).map(|number| format!("{role}-{number}")).find(|name| !taken(name));
             folder.add_node(free.expect("numbers do not run out"), [role].into())?;
         }
     }

@@ -166,10 +166,8 @@ async fn rooms_of(
     memberships: &[Membership],
 ) -> Result<Vec<MemberRoom>> {
     let answers = cluster.read_all(frontier, RoomsOf { users: vec![user.to_owned()] }).await?;
-    let wanted = |room: &MemberRoom| {
-        let now = room.memberships.last().and_then(|change| change.value);
-        now.is_some_and(|now| memberships.contains(&now))
-    };
+    let wanted =
+        |room: &MemberRoom| room.membership().is_some_and(|now| memberships.contains(&now));
     Ok(answers.into_iter().flatten().flatten().filter(wanted).collect())
 }
 

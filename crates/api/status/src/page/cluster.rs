@@ -73,7 +73,7 @@ fn node_row(name: &str, node: &Node, vitals: Option<&Vitals>) -> Markup {
         (.., true) => ("warn", "draining"),
         _ => ("good", "up"),
     };
-    let roles = node.roles.iter().map(|role| format!("{role:?}").to_lowercase()).join(", ");
+    let roles = node.roles.iter().join(", ");
     html! {
         tr {
             td { b { (name) } } td { (roles) } td { code { (node.address) } }
