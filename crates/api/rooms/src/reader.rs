@@ -70,10 +70,28 @@ impl Reader {
 
     /// The newest position that the user may read: now, or the commit that removed them.
     pub async fn reach(&self) -> Result<Position> {
-        if self.is_joined() || self.is_world_readable().await? {
+        if self.is_joined()
+            || self.visibility_at(self.frontier.position).await? == Visibility::WorldReadable
+        {
             return Ok(self.frontier.position);
         }
         self.viewer().last_stay_end().ok_or_else(|| not_in(&self.room))
+    }
+
+    /// `at`, unless history visibility hides that moment from the user. Then their next join, or
+    /// `None` for the newest that they may see.
+    pub async fn visible_from(&self, at: Position) -> Result<Option<Position>> {
+        let viewer = self.viewer();
+        let then = viewer.membership_at(at);
+        if then == Some(Membership::Join) {
+            return Ok(Some(at));
+        }
+        let mut later = viewer.memberships.iter().filter(|change| change.position > at);
+        let next_join = later.find(|change| change.value == Some(Membership::Join));
+        if self.visibility_at(at).await?.admits(then, next_join.is_some()) {
+            return Ok(Some(at));
+        }
+        Ok(next_join.map(|change| change.position))
     }
 
     /// The state at `at`, or the newest that the user may see if that is earlier.
@@ -115,15 +133,15 @@ impl Reader {
         self.ctx.worker.tokens().print_page(token, self.frontier.epoch)
     }
 
-    async fn is_world_readable(&self) -> Result<bool> {
+    async fn visibility_at(&self, at: Position) -> Result<Visibility> {
         #[derive(Deserialize)]
         struct Content {
             history_visibility: Visibility,
         }
         let key = Select::Keys(vec![StateKey::new("m.room.history_visibility", "")]);
-        let events = self.read_state(self.frontier.position, &key).await?;
+        let events = self.read_state(at, &key).await?;
         let content = events.first().and_then(|event| event.content.parse::<Content>().ok());
-        Ok(content.is_some_and(|content| content.history_visibility == Visibility::WorldReadable))
+        Ok(content.map(|content| content.history_visibility).unwrap_or_default())
     }
 
     async fn read_state(&self, at: Position, select: &Select) -> Result<Vec<Arc<Event>>> {

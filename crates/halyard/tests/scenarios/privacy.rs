@@ -42,6 +42,30 @@ async fn visibility_follows_the_state_of_the_event_not_of_the_room() -> Result<(
     .await
 }
 
+#[tokio::test]
+async fn an_old_token_shows_no_members_from_a_time_that_is_hidden_from_her() -> Result<()> {
+    before_alice_joins(async |s: Story| {
+        let rename = async |name: &str| {
+            let content = json!({ "membership": "join", "displayname": name });
+            s.olive.set_state(&s.room, "m.room.member", &s.olive.user_id, content).await?;
+            anyhow::Ok(s.alice.get("/sync").await?["next_batch"].as_str().unwrap().to_owned())
+        };
+        let shared = rename("open name").await?;
+        set_visibility(&s, "joined").await?;
+        let hidden = rename("secret name").await?;
+        rename("passing name").await?;
+        rename("present name").await?;
+        s.join(&s.alice).await?;
+
+        for (token, name) in [(shared, "open name"), (hidden, "present name")] {
+            let members = s.alice.get(&s.path(&format!("members?at={token}"))).await?.to_string();
+            assert!(members.contains(name) && !members.contains("secret"), "{members}");
+        }
+        Ok(())
+    })
+    .await
+}
+
 /// `base <- Alice is banned <- a topic <- a message`, all in one commit.
 #[tokio::test]
 async fn the_commit_that_removes_her_shows_nothing_from_after_the_removal() -> Result<()> {
