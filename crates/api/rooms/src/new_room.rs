@@ -17,6 +17,8 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 pub const DEFAULT_VERSION: RoomVersionId = RoomVersionId::V12;
+/// The whole room is one commit, and its partition signs each event.
+const MAX_LISTED: usize = 1000;
 
 pub struct NewRoom<'a> {
     pub request: &'a Request,
@@ -40,6 +42,10 @@ impl<'a> NewRoom<'a> {
         let rules = halyard_identity::rules_of(&version)?;
         if !request.invite_3pid.is_empty() {
             return Err(Error::invalid_param("Third-party invites are not served"));
+        }
+        if request.invite.len().max(request.initial_state.len()) > MAX_LISTED {
+            let message = format!("`invite` and `initial_state` may each list {MAX_LISTED}");
+            return Err(Error::too_large(message));
         }
         Ok(Self { request, creator, version, rules })
     }

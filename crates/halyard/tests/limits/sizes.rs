@@ -110,3 +110,16 @@ async fn each_thing_that_a_client_stores_is_bounded() -> Result<()> {
     assert_eq!(got, expected);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_new_rooms_lists_are_bounded() -> Result<()> {
+    let (server, _remotes) = serve_under(&[]).await?;
+    let ann = server.homeserver.register("ann").await?;
+    let state = json!({ "type": "org.test", "content": {} });
+    for (list, entry) in [("initial_state", state), ("invite", json!(ann.user_id))] {
+        let over = json!({ list: vec![&entry; 1001] });
+        let reply = ann.request(Method::POST, "/createRoom", Some(&over)).await?;
+        assert_eq!(outcome(&reply), TOO_LARGE, "{list}");
+    }
+    Ok(())
+}
