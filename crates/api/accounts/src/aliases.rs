@@ -33,8 +33,7 @@ pub async fn resolve_alias(
         return resolve_local(services, alias).await;
     }
     let request = query_directory::v1::Request::new(alias.to_owned());
-    let mut answer =
-        remote::ask(services, alias.server_name(), request, remote::deadline(None)).await?;
+    let mut answer = remote::ask(services, alias.server_name(), request).await?;
     answer.servers.sort_by_key(|server| server != alias.server_name());
     Ok((answer.room_id, answer.servers))
 }

@@ -42,7 +42,7 @@ async fn read(services: &Services, user: OwnedUserId) -> Result<Profile> {
         return read_local(services, user).await;
     }
     let request = query_profile::v1::Request::new(user.clone());
-    let answer = remote::ask(services, user.server_name(), request, remote::deadline(None)).await?;
+    let answer = remote::ask(services, user.server_name(), request).await?;
     let field = |name| Some(answer.get(name)?.as_str()?.to_owned());
     Ok(Profile { displayname: field(DISPLAY_NAME), avatar_url: field(AVATAR_URL) })
 }

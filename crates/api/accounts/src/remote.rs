@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, net::IpAddr, time::Duration};
 use futures::{StreamExt, stream};
 use halyard_http::Services;
 use halyard_model::{Error, Result};
+use halyard_peers::Limits;
 use ruma::{
     OwnedServerName, OwnedUserId, ServerName,
     api::{OutgoingRequest, path_builder::SinglePath},
@@ -16,6 +17,7 @@ use crate::FAN_OUT;
 
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(10);
 const MAX_PATIENCE: Duration = Duration::from_secs(60);
+const SHORT_ANSWER_BYTES: usize = 256 << 10;
 
 pub type ByUser<T> = BTreeMap<OwnedUserId, T>;
 /// The servers that gave no answer, as a client is told of them.
@@ -41,18 +43,24 @@ pub fn pace_stranger(services: &Services, address: IpAddr, about: &ServerName) -
     services.write_limiter.check(&address.to_string())
 }
 
-pub fn deadline(patience: Option<Duration>) -> Instant {
-    Instant::now() + patience.unwrap_or(DEFAULT_PATIENCE).min(MAX_PATIENCE)
-}
-
-/// Another server's status is passed on only if it is 404: its 401 would log our client out.
+/// For a profile or an alias, which anyone can make us fetch from any server, many at once.
 pub async fn ask<R: OutgoingRequest<PathBuilder = SinglePath, IncomingResponse: Send + 'static>>(
     services: &Services,
     server: &ServerName,
     request: R,
-    deadline: Instant,
 ) -> Result<R::IncomingResponse> {
-    match timeout_at(deadline, services.peers.send(server, request)).await {
+    let limits = Limits { response_bytes: SHORT_ANSWER_BYTES, ..Limits::USUAL };
+    let asking = services.peers.send_within(server, request, limits);
+    answer_by(Instant::now() + DEFAULT_PATIENCE, server, asking).await
+}
+
+/// Another server's status is passed on only if it is 404: its 401 would log our client out.
+async fn answer_by<T>(
+    deadline: Instant,
+    server: &ServerName,
+    asking: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    match timeout_at(deadline, asking).await {
         Ok(Ok(response)) => Ok(response),
         Ok(Err(Error::Refused { status: 404, .. })) => {
             Err(Error::not_found(format!("{server} does not know it")))
@@ -68,10 +76,11 @@ pub async fn ask_each<
     requests: Vec<(OwnedServerName, R)>,
     patience: Option<Duration>,
 ) -> (Vec<(OwnedServerName, R::IncomingResponse)>, Failures) {
-    let deadline = deadline(patience);
+    let deadline = Instant::now() + patience.unwrap_or(DEFAULT_PATIENCE).min(MAX_PATIENCE);
     let mut asking = stream::iter(requests)
         .map(|(server, request)| async move {
-            (ask(services, &server, request, deadline).await, server)
+            let answer = answer_by(deadline, &server, services.peers.send(&server, request)).await;
+            (answer, server)
         })
         .buffer_unordered(FAN_OUT);
     let (mut answers, mut failures) = (Vec::new(), Failures::new());

@@ -187,3 +187,14 @@ async fn one_request_cannot_address_any_number_of_servers() -> Result<()> {
     assert_eq!(outcome, "413 M_TOO_LARGE");
     Ok(())
 }
+
+#[tokio::test]
+async fn a_stranger_cannot_make_us_hold_a_large_remote_profile() -> Result<()> {
+    let stage = Stage::new().await?;
+    for (bytes, expected) in [(1000, "200"), (1 << 20, "502 M_UNKNOWN")] {
+        stage.far.answer("/v1/query/profile", json!({ "displayname": "x".repeat(bytes) }));
+        let reply = stage.open(Method::GET, &format!("/v3/profile/{CARA}"), None).await?;
+        assert_eq!(outcome(&reply), expected);
+    }
+    Ok(())
+}
