@@ -45,7 +45,7 @@ async fn register(
     if body.kind != register::RegistrationKind::User {
         return Err(Error::forbidden("Guest accounts are not offered").into());
     }
-    ctx.login_limiter.check(&address.to_string())?;
+    ctx.login_limiter.check_address(address)?;
     check_registration_possible(&ctx).await?;
     let user = match &body.username {
         Some(name) => free_user_id(&ctx, name).await?,
@@ -92,7 +92,7 @@ async fn check_token(
     ctx: Ctx,
     Open { address, body }: Open<check_token::v1::Request>,
 ) -> ApiResult<check_token::v1::Response> {
-    ctx.login_limiter.check(&address.to_string())?;
+    ctx.login_limiter.check_address(address)?;
     Ok(check_token::v1::Response::new(find_token(&ctx, Some(token_hash(&body.token))).await?))
 }
 

@@ -40,7 +40,7 @@ pub fn pace_stranger(services: &Services, address: IpAddr, about: &ServerName) -
     if about == services.server_name {
         return Ok(());
     }
-    services.write_limiter.check(&address.to_string())
+    services.write_limiter.check_address(address)
 }
 
 /// For a profile or an alias, which anyone can make us fetch from any server, many at once.

@@ -96,7 +96,7 @@ async fn log_in(
     ctx: Ctx,
     Open { address, body }: Open<login::v3::Request>,
 ) -> ApiResult<login::v3::Response> {
-    ctx.login_limiter.check(&address.to_string())?;
+    ctx.login_limiter.check_address(address)?;
     let login::v3::LoginInfo::Password(given) = body.login_info else {
         return Err(Error::refused(400, "M_UNKNOWN", "Only m.login.password is offered").into());
     };

@@ -7,6 +7,7 @@ use halyard_identity::{MAX_NESTING, RESERVED_KEY, holds_reserved_key, nests_too_
 use halyard_model::{AccessToken, Error, Result};
 use halyard_worker::Device;
 use http::{HeaderValue, Method, header::AUTHORIZATION};
+use ipnetwork::IpNetwork;
 use ruma::{
     OwnedDeviceId, OwnedUserId,
     api::{
@@ -62,14 +63,15 @@ impl Incoming {
         self.decode()
     }
 
-    fn client_address(&self, trusted_proxies: &[IpAddr]) -> IpAddr {
+    fn client_address(&self, trusted_proxies: &[IpNetwork]) -> IpAddr {
         let peer = self.request.extensions().get::<PeerAddress>();
         let peer = peer.map_or(Ipv4Addr::LOCALHOST.into(), |peer| peer.0);
         let forwarded = || {
             let header = self.request.headers().get_all("x-forwarded-for").iter().next_back()?;
             header.to_str().ok()?.rsplit(',').next()?.trim().parse().ok()
         };
-        trusted_proxies.contains(&peer).then(forwarded).flatten().unwrap_or(peer)
+        let is_proxy = trusted_proxies.iter().any(|range| range.contains(peer.to_canonical()));
+        is_proxy.then(forwarded).flatten().unwrap_or(peer)
     }
 }
 

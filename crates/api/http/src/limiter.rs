@@ -1,6 +1,6 @@
 //! A rate limit for each of many keys, in bounded memory.
 
-use std::{convert::Infallible, num::NonZeroU32, sync::Arc, time::Duration};
+use std::{convert::Infallible, net::IpAddr, num::NonZeroU32, sync::Arc, time::Duration};
 
 use governor::{DefaultDirectRateLimiter, Quota, clock::Clock};
 use halyard_model::{Error, Result};
@@ -25,6 +25,14 @@ impl Limiter {
         Self { quota: None, buckets: Cache::new(0) }
     }
 
+    /// An IPv6 client can pick any address in its /64, so those share one allowance.
+    pub fn check_address(&self, address: IpAddr) -> Result<()> {
+        match address.to_canonical() {
+            IpAddr::V4(address) => self.check(&address.to_string()),
+            IpAddr::V6(address) => self.check(&format!("{:x}::", address.to_bits() >> 64)),
+        }
+    }
+
     pub fn check(&self, key: &str) -> Result<()> {
         let Some(quota) = self.quota else { return Ok(()) };
         let Ok(bucket) = self.buckets.get_or_insert_with(key, || {
@@ -47,5 +55,14 @@ mod tests {
         assert_eq!((limiter.check("ann"), limiter.check("ann")), (Ok(()), Ok(())));
         assert!(matches!(limiter.check("ann"), Err(Error::Overloaded { retry_after_ms: 1.. })));
         assert_eq!(limiter.check("bob"), Ok(()));
+    }
+
+    #[test]
+    fn addresses_that_one_client_can_use_share_an_allowance() {
+        let limiter = Limiter::new(1, Duration::from_secs(3600));
+        let addresses =
+            ["2001:db8::1", "2001:db8::2", "2001:db8:0:1::1", "192.0.2.1", "::ffff:192.0.2.1"];
+        let allowed = addresses.map(|it| limiter.check_address(it.parse().unwrap()).is_ok());
+        assert_eq!(allowed, [true, false, true, true, false]);
     }
 }

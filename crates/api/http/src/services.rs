@@ -1,6 +1,6 @@
 //! Everything that a handler may use.
 
-use std::{net::IpAddr, sync::Arc};
+use std::sync::Arc;
 
 use halyard_cluster::{Cluster, Feed};
 use halyard_identity::Identity;
@@ -8,6 +8,7 @@ use halyard_model::{Error, Membership, Result};
 use halyard_peers::Peers;
 use halyard_protocol::{Owned, Query, history::RoomOf};
 use halyard_worker::Worker;
+use ipnetwork::IpNetwork;
 use ruma::{OwnedServerName, RoomId, UserId};
 
 use crate::Limiter;
@@ -35,7 +36,7 @@ pub struct Services {
 pub struct Settings {
     pub open_registration: bool,
     /// Proxies whose `X-Forwarded-For` is believed.
-    pub trusted_proxies: Vec<IpAddr>,
+    pub trusted_proxies: Vec<IpNetwork>,
 }
 
 impl Services {

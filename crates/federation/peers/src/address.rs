@@ -2,13 +2,13 @@
 
 use std::{net::IpAddr, sync::LazyLock};
 
-use ipnet::IpNet;
+use ipnetwork::IpNetwork;
 
 /// Whether we may connect to an address that a remote name led to.
 pub type Guard = fn(IpAddr) -> bool;
 
 /// From IANA's registries of special-purpose addresses.
-static RESERVED: LazyLock<Vec<IpNet>> = LazyLock::new(|| {
+static RESERVED: LazyLock<Vec<IpNetwork>> = LazyLock::new(|| {
     [
         "0.0.0.0/8",
         "10.0.0.0/8",
@@ -39,7 +39,7 @@ static RESERVED: LazyLock<Vec<IpNet>> = LazyLock::new(|| {
 });
 
 pub fn is_public(address: IpAddr) -> bool {
-    !RESERVED.iter().any(|range| range.contains(&address))
+    !RESERVED.iter().any(|range| range.contains(address))
 }
 
 /// A host that is an IP literal never reaches the resolver, so it is checked here. The URL parser

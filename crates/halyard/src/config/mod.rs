@@ -15,6 +15,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use halyard_log::Bootstrap;
 use halyard_model::Role;
+use ipnetwork::IpNetwork;
 use ruma::OwnedServerName;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -65,7 +66,7 @@ pub struct Cluster {
 pub struct Clients {
     pub open_registration: bool,
     pub rate_limits: bool,
-    pub trusted_proxies: Vec<IpAddr>,
+    pub trusted_proxies: Vec<IpNetwork>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -106,7 +107,8 @@ impl std::fmt::Display for Address {
 
 impl Default for Clients {
     fn default() -> Self {
-        let trusted_proxies = vec![Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into()];
+        let loopback: [IpAddr; 2] = [Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into()];
+        let trusted_proxies = loopback.map(IpNetwork::from).into();
         Self { open_registration: false, rate_limits: true, trusted_proxies }
     }
 }

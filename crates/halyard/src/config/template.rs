@@ -51,7 +51,7 @@ partitions = {partitions}
 # Whether anyone may register. If not, accounts come from `halyard admin` or registration tokens.
 open_registration = {open_registration}
 rate_limits = {rate_limits}
-# Proxies whose X-Forwarded-For header is believed.
+# Proxies whose X-Forwarded-For header is believed, as addresses or ranges.
 trusted_proxies = {trusted_proxies}
 
 [federation]

@@ -68,7 +68,7 @@ async fn the_environment_overrides_the_file_and_its_mistakes_are_named() -> Resu
     assert_refused(start(&site).await, "signing.key");
     let mut command = with("HALYARD__CLUSTER__SIGNING_KEY_FILE", "../elsewhere.key");
     command.env("HALYARD__CLIENTS__OPEN_REGISTRATION", "false").env("HALYARD_LOG", "halyard=warn");
-    let mut node = command.env("HALYARD__CLIENTS__TRUSTED_PROXIES", "127.0.0.1,::1").spawn()?;
+    let mut node = command.env("HALYARD__CLIENTS__TRUSTED_PROXIES", "127.0.0.0/8,::1").spawn()?;
     site.settle().await?;
     assert!(site.homeserver.register("ann").await.is_err());
     terminate(&mut node).await
