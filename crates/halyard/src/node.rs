@@ -70,7 +70,7 @@ impl Node {
         let secret = secrets::read(&config.cluster.secret_file)?;
         let signing_key = secrets::read(&config.cluster.signing_key_file)?;
         let identity = Identity::new(config.server_name.clone(), &signing_key);
-        let network = Network::new(&secret, config.node.address.to_string());
+        let network = config.network(config.node.address.to_string())?;
         admin::ensure_not_half_restored(&config.node.data_dir)?;
         let disk = config.node.keeps_data().then(|| open_disk(&config)).transpose()?;
         let storage = disk.map(|disk| (disk.clone(), Host::new(disk, network.clone())));

@@ -88,6 +88,7 @@ fn explain(error: io::Error) -> io::Error {
     if error.kind() != io::ErrorKind::InvalidData {
         return error;
     }
-    let advice = "the peer is not a node of this cluster; check its address and cluster secret";
+    let advice =
+        "the peer is not a node of this cluster; check its address, secret and server name";
     io::Error::new(error.kind(), format!("{advice} ({error})"))
 }

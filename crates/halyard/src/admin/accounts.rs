@@ -91,6 +91,8 @@ async fn import(cluster: &Cluster, importer: &Importer, file: &Path) -> Result<(
     };
     let lines = BufReader::new(crate::config::decoded(input)).lines().zip(1..);
     let lines = lines.filter(|(line, _)| !line.as_ref().is_ok_and(|line| line.trim().is_empty()));
+    let mut lines = lines.peekable();
+    ensure!(lines.peek().is_some(), "{} lists no account", file.display());
     let mut refused = 0;
     for batch in &lines.chunks(MAX_BATCH) {
         let (lines, numbers): (Vec<_>, Vec<usize>) = batch.unzip();

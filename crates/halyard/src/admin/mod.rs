@@ -12,7 +12,7 @@ mod status;
 
 use std::{path::PathBuf, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use halyard_cluster::admin::Request;
 
 use self::remote::Remote;
@@ -73,6 +73,11 @@ enum Command {
 pub async fn run(Args { config, dir, command }: Args) -> Result<()> {
     let configs = || match &dir {
         Some(dir) => local::configs(dir),
+        None if config.try_exists().is_ok_and(|exists| !exists) => bail!(
+            "there is no {}. Give a node's file with --config, or the folder of `serve` or \
+             `cluster up` with --dir",
+            config.display()
+        ),
         None => Ok(vec![Config::load(&config)?]),
     };
     let remote = || Remote::new(configs()?.swap_remove(0));
@@ -84,9 +89,9 @@ pub async fn run(Args { config, dir, command }: Args) -> Result<()> {
         }
         Command::Page => {
             let Config { node, cluster, .. } = configs()?.swap_remove(0);
-            let address = node.admin_listen.context("this node has no `admin_listen`")?;
+            let url = node.admin_url().context("this node has no `admin_listen`")?;
             let password = halyard_status::password(&secrets::read(&cluster.secret_file)?);
-            println!("url: http://{address}/\nuser: admin\npassword: {password}");
+            println!("url: {url}/\nuser: admin\npassword: {password}");
         }
         Command::Drain { node } => {
             remote()?.ask_log(Request::Drain(node.clone())).await?;

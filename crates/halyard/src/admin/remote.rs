@@ -15,7 +15,7 @@ use itertools::Itertools;
 use tokio::time::timeout;
 
 use super::calls::{Inspect, Inspected};
-use crate::config::{Config, secrets};
+use crate::config::Config;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -37,8 +37,7 @@ pub struct Survey {
 
 impl Remote {
     pub fn new(config: Config) -> Result<Self> {
-        let secret = secrets::read(&config.cluster.secret_file)?;
-        Ok(Self { config, network: Network::new(&secret, "operator") })
+        Ok(Self { network: config.network("operator")?, config })
     }
 
     pub async fn call<M: Message>(&self, address: &str, message: M) -> Result<M::Reply> {

@@ -15,6 +15,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use halyard_log::Bootstrap;
 use halyard_model::Role;
+use halyard_wire::Network;
 use ipnetwork::IpNetwork;
 use ruma::OwnedServerName;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -86,10 +87,26 @@ impl TryFrom<OwnedServerName> for Address {
     type Error = String;
 
     fn try_from(address: OwnedServerName) -> Result<Self, String> {
-        match address.port() {
-            Some(1..) => Ok(Self(address)),
-            _ => Err(format!("the address {address} needs a port, as in {}:7400", address.host())),
+        let address = Self(address);
+        if matches!(address.0.port(), None | Some(0)) {
+            Err(format!("the address {address} needs a port, as in {}:7400", address.0.host()))
+        } else if address.ip().is_some_and(|ip| ip.is_unspecified()) {
+            Err(format!(
+                "other nodes cannot reach {address}. Give one that they can, and put this in `listen`"
+            ))
+        } else {
+            Ok(address)
         }
+    }
+}
+
+impl Address {
+    fn ip(&self) -> Option<IpAddr> {
+        self.0.as_str().parse::<SocketAddr>().ok().map(|address| address.ip())
+    }
+
+    fn is_loopback(&self) -> bool {
+        self.0.host() == "localhost" || self.ip().is_some_and(|ip| ip.is_loopback())
     }
 }
 
@@ -173,6 +190,14 @@ impl Config {
         self.cluster.log.values().map(Address::to_string).collect()
     }
 
+    /// It is keyed by the server's name too. A node that keeps no data has nothing else to show
+    /// that its name for the server is wrong, and would make accounts and events under it.
+    pub fn network(&self, own_address: impl Into<String>) -> Result<Network> {
+        let secret = secrets::read(&self.cluster.secret_file)?;
+        let key = blake3::keyed_hash(&secret, format!("wire of {}", self.server_name).as_bytes());
+        Ok(Network::new(key.as_bytes(), own_address))
+    }
+
     /// Tells this cluster's disks and backups from others', without revealing its secret.
     pub fn fingerprint(&self) -> Result<blake3::Hash> {
         let secret = secrets::read(&self.cluster.secret_file)?;
@@ -207,12 +232,19 @@ impl Node {
     }
 
     pub fn client_url(&self) -> Option<String> {
-        let listen = self.client_listen?;
-        Some(if listen.ip().is_unspecified() {
+        self.client_listen.map(|listen| self.url_of(listen))
+    }
+
+    pub fn admin_url(&self) -> Option<String> {
+        self.admin_listen.map(|listen| self.url_of(listen))
+    }
+
+    fn url_of(&self, listen: SocketAddr) -> String {
+        if listen.ip().is_unspecified() {
             format!("http://{}:{}", self.address.0.host(), listen.port())
         } else {
             format!("http://{listen}")
-        })
+        }
     }
 
     fn check(&self) -> Result<()> {

@@ -6,7 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use halyard_model::Role;
 use ruma::OwnedServerName;
 use serde::{Deserialize, Serialize};
@@ -91,6 +91,11 @@ impl Plan {
             node.check()?;
             ensure!(names.insert(name), "two nodes have the name {name}");
             ensure!(addresses.insert(address.to_string()), "two nodes have the address {address}");
+        }
+        let (near, far): (Vec<_>, Vec<_>) =
+            self.nodes.iter().partition(|node| node.address.is_loopback());
+        if let ([near, ..], [far, ..]) = (&near[..], &far[..]) {
+            bail!("{} cannot reach {} at {}, which is loopback", far.name, near.name, near.address);
         }
         for role in [Role::Log, Role::Store, Role::Sync] {
             ensure!(self.with_role(role).next().is_some(), "no node has the {role} role");

@@ -80,7 +80,7 @@ impl Process {
             roles: node.roles.clone(),
             pid: 0,
             client_url: node.client_url(),
-            admin_url: node.admin_listen.map(|address| format!("http://{address}")),
+            admin_url: node.admin_url(),
             data_dir: data_dir.canonicalize()?,
             command: vec![
                 executable,

@@ -40,6 +40,7 @@ async fn a_list_of_names_gives_working_tokens_and_names_the_lines_that_were_refu
 {
     let site = closed_site().await?;
     fs::write(site.path("names"), "\u{feff}ann\r\n\r\n @bob:halyard.test \r\n")?;
+    assert_refused(site.admin_with_input("accounts import -", "\n").await, "lists no account");
     let printed = site.admin("accounts import names").await?;
     assert_eq!(printed.lines().count(), 2);
     for (line, name) in printed.lines().zip(["@ann:halyard.test", "@bob:halyard.test"]) {

@@ -3,9 +3,9 @@
 use std::{fs, os::unix::fs::PermissionsExt};
 
 use anyhow::Result;
-use halyard::config::Config;
+use halyard::config::{Config, plan::Plan};
 
-use crate::site::{Site, assert_refused, output, terminate};
+use crate::site::{SERVER, Site, assert_refused, output, terminate};
 
 async fn start(site: &Site) -> Result<String> {
     output(&mut site.node_command("node-1"), "").await
@@ -20,6 +20,7 @@ async fn a_mistake_names_its_key_and_its_line() -> Result<()> {
         ("open_registration", "open_registration = \"yes\"", "expected a boolean"),
         ("roles", "roles = [\"logs\"]", "unknown variant `logs`"),
         ("address", "address = \"db1\"", "needs a port"),
+        ("address", "address = \"0.0.0.0:7400\"", "put this in `listen`"),
         ("partitions", "partitions = 0", "nonzero"),
         ("name", "name = web-1", "must be quoted"),
     ];
@@ -83,6 +84,25 @@ async fn a_secret_that_is_malformed_or_another_clusters_is_refused() -> Result<(
     assert_refused(site.admin("status").await, "secret");
     site.stop("node-1").await?;
     assert_refused(start(&site).await, "belongs to another cluster");
+    Ok(())
+}
+
+#[tokio::test]
+async fn whoever_has_another_name_for_the_server_is_not_let_in() -> Result<()> {
+    let site = Site::of(&["node-1"]).await?;
+    let config = fs::read_to_string(site.config("node-1"))?;
+    fs::write(site.config("node-1"), config.replace(SERVER, "mistyped.test"))?;
+    assert_refused(site.admin("status").await, "server name");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_plan_cannot_leave_a_node_on_loopback_among_other_machines() -> Result<()> {
+    let site = Site::planned(&["node-1"]).await?;
+    let added = "[[nodes]]\nname = 'far'\nroles = ['store']\naddress = 'far.invalid:7400'\n";
+    fs::write(site.path("plan.toml"), fs::read_to_string(site.path("plan.toml"))? + added)?;
+    let refusal = Plan::load(&site.path("plan.toml")).unwrap_err();
+    assert!(format!("{refusal:#}").contains("far cannot reach node-1"), "{refusal:#}");
     Ok(())
 }
 

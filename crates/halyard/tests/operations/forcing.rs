@@ -3,13 +3,9 @@
 use std::fs;
 
 use anyhow::Result;
-use halyard::{
-    config::{Config, secrets},
-    node::DISK_FAILED,
-};
+use halyard::{config::Config, node::DISK_FAILED};
 use halyard_log::recovery::Suspend;
 use halyard_sim::Method;
-use halyard_wire::Network;
 
 use crate::{
     load::Load,
@@ -131,7 +127,7 @@ async fn a_forced_recovery_that_was_cut_short_serves_nobody_until_it_is_finished
     let mut site = Site::of(&["log-1", "store-1", "sync-1"]).await?;
     let mut load = Load::new(&site.homeserver).await?;
     let config = Config::load(&site.config("log-1"))?;
-    let network = Network::new(&secrets::read(&config.cluster.secret_file)?, "operator");
+    let network = config.network("operator")?;
     network.call(&config.log_addresses()[0], Suspend).await?;
     site.until("status", "a forced recovery has not finished").await?;
 
