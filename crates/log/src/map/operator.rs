@@ -1,12 +1,12 @@
 //! The changes that an operator can make to the map.
 
 use halyard_cluster::admin::Request;
-use halyard_model::{ClusterMap, Error, Node, Result};
+use halyard_model::{ClusterMap, Error, Node, Result, Role};
 
 pub fn apply(map: &mut ClusterMap, request: &Request) -> Result<()> {
     match request {
         Request::Status => {}
-        Request::Drain(name) => listed(map, name)?.draining = true,
+        Request::Drain(name) => drain(map, name)?,
         Request::Undrain(name) => listed(map, name)?.draining = false,
         Request::Remove(name) => remove(map, name)?,
     }
@@ -15,6 +15,17 @@ pub fn apply(map: &mut ClusterMap, request: &Request) -> Result<()> {
 
 fn listed<'a>(map: &'a mut ClusterMap, name: &str) -> Result<&'a mut Node> {
     map.nodes.get_mut(name).ok_or_else(|| Error::not_found(format!("no node is named {name}")))
+}
+
+fn drain(map: &mut ClusterMap, name: &str) -> Result<()> {
+    let mut senders = map.nodes.iter().filter(|(_, node)| node.serves(Role::Sync));
+    if senders.clone().count() == 1 && senders.all(|(sender, _)| sender == name) {
+        return Err(Error::forbidden(format!(
+            "{name} is the only sync node, so nothing would be sent to other servers; add one first"
+        )));
+    }
+    listed(map, name)?.draining = true;
+    Ok(())
 }
 
 fn remove(map: &mut ClusterMap, name: &str) -> Result<()> {
@@ -31,4 +42,17 @@ fn remove(map: &mut ClusterMap, name: &str) -> Result<()> {
     }
     map.nodes.remove(name);
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_last_sync_node_cannot_be_drained() {
+        let nodes = ["a", "b"].map(|name| (name.into(), Node::new(name, [Role::Sync]))).into();
+        let mut map = ClusterMap { nodes, ..ClusterMap::default() };
+        let drained = ["a", "a", "b"].map(|it| apply(&mut map, &Request::Drain(it.into())).is_ok());
+        assert_eq!(drained, [true, true, false]);
+    }
 }
