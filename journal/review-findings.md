@@ -47,15 +47,27 @@ A transaction with 100 messages for one device was 100 replicated writes in a ro
 recipient. A message to all devices is stored once for each, so only the partition knows a batch's size: it stops after
 1 MiB and says how many deliveries it took.
 
-A retry is recognised for a recipient's next 4,096 deliveries. A client retries within seconds, and our own sender
-repeats 3 s after a failover, so doubling a message there takes over 1,000 deliveries a second to one user. The real
-case is a lost acknowledgement followed by a long netsplit, towards a busy bot: at most that one transaction arrives
-twice. We kept the ring, since remembering every id would grow without end.
+Retries and very large deliveries are in [the accounts' entry](account-retries-and-reads.md).
+
+## A second reading, of every file
+
+The first reading sampled the code. A later one, also by a model, went through the rest. It asked what a caller can make
+grow, and what an operator can get wrong without being told. These were found by reading or by following the runbook, and
+their tests were written with the fix.
+
+| Effect | Cause | Fix |
+|---|---|---|
+| **A new member could list a room's earlier members**, where history is for members only | `/members?at=` checked that she may read now, and took any token | A hidden moment is moved forward to her join. Refusing it would break clients, which pass tokens from before a join |
+| **A sync node with a mistyped `server_name` served clients under it** | Only a disk's identity held the name, and a sync node has no disk | The name is part of the key between nodes |
+| **Draining the last sync node stopped federation**, with the status in order | Slots go only to nodes that are not draining | It is refused |
+| The limit on logins by address did not hold over IPv6 | Each address of a /64 had its own allowance | They share one |
+| A stranger could make a node hold 500 answers of 16 MiB | A remote profile had the limit of any answer | 256 KiB |
+| One `createRoom` could sign 100,000 events into a commit | Only the body's size was limited | 1,000 in each list |
+| A plan with `0.0.0.0`, or one node left on loopback, was accepted | Any host and port passed | Both are refused, with the reason |
 
 ## Left as it is
 
-- There are no storage quotas for an account, and no rate limit on signed federation requests.
-- A message to all of an account's 1,000 devices can make one commit of 64 MiB. We did not test that size.
-- One `sendToDevice` may name any number of servers, and each is retried for seven days.
-- Failed logins are paced by account as well as by address, so a stranger can delay a user's login.
-- Deactivation does not answer invites to rooms that we are not in.
+- There are no storage quotas for an account.
+- Failed logins are paced by account as well as by address, so a stranger can delay a user's login. Pacing by address
+  alone would leave an account open to guesses from many addresses.
+- Answers to a key query are limited for each server, at 16 MiB, but not in total.
