@@ -182,3 +182,19 @@ async fn a_crash_during_a_remote_join_leaves_the_room_absent_or_whole() -> Resul
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn she_joins_a_restricted_room_only_through_a_room_that_it_allows() -> Result<()> {
+    before_alice_joins(async |s: Story| {
+        let allow = json!([{ "type": "m.room_membership", "room_id": s.room }]);
+        let rule = json!({ "join_rule": "restricted", "allow": allow });
+        let state = json!([{ "type": "m.room.join_rules", "content": rule }]);
+        let settings = json!({ "room_version": s.version, "initial_state": state });
+        let restricted = s.olive.create_room(settings).await?;
+
+        assert_eq!(refusal(s.alice.join(&restricted).await).0, 403);
+        s.join(&s.alice).await?;
+        s.alice.join(&restricted).await.map(drop)
+    })
+    .await
+}
