@@ -29,7 +29,7 @@ pub async fn show(monitor: &Shared) -> Markup {
     let answers = ask_nodes(monitor, &map).await;
     html! {
         @if let Some(frontier) = &frontier {
-            p { "The log is at position " b { (frontier.position) } " of epoch " (frontier.epoch) "." }
+            p { "The log is at position " b { (frontier.position) } " of epoch " (format!("{:016x}", frontier.epoch.0)) "." }
         } @else {
             (problem("The log's leader does not answer, so this is the last map that this node saw. \
                       A majority of the log's nodes must be up."))
