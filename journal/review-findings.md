@@ -70,4 +70,5 @@ their tests were written with the fix.
 - There are no storage quotas for an account.
 - Failed logins are paced by account as well as by address, so a stranger can delay a user's login. Pacing by address
   alone would leave an account open to guesses from many addresses.
-- Answers to a key query are limited for each server, at 16 MiB, but not in total.
+- Other servers' answers are limited one by one, but not in total. A share of a total for each server would refuse real
+  key lists in a large query, and a budget would have to follow an answer until it is parsed, merged and sent on.
