@@ -9,7 +9,11 @@ use itertools::Itertools;
 use serde_json::{Value, json};
 
 use super::device::PREFIX;
-use crate::{Device, Homeserver, homeserver::Call, text};
+use crate::{
+    Device, Homeserver,
+    homeserver::{Call, is_transient},
+    text,
+};
 
 /// The admin listeners of some of the server's nodes.
 pub(crate) struct Admin {
@@ -41,10 +45,39 @@ impl Homeserver {
 
     /// Adds a device to an account made by [`Self::register`].
     pub async fn login(&self, localpart: &str) -> Result<Device> {
+        self.log_in_as(localpart, None).await
+    }
+
+    async fn log_in_as(&self, localpart: &str, device_id: Option<&str>) -> Result<Device> {
         let user = json!({"type": "m.id.user", "user": localpart});
-        let body =
+        let mut body =
             json!({"type": "m.login.password", "identifier": user, "password": Device::PASSWORD});
-        self.open_session("/login", &body).await
+        if let Some(device_id) = device_id {
+            body["device_id"] = device_id.into();
+        }
+        self.device_of(&self.demand(post(&format!("{PREFIX}/login"), None, &body)).await?)
+    }
+
+    /// Registration has no transaction id. If an attempt with no definite answer has taken the
+    /// name, this logs in as the device that it made.
+    async fn sign_up(&self, localpart: &str, has_password: bool) -> Result<Device> {
+        let (path, device_id) =
+            (format!("{PREFIX}/register"), format!("{:X}", rand::random::<u32>()));
+        let auth = json!({"type": "m.login.dummy"});
+        let mut body = json!({"username": localpart, "device_id": device_id, "auth": auth});
+        if has_password {
+            body["password"] = Device::PASSWORD.into();
+        }
+        let reply = match self.attempt(&post(&path, None, &body)).await {
+            Ok(reply) if !is_transient(reply.status) => reply,
+            _ => match self.insist(post(&path, None, &body)).await? {
+                reply if has_password && reply.body["errcode"] == "M_USER_IN_USE" => {
+                    return self.log_in_as(localpart, Some(&device_id)).await;
+                }
+                reply => reply,
+            },
+        };
+        self.device_of(&reply.ok().with_context(|| format!("registering {localpart}"))?)
     }
 
     /// Gives each account's devices, of which there is at least one.
@@ -54,11 +87,7 @@ impl Homeserver {
         }
         let mut accounts = Vec::new();
         for NewAccount { localpart, devices, has_password } in batch {
-            let mut body = json!({"username": localpart, "auth": {"type": "m.login.dummy"}});
-            if has_password || devices > 1 {
-                body["password"] = Device::PASSWORD.into();
-            }
-            let mut sessions = vec![self.open_session("/register", &body).await?];
+            let mut sessions = vec![self.sign_up(&localpart, has_password || devices > 1).await?];
             for _ in 1..devices {
                 sessions.push(self.login(&localpart).await?);
             }
@@ -87,9 +116,8 @@ impl Homeserver {
         accounts.iter().map(devices_of).collect()
     }
 
-    async fn open_session(&self, path: &str, body: &Value) -> Result<Device> {
-        let session = self.demand(post(&format!("{PREFIX}{path}"), None, body)).await?;
-        self.device(text(&session, "user_id")?, &session)
+    fn device_of(&self, session: &Value) -> Result<Device> {
+        self.device(text(session, "user_id")?, session)
     }
 
     fn device(&self, user_id: String, session: &Value) -> Result<Device> {
@@ -114,4 +142,38 @@ fn any_route() -> usize {
 
 fn shard_of(access_token: &str) -> Option<usize> {
     access_token.strip_prefix("hly_")?.split('_').next()?.parse().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::{Json, Router, routing};
+    use http::StatusCode;
+    use parking_lot::Mutex;
+
+    use super::*;
+
+    /// A server that answers registrations with these statuses in turn, and lets anyone log in.
+    async fn register_after(statuses: &[u16]) -> Result<Device> {
+        let statuses = Arc::new(Mutex::new(Vec::from(statuses).into_iter()));
+        let register = move || async move {
+            let status = StatusCode::from_u16(statuses.lock().next().unwrap()).unwrap();
+            (status, Json(json!({"errcode": "M_USER_IN_USE"})))
+        };
+        let login = async |Json(body): Json<Value>| {
+            Json(json!({"user_id": "@ann:a", "access_token": "t", "device_id": body["device_id"]}))
+        };
+        let router = Router::new()
+            .route(&format!("{PREFIX}/register"), routing::post(register))
+            .route(&format!("{PREFIX}/login"), routing::post(login));
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
+        let server = Homeserver::new("a", &[format!("http://{}", listener.local_addr()?)])?;
+        tokio::spawn(axum::serve(listener, router).into_future());
+        server.register("ann").await
+    }
+
+    #[tokio::test]
+    async fn a_taken_name_is_ours_only_after_an_attempt_with_no_definite_answer() {
+        assert!(register_after(&[503, 400]).await.is_ok());
+        assert!(register_after(&[400]).await.is_err());
+    }
 }
