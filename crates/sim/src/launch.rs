@@ -111,7 +111,7 @@ impl Launched {
         String::from_utf8_lossy(&fs::read(self.log_path()).unwrap_or_default()).into_owned()
     }
 
-    pub(crate) fn log_tail(&self) -> String {
+    pub fn log_tail(&self) -> String {
         self.log().lines().tail(30).join("\n")
     }
 

@@ -125,6 +125,15 @@ impl Story {
     }
 }
 
+/// The test harness shows this only for a story that fails. After a panic the server prints it.
+impl Drop for Story {
+    fn drop(&mut self) {
+        if !std::thread::panicking() {
+            eprintln!("The end of the server's log:\n{}", self.server.log_tail());
+        }
+    }
+}
+
 pub fn topic(sender: &str, text: &str) -> Draft {
     Draft::state(sender, "m.room.topic", "", json!({ "topic": text }))
 }
