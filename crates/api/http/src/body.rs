@@ -83,7 +83,7 @@ async fn collect(body: &mut Body, limit: usize) -> Result<(Bytes, Charge)> {
 
 /// An estimate that errs high: it also counts the punctuation inside strings.
 fn parsed_size(json: &[u8]) -> usize {
-    let count = |mark: u8| json.iter().filter(|byte| **byte == mark).count();
+    let count = |mark: u8| memchr::memchr_iter(mark, json).count();
     COPIES * json.len()
         + OBJECT_BYTES * count(b'{')
         + ARRAY_BYTES * count(b'[')

@@ -8,6 +8,7 @@ use halyard_worker::Body;
 use http::StatusCode;
 
 const HEAD_CAPACITY: usize = 256;
+const LONGEST_COPIED_BODY: usize = 8 << 10;
 
 pub struct Response {
     pub status: StatusCode,
@@ -28,9 +29,12 @@ impl Response {
         Self { status, retry_after_s, body, closes }
     }
 
-    pub fn head(&self) -> Vec<u8> {
+    /// The head and a short body in one buffer, or the head and the pieces of a long body.
+    pub fn encode(&self) -> (Vec<u8>, &[Bytes]) {
         let length: usize = self.body.pieces.iter().map(Bytes::len).sum();
-        let (mut head, mut digits) = (Vec::with_capacity(HEAD_CAPACITY), itoa::Buffer::new());
+        let is_short = length <= LONGEST_COPIED_BODY;
+        let mut head = Vec::with_capacity(HEAD_CAPACITY + if is_short { length } else { 0 });
+        let mut digits = itoa::Buffer::new();
         let parts = [
             "HTTP/1.1 ",
             self.status.as_str(),
@@ -47,6 +51,10 @@ impl Response {
             write!(head, "\r\nretry-after: {wait}").expect("memory takes every write");
         }
         head.extend_from_slice(b"\r\n\r\n");
-        head
+        if !is_short {
+            return (head, &self.body.pieces);
+        }
+        self.body.pieces.iter().for_each(|piece| head.extend_from_slice(piece));
+        (head, &[])
     }
 }

@@ -12,7 +12,7 @@ use bytes::{Buf, BytesMut};
 use halyard_http::Refusal;
 use smallvec::SmallVec;
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
+    io::{AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::TcpStream,
     time::{Sleep, sleep, timeout},
 };
@@ -76,9 +76,8 @@ impl Socket {
     }
 
     pub async fn send(&mut self, response: &Response) -> io::Result<()> {
-        let head = response.head();
-        let pieces =
-            std::iter::once(&head[..]).chain(response.body.pieces.iter().map(|piece| &piece[..]));
+        let (start, rest) = response.encode();
+        let pieces = std::iter::once(&start[..]).chain(rest.iter().map(|piece| &piece[..]));
         let mut slices: SmallVec<[_; 2]> = pieces.map(IoSlice::new).collect();
         let mut rest = &mut slices[..];
         while !rest.is_empty() {
@@ -103,7 +102,13 @@ impl Socket {
         cx: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        if let Poll::Ready(written) = pin!(self.stream.write_vectored(slices)).poll(cx) {
+        let stream = Pin::new(&mut self.stream);
+        let written = match slices {
+            // `send` skips the kernel's file layer, which `writev` goes through.
+            [bytes] => stream.poll_write(cx, bytes),
+            slices => stream.poll_write_vectored(cx, slices),
+        };
+        if let Poll::Ready(written) = written {
             self.stalled = None;
             return Poll::Ready(written);
         }
