@@ -14,7 +14,11 @@ use halyard_protocol::history::RoomsOf;
 use ruma::{OwnedRoomId, OwnedUserId, RoomId};
 
 use crate::{
-    Backend, memberships::Standing, memo::Key, user::User, view::SMALL_ITEM, worker::Shared,
+    Backend,
+    memberships::Standing,
+    memo::{Key, SMALL_ITEM},
+    user::User,
+    worker::Shared,
 };
 
 const USERS_PER_READ: usize = 2048;

@@ -6,13 +6,14 @@
 use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
 use futures::{Stream, StreamExt};
-use halyard_answer::{Few, LONG_LIST, Prepared};
+use halyard_answer::{Few, Prepared};
 use halyard_cluster::{Batch, Update};
 use halyard_model::{Commit, CommitNo, Frontier, PartitionId, Position, Record, Result};
 
 use crate::{
     Backend,
     directory::Directory,
+    offload::off_thread_if_long,
     pending::Arrival,
     room::Room,
     user::{Halt, User},
@@ -172,20 +173,4 @@ async fn hand_over<B>(
         tokio::task::consume_budget().await;
     }
     wanted.rooms.into_iter().map(|room| (room, arrival.news())).collect()
-}
-
-/// Rendering and deflating a long list would stall every delivery on this thread.
-pub async fn off_thread_if_long<T: Send + 'static>(
-    items: usize,
-    work: impl FnOnce() -> T + Send + 'static,
-) -> T {
-    if items < LONG_LIST {
-        return work();
-    }
-    match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
-        Ok(done) => done,
-        Err(Ok(panic)) => std::panic::resume_unwind(panic),
-        // The runtime is stopping, and will drop this task too.
-        Err(Err(_)) => std::future::pending().await,
-    }
 }

@@ -17,6 +17,7 @@ mod follow;
 mod load;
 mod memberships;
 mod memo;
+mod offload;
 mod past;
 mod pending;
 mod poll;

@@ -14,6 +14,8 @@ use quick_cache::{
 
 use crate::past::Span;
 
+/// Roughly the memory that a receipt or an id in a list takes.
+pub const SMALL_ITEM: usize = 200;
 /// Few, so that the state of the largest room fits in one.
 const SHARDS: usize = 2;
 const TYPICAL_WEIGHT: u64 = 4096;

@@ -19,18 +19,15 @@ use ruma::{OwnedRoomId, OwnedUserId, RoomId, UserId};
 use crate::{
     Backend,
     elsewhere::Elsewhere,
-    follow::off_thread_if_long,
     memberships::{OwnRoom, Standing},
-    memo::{Fact, Key},
+    memo::{Fact, Key, SMALL_ITEM},
+    offload::off_thread_if_long,
     past::{Past, widen},
     recent::{Recent, Versions},
     room::Glance,
     user::User,
     worker::Shared,
 };
-
-/// Roughly the memory that a receipt or an id in a list takes.
-pub const SMALL_ITEM: usize = 200;
 
 pub struct View<'a, B> {
     shared: &'a Shared<B>,
