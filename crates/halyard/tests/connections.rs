@@ -111,7 +111,7 @@ async fn pipelined_requests_are_answered_in_order() -> Result<()> {
     assert!(wire.answer().await?.body["next_batch"].is_string());
     assert!(wire.answer().await?.head.starts_with("HTTP/1.1 400 "));
 
-    // More than `hyper` reads at once arrives while the poll is parked.
+    // More than is set aside arrives while the poll is parked.
     wire.send(&quick.repeat(100)).await?;
     sleep(TIME_TO_PARK).await;
     s.ann.say(&s.room, "hello").await?;
@@ -146,6 +146,41 @@ async fn http_1_0_connection_close_and_a_body_each_get_one_answer() -> Result<()
         let answer = wire.answer().await?;
         assert!(answer.head.contains("connection: close") && s.count_events(&answer) > 0);
         assert!(wire.is_closed().await?, "{request}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_body_is_never_taken_for_the_next_request() -> Result<()> {
+    let s = Stage::start().await?;
+    let (inner, sync) = (VERSIONS.repeat(2), s.poll(0));
+    let length = inner.len();
+    for line in ["POST /_matrix/client/v3/login", "PUT /nowhere"] {
+        let stated = format!("{line} HTTP/1.1\r\ncontent-length: {length}\r\n\r\n{inner}");
+        let mut wire = s.send(&(stated + &sync)).await?;
+        assert!(wire.answer().await?.body["errcode"].is_string());
+        assert!(wire.answer().await?.body["next_batch"].is_string(), "{line}");
+
+        let head = format!("{line} HTTP/1.1\r\ntransfer-encoding: chunked\r\n\r\n");
+        let mut wire = s.send(&format!("{head}{length:x}\r\n{inner}\r\n0\r\n\r\n")).await?;
+        let answer = wire.answer().await?;
+        assert!(answer.body["errcode"].is_string() && answer.head.contains("connection: close"));
+        assert!(wire.is_closed().await?, "{line}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_bad_head_gets_a_matrix_error_wherever_it_comes() -> Result<()> {
+    let s = Stage::start().await?;
+    let crowded = s.sync("", "1.1", &"a: b\r\n".repeat(100));
+    for (head, code) in [("HELLO\r\n\r\n", "M_UNRECOGNIZED"), (&crowded, "M_TOO_LARGE")] {
+        for before in [VERSIONS, &s.poll(0)] {
+            let mut wire = s.send(&[before, head].concat()).await?;
+            assert!(wire.answer().await?.head.starts_with("HTTP/1.1 200 "));
+            assert_eq!(wire.answer().await?.body["errcode"], code);
+            assert!(wire.is_closed().await?);
+        }
     }
     Ok(())
 }

@@ -59,7 +59,7 @@ impl ApiError {
                 retry_later(StatusCode::SERVICE_UNAVAILABLE, 1, body)
             }
         };
-        if matches!(refusal.status.as_u16(), 408 | 413 | 429 | 503) {
+        if matches!(refusal.status.as_u16(), 408 | 413 | 429 | 431 | 503) {
             let status = refusal.status.as_str().to_owned();
             metrics::counter!("halyard_refusals_total", "status" => status).increment(1);
         }

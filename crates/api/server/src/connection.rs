@@ -6,7 +6,7 @@
 use std::{io, pin::pin, time::Duration};
 
 use axum::Router;
-use halyard_http::{ApiError, Ctx, PeerAddress};
+use halyard_http::{ApiError, Ctx, PeerAddress, Refusal};
 use halyard_model::{Error, Result};
 use halyard_worker::Body;
 use tokio::time::Instant;
@@ -90,7 +90,8 @@ async fn sync(ctx: &Ctx, asked: &Result<Asked>, alarm: &mut Alarm<'_>) -> Result
     ctx.worker.sync(access, params, pin!(alarm.after(*timeout))).await
 }
 
-fn refusal(error: Error, arrived: Instant) -> impl Future<Output = halyard_http::Refusal> {
+/// Boxed, as is all that is rare, because a connection's task is as large as its largest state.
+fn refusal(error: Error, arrived: Instant) -> impl Future<Output = Refusal> {
     Box::pin(ApiError::from(error).into_refusal(arrived))
 }
 

@@ -11,11 +11,11 @@ const HEAD_CAPACITY: usize = 256;
 const LONGEST_COPIED_BODY: usize = 8 << 10;
 
 pub struct Response {
-    pub status: StatusCode,
-    pub retry_after_s: Option<u64>,
+    status: StatusCode,
+    retry_after_s: Option<u64>,
     pub body: Body,
     /// The connection ends after it.
-    pub closes: bool,
+    closes: bool,
 }
 
 impl Response {

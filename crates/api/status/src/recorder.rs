@@ -19,7 +19,7 @@ const RARE: [&str; 8] = [
     "halyard_replica_leaderships_total",
     "halyard_sync_bodies_lost_total",
 ];
-const REFUSALS: [&str; 4] = ["408", "413", "429", "503"];
+const REFUSALS: [&str; 5] = ["408", "413", "429", "431", "503"];
 
 pub(crate) static RECORDER: LazyLock<PrometheusHandle> = LazyLock::new(|| {
     let recorder = PrometheusBuilder::new()

@@ -170,6 +170,32 @@ async fn a_redaction_corrects_what_was_fetched_and_what_was_read() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_sender_that_came_with_a_message_gives_way_to_a_change_or_a_redaction() {
+    let (world, worker, ann) = ann_and_bob().await;
+    let mut ann = ann.filtered(json!({"room": {"state": {"lazy_load_members": true}}}));
+    let named = |name| {
+        let content = json!({"membership": "join", "displayname": name});
+        event("bob", MEMBER, Some(user("bob").as_str()), content)
+    };
+    let mut names_after_messages = async |count| {
+        ann.sync(&worker).await;
+        world.send("r", (0..count).map(|_| message("bob", "hi")));
+        let response = ann.sync(&worker).await;
+        pluck(&joined(&response, "r")["state_after"], "/content/displayname").join(",")
+    };
+    let (old, new) = (named("Old"), named("New"));
+    world.send("r", [old]);
+    assert_eq!(names_after_messages(1).await, "Old");
+    // Two messages in one commit bring no sender of their own.
+    world.send("r", [new.clone()]);
+    assert_eq!(names_after_messages(2).await, "New");
+    assert_eq!(names_after_messages(1).await, "New");
+    let redacted = Event { content: Json::of(&json!({"membership": "join"})), ..(*new).clone() };
+    world.commit("r", Change::default(), |commit| commit.redacted.push(redacted.into()));
+    assert_eq!(names_after_messages(2).await, "");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_room_without_a_name_has_heroes_whose_member_events_a_lazy_client_gets() {
     let (world, worker, mut ann) = ann_and_bob().await;
     world.send("r", [member("cara", "invite"), message("ann", "hi")]);
