@@ -1,11 +1,10 @@
-"""A throwaway Synapse on PostgreSQL, on loopback, with fsync on and nothing holding it back.
+"""A throwaway Synapse on PostgreSQL, on loopback, with nothing holding it back.
 
-It needs PostgreSQL's server programs, which `pg_config --bindir` must name.
+It needs jemalloc, and PostgreSQL's server programs, which `pg_config --bindir` must name.
 """
 
 import json
 import os
-import secrets
 import shutil
 import socket
 import subprocess
@@ -16,6 +15,8 @@ import urllib.request
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
+
+from cores import pinned
 
 SERVER_NAME = "synapse.test"
 START_TIMEOUT_S = 120
@@ -34,8 +35,8 @@ def settings(folder: Path, port: int, database_port: int) -> dict[str, object]:
         "server_name": SERVER_NAME,
         "listeners": [listener | {"resources": [{"names": ["client"]}]}],
         "database": {"name": "psycopg2", "args": database | {"cp_min": 5, "cp_max": 10}},
-        "signing_key": f"ed25519 bench {secrets.token_hex(22)[:43]}",
-        "macaroon_secret_key": secrets.token_hex(),
+        "signing_key": f"ed25519 bench {'A' * 43}",
+        "macaroon_secret_key": "for benchmarks only",
         "media_store_path": str(folder / "media"),
         "log_config": str(folder / "logging.json"),
         "report_stats": False,
@@ -46,9 +47,12 @@ def settings(folder: Path, port: int, database_port: int) -> dict[str, object]:
         "enable_registration_without_verification": True,
         "experimental_features": {"msc4222_enabled": True},
         "bcrypt_rounds": 4,
-        "presence": {"enabled": False},
+        # Halyard has none of these, so Synapse is spared them.
+        **{feature: {"enabled": False} for feature in ("presence", "push", "stats")},
+        "update_user_directory_from_worker": "nobody",
         "event_cache_size": "100K",
-        "caches": {"global_factor": 20},
+        # By default it would answer a repeated initial sync with a copy up to two minutes old.
+        "caches": {"global_factor": 20, "sync_response_cache_duration": 0},
         **dict.fromkeys(
             ["rc_message", "rc_registration", "rc_room_creation", "rc_joins_per_room"], unlimited
         ),
@@ -59,55 +63,72 @@ def settings(folder: Path, port: int, database_port: int) -> dict[str, object]:
 
 
 @contextmanager
-def postgres(folder: Path, pin: list[str]) -> Iterator[tuple[int, int]]:
-    """Yields its port and its process id."""
+def postgres(data: Path, cores: list[int], durable: bool) -> Iterator[int]:
+    """Starts on `data`, which may be empty, and yields its port."""
     programs = Path(subprocess.check_output(["pg_config", "--bindir"], text=True).strip())
-    data, port = folder / "postgres", free_port()
-    data.mkdir()
     # PostgreSQL refuses to run as root.
     user = "postgres" if os.geteuid() == 0 else None
     if user:
-        folder.chmod(0o755)
-        shutil.chown(data, user)
+        data.parent.chmod(0o755)
+        subprocess.run(["chown", "-R", user, data], check=True)
 
     def run(program: str, *arguments: str) -> None:
-        command = [*pin, str(programs / program), "-D", str(data), *arguments]
+        command = [*pinned(cores), str(programs / program), "-D", str(data), *arguments]
         subprocess.run(command, user=user, cwd=data, check=True, stdout=subprocess.DEVNULL)
 
+    port = free_port()
     options = {
         "port": port,
         "listen_addresses": "127.0.0.1",
         "unix_socket_directories": "''",
+        "fsync": "on" if durable else "off",
         "shared_buffers": "4GB",
         "work_mem": "32MB",
-        "max_wal_size": "8GB",
+        "max_wal_size": "8GB" if durable else "256MB",
         "random_page_cost": 1.1,
         "jit": "off",
     }
-    run("initdb", "--username=bench", "--auth=trust", "--encoding=UTF8", "--locale=C")
+    if not any(data.iterdir()):
+        run("initdb", "--username=bench", "--auth=trust", "--encoding=UTF8", "--locale=C")
     flags = " ".join(f"-c {key}={value}" for key, value in options.items())
     run("pg_ctl", "start", "--wait", "--log=log", f"--options={flags}")
     try:
-        yield port, int((data / "postmaster.pid").read_text().split()[0])
+        yield port
+        # So that a copy starts with the planner's statistics, and with no vacuum due.
+        if not durable:
+            vacuum = [programs / "vacuumdb", "--quiet", "--analyze", "--host=127.0.0.1"]
+            subprocess.run([*vacuum, f"--port={port}", "--username=bench", "postgres"], check=True)
     finally:
-        run("pg_ctl", "stop", "--mode=immediate")
+        run("pg_ctl", "stop", "--mode=fast")
 
 
 @contextmanager
-def synapse(pin: list[str]) -> Iterator[dict[str, object]]:
-    """Yields the `[target]` table of a workload."""
+def synapse(database: Path, cores: list[int], setting_up: bool) -> Iterator[dict[str, object]]:
+    """Yields the `[target]` table of a workload.
+
+    Setting up makes `database`, without fsync. A run plays on a copy of it, with fsync.
+    """
     with ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="synapse-")))
-        database_port, database_pid = stack.enter_context(postgres(folder, pin))
-        port, config = free_port(), folder / "homeserver.json"
+        data, config, port = folder / "postgres", folder / "homeserver.json", free_port()
+        if setting_up:
+            data.mkdir()
+            stack.callback(shutil.copytree, data, database, dirs_exist_ok=True)
+        else:
+            shutil.copytree(database, data)
+            os.sync()
+        database_port = stack.enter_context(postgres(data, cores[1:], durable=not setting_up))
         config.write_text(json.dumps(settings(folder, port, database_port)))
         (folder / "logging.json").write_text('{"version": 1, "root": {"level": "ERROR"}}')
-        command = [*pin, sys.executable, "-m", "synapse.app.homeserver", "-c", str(config)]
-        server = stack.enter_context(subprocess.Popen(command, cwd=folder))
+        # Python runs one thread at a time, and is quicker if they all stay on one core.
+        command = [*pinned(cores[:1]), sys.executable, "-m", "synapse.app.homeserver"]
+        environment = os.environ | {"LD_PRELOAD": "libjemalloc.so.2"}
+        server = subprocess.Popen([*command, "-c", config], cwd=folder, env=environment)
+        stack.enter_context(server)
         stack.callback(server.kill)
         url = f"http://127.0.0.1:{port}"
         wait_until_up(url, server)
-        yield {"urls": [url], "server_name": SERVER_NAME, "pids": [server.pid, database_pid]}
+        yield {"urls": [url], "server_name": SERVER_NAME, "pids": [server.pid]}
 
 
 def wait_until_up(url: str, server: subprocess.Popen[bytes]) -> None:

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Conflict, EventNo, Graph, Node, SlotNo, chain::Counts, graph::POWER_LEVELS, storage::State,
+    trie::Held,
 };
 
 /// Events, each with the states that hold or reach it.
@@ -39,12 +40,7 @@ impl Graph<'_> {
         near: State,
     ) -> Result<(State, Option<Resolved>)> {
         let base = states[0];
-        let mut contested = FxHashSet::default();
-        let mut conflicted = Reach::new();
-        for (slot, events) in self.forest.disagreements(states) {
-            contested.insert(slot);
-            conflicted.extend(events.into_iter().filter(|(event, _)| *event != 0));
-        }
+        let (contested, conflicted) = slots_and_events(self.forest.disagreements(states));
         if contested.is_empty() {
             return Ok((base, None));
         }
@@ -55,7 +51,9 @@ impl Graph<'_> {
         if v2_rules.consider_conflicted_state_subgraph {
             candidates.extend(self.conflicted_subgraph(&candidates));
         }
-        candidates.extend(self.auth_difference(base, &contested, conflicted));
+        let reached = self.beyond_agreed_chain(base, &contested, conflicted).into_iter();
+        let auth_difference = reached.filter(|(_, reached_by)| !reached_by.is_full());
+        candidates.extend(auth_difference.map(|(event, _)| event));
         self.resolutions.work += candidates.len();
 
         let agreed = |slot| match contested.contains(&slot) {
@@ -84,31 +82,54 @@ impl Graph<'_> {
         Ok((state, Some(Resolved { conflict, state })))
     }
 
-    /// The events in some states' auth chains but not in all.
-    fn auth_difference(
+    /// Whether the tips' conflict is the same now that `result` has taken the place of `merged`.
+    /// It costs what those states disagree about, however many tips there are.
+    ///
+    /// It is the same if each key still has the same values among the tips, and if the auth chains
+    /// of those states differ only in such values, which are candidates whoever reaches them.
+    pub(crate) fn keeps_conflict(&mut self, merged: &[State], result: State) -> bool {
+        let disagreements = self.forest.disagreements(&[merged, &[result]].concat());
+        let is_kept = |slot: SlotNo, (event, holders): &Held| {
+            let in_merged = holders.contains_any_in_range(..merged.len());
+            let in_result = holders.contains(merged.len());
+            let mut others = self.head.tips.values().filter(|state| **state != result);
+            (in_merged && in_result) || others.any(|state| self.forest.get(*state, slot) == *event)
+        };
+        let mut values = disagreements.iter();
+        if disagreements.is_empty()
+            || !values.all(|(slot, held)| held.iter().all(|value| is_kept(*slot, value)))
+        {
+            return false;
+        }
+        let (contested, conflicted) = slots_and_events(disagreements);
+        self.move_chain_to(merged[0]);
+        let reached = self.beyond_agreed_chain(merged[0], &contested, conflicted.clone());
+        reached.iter().all(|(event, _)| conflicted.contains_key(event))
+    }
+
+    /// The events in the auth chain of some state, but not in that of the unconflicted state.
+    fn beyond_agreed_chain(
         &self,
         base: State,
         contested: &FxHashSet<SlotNo>,
         mut frontier: Reach,
-    ) -> Vec<EventNo> {
+    ) -> Vec<Held> {
         let mut agreed_chain = Counts::new(self);
         for slot in contested {
             agreed_chain.release(self.forest.get(base, *slot));
         }
-        let mut difference = Vec::new();
+        let mut reached = Vec::new();
         // Highest number first, so that an event comes after all that cite it.
         while let Some((event, reached_by)) = frontier.pop_last() {
             if agreed_chain.contains(event) {
                 continue;
             }
-            if !reached_by.is_full() {
-                difference.push(event);
-            }
             for cited in &self.node(event).auth {
                 frontier.entry(*cited).or_default().union_with(&reached_by);
             }
+            reached.push((event, reached_by));
         }
-        difference
+        reached
     }
 
     /// The events on auth paths from one conflicted event to another.
@@ -162,6 +183,12 @@ impl Graph<'_> {
             Error::refused(500, "M_UNKNOWN", format!("state resolution failed: {cause}"))
         })
     }
+}
+
+fn slots_and_events(disagreements: Vec<(SlotNo, Vec<Held>)>) -> (FxHashSet<SlotNo>, Reach) {
+    let slots = disagreements.iter().map(|(slot, _)| *slot).collect();
+    let events = disagreements.into_iter().flat_map(|(_, held)| held);
+    (slots, events.filter(|(event, _)| *event != 0).collect())
 }
 
 /// Stands for all that the resolver is given.

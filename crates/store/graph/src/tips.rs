@@ -98,7 +98,10 @@ impl Graph<'_> {
         if is_tip {
             self.head.tips.insert(event.no, after);
         }
-        self.resolutions.unsettled |= removed != added.as_slice();
+        if !self.resolutions.unsettled && removed != added.as_slice() {
+            let is_merge = is_tip && removed.len() > 1;
+            self.resolutions.unsettled = !(is_merge && self.keeps_conflict(&removed, after));
+        }
     }
 
     /// The nearest accepted ancestors, looking through failed events. Those on the way, and those

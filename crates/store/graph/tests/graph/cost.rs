@@ -73,6 +73,21 @@ fn messages_on_many_tips_do_not_repeat_their_resolution() {
 }
 
 #[test]
+fn merging_some_tips_reads_little_more_than_extending_one() {
+    let (mut history, mut room) = forked(300, 300, StandardResolver);
+    let state = room.current_state();
+    let message = |sender| draft(sender, "m.room.message", None, json!({}));
+    let remote = history.append(message("@admin:a.test"));
+    room.reads.set(0);
+    receive(&mut room, &history.push(&[&remote]));
+    let extending = room.reads.replace(0);
+    room.turn(|graph| graph.send(&message(ANN), &[], None, 1)).unwrap();
+    let merging = room.reads.get();
+    assert!(merging < extending + 100, "{merging} reads against {extending}");
+    assert_eq!(room.current_state(), state);
+}
+
+#[test]
 fn no_message_pays_for_a_fork_that_has_ended() {
     let (_, mut room) = forked(300, 200, StandardResolver);
     let message = draft(ANN, "m.room.message", None, json!({}));
