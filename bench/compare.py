@@ -1,53 +1,17 @@
-"""Plays the shipped workloads against each server in turn, and reports every run."""
+"""Plays each case against each server in turn, and reports every run."""
 
 import argparse
 import json
-import os
 import subprocess
-import tempfile
-import tomllib
 from collections.abc import Iterator
-from contextlib import ExitStack
-from dataclasses import dataclass
+from itertools import product
 from pathlib import Path
 
-import tomli_w
-
+from cases import CASES, Script
+from play import ROOT, SYNAPSE, Player
 from report import Run, plot, table
-from synapse_server import synapse
 
-ROOT = Path(__file__).resolve().parent.parent
-SERVER_CORES = 8
-SYNAPSE = "synapse"
-
-
-@dataclass(frozen=True)
-class Case:
-    #: The ends of the names of the report's rows that this case is about.
-    rows: tuple[str, ...]
-    #: Messages a second in the first group of rooms.
-    rates: tuple[float, ...]
-    #: Synapse has its own, because it cannot keep up with the others. Empty if it does not play.
-    synapse_rates: tuple[float, ...] = ()
-
-
-DELIVERED = ("message delivered",)
-MERGE = Case(("bulk change 1", "outside: message delivered"), (0,))
-TIPS = tuple(
-    f"{room}: {what}"
-    for what in ("message delivered", "message accepted", "state accepted")
-    for room in ("1 tip", "500 tips")
-)
-CASES = {
-    "steady": Case(DELIVERED, (500, 1750, 3500, 7000), (1, 4)),
-    "steady-federated": Case((*DELIVERED, "sent to a remote server"), (3500,)),
-    "pairs": Case(DELIVERED, (2500, 5000, 12000, 20000), (10, 25)),
-    "wake-10k": Case(DELIVERED, (1,), (0.1,)),
-    "initial-sync": Case(("initial sync, warm",), (500,), (10,)),
-    "merge-netsplit": MERGE,
-    "merge-wipe": MERGE,
-    "tips-500": Case(TIPS, (5,)),
-}
+THIS = "halyard"
 
 
 def build(source: Path) -> Path:
@@ -70,54 +34,24 @@ def executable(name: str) -> Path:
     return build(source)
 
 
-def pins() -> tuple[list[str], list[str]]:
-    """Commands that give the server its cores, and the simulator the rest."""
-    cores = [str(core) for core in sorted(os.sched_getaffinity(0))]
-    if len(cores) < 2 * SERVER_CORES:
-        raise SystemExit(f"The benchmarks need {2 * SERVER_CORES} cores; there are {len(cores)}.")
-    server, simulator = cores[:SERVER_CORES], cores[SERVER_CORES:]
-    return ["taskset", "-c", ",".join(server)], ["taskset", "-c", ",".join(simulator)]
-
-
-def play(
-    simulator: Path, name: str, server: Path | None, case: str, rate: float, seconds: float | None
-) -> Run:
-    """`server` is a Halyard executable, or `None` for Synapse."""
-    server_pin, simulator_pin = pins()
-    workload = tomllib.loads((ROOT / f"workloads/{case}.toml").read_text())
-    workload["rooms"][0]["messages_per_s"] = rate
-    workload["duration_s"] = seconds or workload["duration_s"]
-    with ExitStack() as stack:
-        if server is None:
-            workload["target"] = stack.enter_context(synapse(server_pin))
-            workload["population"]["passwords"] = True
-            workload["prompt_s"] = 300
-            for kind in workload["population"]["clients"]:
-                kind["dialect"] = "msc4222"
-            if "initial_syncs_per_s" in workload["rooms"][0]:
-                workload["rooms"][0]["initial_syncs_per_s"] = 0.3
-        else:
-            # The simulator appends its own executable, which this drops in favour of `server`.
-            swap = ["sh", "-c", 'shift; exec "$0" "$@"', str(server)]
-            workload["target"]["wrapper"] = server_pin + swap
-        file = stack.enter_context(tempfile.NamedTemporaryFile("w", suffix=".toml"))
-        file.write(tomli_w.dumps(workload))
-        file.flush()
-        command = [*simulator_pin, str(simulator), "sim", "run", file.name, "--json"]
-        played = subprocess.run(command, capture_output=True, text=True, check=False)
-    report = json.loads(played.stdout) if played.stdout else None
-    return Run(case, name, rate, CASES[case].rows, report, played.stderr[-500:])
-
-
 def runs(args: argparse.Namespace) -> Iterator[Run]:
     this = args.halyard.resolve() if args.halyard else build(ROOT)
-    others = {name: None if name == SYNAPSE else executable(name) for name in args.against}
-    for case in args.cases:
-        for _ in range(args.runs):
-            for name, server in ({"halyard": this} | others).items():
-                rates = (args.rates or CASES[case].rates) if server else CASES[case].synapse_rates
-                for rate in rates:
-                    yield play(this, name, server, case, rate, args.seconds)
+    others = {name: executable(name) for name in args.against if name != SYNAPSE}
+    player = Player(this, args.worlds.resolve(), args.seconds)
+    for name, _ in product(args.cases, range(args.runs)):
+        case = CASES[name]
+        is_script = isinstance(case, Script)
+        servers = {THIS: this} | ({} if is_script or case.is_cluster else others)
+        rates = [None] if is_script else args.rates or case.rates
+        for scale, rate, server in product(args.scales or case.scales, rates, servers):
+            run = Run(name, server, rate, scale)
+            player.on_halyard(run, servers[server])
+            yield run
+        if SYNAPSE in args.against and not is_script:
+            for rate in case.synapse_rates and (args.synapse_rates or case.synapse_rates):
+                run = Run(name, SYNAPSE, rate, 1)
+                player.on_synapse(run, case)
+                yield run
 
 
 def main() -> None:
@@ -128,20 +62,25 @@ def main() -> None:
     )
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--rates", nargs="+", type=float, help="messages a second, for Halyard")
-    parser.add_argument("--seconds", type=float, help="instead of each workload's duration")
+    parser.add_argument("--synapse-rates", nargs="+", type=float, help="the same, for Synapse")
+    parser.add_argument("--scales", nargs="+", type=float, help="factors on the cases' sizes")
+    parser.add_argument("--seconds", type=float, help="the duration of the cases with rates")
     parser.add_argument("--halyard", type=Path, help="use this executable instead of building")
     parser.add_argument("--out", type=Path, default=ROOT / "target/bench")
+    parser.add_argument(
+        "--worlds", type=Path, default=ROOT / "target/worlds", help="keeps Synapse's databases"
+    )
     args = parser.parse_args()
     args.out.mkdir(parents=True, exist_ok=True)
 
     done: list[Run] = []
     for run in runs(args):
         done.append(run)
-        print(*run.lines(), sep="\n")
+        print(run)
         (args.out / "runs.json").write_text(json.dumps([vars(run) for run in done]))
     plot(done, args.out / "latency.png")
     print(f"\n{table(done)}\n\nThe reports and the plot are in {args.out}.")
-    if not all(run.kept_promises() for run in done if run.server == "halyard"):
+    if any(run.failures for run in done if run.server == THIS):
         raise SystemExit("A run failed or broke a promise.")
 
 

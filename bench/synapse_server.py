@@ -103,8 +103,8 @@ def postgres(data: Path, cores: list[int], durable: bool) -> Iterator[int]:
 
 
 @contextmanager
-def synapse(database: Path, cores: list[int], setting_up: bool) -> Iterator[dict[str, object]]:
-    """Yields the `[target]` table of a workload.
+def synapse(database: Path, cores: list[int], setting_up: bool) -> Iterator[tuple[str, int]]:
+    """Yields its URL and its process id.
 
     Setting up makes `database`, without fsync. A run plays on a copy of it, with fsync.
     """
@@ -113,7 +113,8 @@ def synapse(database: Path, cores: list[int], setting_up: bool) -> Iterator[dict
         data, config, port = folder / "postgres", folder / "homeserver.json", free_port()
         if setting_up:
             data.mkdir()
-            stack.callback(shutil.copytree, data, database, dirs_exist_ok=True)
+            shutil.rmtree(database, ignore_errors=True)
+            stack.callback(shutil.copytree, data, database)
         else:
             shutil.copytree(database, data)
             os.sync()
@@ -128,7 +129,7 @@ def synapse(database: Path, cores: list[int], setting_up: bool) -> Iterator[dict
         stack.callback(server.kill)
         url = f"http://127.0.0.1:{port}"
         wait_until_up(url, server)
-        yield {"urls": [url], "server_name": SERVER_NAME, "pids": [server.pid]}
+        yield url, server.pid
 
 
 def wait_until_up(url: str, server: subprocess.Popen[bytes]) -> None:
