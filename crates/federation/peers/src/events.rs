@@ -29,7 +29,8 @@ use crate::{
 
 /// A batch this small is checked sooner than it is handed to another thread.
 const CHECKED_IN_PLACE: usize = 2;
-const EVENTS_A_TASK: usize = 64;
+/// Few enough that one transaction of 50 is spread over several cores.
+const EVENTS_A_TASK: usize = 10;
 const KEY_FETCHES_AT_ONCE: usize = 64;
 
 /// An event that passed, with the fields that federation needs.
