@@ -42,20 +42,26 @@ pub async fn run(args: &Args) -> Result<Figures> {
     {
         let latest = all(rooms.len(), |nth| change(&friend, &rooms[nth], name, messages)).await?;
         changed.extend(rooms.iter().map(String::as_str).zip(latest));
-        for caches in ["warm", "after a restart"] {
-            if caches != "warm" {
-                stage.server.restart().await?;
+        for caches in ["warm", "cold"] {
+            if caches == "cold" {
+                restart(&mut stage, &stranger).await?;
             }
             let synced = sync(&traveller, Some(&since)).await?;
             check(&synced.body, &changed, name)?;
             figures.time(&format!("{name}, {caches}"), synced.took);
         }
     }
-    stage.server.restart().await?;
+    restart(&mut stage, &stranger).await?;
     let synced = sync(&traveller, None).await?;
     check(&synced.body, &changed, "all changed")?;
-    figures.time("initial sync, after a restart", synced.took);
+    figures.time("initial sync, cold", synced.took);
     Ok(figures)
+}
+
+/// Empties the server's caches. Every partition has replayed its log once it has answered someone.
+async fn restart(stage: &mut Stage, stranger: &Device) -> Result<()> {
+    stage.server.restart().await?;
+    stranger.get("/joined_rooms").await.map(drop)
 }
 
 /// Sets the topic, and returns the last of the messages that follow.

@@ -29,7 +29,7 @@ use ruma_state_res::Event;
 use serde_json::{Value, from_value, json};
 
 use super::{Draft, Pdu, RemoteServer, graph::Graph, server::request_json};
-use crate::{homeserver::Call, text};
+use crate::{MEMBER, homeserver::Call, text};
 
 /// How many received PDUs, and as many EDUs, are kept for scripts to look at.
 const INBOX_SIZE: usize = 4096;
@@ -241,13 +241,12 @@ impl RemoteServer {
         ensure!(!pdu.rejected(), "the auth rules reject this membership");
         let graph = graph.lock();
         let (state, chain) = state_and_chain(&graph, pdu.id.as_str())?;
-        Ok(json!({
-            "origin": self.name(),
-            "event": pdu.json,
-            "knock_room_state": bodies(state.clone()),
-            "state": bodies(state),
-            "auth_chain": bodies(chain),
-        }))
+        let preview = bodies(state.iter().copied().filter(|pdu| pdu.kind != MEMBER.into()));
+        let mut answer =
+            json!({"origin": self.name(), "event": pdu.json, "knock_room_state": preview});
+        // `json!` would copy these, which takes seconds in a huge room.
+        (answer["state"], answer["auth_chain"]) = (bodies(state), bodies(chain));
+        Ok(answer)
     }
 }
 
