@@ -97,7 +97,7 @@ impl Cluster {
     /// command takes effect at most once. After `Unavailable` it may or may not have.
     pub async fn write<C: Command>(&self, command: C) -> Result<C::Reply> {
         let partition = self.0.links.map.borrow().partition_of(command.owner());
-        let write = Write { partition, request: rand::random(), command };
+        let write = Write { partition, request: halyard_protocol::new_request_id(), command };
         self.0.links.ask_leader(partition, write).await
     }
 

@@ -70,9 +70,15 @@ pub enum Declined {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Write<C> {
     pub partition: PartitionId,
-    /// Random, and the same in every attempt, so that a resent command has no second effect.
+    /// Unique, and the same in every attempt, so that a resent command has no second effect.
     pub request: u128,
     pub command: C,
+}
+
+/// The time, then 80 random bits. Recent ids lie together, which makes them cheap to store and find.
+pub fn new_request_id() -> u128 {
+    let now_ms = u64::from(ruma::MilliSecondsSinceUnixEpoch::now().get());
+    u128::from(now_ms) << 80 | rand::random::<u128>() >> 48
 }
 
 impl<C: Command> Message for Write<C> {

@@ -51,7 +51,10 @@ fn create(
     let credentials = Credentials { password_hash, deactivated: false };
     let profile = Profile { displayname: Some(user.localpart().to_owned()), avatar_url: None };
     ACCOUNTS.put(txn, &user, &AccountRow { credentials, profile });
-    login.map_or(Ok(()), |login| devices::log_in(txn, &user, login))
+    if let Some(login) = login {
+        devices::log_in(txn, &user, login);
+    }
+    Ok(())
 }
 
 fn import(txn: &mut Txn, command: ImportAccount) -> Result<()> {
@@ -65,14 +68,20 @@ fn import(txn: &mut Txn, command: ImportAccount) -> Result<()> {
         return Ok(());
     }
     create(txn, CreateAccount { user: user.clone(), password_hash, login: None })?;
-    logins.into_iter().try_for_each(|login| devices::log_in(txn, &user, login))
+    devices::check_count(logins.len())?;
+    logins.into_iter().for_each(|login| devices::log_in(txn, &user, login));
+    Ok(())
 }
 
 fn start_session(txn: &mut Txn, command: StartSession) -> Result<()> {
     if active(txn, &command.user)?.credentials.password_hash != Some(command.password_hash) {
         return Err(Error::forbidden("The password has just been changed"));
     }
-    devices::log_in(txn, &command.user, command.login)
+    let mut others = devices::all(txn, &command.user);
+    others.retain(|device| *device != command.login.session.device);
+    devices::check_count(others.len() + 1)?;
+    devices::log_in(txn, &command.user, command.login);
+    Ok(())
 }
 
 fn set_password(txn: &mut Txn, command: SetPassword) -> Result<()> {

@@ -36,21 +36,25 @@ pub fn all(rows: &Rows, user: &UserId) -> Vec<OwnedDeviceId> {
     SESSIONS.scan(rows, (user,)).map(|row| row.key.1).collect()
 }
 
-pub fn log_in(txn: &mut Txn, user: &UserId, login: Login) -> Result<()> {
+/// Refuses to take an account to `devices` devices, if that is too many.
+pub fn check_count(devices: usize) -> Result<()> {
+    if devices > MAX_DEVICES {
+        let message = format!("An account has at most {MAX_DEVICES} devices. Delete some first");
+        return Err(Error::forbidden(message));
+    }
+    Ok(())
+}
+
+/// The caller has checked that there is room for the device.
+pub fn log_in(txn: &mut Txn, user: &UserId, login: Login) {
     let Login { session, display_name, ts } = login;
     let row = match DEVICES.get(txn, (user, &session.device)) {
         Some(known) => DeviceRow { last_login_ts: ts, ..known },
-        None if all(txn, user).len() >= MAX_DEVICES => {
-            let message =
-                format!("An account has at most {MAX_DEVICES} devices. Delete some first");
-            return Err(Error::forbidden(message));
-        }
         None => DeviceRow { display_name, last_login_ts: ts, keys: None },
     };
     DEVICES.put(txn, (user, &session.device), &row);
     SESSIONS.put(txn, (user, &session.device), session.token_hash);
     txn.publish_account(user, AccountChange::SessionStarted(session));
-    Ok(())
 }
 
 pub fn delete(txn: &mut Txn, user: &UserId, which: Devices) -> Result<()> {

@@ -32,6 +32,17 @@ struct Composed {
     before: State,
 }
 
+/// Whether the auth rules passed `earlier` in `state`, and so pass `next`. Of a message they read
+/// only the sender and the type.
+fn vouches_for(earlier: &Node, next: &Node, state: State) -> bool {
+    let (one, other) = (&earlier.pdu.fields, &next.pdu.fields);
+    matches!(one.kind, TimelineEventType::RoomMessage | TimelineEventType::RoomEncrypted)
+        && (&one.kind, &one.sender, &one.state_key)
+            == (&other.kind, &other.sender, &other.state_key)
+        && earlier.is_established()
+        && earlier.states.is_some_and(|states| states.before == state)
+}
+
 impl Graph<'_> {
     /// Starts a room of our own.
     pub fn create(&mut self, create: &SignedEvent) -> Result<()> {
@@ -227,7 +238,9 @@ impl Graph<'_> {
         };
 
         let node = Self::unstored(Arc::new(Pdu::parse(signed).map_err(Error::bad_json)?), &auth);
-        self.check_against(&node, before).map_err(Error::forbidden)?;
+        if !parents.iter().any(|parent| vouches_for(parent, &node, before)) {
+            self.check_against(&node, before).map_err(Error::forbidden)?;
+        }
         if before != self.head.current {
             self.check_against(&node, self.head.current).map_err(Error::forbidden)?;
         }

@@ -15,6 +15,9 @@ use crate::{events, state, totals, unread};
 
 /// Remote users are here too: their key changes must find their rooms.
 const STANDINGS: Table<(OwnedUserId, OwnedRoomId), Standing> = Table::new(25);
+/// Every partition is asked for a user's rooms, and most have none. A point read learns that from
+/// the files' filters, where a scan would read a block of each.
+const HAS_STANDINGS: Table<OwnedUserId, ()> = Table::new(36);
 const FORGOTTEN: Versioned<(OwnedUserId, OwnedRoomId), ()> = Versioned::new(26);
 const JOINED_BY_SERVER: Table<(OwnedRoomId, OwnedServerName), i64> = Table::new(27);
 /// The keys of `JOINED_BY_SERVER` in one row, because every local event reads them.
@@ -78,6 +81,9 @@ pub fn apply(txn: &mut Txn, room: &RoomId, moves: &[Move], totals: &mut RoomTota
         } else if standing.arrival.is_none() && is_present(change.to) {
             *arrivals += 1;
             PRESENT.put(txn, (room, *standing.arrival.insert(*arrivals)), user);
+        }
+        if standing.changes.is_empty() {
+            HAS_STANDINGS.flag(txn, user);
         }
         standing.changes.push((THIS_COMMIT, change.to));
         STANDINGS.put(txn, (user, room), &standing);
@@ -163,6 +169,9 @@ pub fn read_heroes(view: &View, query: ReadHeroes) -> Result<Vec<Arc<Event>>> {
 
 pub fn rooms_of(view: &View, query: RoomsOf) -> Result<Vec<Vec<MemberRoom>>> {
     let rooms = |user: &OwnedUserId| {
+        if !HAS_STANDINGS.contains(view, user) {
+            return Vec::new();
+        }
         let rows = STANDINGS.scan(view, (user,));
         rows.filter_map(|row| member_room(view, row.key.1, user, (row.commit, row.value))).collect()
     };

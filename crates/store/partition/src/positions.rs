@@ -43,9 +43,8 @@ pub(crate) fn of(rows: &Rows, commit: CommitNo) -> Option<Position> {
 
 /// The newest commit whose recorded position is at or before `position`.
 pub(crate) fn commit_at(rows: &Rows, position: Position) -> CommitNo {
-    let Some(start) = RUN_STARTS.range(rows, ..=(position,)).next_back() else {
-        return CommitNo(0);
-    };
+    let started = || RUN_STARTS.range(rows, ..=(position,)).next_back();
+    let Some(start) = (position > Position(0)).then(started).flatten() else { return CommitNo(0) };
     let run = RUNS.get(rows, start.value).expect("a run is written with its start");
     CommitNo(start.value.0 + run.partition_point(|at| *at <= position) as u64 - 1)
 }

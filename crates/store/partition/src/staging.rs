@@ -77,13 +77,18 @@ impl Piece {
     pub fn apply(self, target: &mut impl Target) {
         let mut deferred = Vec::new();
         for change in self.changes {
-            let Change { key, blank: None, value: Some(value) } = change else {
+            // Two owners' provisional rows under one key would hide each other.
+            if change.is_flag {
+                target.write(change, CommitNo(0));
+                continue;
+            }
+            let Change { key, blank: None, value: Some(value), .. } = change else {
                 deferred.push(change);
                 continue;
             };
             let replaces = target.get(&key).and_then(|row| resolve(row, |key| target.get(key)));
             let value = Some(encode(&Provisional { value, replaces }));
-            target.write(Change { key, blank: None, value }, CommitNo(self.ticket));
+            target.write(Change { key, value, ..change }, CommitNo(self.ticket));
         }
         if !deferred.is_empty() {
             target.write(DEFERRED.change((self.ticket, self.number), Some(&deferred)), CommitNo(0));

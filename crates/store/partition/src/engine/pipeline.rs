@@ -225,6 +225,23 @@ mod tests {
     }
 
     #[test]
+    fn a_flag_shows_while_another_large_commit_that_puts_it_is_unfinished() {
+        const FLAG: Table<u8, ()> = Table::new(251);
+        const FILLER: Table<u8, Vec<u8>> = Table::new(252);
+        let (mut head, mut applied) = (Head::default(), Overlay::new());
+        let mut pipeline = Pipeline::new(PartitionId(0), head, vec![]);
+        for _ in 0..2 {
+            let flag = Change { is_flag: true, ..FLAG.change(0_u8, Some(&())) };
+            let draft = Draft::silent(vec![flag, FILLER.change(0_u8, Some(&vec![0; PIECE_BYTES]))]);
+            pipeline.commit(Prepared::whole(draft, None).cut_if_large(), nothing_owed());
+        }
+        while head.commit == CommitNo(0) {
+            head.apply(pipeline.take_entry().0, &mut applied);
+        }
+        assert!(FLAG.contains(&Rows::new(Arc::new(applied), Overlay::new(), THIS_COMMIT), 0_u8));
+    }
+
+    #[test]
     fn a_commits_body_and_reply_expire_together() {
         let (mut head, mut applied) = (Head::default(), Overlay::new());
         let reply = Reply { encoded: Bytes::new(), awaits_jobs: false };

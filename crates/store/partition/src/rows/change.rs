@@ -27,6 +27,8 @@ pub(crate) struct Change {
     /// Where in the key the commit's number goes.
     pub blank: Option<u16>,
     pub value: Option<Bytes>,
+    /// See [`Table::flag`](super::Table::flag).
+    pub is_flag: bool,
 }
 
 impl Change {
@@ -37,7 +39,8 @@ impl Change {
             postcard::to_io(value, arena.writer()).expect("stored types have a binary form");
         }
         let mut rest = arena.split().freeze();
-        Self { key: rest.split_to(key.bytes.len()), blank: key.blank, value: value.map(|_| rest) }
+        let (key, blank) = (rest.split_to(key.bytes.len()), key.blank);
+        Self { key, blank, value: value.map(|_| rest), is_flag: false }
     }
 
     /// The bytes that it takes when packed.

@@ -147,3 +147,12 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
         Encoded::new::<K>(self.name, key)
     }
 }
+
+impl<K: Key> Table<K, ()> {
+    /// Puts a row that any owner may put and none deletes. It says only "maybe", since a large
+    /// commit shows it early, and even if that commit never happens.
+    pub fn flag(&self, txn: &mut Txn, key: impl AsKey<Key = K>) {
+        let change = Change::new(&mut txn.arena, self.encode(&key), Some(&()));
+        txn.write(Change { is_flag: true, ..change });
+    }
+}
