@@ -51,6 +51,11 @@ impl Hosted {
         }
     }
 
+    /// How many commands are waiting for their reply.
+    pub fn writers(&self) -> usize {
+        UNANSWERED_MAX - self.unanswered.available_permits()
+    }
+
     pub fn rows(&self, upto: CommitNo) -> Rows {
         machine::rows(self.group.view(), upto)
     }
