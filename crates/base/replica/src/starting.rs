@@ -19,13 +19,14 @@ use crate::{
 
 const ASK_INTERVAL: Duration = Duration::from_millis(50);
 const CATCH_UP_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+const PURGE_INTERVAL: Duration = Duration::from_secs(1);
 /// Once in so many tries, a replica that is stuck asks more widely or afresh.
 const WIDER_TRY: u64 = 20;
 const COMPLAINING_TRY: u64 = 200;
 
 /// openraft takes the upper bound as the lease.
 const ELECTION_TIMEOUT_MS: (u64, u64) = (150, LEASE.as_millis() as u64);
-/// A follower further behind than this gets a snapshot.
+/// A follower further behind than this, or than the log's limit in bytes, gets a snapshot.
 const KEPT_ENTRIES: u64 = 20_000;
 
 fn raft_config(replica: &Replica) -> Config {
@@ -105,8 +106,18 @@ async fn serve<M: Machine>(
         catch_up(replica, &raft, floor, is_founder).await?;
         campaign_when_leader_is_silent(&raft).await
     };
-    let (_, never) = tokio::try_join!(following, leading)?;
+    let (never, ..) = tokio::try_join!(following, leading, purge_excess(replica, &raft))?;
     Ok(never)
+}
+
+/// Raft purges no entry that the rows lack, so this may have to ask more than once.
+async fn purge_excess(replica: &Replica, raft: &Raft) -> io::Result<Infallible> {
+    loop {
+        sleep(PURGE_INTERVAL).await;
+        if let Some(excess) = replica.storage.log.excess() {
+            raft.trigger().purge_log(excess).await.map_err(io::Error::other)?;
+        }
+    }
 }
 
 enum Admission {

@@ -18,7 +18,7 @@ use openraft::{
 };
 use parking_lot::Mutex;
 
-use super::{Applied, Rows};
+use super::{Applied, Rows, spans::Spans};
 use crate::{
     disk::{Disk, Kind, View, blocking},
     types::{Entry, GroupId, LogId, StoredMembership, Types, Vote, decode, encode, entry_bytes},
@@ -49,6 +49,7 @@ struct Tail {
     written: u64,
     /// Those in the log, oldest first, but for any that the rows had when it was loaded.
     memberships: Vec<StoredMembership>,
+    spans: Spans,
 }
 
 impl Tail {
@@ -101,6 +102,12 @@ impl Log {
     /// The newest in the log, unless the rows have it.
     pub fn membership(&self) -> Option<StoredMembership> {
         self.tail.lock().memberships.last().cloned()
+    }
+
+    /// The last of the old entries that make the log too large, if any do.
+    pub fn excess(&self) -> Option<u64> {
+        let tail = self.tail.lock();
+        tail.spans.excess.filter(|index| tail.indexes().contains(index))
     }
 
     pub async fn append_synced(&self, entry: Entry) -> io::Result<()> {
@@ -231,6 +238,7 @@ impl RaftLogStorage<Types> for Log {
             let mut tail = self.tail.lock();
             tail.note(&entry);
             tail.recent_bytes += entry_bytes(&entry);
+            tail.spans.add(entry.log_id.index, entry_bytes(&entry));
             tail.recent.push_back(entry);
         }
         let tail = self.tail.clone();

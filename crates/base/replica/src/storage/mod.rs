@@ -2,6 +2,7 @@
 
 mod log;
 mod rows;
+mod spans;
 mod state_machine;
 #[cfg(test)]
 mod tests;
