@@ -11,6 +11,7 @@ use halyard_protocol::history::{Forget, NoteKeyChange};
 use ruma::{RoomId, ServerName, UserId};
 
 use crate::{
+    HistoryMemo,
     events::{self, Place, Stored},
     members::{self, Move},
     notifying::{self, Highlights},
@@ -33,11 +34,17 @@ pub struct RoomChange {
 }
 
 /// Indexes `change` and publishes it. Call it at most once in a command.
-pub fn commit(txn: &mut Txn, server_name: &ServerName, room: &RoomId, change: RoomChange) {
+pub fn commit(
+    txn: &mut Txn,
+    server_name: &ServerName,
+    room: &RoomId,
+    change: RoomChange,
+    memo: &mut HistoryMemo,
+) {
     let RoomChange { timeline, gap, deltas, redacted, earlier } = change;
     timeline::prepend(txn, room, earlier);
-    let mut body = RoomCommit { gap, ..empty_body(txn, room) };
-    let before = body.totals;
+    let before = memo.totals.unwrap_or_else(|| totals::at(txn, room, THIS_COMMIT));
+    let mut body = RoomCommit { gap, ..body_with(room, before) };
     let is_local = |user: &UserId| user.server_name() == server_name;
 
     body.deltas = state::apply(txn, room, deltas);
@@ -79,7 +86,9 @@ pub fn commit(txn: &mut Txn, server_name: &ServerName, room: &RoomId, change: Ro
         }
     }
     body.read_marks = counter.marks.save(txn);
-    body.sender = sender(txn, &body, THIS_COMMIT);
+    memo.follow(&body);
+    body.sender = lone_sender(&body)
+        .and_then(|user| memo.member_event(user, || member_event(txn, room, user, THIS_COMMIT)));
     if !(body.timeline.is_empty() && body.deltas.is_empty() && body.redacted.is_empty()) {
         let users = moves.iter().map(|change| Hint::of(change.user.as_str())).collect();
         publish(txn, before, body, users);
@@ -134,6 +143,10 @@ impl Counter<'_> {
 
 /// The body of a commit that changes nothing.
 pub fn empty_body(rows: &Rows, room: &RoomId) -> RoomCommit {
+    body_with(room, totals::at(rows, room, THIS_COMMIT))
+}
+
+fn body_with(room: &RoomId, totals: RoomTotals) -> RoomCommit {
     RoomCommit {
         room: room.to_owned(),
         timeline: Vec::new(),
@@ -145,7 +158,7 @@ pub fn empty_body(rows: &Rows, room: &RoomId) -> RoomCommit {
         key_changes: Vec::new(),
         read_marks: Vec::new(),
         forgotten_by: None,
-        totals: totals::at(rows, room, THIS_COMMIT),
+        totals,
     }
 }
 
@@ -157,12 +170,16 @@ pub fn publish(txn: &mut Txn, before: RoomTotals, body: RoomCommit, users: Vec<H
 pub fn fill_body(rows: &Rows, commit: CommitNo, body: &mut RoomCommit) {
     body.timeline = timeline::of_commit(rows, &body.room, commit);
     body.deltas = state::deltas_of_commit(rows, &body.room, commit);
-    body.sender = sender(rows, body, commit);
+    body.sender = lone_sender(body).and_then(|user| member_event(rows, &body.room, user, commit));
 }
 
-fn sender(rows: &Rows, body: &RoomCommit, at: CommitNo) -> Option<Arc<Event>> {
+fn lone_sender(body: &RoomCommit) -> Option<&UserId> {
     let ([shown], []) = (&body.timeline[..], &body.deltas[..]) else { return None };
-    state::event_at(rows, &body.room, &StateKey::member(&shown.event.sender), at)
+    Some(&shown.event.sender)
+}
+
+fn member_event(rows: &Rows, room: &RoomId, user: &UserId, at: CommitNo) -> Option<Arc<Event>> {
+    state::event_at(rows, room, &StateKey::member(user), at)
 }
 
 pub fn note_key_change(txn: &mut Txn, NoteKeyChange { room, user }: NoteKeyChange) -> Result<()> {

@@ -7,6 +7,7 @@
 mod commit;
 mod events;
 mod members;
+mod memo;
 mod notifying;
 mod receipts;
 mod state;
@@ -17,6 +18,7 @@ mod unread;
 pub use commit::{RoomChange, commit};
 use halyard_partition::Builder;
 pub use members::servers;
+pub use memo::HistoryMemo;
 use ruma::ServerName;
 
 pub fn register(builder: &mut Builder, server_name: &ServerName) {

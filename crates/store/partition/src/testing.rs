@@ -88,6 +88,11 @@ impl MemoryPartition {
         let entry =
             Entry { positions: positions.into_iter().collect(), commits, ..Entry::default() };
         self.head.apply(entry, &mut self.applied);
+        debug_assert_eq!(
+            self.builder.body(&self.rows(THIS_COMMIT), self.head.commit, &summary),
+            draft.body,
+            "a follower would give another body than the leader"
+        );
     }
 
     fn rows(&self, upto: CommitNo) -> Rows {

@@ -5,6 +5,7 @@
 use std::{cell::RefCell, collections::HashMap, sync::Arc};
 
 use halyard_graph::{EventNo, Head, Marks, Node, Page, SlotNo, Storage, Writes};
+use halyard_history::HistoryMemo;
 use halyard_model::StateKey;
 use ruma::{EventId, ServerName};
 use rustc_hash::FxHashMap;
@@ -17,6 +18,7 @@ const ENTRY_BYTES: usize = 64;
 
 pub struct RoomCache {
     pub head: Head,
+    pub history: HistoryMemo,
     entries: RefCell<Entries>,
 }
 
@@ -32,7 +34,7 @@ struct Entries {
 
 impl RoomCache {
     pub fn new(head: Head) -> Self {
-        Self { head, entries: RefCell::default() }
+        Self { head, history: HistoryMemo::default(), entries: RefCell::default() }
     }
 
     pub fn absorb(&mut self, Writes { head, nodes, pages, slots, .. }: Writes) {
@@ -51,7 +53,8 @@ impl RoomCache {
             *entries = Entries::default();
         }
         let last_written = entries.last_written.as_ref().map_or(0, |node| node.bytes());
-        size_of::<Self>() + ENTRY_BYTES * self.head.tip_count() + entries.bytes + last_written
+        let tips = ENTRY_BYTES * self.head.tip_count();
+        size_of::<Self>() + tips + entries.bytes + last_written + self.history.bytes()
     }
 }
 

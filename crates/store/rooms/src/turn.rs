@@ -1,7 +1,7 @@
 //! One command's turn at a room: opens its graph, and commits what was added to it.
 
 use halyard_graph::{Change, Graph, Head, Server};
-use halyard_history::RoomChange;
+use halyard_history::{HistoryMemo, RoomChange};
 use halyard_model::{Error, Result};
 use halyard_partition::Txn;
 use ruma::{RoomId, RoomVersionId};
@@ -64,20 +64,22 @@ impl<'a> Turn<'a> {
             if let tips @ 2.. = writes.head.tip_count() {
                 metrics::histogram!("halyard_room_tips").record(tips as f64);
             }
-            self.publish(change, had_remote_members || writes.head.has_remote_members());
-            self.cache.get_or_insert_with(|| Box::new(unkept)).absorb(writes);
+            let mut cache = self.cache.take().unwrap_or_else(|| Box::new(unkept));
+            let is_federated = had_remote_members || writes.head.has_remote_members();
+            self.publish(change, is_federated, &mut cache.history);
+            self.cache.insert(cache).absorb(writes);
             self.new_head = None;
         }
         Ok(reply)
     }
 
-    fn publish(&mut self, change: Change, is_federated: bool) {
+    fn publish(&mut self, change: Change, is_federated: bool, memo: &mut HistoryMemo) {
         let Change { timeline, gap, deltas, redacted, earlier, outgoing, departing, welcome } =
             change;
         let ours = &self.server.identity.server_name;
         metrics::counter!("halyard_room_events_total").increment(timeline.len() as u64);
         let change = RoomChange { timeline, gap, deltas, redacted, earlier };
-        halyard_history::commit(self.txn, ours, self.room, change);
+        halyard_history::commit(self.txn, ours, self.room, change, memo);
 
         let mut destinations = departing;
         if is_federated && !outgoing.is_empty() {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use halyard_history::RoomChange;
+use halyard_history::{HistoryMemo, RoomChange};
 use halyard_model::{
     Audience, Commit, Cursor, Delta, Event, Json, Position, Receipt, Result, RoomCommit,
     TimelineEvent, Unsigned,
@@ -81,7 +81,9 @@ impl Room {
     pub fn commit(&mut self, change: RoomChange) -> Position {
         let room = room_id();
         let committed = self.0.transact(room.as_str(), |txn| {
-            halyard_history::commit(txn, server_name!("here"), &room, change.clone());
+            let mut memo = txn.take_memo::<HistoryMemo>().unwrap_or_default();
+            halyard_history::commit(txn, server_name!("here"), &room, change.clone(), &mut memo);
+            txn.keep_memo(memo, 0);
             Ok(())
         });
         committed.unwrap();

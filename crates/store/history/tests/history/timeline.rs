@@ -1,9 +1,9 @@
 use halyard_history::RoomChange;
 use halyard_model::{Cursor, Event, Position};
-use halyard_protocol::history::{ReadEvent, ReadRelations, ReadTimeline};
+use halyard_protocol::history::{ReadChanges, ReadEvent, ReadRelations, ReadTimeline};
 use serde_json::json;
 
-use crate::room::{Room, id, message, names, room_id, shown, state, whole_timeline};
+use crate::room::{Room, id, member, message, names, room_id, shown, state, whole_timeline};
 
 fn say(name: &str) -> Event {
     message(name, "ann", json!({ "body": name }))
@@ -104,4 +104,35 @@ fn relations_are_filtered_and_end_with_a_redaction() {
     assert_eq!(children(&room, Some("m.thread"), Some("m.sticker")), "");
     room.redact(child("reply", "m.thread"));
     assert_eq!(children(&room, None, None), "edit");
+}
+
+#[test]
+fn a_message_brings_its_senders_member_event_as_it_then_reads() {
+    let mut room = Room::with(&["ann"]);
+    let sender_of = |room: &mut Room, name: &str| {
+        let position = room.send([say(name)]);
+        room.body(position).sender.clone().unwrap()
+    };
+    assert_eq!(sender_of(&mut room, "first").id, id("join0"));
+    let renamed = member("renamed", "ann", "join");
+    room.send([renamed.clone()]);
+    assert_eq!(*sender_of(&mut room, "second"), renamed);
+    room.redact(renamed);
+    assert!(sender_of(&mut room, "third").unsigned.redacted_because.is_some());
+}
+
+#[test]
+fn totals_read_as_they_were_at_each_position() {
+    let mut room = Room::with(&["ann"]);
+    let positions = [
+        room.send([say("one")]),
+        room.send([member("join", "bob", "join")]),
+        room.send((0..70).map(|number| say(&format!("more{number}")))),
+        room.send([say("last")]),
+    ];
+    let totals = positions.map(|upto| {
+        let changes = room.0.read(ReadChanges { room: room_id(), after: upto, upto }).unwrap();
+        (changes.totals.joined, changes.totals.tally.notifying)
+    });
+    assert_eq!(totals, [(1, 1), (2, 1), (2, 71), (2, 72)]);
 }

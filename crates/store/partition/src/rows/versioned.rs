@@ -34,12 +34,12 @@ impl<K: Key, V: Serialize + DeserializeOwned> Versioned<K, V> {
         self.wind_back(rows, &key, newest, at)
     }
 
-    pub fn scan_at<'a, P: AsKey>(
-        &'a self,
-        rows: &'a Rows,
+    pub fn scan_at<P: AsKey>(
+        &self,
+        rows: &Rows,
         prefix: P,
         at: CommitNo,
-    ) -> impl DoubleEndedIterator<Item = Row<K, V>>
+    ) -> impl Iterator<Item = Row<K, V>>
     where
         K: StartsWith<P::Key>,
     {
@@ -130,11 +130,7 @@ impl<K: Key, V: Serialize + DeserializeOwned> Recent<K, V> {
         Some(versions.nearest(written, rows.upto())?.1)
     }
 
-    pub fn scan<'a, P: AsKey>(
-        &self,
-        rows: &'a Rows,
-        prefix: P,
-    ) -> impl DoubleEndedIterator<Item = Row<K, V>> + use<'a, K, V, P>
+    pub fn scan<P: AsKey>(&self, rows: &Rows, prefix: P) -> impl Iterator<Item = Row<K, V>>
     where
         K: StartsWith<P::Key>,
     {
