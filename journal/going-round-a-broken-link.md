@@ -37,7 +37,8 @@ other work, at load averages of 60 to 200. In those runs even writes with no fau
 
 We then played four seeds once each on 16 cores of their own, again with debug builds. Through every such cut, of a store
 or of a worker, the slowest write took 79 to 331 ms: 292 ms in seed 16 and 331 ms in seed 131. Two of them, 5 and 196, had
-missed the time bounds by far at a load average of about 180 and low priority, as had four other seeds played there.
+missed the time bounds by far at a load average of about 180 and low priority, as had five other seeds played there. None
+gave a wrong answer.
 
 In the log's own tests, delivery resumed 428 ms after its leader was killed and 424 ms after it was paused, so detours did
 not slow those down (one run).
