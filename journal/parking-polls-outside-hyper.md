@@ -5,8 +5,11 @@ Most of a sync node's connections do nothing but wait, and the goal is 8 KiB for
 | Option | Verdict |
 |---|---|
 | `hyper` holds the connection throughout (tag `baseline`) | Built. Its buffers live as long as the poll |
-| **`hyper` parses every request; at a `/sync` we take the socket back and write the response ourselves** | Chosen (`54b77d0`) |
-| Our own HTTP parser and event loop | On paper. It would save part of the 12% that `hyper` and the query string take, for a second parser facing the internet |
+| `hyper` parses every request; at a `/sync` we take the socket back and write the response ourselves | Built (`54b77d0`), and kept until `2ffad7d` |
+| **`httparse` reads every head. We answer a `/sync`, and lend the socket to `hyper` for one request of any other kind** | Chosen (`2ffad7d`) |
+| Our own HTTP server for all requests | On paper. Chunked bodies and `100-continue` are `hyper`'s to get right |
+
+## Taking the socket back
 
 `halyard serve` on 8 cores, three alternating runs of `baseline` and `06ffcbb`. The host was short of CPU and a second
 workload ran on other cores, so the times are only good for comparing the two.
@@ -21,6 +24,29 @@ workload ran on other cores, so the times are only good for comparing the two.
 
 Memory fell to a quarter. We feared that setting `hyper` up again for each request would cost time, and cannot see it.
 On a quiet machine the figure was later 5.1, 5.5 and 5.1 KiB.
+
+## Lending it instead
+
+The first design still built and dropped `hyper`'s buffers, header map and timer for each poll. We had feared a second
+parser facing the internet, but `httparse` is the one that `hyper` uses. Reading heads first also mends a wart: `hyper`
+answers an oversized head with a bare 431 and offers no hook, and now it never sees one.
+
+The hard part is to learn when `hyper` has finished one request, and whether the connection is fit for another.
+
+| Option | Verdict |
+|---|---|
+| Shut it down gracefully once the response has begun | On paper. We could not tell our shutdown from its own wish to close, so an unread body might be taken for a request |
+| Leave it the connection until the next `/sync` | The first design. Heads are then read in two places |
+| **Show it a stream that ends where the request does** | Chosen. It reads past that end only when it wants another request |
+
+The end comes from one plain `Content-Length`. A request with anything else, such as a chunked body, is served and its
+connection closed, so the two parsers never have to agree about a doubtful length. The other price is that a handler no
+longer stops when its client hangs up. A poll still does.
+
+Setting `hyper` up for each request costs less than the timer that it no longer needs. Over 200 kept connections,
+`GET /health` took 24.8, 24.6 and 25.0 µs of server CPU before, and 23.3, 21.8 and 22.5 after, in alternating runs. A
+parked poll fell from 6.2, 6.8 and 6.1 KiB to 4.7, 4.1 and 4.5, with
+[the other changes of that commit](where-a-delivery-spends-its-time.md).
 
 ## What the figure counts
 

@@ -1,42 +1,93 @@
 # Where a delivery spends its time
 
-The read side's figures, what we changed to get them, and what bounds those that miss their goals. Unless a line says
-otherwise they are from a quiet 32-core machine with the read side as of `30949d3`, before the store's rows moved to
-their own trees, and with runs cut to 5 to 25 s. Three runs each, all shown, and no promise was broken in any.
+What a response and the device's next request cost, what we changed, and what bounds them now. "Before" is `b80281d` and
+"after" is `fa9fb5c`, both without link-time optimisation. `halyard serve` had 8 cores and the simulator 8 others, on a
+machine where compilers kept the other 16 busy and sometimes strayed onto ours. So CPU says more than latency. Runs
+alternated, and none broke a promise.
 
-## One process on 8 cores
+| | Before | After | Goal |
+|---|---|---|---|
+| `wake-10k`: µs a response | 49.2, 40.5, 53.5 | 31.0, 27.8, 38.7 | |
+| `wake-10k`: last answer of ten wake-ups, ms | 66, 79, 66 | 78, 152, 91 | 75 |
+| `wake-10k`: KiB a parked poll | 6.2, 6.8, 6.1 | 4.7, 4.1, 4.5 | 8 |
+| `steady`, 8 s: µs a delivery, writes included | 35.8, 22.4 †, 39.0 | 32.7, 20.0 †, 34.2 | 40 |
+| `steady`: thousands of responses | 732, 270 †, 696 | 915, 331 †, 807 | |
+| `steady`: p99, ms | 65, 256 †, 29 | 27, 240 †, 23 | 100 |
+| `initial-sync`, 10 s: warm median, ms | 6.7, 16.3 †, 9.3 | 6.6, 12.0 †, 14.7 | 8 |
+| The same, four minutes later | 8.8, 8.3, 10.0 | 7.3, 7.8, 7.5 | 8 |
+| Tern at 0.029, 15 s: cores for both workers (one run; before, one worker was being profiled) | 1.34 | 0.94 | |
 
-| | Runs | Goal |
+† A round in which both binaries were short of CPU. Deliveries then share responses, which makes each look cheap.
+
+## A response and the next request
+
+We aimed to halve the cost, and took off a third. The part outside the kernel fell from about 36 µs to about 20.
+
+Our earlier profile was flat, with no function of ours above 3%, and we had concluded that nothing was left. On one core
+a response still cost 46 µs against 56 on eight, so it was not mainly contention either. It is cache misses: a device's
+task, socket and account are cold at each visit. That is why a loop over one answer takes 5 µs. What helps is fewer
+visits, and fewer objects touched in each.
+
+| Between two responses | Before | After |
 |---|---|---|
-| `steady` (171,000 deliveries/s): p99 ms | 93, 75, 80 | 100, met. On a host short of CPU, earlier code gave 139 to 220 |
-| `steady`: µs a delivery, writes included | 35.2, 35.5, 35.3 | 40, met |
-| `wake-10k`: last answer, ms | 95, 99, 111 | 75, **missed** |
-| `initial-sync`: warm median, ms | 11.7, 12.9, 12.0 | 8, **missed** |
-| `hot-room` (400,000 deliveries/s): p99 ms | 73, 66, 74 | |
+| Times the task runs | 3: request, fence, wake | 2: [no fence before parking](parking-without-a-fence.md) |
+| Answers worked out | 2, one of them empty | 1 |
+| Set-ups of `hyper` | 1 | [0](parking-polls-outside-hyper.md) |
+| Timers made | 4 | 0: one for the connection, moved only when it goes off early |
+| Locks taken to ask whether the node drains | 1 each time that the task runs | 0 |
+| Writing | `writev` | `send`, up to 8 KiB |
 
-**A mass wake-up.** With one task waking 128 users a turn, 10,000 polls took 700 ms of CPU over 170 ms, so only four of
-eight cores worked. Each turn yields, and then waits behind the next requests of the devices that it has just woken.
-There is now a waker for each thread. We had no quiet run of the old code, but the cores are now full: 61 to 66 µs for
-each of 10,000 devices is 76 to 82 ms on eight.
+With the first four, one run went from 49.6 to 42.5 µs. The rest, and the changes to initial sync below, are too small
+to tell apart in single runs on this machine.
 
-What remains is flat. Writing to the socket takes 22%, parsing the next request 12%, the allocator 10%, and no function
-of ours more than 3%. The worker's 5 µs in a tight loop says little about a task whose memory is cold and last belonged
-to another core. Two ways on, both on paper:
+Half of what remains is the kernel, which on loopback includes delivering the packet and waking the simulator. The other
+half is flat again: the allocator 4%, decoding the query 2%, three token checksums 2%.
 
-- Wake everyone at once. The overflow goes to `tokio`'s shared queue, where disk completions would wait behind it.
-- Read no device's next request until the whole crowd is answered. That might reach 75 ms, but it only moves work, and
-  holds up those devices' other rooms.
+| Also considered | Verdict |
+|---|---|
+| `jemalloc`, whose thread cache reuses the block freed last | Built. 34.5 µs against 30.0, and 327 against 334 a delivery in `pairs` at 8,000/s. With huge pages 34.2 and 312. One run each; no gain beyond noise, though a fifth less memory |
+| `mimalloc` never returning pages | Run once: 33.3 and 310 µs. Noise again |
+| Remembering the parsed token and user for each connection | On paper. About 6% of the profile, and nothing behind a proxy that shares connections |
+| Rendering a room's section once for all who have the same token | On paper. It helps where a worker has a crowd in one room. In Tern a worker has one or two members of most rooms |
+| Reading no request until the whole crowd is answered | On paper. It only moves work, and holds up those devices' other rooms |
 
-**Initial sync.** We had measured 0.9 ms and blamed a busy machine for the other 16. A profile showed about 10 ms of
-real CPU. The workload's timelines fill to an estimated 3 MB, not 1, and their events are cold in the processor's caches,
-which a loop over one answer hides. Working out took 4.5 ms, rendering 3.7 and the socket 2.2. Of the rendering, 1.2 ms
-went on rendering the user's own events afresh for their transaction ids, and about 1.1 on page faults as the buffer
-grew, which we had earlier dismissed on the strength of that same loop. The id is now spliced in, and long responses are
-written in pieces of 48 KiB. We have no quiet run from before. One thread makes the whole answer before any is sent;
-streaming it room by room is next, but a read that fails midway could then no longer be a 503.
+## A mass wake-up
+
+With one task waking 128 users a turn, 10,000 polls took 700 ms of CPU over 170 ms, so only four of eight cores worked.
+Each turn yields, and then waits behind the next requests of the devices that it has just woken. There is now a waker for
+each thread.
+
+The server's share is now 35 to 50 ms on eight cores. The simulator needs 34 to 43 µs a response on its own eight, so it
+limits these runs as much as the server does. The table shows **no gain in the last answer**, and we feared that we had
+added a stall. Two more runs, read wake-up by wake-up, had 53 to 58 ms for all ten in one, and 57 to 131 in the other
+with no pattern. We put the outliers down to the machine, and did not prove it.
+
+## Initial sync
+
+We had once measured 0.9 ms in a loop and blamed a busy machine for the other 16. The workload's timelines fill to an
+estimated 3 MB, and their events are cold. Working out took 4.5 ms, rendering 3.7 and the socket 2.2. Splicing the
+transaction id into the shared rendering, and writing in pieces of 48 KiB, came first.
+
+We then expected the copy into the response to matter, and planned to send events by reference. But copying was about
+0.7 ms of 10, and the kernel would have to read the same cold bytes. Searching cost more:
+
+- Each step of a binary search in a state list went through three objects to compare two strings. A list now has a
+  sorted index of hashes, so a search looks at one item or none.
+- Each step of a search among a room's commits went through two. Positions now lie side by side.
+- A room's name was looked up apart from the state that already held it, and heroes again as members.
+
+One thread still makes the whole answer before any is sent. Streaming it would hide about a millisecond, but a read that
+fails midway could then no longer be a 503.
+
+## Two-person rooms
+
+In `pairs` at 12,000/s, the functions of the HTTP stack and of the worker are under 7% of the samples on the server's
+async threads, not counting what they allocate. The run cost 286 µs a delivery before and 296 after, under the profiler.
+It is [the write path](the-write-path.md) that bounds it.
 
 ## The three failures
 
+This section and the next are from a quiet 32-core machine at `30949d3`, with runs cut to 5 to 25 s.
 The first three workloads ran at the same time, each on a cluster of its own.
 
 | | Runs |
@@ -69,4 +120,4 @@ machine), all 942 devices that had to reconnect were answered again within 130 m
 `many-rooms` puts one account in 20,000 rooms. A message costs it no more CPU than it costs an account in 200, and a warm
 initial sync takes about 1.2 s, a hundred times as long. But that ran without giving way. On one core (one run each),
 messages then had a p99 of 3,031 ms. Now it yields between rooms and renders off the async thread: 326 ms, while the
-initial sync's median went from 1.1 s to 2.5. Its cold sync takes 12 to 15 s and adds 550 MiB, the store's caches included.
+initial sync's median went from 1.1 s to 2.5. [Cold loads](cold-loads.md) have a page of their own.

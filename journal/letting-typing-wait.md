@@ -1,0 +1,35 @@
+# Letting typing and receipts wait
+
+On a one-core machine a response took 77 µs of the worker's CPU, and each packet about 55 µs more in the network's
+tunnel. Making responses cheaper cannot touch the packets. But a third of Tern's deliveries are typing, receipts and
+markers, and the design lets the first two wait.
+
+| Option | Verdict |
+|---|---|
+| Wake at once | The first design |
+| Wake a room at most twice a second, the first time at once | On paper. With random arrivals it saves about half as much |
+| Wait only while the worker is busy | On paper. It needs a threshold, and behaves differently under test and under load |
+| Always wait | On paper. Two people who type to each other would notice, and a quiet room has no message to wait for |
+| **Wait 500 ms in rooms of more than 20 members, unless something else wakes the room** | Chosen (`2ffad7d`) |
+| Also hold back messages in rooms over 300, whose goal is 500 ms | On paper. About 7% fewer responses in Tern, for slower messages |
+
+Only the wake-up waits. The change is in the room at once, so any answer made meanwhile has it, and a new request gets it
+without waiting. A second would merge more, but the wait and a failover of a second must fit inside the promised two.
+
+`tern.toml` at 0.029 for 15 s, with two workers and the same 8,657 writes. One run each.
+
+| | At once | Waiting |
+|---|---|---|
+| Responses, without initial syncs | 131,989 | 108,872 |
+| Typing, receipts, markers and keys: p50 and p99, ms | 6.5, 15 | 354, 510 |
+| Messages in rooms of 140 to 300: p99, ms | 16 | 12 |
+
+That is 18% fewer responses, where arithmetic on Poisson arrivals had said 14%. The price is that **these deliveries miss
+a p99 of 100 ms by design**. We read that goal as one for events and to-device messages.
+
+## Every worker hears all typing
+
+A worker keeps the typists of every room, because it may start to follow one at any moment. Twice a second it looks for
+those whose time is up. Each room's list was an allocation of its own, so with Tern's 7,300 notices a second of two
+minutes each, that search would have been a cache miss for each of some 100,000 rooms. Short lists now lie inside the map.
+We found this by reading, and did not measure it.
