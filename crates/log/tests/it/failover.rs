@@ -60,17 +60,12 @@ async fn readers_and_writers_leave_a_paused_relay() {
     let mut traffic = Traffic::new(&cluster).await;
     traffic.deliver(20).await;
     let mut slowest = Duration::ZERO;
-    // Until a pause has held something up. After a hiccup, nodes avoid their relays for a while.
-    soon(async {
-        while slowest <= Duration::from_millis(200) {
-            for relay in ["relay-1", "relay-2"] {
-                let _paused = cluster.pause(relay);
-                slowest = slowest.max(traffic.deliver(20).await);
-            }
-        }
-    })
-    .await;
+    for relay in ["relay-1", "relay-2"] {
+        let _paused = cluster.pause(relay);
+        slowest = slowest.max(traffic.deliver(20).await);
+    }
     println!("relay paused: {slowest:?}");
+    assert!(slowest > Duration::from_millis(200), "nobody was using the relays");
 }
 
 #[tokio::test]
