@@ -122,7 +122,7 @@ impl Homeserver {
         addresses[(route + failures * stride) % count].clone()
     }
 
-    /// A request without credentials, repeated only after a 503. `path` starts at the root.
+    /// As [`crate::Device::request`], without credentials. `path` starts at the root.
     pub async fn request(&self, method: Method, path: &str, body: Option<&Value>) -> Result<Reply> {
         self.once_available(&Call { method, path, authorization: None, body, route: 0 }).await
     }
@@ -134,12 +134,14 @@ impl Homeserver {
         self.attempt(&call).await.is_ok_and(|reply| reply.status == 200)
     }
 
-    /// A server that is starved for a moment answers 503 to anything.
+    /// A worker that is starved for a moment refuses everything, before it has looked at it.
     pub(crate) async fn once_available(&self, call: &Call<'_>) -> Result<Reply> {
         let deadline = Instant::now() + PATIENCE;
         loop {
             let reply = self.attempt(call).await?;
-            if reply.status != 503 || Instant::now() >= deadline {
+            let why = reply.body["error"].as_str().unwrap_or_default();
+            let is_starved = reply.status == 503 && why.contains("out of touch with the log");
+            if !is_starved || Instant::now() >= deadline {
                 return Ok(reply);
             }
             sleep(RETRY_PAUSE).await;

@@ -1,14 +1,21 @@
 //! Adding, draining, replacing and restarting nodes, while users notice nothing.
 
-use std::{fs, process::Stdio, time::Duration};
+use std::{
+    fs,
+    process::Stdio,
+    time::{Duration, Instant},
+};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use halyard_sim::{Homeserver, Method, own_loopback};
 use serde_json::Value;
 
 use crate::{
     load::Load,
-    site::{LOGS, SERVER, STORES, SYNCS, Site, assert_refused, halyard, node, output, terminate},
+    site::{
+        LOGS, PATIENCE, SERVER, STORES, SYNCS, Site, assert_refused, halyard, node, output,
+        terminate,
+    },
 };
 
 #[tokio::test]
@@ -101,7 +108,9 @@ async fn a_node_answers_its_parked_polls_before_it_stops() -> Result<()> {
     let token = ann.get("/sync").await?["next_batch"].take();
     let path = format!("/sync?timeout=600000&since={}", token.as_str().unwrap());
     let stop = async {
+        let deadline = Instant::now() + PATIENCE;
         while !site.metrics("node-1").await?.contains("halyard_sync_parked_polls 1\n") {
+            ensure!(Instant::now() < deadline, "the poll was never parked");
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
         site.stop("node-1").await

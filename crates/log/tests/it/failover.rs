@@ -90,7 +90,6 @@ async fn a_leader_without_a_quorum_stops_beating_so_readers_refuse() {
     assert!(matches!(feed.fresh().await, Err(Error::Unavailable(_))));
 
     drop(paused);
-    soon(feed.watch_stalled().wait_for(|stalled| !stalled)).await.unwrap();
     Traffic::new(&cluster).await.deliver(5).await;
 }
 
@@ -104,8 +103,6 @@ async fn the_whole_log_restarts_with_its_epoch_and_positions() {
 
     let after = cluster.status_when(|_| true).await.frontier;
     assert_eq!((after.epoch, &after.partitions), (before.epoch, &before.partitions));
-    let (_, feed) = cluster.node("sync-1").await;
-    soon(feed.watch_stalled().wait_for(|stalled| !stalled)).await.unwrap();
     Traffic::new(&cluster).await.deliver(20).await;
 }
 

@@ -13,7 +13,7 @@ use halyard_cluster::{
     admin::{self, Request, Status},
 };
 use halyard_log::Bootstrap;
-use halyard_model::{CommitNo, CommitRecord, Node, PartitionId, Record, Result, Role};
+use halyard_model::{CommitNo, CommitRecord, Error, Node, PartitionId, Record, Result, Role};
 use halyard_replica::{Disk, DiskConfig, Host};
 use halyard_wire::Network;
 use tempfile::TempDir;
@@ -203,7 +203,17 @@ impl Traffic {
     pub async fn new(cluster: &TestCluster) -> Self {
         let (writer, _) = cluster.node("store-1").await;
         let (_, feed) = cluster.node("sync-1").await;
-        let commit = feed.fresh().await.unwrap().partitions[0].commit;
+        // After an outage a feed may stall only now, or stall again while the log elects.
+        let fresh = soon(async {
+            loop {
+                feed.watch_stalled().wait_for(|stalled| !stalled).await.unwrap();
+                match feed.fresh().await {
+                    Err(Error::Unavailable(why)) if why.contains("out of touch") => {}
+                    fresh => return fresh.unwrap(),
+                }
+            }
+        });
+        let commit = fresh.await.partitions[0].commit;
         Self { writer, reader: feed.subscribe(), commit }
     }
 

@@ -39,7 +39,7 @@ impl Device {
         format!("Bearer {}", self.access_token)
     }
 
-    /// Gives any status. It is repeated only after a 503.
+    /// Gives any status. It is repeated only while the worker is out of touch with the log.
     pub async fn request(&self, method: Method, path: &str, body: Option<&Value>) -> Result<Reply> {
         let (path, authorization) = (&absolute(path), Some(&*self.authorization()));
         let call = Call { method, path, authorization, body, route: self.route };

@@ -100,7 +100,9 @@ async fn a_slow_owner_delays_only_itself_and_its_queue_is_bounded() {
         writes.spawn(async move { client.write(Add { gated: true, ..add("slow") }).await });
     }
     let first = soon(writes.join_next()).await.unwrap().unwrap();
-    assert!(matches!(first, Err(Error::Overloaded { .. })), "{first:?}");
+    // A refusal that comes after 300 ms finds a hedge under way, and is passed on as a doubt.
+    let hedged = Err(Error::unavailable("the partition's leader is overloaded"));
+    assert!(matches!(first, Err(Error::Overloaded { .. })) || first == hedged, "{first:?}");
     assert_eq!(rig.insist(1, add("quick")).await.1, 1);
     assert_eq!(rig.count("slow").await, (0, 0));
     drop(closed);
