@@ -31,4 +31,4 @@ pub use machine::{Batch, Machine};
 pub use proposals::{Leadership, LeadershipLost, Pending, ProposeError};
 pub use replica::{Phase, Status};
 pub use storage::Pause;
-pub use types::{GroupId, Member, Members};
+pub use types::{GroupId, Member, Members, encode};

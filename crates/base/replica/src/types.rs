@@ -121,7 +121,10 @@ pub fn entry_bytes(entry: &Entry) -> usize {
 }
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("stored types can be encoded")
+    // Measuring first is cheaper than growing, and an exact buffer needs no second allocation.
+    let size = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default());
+    let encoded = size.and_then(|size| postcard::to_io(value, Vec::with_capacity(size)));
+    encoded.expect("stored types have a binary form")
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {

@@ -37,7 +37,7 @@ pub fn register(builder: &mut Builder) {
         .quick_query(|view, GetAccountData { user, room, kind }| {
             Ok(get(view, &user, &room, &kind).map(|(_, content)| content))
         })
-        .query(read_changes)
+        .quick_query(read_changes)
         .quick_query(|view, ReadFilter { user, id }| Ok(FILTERS.get(view, (user, id))));
 }
 

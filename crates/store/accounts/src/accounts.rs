@@ -31,8 +31,12 @@ pub fn register(builder: &mut Builder) {
         .quick_query(|view, ReadProfile { user }| {
             Ok(ACCOUNTS.get(view, user).map(|account| account.profile))
         })
-        .query(|view, LoadAccounts { users }| {
-            Ok(users.iter().map(|user| summarise(view, user)).collect())
+        .quick_query(|view, LoadAccounts { users }| {
+            Ok(users
+                .iter()
+                .take_while(|_| view.has_time())
+                .map(|user| summarise(view, user))
+                .collect())
         });
 }
 

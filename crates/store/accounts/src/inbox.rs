@@ -25,7 +25,7 @@ const FORGOTTEN_A_DELIVERY: usize = 2;
 const BYTES_A_COMMIT: usize = 1 << 20;
 
 pub fn register(builder: &mut Builder) {
-    builder.command(deliver).command(acknowledge).query(
+    builder.command(deliver).command(acknowledge).quick_query(
         |view, ReadToDevice { user, device, after, limit }| {
             let visible = stored(view, &user, &device, after, u64::MAX);
             Ok(visible.take(limit as usize).collect())

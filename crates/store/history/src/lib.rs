@@ -28,14 +28,14 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
         .command(move |txn, command| receipts::set(txn, &server_name, command))
         .command(commit::note_key_change)
         .command(commit::forget)
-        .query(members::rooms_of)
+        .quick_query(members::rooms_of)
         .quick_query(members::room_of)
-        .query(members::read_heroes)
+        .quick_query(members::read_heroes)
         .quick_query(members::read_servers)
-        .query(receipts::read)
-        .query(state::read_state)
-        .query(state::read_changes)
-        .query(timeline::read_timeline)
+        .quick_query(receipts::read)
+        .quick_query(state::read_state)
+        .quick_query(state::read_changes)
+        .quick_query(timeline::read_timeline)
         .quick_query(timeline::read_event)
-        .query(timeline::read_relations);
+        .quick_query(timeline::read_relations);
 }

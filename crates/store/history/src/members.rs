@@ -175,7 +175,7 @@ pub fn rooms_of(view: &View, query: RoomsOf) -> Result<Vec<Vec<MemberRoom>>> {
         let rows = STANDINGS.scan(view, (user,));
         rows.filter_map(|row| member_room(view, row.key.1, user, (row.commit, row.value))).collect()
     };
-    Ok(query.users.iter().map(rooms).collect())
+    Ok(query.users.iter().take_while(|_| view.has_time()).map(rooms).collect())
 }
 
 pub fn room_of(view: &View, RoomOf { room, user }: RoomOf) -> Result<Option<MemberRoom>> {

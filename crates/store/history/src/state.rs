@@ -151,7 +151,12 @@ pub fn read_state(view: &View, query: ReadState) -> Result<State> {
             let rows = STATE.scan_at(view, (room, members), at);
             rows.map(|row| (StateKey::new(row.key.2, row.key.3), row.value))
         });
-    let named = query.keys.iter().filter(|key| !is_whole(key.is_member())).unique();
+    let named = query
+        .keys
+        .iter()
+        .take_while(|_| view.has_time())
+        .filter(|key| !is_whole(key.is_member()))
+        .unique();
     let named = named
         .filter_map(|key| Some((key.clone(), STATE.stamped_at(view, row_key(room, key), at)?.1)));
 

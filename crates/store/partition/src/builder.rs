@@ -66,7 +66,8 @@ impl Builder {
         self.register_answer(answer)
     }
 
-    /// For a query that looks up a few rows, which costs less than handing it to another thread.
+    /// For a query that mostly needs a few rows, which costs less than a change of threads. It is tried
+    /// on the async thread for a millisecond, and must ask [`Rows::has_time`] in any loop but a scan.
     pub fn quick_query<Q: Query>(
         &mut self,
         answer: impl Fn(&View, Q) -> Result<Q::Reply> + Send + Sync + 'static,

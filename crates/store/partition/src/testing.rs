@@ -4,7 +4,7 @@
 //! so that code which confuses the two fails. A query as of an earlier position runs on the
 //! newest rows, as it does on a replica that is ahead of its reader.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, sync::Arc, time::Instant};
 
 use bytes::Bytes;
 use halyard_model::{
@@ -110,7 +110,11 @@ impl MemoryPartition {
 
     pub fn read_at<Q: Query>(&self, position: Position, query: Q) -> Result<Q::Reply> {
         let answer: Answer<Q> = self.builder.handler(Q::NAME);
-        answer(&self.view_at(position), query).map(|reply| decode(&encode(&reply)))
+        // First with no time at all, as the worst that can befall a quick query.
+        let hurried =
+            self.view_at(position).read_until(Instant::now(), |view| answer(view, query.clone()));
+        let reply = hurried.unwrap_or_else(|| answer(&self.view_at(position), query));
+        reply.map(|reply| decode(&encode(&reply)))
     }
 
     pub fn view_at(&self, position: Position) -> View {

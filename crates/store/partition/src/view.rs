@@ -1,6 +1,6 @@
 //! One query's view of a replica, and the translation between commit numbers and positions.
 
-use std::ops::Deref;
+use std::{ops::Deref, time::Instant};
 
 use halyard_model::{CommitNo, Horizon, Position};
 use halyard_protocol::At;
@@ -22,6 +22,16 @@ impl Deref for View {
 }
 
 impl View {
+    /// `None` if `read` needs longer than until `deadline`.
+    pub(crate) fn read_until<T>(
+        mut self,
+        deadline: Instant,
+        read: impl FnOnce(&Self) -> T,
+    ) -> Option<T> {
+        self.rows.deadline = Some(deadline);
+        Some(read(&self)).filter(|_| !self.is_cut_short.get())
+    }
+
     /// `None` if the commit comes after the horizon. Commit 0 is at position 0.
     pub fn position_of(&self, commit: CommitNo) -> Option<Position> {
         if commit > self.upto() {

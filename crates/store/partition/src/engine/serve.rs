@@ -1,6 +1,6 @@
 //! Takes commands and queries from the network to the partition that they name.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use halyard_model::Error;
 use halyard_protocol::{Command, Declined, Query, Read, Write};
@@ -13,6 +13,8 @@ use crate::{
     rows::{decode, encode},
     txn::Pace,
 };
+
+const QUICK_QUERY: Duration = Duration::from_millis(1);
 
 pub(super) fn overloaded() -> Error {
     metrics::counter!("halyard_partition_overloaded_total").increment(1);
@@ -59,9 +61,18 @@ pub(crate) fn serve_query<Q: Query>(store: &Store, pace: Pace) {
             let (hosted, started) = (store.hosted(partition)?, Instant::now());
             let upto = horizon.ordered.commit;
             hosted.reach(upto).await?;
-            let read = move || answer(&View { rows: hosted.rows(upto), horizon }, query);
-            let reply =
-                if pace == Pace::Quick { read() } else { store.0.threads.queries.run(read).await };
+            let view = move || View { rows: hosted.rows(upto), horizon: horizon.clone() };
+            let readers = &store.0.threads.queries;
+            let hurried = || {
+                view().read_until(Instant::now() + QUICK_QUERY, |view| answer(view, query.clone()))
+            };
+            let reply = if pace == Pace::Quick
+                && let Some(reply) = readers.run_in_place(hurried).await.transpose()
+            {
+                reply.flatten()
+            } else {
+                readers.run(move || answer(&view(), query)).await
+            };
             took.record(started.elapsed());
             reply.map_err(Declined::Failed)
         }

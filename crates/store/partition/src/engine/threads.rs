@@ -1,4 +1,4 @@
-//! Bounded room for work that must stay off the async threads.
+//! Bounded room for reads, and for work that must stay off the async threads.
 
 use std::{num::NonZero, sync::Arc};
 
@@ -11,6 +11,8 @@ use super::serve::overloaded;
 const READS_WAITING_MAX: usize = 16_384;
 /// Several even on one core, so that a long piece of work does not hold up a short one.
 const THREADS_MIN: usize = 6;
+/// Between so many short reads, an async thread sees to its sockets and its other tasks.
+const IN_PLACE_PER_CORE: usize = 4;
 
 pub struct Threads {
     pub queries: Readers,
@@ -22,20 +24,31 @@ pub struct Threads {
 pub struct Readers {
     admitted: Semaphore,
     running: Semaphore,
+    in_place: Semaphore,
 }
 
 impl Default for Threads {
     fn default() -> Self {
-        let threads = std::thread::available_parallelism().map_or(1, NonZero::get).max(THREADS_MIN);
+        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+        let threads = cores.max(THREADS_MIN);
         let readers = || Readers {
             admitted: Semaphore::new(READS_WAITING_MAX),
             running: Semaphore::new(threads),
+            in_place: Semaphore::new(cores * IN_PLACE_PER_CORE),
         };
         Self { queries: readers(), bodies: readers(), deciding: Arc::new(Semaphore::new(threads)) }
     }
 }
 
 impl Readers {
+    /// For short work. A flood of it waits here, and not in front of Raft's heartbeats.
+    pub async fn run_in_place<T>(&self, work: impl FnOnce() -> T) -> Result<T> {
+        let _admitted = self.admitted.try_acquire().map_err(|_| overloaded())?;
+        let _running = self.in_place.acquire().await.map_err(Error::unavailable)?;
+        tokio::task::yield_now().await;
+        Ok(work())
+    }
+
     pub async fn run<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> Result<T> + Send + 'static,

@@ -9,7 +9,7 @@ mod merge;
 mod table;
 mod versioned;
 
-use std::{cell::Cell, collections::BTreeMap, ops::Bound, sync::Arc};
+use std::{cell::Cell, collections::BTreeMap, ops::Bound, sync::Arc, time::Instant};
 
 use bytes::Bytes;
 pub(crate) use change::{Change, Packed, Written, unstamp};
@@ -24,10 +24,7 @@ use self::merge::Merge;
 use crate::staging;
 
 pub(crate) fn encode(value: &impl Serialize) -> Bytes {
-    // Measuring first is cheaper than growing, and an exact buffer needs no second allocation.
-    let size = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default());
-    let encoded = size.and_then(|size| postcard::to_extend(value, Vec::with_capacity(size)));
-    encoded.expect("stored types have a binary form").into()
+    halyard_replica::encode(value).into()
 }
 
 pub(crate) fn decode<V: DeserializeOwned>(bytes: &[u8]) -> V {
@@ -78,17 +75,30 @@ pub struct Rows {
     upto: CommitNo,
     /// A value that the query needs has been overwritten too often since its horizon.
     pub(crate) overtaken: Cell<bool>,
+    /// When a query that runs on an async thread must give up.
+    pub(crate) deadline: Option<Instant>,
+    /// The deadline has ended a scan early, so the answer is worthless.
+    pub(crate) is_cut_short: Cell<bool>,
 }
 
 impl Rows {
     pub(crate) fn new(applied: Arc<dyn Applied>, pending: Overlay, upto: CommitNo) -> Self {
-        Self { own: BTreeMap::new(), pending, applied, upto, overtaken: Cell::new(false) }
+        let (own, overtaken, is_cut_short) = Default::default();
+        Self { own, pending, applied, upto, overtaken, deadline: None, is_cut_short }
     }
 
     /// The newest commit that the reader is meant to see: its horizon's in a query, and
     /// [`THIS_COMMIT`] in a command.
     pub fn upto(&self) -> CommitNo {
         self.upto
+    }
+
+    /// For a quick query that goes through a list. Once this is false its answer is thrown away, and
+    /// it is run again where it has time. Scans check by themselves.
+    pub fn has_time(&self) -> bool {
+        let is_late = self.deadline.is_some_and(|deadline| Instant::now() >= deadline);
+        self.is_cut_short.set(is_late);
+        !is_late
     }
 
     fn get(&self, key: &[u8]) -> Option<Stamped> {
@@ -111,10 +121,10 @@ impl Rows {
     }
 
     fn range(&self, start: &[u8], end: &[u8]) -> Scan<'_, Stamped> {
-        if start >= end {
+        if start >= end || !self.has_time() {
             return Box::new(std::iter::empty());
         }
-        let applied = self.applied.range(start, end);
+        let applied = InTime(self, self.applied.range(start, end));
         let applied = applied.filter_map(|(key, row)| Some((key, self.resolve(row)?)));
         if self.own.is_empty() && self.pending.is_empty() {
             return Box::new(applied);
@@ -124,5 +134,22 @@ impl Rows {
         let own = self.own.range::<[u8], _>(bounds(start, end));
         let own = own.map(|(key, change)| (key.clone(), unnumbered(change)));
         Box::new(Merge::new(own, Merge::new(pending, applied)))
+    }
+}
+
+/// Like `take_while`, which cannot be read from the end.
+struct InTime<'a, I>(&'a Rows, I);
+
+impl<I: Iterator> Iterator for InTime<'_, I> {
+    type Item = I::Item;
+
+    fn next(&mut self) -> Option<I::Item> {
+        self.0.has_time().then(|| self.1.next())?
+    }
+}
+
+impl<I: DoubleEndedIterator> DoubleEndedIterator for InTime<'_, I> {
+    fn next_back(&mut self) -> Option<I::Item> {
+        self.0.has_time().then(|| self.1.next_back())?
     }
 }
