@@ -44,6 +44,8 @@ use crate::{
 const SPARE_FILES: usize = 1000;
 /// How far a forked room may fall behind its schedule before it holds the whole schedule up.
 const FORK_BACKLOG: usize = 100_000;
+/// Typing notices go on expiring for minutes. What is later than this comes with the last sync.
+const STRAGGLERS_WAIT: Micros = 10_000_000;
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const SAMPLES_PER_PROGRESS_LINE: u64 = 5;
 
@@ -315,8 +317,10 @@ impl Conductor<'_> {
             }
         }
         let ended = clock::now();
-        let mut delivered = None;
-        while delivered.replace(world.stats.total(Counter::Deliveries)) != delivered {
+        let (mut delivered, limit) = (None, ended + STRAGGLERS_WAIT);
+        while delivered.replace(world.stats.total(Counter::Deliveries)) != delivered
+            && clock::now() < limit
+        {
             sleep(world.plan.workload.settling()).await;
         }
         Ok(ended)
