@@ -102,6 +102,10 @@ impl<'a> Rounds<'a> {
         self.open.is_empty()
     }
 
+    pub fn open_calls(&self) -> usize {
+        self.open.len()
+    }
+
     pub fn finish(&mut self, path: &Path, outcome: Result<(), &WireError>) {
         self.probes.retain(|probe| probe != path);
         self.open.retain(|open| open != path);

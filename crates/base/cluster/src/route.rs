@@ -31,6 +31,8 @@ const DETOUR: Duration = Duration::from_secs(5);
 /// room for it. Few hedges suffice, since the winner is asked first from then on.
 const REQUESTS_PER_HEDGE: u32 = 10;
 const SAVED_HEDGES: u32 = 20;
+/// When three relays are slow the log is, and must not be called by every node as well.
+const MAX_OPEN_CALLS: usize = 3;
 /// A request this old hedges regardless, so that a hung node cannot hold it to the end.
 const OVERDUE: Duration = Duration::from_secs(2);
 
@@ -85,12 +87,14 @@ impl Route {
         let begin = |rounds: &mut Rounds| rounds.begin(self.favourite(search), candidates());
         let mut calls: FuturesUnordered<_> = begin(&mut rounds).into_iter().map(call).collect();
         let mut pause = FIRST_PAUSE;
-        let mut cause = None;
+        let (mut cause, mut first_asked) = (None, None);
 
         while Instant::now() < deadline {
             let mut wait = hedge_after;
-            if rounds.is_idle() || started.elapsed() > OVERDUE || self.hedges.spend() {
+            let may_hedge = || rounds.open_calls() < MAX_OPEN_CALLS && self.hedges.spend();
+            if rounds.is_idle() || started.elapsed() > OVERDUE || may_hedge() {
                 if let Some(path) = rounds.next() {
+                    first_asked.get_or_insert_with(|| path.clone());
                     calls.push(call(path));
                 } else {
                     calls.extend(begin(&mut rounds).into_iter().map(call));
@@ -110,7 +114,10 @@ impl Route {
             rounds.finish(&path, reply.as_ref().map(drop));
             match reply {
                 Ok(Ok(answer)) => {
-                    self.remember(path);
+                    // Otherwise the calls under way when a detour ends would renew it for ever.
+                    if search.leader_only || first_asked.as_ref() != Some(&path) {
+                        self.remember(path);
+                    }
                     return Ok(answer);
                 }
                 Ok(Err(Declined::Elsewhere { leader })) => rounds.suggest(leader),
@@ -176,6 +183,7 @@ impl HedgeBudget {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
     use tokio::{net::TcpListener, task::JoinHandle};
 
     use super::*;
@@ -229,6 +237,19 @@ mod tests {
         let search = Search::for_leader("the leader");
         assert_eq!(route.ask(&caller, search, candidates, Ask).await, Ok(()));
         assert_eq!(route.favourite(search).unwrap().path, Path { to, via: Some(via) });
+    }
+
+    #[tokio::test]
+    async fn a_stand_in_that_answers_late_does_not_renew_its_detour() {
+        let network = Network::new(&[0; 32], "stand-in");
+        network.on(|Ask| tokio::time::sleep(DETOUR / 10).map(Ok));
+        let since = Instant::now() - DETOUR.mul_f32(0.95);
+        let path = Path { to: "stand-in".into(), via: None };
+        let route = Route { answered: Mutex::new(Some((path, since))), ..Route::default() };
+        let search = Search { what: "the log", hedge_after: GIVE_UP_AFTER, leader_only: false };
+        let candidates = || Candidates::only(vec!["stand-in".into()]);
+        route.ask(&network, search, candidates, Ask).await.unwrap();
+        assert!(route.favourite(search).is_none());
     }
 
     #[test]

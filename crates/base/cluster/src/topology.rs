@@ -9,7 +9,7 @@ use halyard_model::{ClusterMap, Node, Placement, Role, affinity};
 use itertools::Itertools;
 
 /// How many relays the log's leader feeds.
-const TOP_RELAYS: usize = 8;
+const TOP_RELAYS: usize = 4;
 /// How many relays one relay feeds.
 const RELAY_FAN_OUT: usize = 8;
 /// How many relays a node tries before it turns to the log itself.
@@ -32,6 +32,8 @@ pub fn relays_for(map: &ClusterMap, name: &str, own: &Node) -> Vec<String> {
         relays.truncate(earlier);
         relays.rotate_left(below_top / RELAY_FAN_OUT);
     } else {
+        // A relay that feeds relays is spared other readers.
+        relays.drain(..relays.len().saturating_sub(TOP_RELAYS).div_ceil(RELAY_FAN_OUT));
         relays.sort_by_cached_key(|(relay, _)| Reverse(affinity(relay, name)));
     }
     relays.iter().take(RELAYS_TRIED).map(|(_, node)| node.address.clone()).collect()
@@ -92,17 +94,20 @@ mod tests {
         let children = parents.counts();
         assert_eq!(children[&None], TOP_RELAYS);
         assert!(children.values().all(|&count| count <= RELAY_FAN_OUT));
+        let worker = Node::new("worker", [Role::Sync]);
+        let mut used = (0..1000).flat_map(|n| relays_for(&map, &format!("sync-{n}"), &worker));
+        assert!(used.all(|relay| !children.contains_key(&Some(relay))));
     }
 
     #[test]
     fn a_dead_relay_moves_only_its_own_readers() {
-        let mut map = map_of(Role::Relay, 5);
+        let mut map = map_of(Role::Relay, 4);
         let worker = Node::new("worker", [Role::Sync]);
         let choices = |map: &ClusterMap| -> Vec<_> {
             (0..100).map(|n| relays_for(map, &format!("sync-{n}"), &worker).remove(0)).collect()
         };
         let before = choices(&map);
-        assert_eq!(before.iter().unique().count(), 5);
+        assert_eq!(before.iter().unique().count(), 4);
         map.nodes.get_mut("node-002").unwrap().live = false;
         for (before, after) in before.iter().zip(choices(&map)) {
             assert_eq!(*before != after, before == "node-002");
