@@ -11,8 +11,9 @@ use std::{
     time::Duration,
 };
 
+use futures::FutureExt;
 use halyard_cluster::{
-    Appended, Batcher, Tail,
+    Appended, Batcher, Pace, Tail,
     calls::{Followed, Mark},
 };
 use halyard_model::{Epoch, Error, Frontier, Record};
@@ -28,12 +29,18 @@ use crate::{
 };
 
 const BEAT_EVERY: Duration = Duration::from_millis(100);
+const ROUNDS: Pace = Pace {
+    max_inputs: 1024,
+    gap: Duration::from_millis(4),
+    overlap_after: Duration::from_millis(4),
+};
 const QUORUM_WAIT: Duration = Duration::from_secs(1);
 
 pub struct Leader {
     pub group: Group<LogMachine>,
     pub tail: Tail,
-    barriers: Batcher<(), ()>,
+    /// Takes each append's records, and none for a fence.
+    rounds: Batcher<Vec<Record>, Result<Arc<Appended>, Declined>>,
     is_sealed: Arc<AtomicBool>,
     /// An epoch that an operator is about to end.
     suspended: Mutex<Option<Epoch>>,
@@ -47,16 +54,10 @@ impl Leader {
         is_sealed: Arc<AtomicBool>,
     ) -> Self {
         let owned = group.clone();
-        let barriers = Batcher::start(network, 2, usize::MAX, move |_| {
-            let group = owned.clone();
-            async move {
-                match timeout(QUORUM_WAIT, group.read_barrier()).await {
-                    Ok(Ok(())) => Ok(()),
-                    _ => Err(Error::unavailable("the log has no quorum")),
-                }
-            }
+        let rounds = Batcher::start(network, ROUNDS, move |records| {
+            round(owned.clone(), itertools::concat(records)).map(Ok)
         });
-        Self { group, tail, barriers, is_sealed, suspended: Mutex::default() }
+        Self { group, tail, rounds, is_sealed, suspended: Mutex::default() }
     }
 
     /// This node's claim to lead a log that has been founded.
@@ -82,11 +83,12 @@ impl Leader {
     }
 
     pub async fn append(&self, records: Vec<Record>) -> Result<Appended, Declined> {
-        let leadership = self.leadership()?;
+        self.leadership()?;
         if self.is_suspended() {
             return Err(Sealed.into());
         }
-        self.propose(leadership, Entry::Append(records)).await
+        let named = Appended::named_in(&records);
+        Ok(self.rounds.submit(records).await.map_err(Declined::Failed)??.only(&named))
     }
 
     pub async fn renew(&self, partitions: Vec<Progress>) -> Result<(), Declined> {
@@ -102,19 +104,18 @@ impl Leader {
         leadership: Leadership,
         entry: Entry,
     ) -> Result<Appended, Declined> {
-        let pending = self.group.propose(leadership, entry).map_err(|error| match error {
-            ProposeError::NotLeader => self.elsewhere(),
-            ProposeError::Busy | ProposeError::DiskFull => {
-                Declined::Failed(Error::unavailable(format!("the log: {error}")))
-            }
-        })?;
-        Ok(pending.await.map_err(|_| self.elsewhere())??)
+        propose(&self.group, leadership, entry).await
     }
 
     /// A frontier that includes everything that any leader ordered before this call.
     pub async fn fence(&self) -> Result<Arc<Frontier>, Declined> {
         self.leadership()?;
-        self.barriers.submit(()).await.map_err(|_| self.elsewhere())?;
+        match timeout(QUORUM_WAIT, self.rounds.submit(Vec::new())).await {
+            Ok(Ok(Ok(_))) => {}
+            // Reads go on when the log takes no writes, as with a full disk.
+            Ok(_) => confirm(&self.group).await?,
+            Err(_) => return Err(self.elsewhere()),
+        }
         if self.is_suspended() {
             return Err(Sealed.into());
         }
@@ -142,8 +143,41 @@ impl Leader {
     }
 
     fn elsewhere(&self) -> Declined {
-        Declined::Elsewhere { leader: self.group.leader().map(|leader| leader.address) }
+        elsewhere(&self.group)
     }
+}
+
+/// One exchange with a quorum. An entry that it commits proves leadership as a bare round trip
+/// does, so fences ride on it, and their answers reach readers together with its records.
+async fn round(group: Group<LogMachine>, records: Vec<Record>) -> Result<Arc<Appended>, Declined> {
+    if records.is_empty() {
+        return confirm(&group).await.map(|()| Arc::default());
+    }
+    let leadership = (*group.leadership().borrow()).ok_or_else(|| elsewhere(&group))?;
+    propose(&group, leadership, Entry::Append(records)).await.map(Arc::new)
+}
+
+async fn confirm(group: &Group<LogMachine>) -> Result<(), Declined> {
+    let confirmed = timeout(QUORUM_WAIT, group.read_barrier()).await;
+    confirmed.ok().and_then(Result::ok).ok_or_else(|| elsewhere(group))
+}
+
+async fn propose(
+    group: &Group<LogMachine>,
+    leadership: Leadership,
+    entry: Entry,
+) -> Result<Appended, Declined> {
+    let pending = group.propose(leadership, entry).map_err(|error| match error {
+        ProposeError::NotLeader => elsewhere(group),
+        ProposeError::Busy | ProposeError::DiskFull => {
+            Declined::Failed(Error::unavailable(format!("the log: {error}")))
+        }
+    })?;
+    Ok(pending.await.map_err(|_| elsewhere(group))??)
+}
+
+fn elsewhere(group: &Group<LogMachine>) -> Declined {
+    Declined::Elsewhere { leader: group.leader().map(|leader| leader.address) }
 }
 
 impl From<Sealed> for Declined {

@@ -4,7 +4,6 @@
 //! has not yet recorded, and a reader that misses the tail reloads from the partitions.
 
 use std::{
-    collections::BTreeSet,
     io,
     sync::{
         Arc,
@@ -128,11 +127,8 @@ impl Machine for LogMachine {
 
 /// Gives a position to each record that may come next, and drops the others.
 fn order(frontier: &mut Frontier, mut records: Vec<Record>) -> (Run, Appended) {
-    let mut named = BTreeSet::new();
+    let named = Appended::named_in(&records);
     records.retain(|record| {
-        if let Record::Commit(record) = record {
-            named.insert(record.partition);
-        }
         let accepted = frontier.accepts(record);
         if accepted {
             frontier.advance(record);

@@ -8,6 +8,7 @@ use std::{
     collections::BTreeMap,
     io::{Read, Write},
     sync::Arc,
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -17,10 +18,14 @@ use halyard_protocol::{FetchBodies, FetchLargeBody};
 use itertools::Itertools;
 use tokio::task::spawn_blocking;
 
-use crate::{Batcher, calls::FetchPackedBody, links::Links};
+use crate::{Batcher, Pace, calls::FetchPackedBody, links::Links};
 
 const BODIES_PER_FETCH: usize = 256;
-const FETCHES_IN_FLIGHT: usize = 2;
+const FETCHES: Pace = Pace {
+    max_inputs: BODIES_PER_FETCH,
+    gap: Duration::ZERO,
+    overlap_after: Duration::from_millis(3),
+};
 
 /// `None` stands for a large body.
 type Fetched = Arc<BTreeMap<CommitNo, Option<Commit>>>;
@@ -34,7 +39,7 @@ impl Bodies {
     pub fn start(links: Arc<Links>) -> Self {
         let batcher = |partition| {
             let owned = links.clone();
-            Batcher::start(&links.network, FETCHES_IN_FLIGHT, BODIES_PER_FETCH, move |commits| {
+            Batcher::start(&links.network, FETCHES, move |commits| {
                 fetch_small(owned.clone(), partition, commits)
             })
         };
@@ -76,7 +81,8 @@ async fn fetch_small(
     let mut fetched = BTreeMap::new();
     for commits in wanted.chunks(BODIES_PER_FETCH) {
         let fetch = FetchBodies { partition, commits: commits.to_vec() };
-        fetched.extend(commits.iter().copied().zip_eq(links.ask_replica(partition, fetch).await?));
+        fetched
+            .extend(commits.iter().copied().zip_eq(links.ask_for_bodies(partition, fetch).await?));
     }
     Ok(Arc::new(fetched))
 }

@@ -1,7 +1,10 @@
 //! The calls that the log serves. A relay serves the same ones, so a caller need not know which
 //! of the two it has reached.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use halyard_model::{
@@ -42,6 +45,23 @@ pub struct Appended {
     pub position: Position,
     /// Every partition that the append named, whether or not its records were taken.
     pub partitions: BTreeMap<PartitionId, Arc<Ordered>>,
+}
+
+impl Appended {
+    pub fn named_in(records: &[Record]) -> BTreeSet<PartitionId> {
+        let named = |record: &Record| match record {
+            Record::Commit(record) => Some(record.partition),
+            _ => None,
+        };
+        records.iter().filter_map(named).collect()
+    }
+
+    /// One caller's part of the reply to an append that many shared.
+    pub fn only(&self, named: &BTreeSet<PartitionId>) -> Self {
+        let partitions =
+            named.iter().filter_map(|id| Some((*id, self.partitions.get(id)?.clone())));
+        Self { position: self.position, partitions: partitions.collect() }
+    }
 }
 
 /// Asks for a position at or after everything that was ordered before the call.

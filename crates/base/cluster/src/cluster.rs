@@ -11,15 +11,20 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::{
-    Appended, Batcher,
+    Appended, Batcher, Pace,
     bodies::Bodies,
     calls::{Append, Fence, GetFrontier, Heartbeat, Mark, Report},
     links::Links,
 };
 
 const HEARTBEAT_EVERY: Duration = Duration::from_millis(500);
-const APPENDS_IN_FLIGHT: usize = 2;
-const APPENDS_PER_BATCH: usize = 1024;
+pub(crate) const FENCES: Pace = Pace {
+    max_inputs: usize::MAX,
+    gap: Duration::from_millis(4),
+    overlap_after: Duration::from_millis(4),
+};
+const REPORTS: Pace = Pace { overlap_after: HEARTBEAT_EVERY, ..FENCES };
+const APPENDS: Pace = Pace { max_inputs: 1024, ..FENCES };
 
 #[derive(Clone)]
 pub struct Cluster(Arc<Shared>);
@@ -56,16 +61,16 @@ impl Cluster {
     fn over(links: Arc<Links>) -> Self {
         Self(Arc::new(Shared {
             bodies: Bodies::start(links.clone()),
-            appends: batcher(&links, APPENDS_IN_FLIGHT, APPENDS_PER_BATCH, |links, records| {
+            appends: batcher(&links, APPENDS, |links, records| {
                 let records = itertools::concat(records);
                 async move { links.ask_log(Append(records)).await }
             }),
-            fences: batcher(&links, 1, usize::MAX, async |links, _| links.ask_log(Fence).await),
-            frontiers: batcher(&links, 1, usize::MAX, async |links, _| {
-                links.ask_log(GetFrontier).await
-            }),
-            reports: batcher(&links, 1, usize::MAX, async |links, reports| {
-                heartbeat(&links, itertools::concat(reports)).await
+            fences: batcher(&links, FENCES, async |links, _| links.ask_log(Fence).await),
+            frontiers: batcher(&links, FENCES, async |links, _| links.ask_log(GetFrontier).await),
+            reports: batcher(&links, REPORTS, async |links, reports| {
+                let heard = heartbeat(&links, itertools::concat(reports));
+                // Reports come one by one, and would reach the log's leader unmerged.
+                tokio::join!(heard, tokio::time::sleep(HEARTBEAT_EVERY / 10)).0
             }),
             leading: Mutex::default(),
             links,
@@ -145,7 +150,8 @@ impl Cluster {
     /// partition resends whatever follows the commit that the reply shows for it. Two concurrent
     /// calls may reach the log in either order.
     pub async fn append(&self, records: Vec<Record>) -> Result<Arc<Appended>> {
-        self.0.appends.submit(records).await
+        let named = Appended::named_in(&records);
+        Ok(Arc::new(self.0.appends.submit(records).await?.only(&named)))
     }
 
     /// A position at or after everything that was ordered before this call.
@@ -190,15 +196,14 @@ impl Cluster {
 
 fn batcher<I: Send + 'static, O: Clone + Send + 'static, Sending>(
     links: &Arc<Links>,
-    in_flight: usize,
-    max_inputs: usize,
+    pace: Pace,
     send: impl Fn(Arc<Links>, Vec<I>) -> Sending + Send + 'static,
 ) -> Batcher<I, O>
 where
     Sending: Future<Output = Result<O>> + Send + 'static,
 {
     let owned = links.clone();
-    Batcher::start(&links.network, in_flight, max_inputs, move |inputs| send(owned.clone(), inputs))
+    Batcher::start(&links.network, pace, move |inputs| send(owned.clone(), inputs))
 }
 
 fn own_report(links: &Links, leading: BTreeMap<PartitionId, Vec<String>>) -> Report {

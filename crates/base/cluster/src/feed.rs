@@ -13,7 +13,8 @@ use tokio::{sync::watch, time::timeout};
 
 use crate::{
     Batcher, Cluster, Tail,
-    calls::{Follow, Followed, Mark},
+    calls::{Follow, Followed, Mark, Run},
+    cluster::FENCES,
 };
 
 /// A feed that has had neither records nor a beat for this long is stalled.
@@ -41,15 +42,20 @@ pub enum Update {
 
 #[derive(Clone, Debug)]
 pub struct Batch {
-    /// Never empty. The last has the position of `frontier_after`.
-    pub records: Vec<Record>,
+    /// Never empty. The last record has the position of `frontier_after`.
+    pub runs: Vec<Run>,
     pub frontier_after: Arc<Frontier>,
 }
 
 impl Batch {
+    pub fn records(&self) -> impl Iterator<Item = &Record> {
+        self.runs.iter().flat_map(|run| &run[..])
+    }
+
     pub fn positioned(&self) -> impl Iterator<Item = (Position, &Record)> {
-        let first = self.frontier_after.position.0 + 1 - self.records.len() as u64;
-        (first..).map(Position).zip(&self.records)
+        let count: usize = self.runs.iter().map(|run| run.len()).sum();
+        let first = self.frontier_after.position.0 + 1 - count as u64;
+        (first..).map(Position).zip(self.records())
     }
 }
 
@@ -70,7 +76,7 @@ impl Subscription {
         let (frontier, runs) = self.tail.after(Mark::from(&*self.frontier)).await;
         self.frontier = frontier.clone();
         match runs {
-            Some(runs) => Update::Batch(Batch { records: runs.concat(), frontier_after: frontier }),
+            Some(runs) => Update::Batch(Batch { runs, frontier_after: frontier }),
             None => Update::Restart(frontier),
         }
     }
@@ -81,7 +87,7 @@ impl Feed {
     pub async fn start(cluster: Cluster) -> Self {
         let tail = Tail::new(first_frontier(&cluster).await);
         let stalled = watch::Sender::new(false);
-        let fresh = Batcher::start(cluster.network(), 2, usize::MAX, {
+        let fresh = Batcher::start(cluster.network(), FENCES, {
             let (cluster, tail, stalled) = (cluster.clone(), tail.clone(), stalled.clone());
             move |_| fence_and_reach(cluster.clone(), tail.clone(), stalled.subscribe())
         });

@@ -16,7 +16,8 @@ use crate::{
     topology,
 };
 
-const READ_HEDGE: Duration = Duration::from_millis(50);
+const ANY_REPLICA: Search =
+    Search { what: "the partition", hedge_after: Duration::from_millis(50), leader_only: false };
 
 pub struct Links {
     pub network: Network,
@@ -35,6 +36,7 @@ pub struct Links {
 struct PartitionRoutes {
     leader: Route,
     replica: Route,
+    bodies: Route,
 }
 
 impl Links {
@@ -103,21 +105,31 @@ impl Links {
 
     pub async fn ask_leader<T>(&self, id: PartitionId, message: impl Repeatable<T>) -> Result<T> {
         let search = Search::for_leader("the partition's leader");
-        let candidates = || {
-            let map = self.map.borrow();
-            self.candidates(topology::leader_candidates(&map, &map.partitions[usize::from(id.0)]))
-        };
-        self.routes(id)?.leader.ask(&self.network, search, candidates, message).await
+        self.routes(id)?.leader.ask(&self.network, search, || self.leader_first(id), message).await
     }
 
     pub async fn ask_replica<T>(&self, id: PartitionId, message: impl Repeatable<T>) -> Result<T> {
-        let search = Search { what: "the partition", hedge_after: READ_HEDGE, leader_only: false };
         let candidates = || {
             let map = self.map.borrow();
             let placement = &map.partitions[usize::from(id.0)];
             self.candidates(topology::read_candidates(&map, placement, &self.name))
         };
-        self.routes(id)?.replica.ask(&self.network, search, candidates, message).await
+        self.routes(id)?.replica.ask(&self.network, ANY_REPLICA, candidates, message).await
+    }
+
+    /// Asks any replica, but the leader first, which has new commits soonest and in memory.
+    pub async fn ask_for_bodies<T>(
+        &self,
+        id: PartitionId,
+        message: impl Repeatable<T>,
+    ) -> Result<T> {
+        let candidates = || self.leader_first(id);
+        self.routes(id)?.bodies.ask(&self.network, ANY_REPLICA, candidates, message).await
+    }
+
+    fn leader_first(&self, id: PartitionId) -> Candidates {
+        let map = self.map.borrow();
+        self.candidates(topology::leader_candidates(&map, &map.partitions[usize::from(id.0)]))
     }
 
     fn routes(&self, id: PartitionId) -> Result<&PartitionRoutes> {

@@ -42,14 +42,14 @@ impl Shift {
                     queues.iter().for_each(Queue::wake);
                     continue;
                 };
-                for record in batch.records {
+                for record in batch.records() {
                     match record {
                         Record::Commit(record) if record.outgoing => {
                             queues[usize::from(record.partition.0)].wake();
                         }
-                        Record::Typing(record) if nudges::is_ours(sender, slots, &record) => {
+                        Record::Typing(record) if nudges::is_ours(sender, slots, record) => {
                             // Under overload, typing is the first thing to go.
-                            let _ = typing.try_send(record);
+                            let _ = typing.try_send(record.clone());
                         }
                         _ => {}
                     }

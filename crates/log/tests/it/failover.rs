@@ -138,7 +138,7 @@ async fn a_reader_that_slept_through_a_restart_of_the_log_skips_nothing_silently
         match soon(updates.next()).await {
             Update::Restart(frontier) => return assert_eq!(frontier.partitions, log.partitions),
             Update::Batch(batch) => {
-                commits += batch.records.iter().filter(|r| matches!(r, Record::Commit(_))).count();
+                commits += batch.records().filter(|r| matches!(r, Record::Commit(_))).count();
             }
         }
     }

@@ -10,6 +10,7 @@ use halyard_model::{CommitNo, CommitRecord, Ordered, PartitionId, Record};
 use tokio::task::JoinSet;
 
 const RECORDS_PER_APPEND_MAX: usize = 1024;
+const APPENDS_IN_FLIGHT: usize = 3;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 pub struct Outbox {
@@ -18,28 +19,46 @@ pub struct Outbox {
     /// Every commit up to here has a position.
     pub ordered: CommitNo,
     unordered: VecDeque<CommitRecord>,
-    /// At most one, since two could overtake each other.
+    /// The newest commit that an append has carried.
+    sent: CommitNo,
+    /// Each starts from the first unordered commit, so they may overtake each other.
     appending: JoinSet<Arc<Ordered>>,
 }
 
 impl Outbox {
     pub fn new(cluster: Cluster, partition: PartitionId, ordered: CommitNo) -> Self {
-        Self { cluster, partition, ordered, unordered: VecDeque::new(), appending: JoinSet::new() }
+        Self {
+            cluster,
+            partition,
+            ordered,
+            sent: ordered,
+            unordered: VecDeque::new(),
+            appending: JoinSet::new(),
+        }
     }
 
     pub fn send(&mut self, records: impl IntoIterator<Item = CommitRecord>) {
         self.unordered.extend(records);
-        if self.unordered.is_empty() || !self.appending.is_empty() {
-            return;
+        let records = self.unordered.iter().take(RECORDS_PER_APPEND_MAX);
+        let Some(newest) = records.clone().next_back().map(|record| record.commit) else { return };
+        if newest > self.sent && self.appending.len() < APPENDS_IN_FLIGHT {
+            fail::fail_point!("partition.replicated_not_ordered");
+            self.sent = newest;
+            self.appending.spawn(append(
+                self.cluster.clone(),
+                self.partition,
+                records.cloned().collect(),
+            ));
         }
-        fail::fail_point!("partition.replicated_not_ordered");
-        let records = self.unordered.iter().take(RECORDS_PER_APPEND_MAX).cloned().collect();
-        self.appending.spawn(append(self.cluster.clone(), self.partition, records));
     }
 
     /// Waits for the log to order more. `None` if nothing is waiting for it.
     pub async fn advance(&mut self) -> Option<Arc<Ordered>> {
-        let ordered = self.appending.join_next().await?.ok()?;
+        let mut ordered = self.appending.join_next().await?.ok()?;
+        while ordered.commit <= self.ordered {
+            self.send([]);
+            ordered = self.appending.join_next().await?.ok()?;
+        }
         fail::fail_point!("partition.ordered_not_recorded");
         self.ordered = ordered.commit;
         while self.unordered.pop_front_if(|record| record.commit <= ordered.commit).is_some() {}
@@ -53,12 +72,13 @@ async fn append(
     partition: PartitionId,
     records: Vec<CommitRecord>,
 ) -> Arc<Ordered> {
+    let newest = records[records.len() - 1].commit;
     loop {
         match cluster.append(records.iter().cloned().map(Record::Commit).collect()).await {
             Ok(appended) => {
                 let ordered = appended.partitions[&partition].clone();
                 assert!(
-                    ordered.commit >= records[0].commit,
+                    ordered.commit >= newest,
                     "the log has lost commits of partition {partition}: it ends at {}, and the \
                      partition knows the positions of all before {}",
                     ordered.commit,

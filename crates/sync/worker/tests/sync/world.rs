@@ -271,7 +271,7 @@ impl Inner {
     pub fn order(&mut self, record: Record) {
         Arc::make_mut(&mut self.frontier).advance(&record);
         self.announce(Update::Batch(Batch {
-            records: vec![record],
+            runs: vec![[record].into()],
             frontier_after: self.frontier.clone(),
         }));
     }
