@@ -13,7 +13,7 @@ use std::{
 
 use futures::FutureExt;
 use halyard_cluster::{
-    Appended, Batcher, Pace, Tail,
+    Appended, Batcher, Tail,
     calls::{Followed, Mark},
 };
 use halyard_model::{Epoch, Error, Frontier, Record};
@@ -29,11 +29,7 @@ use crate::{
 };
 
 const BEAT_EVERY: Duration = Duration::from_millis(100);
-const ROUNDS: Pace = Pace {
-    max_inputs: 1024,
-    gap: Duration::from_millis(4),
-    overlap_after: Duration::from_millis(4),
-};
+const CALLS_PER_ROUND: usize = 1024;
 const QUORUM_WAIT: Duration = Duration::from_secs(1);
 
 pub struct Leader {
@@ -54,7 +50,7 @@ impl Leader {
         is_sealed: Arc<AtomicBool>,
     ) -> Self {
         let owned = group.clone();
-        let rounds = Batcher::start(network, ROUNDS, move |records| {
+        let rounds = Batcher::start(network, CALLS_PER_ROUND, move |records| {
             round(owned.clone(), itertools::concat(records)).map(Ok)
         });
         Self { group, tail, rounds, is_sealed, suspended: Mutex::default() }

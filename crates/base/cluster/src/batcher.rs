@@ -1,7 +1,8 @@
 //! Merges concurrent requests into batches.
 //!
-//! A lone request leaves at once. The next batch gathers until its [`Pace`] lets it go.
-//! A batch always starts after each of its requests was made, which fences rely on.
+//! A lone request leaves at once. The next batch gathers until the earlier ones have returned, or
+//! for a few milliseconds if they take longer. It always starts after each of its requests was
+//! made, which fences rely on.
 
 use std::time::Duration;
 
@@ -13,37 +14,14 @@ use tokio::{
         oneshot,
     },
     task::JoinSet,
-    time::{Instant, sleep_until, timeout},
+    time::timeout,
 };
 
 /// Room for every poll of a mass wake-up to come back at once.
 const MAX_WAITING: usize = 1 << 18;
 const MAX_UNDER_WAY: usize = 8;
-
-/// When the next batch may leave, counted from when the last one did.
-#[derive(Clone, Copy)]
-pub struct Pace {
-    pub max_inputs: usize,
-    /// Never sooner than this after a batch that several callers shared. A call costs far more
-    /// than an input does, and a caller who is alone gains nothing by waiting.
-    pub gap: Duration,
-    /// From then on, it does not wait for earlier batches to return.
-    pub overlap_after: Duration,
-}
-
-impl Pace {
-    async fn next_turn(self, under_way: &mut JoinSet<()>, was_shared: bool) {
-        let earliest = Instant::now() + self.gap;
-        let all_ended = async { while under_way.join_next().await.is_some() {} };
-        _ = timeout(self.overlap_after, all_ended).await;
-        if under_way.len() >= MAX_UNDER_WAY {
-            under_way.join_next().await;
-        }
-        if was_shared && Instant::now() < earliest {
-            sleep_until(earliest).await;
-        }
-    }
-}
+/// Along a chain of nodes, waiting for whole round trips would multiply them.
+const OVERLAP_AFTER: Duration = Duration::from_millis(4);
 
 /// Takes inputs `I`, and gives all callers in a batch the same output `O`.
 pub struct Batcher<I, O> {
@@ -51,21 +29,21 @@ pub struct Batcher<I, O> {
 }
 
 impl<I: Send + 'static, O: Clone + Send + 'static> Batcher<I, O> {
+    /// Runs `send` on batches of at most `max_inputs`.
     pub fn start<Sending: Future<Output = Result<O>> + Send + 'static>(
         network: &Network,
-        pace: Pace,
+        max_inputs: usize,
         send: impl Fn(Vec<I>) -> Sending + Send + 'static,
     ) -> Self {
         let (queue, mut queued) = mpsc::channel::<(I, oneshot::Sender<_>)>(MAX_WAITING);
         network.spawn(async move {
             let (mut batch, mut under_way) = (Vec::new(), JoinSet::new());
-            while queued.recv_many(&mut batch, pace.max_inputs).await > 0 {
+            while queued.recv_many(&mut batch, max_inputs).await > 0 {
                 let (inputs, callers): (Vec<_>, Vec<_>) =
                     batch.drain(..).filter(|(_, caller)| !caller.is_closed()).unzip();
                 if inputs.is_empty() {
                     continue;
                 }
-                let was_shared = inputs.len() > 1;
                 let sending = send(inputs);
                 under_way.spawn(async move {
                     let output = sending.await;
@@ -73,7 +51,11 @@ impl<I: Send + 'static, O: Clone + Send + 'static> Batcher<I, O> {
                         _ = caller.send(output.clone());
                     }
                 });
-                pace.next_turn(&mut under_way, was_shared).await;
+                let all_ended = async { while under_way.join_next().await.is_some() {} };
+                _ = timeout(OVERLAP_AFTER, all_ended).await;
+                if under_way.len() >= MAX_UNDER_WAY {
+                    under_way.join_next().await;
+                }
             }
         });
         Self { queue }
@@ -99,11 +81,23 @@ mod tests {
     #[tokio::test]
     async fn requests_that_wait_together_share_a_batch_of_bounded_size() {
         let network = Network::new(&[0; 32], "here");
-        let pace = Pace { max_inputs: 3, gap: Duration::ZERO, overlap_after: Duration::MAX };
-        let batcher = Batcher::start(&network, pace, |inputs| async { Ok(inputs) });
+        let batcher = Batcher::start(&network, 3, |inputs| async { Ok(inputs) });
         let outputs = join_all((0..4).map(|n| batcher.submit(n))).await;
         assert_eq!(outputs[0], Ok(vec![0, 1, 2]));
         assert_eq!(outputs[2], Ok(vec![0, 1, 2]));
         assert_eq!(outputs[3], Ok(vec![3]));
+    }
+
+    #[tokio::test]
+    async fn a_batch_that_hangs_does_not_hold_up_the_next() {
+        let network = Network::new(&[0; 32], "here");
+        let batcher = Batcher::start(&network, 1, async |hangs: Vec<bool>| {
+            if hangs[0] { std::future::pending().await } else { Ok(()) }
+        });
+        tokio::select! {
+            biased;
+            _ = batcher.submit(true) => unreachable!("this batch never returns"),
+            answered = batcher.submit(false) => assert_eq!(answered, Ok(())),
+        }
     }
 }

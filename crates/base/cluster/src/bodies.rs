@@ -8,7 +8,6 @@ use std::{
     collections::BTreeMap,
     io::{Read, Write},
     sync::Arc,
-    time::Duration,
 };
 
 use bytes::Bytes;
@@ -18,14 +17,9 @@ use halyard_protocol::{FetchBodies, FetchLargeBody};
 use itertools::Itertools;
 use tokio::task::spawn_blocking;
 
-use crate::{Batcher, Pace, calls::FetchPackedBody, links::Links};
+use crate::{Batcher, calls::FetchPackedBody, links::Links};
 
 const BODIES_PER_FETCH: usize = 256;
-const FETCHES: Pace = Pace {
-    max_inputs: BODIES_PER_FETCH,
-    gap: Duration::ZERO,
-    overlap_after: Duration::from_millis(3),
-};
 
 /// `None` stands for a large body.
 type Fetched = Arc<BTreeMap<CommitNo, Option<Commit>>>;
@@ -39,7 +33,7 @@ impl Bodies {
     pub fn start(links: Arc<Links>) -> Self {
         let batcher = |partition| {
             let owned = links.clone();
-            Batcher::start(&links.network, FETCHES, move |commits| {
+            Batcher::start(&links.network, BODIES_PER_FETCH, move |commits| {
                 fetch_small(owned.clone(), partition, commits)
             })
         };

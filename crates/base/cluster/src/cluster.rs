@@ -11,20 +11,14 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::{
-    Appended, Batcher, Pace,
+    Appended, Batcher,
     bodies::Bodies,
     calls::{Append, Fence, GetFrontier, Heartbeat, Mark, Report},
     links::Links,
 };
 
 const HEARTBEAT_EVERY: Duration = Duration::from_millis(500);
-pub(crate) const FENCES: Pace = Pace {
-    max_inputs: usize::MAX,
-    gap: Duration::from_millis(4),
-    overlap_after: Duration::from_millis(4),
-};
-const REPORTS: Pace = Pace { overlap_after: HEARTBEAT_EVERY, ..FENCES };
-const APPENDS: Pace = Pace { max_inputs: 1024, ..FENCES };
+const APPENDS_PER_BATCH: usize = 1024;
 
 #[derive(Clone)]
 pub struct Cluster(Arc<Shared>);
@@ -61,16 +55,18 @@ impl Cluster {
     fn over(links: Arc<Links>) -> Self {
         Self(Arc::new(Shared {
             bodies: Bodies::start(links.clone()),
-            appends: batcher(&links, APPENDS, |links, records| {
+            appends: batcher(&links, APPENDS_PER_BATCH, |links, records| {
                 let records = itertools::concat(records);
                 async move { links.ask_log(Append(records)).await }
             }),
-            fences: batcher(&links, FENCES, async |links, _| links.ask_log(Fence).await),
-            frontiers: batcher(&links, FENCES, async |links, _| links.ask_log(GetFrontier).await),
-            reports: batcher(&links, REPORTS, async |links, reports| {
+            fences: batcher(&links, usize::MAX, async |links, _| links.ask_log(Fence).await),
+            frontiers: batcher(&links, usize::MAX, async |links, _| {
+                links.ask_log(GetFrontier).await
+            }),
+            reports: batcher(&links, usize::MAX, async |links, reports| {
                 let heard = heartbeat(&links, itertools::concat(reports));
-                // Reports come one by one, and would reach the log's leader unmerged.
-                tokio::join!(heard, tokio::time::sleep(HEARTBEAT_EVERY / 10)).0
+                // Bounds how often a relay calls upward, however many nodes report to it.
+                tokio::join!(heard, tokio::time::sleep(HEARTBEAT_EVERY / 5)).0
             }),
             leading: Mutex::default(),
             links,
@@ -196,14 +192,14 @@ impl Cluster {
 
 fn batcher<I: Send + 'static, O: Clone + Send + 'static, Sending>(
     links: &Arc<Links>,
-    pace: Pace,
+    max_inputs: usize,
     send: impl Fn(Arc<Links>, Vec<I>) -> Sending + Send + 'static,
 ) -> Batcher<I, O>
 where
     Sending: Future<Output = Result<O>> + Send + 'static,
 {
     let owned = links.clone();
-    Batcher::start(&links.network, pace, move |inputs| send(owned.clone(), inputs))
+    Batcher::start(&links.network, max_inputs, move |inputs| send(owned.clone(), inputs))
 }
 
 fn own_report(links: &Links, leading: BTreeMap<PartitionId, Vec<String>>) -> Report {

@@ -14,7 +14,6 @@ use tokio::{sync::watch, time::timeout};
 use crate::{
     Batcher, Cluster, Tail,
     calls::{Follow, Followed, Mark, Run},
-    cluster::FENCES,
 };
 
 /// A feed that has had neither records nor a beat for this long is stalled.
@@ -87,7 +86,7 @@ impl Feed {
     pub async fn start(cluster: Cluster) -> Self {
         let tail = Tail::new(first_frontier(&cluster).await);
         let stalled = watch::Sender::new(false);
-        let fresh = Batcher::start(cluster.network(), FENCES, {
+        let fresh = Batcher::start(cluster.network(), usize::MAX, {
             let (cluster, tail, stalled) = (cluster.clone(), tail.clone(), stalled.clone());
             move |_| fence_and_reach(cluster.clone(), tail.clone(), stalled.subscribe())
         });

@@ -15,7 +15,7 @@ mod route;
 mod tail;
 mod topology;
 
-pub use batcher::{Batcher, Pace};
+pub use batcher::Batcher;
 pub use calls::Appended;
 pub use cluster::Cluster;
 pub use feed::{Batch, Feed, Subscription, Update};
