@@ -37,15 +37,13 @@ pub fn first(Bootstrap { nodes, partitions }: Bootstrap) -> Result<ClusterMap, &
     let mut partitions = vec![Placement::default(); partitions.into()];
     let facts = Facts { role: Role::Store, nodes: &nodes, is_lost: &|_| false, led: &[] };
     let mut planner = Planner::new(facts, &mut partitions);
-    for group in 0..planner.groups.len() {
-        while planner.groups[group].replicas.len() < COPIES
-            && let Some(node) = planner.emptiest_outside(group)
-        {
+    // Every group gets its leader before any gets a follower, which spreads the leaders evenly.
+    for (_, group) in (0..COPIES).cartesian_product(0..planner.groups.len()) {
+        if let Some(node) = planner.emptiest_outside(group) {
             *planner.load_of(node) += 1;
             planner.groups[group].replicas.push(node.to_owned());
         }
     }
-    while planner.shift_a_leader() {}
     Ok(ClusterMap { version: 1, nodes, partitions, log })
 }
 

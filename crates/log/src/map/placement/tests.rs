@@ -175,3 +175,11 @@ proptest! {
         prop_assert!(most - least <= 1);
     }
 }
+
+#[test]
+fn with_as_many_partitions_as_stores_each_store_leads_one() {
+    for stores in 1..40 {
+        let world = World::new(stores, stores as u16);
+        assert!(world.map.partitions.iter().map(|placement| &placement.replicas[0]).all_unique());
+    }
+}
