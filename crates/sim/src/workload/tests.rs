@@ -108,10 +108,9 @@ fn tern_has_the_designed_mix_at_any_scale() {
         let mut workload =
             Workload::parse(include_str!("../../../../workloads/tern.toml")).unwrap();
         workload.scale(factor);
-        workload.duration_s.0 = 2.0 / factor;
         let plan = Plan::new(workload, Slice { index: 0, count: 1 });
         let (mut events, mut others) = ([0.0; 2], [0.0; 2]);
-        for write in plan.schedule() {
+        for write in plan.schedule().take_while(|write| write.at as f64 <= 2e6 / factor) {
             let members = plan.rooms[write.room].size as f64;
             let (sums, reach) = match write.action {
                 Action::Message => (&mut events, members),
