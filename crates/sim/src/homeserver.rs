@@ -119,7 +119,9 @@ impl Homeserver {
         let addresses = self.addresses.read();
         let count = addresses.len();
         let stride = 1 + route / count % (count - 1).max(1);
-        addresses[(route + failures * stride) % count].clone()
+        // Only the first step is a stride, since repeating one can cycle among dead nodes.
+        let steps = failures.checked_sub(1).map_or(0, |further| stride + further);
+        addresses[(route + steps) % count].clone()
     }
 
     /// As [`crate::Device::request`], without credentials. `path` starts at the root.
@@ -149,7 +151,11 @@ impl Homeserver {
     }
 
     pub(crate) async fn attempt(&self, call: &Call<'_>) -> Result<Reply> {
-        let uri = Uri::builder().scheme("http").authority(self.address(call.route, 0));
+        self.attempt_after(0, call).await
+    }
+
+    async fn attempt_after(&self, failures: usize, call: &Call<'_>) -> Result<Reply> {
+        let uri = Uri::builder().scheme("http").authority(self.address(call.route, failures));
         let mut request = Request::builder()
             .method(&call.method)
             .uri(uri.path_and_query(call.path).build()?)
@@ -167,17 +173,18 @@ impl Homeserver {
     }
 
     /// Repeats the very same request until some node gives a definite answer.
-    pub(crate) async fn insist(&self, mut call: Call<'_>) -> Result<Reply> {
+    pub(crate) async fn insist(&self, call: Call<'_>) -> Result<Reply> {
         let deadline = Instant::now() + PATIENCE;
         let mut last_failure = anyhow::anyhow!("no answer");
-        while let Ok(outcome) = timeout_at(deadline, self.attempt(&call)).await {
+        let mut failures = 0;
+        while let Ok(outcome) = timeout_at(deadline, self.attempt_after(failures, &call)).await {
             last_failure = match outcome {
                 Ok(reply) if !is_transient(reply.status) => return Ok(reply),
                 Ok(reply) => Refusal(reply).into(),
                 Err(error) => error,
             };
-            call.route += 1;
-            sleep(RETRY_PAUSE).await;
+            sleep(retry_pause(failures)).await;
+            failures += 1;
         }
         Err(last_failure.context(format!("gave up after {PATIENCE:?}")))
     }
@@ -187,6 +194,11 @@ impl Homeserver {
         let (method, path) = (call.method.clone(), call.path);
         self.insist(call).await.and_then(Reply::ok).with_context(|| format!("{method} {path}"))
     }
+}
+
+/// None after the first failure, as when a load balancer passes over a dead node.
+pub(crate) fn retry_pause(earlier_failures: usize) -> Duration {
+    RETRY_PAUSE.mul_f64(earlier_failures.min(10) as f64 * rand::random::<f64>())
 }
 
 fn new_pool() -> Client<HttpConnector, Full<Bytes>> {

@@ -20,7 +20,7 @@ use crate::{
     },
     clock::{self, micros},
     escape,
-    homeserver::{PATIENCE, RETRY_PAUSE, is_transient},
+    homeserver::{PATIENCE, is_transient, retry_pause},
     report::Counter,
     stamp::Stamp,
     workload::{ClientKind, Series},
@@ -177,7 +177,7 @@ impl Poller {
                     timeout_ms = 0;
                 }
             }
-            sleep(RETRY_PAUSE.mul_f64(attempt.min(10) as f64 * rand::random::<f64>())).await;
+            sleep(retry_pause(attempt)).await;
         }
         bail!("{} got no answer to its sync for {PATIENCE:?}", self.device.user_id)
     }
