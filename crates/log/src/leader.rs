@@ -150,6 +150,8 @@ async fn round(group: Group<LogMachine>, records: Vec<Record>) -> Result<Arc<App
         return confirm(&group).await.map(|()| Arc::default());
     }
     let leadership = (*group.leadership().borrow()).ok_or_else(|| elsewhere(&group))?;
+    // Nobody reads from a follower, so it can hear of this commit with the next entry.
+    group.keep_to_beat();
     propose(&group, leadership, Entry::Append(records)).await.map(Arc::new)
 }
 

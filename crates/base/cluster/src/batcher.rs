@@ -21,7 +21,7 @@ use tokio::{
 const MAX_WAITING: usize = 1 << 18;
 const MAX_UNDER_WAY: usize = 8;
 /// Along a chain of nodes, waiting for whole round trips would multiply them.
-const OVERLAP_AFTER: Duration = Duration::from_millis(4);
+const OVERLAP_AFTER: Duration = Duration::from_millis(8);
 
 /// Takes inputs `I`, and gives all callers in a batch the same output `O`.
 pub struct Batcher<I, O> {

@@ -37,13 +37,18 @@ pub fn first(Bootstrap { nodes, partitions }: Bootstrap) -> Result<ClusterMap, &
     let mut partitions = vec![Placement::default(); partitions.into()];
     let facts = Facts { role: Role::Store, nodes: &nodes, is_lost: &|_| false, led: &[] };
     let mut planner = Planner::new(facts, &mut partitions);
-    // Every group gets its leader before any gets a follower, which spreads the leaders evenly.
-    for (_, group) in (0..COPIES).cartesian_product(0..planner.groups.len()) {
-        if let Some(node) = planner.emptiest_outside(group) {
+    let mut leads = BTreeMap::<&str, isize>::new();
+    for (group, slot) in (0..planner.groups.len()).cartesian_product(0..COPIES) {
+        // Nodes that lead little are kept for leading, since swaps alone can get stuck uneven.
+        let sign = if slot == 0 { 1 } else { -1 };
+        let preference = |node: &str| sign * leads.get(node).unwrap_or(&0);
+        if let Some(node) = planner.emptiest_outside_by(group, preference) {
+            *leads.entry(node).or_default() += isize::from(slot == 0);
             *planner.load_of(node) += 1;
             planner.groups[group].replicas.push(node.to_owned());
         }
     }
+    while planner.shift_a_leader() {}
     Ok(ClusterMap { version: 1, nodes, partitions, log })
 }
 
@@ -100,11 +105,17 @@ impl<'a> Planner<'a> {
     }
 
     fn emptiest_outside(&self, group: usize) -> Option<&'a str> {
+        self.emptiest_outside_by(group, |_| 0)
+    }
+
+    fn emptiest_outside_by(&self, group: usize, tie: impl Fn(&str) -> isize) -> Option<&'a str> {
         let holds = |node: &str| self.groups[group].replicas.iter().any(|held| held == node);
         // Ties differ by group, so that a lost node's replicas are rebuilt from many others.
         let salt = group.to_string();
         let outside = self.load.iter().filter(|(node, _)| !holds(node));
-        outside.min_by_key(|(node, load)| (**load, affinity(node, &salt))).map(|(node, _)| *node)
+        outside
+            .min_by_key(|(node, load)| (**load, tie(node), affinity(node, &salt)))
+            .map(|(node, _)| *node)
     }
 
     fn repair(&mut self) {
