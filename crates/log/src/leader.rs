@@ -16,7 +16,7 @@ use halyard_cluster::{
     Appended, Batcher, Tail,
     calls::{Followed, Mark},
 };
-use halyard_model::{Epoch, Error, Frontier, Record};
+use halyard_model::{Epoch, Error, Frontier, Record, Role};
 use halyard_protocol::Declined;
 use halyard_replica::{Group, Leadership, ProposeError};
 use halyard_wire::Network;
@@ -49,8 +49,11 @@ impl Leader {
         tail: Tail,
         is_sealed: Arc<AtomicBool>,
     ) -> Self {
-        let owned = group.clone();
-        let rounds = Batcher::start(network, CALLS_PER_ROUND, move |records| {
+        let (owned, read) = (group.clone(), tail.clone());
+        // With relays, each round becomes a packet to every worker of a large cluster.
+        let has_relays =
+            move || read.frontier().map.nodes.values().any(|node| node.serves(Role::Relay));
+        let rounds = Batcher::paced(network, CALLS_PER_ROUND, has_relays, move |records| {
             round(owned.clone(), itertools::concat(records)).map(Ok)
         });
         Self { group, tail, rounds, is_sealed, suspended: Mutex::default() }

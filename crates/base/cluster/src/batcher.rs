@@ -35,6 +35,17 @@ impl<I: Send + 'static, O: Clone + Send + 'static> Batcher<I, O> {
         max_inputs: usize,
         send: impl Fn(Vec<I>) -> Sending + Send + 'static,
     ) -> Self {
+        Self::paced(network, max_inputs, || false, send)
+    }
+
+    /// While `is_paced`, a batch that several callers shared is followed by the next only after
+    /// the whole wait, even if it returns sooner. That is for calls which set off many others.
+    pub fn paced<Sending: Future<Output = Result<O>> + Send + 'static>(
+        network: &Network,
+        max_inputs: usize,
+        is_paced: impl Fn() -> bool + Send + 'static,
+        send: impl Fn(Vec<I>) -> Sending + Send + 'static,
+    ) -> Self {
         let (queue, mut queued) = mpsc::channel::<(I, oneshot::Sender<_>)>(MAX_WAITING);
         network.spawn(async move {
             let (mut batch, mut under_way) = (Vec::new(), JoinSet::new());
@@ -44,6 +55,7 @@ impl<I: Send + 'static, O: Clone + Send + 'static> Batcher<I, O> {
                 if inputs.is_empty() {
                     continue;
                 }
+                let waits_in_full = inputs.len() > 1 && is_paced();
                 let sending = send(inputs);
                 under_way.spawn(async move {
                     let output = sending.await;
@@ -51,7 +63,12 @@ impl<I: Send + 'static, O: Clone + Send + 'static> Batcher<I, O> {
                         _ = caller.send(output.clone());
                     }
                 });
-                let all_ended = async { while under_way.join_next().await.is_some() {} };
+                let all_ended = async {
+                    while under_way.join_next().await.is_some() {}
+                    if waits_in_full {
+                        std::future::pending().await
+                    }
+                };
                 _ = timeout(OVERLAP_AFTER, all_ended).await;
                 if under_way.len() >= MAX_UNDER_WAY {
                     under_way.join_next().await;

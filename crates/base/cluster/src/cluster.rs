@@ -4,7 +4,9 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use halyard_model::{ClusterMap, Commit, CommitNo, Frontier, Node, PartitionId, Record, Result};
+use halyard_model::{
+    ClusterMap, Commit, CommitNo, Frontier, Node, PartitionId, Record, Result, Role,
+};
 use halyard_protocol::{Command, Owned, Query, Read, Write};
 use halyard_wire::Network;
 use parking_lot::Mutex;
@@ -55,15 +57,10 @@ impl Cluster {
     fn over(links: Arc<Links>) -> Self {
         Self(Arc::new(Shared {
             bodies: Bodies::start(links.clone()),
-            appends: batcher(&links, APPENDS_PER_BATCH, |links, records| {
-                let records = itertools::concat(records);
-                async move { links.ask_log(Append(records)).await }
-            }),
-            fences: batcher(&links, usize::MAX, async |links, _| links.ask_log(Fence).await),
-            frontiers: batcher(&links, usize::MAX, async |links, _| {
-                links.ask_log(GetFrontier).await
-            }),
-            reports: batcher(&links, usize::MAX, async |links, reports| {
+            appends: appender(&links),
+            fences: batcher(&links, async |links, _| links.ask_log(Fence).await),
+            frontiers: batcher(&links, async |links, _| links.ask_log(GetFrontier).await),
+            reports: batcher(&links, async |links, reports| {
                 let heard = heartbeat(&links, itertools::concat(reports));
                 // Bounds how often a relay calls upward, however many nodes report to it.
                 tokio::join!(heard, tokio::time::sleep(HEARTBEAT_EVERY / 5)).0
@@ -190,16 +187,24 @@ impl Cluster {
     }
 }
 
+fn appender(links: &Arc<Links>) -> Batcher<Vec<Record>, Arc<Appended>> {
+    let (paced, sending) = (links.clone(), links.clone());
+    let is_paced = move || paced.has_relays() || paced.node.roles.contains(&Role::Relay);
+    Batcher::paced(&links.network, APPENDS_PER_BATCH, is_paced, move |records| {
+        let (links, records) = (sending.clone(), itertools::concat(records));
+        async move { links.ask_log(Append(records)).await }
+    })
+}
+
 fn batcher<I: Send + 'static, O: Clone + Send + 'static, Sending>(
     links: &Arc<Links>,
-    max_inputs: usize,
     send: impl Fn(Arc<Links>, Vec<I>) -> Sending + Send + 'static,
 ) -> Batcher<I, O>
 where
     Sending: Future<Output = Result<O>> + Send + 'static,
 {
     let owned = links.clone();
-    Batcher::start(&links.network, max_inputs, move |inputs| send(owned.clone(), inputs))
+    Batcher::start(&links.network, usize::MAX, move |inputs| send(owned.clone(), inputs))
 }
 
 fn own_report(links: &Links, leading: BTreeMap<PartitionId, Vec<String>>) -> Report {

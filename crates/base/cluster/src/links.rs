@@ -71,7 +71,7 @@ impl Links {
         });
     }
 
-    fn has_relays(&self) -> bool {
+    pub fn has_relays(&self) -> bool {
         !self.relays.read().is_empty()
     }
 
