@@ -39,7 +39,7 @@ pub enum Outcome {
 }
 
 /// What an attempt takes from the account under its lock.
-struct Own {
+pub struct Own {
     since: Since,
     device: Arc<OwnedDeviceId>,
     tag: DeviceTag,
@@ -71,13 +71,20 @@ pub fn since(token: &SyncToken, frontier: &Frontier) -> Result<Since> {
 
 impl<B: Backend> Poll<'_, B> {
     pub async fn attempt(&self, user: &Arc<User>, quiet_upto: Position) -> Result<Outcome, Halt> {
+        self.shared.published.pass(&self.shared.backend, self.ticket).await?;
+        if self.must_catch_up(user, quiet_upto) {
+            return Box::pin(self.catch_up(user, quiet_upto)).await;
+        }
+        self.work_out(user, quiet_upto).await
+    }
+
+    /// The fence must have passed, and the user's rooms must have been asked for.
+    pub async fn work_out(&self, user: &User, quiet_upto: Position) -> Result<Outcome, Halt> {
         let shared = &**self.shared;
-        shared.published.pass(&shared.backend, self.ticket).await?;
         let frontier = shared.published.now();
         let upto = frontier.position;
         let own = user.with_account(upto, |account| self.check_in(account, &frontier, quiet_upto));
         let own = own.await??;
-        shared.follow_rooms(user);
         let (since, after) = (own.since, own.since.position().unwrap_or_default());
         let filter = match own.filter {
             Some(filter) => filter,
@@ -149,7 +156,7 @@ impl<B: Backend> Poll<'_, B> {
     }
 
     /// Fails if the device is not logged in, even if it was when its poll parked.
-    fn check_in(
+    pub fn check_in(
         &self,
         account: &mut Account,
         frontier: &Frontier,

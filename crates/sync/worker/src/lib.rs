@@ -10,6 +10,7 @@
 mod account;
 mod attempt;
 mod backend;
+mod catch_up;
 mod directory;
 mod elsewhere;
 mod filters;

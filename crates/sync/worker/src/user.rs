@@ -84,6 +84,10 @@ impl<T> Followed<T> {
 }
 
 impl State {
+    fn loaded_at(&self) -> Option<Position> {
+        Some(self.account.loaded.as_ref()?.position.max(self.rooms.loaded.as_ref()?.position))
+    }
+
     fn pending(&mut self, about_room: bool) -> &mut Pending {
         if about_room { &mut self.rooms.pending } else { &mut self.account.pending }
     }
@@ -209,19 +213,23 @@ impl User {
         })
     }
 
+    /// The position as of which the later of the account and the rooms was loaded, once both are.
+    pub fn loaded_at(&self) -> Option<Position> {
+        self.state.lock().loaded_at()
+    }
+
     /// Whether no record after `position` is known to concern the user, and `also` holds.
     pub fn is_unchanged_since(
         &self,
         position: Position,
         also: impl FnOnce(&mut Account) -> bool,
     ) -> bool {
-        let State { retired, account, rooms, changed } = &mut *self.state.lock();
-        let (None, Some(account), Some(rooms)) = (retired, &mut account.loaded, &rooms.loaded)
-        else {
-            return false;
-        };
-        let known_from = account.position.max(rooms.position).max(rooms.value.followed_upto);
-        known_from.max(*changed) <= position && also(&mut account.value)
+        let mut state = self.state.lock();
+        let followed = state.rooms.loaded.as_ref().map(|rooms| rooms.value.followed_upto);
+        let changed = state.changed.max(followed.unwrap_or_default());
+        state.retired.is_none()
+            && state.loaded_at().is_some_and(|loaded| loaded.max(changed) <= position)
+            && state.account.loaded.as_mut().is_some_and(|account| also(&mut account.value))
     }
 
     /// Calls `read` once the account includes everything up to `upto`. It may include more.

@@ -20,6 +20,7 @@ use tokio::sync::Semaphore;
 
 use crate::{
     Backend, Live, SyncParams, attempt,
+    catch_up::CATCH_UPS_AT_ONCE,
     directory::Directory,
     follow,
     load::{self, Loader, Part},
@@ -80,6 +81,7 @@ pub(crate) struct Shared<B> {
     pub memo: Memo,
     pub sweeps: AtomicU64,
     pub acknowledgements: Arc<Semaphore>,
+    pub catch_ups: Semaphore,
     pub counters: Counters,
     account_loaders: Vec<Loader>,
     room_loader: Loader,
@@ -128,6 +130,7 @@ impl<B: Backend> Worker<B> {
             config,
             sweeps: AtomicU64::new(0),
             acknowledgements: Arc::new(Semaphore::new(ACKNOWLEDGEMENTS_IN_FLIGHT)),
+            catch_ups: Semaphore::new(CATCH_UPS_AT_ONCE),
             counters: Counters {
                 answers: counter!("halyard_sync_answers_total"),
                 bodies: counter!("halyard_sync_bodies_fetched_total"),

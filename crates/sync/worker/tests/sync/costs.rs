@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use halyard_model::{AccessToken, Record, StateKey, TypingRecord};
 use serde_json::json;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::{client::*, rooms::ann_and_bob, world::*};
 
@@ -190,6 +190,80 @@ async fn a_sender_is_not_read_again_when_others_come_and_go() {
     let response = ann.sync(&worker).await;
     assert_eq!(joined(&response, "r")["state_after"]["events"].as_array().unwrap().len(), 2);
     assert_eq!(reads_since_last_asked(&world), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_device_that_has_caught_up_with_a_slow_store_needs_it_no_more() {
+    let (world, _, mut ann) = ann_and_bob().await;
+    let cold = world.worker();
+    world.lock().delays_ms = vec![1000; 20];
+    let chat = async {
+        for _ in 0..30 {
+            world.send("r", [message("bob", "meanwhile")]);
+            sleep(Duration::from_millis(300)).await;
+        }
+    };
+    tokio::join!(ann.sync(&cold), chat);
+    reads_since_last_asked(&world);
+    assert!(!bodies(&ann.sync(&cold).await, "r").is_empty());
+    assert_eq!(reads_since_last_asked(&world), [""; 0]);
+}
+
+/// Devices that have each missed a message in a room of their own.
+async fn stragglers(world: &World, count: usize) -> Vec<(String, Client)> {
+    let (worker, mut all) = (world.worker(), Vec::new());
+    for name in (0..count).map(|n| format!("u{n}")) {
+        let mut client = Client::new(world, &name);
+        world.send(&name, [member(&name, "join")]);
+        client.sync(&worker).await;
+        world.send(&name, [message(&name, "missed")]);
+        all.push((name, client));
+    }
+    all
+}
+
+#[tokio::test(start_paused = true)]
+async fn devices_catch_up_a_few_at_a_time_and_one_that_is_up_to_date_goes_ahead() {
+    let (world, _, mut ann) = ann_and_bob().await;
+    let (stragglers, cold) = (stragglers(&world, 300).await, world.worker());
+    ann.sync(&cold).await;
+    let poll = ann.park(&cold).await;
+    world.lock().delays_ms = vec![100; 5000];
+    let catch_up = async |(name, mut client): (String, Client)| {
+        assert_eq!(bodies(&client.sync(&cold).await, &name), ["missed"]);
+    };
+    let join = async {
+        sleep(Duration::from_millis(700)).await;
+        let sent = Instant::now();
+        world.send("r", [member("cara", "join")]);
+        ann.woken(poll).await;
+        assert!(sent.elapsed() < Duration::from_millis(500), "a fetch and its own reads");
+    };
+    tokio::join!(join_all(stragglers.into_iter().map(catch_up)), join);
+    assert!(world.lock().most_reads_at_once < 100);
+}
+
+#[tokio::test(start_paused = true)]
+async fn devices_that_need_a_dead_partition_do_not_keep_others_from_catching_up() {
+    let world = World::new();
+    let (stragglers, cold) = (stragglers(&world, 400).await, world.worker());
+    let dead = world.partition_of(room("u0").as_str());
+    let (stuck, free): (Vec<_>, Vec<_>) =
+        stragglers.iter().partition(|(name, _)| world.partition_of(room(name).as_str()) == dead);
+    // Another token of each user has them loaded while the partition still answers.
+    for (_, client) in &stragglers {
+        let mut recent = client.clone().filtered(json!({"room": {"rooms": []}}));
+        recent.params.since = None;
+        recent.sync(&cold).await;
+    }
+    world.lock().down.insert(dead);
+    let others = async {
+        let started = Instant::now();
+        let answers = join_all(free.iter().map(|(_, client)| client.ask(&cold))).await;
+        assert!(answers.iter().all(Result::is_ok) && started.elapsed() < Duration::from_secs(2));
+    };
+    assert!(stuck.len() > 64);
+    tokio::join!(biased; join_all(stuck.iter().map(|(_, client)| client.ask(&cold))), others);
 }
 
 #[tokio::test(start_paused = true)]

@@ -44,6 +44,8 @@ pub struct Inner {
     pub reads: Vec<&'static str>,
     pub bodies_fetched: usize,
     pub fences: usize,
+    reading: usize,
+    pub most_reads_at_once: usize,
 }
 
 /// What a test commits to a room. The deltas need have nothing to do with the timeline.
@@ -126,6 +128,8 @@ impl World {
             reads: Vec::new(),
             bodies_fetched: 0,
             fences: 0,
+            reading: 0,
+            most_reads_at_once: 0,
         })))
     }
 
@@ -301,8 +305,12 @@ impl Backend for World {
         partition: PartitionId,
         query: Q,
     ) -> Result<Q::Reply> {
-        self.reach(partition).await?;
+        self.lock().reading += 1;
+        let reached = self.reach(partition).await;
         let mut inner = self.lock();
+        inner.most_reads_at_once = inner.most_reads_at_once.max(inner.reading);
+        inner.reading -= 1;
+        reached?;
         inner.reads.push(Q::NAME);
         Ok(inner.history.answer(frontier, partition, &query))
     }

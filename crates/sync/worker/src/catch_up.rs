@@ -1,0 +1,46 @@
+//! The first answer to a device whose token is older than this worker's knowledge of its user.
+//!
+//! After a restart that is every device at once. Only a few catch up at a time, so that they wait
+//! here, and not in the stores' queues in front of devices that are already up to date.
+
+use std::{pin::pin, sync::Arc, time::Duration};
+
+use halyard_model::{Error, Position};
+use tokio::time::timeout;
+
+use crate::{
+    Backend,
+    attempt::Outcome,
+    poll::Poll,
+    user::{Halt, User},
+};
+
+pub const CATCH_UPS_AT_ONCE: usize = 64;
+/// A huge account, or one that needs a dead partition, goes on without keeping others out.
+const LONGEST_TURN: Duration = Duration::from_secs(1);
+
+impl<B: Backend> Poll<'_, B> {
+    pub fn must_catch_up(&self, user: &User, quiet_upto: Position) -> bool {
+        let Ok(Some(token)) = &self.token else { return true };
+        user.loaded_at().is_none_or(|loaded| token.position.max(quiet_upto) < loaded)
+    }
+
+    pub async fn catch_up(&self, user: &Arc<User>, quiet_upto: Position) -> Result<Outcome, Halt> {
+        let (shared, fenced) = (self.shared, self.shared.published.now().clone());
+        let upto = fenced.position;
+        user.with_account(upto, |account| self.check_in(account, &fenced, quiet_upto)).await??;
+        shared.follow_rooms(user);
+        // An answer from before the load would leave the device's next poll to the store as well.
+        let followed = user.with_rooms(upto, |rooms| rooms.followed_upto).await?;
+        let known_from = followed.max(user.loaded_at().unwrap_or_default());
+        shared.published.reach(fenced.epoch, known_from).await?;
+
+        let turn = shared.catch_ups.acquire().await.map_err(Error::unavailable)?;
+        let mut working = pin!(self.work_out(user, quiet_upto));
+        if let Ok(outcome) = timeout(LONGEST_TURN, &mut working).await {
+            return outcome;
+        }
+        drop(turn);
+        working.await
+    }
+}
