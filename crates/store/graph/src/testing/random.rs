@@ -31,7 +31,30 @@ impl History {
         let mut history = Self::new(version, REMOTE_USERS[0]);
         history.append(member(LOCAL_USERS[0], LOCAL_USERS[0], "join"));
         for _ in 0..length {
-            history.add_random(rng);
+            let parents = history.random_parents(rng);
+            history.add_random(rng, parents);
+        }
+        history
+    }
+
+    /// Many short branches from one point, and then messages that each merge only a few of them.
+    pub fn bushy(seed: u64, version: RoomVersionId) -> Self {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let mut history = Self::random(seed, version, 0);
+        for _ in 0..10 {
+            history.add_random(rng, vec![history.last()]);
+        }
+        let (fork, mut tips) = (history.last(), Vec::new());
+        for _ in 0..14 {
+            let parent = tips.pop_if(|_| rng.random_bool(0.3)).unwrap_or_else(|| fork.clone());
+            history.add_random(rng, vec![parent]);
+            tips.push(history.last());
+        }
+        while tips.len() > 2 {
+            tips.shuffle(rng);
+            let merged = tips.split_off(tips.len() - rng.random_range(2..=3));
+            let message = draft(REMOTE_USERS[0], "m.room.message", None, json!({}));
+            tips.push(history.add(&Vec::from_iter(&merged), message));
         }
         history
     }
@@ -70,16 +93,23 @@ impl History {
         deliveries
     }
 
-    fn add_random(&mut self, rng: &mut StdRng) {
-        let recent = &self.events[FIRST_JOIN.max(self.events.len().saturating_sub(12))..];
-        let parents: Vec<_> = match rng.random_range(0..10) {
+    fn recent(&self) -> &[OwnedEventId] {
+        &self.events[FIRST_JOIN.max(self.events.len().saturating_sub(12))..]
+    }
+
+    fn random_parents(&self, rng: &mut StdRng) -> Vec<OwnedEventId> {
+        let recent = self.recent();
+        match rng.random_range(0..10) {
             0..4 => vec![self.last()],
             4..7 => recent.sample(rng, 1).cloned().collect(),
             _ => {
                 let count = rng.random_range(2..=5);
                 recent.sample(rng, count).cloned().collect()
             }
-        };
+        }
+    }
+
+    fn add_random(&mut self, rng: &mut StdRng, parents: Vec<OwnedEventId>) {
         let before = self.resolve(&parents);
         let ts = (self.events.len() as u64 + 10).saturating_add_signed(rng.random_range(-8..8));
         let may_fail = rng.random_bool(0.12);
@@ -88,7 +118,7 @@ impl History {
             // Auth events from elsewhere in the graph may be stale, or rejected ones.
             let mut cited = before.clone();
             if rng.random_bool(0.2) {
-                let other = self.entry(recent.choose(rng).expect("not empty"));
+                let other = self.entry(self.recent().choose(rng).expect("not empty"));
                 cited = other.after.clone();
                 cited.extend(other.node.pdu.key().map(|key| (key, other.node.id().clone())));
             }

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use crate::{cases, receive, room_for};
 use halyard_graph::{StandardResolver, testing::History};
 use halyard_protocol::rooms::ReceiveEvents;
-use ruma::OwnedEventId;
+use ruma::{OwnedEventId, RoomVersionId};
 
 /// The tips, straight from their definition.
 fn tips(history: &History, accepted: &BTreeSet<OwnedEventId>) -> BTreeSet<OwnedEventId> {
@@ -24,8 +24,11 @@ fn tips(history: &History, accepted: &BTreeSet<OwnedEventId>) -> BTreeSet<OwnedE
 #[test]
 fn verdicts_tips_and_states_match_the_full_call_after_each_event() {
     let (mut rejections, mut soft_failures, mut merges) = (0, 0, 0);
-    for (seed, version) in cases() {
-        let history = History::random(seed, version, 60);
+    let both = |(seed, version): (_, RoomVersionId)| {
+        [History::random(seed, version.clone(), 60), History::bushy(seed, version)]
+            .map(|history| (seed, history))
+    };
+    for (seed, history) in cases().flat_map(both) {
         let mut room = room_for(&history, StandardResolver);
         let mut accepted = BTreeSet::new();
         let first = &history.deliveries(seed, false)[0];
