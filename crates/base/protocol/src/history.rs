@@ -15,6 +15,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{At, Owned, Query, request};
 
+/// Well above the timelines that clients ask sync for.
+const LONG_PAGE: u32 = 250;
+
 /// Each user's rooms on one partition, in the order asked for. It includes rooms that they left,
 /// and answers for remote users too.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -126,7 +129,11 @@ pub struct ReadTimeline {
     pub backwards: bool,
     pub limit: u32,
 }
-request!(Query ReadTimeline by room -> Page);
+request!(Query ReadTimeline by room -> Page {
+    fn is_long(&self) -> bool {
+        self.limit >= LONG_PAGE
+    }
+});
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Page {
@@ -164,7 +171,11 @@ pub struct ReadRelations {
     pub backwards: bool,
     pub limit: u32,
 }
-request!(Query ReadRelations by room -> Page);
+request!(Query ReadRelations by room -> Page {
+    fn is_long(&self) -> bool {
+        self.limit >= LONG_PAGE
+    }
+});
 
 /// The member events of the first six joined or invited members at `at`, by stream order:
 /// enough for five heroes besides the reader. If there is at most one, those who left follow.

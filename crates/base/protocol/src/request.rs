@@ -32,9 +32,14 @@ pub trait Query: Portable {
     const LANE: Lane = Lane::Quick;
     type Reply: Portable;
 
+    /// Whether it reads a long page of history. Such reads get only a share of a store's cores.
+    fn is_long(&self) -> bool {
+        false
+    }
+
     /// For a query whose size depends on what it asks.
     fn lane(&self) -> Lane {
-        Self::LANE
+        if self.is_long() { Lane::Bulk } else { Self::LANE }
     }
 }
 

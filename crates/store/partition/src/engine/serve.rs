@@ -62,7 +62,8 @@ pub(crate) fn serve_query<Q: Query>(store: &Store, pace: Pace) {
             let upto = horizon.ordered.commit;
             hosted.reach(upto).await?;
             let view = move || View { rows: hosted.rows(upto), horizon: horizon.clone() };
-            let readers = &store.0.threads.queries;
+            let threads = &store.0.threads;
+            let readers = if query.is_long() { &threads.long_queries } else { &threads.queries };
             let hurried = || {
                 view().read_until(Instant::now() + QUICK_QUERY, |view| answer(view, query.clone()))
             };

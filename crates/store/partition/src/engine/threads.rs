@@ -13,9 +13,12 @@ const READS_WAITING_MAX: usize = 16_384;
 const THREADS_MIN: usize = 6;
 /// Between so many short reads, an async thread sees to its sockets and its other tasks.
 const IN_PLACE_PER_CORE: usize = 4;
+const CORES_PER_LONG_QUERY: usize = 4;
 
 pub struct Threads {
     pub queries: Readers,
+    /// A merge sends all of a room's clients back through its history at once.
+    pub long_queries: Readers,
     /// Apart from queries, so that delivery never waits behind a row of large reads.
     pub bodies: Readers,
     deciding: Arc<Semaphore>,
@@ -31,12 +34,17 @@ impl Default for Threads {
     fn default() -> Self {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let threads = cores.max(THREADS_MIN);
-        let readers = || Readers {
+        let readers = |threads| Readers {
             admitted: Semaphore::new(READS_WAITING_MAX),
             running: Semaphore::new(threads),
             in_place: Semaphore::new(cores * IN_PLACE_PER_CORE),
         };
-        Self { queries: readers(), bodies: readers(), deciding: Arc::new(Semaphore::new(threads)) }
+        Self {
+            queries: readers(threads),
+            long_queries: readers(cores.div_ceil(CORES_PER_LONG_QUERY)),
+            bodies: readers(threads),
+            deciding: Arc::new(Semaphore::new(threads)),
+        }
     }
 }
 
