@@ -81,6 +81,13 @@ impl Stalled {
     }
 }
 
+/// Moves the thread's other devices elsewhere while it works on a large body, so that they do not
+/// count that time against the server.
+pub fn working_on<T>(bytes: usize, work: impl FnOnce() -> T) -> T {
+    const LARGE_BYTES: usize = 256 << 10;
+    if bytes < LARGE_BYTES { work() } else { tokio::task::block_in_place(work) }
+}
+
 async fn read(
     response: impl Future<Output = hyper::Result<http::Response<hyper::body::Incoming>>>,
 ) -> Result<Answer> {
@@ -89,8 +96,10 @@ async fn read(
     let mut body = body.collect().await?.to_bytes();
     let end_at = clock::now();
     if head.headers.contains_key(header::CONTENT_ENCODING) {
-        let mut plain = Vec::new();
-        GzDecoder::new(&*body).read_to_end(&mut plain)?;
+        // A gzip stream ends with its plain length.
+        let length = body.last_chunk().map_or(0, |length| u32::from_le_bytes(*length));
+        let mut plain = Vec::with_capacity(length as usize);
+        working_on(body.len(), || GzDecoder::new(&*body).read_to_end(&mut plain))?;
         body = plain.into();
     }
     Ok(Answer { status: head.status.as_u16(), head_at, end_at, body })

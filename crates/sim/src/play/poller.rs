@@ -15,7 +15,7 @@ use crate::{
     Device,
     checks::{FILTERED_TYPE, Findings, Follower, Gaps, Promise, Role, Timing},
     client::{
-        connection::{Answer, Connection},
+        connection::{Answer, Connection, working_on},
         response::Response,
     },
     clock::{self, micros},
@@ -103,7 +103,8 @@ impl Poller {
             self.world.stats.violated(Promise::Monotonic.broken(refusal));
             return Ok(Step::Refused);
         }
-        let response: Response = serde_json::from_str(body).context("malformed sync response")?;
+        let response: Response = working_on(body.len(), || serde_json::from_str(body))
+            .context("malformed sync response")?;
         let mut gaps = Gaps::new();
         let counts_messages = self.follower.role() != Role::Exposed;
         if let Some(since) = self.since.as_ref().filter(|_| counts_messages) {
@@ -124,7 +125,7 @@ impl Poller {
         }
 
         let mut findings = Findings::default();
-        self.follower.observe(&response, &gaps, &timing, &mut findings);
+        working_on(body.len(), || self.follower.observe(&response, &gaps, &timing, &mut findings));
         self.tally(&findings, &timing, body.len(), gaps.len());
         self.report(findings);
         self.since = Some(escape(&response.next_batch));
