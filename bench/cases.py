@@ -27,8 +27,8 @@ class Workload:
     #: Synapse has its own, because it cannot keep up with the others. Empty if it does not play.
     synapse_rates: tuple[float, ...] = ()
     scales: tuple[float, ...] = (1,)
-    #: A cluster shares all the cores with the simulator, and does not play on older revisions.
-    is_cluster: bool = False
+    #: The server's many processes share all the cores with the simulator's.
+    shares_cores: bool = False
 
     def read(self, report: Report) -> Figures:
         return {name: figure(report, name) for name in self.figures}
@@ -58,8 +58,7 @@ MERGE = Workload(
         "bulk change 1, last start ms",
         "outside: message delivered, p99 ms",
         "outside: message delivered, worst ms",
-    ),
-    is_cluster=True,
+    )
 )
 TIPS = tuple(
     f"{room}: {what}"
@@ -80,9 +79,9 @@ CASES: dict[str, Workload | Script] = {
     "initial-sync": Workload(("initial sync, warm, p50 ms",), (10, 500), (10,)),
     "merge-netsplit": MERGE,
     "merge-wipe": MERGE,
-    "tips-500": Workload(TIPS, is_cluster=True),
-    "wake-200k": Workload(("p50 ms", P99, "worst ms", POLLING_AGAIN), is_cluster=True),
-    "restart": Workload((POLLING_AGAIN, "worst ms", PEAK), scales=(1, 10), is_cluster=True),
+    "tips-500": Workload(TIPS),
+    "wake-200k": Workload(("p50 ms", P99, "worst ms", POLLING_AGAIN), shares_cores=True),
+    "restart": Workload((POLLING_AGAIN, "worst ms", PEAK), scales=(1, 10), shares_cores=True),
     "slow-readers": Script(),
     "old-tokens": Script(),
     "backlog": Script(),

@@ -37,11 +37,11 @@ def executable(name: str) -> Path:
 def runs(args: argparse.Namespace) -> Iterator[Run]:
     this = args.halyard.resolve() if args.halyard else build(ROOT)
     others = {name: executable(name) for name in args.against if name != SYNAPSE}
+    servers = {THIS: this} | others
     player = Player(this, args.worlds.resolve(), args.seconds)
     for name, _ in product(args.cases, range(args.runs)):
         case = CASES[name]
         is_script = isinstance(case, Script)
-        servers = {THIS: this} | ({} if is_script or case.is_cluster else others)
         rates = [None] if is_script else args.rates or case.rates
         for scale, rate, server in product(args.scales or case.scales, rates, servers):
             run = Run(name, server, rate, scale)

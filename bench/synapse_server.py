@@ -122,7 +122,7 @@ def synapse(database: Path, cores: list[int], setting_up: bool) -> Iterator[tupl
         config.write_text(json.dumps(settings(folder, port, database_port)))
         (folder / "logging.json").write_text('{"version": 1, "root": {"level": "ERROR"}}')
         # Python runs one thread at a time, and is quicker if they all stay on one core.
-        command = [*pinned(cores[:1]), sys.executable, "-m", "synapse.app.homeserver"]
+        command = [*pinned(cores[:1]), sys.executable, Path(__file__).with_name("start_synapse.py")]
         environment = os.environ | {"LD_PRELOAD": "libjemalloc.so.2"}
         server = subprocess.Popen([*command, "-c", config], cwd=folder, env=environment)
         stack.enter_context(server)
