@@ -34,10 +34,10 @@ pub async fn run(args: &Args) -> Result<Figures> {
     figures.time("the sync after it", synced.took);
     figures.times("a bystander's message", bystander);
 
-    let crowd = stage.accounts("crowd", CROWD).await?;
-    let (_, took) = timed(all(CROWD, |nth| crowd[nth].join(&room))).await?;
-    figures.add("a crowd, joins/s", CROWD as f64 / took.as_secs_f64());
-    joined += CROWD;
+    let crowd = stage.accounts("crowd", args.shrunk(CROWD)).await?;
+    let (_, took) = timed(all(crowd.len(), |nth| crowd[nth].join(&room))).await?;
+    figures.add("a crowd, joins/s", crowd.len() as f64 / took.as_secs_f64());
+    joined += crowd.len();
 
     let (mut joins, mut syncs) = (Vec::new(), Vec::new());
     for latecomer in stage.accounts("latecomer", LATECOMERS).await? {

@@ -44,6 +44,11 @@ impl Args {
     fn scaled(&self, usual: usize) -> usize {
         (usual as f64 * self.scale).ceil() as usize
     }
+
+    /// For a size that stays the same while the case grows.
+    fn shrunk(&self, usual: usize) -> usize {
+        self.scaled(usual).min(usual)
+    }
 }
 
 /// Names with their values, in the order of measuring. A name ends in its unit.

@@ -31,12 +31,12 @@ pub async fn run(args: &Args) -> Result<Figures> {
     let since = token(&sync(&traveller, None).await?.body)?;
 
     let stranger = stage.account("stranger".into()).await?;
-    let elsewhere = all(ROOMS_ELSEWHERE, |_| public_room(&stranger)).await?;
-    let chatter = |nth: usize| stranger.say(&elsewhere[nth % ROOMS_ELSEWHERE], "Meanwhile");
+    let elsewhere = all(args.shrunk(ROOMS_ELSEWHERE), |_| public_room(&stranger)).await?;
+    let chatter = |nth: usize| stranger.say(&elsewhere[nth % elsewhere.len()], "Meanwhile");
     all(args.scaled(COMMITS_ELSEWHERE), chatter).await?;
 
     let (mut figures, mut changed) = (Figures::default(), Changed::new());
-    let few = &rooms[..FEW_ROOMS.min(rooms.len())];
+    let few = &rooms[..args.shrunk(FEW_ROOMS)];
     for (name, rooms, messages) in
         [("few rooms changed", few, MESSAGES_IN_FEW), ("all changed", &rooms, MESSAGES_IN_ALL)]
     {

@@ -32,7 +32,7 @@ pub async fn run(args: &Args) -> Result<Figures> {
     let room = public_room(&readers[0]).await?;
     all(readers.len(), |nth| readers[nth].join(&room)).await?;
     let base = stage.remote.join(&room, &stage.remote.user("first")).await?;
-    let joins = args.scaled(JOINS).min(JOINS);
+    let joins = args.shrunk(JOINS);
     let last = stage.build_joins(&room, base, joins).await?;
     let first_token = async |nth: usize| token(&sync(&readers[nth], None).await?.body);
     let tokens = all(readers.len(), first_token).await?;
