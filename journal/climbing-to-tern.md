@@ -12,7 +12,8 @@ for each size class, and a test holds its totals within 5% of the target's.
 ones, and at a twentieth it makes 2.7 times too many deliveries in the large group. Room k now takes the size that room
 k / scale had. At a tenth, messages reach 12% fewer devices than in proportion.
 
-We did not build a bulk admin API for accounts. Registration without a password made 200,000 accounts in 17 s. Joins are
+Registration without a password made 200,000 accounts in 17 s, so our runs used that, though the simulator can also use
+the bulk admin API. Joins are
 the slow part: about 1,500 a second into one room, and 50 to 70 s for a tenth of Tern on a starved machine.
 
 Known differences from the target's mix: 11% of the writes in a 40 s run were receipts and markers that the simulator
@@ -43,9 +44,58 @@ the failure, but it fits starvation.
 
 ## Separate machines
 
-Not run. We tried twice to get machines, 9 and then 60, and none could be started either time. So the steps
-of 20, 100, 250 and 1,000 machines are all still to be climbed, and slices have only ever run as processes on one machine.
+These are virtual machines of one core and 4 GiB, 1 to 2 ms apart. Their traffic goes through a tunnel that runs on the
+same core. A packet costs about 55 µs, and a call that shares its packet with no other about 110 µs on each side, against
+a few on loopback. A machine that is 65 to 75% busy by its own count has used all that its host gives it. Idle, `whoami`
+takes 8 ms and a send 22.
 
-The first step is ready: `--scale 0.3` on 60 one-core machines (3 log, 14 store, 2 relay, 18 sync, 23 simulators, 42
-partitions), with configurations from `halyard cluster plan`. On loopback a slice of 12,000 devices took 0.3 cores and
-700 MiB, so the whole population should need about 75 simulator machines if real sockets cost twice as much.
+Latencies are those of messages, in ms, as p50 / p90 / p99. Each is one run.
+
+### 23 machines: 3 log, 1 relay, 5 stores, 7 workers
+
+| Scale | Result |
+|---|---|
+| 0.1 | **Failed.** Saturated: p50 1.1 s, p99 4.7 s, Prompt broken 373 times, and the simulators 791 ms late |
+| 0.04 | Every promise kept; p50 70, p99 166 |
+
+We had sized the first from the loopback figures, doubled. It needed about five times the cores.
+
+**The log's leader saturated first**, which the relay was there to prevent. A node whose relay had been slow once went
+straight to the leader, and each call still under way when that detour ended renewed it, so nobody came back. The leader
+was 70% busy with 22% stolen, for a p50 of 79 and a p99 of 214. With the nodes back on the relay those were 46 and 115.
+Now only a call that turned elsewhere starts a detour, and slow relays are no reason to try the leader (`038b132`).
+
+### 82 machines: 3 log, 4 relays, 16 stores, 30 workers
+
+At 0.16, with about 55,000 deliveries/s, the waits of successive hops added up to 77 / 163 / 432.
+[Overlapping batches](how-long-batches-wait.md#on-separate-machines) brought the p99 to about 240. The machines were busy
+for 31.5 cores in all. Of the stores' 10.1 cores our process used 4.6, and of the workers' 18.3 it used 6.4: the rest is the
+kernel and the tunnel. Leaders were uneven, with some stores leading two partitions and others none (`aff7ccc`).
+
+At 0.12 we played the three failures and the losses of nodes. Peak was 61 / 104 / 205, and two things went wrong.
+
+| Seen | Cause |
+|---|---|
+| Some writes took 41 s after a tenth of the workers died | The simulator's. Its stride through the URLs shared a factor with their number, so it cycled among dead workers |
+| **Prompt broken 13 times**, by polls of 2.0 to 2.2 s, while devices reconnected after a whole restart | A device's first answer was made as of a position from before its user was loaded. Its next poll had to read the store again, behind every other device's catch-up. Now the answer follows the load, and a worker runs 64 catch-ups at a time |
+
+The second had already shown on one machine, above, where we put it down to starvation.
+
+### 214 machines: 3 log, 12 relays, 45 stores, 85 workers
+
+A third of the population, 198,000 devices, was set up in 146 s. No promise was broken at any load.
+
+| Load | Writes/s | Latency |
+|---|---|---|
+| A fifth | | 61 / 87 / 123 |
+| Half | | 77 / 108 / 156 to 184 |
+| Whole, with 117,000 deliveries/s | 7,700 | 116 / 200 / 313 to 134 / 295 / 639, in five variants |
+| 1.5× | | 258 / 504 / 922 |
+| 2×, with 243,000 deliveries/s and the simulators late | 15,600 | 461 / 905 / 1,892 |
+
+At the whole load the log's machines were busy for 1.2 cores, the relays' for 6.9, the stores' for 30.7 (our process 11.5)
+and the workers' for 51 (17.1). The median host was 90% used. [Body fetches](how-bodies-reach-workers.md#on-separate-machines)
+made most of the packets. Changing our process's priority against the tunnel's did not help.
+
+Even a fifth of the load misses 100 ms, so on these machines no number of them reaches that goal. A message crosses the
+network about sixteen times between a client's send and another's response, and each crossing waits for two busy cores.

@@ -35,3 +35,20 @@ is the thing to try first.
 
 A first attempt, on a machine eight times oversubscribed, showed stores' CPU equal within noise and latencies of seconds.
 Starved nodes batch more, which hides the cost of a call.
+
+## On separate machines
+
+There our first fear was right. With 85 workers and 45 stores, a worker seldom wants two bodies of one partition at once,
+so fetches hardly batch. They were about 65% of the stores' packets and 40% of the workers'. Asking the leader first or any
+replica gave the same latency (p99 236 and 244 ms, against 246, on 53 machines). We ask the leader, which has the body in
+memory and has it first.
+
+We priced three ways out on paper, and built none.
+
+| Option | Why not |
+|---|---|
+| Bodies in the log | Every worker would receive and decode every inlined body, through relays that were already over half busy |
+| Relays serve small bodies | It moves the packets from stores to relays, and adds a hop to each delivery |
+| Stores push | It saves the request's packet, but the reply and its acknowledgement remain, and subscriptions add their own |
+
+Fewer, larger machines are the real remedy, since fetches then batch again.

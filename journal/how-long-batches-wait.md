@@ -29,9 +29,41 @@ contended during these runs, which alternated, so compare them only with each ot
 | 16,000/s, no timer | 55, 57, 137 | 142, 169, 338 | 467, 472, 478 |
 | 16,000/s, linger | 44, 61, 122 | 120, 219, 463 | 470, 477, 486 |
 
-## What we chose
+## What we chose for one machine
 
-No timer. The linger did not lower the slowest 1%. It saves CPU only where CPU is spare, and adds 1.5 ms to the median there.
+No timer between these batches. The linger did not lower the slowest 1%. It saves CPU only where CPU is spare, and adds 1.5 ms to the median there.
 We had expected it to help most near saturation, but there the queues already make the batches large.
 
-We did not measure it on one-core nodes with a real network, where each call between nodes costs more.
+A busy partition's entries later got a beat of their own: see [the write path](the-write-path.md).
+
+## On separate machines
+
+There the opposite problem showed. With one batch in flight at each hop, a request waits on average half a round trip
+before it leaves, and the round trip of each hop contains the waits of all hops behind it. So we let a batch leave after
+a fixed time even if the last has not returned, and let fences ride on the log's entries.
+
+`tern.toml` on one-core machines. Message latency in ms as p50 / p90 / p99; each cell is one run of the same cluster.
+Repeats differ by as much as most variants do.
+
+| 53 service machines, `--scale 0.16` | |
+|---|---|
+| One batch in flight | 77 / 163 / 432 and 92 / 175 / 270 |
+| Overlap after 4 ms, and at least 4 ms between batches | 75 / 140 / 236 and 89 / 160 / 244 |
+| The same with 2 ms | 88 / 175 / 319 |
+| With 8 ms | 90 / 160 / 248; the log's leader 32% busy instead of about 50% |
+| 8 ms at the log's leader and 4 ms elsewhere | 77 / 137 / 217 |
+| No fence before a request is authenticated | 61 / 122 / 208, **and Exact was broken once** |
+
+The last row was an experiment to price the fence, never committed. The simulator caught a stale `/state` within one
+run, so the fence stays.
+
+| 145 service machines, `--scale 0.33` | |
+|---|---|
+| Overlap after 8 ms | 134 / 295 / 639 and 123 / 209 / 426 |
+| After 4 ms | 116 / 200 / 313 |
+| After 8 ms, and at least 8 ms between batches | 122 / 208 / 328; the log's leader 44% busy instead of 70%, relays 5.3 cores instead of 6.8 |
+| The same with 12 ms | 138 / 216 / 324 |
+
+We kept overlap after 8 ms everywhere, and the least gap only at the log's leader of a cluster with relays, where each
+round becomes a packet to every worker. Our wrong guess in between (`f066de6`) was that a network's round trip would
+space the rounds well enough. It did not: the leader simply went round as fast as its core allowed, at any load.

@@ -37,7 +37,7 @@ would otherwise make every slightly late worker drop its caches. It declines, an
 
 ## The tree
 
-Relays are ordered by name. The first eight read from the log, and each later one from an earlier one, eight to a
+Relays are ordered by name. The first four (eight at first, until [the leader saturated](climbing-to-tern.md)) read from the log, and each later one from an earlier one, eight to a
 parent. We rejected hashing for relays' parents on paper: two relays with different versions of the map could pick each
 other. Order by name cannot loop, whatever the maps. Other nodes pick relays by rendezvous hashing, and turn to the log
 when three have failed them.
