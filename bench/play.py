@@ -34,7 +34,9 @@ class Player:
     def on_halyard(self, run: Run, server: Path) -> None:
         case = CASES[run.case]
         shares_cores = isinstance(case, Workload) and case.shares_cores
-        server_cores, simulator_cores = (all_cores(), all_cores()) if shares_cores else split_cores()
+        server_cores, simulator_cores = (
+            (all_cores(), all_cores()) if shares_cores else split_cores()
+        )
         # The simulator appends its own executable, which this drops in favour of `server`.
         wrapper = [*pinned(server_cores), "sh", "-c", 'shift; exec "$0" "$@"', str(server)]
         if isinstance(case, Script):
