@@ -47,6 +47,7 @@ END
 for n in "${everyone[@]}"; do
     printf '[[nodes]]\nname = "n%s"\nroles = ["%s"]\n' "$n" "${roles[n]}"
     echo "address = \"$net.$((n + 1)):7400\""
+    echo "admin_listen = \"$net.$((n + 1)):9400\""
     if [[ ${roles[n]} == sync ]]; then echo "client_listen = \"$net.$((n + 1)):8008\""; fi
     if has_disk "$n"; then
         echo "data_dir = \"$PWD/$n/data\""
@@ -57,15 +58,20 @@ done >>plan.toml
 
 start "${everyone[@]}"
 trap 'cut_power "${everyone[@]}"; rm ./*.img' EXIT
+HALYARD_ADMIN_PASSWORD=$("$halyard" admin --config config/n0.toml page | sed -n 's/^password: //p')
+export HALYARD_ADMIN_PASSWORD
 "$check" record "http://$net".{11..14}:8008 --remote "$net.100:8448" --seconds 100 --pace 3 \
-    --out record.json >load.log &
+    --admin "http://$net".{1..14}:9400 --out record.json >load.log &
 load=$!
 until [[ -s load.log ]]; do
     kill -0 $load
     sleep 0.2
 done
 # The accounts and rooms are made safe in any case, so that a failure names lost writes.
+kill -STOP $load
+sleep 1
 sync --file-system ./?/data
+kill -CONT $load
 
 for victims in 3 0 "0 1 3 4 5 6" "${everyone[*]}" "1 2 4 5 6 7" "${everyone[*]}" "${everyone[*]}"; do
     sleep 10

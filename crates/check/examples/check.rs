@@ -5,7 +5,7 @@ use std::{fs, net::SocketAddr, path::PathBuf, process::ExitCode, time::Duration}
 use anyhow::{Context, Result};
 use clap::Parser;
 use halyard_check::{
-    REMOTE_NAME, SERVER_NAME, Setup, Workload,
+    Admin, REMOTE_NAME, SERVER_NAME, Setup, Workload,
     judge::judge,
     play,
     record::{Outage, Record, Severity, Span},
@@ -35,6 +35,9 @@ enum Command {
         /// Carry out one of the runbook's procedures for each seed, in place of its faults
         #[arg(long)]
         drills: bool,
+        /// Break only some of a node's links, in each way in turn, in place of a seed's faults
+        #[arg(long, conflicts_with = "drills")]
+        links: bool,
     },
     /// Load a running cluster named halyard.test while something else breaks it, and save the record
     Record {
@@ -44,6 +47,12 @@ enum Command {
         /// Where to serve as remote.test, which the cluster must have as a peer
         #[arg(long)]
         remote: SocketAddr,
+        /// The URLs of some admin listeners, for importing accounts
+        #[arg(long, required = true, num_args = 1..)]
+        admin: Vec<String>,
+        /// What `halyard admin page` prints
+        #[arg(long, env = "HALYARD_ADMIN_PASSWORD", hide_env_values = true)]
+        admin_password: String,
         #[arg(long)]
         seconds: u64,
         /// Multiplies the 80 messages a second
@@ -68,23 +77,29 @@ async fn main() -> Result<ExitCode> {
         Command::Show { seeds } => {
             seeds.into_iter().for_each(|seed| println!("{:?}", Schedule::new(seed)))
         }
-        Command::Seeds { seeds, halyard, out, faketime, keep, drills } => {
+        Command::Seeds { seeds, halyard, out, faketime, keep, drills, links } => {
             for seed in seeds {
                 let dir = std::path::absolute(out.join(seed.to_string()))?;
                 let setup =
                     Setup { executable: halyard.canonicalize()?, dir, faketime: faketime.clone() };
-                let schedule = if drills { Schedule::drill(seed) } else { Schedule::new(seed) };
+                let schedule = match (drills, links) {
+                    (true, _) => Schedule::drill(seed),
+                    (_, true) => Schedule::broken_links(seed),
+                    _ => Schedule::new(seed),
+                };
                 passed &= play_seed(&schedule, &setup, keep)
                     .await
                     .with_context(|| format!("seed {seed}"))?;
             }
         }
-        Command::Record { urls, remote, seconds, pace, out } => {
+        Command::Record { urls, remote, admin, admin_password, seconds, pace, out } => {
             let mut remotes = Remotes::default();
             remotes.add(REMOTE_NAME, remote).await?;
             let server = Homeserver::new(SERVER_NAME, &urls)?;
+            let admin = Admin::new(admin, admin_password)?;
             let workload =
-                Workload::start(&server, &remotes, rand::random::<u32>().into(), pace).await?;
+                Workload::start(&server, admin, &remotes, rand::random::<u32>().into(), pace)
+                    .await?;
             println!("the load is running");
             tokio::time::sleep(Duration::from_secs(seconds)).await;
             fs::write(out, serde_json::to_vec(&workload.finish().await)?)?;

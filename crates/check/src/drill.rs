@@ -27,7 +27,9 @@ impl Session {
         }
     }
 
+    /// Meanwhile, clients retry notes that thousands of later ones have buried.
     async fn restart_all(&mut self, first: usize) -> Result<()> {
+        self.workload.bury_notes().await;
         let mut nodes = self.rig.members();
         let first = first % nodes.len();
         nodes.rotate_left(first);

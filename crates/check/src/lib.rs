@@ -28,20 +28,23 @@ use rig::Rig;
 pub use rig::Setup;
 use schedule::{Episode, Schedule};
 use tokio::time::sleep;
-pub use workload::Workload;
+pub use workload::{Admin, Workload};
 
 pub const SERVER_NAME: &str = "halyard.test";
 pub const REMOTE_NAME: &str = "remote.test";
 
 /// The load runs undisturbed for this long before, between and after faults.
 const CALM: Duration = Duration::from_secs(2);
+/// How far a copy of a disk falls behind before it is put back.
+const COPY_AGES: Duration = Duration::from_secs(3);
 
 /// Plays a schedule. The nodes' logs and `record.json` are left in the setup's directory.
 pub async fn play(schedule: &Schedule, setup: &Setup) -> Result<Record> {
     let remotes = Remotes::start(&[REMOTE_NAME]).await?;
     let rig = Rig::start(schedule, setup, &remotes.servers()[0].url()).await?;
     let homeserver = Homeserver::new(SERVER_NAME, &rig.client_urls())?;
-    let workload = Workload::start(&homeserver, &remotes, schedule.seed, 1).await?;
+    let admin = Admin::new(rig.admin_urls(), rig.admin_password().await?)?;
+    let workload = Workload::start(&homeserver, admin, &remotes, schedule.seed, 1).await?;
     let mut session = Session { rig, workload, outages: Vec::new() };
     let breakdown = session.follow(schedule).await.err().map(|error| format!("{error:#}"));
     let mut record = session.workload.finish().await;
@@ -75,6 +78,7 @@ impl Session {
         let start = self.workload.now();
         if let Some(name) = self.rig.prepare(episode).await? {
             self.note(name, Severity::Single, start);
+            sleep(COPY_AGES).await;
         }
         let start = self.workload.now();
         let name = self.rig.inflict(episode).await?;

@@ -15,6 +15,8 @@ pub const NEVER: Micros = Micros::MAX;
 pub const MEMBER: &str = "m.room.member";
 /// Every reader's filter asks for this many timeline events.
 pub const TIMELINE_LIMIT: usize = 50;
+/// How long a typing notice lasts.
+pub const TYPING_LASTS: Micros = 30 * SECOND;
 
 /// For a write, from its first attempt until its acknowledgement.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,7 +40,12 @@ pub struct Record {
     pub versions: Vec<Version>,
     pub notes: Vec<Note>,
     pub one_time_keys: OneTimeKeys,
+    pub notices: Vec<Notice>,
+    pub logins: Vec<Login>,
     pub readers: Vec<Reader>,
+    pub looks: Vec<Look>,
+    /// For each room that the remote server is in, the labels that it was sent, as they first came.
+    pub forwarded: BTreeMap<String, Vec<String>>,
     /// The labels of each room's messages by `/messages`, oldest first, after the last write.
     pub histories: BTreeMap<String, Vec<String>>,
     /// Every room's `/state`, after the last write.
@@ -46,6 +53,9 @@ pub struct Record {
     pub outages: Vec<Outage>,
     /// Requests that were refused for good or never answered, and nodes that died unprovoked.
     pub breakdowns: Vec<String>,
+    /// Attempts that had neither an answer nor a closed connection by the end, with the time for
+    /// which their callers waited before trying again.
+    pub hung: Vec<(Span, String)>,
     pub restore: Option<Box<Restore>>,
 }
 
@@ -65,6 +75,14 @@ impl Record {
         let messages = self.messages.iter().map(|message| (message.span, &*message.label));
         let versions = self.versions.iter().map(|version| (version.span, &*version.key.kind));
         messages.chain(versions).chain(self.notes.iter().map(|note| (note.span, &*note.id.sender)))
+    }
+
+    /// The acknowledged local messages that the remote server is still owed.
+    pub fn not_forwarded(&self) -> Vec<&Message> {
+        let forwarded: BTreeSet<_> = self.forwarded.values().flatten().collect();
+        let local = self.messages.iter().filter(|message| !message.event_ids.is_empty());
+        let owed = local.filter(|message| self.forwarded.contains_key(&message.room));
+        owed.filter(|message| !forwarded.contains(&message.label)).collect()
     }
 }
 
@@ -111,7 +129,7 @@ pub struct Version {
 }
 
 /// A to-device message. A sender numbers those for one recipient from zero.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct NoteId {
     pub sender: String,
     pub recipient: String,
@@ -131,6 +149,43 @@ pub struct OneTimeKeys {
     pub claimed: Vec<String>,
     /// Claims with no definite answer, each of which may have used up a key.
     pub doubtful_claims: usize,
+}
+
+/// A typing notice. A user gives at most one.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Notice {
+    pub room: String,
+    pub user: String,
+    pub span: Span,
+}
+
+/// An imported account's only device.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Login {
+    pub user: String,
+    pub import: Span,
+    /// The access token in each acknowledgement, or the error code in its place.
+    pub tokens: BTreeSet<String>,
+    /// The same for imports that had to be refused.
+    pub conflicts: BTreeSet<String>,
+    pub logout: Option<Span>,
+    /// Each request with the token, and whether it was accepted.
+    pub uses: Vec<(Span, bool)>,
+    /// When a poll that was parked before the logout ended.
+    pub unparked: Option<Micros>,
+}
+
+/// What a reader was told of a room at one of its tokens. A refusal tells it nothing.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Look {
+    pub user: String,
+    pub room: String,
+    pub token: String,
+    pub span: Span,
+    /// By `/members?at=`.
+    pub joined: BTreeSet<String>,
+    /// The labels on a page of `/messages?from=`.
+    pub messages: Vec<String>,
 }
 
 /// A user's only syncing device.
@@ -175,6 +230,7 @@ pub struct Answer {
     /// The values that timeline events carried, whether or not the dialect applies them.
     pub in_timelines: Vec<Entry>,
     pub notes: Vec<NoteId>,
+    pub typists: Vec<String>,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -203,10 +259,12 @@ pub enum Severity {
     WorkerStops,
     /// One process died: all of them.
     Death,
-    /// One node, not a worker, failed in another way: the bound on waking polls.
+    /// One node, not a worker, failed in another way, or links broke: 2 s for wake-ups and writes.
     Single,
     /// Several nodes failed, or a worker hangs with nothing to route round it: none.
     Beyond,
+    /// Machines lost power: none, and their connections may hang for ever.
+    PowerCut,
     /// A restore or a forced recovery: none, and earlier tokens get a reset.
     NewEpoch,
 }

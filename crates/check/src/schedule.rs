@@ -12,6 +12,8 @@ use crate::record::Severity;
 const EPISODES: usize = 5;
 /// Long enough for the map to give a node up and rebuild its replicas on a spare.
 const UNTIL_REBUILT: Duration = Duration::from_secs(18);
+/// Long enough for a detour to try its direct link again.
+const LINK_BROKEN: Duration = Duration::from_secs(6);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Role {
@@ -33,6 +35,9 @@ pub enum Kind {
     Mute,
     /// Cut off from the log's leader and the next node of its own role, but not from the rest.
     Sever,
+    /// Cut off from every node of another role, but not from the rest. Only schedules of broken
+    /// links have it.
+    CutFrom(Role),
     OldDisk,
     EmptyDisk,
     CorruptDisk,
@@ -114,7 +119,9 @@ impl Episode {
     pub fn severity(&self) -> Severity {
         match self.faults[..] {
             [Fault { kind: Kind::Kill, .. }] => Severity::Death,
-            [Fault { kind: Kind::ClockJump, .. }] => Severity::Single,
+            [Fault { kind: Kind::ClockJump | Kind::Sever | Kind::CutFrom(Role::Store), .. }] => {
+                Severity::Single
+            }
             [Fault { kind, role, .. }] if role != Role::Sync && !kind.hits_many() => {
                 Severity::Single
             }
@@ -174,6 +181,21 @@ impl Schedule {
     pub fn drill(seed: u64) -> Self {
         let drill = Some(Drill::ALL[seed as usize % Drill::ALL.len()]);
         Self { episodes: Vec::new(), drill, ..Self::new(seed) }
+    }
+
+    /// The seed's cluster, with each way of breaking only some of a node's links in turn.
+    pub fn broken_links(seed: u64) -> Self {
+        use Role::*;
+        let (schedule, rank) = (Self::new(seed), seed as usize % 12);
+        let severed = [Store, Sync, Relay, Log].map(|role| (role, Kind::Sever));
+        let cut = [(Store, Log), (Sync, Store), (Relay, Log), (Sync, Log)];
+        let faults = severed.into_iter().chain(cut.map(|(role, from)| (role, Kind::CutFrom(from))));
+        let episodes =
+            faults.filter(|(role, _)| schedule.nodes.contains(role)).map(|(role, kind)| Episode {
+                faults: vec![Fault { kind, role, rank, detail: 0 }],
+                lasts: LINK_BROKEN,
+            });
+        Self { episodes: episodes.collect(), ..schedule }
     }
 
     pub fn faults(&self) -> impl Iterator<Item = &Fault> {

@@ -1,6 +1,8 @@
 //! Judges a record against the promises in `docs/promises.md`. No IO happens here.
 
 mod history;
+mod logins;
+mod looks;
 mod notes;
 mod one_time_keys;
 mod polls;
@@ -9,6 +11,7 @@ mod restore;
 mod tests;
 mod timelines;
 mod timing;
+mod typing;
 mod values;
 
 use std::fmt;
@@ -16,7 +19,7 @@ use std::fmt;
 use serde::Serialize;
 pub use timing::{Times, Worst};
 
-use crate::record::Record;
+use crate::record::{Record, Severity};
 
 /// One fault tends to spoil every later poll, so only the first few of each kind are kept.
 const KEPT_PER_PROMISE: usize = 5;
@@ -85,6 +88,12 @@ pub fn judge(record: &Record) -> Verdict {
     for breakdown in &record.breakdowns {
         verdict.broken(Promise::Recovers, breakdown);
     }
+    for (span, name) in &record.hung {
+        let mut cuts = record.outages.iter().filter(|outage| outage.severity == Severity::PowerCut);
+        if !cuts.any(|cut| cut.span.overlaps(*span)) {
+            verdict.broken(Promise::Recovers, format!("{name} was never answered, {span:?}"));
+        }
+    }
     match &record.restore {
         None => judge_answers(record, &mut verdict),
         Some(restore) => {
@@ -92,6 +101,7 @@ pub fn judge(record: &Record) -> Verdict {
             judge_answers(&restore::survivors(record, restore), &mut verdict);
         }
     }
+    typing::judge(record, &mut verdict);
     timing::judge(record, &mut verdict);
     verdict
 }
@@ -99,5 +109,6 @@ pub fn judge(record: &Record) -> Verdict {
 fn judge_answers(record: &Record, verdict: &mut Verdict) {
     history::judge(record, verdict);
     one_time_keys::judge(&record.one_time_keys, verdict);
+    record.logins.iter().for_each(|login| logins::judge(login, verdict));
     polls::judge(record, verdict);
 }

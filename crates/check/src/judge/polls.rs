@@ -8,7 +8,7 @@ use std::{collections::HashMap, fmt};
 use itertools::iproduct;
 
 use super::{
-    Promise, Verdict,
+    Promise, Verdict, looks,
     notes::{Inbox, Notes},
     timelines::{Cursors, Timelines},
     values::{Held, Values},
@@ -80,6 +80,12 @@ pub fn judge(record: &Record, verdict: &mut Verdict) {
             timelines.judge(case, &values, &mut client.cursors);
             notes.judge(case, &mut client.inbox, &acknowledged);
             clients.insert(index, client);
+        }
+        for look in record.looks.iter().filter(|look| look.user == reader.user) {
+            let gave_token = |poll: &Poll| poll.answer().is_some_and(|a| a.token == look.token);
+            let Some(index) = reader.polls.iter().position(gave_token) else { continue };
+            let then = (reader, reader.polls[index].span, &clients[&index].held);
+            looks::judge((record, &values), then, look, verdict);
         }
     }
     judge_endings(record, verdict);

@@ -15,6 +15,10 @@ fn span(start: u64, end: u64) -> Span {
     Span { start: start * 1000, end: end * 1000 }
 }
 
+fn outage(severity: Severity, span: Span) -> Outage {
+    Outage { name: String::new(), severity, span }
+}
+
 fn topic(value: Option<&str>) -> Entry {
     (Key::new(ROOM, Key::STATE, "topic"), value.map(str::to_owned))
 }
@@ -225,7 +229,7 @@ fn never_catching_up_breaks_recovers() {
 fn each_time_bound_holds_for_the_outages_that_it_covers() {
     let slow = |severity| {
         broken_by(|r| {
-            r.outages.push(Outage { name: String::new(), severity, span: span(200, 8000) });
+            r.outages.push(outage(severity, span(200, 8000)));
             r.versions[3].span.end += 1_001_000;
             let polls = &mut r.readers[0].polls;
             (polls[2].span.end, polls[3].span) = (2_300_000, span(2310, 2320));
@@ -248,7 +252,7 @@ fn each_time_bound_holds_for_the_outages_that_it_covers() {
 fn an_operator_may_break_only_polls_that_a_stopping_worker_has_not_accepted() {
     let failed = |severity, start| {
         broken_by(|r| {
-            r.outages.push(Outage { name: String::new(), severity, span: span(6000, 7000) });
+            r.outages.push(outage(severity, span(6000, 7000)));
             let (span, outcome) = (span(start, 6010), Outcome::Unanswered);
             r.readers[0].polls.push(Poll { since: Some(4), span, outcome });
         })
@@ -259,13 +263,118 @@ fn an_operator_may_break_only_polls_that_a_stopping_worker_has_not_accepted() {
     assert_eq!(failed(Severity::Death, 5500), []);
 }
 
+#[test]
+fn a_write_may_take_two_seconds_through_a_single_fault_that_is_no_death() {
+    let slow = |millis: u64| {
+        broken_by(|r| {
+            r.outages.push(outage(Severity::Single, span(200, 400)));
+            r.versions[3].span.end += millis * 1000;
+        })
+    };
+    assert_eq!(slow(1900), []);
+    assert_eq!(slow(2100), [WritesResume]);
+}
+
+#[test]
+fn only_a_power_cut_excuses_an_attempt_that_hangs() {
+    let hung = |severity| {
+        broken_by(|r| {
+            r.hung.push((span(6000, 10_000), "a transaction".into()));
+            r.outages.push(outage(severity, span(6000, 7000)));
+        })
+    };
+    assert_eq!(hung(Severity::Beyond), [Recovers]);
+    assert_eq!(hung(Severity::PowerCut), []);
+}
+
+#[test]
+fn an_imported_device_has_one_token_from_its_import_until_its_logout() {
+    let imported = |doctor: fn(&mut Login)| {
+        let mut login = Login {
+            user: "imp".into(),
+            import: span(10, 20),
+            tokens: ["hly_1".to_owned()].into(),
+            conflicts: ["M_USER_IN_USE".to_owned()].into(),
+            logout: Some(span(50, 60)),
+            uses: vec![(span(30, 40), true), (span(70, 80), false)],
+            unparked: Some(65_000),
+        };
+        doctor(&mut login);
+        broken_by(|r| r.logins.push(login))
+    };
+    assert_eq!(imported(|_| {}), []);
+    assert_eq!(imported(|l| l.tokens.extend(["hly_2".to_owned()])), [Once]);
+    assert_eq!(imported(|l| l.tokens = l.conflicts.clone()), [Once]);
+    assert_eq!(imported(|l| l.conflicts = l.tokens.clone()), [Private]);
+    assert_eq!(imported(|l| l.uses[0].1 = false), [Durable]);
+    assert_eq!(imported(|l| l.uses[1].1 = true), [Private]);
+    assert_eq!(imported(|l| l.unparked = Some(3_000_000)), [Prompt]);
+}
+
+#[test]
+fn members_at_a_token_are_those_of_sync_or_of_the_next_join() {
+    let (while_joined, while_away) = (0, 1);
+    let looked = |index, joined: &[&str], messages: &[&str]| {
+        broken_by(|r| {
+            let (key, value) = visit(Some("join"));
+            r.versions.push(Version { key, value, span: span(6000, 6010) });
+            r.final_state.push(visit(Some("join")));
+            for reader in &mut r.readers {
+                let (since, state) = (reader.polls.len() - 1, [visit(Some("join")), topic(None)]);
+                reader.polls.push(poll(Some(since), span(6020, 6030), &[], &state, &[]));
+            }
+            answer(r, 1, index).token = "token".into();
+            r.looks.push(Look {
+                user: VIC.into(),
+                room: ROOM.into(),
+                token: "token".into(),
+                span: span(7000, 7010),
+                joined: joined.iter().map(|&user| user.into()).collect(),
+                messages: messages.iter().map(|&label| label.into()).collect(),
+            });
+        })
+    };
+    assert_eq!(looked(while_joined, &[VIC], &["b"]), []);
+    assert_eq!(looked(while_joined, &[VIC, "@stranger"], &[]), [Exact]);
+    assert_eq!(looked(while_joined, &[VIC], &["a"]), [Private]);
+    assert_eq!(looked(while_away, &[ANN, VIC], &[]), []);
+    assert_eq!(looked(while_away, &[ANN], &[]), [Private]);
+}
+
+#[test]
+fn typing_wakes_a_parked_poll_and_is_shown_to_a_new_one() {
+    let typed = |parked_until, is_shown: bool| {
+        broken_by(|r| {
+            r.notices.push(Notice { room: ROOM.into(), user: VIC.into(), span: span(6000, 6010) });
+            let polls = &mut r.readers[0].polls;
+            polls.push(poll(Some(4), span(5020, parked_until), &[], &[], &[]));
+            polls.push(poll(Some(5), span(9000, 9010), &[], &[], &[]));
+            answer(r, 0, 5).typists.extend(is_shown.then(|| VIC.into()));
+        })
+    };
+    assert_eq!(typed(6510, true), []);
+    assert_eq!(typed(8020, true), [Prompt]);
+    assert_eq!(typed(8020, false), [Fresh]);
+}
+
+#[test]
+fn the_remote_server_gets_every_local_message_in_order() {
+    let forwarded = |labels: &[&str]| {
+        let labels = labels.iter().map(|&label| label.into()).collect();
+        broken_by(|r| r.forwarded = [(ROOM.into(), labels)].into())
+    };
+    assert_eq!(forwarded(&["a", "b", "c"]), []);
+    assert_eq!(forwarded(&["a", "c"]), [Durable]);
+    assert_eq!(forwarded(&["b", "a", "c"]), [Ordered]);
+}
+
 /// The backup is made between the messages `b` and `c`, and Ann presents her newest token.
 fn broken_after_restore(doctor: impl FnOnce(&mut Record)) -> Vec<Promise> {
     broken_by(|r| {
         r.restore =
             Some(Box::new(Restore { backup: span(170, 180), at: 6_000_000, before: r.clone() }));
         let severity = Severity::NewEpoch;
-        r.outages.push(Outage { name: String::new(), severity, span: span(6000, 7000) });
+        r.outages.push(outage(severity, span(6000, 7000)));
         history(r).pop();
         let state = [topic(Some("branch"))];
         r.readers[0].polls.push(poll(Some(4), span(7100, 7110), &["a", "b"], &state, &[]));

@@ -3,7 +3,7 @@
 //! A key has one writer, so its versions form a line. The client must hold one that is no older
 //! than the last acknowledged, no older than the one it held before, and already sent.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use itertools::Itertools;
 
@@ -23,6 +23,12 @@ impl Held<'_> {
     fn value(&self, key: &Key) -> &Option<String> {
         self.values.get(key).copied().unwrap_or(&None)
     }
+
+    pub fn members(&self, room: &str) -> BTreeSet<String> {
+        let joined =
+            self.values.iter().filter(|(key, value)| key.kind == MEMBER && value.is_some());
+        joined.filter(|(key, _)| key.owner == room).map(|(key, _)| key.name.clone()).collect()
+    }
 }
 
 impl<'a> Values<'a> {
@@ -41,9 +47,19 @@ impl<'a> Values<'a> {
         answer.in_timelines.iter().filter_map(|entry| Some(self.first_with(entry)?.1.span.start))
     }
 
+    fn memberships(&self, user: &str, room: &str) -> &[&'a Version] {
+        self.0.get(&Key::new(room, MEMBER, user)).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn joined_within(&self, user: &str, room: &str, span: Span) -> bool {
+        let mut joins =
+            self.memberships(user, room).iter().filter(|version| version.value.is_some());
+        joins.any(|join| span.start < join.span.start && join.span.end < span.end)
+    }
+
     /// Whether a user who comes and goes can have been in the room at some moment of the span.
     pub fn may_be_member(&self, user: &str, room: &str, span: Span) -> bool {
-        let versions = self.0.get(&Key::new(room, MEMBER, user)).map_or(&[][..], Vec::as_slice);
+        let versions = self.memberships(user, room);
         let settled = versions.partition_point(|version| version.span.end < span.start);
         let possible = versions[settled.saturating_sub(1)..].iter();
         possible.take_while(|v| v.span.start <= span.end).any(|version| version.value.is_some())

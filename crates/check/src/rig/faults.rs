@@ -43,8 +43,8 @@ impl Rig {
         peers
     }
 
-    /// If the episode rolls a disk back, pauses its node for a copy and lets the copy grow old.
-    /// That is a fault too, so it returns what was done.
+    /// If the episode rolls a disk back, pauses its node for a copy. That is a fault too, so it
+    /// returns what was done.
     pub async fn prepare(&self, episode: &Episode) -> Result<Option<String>> {
         let rolls_back =
             |fault: &&Fault| matches!(fault.kind, Kind::OldDisk | Kind::RollBackQuorum);
@@ -54,7 +54,6 @@ impl Rig {
         node.signal(Signal::SIGSTOP);
         spawn_blocking(move || disks::copy(&data, &old)).await??;
         node.signal(Signal::SIGCONT);
-        sleep(2 * MEANWHILE).await;
         Ok(Some(format!("Copy {}", node.name)))
     }
 
@@ -88,6 +87,9 @@ impl Rig {
             Kind::Sever => {
                 self.links
                     .cut([next, self.targets(Role::Log, 0)[0]].into_iter().flat_map(both_ways));
+            }
+            Kind::CutFrom(role) => {
+                self.links.cut(self.targets(role, 0).into_iter().flat_map(both_ways));
             }
             Kind::OldDisk => roll_back(&mut self.nodes[target]).await?,
             Kind::EmptyDisk => {

@@ -89,6 +89,10 @@ impl Rig {
         workers.map(|node| format!("http://{}", address(node, CLIENT_PORT))).collect()
     }
 
+    pub fn admin_urls(&self) -> Vec<String> {
+        self.nodes.iter().map(admin_url).collect()
+    }
+
     pub async fn until_healthy(&self) -> Result<()> {
         for node in &self.nodes {
             let healthy = async {
@@ -149,9 +153,12 @@ impl Rig {
 }
 
 async fn is_healthy(node: &Node) -> bool {
-    let url = format!("http://{}", address(node, ADMIN_PORT));
-    let server = Homeserver::new(SERVER_NAME, &[url]).expect("an address makes a URL");
+    let server = Homeserver::new(SERVER_NAME, &[admin_url(node)]).expect("an address makes a URL");
     server.is_healthy().await
+}
+
+fn admin_url(node: &Node) -> String {
+    format!("http://{}", address(node, ADMIN_PORT))
 }
 
 fn address(node: &Node, port: u16) -> SocketAddr {

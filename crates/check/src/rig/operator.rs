@@ -74,6 +74,12 @@ impl Rig {
         Ok(())
     }
 
+    pub async fn admin_password(&self) -> Result<String> {
+        let page = String::from_utf8(self.admin_on(self.worker(), &["page"]).await?.stdout)?;
+        let password = page.lines().find_map(|line| line.strip_prefix("password: "));
+        Ok(password.context("`admin page` prints no password")?.into())
+    }
+
     async fn admin_until(&self, arguments: &[&str], done: impl Fn(&Output) -> bool) -> Result<()> {
         let deadline = Instant::now() + PATIENCE;
         loop {

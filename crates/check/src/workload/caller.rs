@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use futures::{FutureExt, future::BoxFuture};
 use halyard_sim::{Device, Method, Reply};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use serde_json::Value;
@@ -19,7 +20,30 @@ pub struct Caller {
     pub device: Device,
     pub rng: Xoshiro256PlusPlus,
     pub run: Run,
+    /// How likely it is to go to another worker after a success.
+    pub restlessness: f64,
     worker: usize,
+}
+
+type Sending = BoxFuture<'static, Result<Reply>>;
+
+pub struct Request {
+    pub name: String,
+    /// Makes one attempt, at the node of this number.
+    pub send: Box<dyn Fn(usize) -> Sending + Send + Sync>,
+}
+
+impl Request {
+    pub fn new(device: &Device, method: Method, path: &str, body: Option<&Value>) -> Self {
+        let name = format!("{method} {path}");
+        let parts = (device.clone(), method, path.to_owned(), body.cloned());
+        let send = move |worker| {
+            let (device, method, path, body) = parts.clone();
+            async move { device.via(worker).request_once(method, &path, body.as_ref()).await }
+                .boxed()
+        };
+        Self { name, send: Box::new(send) }
+    }
 }
 
 pub enum Attempt {
@@ -31,7 +55,7 @@ pub enum Attempt {
 pub struct Written {
     pub span: Span,
     /// Every acknowledgement, the "lost" ones included.
-    pub replies: Vec<Value>,
+    pub replies: Vec<Reply>,
     /// How many attempts may still take effect, at any later time.
     pub doubtful: usize,
 }
@@ -39,7 +63,13 @@ pub struct Written {
 impl Caller {
     pub fn new(device: &Device, run: &Run, seed: u64) -> Self {
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
-        Self { device: device.clone(), run: run.clone(), worker: rng.random_range(0..1 << 16), rng }
+        let worker = rng.random_range(0..1 << 16);
+        Self { device: device.clone(), run: run.clone(), restlessness: 0.1, worker, rng }
+    }
+
+    /// A caller for requests alongside this one's.
+    pub fn another(&mut self) -> Self {
+        Self::new(&self.device, &self.run, self.rng.random())
     }
 
     /// Waits for about this long. Returns whether the writers are to go on.
@@ -48,33 +78,38 @@ impl Caller {
         self.run.is_writing()
     }
 
-    pub async fn attempt(
-        &mut self,
-        method: Method,
-        path: &str,
-        body: Option<&Value>,
-        wait: Duration,
-    ) -> Attempt {
-        let device = self.device.via(self.worker);
+    /// With a wait shorter than [`SILENCE`], it hangs up when that is over.
+    pub async fn attempt(&mut self, request: &Request, wait: Duration) -> Attempt {
+        let sending = (request.send)(self.worker);
+        let outcome = if wait < SILENCE {
+            timeout(wait, sending).await.ok()
+        } else {
+            self.run.wait_or_watch(&request.name, wait, sending).await
+        };
         let is_connect = hyper_util::client::legacy::Error::is_connect;
-        let attempt = match timeout(wait, device.request_once(method, path, body)).await {
-            Ok(Ok(reply)) => Attempt::Answered(reply),
-            Ok(Err(error)) if error.downcast_ref().is_some_and(is_connect) => Attempt::NotSent,
+        let attempt = match outcome {
+            Some(Ok(reply)) => Attempt::Answered(reply),
+            Some(Err(error)) if error.downcast_ref().is_some_and(is_connect) => Attempt::NotSent,
             _ => Attempt::Unanswered,
         };
         let served = matches!(&attempt, Attempt::Answered(reply) if reply.status == 200);
-        self.worker += usize::from(!served || self.rng.random_bool(0.1));
+        self.worker += usize::from(!served || self.rng.random_bool(self.restlessness));
         attempt
     }
 
-    /// A write that fails for good is reported as a breakdown, and its span never ends.
     pub async fn write(&mut self, method: Method, path: &str, body: &Value) -> Written {
+        self.demand(&Request::new(&self.device, method, path, Some(body)), &[200]).await
+    }
+
+    /// Repeats a request until it gets one of these statuses. One that fails for good is reported
+    /// as a breakdown, and its span never ends.
+    pub async fn demand(&mut self, request: &Request, statuses: &[u16]) -> Written {
         let span = Span { start: self.run.now(), end: NEVER };
         let mut written = Written { span, replies: Vec::new(), doubtful: 0 };
-        match self.insist(&method, path, body, &mut written).await {
+        match self.insist(request, statuses, &mut written).await {
             Ok(()) => written.span.end = self.run.now(),
             Err(error) => {
-                self.run.break_down(format!("{method} {path} at {}: {error}", span.start))
+                self.run.break_down(format!("{} at {}: {error}", request.name, span.start))
             }
         }
         written
@@ -82,9 +117,8 @@ impl Caller {
 
     async fn insist(
         &mut self,
-        method: &Method,
-        path: &str,
-        body: &Value,
+        request: &Request,
+        statuses: &[u16],
         written: &mut Written,
     ) -> Result<()> {
         let deadline = Instant::now() + PATIENCE;
@@ -94,9 +128,9 @@ impl Caller {
         let replies_wanted = 1 + usize::from(self.rng.random_bool(0.05));
         while written.replies.len() < replies_wanted {
             let wait = waits.next().unwrap_or(SILENCE);
-            let failure = match self.attempt(method.clone(), path, Some(body), wait).await {
-                Attempt::Answered(reply) if reply.status == 200 => {
-                    written.replies.push(reply.body);
+            let failure = match self.attempt(request, wait).await {
+                Attempt::Answered(reply) if statuses.contains(&reply.status) => {
+                    written.replies.push(reply);
                     continue;
                 }
                 Attempt::Answered(reply) if ![429, 503, 507].contains(&reply.status) => {
@@ -112,8 +146,9 @@ impl Caller {
                     "no answer".to_owned()
                 }
             };
-            if Instant::now() > deadline {
-                bail!("gave up after {PATIENCE:?}, last with {failure}");
+            // A run that has failed already is not worth waiting for.
+            if Instant::now() > deadline || self.run.has_broken_down() {
+                bail!("gave up, last with {failure}");
             }
             sleep(RETRY_PAUSE).await;
         }

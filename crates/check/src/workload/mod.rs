@@ -5,31 +5,34 @@
 //! | Six members, one for each dialect with and without lazy loading | Write and poll in all the busy rooms, two of which a remote server keeps forking |
 //! | Three visitors | Join and leave busy rooms, whose history is for members only |
 //! | Four hermits | Poll one quiet room each, where no other traffic can hide a missed wake-up |
+//! | A listener | Polls a quiet room of a crowd, who type and send receipts |
+//! | Three hasty readers | Poll with short timeouts, each time on another worker, just as a write is acknowledged |
+//! | An operator | Imports accounts, whose devices are used and logged out |
 
 mod caller;
+mod imports;
+mod looks;
 mod readers;
 mod remote;
+mod run;
 mod writers;
 
 use std::{
     mem::take,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
-    },
-    time::{Duration, Instant, SystemTime},
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::{Duration, SystemTime},
 };
 
 use anyhow::Result;
 use caller::Caller;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use halyard_sim::{Device, Homeserver, RemoteServer, Remotes, escape};
+pub use imports::Admin;
 use itertools::{Itertools, iproduct};
-use parking_lot::{Mutex, MutexGuard};
 use readers::{DIALECTS, Poller};
 use remote::Forker;
 use serde_json::json;
-use tokio::task::JoinSet;
+use tokio::{sync::Notify, task::JoinSet, time::timeout};
 
 use crate::record::{Micros, Record, Restore, Span};
 
@@ -38,44 +41,13 @@ pub const PATIENCE: Duration = Duration::from_secs(120);
 const PLAIN_ROOMS: usize = 6;
 const FORKED_ROOM_VERSIONS: [&str; 2] = ["11", "12"];
 
-/// What all the clients of one run share.
-type Run = Arc<Shared>;
+/// More than 20, so that typing and receipts may wait.
+const CROWD: usize = 24;
+const BURYING_SENDERS: usize = 16;
+/// Well over the 4,096 deliveries after which only its age protects a retry.
+const BURYING_NOTES: usize = 4800;
 
-struct Shared {
-    began: Instant,
-    record: Mutex<Record>,
-    labels: AtomicU64,
-    writing: AtomicBool,
-    reading: AtomicBool,
-}
-
-impl Shared {
-    fn now(&self) -> Micros {
-        self.began.elapsed().as_micros() as Micros
-    }
-
-    fn record(&self) -> MutexGuard<'_, Record> {
-        self.record.lock()
-    }
-
-    /// A word that is unique in the run.
-    fn label(&self) -> String {
-        format!("w{}", self.labels.fetch_add(1, Relaxed))
-    }
-
-    fn is_writing(&self) -> bool {
-        self.writing.load(Relaxed)
-    }
-
-    fn is_reading(&self) -> bool {
-        self.reading.load(Relaxed)
-    }
-
-    fn break_down(&self, how: String) {
-        self.writing.store(false, Relaxed);
-        self.record().breakdowns.push(how);
-    }
-}
+type Run = Arc<run::Shared>;
 
 pub struct Workload {
     run: Run,
@@ -87,12 +59,15 @@ pub struct Workload {
     /// Each room, with a lasting member.
     rooms: Vec<(Device, String)>,
     key_owner: Device,
+    listener: Device,
+    remote: RemoteServer,
 }
 
 impl Workload {
     /// Makes the accounts and rooms, and starts the load. `pace` multiplies the busy rooms' senders.
     pub async fn start(
         server: &Homeserver,
+        admin: Admin,
         remotes: &Remotes,
         seed: u64,
         pace: usize,
@@ -102,6 +77,10 @@ impl Workload {
         let members = register(server, "member", 6, seed).await?;
         let visitors = register(server, "visitor", 3, seed).await?;
         let hermits = register(server, "hermit", 4, seed).await?;
+        let crowd = register(server, "crowd", CROWD, seed).await?;
+        let hasty = register(server, "hasty", 3, seed).await?;
+        let (crowded, hurried) =
+            (create_room(&crowd, "12").await?, create_room(&hasty, "12").await?);
         let versions =
             FORKED_ROOM_VERSIONS.iter().cycle().take(FORKED_ROOM_VERSIONS.len() + PLAIN_ROOMS);
         let busy = try_join_all(versions.map(|version| create_room(&members, version))).await?;
@@ -111,14 +90,11 @@ impl Workload {
         let forkers = try_join_all(forkers).await?;
 
         let began_unix_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis().try_into()?;
-        let run = Arc::new(Shared {
-            began: Instant::now(),
-            record: Mutex::new(Record { began_unix_ms, ..Record::default() }),
-            labels: AtomicU64::new(0),
-            writing: AtomicBool::new(true),
-            reading: AtomicBool::new(true),
-        });
+        let forwarded = forked.iter().map(|room| (room.clone(), Vec::new())).collect();
+        let run =
+            Arc::new(run::Shared::new(Record { began_unix_ms, forwarded, ..Record::default() }));
         let rooms = iproduct!(&members[..1], &busy).chain(hermits.iter().zip(&quiet));
+        let rooms = rooms.chain([(&crowd[0], &crowded), (&hasty[0], &hurried)]);
         let mut load = Self {
             run,
             next_seed: seed << 16,
@@ -127,26 +103,59 @@ impl Workload {
             resting: Vec::new(),
             rooms: rooms.map(|(member, room)| (member.clone(), room.clone())).collect(),
             key_owner: members[0].clone(),
+            listener: crowd[0].clone(),
+            remote: remote.clone(),
         };
         for (member, (lazy, section)) in members.iter().zip(iproduct!([false, true], DIALECTS)) {
-            load.read(member, section, lazy, &busy).await;
+            let tokens = load.read(member, section, lazy, &busy).await;
+            if !lazy {
+                load.write(member, |caller| looks::looks(caller, tokens, busy.clone()));
+            }
         }
         for (turn, (visitor, section)) in visitors.iter().zip(DIALECTS).enumerate() {
-            load.read(visitor, section, false, &[]).await;
+            let tokens = load.read(visitor, section, false, &[]).await;
             let mut rooms = plain.to_vec();
             rooms.rotate_left(turn);
+            load.write(visitor, |caller| looks::looks(caller, tokens, rooms[..2].to_vec()));
             load.write(visitor, |caller| writers::visits(caller, rooms));
         }
         for (hermit, room, section) in itertools::izip!(&hermits, quiet, DIALECTS.iter().cycle()) {
             load.read(hermit, section, false, std::slice::from_ref(&room)).await;
             load.write(hermit, |caller| writers::messages(caller, room, 2500));
         }
+        load.read(&crowd[0], DIALECTS[0], false, std::slice::from_ref(&crowded)).await;
+        load.write(&crowd[0], |caller| writers::murmurs(caller, crowd[1..].to_vec(), crowded));
+        load.hurry(&hasty, &hurried);
+        load.write(&members[0], |caller| imports::imports(caller, admin, seed));
+        load.write(&members[0], |caller| remote::collect(caller, remote.clone()));
         for forker in forkers {
             load.write(&members[0], |caller| forker.run(caller));
         }
         load.write_in_rooms(&members, &busy, pace);
         load.write_to_accounts(&members, remote);
         Ok(load)
+    }
+
+    fn hurry(&mut self, devices: &[Device], room: &String) {
+        let acknowledged = Arc::new(Notify::new());
+        for (device, section) in devices.iter().zip(DIALECTS) {
+            let poller =
+                Poller::new(self.caller(device), section, false, std::slice::from_ref(room));
+            self.readers.spawn(poller.hasty(acknowledged.clone()).run());
+            self.write(device, |caller| {
+                writers::announcements(caller, room.clone(), acknowledged.clone())
+            });
+        }
+    }
+
+    /// Sends one device thousands of notes, and leaves their senders retrying the first.
+    pub async fn bury_notes(&mut self) {
+        let (sender, recipient) = (self.key_owner.clone(), self.listener.clone());
+        let mut callers = [(); BURYING_SENDERS].map(|()| self.caller(&sender));
+        let count = BURYING_NOTES / BURYING_SENDERS;
+        let bursts = callers.iter_mut().map(|caller| writers::burst(caller, &recipient, count));
+        let firsts = join_all(bursts).await;
+        self.writers.extend(callers.into_iter().zip(firsts).map(writers::repeat));
     }
 
     fn write_in_rooms(&mut self, members: &[Device], rooms: &[String], pace: usize) {
@@ -190,10 +199,18 @@ impl Workload {
     }
 
     /// Returns once the reader has its first token.
-    async fn read(&mut self, device: &Device, section: &'static str, lazy: bool, rooms: &[String]) {
+    async fn read(
+        &mut self,
+        device: &Device,
+        section: &'static str,
+        lazy: bool,
+        rooms: &[String],
+    ) -> looks::Tokens {
         let mut poller = Poller::new(self.caller(device), section, lazy, rooms);
         poller.poll(Duration::ZERO).await;
+        let tokens = poller.tokens.clone();
         self.readers.spawn(poller.run());
+        tokens
     }
 
     pub fn now(&self) -> Micros {
@@ -207,6 +224,9 @@ impl Workload {
         record.restore = Some(Box::new(Restore { backup, at: self.now(), before }));
         // Keys that were claimed since the backup can be claimed again.
         record.one_time_keys = Default::default();
+        record.logins.clear();
+        record.looks.clear();
+        record.forwarded.clear();
     }
 
     /// Readers go on from their old tokens. Writers take new keys, since the old ones went back.
@@ -233,9 +253,14 @@ impl Workload {
         run.reading.store(false, Relaxed);
         while writers::claim(&mut claimer, &owner).await {}
         self.resting.extend(take(&mut self.readers).join_all().await);
+        imports::use_all(&mut claimer).await;
+        remote::await_forwarded(&run, &self.remote).await;
+        run.await_watched().await;
         run.record().final_state.clear();
         let rooms = self.rooms.iter().map(|(member, room)| read_back(member, room, &run));
-        if let Err(error) = try_join_all(rooms).await {
+        let patience = if run.has_broken_down() { PATIENCE / 6 } else { PATIENCE };
+        let outcome = timeout(patience, try_join_all(rooms)).await;
+        if let Err(error) = outcome.unwrap_or_else(|late| Err(late.into())) {
             run.break_down(format!("reading the rooms back: {error:#}"));
         }
         let readers = self.resting.iter().map(|poller| poller.reader.clone()).collect();

@@ -1,15 +1,19 @@
 //! Devices that poll, lose answers, rewind their tokens and start afresh.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use halyard_sim::{Method, escape};
-use rand::RngExt;
+use rand::{RngExt, seq::IndexedRandom};
 use serde_json::{Value, json};
-use tokio::time::{Instant, sleep};
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep},
+};
 
 use super::{
     PATIENCE,
-    caller::{Attempt, Caller, RETRY_PAUSE, SILENCE},
+    caller::{Attempt, Caller, RETRY_PAUSE, Request, SILENCE},
+    looks::Tokens,
 };
 use crate::record::{
     Answer, Entry, Key, MEMBER, Outcome, Poll, Reader, RoomAnswer, Span, TIMELINE_LIMIT,
@@ -17,6 +21,8 @@ use crate::record::{
 
 /// Longer than the bound on waking, so that a missed wake-up shows.
 const POLL_TIMEOUT: Duration = Duration::from_secs(3);
+/// A poll that parks and then times out must be as fresh as any other.
+const HASTY_TIMEOUTS_MS: [u64; 4] = [0, 1, 10, 100];
 
 /// What each dialect calls its state section.
 pub const DIALECTS: [&str; 3] = ["state_after", "org.matrix.msc4222.state_after", "state"];
@@ -26,14 +32,30 @@ pub struct Poller {
     section: &'static str,
     lazy: bool,
     pub reader: Reader,
+    pub tokens: Tokens,
     since: Option<usize>,
+    /// A hasty reader polls as soon as this is notified.
+    acknowledged: Option<Arc<Notify>>,
 }
 
 impl Poller {
     pub fn new(caller: Caller, section: &'static str, lazy: bool, rooms: &[String]) -> Self {
         let (user, rooms) = (caller.device.user_id.clone(), rooms.iter().cloned().collect());
         let reader = Reader { user, rooms, state_after: section != "state", polls: Vec::new() };
-        Self { caller, section, lazy, reader, since: None }
+        Self {
+            caller,
+            section,
+            lazy,
+            reader,
+            tokens: Tokens::default(),
+            since: None,
+            acknowledged: None,
+        }
+    }
+
+    pub fn hasty(mut self, acknowledged: Arc<Notify>) -> Self {
+        self.caller.restlessness = 1.0;
+        Self { acknowledged: Some(acknowledged), ..self }
     }
 
     /// Polls until it is answered, or runs out of patience.
@@ -43,11 +65,13 @@ impl Poller {
             self.attempt(wait).await;
             let last = self.reader.polls.len() - 1;
             match self.reader.polls[last].outcome {
-                Outcome::Answered(_) => {
+                Outcome::Answered(ref answer) => {
+                    self.tokens.lock().push(answer.token.clone());
                     self.since = Some(last);
                     return self.reader.polls[last].answer();
                 }
                 Outcome::Refused { status: 400..=428, .. } => break,
+                _ if self.caller.run.has_broken_down() => break,
                 // Not waiting makes the next answer show how soon the device was served again.
                 _ => wait = Duration::ZERO,
             }
@@ -60,7 +84,8 @@ impl Poller {
     pub async fn run(mut self) -> Self {
         while self.caller.run.is_reading() {
             let before = self.since;
-            if self.poll(POLL_TIMEOUT).await.is_none() {
+            let wait = self.next_timeout().await;
+            if self.poll(wait).await.is_none() {
                 return self;
             }
             match self.caller.rng.random_range(0..200) {
@@ -74,6 +99,17 @@ impl Poller {
         }
         while self.poll(Duration::ZERO).await.is_some_and(|answer| !answer.notes.is_empty()) {}
         self
+    }
+
+    async fn next_timeout(&mut self) -> Duration {
+        let Some(acknowledged) = &self.acknowledged else { return POLL_TIMEOUT };
+        tokio::select! {
+            () = acknowledged.notified() => {}
+            _ = self.caller.pause(100) => {}
+        }
+        Duration::from_millis(
+            *HASTY_TIMEOUTS_MS.choose(&mut self.caller.rng).expect("there are some"),
+        )
     }
 
     fn rewind(&mut self) {
@@ -96,8 +132,9 @@ impl Poller {
         if let Some(answer) = self.since.and_then(|since| self.reader.polls[since].answer()) {
             path += &format!("&since={}", escape(&answer.token));
         }
+        let request = Request::new(&self.caller.device, Method::GET, &path, None);
         let start = self.caller.run.now();
-        let attempt = self.caller.attempt(Method::GET, &path, None, wait + SILENCE).await;
+        let attempt = self.caller.attempt(&request, wait + SILENCE).await;
         let span = Span { start, end: self.caller.run.now() };
         let outcome = match attempt {
             Attempt::Answered(reply) if reply.status == 200 => {
@@ -148,6 +185,8 @@ impl Poller {
                 fields(&kinds[Key::RECEIPT]).map(|(user, _)| Key::new(room, Key::RECEIPT, user));
             answer.changes.extend(keys.map(|key| (key, Some(event.clone()))));
         }
+        let typists = events(&part["ephemeral"]).iter().map(|event| &event["content"]["user_ids"]);
+        answer.typists.extend(typists.filter_map(Value::as_array).flatten().filter_map(text));
         answer.rooms.push(RoomAnswer {
             room: room.into(),
             limited: part["timeline"]["limited"] == true,

@@ -9,16 +9,20 @@
 //! and the other is deleted. The next round cites both branches. Each round has a new moderator,
 //! so that no later promotion brings an old branch back.
 
+use std::{collections::HashSet, time::Duration};
+
 use anyhow::Result;
 use halyard_sim::{Device, Draft, RemoteServer, escape};
+use itertools::Itertools;
 use rand::RngExt;
 use serde_json::{Value, json};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     PATIENCE, Run,
     caller::{Caller, SILENCE},
-    writers::note_content,
+    readers,
+    writers::{late_retry, note_content},
 };
 use crate::record::{Key, Message, NEVER, Note, NoteId, Span, Version};
 
@@ -85,14 +89,21 @@ impl Forker {
     ) -> Result<String> {
         caller.pause(150).await;
         let id = self.remote.build(&self.room, draft).await?;
-        let (span, delivered) =
-            timed(&caller.run, || self.remote.deliver(&self.room, std::slice::from_ref(&id))).await;
+        let (span, delivered) = self.deliver(&caller.run, std::slice::from_ref(&id)).await;
         caller.run.record().versions.extend(outcomes.iter().map(|&(name, value)| Version {
             key: Key::new(&self.room, Key::STATE, name),
             value: value.clone(),
             span,
         }));
         delivered.map(|()| id)
+    }
+
+    async fn deliver(&self, run: &Run, ids: &[String]) -> (Span, Result<()>) {
+        let deliver = || {
+            let (remote, room, ids) = (self.remote.clone(), self.room.clone(), ids.to_vec());
+            async move { remote.deliver(&room, &ids).await }
+        };
+        timed(run, deliver).await
     }
 
     /// Half the time, only the second message is sent, and the server has to fetch the first.
@@ -103,7 +114,7 @@ impl Forker {
             ids.push(self.remote.build(&self.room, draft).await?);
         }
         let sent = &ids[caller.rng.random_range(1..=2)..];
-        let (span, delivered) = timed(&caller.run, || self.remote.deliver(&self.room, sent)).await;
+        let (span, delivered) = self.deliver(&caller.run, sent).await;
         let cited = [None, Some(labels[0].clone())];
         caller.run.record().messages.extend(labels.into_iter().zip(cited).map(|(label, after)| {
             Message { room: self.room.clone(), label, after, event_ids: [].into(), span }
@@ -115,6 +126,7 @@ impl Forker {
 /// Sends to-device messages, now and then more in one transaction than one answer can carry.
 pub async fn notes(mut caller: Caller, remote: RemoteServer, recipient: Device) {
     let (sender, mut next) = (remote.user("admin"), 0);
+    let mut sent = Vec::new();
     while caller.pause(300).await {
         let count = if caller.rng.random_bool(0.05) { 100 } else { 2 };
         let id = |number| NoteId {
@@ -132,25 +144,63 @@ pub async fn notes(mut caller: Caller, remote: RemoteServer, recipient: Device) 
             }})
         });
         let edus: Vec<_> = edus.collect();
-        let (span, sent) =
-            timed(&caller.run, || remote.transaction(Vec::new(), edus.clone())).await;
+        let (span, mut outcome) = send_edus(&caller.run, &remote, &edus).await;
         caller.run.record().notes.extend(ids.into_iter().map(|id| Note { id, span }));
-        if let Err(error) = sent {
+        sent.push(edus);
+        if let Some(edus) = late_retry(&mut caller, &sent) {
+            outcome = outcome.and(send_edus(&caller.run, &remote, edus).await.1);
+        }
+        if let Err(error) = outcome {
             caller.run.break_down(format!("remote to-device messages: {error:#}"));
         }
         next += count;
     }
 }
 
+async fn send_edus(run: &Run, remote: &RemoteServer, edus: &[Value]) -> (Span, Result<Value>) {
+    let send = || {
+        let (remote, edus) = (remote.clone(), edus.to_vec());
+        async move { remote.transaction(Vec::new(), edus).await }
+    };
+    timed(run, send).await
+}
+
+/// Keeps up with what the remote server is sent, since it remembers only the latest.
+pub async fn collect(mut caller: Caller, remote: RemoteServer) {
+    while caller.pause(1000).await {
+        note_forwarded(&caller.run, &remote);
+    }
+}
+
+pub async fn await_forwarded(run: &Run, remote: &RemoteServer) {
+    let deadline = Instant::now() + PATIENCE;
+    while Instant::now() < deadline {
+        note_forwarded(run, remote);
+        if run.has_broken_down() || run.record().not_forwarded().is_empty() {
+            return;
+        }
+        sleep(Duration::from_millis(200)).await;
+    }
+}
+
+fn note_forwarded(run: &Run, remote: &RemoteServer) {
+    let received = remote.received_pdus().into_iter().map(|pdu| json!(pdu.json)).collect_vec();
+    for (room, labels) in &mut run.record().forwarded {
+        let mut seen: HashSet<_> = labels.iter().cloned().collect();
+        let events = received.iter().filter(|event| event["room_id"] == **room);
+        labels.extend(events.filter_map(readers::label).filter(|label| seen.insert(label.clone())));
+    }
+}
+
 /// Sends again after a silence, since a power cut drops connections without closing them.
-async fn timed<T, F>(run: &Run, write: impl Fn() -> F) -> (Span, Result<T>)
+async fn timed<T: 'static, F>(run: &Run, write: impl Fn() -> F) -> (Span, Result<T>)
 where
-    F: Future<Output = Result<T>>,
+    F: Future<Output = Result<T>> + Send + 'static,
 {
     let start = run.now();
     let answered = async {
         loop {
-            if let Ok(outcome) = timeout(SILENCE, write()).await {
+            if let Some(outcome) = run.wait_or_watch("a transaction", SILENCE, write()).await {
                 return outcome;
             }
         }

@@ -4,29 +4,62 @@
 //! no answer may land after a later write. A writer therefore gives a key up after such an
 //! attempt, which keeps the judges exact.
 
+use std::sync::Arc;
+
 use halyard_sim::{Device, Method, escape};
+use rand::{RngExt, seq::IndexedRandom};
 use serde_json::{Value, json};
+use tokio::sync::Notify;
 
-use super::caller::Caller;
-use crate::record::{Key, MEMBER, Message, Note, NoteId, Version};
+use super::caller::{Caller, Request, Written};
+use crate::record::{Key, MEMBER, Message, Note, NoteId, Notice, TYPING_LASTS, Version};
 
-/// Returns the event's id, if the message was acknowledged.
-async fn say(caller: &mut Caller, room: &str) -> Option<String> {
-    let label = caller.run.label();
+/// After a write with a transaction id, how likely the writer is to retry any earlier one.
+const LATE_RETRIES: f64 = 0.05;
+
+fn message(device: &Device, room: &str, label: &str) -> Request {
     let path = format!("/rooms/{}/send/m.room.message/{label}", escape(room));
     let body = json!({"msgtype": "m.text", "body": label, "padding": "-".repeat(600)});
-    let written = caller.write(Method::PUT, &path, &body).await;
-    let ids = written.replies.iter().filter_map(|reply| reply["event_id"].as_str());
-    let event_ids = ids.map(str::to_owned).collect();
+    Request::new(device, Method::PUT, &path, Some(&body))
+}
+
+fn event_ids(written: &Written) -> impl Iterator<Item = String> {
+    written.replies.iter().filter_map(|reply| Some(reply.body["event_id"].as_str()?.to_owned()))
+}
+
+/// Returns the message's index in the record.
+async fn say(caller: &mut Caller, room: &str) -> usize {
+    let label = caller.run.label();
+    let written = caller.demand(&message(&caller.device, room, &label), &[200]).await;
+    let event_ids = event_ids(&written).collect();
     let message = Message { room: room.into(), label, after: None, event_ids, span: written.span };
-    let id = message.event_ids.first().cloned();
-    caller.run.record().messages.push(message);
-    id
+    let messages = &mut caller.run.record().messages;
+    messages.push(message);
+    messages.len() - 1
 }
 
 pub async fn messages(mut caller: Caller, room: String, pause_ms: u64) {
+    let mut said = Vec::new();
     while caller.pause(pause_ms).await {
+        said.push(say(&mut caller, &room).await);
+        if let Some(&index) = late_retry(&mut caller, &said) {
+            let request =
+                message(&caller.device, &room, &caller.run.record().messages[index].label);
+            let written = caller.demand(&request, &[200]).await;
+            caller.run.record().messages[index].event_ids.extend(event_ids(&written));
+        }
+    }
+}
+
+pub fn late_retry<'a, T>(caller: &mut Caller, sent: &'a [T]) -> Option<&'a T> {
+    sent.choose(&mut caller.rng).filter(|_| caller.rng.random_bool(LATE_RETRIES))
+}
+
+/// Tells the hasty readers of each acknowledgement.
+pub async fn announcements(mut caller: Caller, room: String, acknowledged: Arc<Notify>) {
+    while caller.pause(400).await {
         say(&mut caller, &room).await;
+        acknowledged.notify_waiters();
     }
 }
 
@@ -68,17 +101,43 @@ pub async fn account_data(mut caller: Caller) {
 
 pub async fn receipts(mut caller: Caller, members: Vec<(Device, String)>) {
     for (device, room) in members {
-        let key = Key::new(&room, Key::RECEIPT, &device.user_id);
         caller.device = device;
         while caller.pause(150).await {
-            let Some(event) = say(&mut caller, &room).await else { return };
-            let path = format!("/rooms/{}/receipt/m.read/{}", escape(&room), escape(&event));
-            if !set(&mut caller, (key.clone(), Some(&event)), (Method::POST, path, json!({}))).await
-            {
+            let message = say(&mut caller, &room).await;
+            if !mark_read(&mut caller, message).await {
                 break;
             }
         }
         if !caller.run.is_writing() {
+            return;
+        }
+    }
+}
+
+async fn mark_read(caller: &mut Caller, message: usize) -> bool {
+    let Message { room, mut event_ids, .. } = caller.run.record().messages[message].clone();
+    let Some(event) = event_ids.pop_first() else { return false };
+    let key = Key::new(&room, Key::RECEIPT, &caller.device.user_id);
+    let path = format!("/rooms/{}/receipt/m.read/{}", escape(&room), escape(&event));
+    set(caller, (key, Some(&event)), (Method::POST, path, json!({}))).await
+}
+
+/// Each of a crowd in turn speaks, sends a receipt and types, with silence after the last two.
+pub async fn murmurs(mut caller: Caller, crowd: Vec<Device>, room: String) {
+    for device in crowd {
+        let user = device.user_id.clone();
+        caller.device = device;
+        let message = say(&mut caller, &room).await;
+        caller.pause(200).await;
+        mark_read(&mut caller, message).await;
+        if !caller.pause(3000).await {
+            return;
+        }
+        let path = format!("/rooms/{}/typing/{}", escape(&room), escape(&user));
+        let body = json!({"typing": true, "timeout": TYPING_LASTS / 1000});
+        let span = caller.write(Method::PUT, &path, &body).await.span;
+        caller.run.record().notices.push(Notice { room: room.clone(), user, span });
+        if !caller.pause(3000).await {
             return;
         }
     }
@@ -104,15 +163,40 @@ pub fn note_content(id: &NoteId, recipient: &Device) -> Value {
     json!({&recipient.user_id: {&recipient.device_id: id}})
 }
 
+/// Returns the request, for a later retry.
+async fn note(caller: &mut Caller, sender: &str, recipient: &Device, number: usize) -> Request {
+    let id = NoteId { sender: sender.into(), recipient: recipient.user_id.clone(), number };
+    let path = format!("/sendToDevice/{}/{}", Key::STATE, caller.run.label());
+    let body = json!({"messages": note_content(&id, recipient)});
+    let request = Request::new(&caller.device, Method::PUT, &path, Some(&body));
+    let span = caller.demand(&request, &[200]).await.span;
+    caller.run.record().notes.push(Note { id, span });
+    request
+}
+
 pub async fn notes(mut caller: Caller, recipient: Device) {
-    let (sender, mut number) = (caller.device.user_id.clone(), 0);
+    let (sender, mut sent) = (caller.device.user_id.clone(), Vec::new());
     while caller.pause(150).await {
-        let id = NoteId { sender: sender.clone(), recipient: recipient.user_id.clone(), number };
-        let path = format!("/sendToDevice/{}/{}", Key::STATE, caller.run.label());
-        let body = json!({"messages": note_content(&id, &recipient)});
-        let span = caller.write(Method::PUT, &path, &body).await.span;
-        caller.run.record().notes.push(Note { id, span });
-        number += 1;
+        sent.push(note(&mut caller, &sender, &recipient, sent.len()).await);
+        if let Some(request) = late_retry(&mut caller, &sent) {
+            caller.demand(request, &[200]).await;
+        }
+    }
+}
+
+/// Sends notes without a pause, and returns the first one's request.
+pub async fn burst(caller: &mut Caller, recipient: &Device, count: usize) -> Request {
+    let sender = caller.run.label();
+    let first = note(caller, &sender, recipient, 0).await;
+    for number in 1..count {
+        note(caller, &sender, recipient, number).await;
+    }
+    first
+}
+
+pub async fn repeat((mut caller, request): (Caller, Request)) {
+    while caller.pause(2000).await {
+        caller.demand(&request, &[200]).await;
     }
 }
 
@@ -138,7 +222,8 @@ pub async fn claim(caller: &mut Caller, owner: &Device) -> bool {
     let (user, device) = (&owner.user_id, &owner.device_id);
     let body = json!({"one_time_keys": {user: {device: "signed_curve25519"}}});
     let written = caller.write(Method::POST, "/keys/claim", &body).await;
-    let given = written.replies.iter().filter_map(|r| r["one_time_keys"][user][device].as_object());
+    let given =
+        written.replies.iter().filter_map(|r| r.body["one_time_keys"][user][device].as_object());
     let given: Vec<_> = given.flat_map(|keys| keys.keys().cloned()).collect();
     let keys = &mut caller.run.record().one_time_keys;
     keys.doubtful_claims += written.doubtful;
