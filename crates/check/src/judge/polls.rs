@@ -64,10 +64,13 @@ pub fn judge(record: &Record, verdict: &mut Verdict) {
             }
             let mut client = poll.since.map(|since| clients[&since].clone()).unwrap_or_default();
             let due = reset_due(record, reader, poll);
+            // A poll that began before its epoch ended may acknowledge notes, and then get a reset.
+            if due != Reset::Required {
+                acknowledged.absorb(&client.inbox);
+            }
             if due != Reset::Forbidden && poll.answer().is_some_and(|answer| answer.reset) {
                 client = Client { held: client.held, ..Client::default() };
             }
-            acknowledged.absorb(&client.inbox);
             let Some(answer) = poll.answer() else {
                 judge_refusal(reader, poll, verdict);
                 continue;

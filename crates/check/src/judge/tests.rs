@@ -368,6 +368,26 @@ fn the_remote_server_gets_every_local_message_in_order() {
     assert_eq!(forwarded(&["b", "a", "c"]), [Ordered]);
 }
 
+#[test]
+fn a_reset_repeats_unacknowledged_notes_unless_its_poll_began_in_their_epoch() {
+    let reset = |start, notes: &[usize]| {
+        broken_by(|r| {
+            r.outages.push(outage(Severity::NewEpoch, span(6000, 7000)));
+            r.notes.push(Note { id: note(3), span: span(5100, 5110) });
+            let polls = &mut r.readers[0].polls;
+            polls.push(poll(Some(4), span(5020, 5120), &[], &[], &[3]));
+            polls.push(poll(Some(5), span(start, 7110), &["c"], &[], notes));
+            polls.push(poll(Some(6), span(7200, 7210), &[], &[], &[]));
+            let reset = answer(r, 0, 6);
+            (reset.reset, reset.rooms[0].limited) = (true, true);
+            r.readers.pop();
+        })
+    };
+    assert_eq!(reset(5200, &[]), []);
+    assert_eq!(reset(7100, &[3]), []);
+    assert_eq!(reset(7100, &[]), [Fresh]);
+}
+
 /// The backup is made between the messages `b` and `c`, and Ann presents her newest token.
 fn broken_after_restore(doctor: impl FnOnce(&mut Record)) -> Vec<Promise> {
     broken_by(|r| {
