@@ -3,7 +3,7 @@
 use std::{fs, net::SocketAddr, path::PathBuf, process::ExitCode, time::Duration};
 
 use anyhow::{Context, Result};
-use clap::Parser;
+use clap::{Parser, ValueEnum};
 use halyard_check::{
     Admin, REMOTE_NAME, SERVER_NAME, Setup, Workload,
     judge::judge,
@@ -32,12 +32,9 @@ enum Command {
         /// Keep the folders of seeds that pass too
         #[arg(long)]
         keep: bool,
-        /// Carry out one of the runbook's procedures for each seed, in place of its faults
-        #[arg(long)]
-        drills: bool,
-        /// Break only some of a node's links, in each way in turn, in place of a seed's faults
-        #[arg(long, conflicts_with = "drills")]
-        links: bool,
+        /// What happens to each seed's cluster
+        #[arg(long, value_enum, default_value_t = Ordeal::Faults)]
+        ordeal: Ordeal,
     },
     /// Load a running cluster named halyard.test while something else breaks it, and save the record
     Record {
@@ -70,6 +67,18 @@ enum Command {
     },
 }
 
+#[derive(Clone, Copy, ValueEnum)]
+enum Ordeal {
+    /// Five episodes of faults
+    Faults,
+    /// One of the runbook's procedures
+    Drill,
+    /// Only some of a node's links break, in each way in turn
+    BrokenLinks,
+    /// Links between any nodes keep stalling for moments
+    Flicker,
+}
+
 #[tokio::main]
 async fn main() -> Result<ExitCode> {
     let mut passed = true;
@@ -77,15 +86,16 @@ async fn main() -> Result<ExitCode> {
         Command::Show { seeds } => {
             seeds.into_iter().for_each(|seed| println!("{:?}", Schedule::new(seed)))
         }
-        Command::Seeds { seeds, halyard, out, faketime, keep, drills, links } => {
+        Command::Seeds { seeds, halyard, out, faketime, keep, ordeal } => {
             for seed in seeds {
                 let dir = std::path::absolute(out.join(seed.to_string()))?;
                 let setup =
                     Setup { executable: halyard.canonicalize()?, dir, faketime: faketime.clone() };
-                let schedule = match (drills, links) {
-                    (true, _) => Schedule::drill(seed),
-                    (_, true) => Schedule::broken_links(seed),
-                    _ => Schedule::new(seed),
+                let schedule = match ordeal {
+                    Ordeal::Faults => Schedule::new(seed),
+                    Ordeal::Drill => Schedule::drill(seed),
+                    Ordeal::BrokenLinks => Schedule::broken_links(seed),
+                    Ordeal::Flicker => Schedule::flickering(seed),
                 };
                 passed &= play_seed(&schedule, &setup, keep)
                     .await

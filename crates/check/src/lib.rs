@@ -26,7 +26,7 @@ use halyard_sim::{Homeserver, Remotes};
 use record::{Micros, Outage, Record, Severity, Span};
 use rig::Rig;
 pub use rig::Setup;
-use schedule::{Episode, Schedule};
+use schedule::{Episode, Kind, Schedule};
 use tokio::time::sleep;
 pub use workload::{Admin, Workload};
 
@@ -64,6 +64,9 @@ struct Session {
 impl Session {
     async fn follow(&mut self, schedule: &Schedule) -> Result<()> {
         sleep(CALM).await;
+        if schedule.faults().any(|fault| fault.kind == Kind::Flicker) {
+            self.workload.churn();
+        }
         for episode in &schedule.episodes {
             self.suffer(episode).await?;
         }

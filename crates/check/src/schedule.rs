@@ -38,6 +38,9 @@ pub enum Kind {
     /// Cut off from every node of another role, but not from the rest. Only schedules of broken
     /// links have it.
     CutFrom(Role),
+    /// Links between any nodes stall for moments, so that calls overtake each other. Only schedules
+    /// of flickering links have it.
+    Flicker,
     OldDisk,
     EmptyDisk,
     CorruptDisk,
@@ -88,7 +91,7 @@ impl Kind {
     }
 
     fn hits_many(self) -> bool {
-        matches!(self, Self::AllDisksFull | Self::CrashAll | Self::RollBackQuorum)
+        matches!(self, Self::AllDisksFull | Self::CrashAll | Self::RollBackQuorum | Self::Flicker)
     }
 }
 
@@ -196,6 +199,13 @@ impl Schedule {
                 lasts: LINK_BROKEN,
             });
         Self { episodes: episodes.collect(), ..schedule }
+    }
+
+    /// The seed's cluster, with links that keep stalling.
+    pub fn flickering(seed: u64) -> Self {
+        let fault = Fault { kind: Kind::Flicker, role: Role::Store, rank: 0, detail: seed };
+        let episode = Episode { faults: vec![fault], lasts: Duration::ZERO };
+        Self { episodes: vec![episode], ..Self::new(seed) }
     }
 
     pub fn faults(&self) -> impl Iterator<Item = &Fault> {

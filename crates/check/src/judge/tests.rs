@@ -166,6 +166,8 @@ fn second_effects_break_once() {
     assert_breaks(Once, |r| history(r).push("c".into()));
     assert_breaks(Once, |r| r.messages[0].event_ids.extend(["$again".to_owned()]));
     assert_breaks(Once, |r| answer(r, 0, 2).notes.insert(0, note(1)));
+    let replayed = ["base", "branch", "base"].map(|value| topic(Some(value)));
+    assert_breaks(Once, |r| answer(r, 0, 3).in_timelines.extend(replayed));
     assert_breaks(Once, |r| r.one_time_keys.claimed.push("k1".into()));
 }
 

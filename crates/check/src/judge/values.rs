@@ -88,7 +88,11 @@ impl<'a> Values<'a> {
         let acknowledged = line.partition_point(|version| version.span.end < case.complete_until);
         let sent = line.partition_point(|version| version.span.start <= case.poll.span.end);
         let shown = case.answer.in_timelines.iter().filter(|entry| entry.0 == *key);
-        let shown = shown.filter_map(|entry| Some(self.first_with(entry)?.0)).max().unwrap_or(0);
+        let shown = shown.filter_map(|entry| Some(self.first_with(entry)?.0)).collect_vec();
+        if !shown.is_sorted() {
+            case.broken(Promise::Once, format!("an old write to {key:?} took effect again"));
+        }
+        let shown = shown.into_iter().max().unwrap_or(0);
         let fits = |&count: &usize| *line[..count].last().map_or(&None, |v| &v.value) == value;
 
         if let Some(count) = (passed.max(acknowledged).max(shown)..=sent).find(fits) {

@@ -3,8 +3,9 @@
 use std::{fs, path::Path, time::Duration};
 
 use anyhow::Result;
-use itertools::Itertools;
+use itertools::{Itertools, iproduct};
 use nix::sys::signal::Signal;
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use tokio::{task::spawn_blocking, time::sleep};
 
 use super::{Rig, disks, node::Node};
@@ -13,6 +14,7 @@ use crate::schedule::{Episode, Fault, Kind, Role};
 const QUOTA: &str = "HALYARD__NODE__DISK_QUOTA_MIB";
 /// How long writes go on between two steps of one fault.
 const MEANWHILE: Duration = Duration::from_millis(1500);
+const FLICKERS: usize = 30;
 /// Less than a day, after which the remote server's keys would rightly look expired.
 const LONGEST_JUMP_S: i64 = 12 * 3600;
 
@@ -91,6 +93,7 @@ impl Rig {
             Kind::CutFrom(role) => {
                 self.links.cut(self.targets(role, 0).into_iter().flat_map(both_ways));
             }
+            Kind::Flicker => self.flicker(fault.detail).await,
             Kind::OldDisk => roll_back(&mut self.nodes[target]).await?,
             Kind::EmptyDisk => {
                 self.nodes[target].kill().await?;
@@ -130,6 +133,17 @@ impl Rig {
             Kind::ClockJump => return self.scatter_clocks(target, fault.detail),
         }
         Ok(String::new())
+    }
+
+    async fn flicker(&self, seed: u64) {
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+        for _ in 0..FLICKERS {
+            let directions = iproduct!(0..self.nodes.len(), 0..self.nodes.len());
+            self.links.cut(directions.filter(|_| rng.random_bool(0.1)));
+            sleep(Duration::from_millis(rng.random_range(100..1200))).await;
+            self.links.heal();
+            sleep(Duration::from_millis(200)).await;
+        }
     }
 
     /// Sends the target's clock one way and every second node's the other. They stay there.

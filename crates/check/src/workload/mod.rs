@@ -158,13 +158,20 @@ impl Workload {
         self.writers.extend(callers.into_iter().zip(firsts).map(writers::repeat));
     }
 
+    /// Rewrites state so fast that a late copy of a write finds many later ones before it.
+    pub fn churn(&mut self) {
+        for (member, room) in self.rooms.clone() {
+            self.write(&member, |caller| writers::state(caller, room, 25));
+        }
+    }
+
     fn write_in_rooms(&mut self, members: &[Device], rooms: &[String], pace: usize) {
         let mut senders = members.iter().cycle();
         for ((room, _), sender) in iproduct!(rooms, 0..2 * pace).zip(&mut senders) {
             self.write(sender, |caller| writers::messages(caller, room.clone(), 200));
         }
         for room in rooms.iter().step_by(2) {
-            self.write(&members[0], |caller| writers::state(caller, room.clone()));
+            self.write(&members[0], |caller| writers::state(caller, room.clone(), 150));
         }
         let places = iproduct!(members.iter().cloned(), rooms.iter().cloned()).collect_vec();
         self.write(&members[0], |caller| writers::receipts(caller, places));
@@ -236,7 +243,7 @@ impl Workload {
         self.readers.extend(self.resting.drain(..).map(Poller::run));
         for (member, room) in self.rooms.clone() {
             self.write(&member, |caller| writers::messages(caller, room.clone(), 200));
-            self.write(&member, |caller| writers::state(caller, room));
+            self.write(&member, |caller| writers::state(caller, room, 150));
         }
     }
 

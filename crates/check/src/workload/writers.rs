@@ -75,9 +75,9 @@ async fn set(
     written.doubtful == 0
 }
 
-pub async fn state(mut caller: Caller, room: String) {
+pub async fn state(mut caller: Caller, room: String, pause_ms: u64) {
     let mut name = caller.run.label();
-    while caller.pause(150).await {
+    while caller.pause(pause_ms).await {
         let value = caller.run.label();
         let path = format!("/rooms/{}/state/{}/{name}", escape(&room), Key::STATE);
         let entry = (Key::new(&room, Key::STATE, &name), Some(&*value));
