@@ -143,6 +143,22 @@ async def history_from_before_a_join_is_fetched(cast: Cast) -> None:
 
 
 @story
+async def history_from_an_absence_is_fetched(cast: Cast) -> None:
+    room, said = await cast.room(), [str(number) for number in range(30)]
+    await cast.bob_joins(room)
+    await cast.bob.leave(room)
+    await cast.ann_sees_bob(room, "leave")
+    for body in said:
+        await cast.ann.say(room, body)
+    await cast.bob_joins(room)
+
+    async def has_all() -> bool:
+        return await cast.bob.history(room) == ["hello", "welcome", *said, "hello", "welcome"]
+
+    await eventually("Bob has the whole history", has_all)
+
+
+@story
 async def hidden_history_stays_hidden(cast: Cast) -> None:
     room = await cast.room()
     await cast.ann.set_state(room, "m.room.history_visibility", history_visibility="joined")

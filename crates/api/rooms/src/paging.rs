@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use halyard_answer::{PageToken, allows_event};
-use halyard_model::{Cursor, Event, Result};
+use halyard_model::{Cursor, Event, Position, Result};
 use halyard_protocol::{
     accounts::LoadAccounts,
     history::{Entry, Page, ReadRelations, ReadTimeline},
@@ -41,6 +41,8 @@ pub struct Walked {
     /// Just past the last event looked at.
     pub end: PageToken,
     pub more: bool,
+    /// The commits before which a backward walk may have passed over missing history, newest first.
+    pub gaps: Vec<Position>,
 }
 
 impl Walk<'_> {
@@ -51,18 +53,32 @@ impl Walk<'_> {
                 && (event.state_key.is_some() || !ignored.contains(&event.sender))
         };
         let limit = self.limit.min(LARGEST_PAGE) as usize;
-        let mut walked = Walked { entries: Vec::new(), end: self.from, more: true };
-        let mut scanned = 0;
+        let mut walked =
+            Walked { entries: Vec::new(), end: self.from, more: true, gaps: Vec::new() };
+        let (mut scanned, mut gap) = (0, None);
         while walked.more && walked.entries.len() < limit && scanned < MOST_EVENTS_SCANNED {
             let size = limit.max(scanned).min(LARGEST_PAGE as usize) as u32;
-            let page = self.page(reader, walked.end, Cursor::end_of(reach), size).await?;
+            // Going back, the event that we start from is read again, since it marks a gap.
+            let start = walked.end.upper_bound();
+            let (from, size) = if self.backwards {
+                (PageToken::after(start), size + 1)
+            } else {
+                (walked.end, size)
+            };
+            let page = self.page(reader, from, Cursor::end_of(reach), size).await?;
             walked.more = page.more;
             for entry in page.entries {
+                if self.backwards && entry.cursor >= start {
+                    gap = gap_before(&entry);
+                    continue;
+                }
                 if walked.entries.len() == limit {
                     walked.more = true;
                     break;
                 }
                 scanned += 1;
+                walked.gaps.extend(gap.filter(|gap| *gap > entry.cursor.position));
+                gap = gap_before(&entry).filter(|_| self.backwards);
                 let past = if self.backwards { PageToken::before } else { PageToken::after };
                 walked.end = past(entry.cursor);
                 if reader.viewer().can_see(&entry) && wanted(&entry.event.event) {
@@ -70,6 +86,9 @@ impl Walk<'_> {
                 }
             }
         }
+        let is_in_range =
+            |gap: &Position| self.to.is_none_or(|to| to.lower_bound().position < *gap);
+        walked.gaps.extend(gap.filter(|gap| !walked.more && is_in_range(gap)));
         Ok(walked)
     }
 
@@ -104,6 +123,11 @@ impl Walk<'_> {
             }
         }
     }
+}
+
+/// The entry's commit, if history was missing before it. Some or all may have been fetched since.
+fn gap_before(entry: &Entry) -> Option<Position> {
+    (entry.gap || entry.cursor.index < 0).then_some(entry.cursor.position)
 }
 
 async fn ignored_users(reader: &Reader) -> Result<HashSet<OwnedUserId>> {

@@ -26,11 +26,12 @@ use ruma::{
 };
 
 use crate::{
-    paging::{LARGEST_PAGE, Relation, Walk},
+    paging::{LARGEST_PAGE, Relation, Walk, Walked},
     reader::{Reader, Select},
 };
 
 const DEFAULT_RELATIONS: u32 = 50;
+const GAPS_A_REQUEST: usize = 20;
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -49,18 +50,18 @@ async fn messages(ctx: Ctx, request: Client<messages::Request>) -> ApiResult<mes
     let (from, to) = (body.from.as_deref(), body.to.as_deref());
     let walk = walk(&reader, from, to, body.dir, limit, &body.filter).await?;
     let mut walked = walk.run(&reader).await?;
-    if walk.backwards && walk.to.is_none() && !walked.more && backfill(&reader).await? {
+    if reader.is_joined() && !walked.gaps.is_empty() {
+        let filled = backfill(&reader, &walked.gaps).await;
+        // Another request may have filled a gap meanwhile, even if this one did not.
         reader = reader.refresh().await?;
-        let before = walked.end;
-        walked = walk.run(&reader).await?;
-        walked.more |= walked.end != before;
+        walked = walk_upto(&reader, &walk, filled).await?;
     }
 
     let mut response = messages::Response::new();
     response.start = body.from.clone().unwrap_or_else(|| reader.print_token(walk.from));
     response.end = walked.more.then(|| reader.print_token(walked.end));
     response.chunk = render(&reader, &walked.entries);
-    let newest = walked.entries.iter().map(|entry| entry.cursor.position).max();
+    let newest = walked.entries.iter().map(|entry| entry.cursor).max();
     if let Some(newest) = newest.filter(|_| !body.filter.lazy_load_options.is_disabled()) {
         let senders = Select::Keys(senders(&walked.entries));
         let members = reader.state(state_position(newest), senders).await?;
@@ -69,13 +70,30 @@ async fn messages(ctx: Ctx, request: Client<messages::Request>) -> ApiResult<mes
     Ok(response)
 }
 
-/// Asks other servers for history from before our oldest event. Says whether it asked.
-async fn backfill(reader: &Reader) -> Result<bool> {
-    if !reader.is_joined() {
-        return Ok(false);
+/// Asks other servers for a page of history. Returns the first of `gaps` for which they gave one.
+async fn backfill(reader: &Reader, gaps: &[Position]) -> Option<Position> {
+    for &gap in gaps.iter().take(GAPS_A_REQUEST) {
+        let fetched = halyard_federation::backfill(&reader.ctx, &reader.room, gap).await;
+        match fetched.inspect_err(|error| tracing::debug!(%error, "no server gave history")) {
+            Ok(()) => return Some(gap),
+            Err(error) if error.is_refusal() => {}
+            // The same servers would keep the client waiting at each further gap.
+            Err(_) => break,
+        }
     }
-    let fetched = halyard_federation::backfill(&reader.ctx, &reader.room).await;
-    Ok(fetched.inspect_err(|error| tracing::debug!(%error, "no server gave history")).is_ok())
+    None
+}
+
+/// Stops at what was just fetched into the gap `filled`, so that the next request fetches more.
+async fn walk_upto(reader: &Reader, walk: &Walk<'_>, filled: Option<Position>) -> Result<Walked> {
+    if let Some(gap) = filled {
+        let to = Some(PageToken::after(Cursor::start_of(gap)));
+        let walked = Walk { to, relation: None, ..*walk }.run(reader).await?;
+        if walked.end != walk.from {
+            return Ok(Walked { more: true, ..walked });
+        }
+    }
+    walk.run(reader).await
 }
 
 async fn event(ctx: Ctx, request: Client<event::Request>) -> ApiResult<event::Response> {
@@ -109,7 +127,7 @@ async fn context(ctx: Ctx, request: Client<context::Request>) -> ApiResult<conte
             earlier.entries.iter().chain([&centre]).chain(&later.entries),
         ))
     };
-    let last = later.entries.last().unwrap_or(&centre).cursor.position;
+    let last = later.entries.last().unwrap_or(&centre).cursor;
     let state = reader.state(state_position(last), select).await?;
 
     let mut response = context::Response::new();
@@ -174,9 +192,9 @@ fn page_size(asked: UInt) -> u32 {
     u32::try_from(asked).unwrap_or(LARGEST_PAGE).min(LARGEST_PAGE)
 }
 
-/// History from before we joined has no state of its own here, so the newest stands in for it.
-fn state_position(event: Position) -> Option<Position> {
-    (event != Position(0)).then_some(event)
+/// History fetched into a gap has no state of its own here, so the newest stands in for it.
+fn state_position(event: Cursor) -> Option<Position> {
+    (event.index >= 0).then_some(event.position)
 }
 
 fn senders<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Vec<StateKey> {

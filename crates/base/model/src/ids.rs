@@ -85,13 +85,18 @@ impl Shard {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Cursor {
     pub position: Position,
-    /// The event's place in its commit. History fetched from before we joined counts down from
-    /// -1 at position 0.
+    /// The event's place in its commit. History fetched into a gap before the commit counts down
+    /// from -1.
     pub index: i64,
 }
 
 impl Cursor {
     pub const START: Self = Self { position: Position(0), index: i64::MIN };
+
+    /// Before every event at `position`, and before the history in a gap there.
+    pub fn start_of(position: Position) -> Self {
+        Self { position, index: i64::MIN }
+    }
 
     /// After every event up to `position`, and before every later one.
     pub fn end_of(position: Position) -> Self {

@@ -88,8 +88,8 @@ pub enum Source {
     Handshake,
     /// A local user's join through another server. The given state replaces ours, if we had any.
     RemoteJoin(RoomVersionId),
-    /// History from before our timeline starts.
-    Backfill,
+    /// History that is missing just before this event's commit.
+    Backfill(OwnedEventId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

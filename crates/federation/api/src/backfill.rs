@@ -1,11 +1,11 @@
-//! Fetches a room's history from before we joined, one page when a client asks for it.
+//! Fetches the history in a gap of a room's timeline, one page when a client asks for it.
 
 use std::collections::HashMap;
 
 use futures::future::try_join_all;
 use halyard_http::Services;
 use halyard_identity::rules_of;
-use halyard_model::{Cursor, Error, Result};
+use halyard_model::{Cursor, Error, Position, Result};
 use halyard_protocol::{
     history::ReadTimeline,
     rooms::{FindUnknown, Source, Walk},
@@ -25,16 +25,14 @@ use crate::{
 const OLDEST_EXAMINED: u32 = 20;
 const PARENTS_A_REQUEST: usize = 20;
 
-/// Stores events from before the timeline's start, or fails if no server gives any.
-pub async fn backfill(services: &Services, room: &RoomId) -> Result<()> {
+/// Stores events from just before the commit at `gap`, or fails if no server gives any.
+pub async fn backfill(services: &Services, room: &RoomId, gap: Position) -> Result<()> {
     let nothing = || Error::not_found("There is no earlier history");
     let mut servers = servers(services, room).await?;
     servers.retain(|server| *server != services.server_name);
     let open =
-        if servers.is_empty() { HashMap::new() } else { open_parents(services, room).await? };
-    if open.is_empty() {
-        return Err(nothing());
-    }
+        if servers.is_empty() { HashMap::new() } else { open_parents(services, room, gap).await? };
+    let child = open.values().next().ok_or_else(nothing)?;
     // The server that made the room is the likeliest to have all of it.
     servers.sort_by_key(|server| Some(&**server) != room.server_name());
     let open = &open;
@@ -48,16 +46,17 @@ pub async fn backfill(services: &Services, room: &RoomId) -> Result<()> {
         let fetch = Fetch { services, server, room: room.into(), rules };
         let mut branch = Branch::behind(open.clone());
         fetch.extend(&mut branch, page).await?;
-        fetch.commit(&mut branch, Source::Backfill).await?;
+        fetch.commit(&mut branch, Source::Backfill(child.clone())).await?;
         if branch.is_empty() { Err(nothing()) } else { Ok(()) }
     })
     .await
 }
 
-/// The parents that the timeline's oldest events lack, each with its child.
+/// The parents that a commit's oldest events lack, each with its child.
 async fn open_parents(
     services: &Services,
     room: &RoomId,
+    position: Position,
 ) -> Result<HashMap<OwnedEventId, OwnedEventId>> {
     #[derive(Deserialize)]
     struct Parents {
@@ -66,8 +65,8 @@ async fn open_parents(
 
     let oldest = ReadTimeline {
         room: room.into(),
-        after: Cursor::START,
-        before: Cursor::end_of(services.feed.current().position),
+        after: Cursor::start_of(position),
+        before: Cursor::end_of(position),
         backwards: false,
         limit: OLDEST_EXAMINED,
     };

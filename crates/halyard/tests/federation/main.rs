@@ -1,6 +1,7 @@
 //! The server-server API, against simulated servers that misbehave or go away. Tests against real
 //! servers are in `interop/`.
 
+mod backfill;
 mod receiving;
 mod sending;
 mod serving;

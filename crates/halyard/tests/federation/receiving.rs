@@ -37,33 +37,6 @@ async fn content_too_deep_for_clients_to_parse_is_redacted() -> Result<()> {
     Ok(())
 }
 
-/// `base <- {75 messages, 75 others} <- merge`, which is more than one page of backfill.
-#[tokio::test]
-async fn backfill_follows_both_sides_of_a_fork_that_a_page_cuts() -> Result<()> {
-    let s = Stage::start(Topology::Serve).await?;
-    let room = s.far.create_room(FAY, "12", "public")?;
-    let base = s.far.tips(&room)?.remove(0);
-    let mut tips = [base.clone(), base];
-    for number in 0..150 {
-        let draft = Draft::message(FAY, &number.to_string()).after([&tips[number % 2]]);
-        tips[number % 2] = s.far.build(&room, draft).await?;
-    }
-    s.far.build(&room, Draft::message(FAY, "merge").after(&tips)).await?;
-    s.alice.join_via(&room, s.far.name()).await?;
-
-    let (mut messages, mut from) = (0, String::new());
-    loop {
-        let page =
-            s.alice.get(&format!("/rooms/{}/messages?dir=b&limit=30{from}", escape(&room))).await?;
-        let events = page["chunk"].as_array().into_iter().flatten();
-        messages += events.filter(|event| event["type"] == "m.room.message").count();
-        let Some(end) = page["end"].as_str() else { break };
-        from = format!("&from={}", escape(end));
-    }
-    assert_eq!(messages, 151);
-    Ok(())
-}
-
 #[tokio::test]
 async fn a_transaction_that_is_too_long_or_unsigned_is_refused_whole() -> Result<()> {
     let s = Stage::start(Topology::Serve).await?;

@@ -23,7 +23,7 @@ pub struct Change {
     pub deltas: Vec<Delta>,
     /// Events that were redacted, as they now read.
     pub redacted: Vec<Arc<Event>>,
-    /// History from before the timeline starts, oldest first.
+    /// History that fills a gap, oldest first.
     pub earlier: Vec<TimelineEvent>,
     /// The events that we must send to the room's other servers.
     pub outgoing: Vec<Json>,
@@ -49,7 +49,7 @@ pub(crate) enum Shown {
     Live,
     /// After an event that references it, so only `/messages` has it.
     Late,
-    BeforeTimeline,
+    InGap,
     Never,
 }
 
@@ -71,7 +71,7 @@ impl Graph<'_> {
             }
             let list = match shown {
                 Shown::Live | Shown::Late => &mut change.timeline,
-                Shown::BeforeTimeline => &mut change.earlier,
+                Shown::InGap => &mut change.earlier,
                 Shown::Never => continue,
             };
             let mut event = self.render(&node);

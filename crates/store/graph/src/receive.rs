@@ -168,7 +168,7 @@ impl Graph<'_> {
         gap: bool,
         intake: &mut Intake,
     ) -> Result<bool> {
-        if matches!(intake.source, Source::Backfill | Source::RemoteJoin(_)) {
+        if matches!(intake.source, Source::Backfill(_) | Source::RemoteJoin(_)) {
             return Ok(false);
         }
         let parents = &event.pdu.fields.prev_events;
@@ -198,7 +198,7 @@ impl Graph<'_> {
     fn link(&mut self, event: &Arc<Node>, gap: bool, intake: &mut Intake) {
         let marks = self.marks(event.id());
         let is_accepted = event.verdict == Verdict::Accepted;
-        let is_history = matches!(intake.source, Source::Backfill);
+        let is_history = matches!(intake.source, Source::Backfill(_));
         if (is_accepted || marks.superseded) && !is_history {
             let replaced = self.supersede(&event.pdu.fields.prev_events);
             self.advance_tips(event, &replaced, !marks.superseded);
@@ -212,7 +212,7 @@ impl Graph<'_> {
             self.mark_references_late(&event.pdu, intake.batch);
             if self.apply_redaction(event) {
                 shown = match (is_history, marks.late) {
-                    (true, _) => Shown::BeforeTimeline,
+                    (true, _) => Shown::InGap,
                     (false, true) => Shown::Late,
                     (false, false) => Shown::Live,
                 };

@@ -8,11 +8,12 @@ use halyard_model::{
 };
 use halyard_partition::{Rows, THIS_COMMIT, Txn};
 use halyard_protocol::history::{Forget, NoteKeyChange};
-use ruma::{RoomId, ServerName, UserId};
+use ruma::{OwnedEventId, RoomId, ServerName, UserId};
 
 use crate::{
     HistoryMemo,
     events::{self, Place, Stored},
+    gaps,
     members::{self, Move},
     notifying::{self, Highlights},
     state, timeline, totals,
@@ -29,8 +30,8 @@ pub struct RoomChange {
     pub deltas: Vec<Delta>,
     /// Earlier events that are now redacted, already pruned. Unknown ones are skipped.
     pub redacted: Vec<Arc<Event>>,
-    /// History from before our timeline starts, oldest first.
-    pub earlier: Vec<TimelineEvent>,
+    /// An event of the timeline, and history that goes just before its commit, oldest first.
+    pub earlier: Option<(OwnedEventId, Vec<TimelineEvent>)>,
 }
 
 /// Indexes `change` and publishes it. Call it at most once in a command.
@@ -42,7 +43,9 @@ pub fn commit(
     memo: &mut HistoryMemo,
 ) {
     let RoomChange { timeline, gap, deltas, redacted, earlier } = change;
-    timeline::prepend(txn, room, earlier);
+    if let Some((before, events)) = earlier {
+        gaps::fill(txn, server_name, room, &before, events);
+    }
     let before = memo.totals.unwrap_or_else(|| totals::at(txn, room, THIS_COMMIT));
     let mut body = RoomCommit { gap, ..body_with(room, before) };
     let is_local = |user: &UserId| user.server_name() == server_name;

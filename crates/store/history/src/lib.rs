@@ -6,6 +6,7 @@
 
 mod commit;
 mod events;
+mod gaps;
 mod members;
 mod memo;
 mod notifying;

@@ -118,6 +118,19 @@ fn deltas<'a>(
     })
 }
 
+/// Each member delta after commit `after`, oldest first, as its user and the membership that it
+/// replaced.
+pub fn former_memberships<'a>(
+    rows: &'a Rows,
+    room: &'a RoomId,
+    after: CommitNo,
+) -> impl Iterator<Item = (OwnedUserId, Option<Membership>)> {
+    let deltas = DELTAS.range(rows, between(room, after, THIS_COMMIT)).flat_map(|row| row.value);
+    deltas.filter(|delta| delta.key.is_member()).filter_map(|StoredDelta { key, old, .. }| {
+        Some((UserId::parse(key.key).ok()?, old.and_then(|old| old.membership)))
+    })
+}
+
 type CommitBound<'a> = Bound<(&'a RoomId, CommitNo)>;
 
 pub fn between(

@@ -1,13 +1,13 @@
 //! The order of a room's events, and of the events that relate to each.
 //!
-//! History from before our timeline starts is kept under commit 0, counting down from -1.
+//! History that fills a gap is kept under the commit after the gap, counting down from -1.
 
 use std::ops::Bound;
 
 use halyard_model::{CommitNo, Cursor, Event, Result, Tally, TimelineEvent};
 use halyard_partition::{Row, Rows, Table, Txn, View};
 use halyard_protocol::history::{Entry, Page, ReadEvent, ReadRelations, ReadTimeline};
-use ruma::{EventId, OwnedEventId, OwnedRoomId, RoomId};
+use ruma::{OwnedEventId, OwnedRoomId, RoomId};
 use serde::{Deserialize, Serialize};
 
 use crate::events::{self, Place, Stored};
@@ -19,7 +19,6 @@ const RELATIONS: Table<(OwnedRoomId, OwnedEventId, String, CommitNo, i64), Child
 
 const IDS_PER_ROW: usize = 64;
 const ANY_RELATION: &str = "";
-const EARLIER: CommitNo = CommitNo(0);
 /// Longer names come only from nonsense, and would not fit in a key.
 const RELATION_BYTES_MAX: usize = 255;
 
@@ -84,23 +83,9 @@ fn add(txn: &mut Txn, room: &RoomId, mut stored: Stored) -> TimelineEvent {
     stored.shown
 }
 
-/// Puts `earlier`, oldest first, before everything that the timeline holds.
-pub fn prepend(txn: &mut Txn, room: &RoomId, mut earlier: Vec<TimelineEvent>) {
-    let is_listed =
-        |id: &EventId| events::find(txn, room, id).is_some_and(|known| known.in_timeline);
-    earlier.retain(|shown| !is_listed(&shown.event.id));
-    if earlier.is_empty() {
-        return;
-    }
-    let end = TIMELINE.scan(txn, (room, EARLIER)).next().map_or(0, |row| row.key.2);
-    let stored = (end - earlier.len() as i64..).zip(earlier).map(|(index, shown)| Stored {
-        shown: TimelineEvent { backfill: true, ..shown },
-        place: Place { commit: EARLIER, index },
-        in_timeline: true,
-        gap: false,
-        tally: Tally::default(),
-    });
-    extend(txn, room, stored.collect());
+/// The index of a commit's oldest event.
+pub fn first_index(rows: &Rows, room: &RoomId, commit: CommitNo) -> i64 {
+    TIMELINE.scan(rows, (room, commit)).next().map_or(0, |row| row.key.2)
 }
 
 /// A redaction removes `m.relates_to`, so the event stops being anyone's child.
@@ -121,7 +106,7 @@ pub fn of_commit(rows: &Rows, room: &RoomId, commit: CommitNo) -> Vec<TimelineEv
 
 /// The room's tally just after commit `at`.
 pub fn tally_at(rows: &Rows, room: &RoomId, at: CommitNo) -> Tally {
-    let last = TIMELINE.range(rows, (room, EARLIER)..=(room, at)).next_back();
+    let last = TIMELINE.range(rows, (room, CommitNo(0))..=(room, at)).next_back();
     last.map(|row| row.value.tally).unwrap_or_default()
 }
 

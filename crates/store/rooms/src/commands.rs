@@ -76,10 +76,12 @@ pub fn prepare_event(
 
 pub fn receive_events(server: &Server, txn: &mut Txn, command: ReceiveEvents) -> Result<Received> {
     let mut turn = Turn::new(server, txn, &command.room);
-    if let Source::RemoteJoin(version) = &command.source {
-        turn = turn.with_version(version)?;
+    match &command.source {
+        Source::RemoteJoin(version) => turn = turn.with_version(version)?,
+        Source::Backfill(before) => turn.gap_before = Some(before),
+        Source::Transaction | Source::Handshake => {}
     }
-    if !turn.run(|graph| Ok(graph.is_plain_continuation(&command)))? {
+    if turn.gap_before.is_some() || !turn.run(|graph| Ok(graph.is_plain_continuation(&command)))? {
         turn.txn.need_time()?;
     }
     let received = turn.run(|graph| graph.receive(&command))?;

@@ -4,7 +4,7 @@ use halyard_graph::{Change, Graph, Head, Server};
 use halyard_history::{HistoryMemo, RoomChange};
 use halyard_model::{Error, Result};
 use halyard_partition::Txn;
-use ruma::{RoomId, RoomVersionId};
+use ruma::{EventId, RoomId, RoomVersionId};
 
 use crate::{
     cache::{CachedRows, RoomCache},
@@ -19,13 +19,15 @@ pub struct Turn<'a> {
     cache: Option<Box<RoomCache>>,
     /// A head that no row holds yet, for a room whose state we have never held.
     new_head: Option<Head>,
+    /// The event that follows the gap which this turn fills.
+    pub gap_before: Option<&'a EventId>,
 }
 
 impl<'a> Turn<'a> {
     pub fn new(server: &'a Server, txn: &'a mut Txn, room: &'a RoomId) -> Self {
         let stored = |txn: &Txn| HEADS.get(txn, (room,)).map(RoomCache::new).map(Box::new);
         let cache = txn.take_memo().or_else(|| stored(txn));
-        Self { server, txn, room, cache, new_head: None }
+        Self { server, txn, room, cache, new_head: None, gap_before: None }
     }
 
     pub fn head(&self) -> Option<&Head> {
@@ -78,6 +80,7 @@ impl<'a> Turn<'a> {
             change;
         let ours = &self.server.identity.server_name;
         metrics::counter!("halyard_room_events_total").increment(timeline.len() as u64);
+        let earlier = self.gap_before.map(|event| (event.to_owned(), earlier));
         let change = RoomChange { timeline, gap, deltas, redacted, earlier };
         halyard_history::commit(self.txn, ours, self.room, change, memo);
 

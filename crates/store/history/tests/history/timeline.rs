@@ -15,12 +15,13 @@ fn paging_either_way_meets_each_event_once_through_backfill_and_gaps() {
     let first = room.send(["d", "e"].map(say));
     let timeline = ["f", "g"].map(say).map(shown).into();
     room.commit(RoomChange { timeline, gap: true, ..RoomChange::default() });
-    for earlier in [["b", "c", "d"], ["0", "a", "b"]] {
-        let earlier = earlier.map(say).map(shown).into();
+    for (before, earlier) in [("d", "bcd"), ("f", "exy"), ("b", "0ab"), ("x", "w")] {
+        let earlier = earlier.chars().map(|name| shown(say(&name.to_string()))).collect();
+        let earlier = Some((id(before), earlier));
         room.commit(RoomChange { earlier, ..RoomChange::default() });
     }
 
-    for (backwards, expected) in [(false, "0abcde|fg"), (true, "g|fedcba0")] {
+    for (backwards, expected) in [(false, "0abcdewxy|fg"), (true, "g|fyxwedcba0")] {
         let mut query = ReadTimeline { backwards, limit: 3, ..whole_timeline() };
         let mut met = String::new();
         loop {
@@ -39,7 +40,7 @@ fn paging_either_way_meets_each_event_once_through_backfill_and_gaps() {
     assert_eq!(names(&room.0.read_at(first, whole_timeline()).unwrap()), ["d", "e"]);
     let between_commits = Cursor { position: first.next(), index: 0 };
     let later = room.0.read(ReadTimeline { after: between_commits, ..whole_timeline() });
-    assert_eq!(names(&later.unwrap()), ["f", "g"]);
+    assert_eq!(names(&later.unwrap()), ["w", "x", "y", "f", "g"]);
     assert_eq!(room.0.read_at(first, ReadEvent { room: room_id(), event: id("f") }), Ok(None));
 }
 

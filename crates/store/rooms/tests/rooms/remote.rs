@@ -169,7 +169,8 @@ fn history_from_before_our_join_goes_before_the_timeline_and_changes_nothing_els
     scene.receive(scene.history.join(&join));
 
     let earlier = Vec::from_iter(scene.history.events.iter().filter(|event| **event != join));
-    let request = ReceiveEvents { source: Source::Backfill, ..scene.history.push(&earlier) };
+    let source = Source::Backfill(join.clone());
+    let request = ReceiveEvents { source, ..scene.history.push(&earlier) };
     assert_eq!(scene.receive(request), None);
     assert_eq!(scene.tips(), json!([join]));
     let (room, before) = (scene.history.room.clone(), Cursor::end_of(scene.seen));

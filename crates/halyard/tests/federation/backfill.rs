@@ -1,0 +1,145 @@
+//! `/messages` fetches what we missed: before we joined, while we were away, and in other gaps.
+
+use anyhow::Result;
+use halyard_sim::{Device, Dialect, Draft, Topology, escape};
+use serde_json::json;
+
+use crate::{FAY, Stage};
+
+/// The bodies of all that `device` can page back through, oldest first.
+async fn history(device: &Device, room: &str, limit: usize) -> Result<Vec<String>> {
+    page_back(device, room, &format!("limit={limit}"), None).await
+}
+
+async fn page_back(
+    device: &Device,
+    room: &str,
+    query: &str,
+    mut from: Option<String>,
+) -> Result<Vec<String>> {
+    let mut bodies = Vec::new();
+    loop {
+        let start = from.map(|from| format!("&from={}", escape(&from))).unwrap_or_default();
+        let path = format!("/rooms/{}/messages?dir=b&{query}{start}", escape(room));
+        let page = device.get(&path).await?;
+        let events = page["chunk"].as_array().into_iter().flatten();
+        bodies.extend(events.filter_map(|event| event["content"]["body"].as_str().map(Into::into)));
+        from = page["end"].as_str().map(Into::into);
+        if from.is_none() {
+            bodies.reverse();
+            return Ok(bodies);
+        }
+    }
+}
+
+/// [`FAY`] says these in turn, and her server keeps quiet about it.
+async fn chat(s: &Stage, room: &str, prefix: &str, count: usize) -> Result<Vec<String>> {
+    let bodies = Vec::from_iter((0..count).map(|number| format!("{prefix}{number}")));
+    for body in &bodies {
+        s.far.build(room, Draft::message(FAY, body)).await?;
+    }
+    Ok(bodies)
+}
+
+/// Our server's last member leaves, and the far server has heard of it.
+async fn leave(s: &Stage, device: &Device, room: &str) -> Result<()> {
+    let before = s.far.tips(room)?;
+    device.leave(room).await?;
+    crate::eventually("the leave arrives", || s.far.tips(room).is_ok_and(|now| now != before)).await
+}
+
+/// `base <- {75 messages, 75 others} <- merge`, which is more than one page of backfill.
+#[tokio::test]
+async fn backfill_follows_both_sides_of_a_fork_that_a_page_cuts() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let room = s.far.create_room(FAY, "12", "public")?;
+    let base = s.far.tips(&room)?.remove(0);
+    let mut tips = [base.clone(), base];
+    for number in 0..150 {
+        let draft = Draft::message(FAY, &number.to_string()).after([&tips[number % 2]]);
+        tips[number % 2] = s.far.build(&room, draft).await?;
+    }
+    s.far.build(&room, Draft::message(FAY, "merge").after(&tips)).await?;
+    s.alice.join_via(&room, s.far.name()).await?;
+
+    assert_eq!(history(&s.alice, &room, 30).await?.len(), 151);
+    Ok(())
+}
+
+/// A gap takes several fetches, and the client's pages may be shorter than one or span all gaps.
+#[tokio::test]
+async fn what_was_said_during_each_absence_is_fetched_into_its_place() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    for limit in [1, 30, 1000] {
+        let (room, mut said) = (s.far.create_room(FAY, "12", "public")?, Vec::new());
+        for (absence, count) in [("a", 120), ("b", 3), ("c", 250)] {
+            if !said.is_empty() {
+                leave(&s, &s.alice, &room).await?;
+            }
+            said.extend(chat(&s, &room, absence, count).await?);
+            s.alice.join_via(&room, s.far.name()).await?;
+            s.far.send(&room, Draft::message(FAY, "welcome")).await?;
+            said.push("welcome".into());
+        }
+        assert_eq!(history(&s.alice, &room, limit).await?, said, "while fetching");
+        assert_eq!(history(&s.alice, &room, limit).await?, said, "once fetched");
+    }
+    Ok(())
+}
+
+/// `base <- early <- lost <- hello`, where `lost` can be had only later.
+#[tokio::test]
+async fn a_limited_sync_is_made_whole_between_its_two_tokens() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let early = s.far.send(&s.room, Draft::message(FAY, "early").after([&s.base])).await?;
+    let mut syncer = s.alice.syncer(Dialect::StateAfter, false);
+    let since = s.alice.get("/sync").await?["next_batch"].as_str().map(escape).expect("a token");
+    syncer.sync().await?;
+    let lost = s.withheld(Draft::message(FAY, "lost"), &early).await?;
+    s.far.set_hidden(&s.room, &lost, true)?;
+    s.far.send(&s.room, Draft::message(FAY, "hello").after([&lost])).await?;
+
+    let timeline = async || {
+        let mut synced = s.alice.get(&format!("/sync?since={since}")).await?;
+        anyhow::Ok(synced["rooms"]["join"][&s.room]["timeline"].take())
+    };
+    let limited = timeline().await?;
+    assert_eq!(limited["limited"], true);
+    let from = limited["prev_batch"].as_str().map(String::from);
+    let between = async || page_back(&s.alice, &s.room, &format!("to={since}"), from.clone()).await;
+    assert_eq!(between().await?, [""; 0]);
+    assert_eq!(history(&s.alice, &s.room, 10).await?, ["early", "hello"]);
+
+    s.far.set_hidden(&s.room, &lost, false)?;
+    assert_eq!(between().await?, ["lost"]);
+    assert_eq!(timeline().await?, limited);
+    syncer.sync().await?;
+    syncer.check_state(&s.room).await
+}
+
+/// Bob ends our absence and leaves again before anything is fetched. So he is out of the room both
+/// at the secret and when it is fetched, but in it at the commit under which it is filed.
+#[tokio::test]
+async fn history_fetched_into_a_gap_is_shown_by_each_users_membership_at_the_time() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let bob = s.server.homeserver.register("bob").await?;
+    for (visibility, bob_sees, alice_sees) in [
+        ("joined", &["during0"][..], &[][..]),
+        ("shared", &["during0", "away0"], &["during0", "away0"]),
+    ] {
+        let room = s.far.create_room(FAY, "12", "public")?;
+        let content = json!({ "history_visibility": visibility });
+        s.far.build(&room, Draft::state(FAY, "m.room.history_visibility", "", content)).await?;
+        bob.join_via(&room, s.far.name()).await?;
+        s.far.send(&room, Draft::message(FAY, "during0")).await?;
+        leave(&s, &bob, &room).await?;
+        chat(&s, &room, "away", 1).await?;
+        bob.join_via(&room, s.far.name()).await?;
+        s.alice.join(&room).await?;
+        bob.leave(&room).await?;
+
+        assert_eq!(history(&s.alice, &room, 10).await?, alice_sees, "{visibility}");
+        assert_eq!(history(&bob, &room, 10).await?, bob_sees, "{visibility}");
+    }
+    Ok(())
+}

@@ -1,0 +1,74 @@
+//! Puts fetched history into a gap of the timeline, such as the one before our join.
+
+use std::collections::BTreeMap;
+
+use halyard_model::{Audience, CommitNo, Membership, Tally, TimelineEvent};
+use halyard_partition::{Rows, Txn};
+use ruma::{EventId, OwnedUserId, RoomId, ServerName};
+
+use crate::{
+    events::{self, Place, Stored},
+    state, timeline,
+};
+
+/// A local user whose member event has changed since the commit after the gap.
+struct Moved {
+    then: Option<Membership>,
+    now: Option<Membership>,
+    has_joined: bool,
+}
+
+/// Puts `earlier`, oldest first, before everything in the commit of the event `before`.
+pub fn fill(
+    txn: &mut Txn,
+    server_name: &ServerName,
+    room: &RoomId,
+    before: &EventId,
+    mut earlier: Vec<TimelineEvent>,
+) {
+    let listed = |id: &EventId| events::find(txn, room, id).filter(|known| known.in_timeline);
+    earlier.retain(|shown| listed(&shown.event.id).is_none());
+    let Some(Stored { place: Place { commit, .. }, .. }) = listed(before) else { return };
+    let moved = moved_since(txn, server_name, room, commit);
+    let end = timeline::first_index(txn, room, commit);
+    let stored = (end - earlier.len() as i64..).zip(earlier).map(|(index, shown)| Stored {
+        shown: TimelineEvent { backfill: true, audience: rebase(shown.audience, &moved), ..shown },
+        place: Place { commit, index },
+        in_timeline: true,
+        gap: false,
+        tally: Tally::default(),
+    });
+    timeline::extend(txn, room, stored.collect());
+}
+
+fn moved_since(
+    rows: &Rows,
+    server_name: &ServerName,
+    room: &RoomId,
+    commit: CommitNo,
+) -> BTreeMap<OwnedUserId, Moved> {
+    let mut moved = BTreeMap::new();
+    let former = state::former_memberships(rows, room, commit);
+    for (user, was) in former.filter(|(user, _)| user.server_name() == server_name) {
+        let user = moved.entry(user).or_insert_with_key(|user| {
+            let now = state::membership(rows, room, user);
+            Moved { then: was, now, has_joined: now == Some(Membership::Join) }
+        });
+        user.has_joined |= was == Some(Membership::Join);
+    }
+    moved
+}
+
+/// An audience comes as a difference from today's state. Readers will lay it over the state of the
+/// commit that the event is filed under.
+fn rebase(audience: Audience, moved: &BTreeMap<OwnedUserId, Moved>) -> Audience {
+    let visibility = audience.visibility;
+    let mut exceptions = BTreeMap::from_iter(audience.exceptions);
+    for (user, &Moved { then, now, has_joined }) in moved {
+        let at_event = exceptions.remove(user).unwrap_or(now);
+        if visibility.admits(at_event, has_joined) != visibility.admits(then, has_joined) {
+            exceptions.insert(user.clone(), at_event);
+        }
+    }
+    Audience { visibility, exceptions: exceptions.into_iter().collect() }
+}
