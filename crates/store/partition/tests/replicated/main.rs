@@ -3,7 +3,7 @@
 mod counters;
 mod rig;
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use halyard_model::{AccountChange, Commit, CommitNo, Error};
@@ -97,12 +97,16 @@ async fn a_slow_owner_delays_only_itself_and_its_queue_is_bounded() {
     let mut writes = tokio::task::JoinSet::new();
     for _ in 0..2100 {
         let client = rig.client.clone();
-        writes.spawn(async move { client.write(Add { gated: true, ..add("slow") }).await });
+        writes.spawn(async move {
+            let start = Instant::now();
+            (client.write(Add { gated: true, ..add("slow") }).await, start.elapsed())
+        });
     }
-    let first = soon(writes.join_next()).await.unwrap().unwrap();
+    let (first, took) = soon(writes.join_next()).await.unwrap().unwrap();
     // A refusal that comes after 300 ms finds a hedge under way, and is passed on as a doubt.
-    let hedged = Err(Error::unavailable("the partition's leader is overloaded"));
-    assert!(matches!(first, Err(Error::Overloaded { .. })) || first == hedged, "{first:?}");
+    let doubt = Err(Error::unavailable("the partition's leader is overloaded"));
+    let hedged = first == doubt && took >= Duration::from_millis(300);
+    assert!(matches!(first, Err(Error::Overloaded { .. })) || hedged, "{first:?} after {took:?}");
     assert_eq!(rig.insist(1, add("quick")).await.1, 1);
     assert_eq!(rig.count("slow").await, (0, 0));
     drop(closed);

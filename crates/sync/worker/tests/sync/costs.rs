@@ -55,11 +55,14 @@ async fn typing_in_a_crowded_room_waits_a_little_for_a_message_to_take_it_along(
     for (timeout_ms, said) in [(60_000, &["hi"][..]), (0, &[])] {
         let poll = ann.park(&worker).await;
         let typing = TypingRecord { room: room("r"), user: user("cara"), timeout_ms };
+        let start = tokio::time::Instant::now();
         world.lock().order(Record::Typing(typing));
         sleep(Duration::from_millis(300)).await;
         assert!(!poll.is_finished());
         said.iter().for_each(|text| world.send("r", [message("cara", text)]));
         let response = ann.woken(poll).await;
+        let due = Duration::from_millis(if said.is_empty() { 500 } else { 300 });
+        assert!(start.elapsed() <= due + Duration::from_millis(5), "{:?}", start.elapsed());
         assert_eq!(bodies(&response, "r"), said);
         assert_eq!(pluck(&joined(&response, "r")["ephemeral"], "/type"), ["m.typing"]);
     }
