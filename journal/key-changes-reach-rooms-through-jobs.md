@@ -27,6 +27,10 @@ one in 5,000. The account's own next sync went from 10 to 36 ms. No other write 
 - The job lists rooms as of a frontier taken after that. A room joined later is not in the list, but its membership
   delta puts Bob in `changed`, and by then the new key is readable.
 
+**A retry waits too.** We first held only the answer of the command that made the change. A client's retry changes nothing,
+so it was answered at once, and in 18 of 100 tries a sync right after it lacked Bob. The fault check found that. Now each
+command that could have changed keys waits for the account's jobs, whether it did or not.
+
 **Other servers' keys are not cached.** Each `/keys/query` asks the user's server. The usual design keeps a copy and
 patches it from `m.device_list_update`, resyncing on a gap in `prev_id`; one lost update, or a spell without a shared
 room, leaves it silently stale. Without a copy an update only has to wake the rooms. The costs are a request to each

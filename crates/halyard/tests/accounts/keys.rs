@@ -35,6 +35,47 @@ async fn the_very_next_sync_of_a_room_mate_lists_each_change_of_keys() -> Result
     Ok(())
 }
 
+/// Of two equal requests one changes nothing, and it may be answered first.
+#[tokio::test]
+async fn a_retried_change_of_keys_is_answered_only_once_room_mates_can_see_it() -> Result<()> {
+    let stage = Stage::new().await?;
+    let (ann, bob) = (&stage.ann, &stage.bob);
+    stage.room().await?;
+    let twice = async |method: Method, path: &str, body: Value| {
+        let before = sync(ann, &Value::Null).await?;
+        let attempt = async || {
+            bob.call(method.clone(), path, Some(&body)).await?;
+            let changed = &sync(ann, &before).await?["device_lists"]["changed"];
+            ensure!(*changed == json!([bob.user_id]), "after {path}, changed is {changed}");
+            Ok(())
+        };
+        futures::try_join!(attempt(), attempt()).map(drop)
+    };
+    let auth = password_of("bob", Device::PASSWORD);
+    for round in 0..20 {
+        let mut keys = upload_identity(bob).await?;
+        keys["algorithms"] = json!([round.to_string()]);
+        twice(Method::POST, "/keys/upload", json!({ "device_keys": keys })).await?;
+        let name = json!({ "display_name": round.to_string() });
+        twice(Method::PUT, &format!("/devices/{}", bob.device_id), name).await?;
+
+        let (master, master_pair) = signing_key(bob, "master")?;
+        let (self_signing, pair) = signing_key(bob, "self_signing")?;
+        let self_signing = signed(&self_signing, bob, &master_pair)?;
+        let upload =
+            json!({ "master_key": master, "self_signing_key": self_signing, "auth": auth });
+        twice(Method::POST, "/keys/device_signing/upload", upload).await?;
+        let upload = json!({ &bob.user_id: { &bob.device_id: signed(&keys, bob, &pair)? } });
+        twice(Method::POST, "/keys/signatures/upload", upload).await?;
+
+        let other = stage.server.homeserver.login("bob").await?;
+        upload_identity(&other).await?;
+        let delete = json!({ "devices": [other.device_id], "auth": auth });
+        twice(Method::POST, "/delete_devices", delete).await?;
+    }
+    Ok(())
+}
+
 #[tokio::test]
 async fn no_one_time_key_goes_out_twice_while_a_store_node_dies() -> Result<()> {
     const CLAIMERS: usize = 8;

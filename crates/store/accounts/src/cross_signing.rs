@@ -38,6 +38,7 @@ fn parse_signing_key(json: &Json, owner: &UserId, usage: &str) -> Result<(Signed
 
 fn upload_keys(txn: &mut Txn, command: UploadSigningKeys) -> Result<bool> {
     let UploadSigningKeys { user, keys: uploaded, reauthenticated } = command;
+    txn.await_jobs();
     let stored = SIGNING_KEYS.get(txn, &user).unwrap_or_default();
     let if_new = |uploaded: Option<Json>, stored: &Option<Json>, usage| -> Result<_> {
         let Some(uploaded) = uploaded else { return Ok(None) };
@@ -85,6 +86,7 @@ struct Changed {
 
 fn upload_signatures(txn: &mut Txn, command: UploadSignatures) -> Result<Vec<(KeyName, Error)>> {
     let UploadSignatures { user, signed } = command;
+    txn.await_jobs();
     if signed.len() > MAX_SIGNED_KEYS {
         return Err(Error::too_large(format!("Sign at most {MAX_SIGNED_KEYS} keys at a time")));
     }

@@ -50,6 +50,7 @@ fn set_identity(
     uploaded: &Json,
     counts: &mut KeyCounts,
 ) -> Result<()> {
+    txn.await_jobs();
     let mut keys = SignedKey::parse(uploaded)?;
     if keys.text("user_id") != Some(user.as_str())
         || keys.text("device_id") != Some(device.as_str())
@@ -76,6 +77,8 @@ fn set_identity(
 
 /// Tells the user's own devices, their encrypted rooms and other servers of what this commit did
 /// to `devices`, and to the cross-signing keys if `signing_keys`.
+///
+/// A command that may call this must [await jobs](Txn::await_jobs) even when it changes nothing.
 pub fn announce(txn: &mut Txn, user: &UserId, devices: Vec<OwnedDeviceId>, signing_keys: bool) {
     let mut stream_id = KEY_STREAMS.get(txn, user).unwrap_or(0);
     let mut edus = Vec::new();

@@ -60,6 +60,7 @@ pub fn log_in(txn: &mut Txn, user: &UserId, login: Login) {
 pub fn delete(txn: &mut Txn, user: &UserId, which: Devices) -> Result<()> {
     // An inbox may be long.
     txn.need_time()?;
+    txn.await_jobs();
     let mut devices = all(txn, user);
     devices.retain(|device| match &which {
         Devices::These(named) => named.contains(device),
@@ -85,6 +86,7 @@ pub fn delete(txn: &mut Txn, user: &UserId, which: Devices) -> Result<()> {
 }
 
 fn rename(txn: &mut Txn, RenameDevice { user, device, display_name }: RenameDevice) -> Result<()> {
+    txn.await_jobs();
     let mut row = find(txn, &user, &device)?;
     if display_name.is_none() || display_name == row.display_name {
         return Ok(());

@@ -193,6 +193,12 @@ impl Txn {
     /// Like [`enqueue`](Self::enqueue), but this command's reply waits until the job is done.
     pub fn enqueue_awaited<J: Job>(&mut self, job: &J) {
         self.enqueue(job);
+        self.await_jobs();
+    }
+
+    /// Holds this command's reply until this owner's jobs so far are done. A client's retry finds
+    /// nothing left to change, but must not be answered before the first attempt's jobs have run.
+    pub fn await_jobs(&mut self) {
         self.awaits_jobs = true;
     }
 }
