@@ -58,7 +58,7 @@ Latencies are those of messages, in ms, as p50 / p90 / p99. Each is one run.
 | 0.1 | **Failed.** Saturated: p50 1.1 s, p99 4.7 s, Prompt broken 373 times, and the simulators 791 ms late |
 | 0.04 | Every promise kept; p50 70, p99 166 |
 
-We had sized the first from the loopback figures, doubled. It needed about five times the cores.
+We had sized the first from the loopback figures. The later steps kept about five times as many cores busy as those say.
 
 **The log's leader saturated first**, which the relay was there to prevent. A node whose relay had been slow once went
 straight to the leader, and each call still under way when that detour ended renewed it, so nobody came back. The leader
@@ -79,7 +79,7 @@ At 0.12 we played the three failures and the losses of nodes. Peak was 61 / 104 
 | Some writes took 41 s after a tenth of the workers died | The simulator's. Its stride through the URLs shared a factor with their number, so it cycled among dead workers |
 | **Prompt broken 13 times**, by polls of 2.0 to 2.2 s, while devices reconnected after a whole restart | A device's first answer was made as of a position from before its user was loaded. Its next poll had to read the store again, behind every other device's catch-up. Now the answer follows the load, and a worker runs 64 catch-ups at a time |
 
-The second had already shown on one machine, above, where we put it down to starvation.
+The second had probably shown already on one machine, above, where we put it down to starvation.
 
 ### 214 machines: 3 log, 12 relays, 45 stores, 85 workers
 
