@@ -15,8 +15,24 @@ On paper we rejected a timeout for each attempt. It abandons a slow command and 
 With a hedge the first call stays open, and followers merely decline the copy.
 
 The price is that every call may arrive twice. Commands carry a request id and the log takes only a partition's next
-commit, so neither minds. Typing records have no such guard: a late copy of "started typing" can follow "stopped", and
-then lasts until its timeout.
+commit. A typing notice carries a random id, which the log's leader remembers, so that a late "started" cannot undo
+"stopped". A new leader has forgotten those, and an operator's `drain` has no id.
+
+## Strays
+
+We believed that the request id made commands safe. The fault check's seed 2013 showed a state key going back to an old
+value 0.7 s after two later writes had been acknowledged. A partition kept a reply only with a commit. So when the attempt
+that answered was a refusal, or changed nothing (as a client's retry of a state event does), it left no trace, and a
+slower attempt of the same request was decided afresh on a later state.
+
+| Option | Verdict |
+|---|---|
+| Keep every reply | Each refusal and each repeated receipt would cost a commit and a record for every worker |
+| Mark hedges, and keep their replies | Not enough: the first attempt may be the one that answers, and the hedge the stray |
+| A deadline in the request | It rests on clocks |
+| **If another attempt is unaccounted for, ask once more and have that reply kept** | Chosen. It costs one more round trip, and only after a failure |
+
+The second reply is the one that the client gets, so a stray that slips in between the two counts as the request's effect.
 
 ## Figures
 

@@ -25,6 +25,7 @@ use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use crate::{
     machine::{Entry, LogMachine, Sealed},
+    notices::Notices,
     recovery::Progress,
 };
 
@@ -37,6 +38,7 @@ pub struct Leader {
     pub tail: Tail,
     /// Takes each append's records, and none for a fence.
     rounds: Batcher<Vec<Record>, Result<Arc<Appended>, Declined>>,
+    notices: Mutex<Notices>,
     is_sealed: Arc<AtomicBool>,
     /// An epoch that an operator is about to end.
     suspended: Mutex<Option<Epoch>>,
@@ -56,7 +58,14 @@ impl Leader {
         let rounds = Batcher::paced(network, CALLS_PER_ROUND, has_relays, move |records| {
             round(owned.clone(), itertools::concat(records)).map(Ok)
         });
-        Self { group, tail, rounds, is_sealed, suspended: Mutex::default() }
+        Self {
+            group,
+            tail,
+            rounds,
+            notices: Mutex::default(),
+            is_sealed,
+            suspended: Mutex::default(),
+        }
     }
 
     /// This node's claim to lead a log that has been founded.
@@ -81,13 +90,17 @@ impl Leader {
         self.is_sealed() || self.suspended.lock().is_some_and(|it| it == self.tail.frontier().epoch)
     }
 
-    pub async fn append(&self, records: Vec<Record>) -> Result<Appended, Declined> {
+    pub async fn append(&self, mut records: Vec<Record>) -> Result<Appended, Declined> {
         self.leadership()?;
         if self.is_suspended() {
             return Err(Sealed.into());
         }
         let named = Appended::named_in(&records);
-        Ok(self.rounds.submit(records).await.map_err(Declined::Failed)??.only(&named))
+        self.notices.lock().drop_copies(&mut records);
+        let notices = records.iter().filter_map(Notices::id_of).collect();
+        let appended = self.rounds.submit(records).await.map_err(Declined::Failed)??;
+        self.notices.lock().remember(notices);
+        Ok(appended.only(&named))
     }
 
     pub async fn renew(&self, partitions: Vec<Progress>) -> Result<(), Declined> {

@@ -8,6 +8,7 @@
 mod leader;
 mod machine;
 mod map;
+mod notices;
 pub mod recovery;
 mod serve;
 

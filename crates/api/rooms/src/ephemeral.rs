@@ -31,7 +31,7 @@ async fn typing(ctx: Ctx, request: Client<typing::Request>) -> ApiResult<typing:
         Typing::Yes(typing) => typing.timeout.min(LONGEST_TYPING).as_millis() as u32,
         Typing::No => 0,
     };
-    let record = TypingRecord { room: body.room_id, user, timeout_ms };
+    let record = TypingRecord::new(body.room_id, user, timeout_ms);
     ctx.cluster.append(vec![Record::Typing(record)]).await?;
     Ok(typing::Response::new())
 }

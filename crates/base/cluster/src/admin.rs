@@ -44,4 +44,5 @@ pub async fn ask(network: &Network, log_addresses: &[String], request: Request) 
     Route::default()
         .ask(network, search, || Candidates::only(log_addresses.to_vec()), request)
         .await
+        .reply
 }

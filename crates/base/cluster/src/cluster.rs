@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use halyard_model::{
-    ClusterMap, Commit, CommitNo, Frontier, Node, PartitionId, Record, Result, Role,
+    ClusterMap, Commit, CommitNo, Error, Frontier, Node, PartitionId, Record, Result, Role,
 };
 use halyard_protocol::{Command, Owned, Query, Read, Write};
 use halyard_wire::Network;
@@ -17,6 +17,7 @@ use crate::{
     bodies::Bodies,
     calls::{Append, Fence, GetFrontier, Heartbeat, Mark, Report},
     links::Links,
+    route::Answer,
 };
 
 const HEARTBEAT_EVERY: Duration = Duration::from_millis(500);
@@ -92,11 +93,28 @@ impl Cluster {
     }
 
     /// Has the owner's partition decide `command`. Every attempt carries one request id, so the
-    /// command takes effect at most once. After `Unavailable` it may or may not have.
+    /// command takes effect at most once, and never after it was answered. After `Unavailable` it
+    /// may have, or may yet.
     pub async fn write<C: Command>(&self, command: C) -> Result<C::Reply> {
         let partition = self.0.links.map.borrow().partition_of(command.owner());
-        let write = Write { partition, request: halyard_protocol::new_request_id(), command };
-        self.0.links.ask_leader(partition, write).await
+        let request = halyard_protocol::new_request_id();
+        let attempt = |settles| {
+            let write = Write { partition, request, settles, command: command.clone() };
+            self.0.links.ask_leader(partition, write)
+        };
+        let Answer { reply, has_strays } = attempt(false).await?;
+        // A refusal, or a success that changed nothing, leaves no trace that would stop a stray.
+        let may_be_overturned = match &reply {
+            Ok(_) => !command.tells_repeats(),
+            Err(error) => error.is_refusal(),
+        };
+        if !(has_strays && may_be_overturned) {
+            return reply;
+        }
+        attempt(true).await?.reply.map_err(|error| match error {
+            Error::Overloaded { .. } => Error::unavailable(error),
+            error => error,
+        })
     }
 
     /// Asks any replica of the owner's partition, as of `frontier`.

@@ -12,7 +12,7 @@ use tokio::sync::watch;
 
 use crate::{
     rounds::Candidates,
-    route::{Repeatable, Route, SILENCE, Search},
+    route::{Answer, Repeatable, Route, SILENCE, Search},
     topology,
 };
 
@@ -87,7 +87,7 @@ impl Links {
             let members = topology::leader_candidates(&map, &map.log);
             self.candidates([&self.relays.read()[..], &members, &self.configured_log].concat())
         };
-        self.upstream.ask(&self.network, search, candidates, message).await
+        self.upstream.ask(&self.network, search, candidates, message).await.reply
     }
 
     /// Asks each of this node's relays in turn, and gives up after one round.
@@ -103,9 +103,14 @@ impl Links {
         None
     }
 
-    pub async fn ask_leader<T>(&self, id: PartitionId, message: impl Repeatable<T>) -> Result<T> {
+    pub async fn ask_leader<T>(
+        &self,
+        id: PartitionId,
+        message: impl Repeatable<T>,
+    ) -> Result<Answer<T>> {
         let search = Search::for_leader("the partition's leader");
-        self.routes(id)?.leader.ask(&self.network, search, || self.leader_first(id), message).await
+        let route = &self.routes(id)?.leader;
+        Ok(route.ask(&self.network, search, || self.leader_first(id), message).await)
     }
 
     pub async fn ask_replica<T>(&self, id: PartitionId, message: impl Repeatable<T>) -> Result<T> {
@@ -114,7 +119,7 @@ impl Links {
             let placement = &map.partitions[usize::from(id.0)];
             self.candidates(topology::read_candidates(&map, placement, &self.name))
         };
-        self.routes(id)?.replica.ask(&self.network, ANY_REPLICA, candidates, message).await
+        self.routes(id)?.replica.ask(&self.network, ANY_REPLICA, candidates, message).await.reply
     }
 
     /// Asks any replica, but the leader first, which has new commits soonest and in memory.
@@ -124,7 +129,7 @@ impl Links {
         message: impl Repeatable<T>,
     ) -> Result<T> {
         let candidates = || self.leader_first(id);
-        self.routes(id)?.bodies.ask(&self.network, ANY_REPLICA, candidates, message).await
+        self.routes(id)?.bodies.ask(&self.network, ANY_REPLICA, candidates, message).await.reply
     }
 
     fn leader_first(&self, id: PartitionId) -> Candidates {

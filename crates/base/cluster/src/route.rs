@@ -55,6 +55,12 @@ impl Search {
     }
 }
 
+pub struct Answer<T> {
+    pub reply: Result<T>,
+    /// Another attempt may have been carried out, or may be yet.
+    pub has_strays: bool,
+}
+
 /// What is remembered about reaching one group of nodes.
 #[derive(Default)]
 pub struct Route {
@@ -70,7 +76,7 @@ impl Route {
         search: Search,
         candidates: impl Fn() -> Candidates,
         message: M,
-    ) -> Result<T> {
+    ) -> Answer<T> {
         let hedge_after = search.hedge_after * if message.lane() == Lane::Bulk { 10 } else { 1 };
         let started = Instant::now();
         let deadline = started + GIVE_UP_AFTER;
@@ -112,25 +118,25 @@ impl Route {
                 () = &mut waited => continue,
             };
             rounds.finish(&path, reply.as_ref().map(drop));
+            let has_strays = cause.is_some() || !calls.is_empty();
+            let end = |reply| Answer { reply, has_strays };
             match reply {
                 Ok(Ok(answer)) => {
                     // Otherwise the calls under way when a detour ends would renew it for ever.
                     if search.leader_only || first_asked.as_ref() != Some(&path) {
                         self.remember(path);
                     }
-                    return Ok(answer);
+                    return end(Ok(answer));
                 }
                 Ok(Err(Declined::Elsewhere { leader })) => rounds.suggest(leader),
                 Ok(Err(Declined::Failed(Error::Unavailable(why)))) => cause = Some(why),
                 // `Overloaded` promises that nothing happened, and another attempt is in doubt.
-                Ok(Err(Declined::Failed(Error::Overloaded { .. })))
-                    if cause.is_some() || !calls.is_empty() =>
-                {
-                    return Err(Error::unavailable(format!("{} is overloaded", search.what)));
+                Ok(Err(Declined::Failed(Error::Overloaded { .. }))) if has_strays => {
+                    return end(Err(Error::unavailable(format!("{} is overloaded", search.what))));
                 }
-                Ok(Err(Declined::Failed(error))) => return Err(error),
-                Err(error @ WireError::TooLarge(_)) => return Err(Error::too_large(error)),
-                Err(error @ WireError::Malformed(_)) => return Err(Error::unavailable(error)),
+                Ok(Err(Declined::Failed(error))) => return end(Err(error)),
+                Err(error @ WireError::TooLarge(_)) => return end(Err(Error::too_large(error))),
+                Err(error @ WireError::Malformed(_)) => return end(Err(Error::unavailable(error))),
                 Err(error) => cause = Some(format!("{}: {error}", path.to)),
             }
             metrics::counter!("halyard_cluster_failed_attempts_total").increment(1);
@@ -140,7 +146,8 @@ impl Route {
             }
         }
         let cause = cause.unwrap_or_else(|| "no node was ready to answer".into());
-        Err(Error::unavailable(format!("cannot reach {} ({cause})", search.what)))
+        let reply = Err(Error::unavailable(format!("cannot reach {} ({cause})", search.what)));
+        Answer { reply, has_strays: true }
     }
 
     pub fn forget(&self) {
@@ -203,7 +210,8 @@ mod tests {
             std::future::ready(Err(first.lock().take().unwrap_or(overloaded)))
         });
         let search = Search::for_leader("the leader");
-        Route::default().ask(&network, search, || Candidates::only(vec!["here".into()]), Ask).await
+        let candidates = || Candidates::only(vec!["here".into()]);
+        Route::default().ask(&network, search, candidates, Ask).await.reply
     }
 
     #[tokio::test]
@@ -235,7 +243,7 @@ mod tests {
         let candidates =
             || Candidates { addresses: vec![to.clone()], go_betweens: [via.clone()].into() };
         let search = Search::for_leader("the leader");
-        assert_eq!(route.ask(&caller, search, candidates, Ask).await, Ok(()));
+        assert_eq!(route.ask(&caller, search, candidates, Ask).await.reply, Ok(()));
         assert_eq!(route.favourite(search).unwrap().path, Path { to, via: Some(via) });
     }
 
@@ -248,7 +256,7 @@ mod tests {
         let route = Route { answered: Mutex::new(Some((path, since))), ..Route::default() };
         let search = Search { what: "the log", hedge_after: GIVE_UP_AFTER, leader_only: false };
         let candidates = || Candidates::only(vec!["stand-in".into()]);
-        route.ask(&network, search, candidates, Ask).await.unwrap();
+        route.ask(&network, search, candidates, Ask).await.reply.unwrap();
         assert!(route.favourite(search).is_none());
     }
 

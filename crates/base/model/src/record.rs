@@ -34,4 +34,12 @@ pub struct TypingRecord {
     pub user: OwnedUserId,
     /// How long the user counts as typing; 0 means that they stopped.
     pub timeout_ms: u32,
+    /// Random. It tells the log a second copy from a second notice.
+    pub id: u64,
+}
+
+impl TypingRecord {
+    pub fn new(room: OwnedRoomId, user: OwnedUserId, timeout_ms: u32) -> Self {
+        Self { room, user, timeout_ms, id: rand::random() }
+    }
 }

@@ -19,8 +19,8 @@ pub trait Command: Owned + Portable {
     const LANE: Lane = Lane::Quick;
     type Reply: Portable;
 
-    /// Whether the command's own rows make a repeat harmless, and give it the first reply, however
-    /// late it comes. The partition then keeps nothing for that purpose.
+    /// Whether the command's own rows make a repeat of a success harmless, and give it the first
+    /// reply, however late it comes. The partition then keeps no such reply.
     fn tells_repeats(&self) -> bool {
         false
     }
@@ -77,6 +77,8 @@ pub struct Write<C> {
     pub partition: PartitionId,
     /// Unique, and the same in every attempt, so that a resent command has no second effect.
     pub request: u128,
+    /// Keep the reply even if nothing changes, because another attempt may still arrive.
+    pub settles: bool,
     pub command: C,
 }
 

@@ -77,7 +77,7 @@ pub async fn into_rooms(services: &Services, origin: &ServerName, edus: ForRooms
         let typing = edus.typing.into_iter().map(|(user, typing)| async move {
             if is_joined(services, room, &user).await? {
                 let timeout_ms = if typing { TYPING_MS } else { 0 };
-                let record = TypingRecord { room: room.clone(), user, timeout_ms };
+                let record = TypingRecord::new(room.clone(), user, timeout_ms);
                 services.cluster.append(vec![Record::Typing(record)]).await?;
             }
             Ok(())

@@ -96,14 +96,16 @@ pub async fn send_typing(sender: &Sender, mut typed: mpsc::Receiver<TypingRecord
     let mut batch = Vec::new();
     while typed.recv_many(&mut batch, TYPING_A_BATCH).await > 0 {
         let frontier = &sender.feed.current();
-        let addressed = batch.drain(..).map(|TypingRecord { room, user, timeout_ms }| async move {
-            let servers = sender.cluster.read(frontier, ReadServers { room: room.clone() }).await;
-            let content = json!({ "room_id": room, "typing": timeout_ms > 0, "user_id": user });
-            let edu = Json::of(&json!({ "content": content, "edu_type": "m.typing" }));
-            let others =
-                servers.into_iter().flatten().filter(|it| !sender.peers.identity().is_ours(it));
-            others.map(move |server| (server, Nudge::Edu(edu.clone())))
-        });
+        let addressed =
+            batch.drain(..).map(|TypingRecord { room, user, timeout_ms, .. }| async move {
+                let servers =
+                    sender.cluster.read(frontier, ReadServers { room: room.clone() }).await;
+                let content = json!({ "room_id": room, "typing": timeout_ms > 0, "user_id": user });
+                let edu = Json::of(&json!({ "content": content, "edu_type": "m.typing" }));
+                let others =
+                    servers.into_iter().flatten().filter(|it| !sender.peers.identity().is_ours(it));
+                others.map(move |server| (server, Nudge::Edu(edu.clone())))
+            });
         send(sender, join_all(addressed).await.into_iter().flatten().collect()).await;
     }
 }

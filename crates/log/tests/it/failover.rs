@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use halyard_cluster::Update;
-use halyard_model::{Error, Record};
+use halyard_model::{Error, Record, TypingRecord};
 
 use crate::harness::{TestCluster, Traffic, soon};
 
@@ -20,6 +20,25 @@ async fn the_log_survives_the_death_and_return_of_its_leader() {
     cluster.launch(&leader);
     cluster.node(&leader).await;
     println!("leader back: {:?}", traffic.deliver(100).await);
+}
+
+#[tokio::test]
+async fn a_late_copy_of_a_typing_notice_is_not_ordered() {
+    let cluster = TestCluster::with_relays().await;
+    let (worker, _) = cluster.node("sync-1").await;
+    let (room, user) = ("!room:test".parse().unwrap(), "@ann:test".parse().unwrap());
+    let typing = TypingRecord::new(room, user, 1000);
+    let stopped = TypingRecord::new(typing.room.clone(), typing.user.clone(), 0);
+    let order = async |notice: &TypingRecord| {
+        worker.append(vec![Record::Typing(notice.clone())]).await.unwrap();
+        let frontier = worker.frontier().await.unwrap();
+        // Each change of the map takes a position too.
+        frontier.position.0 - frontier.map.version
+    };
+    let first = order(&typing).await;
+    let second = order(&stopped).await;
+    assert!(second > first);
+    assert_eq!(order(&typing).await, second);
 }
 
 #[tokio::test]

@@ -7,7 +7,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use halyard_model::{Commit, CommitNo, CommitRecord, Hint, PartitionId, Position, RoomCommit};
+use halyard_model::{
+    Commit, CommitNo, CommitRecord, Hint, PartitionId, Position, Result, RoomCommit,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -21,7 +23,7 @@ pub(crate) const HEAD: Table<(), Head> = Table::new(0);
 /// The recent commits. Those after [`Head::recorded`] are the outbox to the log.
 pub(crate) const COMMITS: Table<CommitNo, Summary> = Table::new(1);
 /// The replies of the recent commits, by request id.
-pub(crate) const REPLIES: Table<u128, Reply> = Table::new(4);
+pub(crate) const REPLIES: Table<u128, Result<Reply>> = Table::new(4);
 pub(crate) const JOBS: Table<(String, CommitNo, u32), QueuedJob> = Table::new(5);
 
 /// How many commits keep their body and their reply. It must outlast the log's tail, from which

@@ -109,20 +109,17 @@ impl Txn {
         (verdict, if wrote { Memo::default() } else { memo })
     }
 
-    /// Runs `decide`, unless `request` has already had its effect. Then the first reply stands.
-    pub(crate) fn once(
+    /// Runs `decide`. If it changes something, the reply is kept for repeats of `request`.
+    pub(crate) fn answer(
         &mut self,
         request: Option<u128>,
         decide: impl FnOnce(&mut Self) -> Result<Bytes>,
     ) -> Result<Reply> {
-        if let Some(first) = request.and_then(|request| REPLIES.get(self, request)) {
-            return Ok(first);
-        }
-        let reply = Reply { encoded: decide(self)?, awaits_jobs: self.awaits_jobs };
+        let reply = Ok(Reply { encoded: decide(self)?, awaits_jobs: self.awaits_jobs });
         if let Some(request) = request.filter(|_| self.wrote()) {
             REPLIES.put(self, request, &reply);
         }
-        Ok(reply)
+        reply
     }
 
     fn wrote(&self) -> bool {

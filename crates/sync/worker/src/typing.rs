@@ -46,7 +46,7 @@ impl Typists {
 
     /// Returns whether the room's list changed.
     pub fn take_in(&mut self, record: &TypingRecord, position: Position) -> bool {
-        let TypingRecord { room, user, timeout_ms } = record;
+        let TypingRecord { room, user, timeout_ms, .. } = record;
         if *timeout_ms == 0 {
             return self.stop(room, user, position);
         }
@@ -96,11 +96,7 @@ impl Typists {
         all.filter(|(room, one)| {
             one.until <= now && (one.until + PATIENCE <= now || is_followed(room))
         })
-        .map(|(room, one)| TypingRecord {
-            room: room.clone(),
-            user: one.user.clone(),
-            timeout_ms: 0,
-        })
+        .map(|(room, one)| TypingRecord::new(room.clone(), one.user.clone(), 0))
         .collect()
     }
 }

@@ -28,7 +28,7 @@ use super::{
 };
 use crate::{
     Rows, THIS_COMMIT, Txn,
-    ledger::{COMMITS, HEAD, JOBS, Reply},
+    ledger::{COMMITS, HEAD, JOBS, REPLIES, Reply},
     memo::{Memo, Memos},
     rows::Change,
     staging::DEFERRED,
@@ -254,14 +254,26 @@ async fn until(instant: Option<Instant>) {
 }
 
 fn decide(task: Task, rows: Rows, pace: Pace, memo: Memo) -> Decided {
-    let once = |txn: &mut Txn| txn.once(task.request, &task.decide);
-    let (verdict, memo) = Txn::run(rows, task.owner.clone(), pace, memo, once);
+    if let Some(reply) = REPLIES.get(&rows, task.request) {
+        let outcome = Some(Outcome { commit: None, starts_jobs: false, reply });
+        return Decided { task, memo, outcome };
+    }
+    let kept_for = (!task.tells_repeats).then_some(task.request);
+    let answer = |txn: &mut Txn| txn.answer(kept_for, &task.decide);
+    let (verdict, memo) = Txn::run(rows, task.owner.clone(), pace, memo, answer);
     let outcome = match verdict {
         Verdict::NeedsTime => None,
-        Verdict::Reply(reply) => Some(Outcome { commit: None, starts_jobs: false, reply }),
+        Verdict::Reply(reply) => {
+            let is_final = reply.as_ref().err().is_none_or(Error::is_refusal);
+            let commit = (task.settles && is_final).then(|| {
+                let kept = REPLIES.change(task.request, Some(&reply));
+                Prepared::whole(Draft::silent(vec![kept]), Some(task.request)).cut_if_large()
+            });
+            Some(Outcome { commit, starts_jobs: false, reply })
+        }
         Verdict::Commit(draft, reply) => Some(Outcome {
             starts_jobs: draft.has_jobs,
-            commit: Some(Prepared::whole(draft, task.request).cut_if_large()),
+            commit: Some(Prepared::whole(draft, kept_for).cut_if_large()),
             reply: Ok(reply),
         }),
     };

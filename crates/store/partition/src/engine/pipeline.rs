@@ -245,7 +245,7 @@ mod tests {
     fn a_commits_body_and_reply_expire_together() {
         let (mut head, mut applied) = (Head::default(), Overlay::new());
         let reply = Reply { encoded: Bytes::new(), awaits_jobs: false };
-        let draft = Draft::silent(vec![REPLIES.change(7_u128, Some(&reply))]);
+        let draft = Draft::silent(vec![REPLIES.change(7_u128, Some(&Ok(reply)))]);
         let mut pipeline = Pipeline::new(PartitionId(0), head, vec![]);
         pipeline.seal(Prepared::whole(draft, Some(7)), nothing_owed());
         head.apply(pipeline.take_entry().0, &mut applied);

@@ -31,11 +31,13 @@ pub(crate) fn serve_command<C: Command>(store: &Store) {
             let (hosted, started) = (hosted?, Instant::now());
             let _admitted =
                 hosted.unanswered.try_acquire().map_err(|_| Declined::Failed(overloaded()))?;
-            let Write { request, command, .. } = write;
+            let Write { request, settles, command, .. } = write;
             let (caller, reply) = oneshot::channel();
             let task = Task {
                 owner: command.owner().into(),
-                request: (!command.tells_repeats()).then_some(request),
+                request,
+                tells_repeats: command.tells_repeats(),
+                settles,
                 decide: Box::new(move |txn| Ok(encode(&decide(txn, command.clone())?))),
                 caller,
             };

@@ -20,8 +20,9 @@ type Decide = Box<dyn Fn(&mut Txn) -> Result<Bytes> + Send>;
 
 pub struct Task {
     pub owner: Arc<str>,
-    /// `None` if the command tells its own repeats.
-    pub request: Option<u128>,
+    pub request: u128,
+    pub tells_repeats: bool,
+    pub settles: bool,
     pub decide: Decide,
     pub caller: Caller,
 }

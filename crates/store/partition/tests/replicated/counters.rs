@@ -22,6 +22,8 @@ pub struct Add {
     pub ballast: u64,
     pub gated: bool,
     pub refused: bool,
+    /// Finds nothing to change.
+    pub idle: bool,
     /// Another counter, which a job then adds to.
     pub then: Option<OwnedUserId>,
     pub awaited: bool,
@@ -34,7 +36,15 @@ pub fn counter(name: &str) -> OwnedUserId {
 
 pub fn add(name: &str) -> Add {
     let counter = counter(name);
-    Add { counter, ballast: 0, gated: false, refused: false, then: None, awaited: false }
+    Add {
+        counter,
+        ballast: 0,
+        gated: false,
+        refused: false,
+        idle: false,
+        then: None,
+        awaited: false,
+    }
 }
 
 /// The count, and the number of ballast rows.
@@ -66,6 +76,9 @@ fn decide(txn: &mut Txn, add: Add) -> Result<u64> {
         txn.need_time()?;
     }
     drop(add.gated.then(|| GATE.read()));
+    if add.idle {
+        return Ok(count_of(txn, &add.counter));
+    }
     let count = count_of(txn, &add.counter) + 1;
     COUNTS.put(txn, &add.counter, count);
     for row in 0..add.ballast {

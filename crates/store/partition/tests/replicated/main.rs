@@ -62,6 +62,21 @@ async fn writes_under_way_when_leaders_die_take_effect_once() {
 }
 
 #[tokio::test]
+async fn a_stray_attempt_cannot_overturn_a_refusal_or_a_success_that_changed_nothing() {
+    let _shared = PROCESS.read().await;
+    for (refused, answer) in [(true, Err(Error::forbidden(1))), (false, Ok(0))] {
+        let mut rig = Rig::start().await;
+        let mut strays = rig.waylay_writes().await;
+        assert_eq!(rig.client.write(Add { refused, idle: !refused, ..add("ann") }).await, answer);
+
+        // By the time that it arrives, the same command would have an effect.
+        let request = strays.try_recv().unwrap().request;
+        _ = rig.ask(rig.leader().await, request, add("ann")).await;
+        assert_eq!(rig.count("ann").await, (0, 0));
+    }
+}
+
+#[tokio::test]
 async fn without_the_log_not_even_a_repeat_or_a_refusal_is_answered() {
     let (_shared, mut rig) = (PROCESS.read().await, Rig::start().await);
     let leader = rig.leader().await;

@@ -4,13 +4,13 @@ use std::{collections::BTreeMap, time::Duration};
 
 use halyard_cluster::Cluster;
 use halyard_log::Bootstrap;
-use halyard_model::{Node, PartitionId, Role};
+use halyard_model::{Error, Node, PartitionId, Role};
 use halyard_partition::Store;
 use halyard_protocol::{Declined, Write};
 use halyard_replica::{Disk, DiskConfig, Host, OpenError};
 use halyard_wire::Network;
 use tempfile::TempDir;
-use tokio::{net::TcpSocket, runtime::Runtime};
+use tokio::{net::TcpSocket, runtime::Runtime, sync::mpsc};
 
 use crate::counters::{self, Add, Count, counter};
 
@@ -54,8 +54,39 @@ impl Rig {
         self.running.insert(name.to_owned(), launch(&self.bootstrap, &self.dir, name));
     }
 
+    /// Puts a node in the leader's place that keeps the writes it gets and leaves them in doubt.
+    pub async fn waylay_writes(&mut self) -> mpsc::UnboundedReceiver<Write<Add>> {
+        // The client asks first whichever node answered it last.
+        let leader = loop {
+            let before = self.leader().await;
+            self.client.write(counters::add("probe")).await.unwrap();
+            if self.leader().await == before {
+                break before;
+            }
+        };
+        self.kill(leader);
+        let address = &self.bootstrap.nodes[leader].address;
+        let (network, (keep, mut kept)) =
+            (Network::new(&SECRET, address), mpsc::unbounded_channel());
+        network.on(move |write: Write<Add>| {
+            _ = keep.send(write);
+            std::future::ready(Err(Declined::Failed(Error::unavailable("no word yet"))))
+        });
+        let serving = network.serve(bind(address).listen(16).unwrap());
+        tokio::spawn(async move { (serving.await, network) });
+        soon(async {
+            while kept.try_recv().is_err() {
+                _ = self.ask(leader, 0, counters::add("probe")).await;
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        })
+        .await;
+        self.leader().await;
+        kept
+    }
+
     pub async fn ask(&self, name: &str, request: u128, command: Add) -> Result<u64, Declined> {
-        let write = Write { partition: PARTITION, request, command };
+        let write = Write { partition: PARTITION, request, settles: false, command };
         let reply = self.client.network().call(&self.bootstrap.nodes[name].address, write).await;
         reply.unwrap_or(Err(Declined::Elsewhere { leader: None }))
     }

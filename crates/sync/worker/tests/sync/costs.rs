@@ -54,7 +54,7 @@ async fn typing_in_a_crowded_room_waits_a_little_for_a_message_to_take_it_along(
     let mut ann = crowd(&world, &worker, 30).await.remove(0);
     for (timeout_ms, said) in [(60_000, &["hi"][..]), (0, &[])] {
         let poll = ann.park(&worker).await;
-        let typing = TypingRecord { room: room("r"), user: user("cara"), timeout_ms };
+        let typing = TypingRecord::new(room("r"), user("cara"), timeout_ms);
         let start = tokio::time::Instant::now();
         world.lock().order(Record::Typing(typing));
         sleep(Duration::from_millis(300)).await;

@@ -255,6 +255,7 @@ async fn typing_wakes_the_poll_when_it_starts_and_when_it_runs_out() {
     let idle = world.worker();
     let poll = ann.park(&worker).await;
     world.lock().order(Record::Typing(TypingRecord {
+        id: 0,
         room: room("r"),
         user: user("bob"),
         timeout_ms: 1000,
