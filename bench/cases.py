@@ -14,6 +14,7 @@ STATISTICS = {
     "last start ms": "first_byte_max_ms",
 }
 CPU, PARKED, PEAK = "CPU µs a delivery", "KiB a parked poll", "peak MiB"
+SHARING, LATENESS = "deliveries a response", "own lateness, p99 ms"
 COSTS = {CPU: "cpu_us_per_delivery", PARKED: "kib_per_parked_poll", PEAK: "peak_mib"}
 
 
@@ -31,7 +32,7 @@ class Workload:
     shares_cores: bool = False
 
     def read(self, report: Report) -> Figures:
-        return {name: figure(report, name) for name in self.figures}
+        return {name: figure(report, name) for name in (*self.figures, LATENESS)}
 
 
 @dataclass(frozen=True)
@@ -44,6 +45,8 @@ class Script:
 def figure(report: Report, name: str) -> float:
     if name == LOAD:
         return report["deliveries_per_s"]
+    if name == SHARING:
+        return report["counters"]["deliveries"] / report["counters"]["responses"]
     if name in COSTS:
         return report["server"][COSTS[name]]
     row, _, statistic = name.rpartition(", ")
@@ -51,7 +54,7 @@ def figure(report: Report, name: str) -> float:
     return next(rows)[STATISTICS[statistic]]
 
 
-THROUGHPUT = (LOAD, "p50 ms", P99, CPU)
+THROUGHPUT = (LOAD, "p50 ms", P99, CPU, SHARING)
 MERGE = Workload(
     (
         "from its commit, last start ms",
@@ -79,9 +82,13 @@ CASES: dict[str, Workload | Script] = {
     "initial-sync": Workload(("initial sync, warm, p50 ms",), (10, 500), (10,)),
     "merge-netsplit": MERGE,
     "merge-wipe": MERGE,
-    "tips-500": Workload(TIPS),
+    "tips-500": Workload(TIPS, scales=(1, 10)),
     "wake-200k": Workload(("p50 ms", P99, "worst ms", POLLING_AGAIN), shares_cores=True),
     "restart": Workload((POLLING_AGAIN, "worst ms", PEAK), scales=(1, 10), shares_cores=True),
+    "hot-room": Workload(THROUGHPUT),
+    "mixed": Workload(("p50 ms", P99, "to-device delivered, p99 ms", "marker or keys, p99 ms")),
+    "many-workers": Workload(("p50 ms", P99), shares_cores=True),
+    "many-rooms": Workload((P99, "initial sync, warm, p50 ms", "initial sync, cold, p50 ms")),
     "slow-readers": Script(),
     "old-tokens": Script(),
     "backlog": Script(),
