@@ -13,6 +13,7 @@ pub const SECOND: Micros = 1_000_000;
 pub const NEVER: Micros = Micros::MAX;
 
 pub const MEMBER: &str = "m.room.member";
+pub const JOIN: &str = "join";
 /// Every reader's filter asks for this many timeline events.
 pub const TIMELINE_LIMIT: usize = 50;
 /// How long a typing notice lasts.
@@ -40,7 +41,10 @@ pub struct Record {
     pub versions: Vec<Version>,
     pub notes: Vec<Note>,
     pub one_time_keys: OneTimeKeys,
+    /// A user gives at most one typing notice.
     pub notices: Vec<Notice>,
+    /// Uploads of new device keys, each with one of the user's encrypted rooms.
+    pub key_changes: Vec<Notice>,
     pub logins: Vec<Login>,
     pub readers: Vec<Reader>,
     pub looks: Vec<Look>,
@@ -151,7 +155,7 @@ pub struct OneTimeKeys {
     pub doubtful_claims: usize,
 }
 
-/// A typing notice. A user gives at most one.
+/// Something that a user did, of which a room's members learn only who did it.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Notice {
     pub room: String,
@@ -192,10 +196,12 @@ pub struct Look {
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Reader {
     pub user: String,
-    /// Joined before the run and never left.
+    /// Joined before the run, never left, and not excluded by its filter.
     pub rooms: BTreeSet<String>,
     /// Whether it uses `state_after`, and so gets its timelines whole.
     pub state_after: bool,
+    /// It neither writes nor marks anything as read.
+    pub lurks: bool,
     pub polls: Vec<Poll>,
 }
 
@@ -231,6 +237,8 @@ pub struct Answer {
     pub in_timelines: Vec<Entry>,
     pub notes: Vec<NoteId>,
     pub typists: Vec<String>,
+    /// By `device_lists.changed`.
+    pub changed_users: Vec<String>,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -240,6 +248,7 @@ pub struct RoomAnswer {
     /// Events of every type in the timeline.
     pub event_count: usize,
     pub messages: Vec<String>,
+    pub unread: Option<usize>,
 }
 
 /// A fault, from its start until the cluster was whole again.

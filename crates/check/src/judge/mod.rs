@@ -1,5 +1,6 @@
 //! Judges a record against the promises in `docs/promises.md`. No IO happens here.
 
+mod device_lists;
 mod history;
 mod logins;
 mod looks;

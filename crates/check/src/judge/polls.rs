@@ -8,7 +8,9 @@ use std::{collections::HashMap, fmt};
 use itertools::iproduct;
 
 use super::{
-    Promise, Verdict, looks,
+    Promise, Verdict,
+    device_lists::{self, Fetched},
+    looks,
     notes::{Inbox, Notes},
     timelines::{Cursors, Timelines},
     values::{Held, Values},
@@ -46,6 +48,7 @@ struct Client<'a> {
     held: Held<'a>,
     cursors: Cursors<'a>,
     inbox: Inbox<'a>,
+    fetched: Fetched<'a>,
 }
 
 pub fn judge(record: &Record, verdict: &mut Verdict) {
@@ -82,6 +85,7 @@ pub fn judge(record: &Record, verdict: &mut Verdict) {
             values.judge(case, &mut client.held);
             timelines.judge(case, &values, &mut client.cursors);
             notes.judge(case, &mut client.inbox, &acknowledged);
+            device_lists::judge(case, &record.key_changes, &mut client.fetched);
             clients.insert(index, client);
         }
         for look in record.looks.iter().filter(|look| look.user == reader.user) {

@@ -24,7 +24,9 @@ pub fn survivors(record: &Record, restore: &Restore) -> Record {
     let mut record = record.clone();
     let messages = record.messages.iter_mut().map(|message| &mut message.span);
     let versions = record.versions.iter_mut().map(|version| &mut version.span);
-    let spans = messages.chain(versions).chain(record.notes.iter_mut().map(|note| &mut note.span));
+    let notes = record.notes.iter_mut().map(|note| &mut note.span);
+    let key_changes = record.key_changes.iter_mut().map(|change| &mut change.span);
+    let spans = messages.chain(versions).chain(notes).chain(key_changes);
     for span in spans.filter(|span| span.start < restore.at && span.end >= earliest) {
         *span = if span.start > latest { UNSENT } else { Span { end: NEVER, ..*span } };
     }

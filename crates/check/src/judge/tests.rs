@@ -39,8 +39,12 @@ fn poll(
     notes: &[usize],
 ) -> Poll {
     let messages = labels.iter().map(|&label| label.to_owned()).collect_vec();
-    let part =
-        RoomAnswer { room: ROOM.into(), limited: false, event_count: labels.len(), messages };
+    let part = RoomAnswer {
+        room: ROOM.into(),
+        event_count: labels.len(),
+        messages,
+        ..RoomAnswer::default()
+    };
     let answer = Answer {
         rooms: vec![part],
         changes: changes.to_vec(),
@@ -104,6 +108,7 @@ fn true_record() -> Record {
                 rooms: [ROOM.into()].into(),
                 state_after: true,
                 polls: ann.collect(),
+                ..Reader::default()
             },
             Reader { user: VIC.into(), polls: vic, ..Reader::default() },
         ],
@@ -360,6 +365,54 @@ fn typing_wakes_a_parked_poll_and_is_shown_to_a_new_one() {
 }
 
 #[test]
+fn an_invitation_shows_a_room_but_not_its_messages() {
+    let invited = |messages: &[&str]| {
+        broken_by(|r| {
+            let (key, value) = visit(Some("invite"));
+            r.versions[4] = Version { key, value, span: span(100, 105) };
+            answer(r, 0, 1).changes.push(visit(Some("invite")));
+            r.readers[1].polls[0] =
+                poll(None, span(141, 145), messages, &[visit(Some("invite"))], &[]);
+        })
+    };
+    assert_eq!(invited(&[]), []);
+    assert_eq!(invited(&["b"]), [Private]);
+}
+
+#[test]
+fn new_keys_are_listed_after_each_token_that_came_before_them() {
+    let listed_in = |polls: &[usize]| {
+        broken_by(|r| {
+            r.key_changes.push(Notice {
+                room: ROOM.into(),
+                user: VIC.into(),
+                span: span(230, 240),
+            });
+            polls.iter().for_each(|&poll| answer(r, 0, poll).changed_users.push(VIC.into()));
+        })
+    };
+    let (too_early, next, rewound) = (1, 2, 3);
+    assert_eq!(listed_in(&[next, rewound]), []);
+    assert_eq!(listed_in(&[next]), [Fresh]);
+    assert_eq!(listed_in(&[too_early, rewound]), [Fresh]);
+}
+
+#[test]
+fn a_lurker_has_every_message_unread() {
+    let counted = |counts: [usize; 4]| {
+        broken_by(|r| {
+            r.readers[0].lurks = true;
+            for (poll, count) in counts.into_iter().enumerate() {
+                answer(r, 0, poll).rooms[0].unread = Some(count);
+            }
+        })
+    };
+    assert_eq!(counted([1, 2, 3, 3]), []);
+    assert_eq!(counted([1, 2, 4, 3]), [Exact]);
+    assert_eq!(counted([1, 2, 3, 2]), [Exact]);
+}
+
+#[test]
 fn the_remote_server_gets_every_local_message_in_order() {
     let forwarded = |labels: &[&str]| {
         let labels = labels.iter().map(|&label| label.into()).collect();
@@ -412,6 +465,8 @@ fn a_restore_must_give_a_reset_and_exactly_what_the_backup_held() {
     assert_eq!(broken_after_restore(|r| answer(r, 0, 5).reset = false)[0], Exact);
     assert_eq!(broken_after_restore(|r| answer(r, 0, 5).rooms[0].limited = false), [Exact]);
     assert_eq!(broken_after_restore(|r| drop(history(r).pop())), [Durable]);
+    let new_keys = Notice { room: ROOM.into(), user: VIC.into(), span: span(10, 20) };
+    assert_eq!(broken_after_restore(|r| r.key_changes.push(new_keys)), [Fresh]);
     assert_eq!(broken_after_restore(|r| history(r).push("c".into())), [Exact]);
     assert_eq!(
         broken_after_restore(|r| answer(r, 0, 5).changes = vec![topic(Some("base"))]),

@@ -1,12 +1,13 @@
 //! Judges timelines against each room's final history.
 //!
 //! A lasting member's timelines must spell out that history, with gaps only where `limited` says
-//! so. Anybody else may see only what was sent while they were in the room.
+//! so. A lurker's unread count is the length of that history so far. Anybody else may see only
+//! what was sent while they were in the room.
 
 use std::collections::HashMap;
 
 use super::{Promise, polls::Case, values::Values};
-use crate::record::{Answer, Message, Micros, NEVER, Record, RoomAnswer, Span, TIMELINE_LIMIT};
+use crate::record::{Answer, Message, Micros, NEVER, Record, RoomAnswer, TIMELINE_LIMIT};
 
 pub struct Timelines<'a> {
     sent: HashMap<&'a str, &'a Message>,
@@ -80,11 +81,14 @@ impl<'a> Timelines<'a> {
             }
             (*next, *after_gap) = ((*next).max(place + 1), false);
         }
+        if case.reader.lurks && !part.messages.is_empty() && part.unread != Some(*next) {
+            case.broken(Promise::Exact, format!("{next} messages are unread, against {part:?}"));
+        }
     }
 
     fn judge_visit(&self, case: &mut Case, values: &Values, part: &RoomAnswer) {
         let (user, room) = (&case.reader.user, &part.room);
-        if !values.may_be_member(user, room, Span { start: 0, end: case.poll.span.end }) {
+        if values.is_stranger(user, room, case.poll.span.end) {
             case.broken(Promise::Private, format!("shows {room} to a stranger"));
         }
         for message in self.messages(part).filter(|m| !values.may_be_member(user, room, m.span)) {

@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, HashMap};
 use itertools::Itertools;
 
 use super::{Promise, polls::Case};
-use crate::record::{Answer, Entry, Key, MEMBER, Micros, Record, Span, Version};
+use crate::record::{Answer, Entry, JOIN, Key, MEMBER, Micros, Record, Span, Version};
 
 pub struct Values<'a>(HashMap<&'a Key, Vec<&'a Version>>);
 
@@ -19,14 +19,17 @@ pub struct Held<'a> {
     counts: imbl::HashMap<&'a Key, usize>,
 }
 
+fn is_join(membership: &Option<String>) -> bool {
+    membership.as_deref() == Some(JOIN)
+}
+
 impl Held<'_> {
     fn value(&self, key: &Key) -> &Option<String> {
         self.values.get(key).copied().unwrap_or(&None)
     }
 
     pub fn members(&self, room: &str) -> BTreeSet<String> {
-        let joined =
-            self.values.iter().filter(|(key, value)| key.kind == MEMBER && value.is_some());
+        let joined = self.values.iter().filter(|(key, value)| key.kind == MEMBER && is_join(value));
         joined.filter(|(key, _)| key.owner == room).map(|(key, _)| key.name.clone()).collect()
     }
 }
@@ -51,9 +54,13 @@ impl<'a> Values<'a> {
         self.0.get(&Key::new(room, MEMBER, user)).map_or(&[], Vec::as_slice)
     }
 
+    pub fn is_stranger(&self, user: &str, room: &str, at: Micros) -> bool {
+        self.memberships(user, room).first().is_none_or(|first| at < first.span.start)
+    }
+
     pub fn joined_within(&self, user: &str, room: &str, span: Span) -> bool {
         let mut joins =
-            self.memberships(user, room).iter().filter(|version| version.value.is_some());
+            self.memberships(user, room).iter().filter(|version| is_join(&version.value));
         joins.any(|join| span.start < join.span.start && join.span.end < span.end)
     }
 
@@ -62,7 +69,7 @@ impl<'a> Values<'a> {
         let versions = self.memberships(user, room);
         let settled = versions.partition_point(|version| version.span.end < span.start);
         let possible = versions[settled.saturating_sub(1)..].iter();
-        possible.take_while(|v| v.span.start <= span.end).any(|version| version.value.is_some())
+        possible.take_while(|v| v.span.start <= span.end).any(|version| is_join(&version.value))
     }
 
     pub fn judge(&self, case: &mut Case<'a, '_>, held: &mut Held<'a>) {
@@ -70,7 +77,7 @@ impl<'a> Values<'a> {
         held.values.extend(answer.changes.iter().map(|(key, value)| (key, value)));
         let visited = self.0.keys().filter(|key| key.kind == MEMBER && key.name == reader.user);
         let (visiting, away): (Vec<&Key>, Vec<&Key>) =
-            visited.partition(|key| held.value(key).is_some());
+            visited.partition(|key| is_join(held.value(key)));
         for (&key, versions) in &self.0 {
             if key.owner == reader.user
                 || reader.rooms.contains(&key.owner)

@@ -11,7 +11,7 @@ use super::{
     caller::{Caller, Request},
     readers::{entry, label},
 };
-use crate::record::{Look, NEVER, Span};
+use crate::record::{JOIN, Look, NEVER, Span};
 
 pub type Tokens = Arc<Mutex<Vec<String>>>;
 
@@ -30,12 +30,13 @@ pub async fn looks(mut caller: Caller, tokens: Tokens, rooms: Vec<String>) {
             return;
         };
         let memberships = members.iter().filter_map(|event| entry(room, event));
+        let joins = memberships.filter(|(_, value)| value.as_deref() == Some(JOIN));
         let look = Look {
             user: caller.device.user_id.clone(),
             room: room.clone(),
             token,
             span: Span { start, end: caller.run.now() },
-            joined: memberships.filter_map(|(key, value)| value.map(|_| key.name)).collect(),
+            joined: joins.map(|(key, _)| key.name).collect(),
             messages: page.iter().filter_map(label).collect(),
         };
         caller.run.record().looks.push(look);

@@ -3,10 +3,11 @@
 //! | Who | Does |
 //! |---|---|
 //! | Six members, one for each dialect with and without lazy loading | Write and poll in all the busy rooms, two of which a remote server keeps forking |
-//! | Three visitors | Join and leave busy rooms, whose history is for members only |
+//! | Three visitors | Join and leave busy rooms, at times by invitation. History is for members only |
 //! | Four hermits | Poll one quiet room each, where no other traffic can hide a missed wake-up |
 //! | A listener | Polls a quiet room of a crowd, who type and send receipts |
 //! | Three hasty readers | Poll with short timeouts, each time on another worker, just as a write is acknowledged |
+//! | A lurker | Is in the crowd's room and the hasty readers', filters out the first, and reads nothing |
 //! | An operator | Imports accounts, whose devices are used and logged out |
 
 mod caller;
@@ -19,6 +20,7 @@ mod writers;
 
 use std::{
     mem::take,
+    slice::from_ref,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, SystemTime},
 };
@@ -79,8 +81,10 @@ impl Workload {
         let hermits = register(server, "hermit", 4, seed).await?;
         let crowd = register(server, "crowd", CROWD, seed).await?;
         let hasty = register(server, "hasty", 3, seed).await?;
+        let lurker = server.register(&format!("lurker.{seed}")).await?;
         let (crowded, hurried) =
             (create_room(&crowd, "12").await?, create_room(&hasty, "12").await?);
+        try_join_all([&crowded, &hurried].map(|room| lurker.join(room))).await?;
         let versions =
             FORKED_ROOM_VERSIONS.iter().cycle().take(FORKED_ROOM_VERSIONS.len() + PLAIN_ROOMS);
         let busy = try_join_all(versions.map(|version| create_room(&members, version))).await?;
@@ -117,15 +121,20 @@ impl Workload {
             let mut rooms = plain.to_vec();
             rooms.rotate_left(turn);
             load.write(visitor, |caller| looks::looks(caller, tokens, rooms[..2].to_vec()));
-            load.write(visitor, |caller| writers::visits(caller, rooms));
+            load.write(visitor, |caller| writers::visits(caller, members[0].clone(), rooms));
         }
         for (hermit, room, section) in itertools::izip!(&hermits, quiet, DIALECTS.iter().cycle()) {
-            load.read(hermit, section, false, std::slice::from_ref(&room)).await;
+            load.read(hermit, section, false, from_ref(&room)).await;
             load.write(hermit, |caller| writers::messages(caller, room, 2500));
         }
-        load.read(&crowd[0], DIALECTS[0], false, std::slice::from_ref(&crowded)).await;
+        load.read(&crowd[0], DIALECTS[0], false, from_ref(&crowded)).await;
+        let poller = Poller::new(load.caller(&lurker), DIALECTS[0], false, from_ref(&hurried));
+        load.readers.spawn(poller.lurking(&crowded).run());
         load.write(&crowd[0], |caller| writers::murmurs(caller, crowd[1..].to_vec(), crowded));
         load.hurry(&hasty, &hurried);
+        for (member, room) in [(&members[1], &busy[0]), (&hasty[0], &hurried)] {
+            load.write(member, |caller| writers::key_changes(caller, room.clone()));
+        }
         load.write(&members[0], |caller| imports::imports(caller, admin, seed));
         load.write(&members[0], |caller| remote::collect(caller, remote.clone()));
         for forker in forkers {
@@ -139,8 +148,7 @@ impl Workload {
     fn hurry(&mut self, devices: &[Device], room: &String) {
         let acknowledged = Arc::new(Notify::new());
         for (device, section) in devices.iter().zip(DIALECTS) {
-            let poller =
-                Poller::new(self.caller(device), section, false, std::slice::from_ref(room));
+            let poller = Poller::new(self.caller(device), section, false, from_ref(room));
             self.readers.spawn(poller.hasty(acknowledged.clone()).run());
             self.write(device, |caller| {
                 writers::announcements(caller, room.clone(), acknowledged.clone())
@@ -282,7 +290,11 @@ async fn register(server: &Homeserver, kind: &str, count: usize, seed: u64) -> R
 
 async fn create_room(members: &[Device], version: &str) -> Result<String> {
     let content = json!({"history_visibility": "joined"});
-    let state = json!([{"type": "m.room.history_visibility", "state_key": "", "content": content}]);
+    let encryption = json!({"algorithm": "m.megolm.v1.aes-sha2"});
+    let state = json!([
+        {"type": "m.room.history_visibility", "state_key": "", "content": content},
+        {"type": "m.room.encryption", "state_key": "", "content": encryption},
+    ]);
     let settings =
         json!({"preset": "public_chat", "room_version": version, "initial_state": state});
     let room = members[0].create_room(settings).await?;

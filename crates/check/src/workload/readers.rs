@@ -31,6 +31,8 @@ pub struct Poller {
     caller: Caller,
     section: &'static str,
     lazy: bool,
+    /// The rooms that its filter excludes.
+    ignored: Vec<String>,
     pub reader: Reader,
     pub tokens: Tokens,
     since: Option<usize>,
@@ -41,11 +43,12 @@ pub struct Poller {
 impl Poller {
     pub fn new(caller: Caller, section: &'static str, lazy: bool, rooms: &[String]) -> Self {
         let (user, rooms) = (caller.device.user_id.clone(), rooms.iter().cloned().collect());
-        let reader = Reader { user, rooms, state_after: section != "state", polls: Vec::new() };
+        let reader = Reader { user, rooms, state_after: section != "state", ..Reader::default() };
         Self {
             caller,
             section,
             lazy,
+            ignored: Vec::new(),
             reader,
             tokens: Tokens::default(),
             since: None,
@@ -56,6 +59,11 @@ impl Poller {
     pub fn hasty(mut self, acknowledged: Arc<Notify>) -> Self {
         self.caller.restlessness = 1.0;
         Self { acknowledged: Some(acknowledged), ..self }
+    }
+
+    pub fn lurking(mut self, ignored: &str) -> Self {
+        self.reader.lurks = true;
+        Self { ignored: vec![ignored.into()], ..self }
     }
 
     /// Polls until it is answered, or runs out of patience.
@@ -121,6 +129,7 @@ impl Poller {
 
     async fn attempt(&mut self, wait: Duration) {
         let filter = json!({"room": {
+            "not_rooms": self.ignored,
             "timeline": {"limit": TIMELINE_LIMIT},
             "state": {"lazy_load_members": self.lazy},
         }});
@@ -150,7 +159,9 @@ impl Poller {
 
     fn read(&self, body: &Value) -> Answer {
         let notes = events(&body["to_device"]).iter().map(|event| event["content"].clone());
+        let changed = body["device_lists"]["changed"].as_array().into_iter().flatten();
         let mut answer = Answer {
+            changed_users: changed.filter_map(text).collect(),
             token: text(&body["next_batch"]).unwrap_or_default(),
             reset: body["org.halyard.reset"] == true,
             notes: notes.filter_map(|content| serde_json::from_value(content).ok()).collect(),
@@ -187,7 +198,9 @@ impl Poller {
         }
         let typists = events(&part["ephemeral"]).iter().map(|event| &event["content"]["user_ids"]);
         answer.typists.extend(typists.filter_map(Value::as_array).flatten().filter_map(text));
+        let unread = part["unread_notifications"]["notification_count"].as_u64();
         answer.rooms.push(RoomAnswer {
+            unread: unread.map(|count| count as usize),
             room: room.into(),
             limited: part["timeline"]["limited"] == true,
             event_count: timeline.len(),

@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use tokio::sync::Notify;
 
 use super::caller::{Caller, Request, Written};
-use crate::record::{Key, MEMBER, Message, Note, NoteId, Notice, TYPING_LASTS, Version};
+use crate::record::{JOIN, Key, MEMBER, Message, Note, NoteId, Notice, TYPING_LASTS, Version};
 
 /// After a write with a transaction id, how likely the writer is to retry any earlier one.
 const LATE_RETRIES: f64 = 0.05;
@@ -143,19 +143,43 @@ pub async fn murmurs(mut caller: Caller, crowd: Vec<Device>, room: String) {
     }
 }
 
-/// Joins and leaves, in one room after another.
-pub async fn visits(mut caller: Caller, rooms: Vec<String>) {
+/// Joins and leaves, every second time by invitation, in one room after another.
+pub async fn visits(mut caller: Caller, host: Device, rooms: Vec<String>) {
+    let visitor = caller.device.clone();
     for room in rooms {
-        let key = Key::new(&room, MEMBER, &caller.device.user_id);
-        for (action, value) in [("join", Some("join")), ("leave", None)].into_iter().cycle() {
+        let key = Key::new(&room, MEMBER, &visitor.user_id);
+        for action in [JOIN, "leave", "invite", JOIN, "leave"].into_iter().cycle() {
             if !caller.pause(1000).await {
                 return;
             }
-            let request = (Method::POST, format!("/rooms/{}/{action}", escape(&room)), json!({}));
+            let (sender, body) = match action {
+                "invite" => (&host, json!({"user_id": visitor.user_id})),
+                _ => (&visitor, json!({})),
+            };
+            caller.device = sender.clone();
+            let request = (Method::POST, format!("/rooms/{}/{action}", escape(&room)), body);
+            let value = Some(action).filter(|&action| action != "leave");
             if !set(&mut caller, (key.clone(), value), request).await {
                 break;
             }
         }
+    }
+}
+
+/// Gives the device a new identity again and again. Its user is in this room.
+pub async fn key_changes(mut caller: Caller, room: String) {
+    let (user, device) = (caller.device.user_id.clone(), caller.device.device_id.clone());
+    while caller.pause(1000).await {
+        let body = json!({"device_keys": {
+            "user_id": user,
+            "device_id": device,
+            "algorithms": [],
+            "keys": {format!("ed25519:{device}"): caller.run.label()},
+            "signatures": {},
+        }});
+        let span = caller.write(Method::POST, "/keys/upload", &body).await.span;
+        let change = Notice { room: room.clone(), user: user.clone(), span };
+        caller.run.record().key_changes.push(change);
     }
 }
 
