@@ -39,6 +39,7 @@ replica would write a tombstone for each row.
 |---|---|---|
 | The journal's checksums leave out each batch's sequence number, which decides whose write wins. | A test flips every seventh byte of a journal in turn. At byte 1,099 the database opened without complaint and held a wrong row. | We walk the journals before fjall does, and require rising numbers. |
 | A journal that cannot be parsed is silently cut there, even an older one with newer ones after it. | Read in its source. | The same walk refuses that in older journals. For the newest, a count of syncs kept outside the database tells a torn tail from lost writes. |
+| Nothing ties a batch to the one before, and sequence numbers have gaps of their own. | The fuzz test once cut out exactly one batch, and the database opened without a log entry. | Each sync records how many batches there have been, and the walk counts them. |
 | A torn last batch whose end marker survived is reported as corruption. | Read in its source. A power cut can write pages out of order. | We cut the tail off ourselves, keep a copy, and let the count of syncs judge. |
 | A finishing flush advances the visible sequence number, so a snapshot can show half of a batch. | Read in its source; not reproduced. | Only the writing thread takes snapshots, between batches. Readers share them. |
 | It panics on some damaged files. | Debug assertions fired in the byte-flipping test. | A panic while opening counts as damage. |

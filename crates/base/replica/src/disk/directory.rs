@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `identity` | the format version, the cluster and the node |
 //! | `db/` | the logs and the catalogue, and under `rows/` a tree for each group |
-//! | `syncs` | how many syncs the database has completed |
+//! | `syncs` | how many batches the database has synced |
 //! | `damage` | why the database is not to be trusted, if a read found it damaged |
 //! | `suspect` | nothing; the last run ended in a failure, so the next reads every table |
 //! | `cut-off` | the unreadable end of the journal, the last time that it had one |
@@ -82,10 +82,11 @@ impl Directory {
         self.path.join("db")
     }
 
-    /// Runs `open`, unless the files show that the database is not ours or not whole.
+    /// Runs `open`, unless the files show that the database is not ours or not whole. It is told how
+    /// many batches follow the last sync.
     pub fn open_with<T>(
         &self,
-        open: impl FnOnce() -> Result<T, OpenError>,
+        open: impl FnOnce(u64) -> Result<T, OpenError>,
     ) -> Result<T, OpenError> {
         if let Some(reason) = read_if_present(&self.path.join("damage"))? {
             return Err(self.damaged(String::from_utf8_lossy(&reason)));
@@ -94,14 +95,14 @@ impl Directory {
             self.write_identity(false)?;
             ignore_absence(fs::remove_dir_all(self.database()))?;
             ignore_absence(fs::remove_file(self.path.join("syncs")))?;
-            let created = open()?;
+            let created = open(0)?;
             self.write_identity(true)?;
             return Ok(created);
         }
 
-        match journal::find_damage(&self.database(), &self.path.join("cut-off"))? {
-            Some(reason) => Err(self.damaged(reason)),
-            None => self.with_panic_as_damage(open),
+        match journal::check(&self.database(), &self.path.join("cut-off"))? {
+            Ok(unsynced) => self.with_panic_as_damage(|| open(unsynced)),
+            Err(reason) => Err(self.damaged(reason)),
         }
     }
 
@@ -214,15 +215,16 @@ impl Directory {
     }
 }
 
-/// A count that goes into the database with each sync, and into `syncs` after it. The file is never
-/// synced, so it may lag; but if it is ahead, the database has lost something that was synced.
+/// The count of batches, which goes into the database with each sync, and into `syncs` after it.
+/// The file is never synced, so it may lag; but if it is ahead, the database has lost something
+/// that was synced.
 pub struct SyncCount {
     count: u64,
     file: File,
 }
 
 impl SyncCount {
-    pub fn open(directory: &Directory, in_database: u64) -> Result<Self, OpenError> {
+    pub fn open(directory: &Directory, in_database: u64, unsynced: u64) -> Result<Self, OpenError> {
         let path = directory.path.join("syncs");
         let in_file = read_if_present(&path)?.and_then(|file| unseal(&file));
         if in_file.map(u64::from_le_bytes) > Some(in_database) {
@@ -232,7 +234,7 @@ impl SyncCount {
         let syncs = Self { count: in_database, file };
         // Takes the file's block now, while there is room.
         syncs.record()?;
-        Ok(syncs)
+        Ok(Self { count: in_database + unsynced, ..syncs })
     }
 
     pub fn advance(&mut self) -> u64 {

@@ -1,8 +1,9 @@
 //! Checks fjall's journals before it replays them.
 //!
 //! Left to itself, fjall silently drops whatever follows a byte that it cannot parse, even in an
-//! older journal, and trusts each batch's sequence number, which its checksum leaves out. Either
-//! can leave rows that no history produced. This follows the format of the pinned fjall version.
+//! older journal, trusts each batch's sequence number, which its checksum leaves out, and misses
+//! the loss of a whole batch. Each can leave rows that no history produced. This follows the format
+//! of the pinned fjall version.
 
 use std::{
     fs::{self, File},
@@ -12,37 +13,55 @@ use std::{
 
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::Kind;
+use crate::types::decode;
+
 const START: u8 = 1;
 const ITEM: u8 = 2;
 const END: u8 = 3;
 const TRAILER: [u8; 4] = *b"FJL\x03";
 
-/// Says what is wrong, if anything. The newest journal may end in what a crash left of unsynced
-/// writes: that is moved to `cut_off`, and [`super::SyncCount`] shows whether it was more.
-pub fn find_damage(database: &Path, cut_off: &Path) -> io::Result<Option<String>> {
+struct Batch {
+    sequence: u64,
+    /// In the batch that ends a sync: how many batches there have been, up to and including it.
+    count: Option<u64>,
+}
+
+/// Says how many batches follow the last sync, or what is wrong. The newest journal may end in what
+/// a crash left of unsynced writes: that is moved to `cut_off`, and [`super::SyncCount`] shows
+/// whether it was more.
+pub fn check(database: &Path, cut_off: &Path) -> io::Result<Result<u64, String>> {
     let journals = list(database)?;
-    let mut previous = None;
+    let (mut previous, mut unsynced) = (None, 0);
     for path in &journals {
         let journal = fs::read(path)?;
         let mut rest = &journal[..];
-        while let Some((sequence, after)) = batch(rest) {
+        // The journal before this one may have been deleted, once its rows were flushed.
+        let mut synced = path.ends_with("0.jnl").then_some(0);
+        while let Some((Batch { sequence, count }, after)) = batch(rest) {
             if Some(sequence) <= previous {
-                return Ok(Some(format!("{} is out of order", path.display())));
+                return Ok(Err(format!("{} is out of order", path.display())));
             }
-            (previous, rest) = (Some(sequence), after);
+            (previous, rest, unsynced) = (Some(sequence), after, unsynced + 1);
+            if let Some(count) = count {
+                if synced.is_some_and(|synced| synced + unsynced < count) {
+                    return Ok(Err(format!("{} has lost a batch", path.display())));
+                }
+                (synced, unsynced) = (Some(count), 0);
+            }
         }
         let is_padding = |page: &[u8]| *page == [0; 4096][..page.len()];
         if rest.chunks(4096).all(is_padding) {
             continue;
         }
         if Some(path) != journals.last() {
-            return Ok(Some(format!("{} is unreadable in the middle", path.display())));
+            return Ok(Err(format!("{} is unreadable in the middle", path.display())));
         }
         let padding = rest.rchunks(4096).take_while(|page| is_padding(page)).count() * 4096;
         fs::write(cut_off, &rest[..rest.len() - padding])?;
         File::options().write(true).open(path)?.set_len((journal.len() - rest.len()) as u64)?;
     }
-    Ok(None)
+    Ok(Ok(unsynced))
 }
 
 /// Oldest first.
@@ -59,26 +78,29 @@ fn list(database: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(journals.into_iter().map(|(_, path)| path).collect())
 }
 
-/// The sequence number of the whole batch at the front of `bytes`, and what follows it.
-fn batch(mut bytes: &[u8]) -> Option<(u64, &[u8])> {
+/// The whole batch at the front of `bytes`, and what follows it.
+fn batch(mut bytes: &[u8]) -> Option<(Batch, &[u8])> {
     let rest = &mut bytes;
     expect(rest, [START])?;
-    let count = u32::from_le_bytes(take(rest)?);
+    let length = u32::from_le_bytes(take(rest)?);
     let sequence = u64::from_le_bytes(take(rest)?);
-    let items = *rest;
-    for _ in 0..count {
+    let (items, mut count) = (*rest, None);
+    for _ in 0..length {
         expect(rest, [ITEM])?;
         let _kind_compression_and_keyspace: [u8; 10] = take(rest)?;
         let key = u16::from_le_bytes(take(rest)?);
         let _uncompressed: [u8; 4] = take(rest)?;
         let value = u32::from_le_bytes(take(rest)?);
-        *rest = rest.get(usize::from(key) + value as usize..)?;
+        let (key, value) = (rest.split_off(..key.into())?, rest.split_off(..value as usize)?);
+        if key == [Kind::SyncCount as u8] {
+            count = decode(value).ok();
+        }
     }
     let checksum = xxh3_64(&items[..items.len() - rest.len()]);
     expect(rest, [END])?;
     expect(rest, checksum.to_le_bytes())?;
     expect(rest, TRAILER)?;
-    Some((sequence, bytes))
+    Some((Batch { sequence, count }, bytes))
 }
 
 fn take<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {

@@ -96,16 +96,21 @@ impl Disk {
     /// Blocks while the journal is replayed.
     pub fn open(config: DiskConfig) -> Result<Self, OpenError> {
         let directory = Directory::lock(&config)?;
-        match directory.open_with(|| Self::open_database(&config, &directory)) {
+        let open = |unsynced| Self::open_database(&config, &directory, unsynced);
+        match directory.open_with(open) {
             Err(OpenError::Damaged { reason, .. }) if config.replicated => {
                 directory.set_aside(&reason)?;
-                directory.open_with(|| Self::open_database(&config, &directory))
+                directory.open_with(open)
             }
             opened => opened,
         }
     }
 
-    fn open_database(config: &DiskConfig, directory: &Directory) -> Result<Self, OpenError> {
+    fn open_database(
+        config: &DiskConfig,
+        directory: &Directory,
+        unsynced: u64,
+    ) -> Result<Self, OpenError> {
         let failed = |error| open_error(&config.dir, error);
         let db = Database::builder(directory.database())
             .cache_size(BLOCK_CACHE_BYTES)
@@ -119,7 +124,8 @@ impl Disk {
         db.persist(PersistMode::SyncData).map_err(failed)?;
 
         let stored = raft.get([Kind::SyncCount as u8]).map_err(failed)?;
-        let syncs = SyncCount::open(directory, stored.map_or(Ok(0), |count| decode(&count))?)?;
+        let stored = stored.map_or(Ok(0), |count| decode(&count))?;
+        let syncs = SyncCount::open(directory, stored, unsynced)?;
 
         let names = raft.range([Kind::Rows as u8]..[Kind::Vote as u8]);
         let names = names.map(|row| Ok(decode(&row.value().map_err(failed)?)?));

@@ -110,7 +110,11 @@ impl Rounds {
             for job in jobs {
                 match job {
                     Job::Write(batch, done) => {
-                        self.attempt(|| batch.commit());
+                        // An empty batch never reaches the journal.
+                        if !batch.is_empty() {
+                            self.syncs.advance();
+                            self.attempt(|| batch.commit());
+                        }
                         synced.extend(done);
                     }
                     Job::Stop => stopping = true,

@@ -317,6 +317,30 @@ fn a_leader_with_a_full_disk_gives_way() {
 /// fjall's checksums leave out each batch's sequence number, which decides whose write wins.
 #[test]
 fn no_flipped_byte_in_the_journal_changes_the_rows_unnoticed() {
+    is_noticed_or_harmless(|whole| {
+        let flip = |offset: usize| {
+            let mut flipped = whole.to_vec();
+            flipped[offset] ^= 0x40;
+            flipped
+        };
+        (0..whole.len()).step_by(7).map(flip).collect()
+    });
+}
+
+/// Each batch has its own checksum, and fjall ties none to the one before.
+#[test]
+fn no_batches_missing_from_the_journal_change_the_rows_unnoticed() {
+    is_noticed_or_harmless(|whole| {
+        let ends = (4..=whole.len()).filter(|end| whole[..*end].ends_with(b"FJL\x03"));
+        let ends = Vec::from_iter([0].into_iter().chain(ends));
+        assert!(ends.len() > 10, "{ends:?}");
+        let runs = ends.windows(2).chain(ends.windows(3));
+        runs.map(|run| [&whole[..run[0]], &whole[run[run.len() - 1]..]].concat()).collect()
+    });
+}
+
+/// Tries each of the journals that `damage` makes of a whole one.
+fn is_noticed_or_harmless(damage: impl Fn(&[u8]) -> Vec<Vec<u8>>) {
     let mut cluster = Cluster::stopped(1, &[0]);
     cluster.start(0);
     (0..3).for_each(|_| cluster.write_through(&[0], 1, 1));
@@ -330,19 +354,17 @@ fn no_flipped_byte_in_the_journal_changes_the_rows_unnoticed() {
     let whole = fs::read(&journal).unwrap();
     cluster.copy_stopped_disk(0);
 
-    for offset in (0..whole.len()).step_by(7) {
+    for (case, damaged) in damage(&whole).into_iter().enumerate() {
         cluster.roll_back(0);
-        let mut flipped = whole.clone();
-        flipped[offset] ^= 0x40;
-        fs::write(&journal, flipped).unwrap();
+        fs::write(&journal, damaged).unwrap();
         match Disk::open(cluster.disk_config(0)) {
             Ok(disk) => {
                 drop(disk);
                 cluster.start(0);
-                assert_eq!(contents(cluster.node(0).group.view()), expected, "byte {offset}");
+                assert_eq!(contents(cluster.node(0).group.view()), expected, "case {case}");
                 cluster.kill(0);
             }
-            Err(error) => assert!(matches!(error, OpenError::Damaged { .. }), "{offset}: {error}"),
+            Err(error) => assert!(matches!(error, OpenError::Damaged { .. }), "{case}: {error}"),
         }
     }
 }
