@@ -215,7 +215,10 @@ async fn a_slow_reader_delays_nobody_and_loses_nothing() -> Result<()> {
     let first_page = slow.answer().await?.body;
     sleep(TIME_TO_PARK).await;
     assert_eq!(s.count_events(&slow.answer().await?), 200);
-    assert!(first_page["chunk"].is_array() && slow.answer().await?.body == first_page);
+    // Not `start`, which is the log's newest position, and any record moves that.
+    let Answer { head, body } = slow.answer().await?;
+    assert_eq!(first_page["chunk"].as_array().map(Vec::len), Some(200), "{}", first_page["error"]);
+    assert!(["chunk", "end"].iter().all(|part| body[part] == first_page[part]), "{head}");
     Ok(())
 }
 
