@@ -51,6 +51,10 @@ Device lists, keys, profiles, aliases and backups are read from the replica's ne
 reader's position. They may be a few milliseconds ahead of the log. They are replicated and certain to be ordered, and no
 token describes them, so we did not pay for versions there.
 
+That was wrong for one read. On a starved machine a retried registration was told by one replica that its name was taken,
+and its login by another that the password was wrong. A name that reads as taken is now put to the leader, whose refusal
+waits for the account's position.
+
 ## User-interactive authentication keeps no sessions
 
 Every flow that we offer has one stage. The request that passes it also does the work, so the `session` is only

@@ -4,7 +4,7 @@ use futures::future::OptionFuture;
 use halyard_http::{ApiResult, Ctx, Open, Routes, Services};
 use halyard_model::{Error, Result};
 use halyard_protocol::accounts::{
-    CreateAccount, FindRegistrationToken, ReadCredentials, SpendRegistrationToken,
+    CreateAccount, FindRegistrationToken, ReadCredentials, RequireFreeName, SpendRegistrationToken,
 };
 use ruma::{
     OwnedUserId, ServerName, UserId,
@@ -81,8 +81,9 @@ async fn register(
 
 async fn check_availability(
     ctx: Ctx,
-    Open { body, .. }: Open<availability::v3::Request>,
+    Open { address, body }: Open<availability::v3::Request>,
 ) -> ApiResult<availability::v3::Response> {
+    ctx.write_limiter.check_address(address)?;
     check_registration_possible(&ctx).await?;
     free_user_id(&ctx, &body.username).await?;
     Ok(availability::v3::Response::new(true))
@@ -111,10 +112,11 @@ async fn find_token(services: &Services, token_hash: Option<String>) -> Result<b
 
 async fn free_user_id(services: &Services, name: &str) -> Result<OwnedUserId> {
     let user = new_user_id(name, &services.server_name)?;
-    match services.read(ReadCredentials { user: user.clone() }).await? {
-        Some(_) => Err(Error::refused(400, "M_USER_IN_USE", format!("{user} is taken"))),
-        None => Ok(user),
+    // A replica may be ahead of the log, and a client that is told "taken" may go on to log in.
+    if services.read(ReadCredentials { user: user.clone() }).await?.is_some() {
+        services.cluster.write(RequireFreeName { user: user.clone() }).await?;
     }
+    Ok(user)
 }
 
 #[cfg(test)]

@@ -11,10 +11,10 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use futures::future::select_all;
+use futures::{FutureExt, future::select_all};
 use halyard::config::Config;
 use halyard_model::PartitionId;
-use halyard_sim::Node;
+use halyard_sim::{Method, Node};
 use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
@@ -22,6 +22,7 @@ use nix::{
 use serde_json::json;
 use tokio::{
     process::{Child, Command},
+    sync::Notify,
     time::{sleep, timeout},
 };
 
@@ -100,6 +101,36 @@ async fn a_token_issued_while_a_commit_is_in_flight_does_not_skip_it() -> Result
     let (held, ()) = futures::try_join!(s.olive.say(&s.room, "held back"), overtake)?;
 
     each(alice.sync().await?, |seen| ids(seen.timeline(&s.room)) == [&held]);
+    Ok(())
+}
+
+/// A client whose first attempt got no answer takes `M_USER_IN_USE` as its cue to log in. Until
+/// the account has a position, another replica could say that its password is wrong.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_name_is_refused_as_taken_only_once_its_account_has_a_position() -> Result<()> {
+    const A_WHILE: Duration = Duration::from_secs(1);
+    let s = Story::on_cluster().await?;
+    let stores = Stores::take_over(&s).await?;
+    let body = json!({ "username": "nina", "auth": { "type": "m.login.dummy" } });
+    let server = &s.server.homeserver;
+    let register = || server.request(Method::POST, "/_matrix/client/v3/register", Some(&body));
+
+    fs::write(trap(&stores.folder, "stall", NOT_ORDERED), "")?;
+    let (stalled, is_answered) = (trap(&stores.folder, "stalled", NOT_ORDERED), Notify::new());
+    let first = register().inspect(|_| is_answered.notify_one());
+    let retry = async {
+        while !stalled.exists() {
+            sleep(GLANCE).await;
+        }
+        sleep(A_WHILE).await;
+        if timeout(A_WHILE, register()).await.is_ok_and(|it| it.is_ok_and(|it| it.status == 400)) {
+            // That is right only if some other commit sprang the trap.
+            timeout(5 * A_WHILE, is_answered.notified()).await.context("it has no position")?;
+        }
+        anyhow::Ok(fs::remove_file(&stalled)?)
+    };
+    futures::try_join!(first, retry)?;
+    assert_eq!(register().await?.body["errcode"], "M_USER_IN_USE");
     Ok(())
 }
 

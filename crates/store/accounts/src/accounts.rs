@@ -6,8 +6,8 @@ use halyard_protocol::{
     At,
     accounts::{
         Account, CreateAccount, Credentials, Deactivate, DeviceStatus, Devices, ImportAccount,
-        LoadAccounts, Profile, ProfileField, ReadCredentials, ReadProfile, SetPassword, SetProfile,
-        StartSession,
+        LoadAccounts, Profile, ProfileField, ReadCredentials, ReadProfile, RequireFreeName,
+        SetPassword, SetProfile, StartSession,
     },
 };
 use ruma::UserId;
@@ -20,6 +20,7 @@ use crate::{
 pub fn register(builder: &mut Builder) {
     builder
         .command(create)
+        .command(|txn, RequireFreeName { user }| require_free(txn, &user))
         .command(import)
         .command(start_session)
         .command(set_password)
@@ -45,13 +46,18 @@ fn active(rows: &Rows, user: &UserId) -> Result<AccountRow> {
     account.ok_or_else(|| Error::forbidden(format!("{user} is not an active account")))
 }
 
+fn require_free(rows: &Rows, user: &UserId) -> Result<()> {
+    if ACCOUNTS.contains(rows, user) {
+        return Err(Error::refused(400, "M_USER_IN_USE", format!("{user} is taken")));
+    }
+    Ok(())
+}
+
 fn create(
     txn: &mut Txn,
     CreateAccount { user, password_hash, login }: CreateAccount,
 ) -> Result<()> {
-    if ACCOUNTS.contains(txn, &user) {
-        return Err(Error::refused(400, "M_USER_IN_USE", format!("{user} is taken")));
-    }
+    require_free(txn, &user)?;
     let credentials = Credentials { password_hash, deactivated: false };
     let profile = Profile { displayname: Some(user.localpart().to_owned()), avatar_url: None };
     ACCOUNTS.put(txn, &user, &AccountRow { credentials, profile });

@@ -15,6 +15,14 @@ pub struct CreateAccount {
 }
 request!(Command CreateAccount by user -> ());
 
+/// Changes nothing, and is refused as [`CreateAccount`] would be. Unlike a query, it cannot tell of
+/// an account that has no position yet.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RequireFreeName {
+    pub user: OwnedUserId,
+}
+request!(Command RequireFreeName by user -> ());
+
 /// As [`CreateAccount`], but succeeds without a change if the account already has this password
 /// hash and these sessions.
 #[derive(Clone, Serialize, Deserialize)]
