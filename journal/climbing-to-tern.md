@@ -97,5 +97,62 @@ At the whole load the log's machines were busy for 1.2 cores, the relays' for 6.
 and the workers' for 51 (17.1). The median host was 90% used. [Body fetches](how-bodies-reach-workers.md#on-separate-machines)
 made most of the packets. Changing our process's priority against the tunnel's did not help.
 
-Even a fifth of the load misses 100 ms, so on these machines no number of them reaches that goal. A message crosses the
+Even a fifth of the load missed 100 ms, so we concluded that no number of these machines reaches that goal. A message crosses the
 network about sixteen times between a client's send and another's response, and each crossing waits for two busy cores.
+
+### 68 machines: 3 log, 3 relays, 13 stores, 25 workers
+
+With the log paced and the catch-up fixed, a tenth of the population passed every trial, the whole restart included:
+[the figures](../docs/performance.md#many-machines). At half its load the p99 was 90 ms, which made our verdict on 100 ms
+look too gloomy. We took that as reason enough for the whole population, on as many machines as would start.
+
+### One machine again, at four tenths
+
+240,000 devices for 820 s on 28 cores. Server and simulator needed 21 of them. **Prompt was broken 195 times**, all in
+the ten minutes of peak load. In the slice whose log we have, they fell between 305 and 380 s, inside two minutes in
+which we were compiling on the same cores and none was idle. The five kills that followed broke nothing.
+
+An earlier run at a quarter broke it once, during the restart, with the simulator itself over 5 s late. It had 15,000
+connections to each worker's address. With 11,000 that lateness fell to 1 s. We suspect the kernel's search for a free
+port, and did not confirm it.
+
+### 974 machines: 3 log, 100 relays, 300 stores, 460 workers
+
+**Failed before any load was played.** Build `74ed9dc`, with 300 partitions. The other 111 machines were simulators, with two or four
+cores each. Starting the machines took 12 minutes and half of what we could spend, which left 15 minutes for the run.
+
+| Step | Result |
+|---|---|
+| All 863 nodes start at once | **The log had no leader a minute later**, and had reached term 51 when we stepped in. Two of its three machines stopped answering commands |
+| All but the log's nodes paused, then woken over 40 s, relays first | In order about a minute later. Meanwhile the leader had no idle time, and sent 12 MB/s |
+| Registration | About 15,000 accounts/s, with the log's leader nearly saturated |
+| A cut-down world, to fit the time: 600,000 accounts, each with a device, and 62,200 rooms | Made in 69 s |
+| Initial syncs | **Stuck.** One slice made 46 of its 5,400, and then no more in the 50 s that we watched |
+
+**The start.** A node without a map knows only the log's addresses, so every node calls all three, and a failed round is
+repeated within 50 ms. That is up to 50,000 calls a second for three cores that manage a few thousand each. Raft's
+heartbeats wait in the same queues, so no leader lasts, and without a leader nobody stops calling. Each change of the map
+also goes whole to every node that has no relay yet. With 145 nodes we saw none of this.
+
+**The initial syncs.** Loading a user asks every partition for their rooms, and fails if one does. The three replicas of one
+partition had no idle time, 2,500 connections each and a new leader every few seconds, and their answers to that query
+took 7 to 10 s on average. The median store was 17% busy. We think that it feeds itself: a failed batch is followed at once by the
+next, each is hedged and then probed through other nodes, and a store goes on working at queries whose callers have left.
+Two other stores had refused queries and recovered. Why this partition tipped first we do not know.
+
+So [the cold loads' arithmetic](cold-loads.md#a-takeover) was wrong. It counted scans, with full batches. What counts is
+calls, and with 460 workers the batches held a handful of users: the last failures on the worker that we looked at
+were of 1 to 9. The cost is then workers × partitions for each handful, and the slowest of 300 partitions sets everyone's pace.
+
+We made it worse by using every machine that started. We had expected about 700 and planned 220 stores and 326 workers, and more
+of either makes this product larger. We also jumped from 145 service nodes to 863, where a step at 400 would have shown
+both faults at a price that left a second try.
+
+| What we would try, in this order | Against |
+|---|---|
+| Back off to about a second, with jitter, while a route keeps failing. Name a few relays in each node's file, so that only relays ever call the log | The start |
+| Pause after a failed load, ask again only the partitions that failed, and drop a queued query when its caller has gone | The collapse |
+| Keep, with each account, the set of partitions that hold its rooms, so that a load asks those alone | Workers × partitions |
+| Send changes of the map, not the map | The leader's 12 MB/s |
+
+None is built, since we had no way left to measure it at the size that shows the fault.

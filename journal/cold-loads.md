@@ -30,7 +30,7 @@ used about 3.4 core-seconds in the four seconds after the kill. We have no run w
 
 By arithmetic, 600,000 devices are then 200 core-seconds of the stores, or 6 s of 35 stores as fast as this machine. Nearly
 all of the 63 million scans find nothing. That product of users and partitions is what would force an index of each
-user's rooms, and at this size it does not.
+user's rooms, and we thought that at this size it did not. [With 460 workers it did](climbing-to-tern.md#974-machines-3-log-100-relays-300-stores-460-workers).
 
 ## An account in 20,000 rooms
 
