@@ -125,9 +125,9 @@ cores each. Starting the machines took 12 minutes and half of what we could spen
 |---|---|
 | All 863 nodes start at once | **The log had no leader a minute later**, and had reached term 51 when we stepped in. Two of its three machines stopped answering commands |
 | All but the log's nodes paused, then woken over 40 s, relays first | In order about a minute later. Meanwhile the leader had no idle time, and sent 12 MB/s |
-| Registration | About 15,000 accounts/s, with the log's leader nearly saturated |
+| Registration | 13,000 to 18,000 accounts/s, with the log's leader nearly saturated |
 | A cut-down world, to fit the time: 600,000 accounts, each with a device, and 62,200 rooms | Made in 69 s |
-| Initial syncs | **Stuck.** One slice made 46 of its 5,400, and then no more in the 50 s that we watched |
+| Initial syncs | **Stuck.** One slice made 46 of its 5,400, and then no more in the 45 s that we watched |
 
 **The start.** A node without a map knows only the log's addresses, so every node calls all three, and a failed round is
 repeated within 50 ms. That is up to 50,000 calls a second for three cores that manage a few thousand each. Raft's
