@@ -1,7 +1,8 @@
 //! A store dies or stalls at each step between accepting a write and answering a poll.
 //!
 //! Failpoints are set from inside a process, so here each store is this test program again, run
-//! with [`STORE_CONFIG`] set. A file arms a failpoint, and the first store to reach it springs it.
+//! with [`STORE_CONFIG`] set. A file arms a failpoint. The first store to reach it crashes, or
+//! every store stalls there until the file is gone.
 
 use std::{
     env, fs,
@@ -11,7 +12,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use futures::{FutureExt, future::select_all};
+use futures::future::select_all;
 use halyard::config::Config;
 use halyard_model::PartitionId;
 use halyard_sim::{Method, Node};
@@ -22,7 +23,6 @@ use nix::{
 use serde_json::json;
 use tokio::{
     process::{Child, Command},
-    sync::Notify,
     time::{sleep, timeout},
 };
 
@@ -36,6 +36,7 @@ const MIDWAY: &str = "partition.midway_through_staging";
 const NOT_ORDERED: &str = "partition.replicated_not_ordered";
 const NOT_RECORDED: &str = "partition.ordered_not_recorded";
 const NOT_FETCHED: &str = "partition.before_fetch";
+const PARTITIONS: u16 = 16;
 const GLANCE: Duration = Duration::from_millis(10);
 
 #[tokio::test(flavor = "multi_thread")]
@@ -78,7 +79,7 @@ async fn a_write_arrives_once_and_whole_wherever_its_store_crashes() -> Result<(
 #[tokio::test(flavor = "multi_thread")]
 async fn a_token_issued_while_a_commit_is_in_flight_does_not_skip_it() -> Result<()> {
     let s = Story::on_cluster().await?;
-    let partition = |room: &str| PartitionId::of(room, 16);
+    let partition = |room: &str| PartitionId::of(room, PARTITIONS);
     let mut other = s.room.clone();
     while partition(&other) == partition(&s.room) {
         other = s.alice.create_room(json!({})).await?;
@@ -86,9 +87,9 @@ async fn a_token_issued_while_a_commit_is_in_flight_does_not_skip_it() -> Result
     let stores = Stores::take_over(&s).await?;
     let mut alice = Watchers::start(&s.alice, 10).await?;
 
-    fs::write(trap(&stores.folder, "stall", NOT_ORDERED), "")?;
+    let [stall, stalled] = stall_files(&stores.folder, partition(&s.room));
+    fs::write(&stall, "")?;
     let overtake = async {
-        let stalled = trap(&stores.folder, "stalled", NOT_ORDERED);
         while !stalled.exists() {
             sleep(GLANCE).await;
         }
@@ -96,7 +97,7 @@ async fn a_token_issued_while_a_commit_is_in_flight_does_not_skip_it() -> Result
         each(alice.sync().await?, |seen| {
             ids(seen.timeline(&other)) == [&quick] && !seen.mentions("held back")
         });
-        anyhow::Ok(fs::remove_file(stalled)?)
+        anyhow::Ok(fs::remove_file(&stall)?)
     };
     let (held, ()) = futures::try_join!(s.olive.say(&s.room, "held back"), overtake)?;
 
@@ -115,21 +116,19 @@ async fn a_name_is_refused_as_taken_only_once_its_account_has_a_position() -> Re
     let server = &s.server.homeserver;
     let register = || server.request(Method::POST, "/_matrix/client/v3/register", Some(&body));
 
-    fs::write(trap(&stores.folder, "stall", NOT_ORDERED), "")?;
-    let (stalled, is_answered) = (trap(&stores.folder, "stalled", NOT_ORDERED), Notify::new());
-    let first = register().inspect(|_| is_answered.notify_one());
+    let nina = s.alice.user_id.replace("alice", "nina");
+    let [stall, stalled] = stall_files(&stores.folder, PartitionId::of(&nina, PARTITIONS));
+    fs::write(&stall, "")?;
     let retry = async {
         while !stalled.exists() {
             sleep(GLANCE).await;
         }
         sleep(A_WHILE).await;
-        if timeout(A_WHILE, register()).await.is_ok_and(|it| it.is_ok_and(|it| it.status == 400)) {
-            // That is right only if some other commit sprang the trap.
-            timeout(5 * A_WHILE, is_answered.notified()).await.context("it has no position")?;
-        }
-        anyhow::Ok(fs::remove_file(&stalled)?)
+        let answer = timeout(A_WHILE, register()).await;
+        assert!(answer.is_err(), "{answer:?}");
+        anyhow::Ok(fs::remove_file(&stall)?)
     };
-    futures::try_join!(first, retry)?;
+    futures::try_join!(register(), retry)?;
     assert_eq!(register().await?.body["errcode"], "M_USER_IN_USE");
     Ok(())
 }
@@ -138,24 +137,39 @@ fn trap(folder: &Path, kind: &str, step: &str) -> PathBuf {
     folder.join(format!("{kind}-{step}"))
 }
 
+/// The file that holds a partition's commits back from the log, and the one that says it has.
+///
+/// It names the partition and holds on every store, because any new leader reaches the same step,
+/// and leaders move for a while after the stores restart.
+fn stall_files(folder: &Path, partition: PartitionId) -> [PathBuf; 2] {
+    ["stall", "stalled"].map(|kind| trap(folder, kind, &partition.0.to_string()))
+}
+
 async fn be_a_store(config: &Path) -> Result<()> {
+    let folder = config.ancestors().nth(2).context("the cluster's folder")?;
     for step in [MIDWAY, NOT_ORDERED, NOT_RECORDED, NOT_FETCHED] {
-        let folder = config.ancestors().nth(2).context("the cluster's folder")?;
-        let [crash, stall, stalled] =
-            ["crash", "stall", "stalled"].map(|it| trap(folder, it, step));
+        let crash = trap(folder, "crash", step);
         let spring = move || {
             if fs::remove_file(&crash).is_ok() {
                 kill(Pid::this(), Signal::SIGKILL).expect("a process may kill itself");
             }
-            if fs::rename(&stall, &stalled).is_ok() {
+        };
+        fail::cfg_callback(step, spring).map_err(anyhow::Error::msg)?;
+    }
+    for partition in 0..PARTITIONS {
+        let [stall, stalled] = stall_files(folder, PartitionId(partition));
+        let hold = move || {
+            if stall.exists() {
+                fs::write(&stalled, "").expect("the cluster's folder is there");
                 tokio::task::block_in_place(|| {
-                    while stalled.exists() {
+                    while stall.exists() {
                         std::thread::sleep(GLANCE);
                     }
                 });
             }
         };
-        fail::cfg_callback(step, spring).map_err(anyhow::Error::msg)?;
+        let step = format!("partition.{partition}.replicated_not_ordered");
+        fail::cfg_callback(step, hold).map_err(anyhow::Error::msg)?;
     }
     halyard::node::run(Config::load(config)?).await
 }

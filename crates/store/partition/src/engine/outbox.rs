@@ -43,6 +43,7 @@ impl Outbox {
         let Some(newest) = records.clone().next_back().map(|record| record.commit) else { return };
         if newest > self.sent && self.appending.len() < APPENDS_IN_FLIGHT {
             fail::fail_point!("partition.replicated_not_ordered");
+            fail::fail_point!(&format!("partition.{}.replicated_not_ordered", self.partition.0));
             self.sent = newest;
             self.appending.spawn(append(
                 self.cluster.clone(),
