@@ -2,7 +2,7 @@
 
 use std::{fs, net::SocketAddr, path::PathBuf, process::ExitCode, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::{Parser, ValueEnum};
 use halyard_check::{
     Admin, REMOTE_NAME, SERVER_NAME, Setup, Workload,
@@ -133,6 +133,7 @@ async fn main() -> Result<ExitCode> {
 }
 
 async fn play_seed(schedule: &Schedule, setup: &Setup, keep: bool) -> Result<bool> {
+    ensure!(!setup.dir.exists(), "{:?} is left from an earlier run", setup.dir);
     let verdict = judge(&play(schedule, setup).await?);
     let passed = verdict.violations.is_empty();
     println!("seed {} {}: {verdict}", schedule.seed, if passed { "passed" } else { "FAILED" });

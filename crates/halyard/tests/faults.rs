@@ -15,6 +15,8 @@ const SEEDS: [u64; 5] = [1, 4, 7, 8, 9];
 /// The procedures that reset tokens: a restore, and a forced recovery of partitions and of the
 /// log. Seed 15 was once told that there was nothing to force.
 const DRILLS: [u64; 3] = [2, 3, 15];
+/// Under this seed's flickering links, a stray copy of a write once undid later ones.
+const FLICKER: u64 = 3;
 
 #[test]
 fn the_seeds_cover_every_fault_that_needs_no_library() {
@@ -27,7 +29,8 @@ fn the_seeds_cover_every_fault_that_needs_no_library() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn the_promises_hold_while_nodes_fail_and_an_operator_works() {
     let mut failures = Vec::new();
-    for schedule in SEEDS.map(Schedule::new).into_iter().chain(DRILLS.map(Schedule::drill)) {
+    let faults = SEEDS.map(Schedule::new).into_iter().chain([Schedule::flickering(FLICKER)]);
+    for schedule in faults.chain(DRILLS.map(Schedule::drill)) {
         let seed = format!("{} ({:?})", schedule.seed, schedule.drill);
         let dir = TempDir::with_prefix("halyard-faults-").unwrap();
         let executable = env!("CARGO_BIN_EXE_halyard").into();
