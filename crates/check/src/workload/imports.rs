@@ -80,10 +80,11 @@ pub async fn imports(mut caller: Caller, admin: Admin, seed: u64) {
 /// Tries every token once more, after the last fault.
 pub async fn use_all(caller: &mut Caller) {
     let mut logins = caller.run.record().logins.clone();
-    for login in &mut logins {
+    let run = caller.run.clone();
+    for login in logins.iter_mut().take_while(|_| !run.has_broken_down()) {
         use_token(caller, login).await;
     }
-    caller.run.record().logins = logins;
+    run.record().logins = logins;
 }
 
 fn outcomes(written: &Written, entry: usize) -> BTreeSet<String> {
