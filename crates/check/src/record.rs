@@ -81,6 +81,12 @@ impl Record {
         messages.chain(versions).chain(self.notes.iter().map(|note| (note.span, &*note.id.sender)))
     }
 
+    /// A run that broke down may end with no history to hold a room's messages against.
+    pub fn lacks_history(&self) -> bool {
+        !self.breakdowns.is_empty()
+            && self.messages.iter().any(|message| !self.histories.contains_key(&message.room))
+    }
+
     /// The acknowledged local messages that the remote server is still owed.
     pub fn not_forwarded(&self) -> Vec<&Message> {
         let forwarded: BTreeSet<_> = self.forwarded.values().flatten().collect();

@@ -108,7 +108,9 @@ pub fn judge(record: &Record) -> Verdict {
 }
 
 fn judge_answers(record: &Record, verdict: &mut Verdict) {
-    history::judge(record, verdict);
+    if !record.lacks_history() {
+        history::judge(record, verdict);
+    }
     one_time_keys::judge(&record.one_time_keys, verdict);
     record.logins.iter().for_each(|login| logins::judge(login, verdict));
     polls::judge(record, verdict);

@@ -53,7 +53,7 @@ struct Client<'a> {
 
 pub fn judge(record: &Record, verdict: &mut Verdict) {
     let (values, notes) = (Values::new(record), Notes::new(record));
-    let timelines = Timelines::new(record);
+    let (timelines, has_history) = (Timelines::new(record), !record.lacks_history());
     for reader in &record.readers {
         let mut clients: HashMap<usize, Client> = HashMap::new();
         let mut acknowledged = Inbox::default();
@@ -83,7 +83,9 @@ pub fn judge(record: &Record, verdict: &mut Verdict) {
             let case = &mut Case { reader, poll, answer, complete_until, index, verdict };
             judge_reset(case, due);
             values.judge(case, &mut client.held);
-            timelines.judge(case, &values, &mut client.cursors);
+            if has_history {
+                timelines.judge(case, &values, &mut client.cursors);
+            }
             notes.judge(case, &mut client.inbox, &acknowledged);
             device_lists::judge(case, &record.key_changes, &mut client.fetched);
             clients.insert(index, client);

@@ -233,6 +233,16 @@ fn never_catching_up_breaks_recovers() {
 }
 
 #[test]
+fn rooms_that_could_not_be_read_back_are_not_called_lost() {
+    assert_breaks(Durable, |r| r.histories.clear());
+    let unread = |r: &mut Record| {
+        r.histories.clear();
+        r.breakdowns.push("reading the rooms back".into());
+    };
+    assert_eq!(broken_by(unread), [Recovers]);
+}
+
+#[test]
 fn each_time_bound_holds_for_the_outages_that_it_covers() {
     let slow = |severity| {
         broken_by(|r| {
