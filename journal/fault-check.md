@@ -11,7 +11,7 @@ events, but not its sync client, its oracle or its checks.
 | Option | Verdict |
 |---|---|
 | A general linearizability checker | On paper: exponential in concurrent writes, and it has no notion of a token or a fork |
-| Compare each client with `/state` at the end | On paper: blind to an answer that is wrong and later corrected. That was the one wrong answer we found |
+| Compare each client with `/state` at the end | On paper: blind to an answer that is wrong and later corrected. Most of the wrong answers that we found were such |
 | Run a second resolver | The simulator already does |
 | One writer for each key, and forks with a known outcome | Chosen. A key's versions form a line, so every answer is judged in one pass |
 
@@ -36,6 +36,13 @@ Each judge is shown to fail on a doctored record in `crates/check/src/judge/test
 | A store that is cut off from the log's leader and one peer, but not from the rest, can hold writes up for as long as that lasts: 4.2 s in seed 131 | It kept leading partitions whose commits it could not get ordered. Calls now [go round a broken link](going-round-a-broken-link.md) |
 | Drill 15, Recovers: `status` said `waiting for log-2`, and `force-recovery`, run at once, said that there was nothing to force | The old leader had not yet noticed that its majority was gone. The command now lets it notice first. The drill is unchanged, and in the fixed set |
 | Drills 3, 7, 11 and 23: a poll that was parked through a forced recovery waited 5 s more and got a 503. Only its retry got the reset | The end of an epoch did not end parked polls with the reset. It does now. No bound covers this; we saw it in the table of delays |
+| Seed 2013, Monotonic: an acknowledged state write came back 0.7 s later, over two newer ones. 1 of 30 seeds | A request whose answer changed nothing left no trace, so a slower attempt of it could still be carried out. Such an answer is now kept while another attempt is unaccounted for |
+| Drill 3, Fresh: a sync after a key upload lacked the user in `device_lists`. With no fault, 18 of 100 uploads that were sent twice at once, and none of 100 single ones | The retry changed nothing, so it did not wait for the first attempt's job. Every command that may announce keys now waits |
+| Drill 3, starved: a retried registration was told that its name was taken, and its login that the password was wrong | A replica's rows may be ahead of the log. A name is now taken only once its account has a position |
+
+Seed 2013 was luck, so we looked for a schedule that finds its fault on purpose. Flickering links alone found it in 0 of
+8 runs. With state rewritten every 25 to 30 ms they found it in 8 of 12, once as a lasting loss, and after the fix in
+0 of 61. One such run is in the fixed set. Our guess at the cause, too short a memory of request ids, was wrong.
 
 ## What was wrong with the check
 
@@ -45,16 +52,31 @@ Each judge is shown to fail on a doctored record in `crates/check/src/judge/test
   server waited 180 s on one: all three stuck sends began at the moment of a cut. We had wiped the cluster by then, so
   that run has no verdict. It now sends again after 4 s of silence, as our clients always did.
 - In the first timed run, a late start made the first three kills fall together.
+- On two cores, drill 3 reported skipped to-device messages in two runs of two. The judge took every reset to acknowledge
+  nothing, but a poll that began in the old epoch had rightly acknowledged what its client held. Polls that begin after
+  the epoch has ended are judged as before. A model that had not written the change reviewed it.
+- A run that never recovered also reported every message as lost, because no room could be read back. It now fails
+  Recovers without those lines.
+- Seed 2018 had writes of 11 s at a load average of about 185. We suspect the proxy, which holds a connection until it
+  has found its owner in `/proc/net/tcp`, and did not prove it. Later runs each had a network namespace of their own.
 
-## An audit of three changed tests
+## Audits of changed tests
 
 An independent audit, by a model that had written none of them, compared each change with what it replaced.
 
 | Change | As strict as before? |
 |---|---|
 | `d73d549`: the pause for copying a disk is a fault | Nearly. The rewritten rule is equivalent to the old one, and the pause is a real fault, for which we promise no bound on writes. But the outage also covers the 3 s in which the copy ages, where other faults get 2 s to settle. The bounds on writes and takeover go unjudged for those 3 s. Prompt and all that concerns right answers still hold |
-| `f0be8c5`: the remote server sends again after 4 s of silence | Stricter in two ways: it gives up after 120 s, not 180 s, and a resend under a new transaction id tests Once. Delays still count from the first attempt. Looser in one: a live node that never answered one transaction used to break Recovers. Now it shows only as a slow write, so not during faults that have no bound on writes. Local clients have always had that gap |
+| `f0be8c5`: the remote server sends again after 4 s of silence | Stricter in two ways: it gives up after 120 s, not 180 s, and a resend under a new transaction id tests Once. Delays still count from the first attempt. Looser in one: a live node that never answered one transaction used to break Recovers. That gap, which local clients had too, is closed: an abandoned attempt is now watched, and must end |
 | `ad181a6`: matrix-js-sdk finishes its queued requests before it sends | Yes, for the server. No assertion changed, and the call marks no user as changed, so the library still learns of a new device only from our `device_lists`. It no longer races the library's own query. We did not repeat the run with `device_lists` left out |
+| `1cdb9cb`: a cold worker for each request in the test of 500 tips | Stricter: the counts are compared after every request |
+| `b9155bb`: the small room's watcher is outside the large one | Yes. The goal is for devices outside that room |
+| `6c52ea4`, `7108a50`: pausing relays until one was in use | The first was looser, and the second undid it |
+| `cea3a95`, `3d3d71f`: tests accept what a busy machine answers | Looser in one place: a full queue could be reported as a doubt at any time, so a server that never gave 429 would pass. Since `021d6cf` only after 300 ms. Requests are repeated only while a worker is out of touch with the log |
+| `2ffad7d`: typing waits in a crowded room | Its test allowed 2 s for a promise of 500 ms. Since `021d6cf` it allows 505 ms |
+| `eb22d4d`: cold syncs are timed after the log's replay | No test, but its figures cannot be compared with earlier ones |
+| `10dfbb4`: a slow reader's pages are compared without `start` | Yes. That token moves with any record, and the page's length is now checked |
+| `5d8b7df`: a stall names its partition | Stricter: the registration test no longer excuses an early refusal |
 
 ## Judging the runbook
 
@@ -74,7 +96,7 @@ Seeds 100 to 309 ran eight at a time on a 32-core machine that was also compilin
 made 590,889 writes and 601,419 polls through 1,266 faults, and none gave a wrong answer, lost a write or failed to
 recover. 79 missed a time bound: 77 the one for writes and 28 the one for waking. All 28 ended in two spells of the
 heaviest load, and some with no fault under way. So those runs say nothing for the bounds, and we measured them on
-separate machines; the figures are in `docs/promises.md`.
+separate machines.
 
 After that, followers were made to campaign as soon as the leader's lease ends, and to-device messages were batched. On
 that build we played 25 seeds, five at a time at a load average of about 100: the two that lost a receipt and 23 that had
@@ -85,7 +107,7 @@ Power cuts lose nothing, on 15 machines and on loop devices. Without fsync, on l
 Durable, Once, Monotonic and Recovers. On the 15 machines, twice, the cluster did not come back: stores stopped with "the log
 has lost commits of partition N". We ended those two runs there, without waiting out the check's timeouts.
 
-## The final commit
+## Before the work on speed
 
 All on `7b7a60a`, release build, five clusters at a time on 12 cores of a machine that had other work. No seed was
 played twice.
@@ -113,11 +135,20 @@ more, unchanged, one at a time on an idle machine. All five kept every bound: a 
 leader was killed, and under any single failure at most 582 ms, with wake-ups of at most 441 ms. The misses stand as
 what an oversubscribed machine does.
 
-We asked twice for separate machines, and none could be started. So the time bounds, the power cuts and the run without
-fsync were last tried there on earlier builds, and the drills never.
+## The final commit
 
-## Not covered
+No seed was played twice on a build. `docs/promises.md` has the delays for `74ed9dc`, and what is not judged.
 
-Only the drill for forced recovery restarts a node after another of its role has been lost, since the docs say that this
-can wait for an operator. Full disks are a quota, not `ENOSPC`. No drill meets a second fault, and nothing judges
-that a partition without a quorum leaves the others' users alone. The load is small: 13 devices in 12 rooms.
+| Build | Run | Result |
+|---|---|---|
+| `74ed9dc` | Seeds 6000 to 6069 with 423 faults; drills 6000 to 6019; broken links 6000 to 6003; flicker 6000 to 6015 | All pass, bounds included |
+| | Seven power cuts on loop devices, 28,121 writes | Pass |
+| | 15 machines: 19 kills and pauses, a rolling restart, 9 partitions and 5 power cuts | Pass, bounds included |
+| | Without fsync, on loop devices and on the 15 machines | Both fail Durable, Once, Exact, Monotonic, Ordered and Recovers, as they must |
+| `7cf5051`, one fix earlier | Seeds 5000 to 5069, 20 drills, 4 of broken links, 15 of flicker, and the loop devices | All pass. Without fsync it fails |
+| | 15 other machines: 18 kills and pauses, 4 restarts, 8 partitions and 5 power cuts | Pass. Writes resumed within 556 ms of a death. Cutting off the log's leader, 6 s after a worker's partition had healed, held a write for 1,097 ms. That worker's own partition of 4 s held one for 10 s |
+| `b497b8e`, two fixes earlier | Those machines: 19 kills and pauses, and a rolling restart | Pass |
+
+On two pinned cores the fixed set passed four times of five after the false alarm was fixed, in 6 to 8 minutes, at load
+averages of up to about 120. In the fifth, other work took the load average past 500 and a restored cluster kept electing
+for 2 minutes. A second such run at that time, of seed 9, failed Recovers in the same way.
