@@ -76,7 +76,14 @@ impl Launch {
 
     /// Starts the server in a temporary directory, peered with `remotes`, and waits until it serves
     /// and every replica is ready, so that it can survive a fault.
-    pub async fn start(mut self, remotes: &Remotes) -> Result<Launched> {
+    pub async fn start(self, remotes: &Remotes) -> Result<Launched> {
+        let launched = self.start_serving(remotes).await?;
+        launched.settle().await?;
+        Ok(launched)
+    }
+
+    /// Waits only until it serves.
+    pub(crate) async fn start_serving(mut self, remotes: &Remotes) -> Result<Launched> {
         self.flags.extend(remotes.peers().into_iter().flat_map(|peer| ["--peer".into(), peer]));
         let listen = match self.listen {
             Some(address) => address,
@@ -87,7 +94,6 @@ impl Launch {
         let dir = TempDir::with_prefix("halyard-")?;
         let mut launched = Launched { launch: self, listen, homeserver, child: None, dir };
         launched.restart().await?;
-        launched.settle().await?;
         Ok(launched)
     }
 }

@@ -48,7 +48,11 @@ impl Target {
         let mut launch = Launch::new(std::env::current_exe()?, topology);
         launch.server_name.clone_from(&settings.server_name);
         launch.wrapper.clone_from(&settings.wrapper);
-        let launched = launch.start(remotes).await?;
+        let launched = launch.start_serving(remotes).await?;
+        // One process has no replicas to wait for, and may be an old build without `admin status`.
+        if topology != crate::Topology::Serve {
+            launched.settle().await?;
+        }
         Ok(Self {
             homeserver: launched.homeserver.clone(),
             launched: Some(launched),
