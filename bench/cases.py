@@ -75,9 +75,9 @@ TIPS = tuple(
 )
 POLLING_AGAIN = "polling again after a fault, worst ms"
 CASES: dict[str, Workload | Script] = {
-    "steady": Workload(THROUGHPUT, (500, 3500, 7000), (2, 10)),
+    "steady": Workload(THROUGHPUT, (500, 3500, 7000, 10000), (2, 10)),
     "steady-federated": Workload((*THROUGHPUT, "sent to a remote server, p99 ms")),
-    "pairs": Workload(THROUGHPUT, (5000, 12000, 20000), (20, 80)),
+    "pairs": Workload(THROUGHPUT, (5000, 16000, 20000), (20, 40)),
     "wake-10k": Workload(("p50 ms", "worst ms", PARKED), (1,), (0.1,)),
     "initial-sync": Workload(("initial sync, warm, p50 ms",), (10, 500), (10,)),
     "merge-netsplit": MERGE,

@@ -1,6 +1,6 @@
 # The baseline
 
-Commit `1905d02b265f38d6dad9cfc497a9827d92ca8710`, tagged `baseline`, is the first that does the main job end to end: a
+Commit `1905d02b265f38d6dad9cfc497a9827d92ca8710`, the baseline, is the first that does the main job end to end: a
 write or a forked history goes in, and every affected long poll gets exactly the right change, on a cluster of separate
 processes. Later versions are measured against it, with `bench/run --against 1905d02`.
 
@@ -35,12 +35,13 @@ all, against 2 to 3 s in the others.
 | `wake-10k`: KiB a parked poll | 25.4, 26.4, 24.0 | 6.8, 6.1, 6.4 |
 | `initial-sync`: warm median, ms | 14.0, 12.7, 8.6 | 14.3, 12.5, 8.6 |
 
-**CPU a delivery got worse, and now misses its goal of 40 µs**, which `30949d3` had met with 35 µs and a p99 of 80 ms.
-Writes that commit sooner leave fewer deliveries to share a response: a response costs 94 to 110 µs now, and cost 104 to
+**CPU a delivery got worse, and missed its goal of 40 µs**, which `30949d3` had met with 35 µs and a p99 of 80 ms.
+Writes that commit sooner leave fewer deliveries to share a response: a response cost 94 to 110 µs, and cost 104 to
 116 at the baseline. We take that for the cause, but did not isolate it.
 
 **The initial sync is no faster than the baseline's.** Our changes to its rendering do not show here, and the rounds
 differ by far more than the two builds do.
 
 We allowed Synapse about three minutes a round for `steady`, having guessed two for its set-up. It finished in none, so
-that ratio still rests on the measurements from before the design.
+we now set Synapse up once and play on copies of its database. [Performance](../docs/performance.md) has those runs, and
+the present comparison with the baseline.

@@ -1,7 +1,7 @@
 # The write path's speed
 
 The goal is 20,000 events/s in two-person rooms at p99 < 100 ms, with `halyard serve` on 8 cores and fsync on
-(`workloads/pairs.toml`). **It is not met.** The bound is now CPU.
+(`workloads/pairs.toml`). **It is narrowly missed**: the server keeps up, with a p99 of about 100 ms. The bound is CPU.
 
 | Build | Offered, events/s | Delivered | p99, ms |
 |---|---|---|---|
@@ -13,9 +13,10 @@ The goal is 20,000 events/s in two-person rooms at p99 < 100 ms, with `halyard s
 | With faster signing, on a contended host | 16,000 | 15,600 to 15,900/s | 142, 169, 338 |
 | The same with `lto = "fat"` and one codegen unit, on a quiet host | 16,000 | all | 44, 49, 50 |
 | | 20,000 for 20 s | 19,100 to 19,600/s | 397, 696, 987 |
+| After step 8 (`74ed9dc`), on a quiet host, for 10 s | 16,000 | all | 63, 57, 61 |
+| | 20,000 | all | 99, 102, 130 |
 
-Each p99 is one run. The last build was not alternated with the default one, so the gain from link-time optimisation is not
-isolated; it took 15 minutes to build on a busy machine. Sync's own path also changed between these builds.
+Each p99 is one run. Sync's own path also changed between these builds.
 
 ## Steps
 
@@ -25,23 +26,45 @@ isolated; it took 15 minutes to build on a busy machine. Sync's own path also ch
 2. **Rows without a journal**, which moved the bound from one thread to all eight cores.
 3. **Signing** with `aws-lc-rs`, which TLS already brings: 14 to 19 µs against 30 to 34 µs for 600 bytes, on a busy machine.
 4. **[A linger](how-long-batches-wait.md)**, which we took out again.
+5. **Packed entries, and keys that start with their owner** (`ec7f802`). Allocation and searching the memory tables were
+   half of a write's CPU. The leader packs and compresses an entry once, and replicas apply its rows as slices of one buffer.
+6. **A beat** (`20db170`). An entry costs eight messages and three syncs however little it holds, so a busy group makes
+   one every 8 ms, and the news of a commit travels with the next. Two writers who wait for their replies lost more than
+   the beat saved, so it takes three (`67d9bac`).
+7. **Skipping the auth rules** for a sender's next message in an unchanged room (`0a20100`).
+8. **Remembering a room's totals and its speakers' member events** (`0a2f094`): three of a message's six point reads.
+
+We have no timings of steps 5 to 8 one by one.
+
+## Link-time optimisation
+
+We expected a gain, from the run above that was not alternated. Three builds of `f1bc206` then took turns on a quiet host.
+
+| | None | Thin | Fat, one codegen unit |
+|---|---|---|---|
+| Build, with the three at once | 3 min 15 s | 3 min 31 s | 9 min 42 s |
+| `pairs` at 20,000/s: µs a delivery | 186, 164, 188 | 189, 162, 188 | 190, 166, 168 |
+| The same: p99, ms | 185, 59, 130 | 116, 60, 119 | 844, 74, 79 |
+| `steady`: µs a delivery | 24.9, 27.8, 23.0 | 27.6, 28.2, 28.4 | 26.8, 23.4, 23.0 |
+| `wake-10k`: last answer, ms | 84, 87, 76 | 85, 78, 76 | 77, 77, 84 |
+| `initial-sync`: median, ms | 6.7, 8.1, 7.3 | 7.8, 8.2, 7.6 | 5.5, 7.2, 5.5 |
+
+Only the initial sync gains beyond the noise, by about a millisecond. That is not worth tripling every install, so we use none.
 
 ## What bounds it
 
-An event is three HTTP exchanges, one send and two syncs, and costs 390 to 470 µs at saturation. The goal needs about 350.
-The profile is flat. Shares of all CPU, on a busy machine, before step 3:
+An event is three HTTP exchanges, one send and two syncs, and costs 350 to 375 µs at 20,000/s: 7 of the 8 cores. Offered
+25,000/s, the fat build delivered 19,300 in its one run. The simulator keeps at most 1,024 writes unanswered, which may
+cap that, and at these rates its own tasks start up to 25 ms late.
+
+The profile is flat. At 18,000/s on a busy machine:
 
 | Share | Where |
 |---|---|
-| 30% | The room's turn: hashing and signing 9, point reads 6, auth rules 3, the rest building and encoding rows |
-| 10% | Applying, of which 7 is inserting into memory |
-| 9% | Reading and writing sockets |
-| 9% | The log's thread, flushes and compactions |
-| 3% | Raft itself |
+| 17% | The kernel |
+| 12% | The allocator, a third of it collecting blocks that other threads freed |
+| 9% | Comparing bytes, and searching the memory tables |
+| 3% each | Copying, and signing |
 
-Allocation is about 11%, spread over all of these. Authentication and its fence, routing and the body fetch are each
-under 2%.
-
-Not tried: storing content once, where the graph and the history now each hold it; remembering that a sender may speak
-while the room's state is unchanged; keeping marks and totals in the room's memo. Receipts, markers and to-device messages
-gain from steps 1 and 2, but we did not measure them on one-core nodes.
+No function of ours reaches 1%. Not tried: storing content once, where the graph and the history now each hold it.
+[`raft-engine`](rows-without-a-journal.md) was faster, but cannot tell when it has lost synced entries.

@@ -62,6 +62,10 @@ limits these runs as much as the server does. The table shows **no gain in the l
 added a stall. Two more runs, read wake-up by wake-up, had 53 to 58 ms for all ten in one, and 57 to 131 in the other
 with no pattern. We put the outliers down to the machine, and did not prove it.
 
+On a quiet machine at `74ed9dc`, the last answer of ten wake-ups took 75.3, 81 and 81 ms, so 75 is still missed. At 30 µs
+a response the server needs 38 ms of all eight cores, and the figure is the worst of 100,000 answers. We did not find
+where the rest goes. [Link-time optimisation](the-write-path.md#link-time-optimisation) made no difference.
+
 ## Initial sync
 
 We had once measured 0.9 ms in a loop and blamed a busy machine for the other 16. The workload's timelines fill to an
@@ -88,7 +92,8 @@ It is [the write path](the-write-path.md) that bounds it.
 ## The three failures
 
 This section and the next are from a quiet 32-core machine at `30949d3`, with runs cut to 5 to 25 s.
-The first three workloads ran at the same time, each on a cluster of its own.
+The first three workloads ran at the same time, each on a cluster of its own. [Performance](../docs/performance.md) has the
+present figures.
 
 | | Runs |
 |---|---|
