@@ -67,3 +67,7 @@ run, so the fence stays.
 We kept overlap after 8 ms everywhere, and the least gap only at the log's leader of a cluster with relays, where each
 round becomes a packet to every worker. Our wrong guess in between (`f066de6`) was that a network's round trip would
 space the rounds well enough. It did not: the leader simply went round as fast as its core allowed, at any load.
+
+It has a price where the network is fast. A message now meets several waits of up to 8 ms. On one machine,
+`many-workers.toml` had a p99 of 29 to 36 ms before the pacing and has 77 to 85 now. Other changes lie between those
+runs, and we did not isolate this one. A cluster without relays is not paced.
