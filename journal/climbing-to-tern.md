@@ -110,7 +110,9 @@ look too gloomy. We took that as reason enough for the whole population, on as m
 
 240,000 devices for 820 s on 28 cores. Server and simulator needed 21 of them. **Prompt was broken 195 times**, all in
 the ten minutes of peak load. In the slice whose log we have, they fell between 305 and 380 s, inside two minutes in
-which we were compiling on the same cores and none was idle. The five kills that followed broke nothing.
+which we were compiling on the same cores and none was idle. The five kills that followed broke nothing. The same workload and seed
+on 32 cores, with no such build, [kept every promise](../docs/performance.md#four-tenths-of-the-target-on-one-machine), and its slowest
+delivery outside the forked rooms took 285 ms in those ten minutes, against 10 s.
 
 An earlier run at a quarter broke it once, during the restart, with the simulator itself over 5 s late. It had 15,000
 connections to each worker's address. With 11,000 that lateness fell to 1 s. We suspect the kernel's search for a free
