@@ -1,0 +1,22 @@
+# Catching up after a restart
+
+**Problem.** After a whole restart on 82 one-core machines, with 72,000 devices, 13 polls stayed blocked for 2.0 to 2.2 s.
+Bodies were fetched within 0.5 s, so we inferred that the wait was for reads of the store. A device's first answer was made
+as of a position from before its user was loaded. Its next poll then had to read the store too, behind every other
+device's catch-up.
+
+**Our wrong guess.** Like violations had shown on one overloaded machine, and we had put them down to starvation.
+
+**What we built.** The first answer waits for the load and is made as of a later position, so the next poll needs no
+read. A worker runs 64 catch-ups at a time, so that they queue there and not in the stores. A turn lasts at most 1 s, so
+that users of a dead partition keep nobody out. We built no other design, and tuned neither number.
+
+| A whole restart, one run each | Prompt broken | All polling again |
+|---|---|---|
+| Before: 72,000 devices, 53 service machines | 13 times | 16.9 s |
+| After: 60,000 devices, 44 service machines | never | 8.5 s |
+| After: 150,000 devices on one busy machine, the simulator over 5 s late | once | 20 s |
+| After: 240,000 devices on one machine | never | 15 s |
+
+Other changes lie between the first two rows. The limit does not cover loading users, which is what
+[collapsed with 460 workers](climbing-to-tern.md#974-machines-3-log-100-relays-300-stores-460-workers).
