@@ -100,11 +100,14 @@ pub async fn run(Args { command, json, plot }: Args) -> Result<ExitCode> {
             if let Some(file) = &args.save_world {
                 return play::save_world(plan, &args, file).await.map(|()| ExitCode::SUCCESS);
             }
-            let outcome = unless_stopped(play::run(plan, &args)).await?;
+            let playing = play::run(plan, &args);
+            // A slice that is stopped still gives what it has measured.
+            let outcome =
+                if args.slice.is_some() { playing.await? } else { unless_stopped(playing).await? };
             if let Some(path) = &args.out {
                 let written = fs::write(path, serde_json::to_vec(&outcome)?);
                 written.with_context(|| format!("cannot write {}", path.display()))?;
-                return Ok(exit_code(outcome.violation_count() == 0));
+                return Ok(exit_code(outcome.has_passed()));
             }
             outcome
         }
@@ -122,7 +125,7 @@ pub async fn run(Args { command, json, plot }: Args) -> Result<ExitCode> {
 }
 
 /// Dropping a run ends the processes that it started.
-async fn unless_stopped<T>(run: impl Future<Output = Result<T>>) -> Result<T> {
+pub async fn unless_stopped<T>(run: impl Future<Output = Result<T>>) -> Result<T> {
     let mut terminated = signal(SignalKind::terminate())?;
     tokio::select! {
         done = run => done,

@@ -2,7 +2,7 @@
 //!
 //! There is no pool and no second task, so a poll costs little more than its two system calls.
 
-use std::io::Read;
+use std::{io::Read, sync::LazyLock};
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -11,7 +11,7 @@ use http::{HeaderMap, HeaderValue, Request, header, uri::Authority};
 use http_body_util::{BodyExt, Empty};
 use hyper::client::conn::http1;
 use hyper_util::rt::TokioIo;
-use tokio::net::TcpStream;
+use tokio::{net::TcpStream, runtime::Handle, sync::Semaphore, task::block_in_place};
 
 use crate::clock::{self, Micros};
 
@@ -85,7 +85,16 @@ impl Stalled {
 /// count that time against the server.
 pub fn working_on<T>(bytes: usize, work: impl FnOnce() -> T) -> T {
     const LARGE_BYTES: usize = 256 << 10;
-    if bytes < LARGE_BYTES { work() } else { tokio::task::block_in_place(work) }
+    // More threads than cores would leave those devices too small a share.
+    static TURNS: LazyLock<Semaphore> =
+        LazyLock::new(|| Semaphore::new(Handle::current().metrics().num_workers()));
+    if bytes < LARGE_BYTES {
+        return work();
+    }
+    block_in_place(|| {
+        let _turn = Handle::current().block_on(TURNS.acquire());
+        work()
+    })
 }
 
 async fn read(

@@ -34,9 +34,9 @@ use world::{World, each};
 use crate::{
     RemoteServer, Remotes,
     checks::{Follower, Role},
-    cli::RunArgs,
+    cli::{RunArgs, unless_stopped},
     clock::{self, Micros, micros, seconds},
-    report::{Counter, Outcome, ServerUsage},
+    report::{Breaches, Counter, Outcome, Second, ServerUsage},
     workload::{Plan, Series, Slice},
 };
 
@@ -67,7 +67,7 @@ pub async fn save_world(plan: Plan, args: &RunArgs, file: &Path) -> Result<()> {
     let target = Target::open(plan.workload.target.get_ref(), &Remotes::default()).await?;
     let world = World::register(plan, &name_of_run(args), target.homeserver.clone()).await?;
     world.create_plain_rooms().await?;
-    world.join_rooms().await?;
+    world.join_rooms(false).await?;
     world.saved().write(file)
 }
 
@@ -109,9 +109,16 @@ pub async fn run(plan: Plan, args: &RunArgs) -> Result<Outcome> {
         });
         let barrier = Barrier::new(&homeserver, &name, slice).await?;
         let servers = remotes.servers().to_vec();
-        Conductor { world, is_set_up, barrier, target: &mut target, servers, side, began }
-            .conduct()
-            .await
+        let (played, target) = (world.clone(), &mut target);
+        let conductor = Conductor { world, is_set_up, barrier, target, servers, side, began };
+        if args.slice.is_none() {
+            return conductor.conduct().await;
+        }
+        Ok(unless_stopped(conductor.conduct()).await.unwrap_or_else(|error| {
+            let cause = format!("slice {slice}: {error:#}");
+            eprintln!("Ended early: {cause}");
+            Outcome { unfinished: Breaches::one(cause), ..played.outcome() }
+        }))
     };
     let played = tokio::try_join!(own, try_join_all(children));
     let (own, mut outcomes) = played.inspect_err(|error| {
@@ -168,7 +175,8 @@ impl Conductor<'_> {
         world.stats.start_phases(&world.plan, start);
         sleep(clock::until(start)).await;
 
-        self.say(&format!("Playing for {} s", world.plan.workload.duration_s.0));
+        let (length, unix_s) = (world.plan.workload.duration_s.0, seconds(start));
+        self.say(&format!("Playing for {length} s from Unix time {unix_s:.1}"));
         let (mut own, own_pid) = (Meter::default(), || vec![(std::process::id(), None)]);
         own.sample(own_pid())?;
         server.sample(self.target.processes())?;
@@ -197,14 +205,12 @@ impl Conductor<'_> {
         };
         let digests = world.rooms.iter().map(|room| room.record.messages.lock().digest).enumerate();
         Ok(Outcome {
-            name: world.name.clone(),
-            slices: vec![world.plan.slice],
             seconds: elapsed,
             server: (server.peak_bytes > 0).then_some(usage),
             simulator_cpu_s,
             simulator_load: simulator_cpu_s / elapsed / cores,
             digests: digests.filter_map(|(room, digest)| Some((room, digest?))).collect(),
-            ..world.stats.take(&world.plan)
+            ..world.outcome()
         })
     }
 
@@ -214,31 +220,34 @@ impl Conductor<'_> {
         if self.is_set_up {
             return world.record_plain_state().await.map(|()| Vec::new());
         }
-        self.say("Creating rooms");
-        world.create_plain_rooms().await?;
+        self.say("Creating and joining rooms");
         let forked =
             if world.plan.slice.is_first() { world.plan.forked_rooms() } else { Vec::new() };
         let homeserver = world.homeserver.with_own_connections();
-        let casts =
-            each(&world.plan, forked.iter().map(|&room| Cast::open_room(world, &homeserver, room)))
-                .await?;
+        let casts = forked.iter().map(|&room| Cast::open_room(world, &homeserver, room));
+        let (casts, ()) = tokio::try_join!(each(&world.plan, casts), world.create_plain_rooms())?;
         self.barrier.meet("created").await?;
+        world.join_rooms(true).await?;
+        self.barrier.meet("forked").await?;
 
-        self.say("Joining rooms");
-        world.join_rooms().await?;
-        self.barrier.meet("joined").await?;
-        peers::join(world, &self.servers).await?;
-        world.record_plain_state().await?;
-
-        if !forked.is_empty() {
-            self.say("Joining remote servers and their users");
-        }
-        let prepare = async |room, cast: Cast| {
+        // One slice makes all the remote servers' joins, so the others go on meanwhile.
+        let prepare = async |(room, cast): (usize, Cast)| {
             let actor = Actor::prepare(world.clone(), room, cast.clone(), self.servers.clone());
             Ok((room, cast, self.side.spawn(actor).await??))
         };
-        each(&world.plan, forked.into_iter().zip(casts).map(|(room, cast)| prepare(room, cast)))
-            .await
+        let actors = async {
+            let actors = each(&world.plan, forked.into_iter().zip(casts).map(prepare)).await;
+            self.say("The forked rooms are ready");
+            actors
+        };
+        let plain = async {
+            world.join_rooms(false).await?;
+            self.barrier.meet("joined").await?;
+            self.say("Every slice has joined its rooms");
+            peers::join(world, &self.servers).await?;
+            world.record_plain_state().await
+        };
+        Ok(tokio::try_join!(actors, plain)?.0)
     }
 
     /// Each device polls until its sender, of those returned, is dropped.
@@ -330,9 +339,13 @@ impl Conductor<'_> {
         let stats = &self.world.stats;
         let [writes, deliveries] =
             [Counter::Writes, Counter::Deliveries].map(|counter| stats.total(counter));
+        let Second { deliveries: count, total_us, max_us } =
+            stats.lately(SAMPLES_PER_PROGRESS_LINE);
         self.say(&format!(
-            "{writes} writes, {deliveries} deliveries, {} violations",
-            stats.violation_count()
+            "{writes} writes, {deliveries} deliveries, {} violations; lately {} ms on average, {} at most",
+            stats.violation_count(),
+            total_us / count.max(1) / 1000,
+            max_us / 1000,
         ));
     }
 }

@@ -34,7 +34,8 @@ pub async fn play_in_child(
     command.args(args.admin_urls.iter().flat_map(|url| ["--admin", url]));
     command.args(["--scale", &args.scale.to_string()]);
     let output = command.stdin(Stdio::null()).kill_on_drop(true).output().await?;
-    read_outcome(result.path()).with_context(|| {
+    let finished = read_outcome(result.path()).ok().filter(|it| it.unfinished.count == 0);
+    finished.with_context(|| {
         let said = String::from_utf8_lossy(&output.stderr);
         format!("slice {slice} ended with {}:\n{said}", output.status)
     })

@@ -94,6 +94,16 @@ impl Stats {
         self.shards.iter().map(in_shard).sum()
     }
 
+    /// The deliveries of messages that were scheduled for the last few seconds.
+    pub fn lately(&self, seconds: u64) -> Second {
+        let (now, mut sum) = (clock::now() / 1_000_000, Second::default());
+        for shard in &self.shards {
+            let by_second = &shard.lock().by_second;
+            (now - seconds..=now).filter_map(|at| by_second.get(&at)).for_each(|it| sum.add(*it));
+        }
+        sum
+    }
+
     pub fn violated(&self, violation: Violation) {
         self.local().count(Counter::Violations, 1);
         let mut outcome = self.outcome.lock();

@@ -21,15 +21,17 @@ use crate::{
     checks::{Commit, Fact, Follower, Role, RoomRecord, Stream},
     client::accounts::NewAccount,
     clock::Micros,
+    report::Outcome,
     text,
     workload::Plan,
 };
 
 /// How many set-up requests are under way at once, over all slices and in one.
-const SETUP_CONCURRENCY: usize = 2048;
+const SETUP_CONCURRENCY: usize = 3072;
 const SETUP_CONCURRENCY_PER_SLICE: usize = 128;
-/// Small enough that all the batches under way fit in the partitions' queues.
 const ACCOUNTS_PER_IMPORT: usize = 25;
+/// Few enough that all their accounts fit in the partitions' queues.
+const IMPORTS_AT_ONCE: usize = 256;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 
 pub struct Account {
@@ -66,11 +68,19 @@ pub async fn each<T>(
     plan: &Plan,
     jobs: impl IntoIterator<Item = impl Future<Output = Result<T>>>,
 ) -> Result<Vec<T>> {
+    each_within(SETUP_CONCURRENCY, plan, jobs).await
+}
+
+async fn each_within<T>(
+    in_all_slices: usize,
+    plan: &Plan,
+    jobs: impl IntoIterator<Item = impl Future<Output = Result<T>>>,
+) -> Result<Vec<T>> {
     let numbered = jobs
         .into_iter()
         .enumerate()
         .map(|(index, job)| async move { anyhow::Ok((index, job.await?)) });
-    let concurrency = (SETUP_CONCURRENCY / plan.slice.count).clamp(1, SETUP_CONCURRENCY_PER_SLICE);
+    let concurrency = (in_all_slices / plan.slice.count).clamp(1, SETUP_CONCURRENCY_PER_SLICE);
     let mut running = stream::iter(numbered).buffer_unordered(concurrency);
     let (mut done, mut reported) = (Vec::new(), Instant::now());
     while let Some(result) = running.try_next().await? {
@@ -91,11 +101,15 @@ impl World {
             devices: plan.devices(account).len(),
             has_password: plan.population().passwords,
         });
-        let batch = if homeserver.admin.is_some() { ACCOUNTS_PER_IMPORT } else { 1 };
+        let (batch, at_once) = match homeserver.admin {
+            Some(_) => (ACCOUNTS_PER_IMPORT, IMPORTS_AT_ONCE),
+            None => (1, SETUP_CONCURRENCY),
+        };
         let batches = wanted.batching(|wanted| {
             Some(wanted.take(batch).collect_vec()).filter(|batch| !batch.is_empty())
         });
-        let created = each(&plan, batches.map(|batch| homeserver.create_accounts(batch))).await?;
+        let creations = batches.map(|batch| homeserver.create_accounts(batch));
+        let created = each_within(at_once, &plan, creations).await?;
         Ok(Self::new(plan, name, homeserver, created.into_iter().flatten().collect()))
     }
 
@@ -126,6 +140,12 @@ impl World {
         });
         let (rooms, name) = (rooms.collect(), name.to_owned());
         Self { plan, name, homeserver, rooms, stats: Stats::new(), accounts }
+    }
+
+    /// Takes what has been measured so far.
+    pub fn outcome(&self) -> Outcome {
+        let (name, slices) = (self.name.clone(), vec![self.plan.slice]);
+        Outcome { name, slices, ..self.stats.take(&self.plan) }
     }
 
     /// `None` if it belongs to another slice.
@@ -182,7 +202,8 @@ impl World {
         (0..self.rooms.len()).flat_map(members).filter(|&(_, account)| self.plan.owns(account))
     }
 
-    pub async fn join_rooms(&self) -> Result<()> {
+    /// Joins this slice's members to the forked rooms, or else to the plain ones.
+    pub async fn join_rooms(&self, forked: bool) -> Result<()> {
         let join = async |room: usize, device: &Device| {
             let alias = || format!("#{}-{room}:{}", self.name, self.homeserver.name());
             let id = device.join(&self.rooms[room].id.get().cloned().unwrap_or_else(alias)).await?;
@@ -190,7 +211,8 @@ impl World {
             Ok(())
         };
         // A room takes its joins one at a time, so those under way are spread over many rooms.
-        let mut joins = self.memberships().collect_vec();
+        let is_due = |&(room, _): &(usize, usize)| self.creator(room).is_none() == forked;
+        let mut joins = self.memberships().filter(is_due).collect_vec();
         joins.shuffle(&mut rand::rng());
         let joins =
             joins.into_iter().filter(|&(room, account)| self.creator(room) != Some(account));

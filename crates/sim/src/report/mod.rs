@@ -64,6 +64,18 @@ pub struct Breaches {
     pub examples: Vec<String>,
 }
 
+impl Breaches {
+    pub fn one(example: String) -> Self {
+        Self { count: 1, examples: vec![example] }
+    }
+
+    fn add(&mut self, more: Self) {
+        self.count += more.count;
+        self.examples.extend(more.examples);
+        self.examples.truncate(EXAMPLES_KEPT);
+    }
+}
+
 /// A histogram, as pairs of a value and a count.
 pub type Buckets = Vec<(Micros, u64)>;
 
@@ -123,6 +135,8 @@ pub struct Outcome {
     pub phases: Vec<PhaseTotals>,
     pub most_tips: usize,
     pub violations: BTreeMap<Promise, Breaches>,
+    /// Slices that failed or were stopped, and so skipped the last checks.
+    pub unfinished: Breaches,
     pub latencies: Vec<Latencies>,
     /// By Unix time.
     pub by_second: BTreeMap<u64, Second>,
@@ -139,21 +153,18 @@ impl Outcome {
         self.violations.values().map(|breaches| breaches.count).sum()
     }
 
+    pub fn has_passed(&self) -> bool {
+        self.violation_count() == 0 && self.unfinished.count == 0
+    }
+
     pub fn add_violation(&mut self, Violation { promise, detail }: Violation) {
-        self.add_breaches(promise, Breaches { count: 1, examples: vec![detail] });
+        self.violations.entry(promise).or_default().add(Breaches::one(detail));
     }
 
     pub fn add_seconds(&mut self, seconds: impl IntoIterator<Item = (u64, Second)>) {
         for (time, second) in seconds {
             self.by_second.entry(time).or_default().add(second);
         }
-    }
-
-    fn add_breaches(&mut self, promise: Promise, more: Breaches) {
-        let breaches = self.violations.entry(promise).or_default();
-        breaches.count += more.count;
-        breaches.examples.extend(more.examples);
-        breaches.examples.truncate(EXAMPLES_KEPT);
     }
 
     /// Needs every slice of one run, once: a missing slice might have held the violation.
@@ -189,8 +200,9 @@ impl Outcome {
             add_counters(&mut phase.counters, more.counters);
         }
         for (promise, breaches) in other.violations {
-            self.add_breaches(promise, breaches);
+            self.violations.entry(promise).or_default().add(breaches);
         }
+        self.unfinished.add(other.unfinished);
         for (room, digest) in other.digests {
             if *self.digests.entry(room).or_insert(digest) != digest {
                 let detail =
@@ -262,6 +274,15 @@ mod tests {
         let total = Outcome::merge(vec![slice(0, 1), slice(1, 2)]).unwrap();
         assert_eq!(total.violations[&Promise::Ordered].count, 1);
         assert!(!Report::new(total).passed);
+    }
+
+    #[test]
+    fn a_slice_that_ended_early_fails_the_run_and_keeps_its_figures() {
+        let stopped = Outcome { unfinished: Breaches::one("terminated".into()), ..slice(1, 1) };
+        let report = Report::new(Outcome::merge(vec![slice(0, 1), stopped]).unwrap());
+        assert!(!report.passed);
+        let text = report.to_string();
+        assert!(text.contains("20 deliveries") && text.contains("terminated"), "{text}");
     }
 
     #[test]

@@ -18,6 +18,7 @@ const SATURATED_LOAD: f64 = 0.9;
 pub struct Report {
     pub passed: bool,
     violations: BTreeMap<Promise, Breaches>,
+    unfinished: Breaches,
     seconds: f64,
     deliveries_per_s: f64,
     counters: Counters,
@@ -61,7 +62,7 @@ impl Report {
         };
         let breaches = |promise| outcome.violations.get(&promise).cloned().unwrap_or_default();
         Self {
-            passed: outcome.violation_count() == 0,
+            passed: outcome.has_passed(),
             violations: Promise::ALL.map(|promise| (promise, breaches(promise))).into(),
             seconds: outcome.seconds,
             deliveries_per_s: deliveries / outcome.seconds,
@@ -69,6 +70,7 @@ impl Report {
             server: outcome.server.as_ref().map(cost),
             simulator_cpu_us_per_delivery: outcome.simulator_cpu_s * 1e6 / deliveries,
             phases: PhaseReport::all(&outcome),
+            unfinished: outcome.unfinished,
             counters: outcome.counters,
             by_second: outcome.by_second,
             latencies,
@@ -117,6 +119,9 @@ impl fmt::Display for Report {
         writeln!(f, "Simulator: {:.1} µs a delivery", self.simulator_cpu_us_per_delivery)?;
         for warning in &self.warnings {
             writeln!(f, "Do not trust these latencies: {warning}.")?;
+        }
+        if let Breaches { count: count @ 1.., examples } = &self.unfinished {
+            writeln!(f, "{count} slices ended early:\n  {}", examples.join("\n  "))?;
         }
         writeln!(f, "{}", if self.passed { "Every promise was kept." } else { "FAILED" })
     }

@@ -98,6 +98,10 @@ impl Plan {
         }
         let population = workload.population.get_ref();
         let block = population.accounts.get() / slice.count / MIN_BLOCKS_PER_SLICE;
+        // A few slices would take seconds to read a bulk change for all their devices.
+        let groups = workload.rooms.iter().map(AsRef::<Group>::as_ref);
+        let with_bulk = groups.filter(|it| it.forks.iter().any(|forks| !forks.bulk.is_empty()));
+        let block = with_bulk.map(|it| it.members.get() / slice.count).fold(block, usize::min);
         let is_wanted = workload.rooms.iter().any(|group| group.get_ref().online);
         let online = if is_wanted { population.online_accounts().collect() } else { Vec::new() };
         Self { workload, rooms, slice, block: block.clamp(1, MAX_BLOCK), online }
