@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use halyard_http::{ApiResult, Client, Ctx, Routes, Services};
 use halyard_model::{AccountData, Error, Json, Receipt, Record, Result, TypingRecord};
-use halyard_protocol::{accounts::SetAccountData, history::SetReceipt};
+use halyard_protocol::{
+    accounts::SetAccountData,
+    history::{ReadServers, SetReceipt},
+};
 use ruma::{
     MilliSecondsSinceUnixEpoch, OwnedEventId, RoomId, UserId,
     api::client::{
@@ -26,12 +29,17 @@ async fn typing(ctx: Ctx, request: Client<typing::Request>) -> ApiResult<typing:
     if body.user_id != user {
         return Err(Error::forbidden("You cannot type for another user").into());
     }
-    ctx.require_joined(&body.room_id, &user).await?;
+    // The two reads share a packet. The few nodes that send to other servers then need not look
+    // up every room in which someone types.
+    let frontier = ctx.feed.current();
+    let servers = ctx.cluster.read(&frontier, ReadServers { room: body.room_id.clone() });
+    let ((), servers) = futures::try_join!(ctx.require_joined(&body.room_id, &user), servers)?;
+    let outgoing = servers.iter().any(|server| *server != ctx.server_name);
     let timeout_ms = match body.state {
         Typing::Yes(typing) => typing.timeout.min(LONGEST_TYPING).as_millis() as u32,
         Typing::No => 0,
     };
-    let record = TypingRecord::new(body.room_id, user, timeout_ms);
+    let record = TypingRecord { outgoing, ..TypingRecord::new(body.room_id, user, timeout_ms) };
     ctx.cluster.append(vec![Record::Typing(record)]).await?;
     Ok(typing::Response::new())
 }

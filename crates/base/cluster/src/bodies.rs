@@ -24,29 +24,43 @@ const BODIES_PER_FETCH: usize = 256;
 /// `None` stands for a large body.
 type Fetched = Arc<BTreeMap<CommitNo, Option<Commit>>>;
 
+/// Which replica is asked first for small bodies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Source {
+    /// It has new commits soonest, and in memory.
+    Leader,
+    /// For bodies that so many workers want that the replicas should share them out.
+    AnyReplica,
+}
+
 pub struct Bodies {
     links: Arc<Links>,
-    partitions: Vec<Batcher<Vec<CommitNo>, Fetched>>,
+    /// For each partition, one for each source.
+    partitions: Vec<[Batcher<Vec<CommitNo>, Fetched>; 2]>,
 }
 
 impl Bodies {
     pub fn start(links: Arc<Links>) -> Self {
-        let batcher = |partition| {
-            let owned = links.clone();
-            Batcher::start(&links.network, BODIES_PER_FETCH, move |commits| {
-                fetch_small(owned.clone(), partition, commits)
+        let batchers = |partition| {
+            [Source::Leader, Source::AnyReplica].map(|source| {
+                let owned = links.clone();
+                Batcher::start(&links.network, BODIES_PER_FETCH, move |commits| {
+                    fetch_small(owned.clone(), partition, source, commits)
+                })
             })
         };
-        let partitions = links.map.borrow().partition_ids().map(batcher).collect();
+        let partitions = links.map.borrow().partition_ids().map(batchers).collect();
         Self { links, partitions }
     }
 
     pub async fn get_small(
         &self,
         partition: PartitionId,
+        source: Source,
         commits: Vec<CommitNo>,
     ) -> Result<Vec<Option<Commit>>> {
-        let fetched = self.partitions[usize::from(partition.0)].submit(commits.clone()).await?;
+        let batcher = &self.partitions[usize::from(partition.0)][source as usize];
+        let fetched = batcher.submit(commits.clone()).await?;
         Ok(commits.iter().map(|commit| fetched[commit].clone()).collect())
     }
 
@@ -69,14 +83,18 @@ impl Bodies {
 async fn fetch_small(
     links: Arc<Links>,
     partition: PartitionId,
+    source: Source,
     wanted: Vec<Vec<CommitNo>>,
 ) -> Result<Fetched> {
     let wanted: Vec<_> = wanted.into_iter().flatten().sorted().dedup().collect();
     let mut fetched = BTreeMap::new();
     for commits in wanted.chunks(BODIES_PER_FETCH) {
         let fetch = FetchBodies { partition, commits: commits.to_vec() };
-        fetched
-            .extend(commits.iter().copied().zip_eq(links.ask_for_bodies(partition, fetch).await?));
+        let bodies = match source {
+            Source::Leader => links.ask_for_bodies(partition, fetch).await?,
+            Source::AnyReplica => links.ask_replica(partition, fetch).await?,
+        };
+        fetched.extend(commits.iter().copied().zip_eq(bodies));
     }
     Ok(Arc::new(fetched))
 }

@@ -14,7 +14,7 @@ use tokio::sync::watch;
 
 use crate::{
     Appended, Batcher,
-    bodies::Bodies,
+    bodies::{Bodies, Source},
     calls::{Append, Fence, GetFrontier, Heartbeat, Mark, Report},
     links::Links,
     route::Answer,
@@ -143,9 +143,10 @@ impl Cluster {
     pub async fn quick_bodies(
         &self,
         partition: PartitionId,
+        source: Source,
         commits: Vec<CommitNo>,
     ) -> Result<Vec<Option<Commit>>> {
-        self.0.bodies.get_small(partition, commits).await
+        self.0.bodies.get_small(partition, source, commits).await
     }
 
     pub async fn large_body(&self, partition: PartitionId, commit: CommitNo) -> Result<Commit> {

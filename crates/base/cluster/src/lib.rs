@@ -16,6 +16,7 @@ mod tail;
 mod topology;
 
 pub use batcher::Batcher;
+pub use bodies::Source;
 pub use calls::Appended;
 pub use cluster::Cluster;
 pub use feed::{Batch, Feed, Subscription, Update};

@@ -36,10 +36,12 @@ pub struct TypingRecord {
     pub timeout_ms: u32,
     /// Random. It tells the log a second copy from a second notice.
     pub id: u64,
+    /// The user is local, and other homeservers are in the room.
+    pub outgoing: bool,
 }
 
 impl TypingRecord {
     pub fn new(room: OwnedRoomId, user: OwnedUserId, timeout_ms: u32) -> Self {
-        Self { room, user, timeout_ms, id: rand::random() }
+        Self { room, user, timeout_ms, id: rand::random(), outgoing: false }
     }
 }

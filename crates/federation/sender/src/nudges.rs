@@ -88,8 +88,8 @@ async fn pass_on_heard(sender: Sender) {
 }
 
 /// Rooms are shared out by slot too, so that one node looks up each room's servers.
-pub fn is_ours(sender: &Sender, slots: Slots, typing: &TypingRecord) -> bool {
-    slots.serves(&typing.room) && sender.peers.identity().is_ours(typing.user.server_name())
+pub fn is_ours(slots: Slots, typing: &TypingRecord) -> bool {
+    typing.outgoing && slots.serves(&typing.room)
 }
 
 pub async fn send_typing(sender: &Sender, mut typed: mpsc::Receiver<TypingRecord>) {

@@ -47,7 +47,7 @@ impl Shift {
                         Record::Commit(record) if record.outgoing => {
                             queues[usize::from(record.partition.0)].wake();
                         }
-                        Record::Typing(record) if nudges::is_ours(sender, slots, record) => {
+                        Record::Typing(record) if nudges::is_ours(slots, record) => {
                             // Under overload, typing is the first thing to go.
                             let _ = typing.try_send(record.clone());
                         }

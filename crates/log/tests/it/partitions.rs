@@ -3,6 +3,7 @@
 use std::{future::pending, sync::Arc};
 
 use futures::future::try_join_all;
+use halyard_cluster::Source;
 use halyard_model::{Commit, CommitNo, Error};
 use halyard_protocol::{Declined, FetchBodies, FetchLargeBody, Read, Write, request};
 use itertools::Itertools;
@@ -98,7 +99,7 @@ async fn a_large_body_leaves_the_stores_once_for_all_workers() {
 
     for name in ["sync-1", "sync-2"] {
         let (worker, _) = cluster.node(name).await;
-        let quick = worker.quick_bodies(PARTITION, vec![LARGE, CommitNo(1)]).await;
+        let quick = worker.quick_bodies(PARTITION, Source::Leader, vec![LARGE, CommitNo(1)]).await;
         assert_eq!(quick, Ok(vec![None, Some(Commit::Silent)]));
         assert_eq!(worker.large_body(PARTITION, LARGE).await, Ok(Commit::Silent));
     }

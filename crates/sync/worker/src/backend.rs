@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use halyard_cluster::{Cluster, Feed};
+use halyard_cluster::{Cluster, Feed, Source};
 use halyard_model::{Commit, CommitNo, Frontier, PartitionId, Record, Result};
 use halyard_protocol::{Query, accounts::AcknowledgeToDevice};
 
@@ -24,6 +24,7 @@ pub trait Backend: Send + Sync + 'static {
     fn quick_bodies(
         &self,
         partition: PartitionId,
+        source: Source,
         commits: Vec<CommitNo>,
     ) -> impl Future<Output = Result<Vec<Option<Commit>>>> + Send;
 
@@ -68,9 +69,10 @@ impl Backend for Live {
     async fn quick_bodies(
         &self,
         partition: PartitionId,
+        source: Source,
         commits: Vec<CommitNo>,
     ) -> Result<Vec<Option<Commit>>> {
-        self.cluster.quick_bodies(partition, commits).await
+        self.cluster.quick_bodies(partition, source, commits).await
     }
 
     async fn large_body(&self, partition: PartitionId, commit: CommitNo) -> Result<Commit> {

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
 use futures::{Stream, StreamExt};
 use halyard_answer::{Few, Prepared};
-use halyard_cluster::{Batch, Update};
+use halyard_cluster::{Batch, Source, Update};
 use halyard_model::{Commit, CommitNo, Frontier, PartitionId, Position, Record, Result};
 
 use crate::{
@@ -116,7 +116,9 @@ async fn fetch<B: Backend>(
 ) {
     shared.counters.bodies.increment(wanted.len() as u64);
     let commits = wanted.iter().map(|body| body.commit).collect();
-    let bodies = match shared.backend.quick_bodies(partition, commits).await {
+    let is_popular = |body: &Wanted| body.rooms.iter().any(|room| room.is_on_many_workers());
+    let source = if wanted.iter().all(is_popular) { Source::AnyReplica } else { Source::Leader };
+    let bodies = match shared.backend.quick_bodies(partition, source, commits).await {
         Ok(bodies) => bodies.into_iter().map(Ok).collect(),
         Err(error) => vec![Err(error); wanted.len()],
     };

@@ -21,6 +21,7 @@ use crate::{
 };
 
 const MOST_MEMBERS_TOLD_AT_ONCE: u32 = 20;
+const MOST_MEMBERS_SERVED_BY_LEADER: u32 = 300;
 
 pub type Typing = Option<At<Arc<[OwnedUserId]>>>;
 
@@ -111,8 +112,16 @@ impl Room {
 
     /// Whether it has so many members that typing and receipts should wait for other news.
     pub fn is_crowded(&self) -> bool {
-        let totals = self.state.lock().recent.totals(Position(u64::MAX));
-        totals.is_none_or(|totals| totals.joined > MOST_MEMBERS_TOLD_AT_ONCE)
+        self.joined().is_none_or(|joined| joined > MOST_MEMBERS_TOLD_AT_ONCE)
+    }
+
+    /// Whether, in a large cluster, its fetches alone would hold up its partition's leader.
+    pub fn is_on_many_workers(&self) -> bool {
+        self.joined().is_some_and(|joined| joined > MOST_MEMBERS_SERVED_BY_LEADER)
+    }
+
+    fn joined(&self) -> Option<u32> {
+        Some(self.state.lock().recent.totals(Position(u64::MAX))?.joined)
     }
 
     /// Notes that a wake-up is owed from `now`, unless one already is. Returns whether it is new.

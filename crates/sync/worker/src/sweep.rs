@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use halyard_model::{Position, Record, Shard};
+use halyard_model::{Position, Record, Role, Shard};
 use rustc_hash::FxHashSet;
 use tokio::{task::consume_budget, time::sleep};
 
@@ -60,7 +60,9 @@ async fn end_typing<B: Backend>(shared: &Shared<B>) {
         sleep(TYPING_CHECK).await;
         let records: Vec<_> = {
             let directory = shared.directory.read();
-            let overdue = directory.typists.overdue(|room| directory.room(room).is_some());
+            let nodes = directory.routed.map.nodes.values();
+            let workers = nodes.filter(|node| node.serves(Role::Sync)).count();
+            let overdue = directory.typists.overdue(workers, |room| directory.room(room).is_some());
             overdue.into_iter().map(Record::Typing).collect()
         };
         if !records.is_empty()

@@ -30,6 +30,9 @@ pub struct Typists {
 struct Typist {
     user: OwnedUserId,
     until: Instant,
+    /// The id of their latest notice.
+    notice: u64,
+    outgoing: bool,
 }
 
 impl Typists {
@@ -46,20 +49,21 @@ impl Typists {
 
     /// Returns whether the room's list changed.
     pub fn take_in(&mut self, record: &TypingRecord, position: Position) -> bool {
-        let TypingRecord { room, user, timeout_ms, .. } = record;
+        let TypingRecord { room, user, timeout_ms, id, outgoing } = record;
         if *timeout_ms == 0 {
             return self.stop(room, user, position);
         }
         let until =
             Instant::now() + Duration::from_millis((*timeout_ms).into()).min(LONGEST_TIMEOUT);
         let list = self.active.entry(room.clone()).or_insert(At { position, value: Few::new() });
-        if let Some(typist) = list.value.iter_mut().find(|typist| typist.user == *user) {
-            typist.until = until;
+        let typist = Typist { user: user.clone(), until, notice: *id, outgoing: *outgoing };
+        if let Some(known) = list.value.iter_mut().find(|known| known.user == *user) {
+            *known = typist;
             return false;
         }
         let has_room = list.value.len() < MOST_TYPISTS_IN_A_ROOM;
         if has_room {
-            list.value.push(Typist { user: user.clone(), until });
+            list.value.push(typist);
             list.position = position;
         }
         has_room
@@ -86,17 +90,55 @@ impl Typists {
     }
 
     /// The records that would end the typing of those whose time ran out. For a room that this
-    /// worker does not follow, others have the first chance to append them.
-    pub fn overdue(&self, is_followed: impl Fn(&RoomId) -> bool) -> Vec<TypingRecord> {
-        let now = Instant::now();
+    /// worker does not follow, others have the first chance to append them. After that it takes
+    /// one turn in `workers`, or the log would get a copy from each.
+    pub fn overdue(
+        &self,
+        workers: usize,
+        is_followed: impl Fn(&RoomId) -> bool,
+    ) -> Vec<TypingRecord> {
+        let (now, has_turn) = (Instant::now(), rand::random_range(0..workers.max(1)) == 0);
         let all = self
             .active
             .iter()
             .flat_map(|(room, list)| list.value.iter().map(move |one| (room, one)));
         all.filter(|(room, one)| {
-            one.until <= now && (one.until + PATIENCE <= now || is_followed(room))
+            one.until <= now && ((has_turn && one.until + PATIENCE <= now) || is_followed(room))
         })
-        .map(|(room, one)| TypingRecord::new(room.clone(), one.user.clone(), 0))
+        .map(|(room, one)| one.ending(room))
         .collect()
+    }
+}
+
+impl Typist {
+    /// Every worker makes the same record, so that the log keeps one.
+    fn ending(&self, room: &RoomId) -> TypingRecord {
+        let (room, user) = (room.to_owned(), self.user.clone());
+        TypingRecord { room, user, timeout_ms: 0, id: !self.notice, outgoing: self.outgoing }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ruma::{owned_room_id, owned_user_id};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn of_many_workers_few_end_typing_that_none_follows_and_all_alike() {
+        const WORKERS: usize = 400;
+        let typing = TypingRecord::new(owned_room_id!("!r:a"), owned_user_id!("@ann:a"), 1000);
+        let mut typists = Typists::new();
+        typists.take_in(&typing, Position(1));
+        tokio::time::advance(Duration::from_secs(1) + PATIENCE).await;
+
+        let endings = |is_followed| {
+            let sweeps = 0..100 * WORKERS;
+            sweeps.flat_map(|_| typists.overdue(WORKERS, |_| is_followed)).collect::<Vec<_>>()
+        };
+        assert!((30..300).contains(&endings(false).len()));
+        let followed = endings(true);
+        assert_eq!(followed.len(), 100 * WORKERS);
+        assert!(followed.iter().all(|ending| *ending == followed[0] && ending.id != typing.id));
     }
 }

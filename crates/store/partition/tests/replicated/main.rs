@@ -6,6 +6,7 @@ mod rig;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
+use halyard_cluster::Source;
 use halyard_model::{AccountChange, Commit, CommitNo, Error};
 use halyard_protocol::Declined;
 use parking_lot::Mutex;
@@ -32,7 +33,8 @@ async fn a_hot_owner_is_decided_in_turn_and_read_as_of_any_position() {
     assert_eq!(rig.client.read(&early, Count { counter: counter("hot") }).await, Ok((1, 0)));
 
     // The first commit is the rig's probe.
-    let bodies = rig.client.quick_bodies(PARTITION, (2..=502).map(CommitNo).collect()).await;
+    let bodies =
+        rig.client.quick_bodies(PARTITION, Source::Leader, (2..=502).map(CommitNo).collect()).await;
     for (count, body) in (1..).zip(bodies.unwrap()) {
         let Some(Commit::Account(body)) = body else { panic!("not an account's body: {body:?}") };
         assert_eq!(body.changes, [AccountChange::SessionEnded(format!("{count}").into())]);
@@ -164,7 +166,7 @@ async fn a_crash_at_each_step_of_a_large_commit_leaves_all_of_it_once() {
         let write_and_fetch = async {
             rig.insist(request, command.clone()).await;
             let newest = rig.client.frontier().await.unwrap().partitions[0].commit;
-            rig.client.quick_bodies(PARTITION, vec![newest]).await.unwrap();
+            rig.client.quick_bodies(PARTITION, Source::Leader, vec![newest]).await.unwrap();
             std::future::pending::<()>().await
         };
         let crashed = async {

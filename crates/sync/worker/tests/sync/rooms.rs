@@ -254,12 +254,7 @@ async fn typing_wakes_the_poll_when_it_starts_and_when_it_runs_out() {
     let (world, worker, mut ann) = ann_and_bob().await;
     let idle = world.worker();
     let poll = ann.park(&worker).await;
-    world.lock().order(Record::Typing(TypingRecord {
-        id: 0,
-        room: room("r"),
-        user: user("bob"),
-        timeout_ms: 1000,
-    }));
+    world.lock().order(Record::Typing(TypingRecord::new(room("r"), user("bob"), 1000)));
     let typists =
         |response| joined(&response, "r")["ephemeral"]["events"][0]["content"]["user_ids"].clone();
     assert_eq!(typists(ann.woken(poll).await), json!([user("bob")]));

@@ -318,6 +318,7 @@ impl Backend for World {
     async fn quick_bodies(
         &self,
         partition: PartitionId,
+        _: halyard_cluster::Source,
         commits: Vec<CommitNo>,
     ) -> Result<Vec<Option<Commit>>> {
         self.reach(partition).await?;
