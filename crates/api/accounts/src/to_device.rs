@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, future::try_join, stream};
-use halyard_http::{ApiResult, Client, Ctx, Routes, Services};
+use halyard_http::{ApiResult, Client, Ctx, Routes, Sender, Services};
 use halyard_identity::nests_too_deeply;
 use halyard_model::{Error, Json, Result};
 use halyard_protocol::{
@@ -124,7 +124,7 @@ fn parts(messages: DirectDeviceMessages) -> Vec<DirectDeviceMessages> {
 
 async fn send(
     ctx: Ctx,
-    Client { user, device, body }: Client<send::v3::Request>,
+    Sender(Client { user, device, body }): Sender<send::v3::Request>,
 ) -> ApiResult<send::v3::Response> {
     let kind = body.event_type.to_string();
     check(&kind, &body.messages)?;

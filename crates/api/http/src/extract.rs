@@ -63,6 +63,11 @@ impl Incoming {
         self.decode()
     }
 
+    fn access_token(&self) -> Result<AccessToken> {
+        let authorization = self.request.headers().get(AUTHORIZATION).map(HeaderValue::as_bytes);
+        access_token(authorization, self.request.uri().query().unwrap_or_default())
+    }
+
     fn client_address(&self, trusted_proxies: &[IpNetwork]) -> IpAddr {
         let peer = self.request.extensions().get::<PeerAddress>();
         let peer = peer.map_or(Ipv4Addr::LOCALHOST.into(), |peer| peer.0);
@@ -121,14 +126,29 @@ impl<R: IncomingRequest + Send + 'static> Extract for Client<R> {
     type Request = R;
 
     async fn extract(services: &Services, incoming: Incoming) -> ApiResult<Self> {
-        let authorization =
-            incoming.request.headers().get(AUTHORIZATION).map(HeaderValue::as_bytes);
-        let token =
-            access_token(authorization, incoming.request.uri().query().unwrap_or_default())?;
-        let Device { user, device } = services.worker.authenticate(token).await?;
+        let device = services.worker.authenticate(incoming.access_token()?).await?;
+        Ok(Self::admit(services, device, incoming)?)
+    }
+}
+
+impl<R: IncomingRequest> Client<R> {
+    fn admit(services: &Services, device: Device, incoming: Incoming) -> Result<Self> {
+        let Device { user, device } = device;
         if R::METHOD != Method::GET {
             services.write_limiter.check(user.as_str())?;
         }
         Ok(Self { user, device, body: incoming.decode_from_client()? })
+    }
+}
+
+/// A [`Client`] whose request only writes, and so may not have passed the fence.
+pub struct Sender<R>(pub Client<R>);
+
+impl<R: IncomingRequest + Send + 'static> Extract for Sender<R> {
+    type Request = R;
+
+    async fn extract(services: &Services, incoming: Incoming) -> ApiResult<Self> {
+        let device = services.authenticate_sender(incoming.access_token()?).await?;
+        Ok(Self(Client::admit(services, device, incoming)?))
     }
 }

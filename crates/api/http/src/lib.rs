@@ -12,7 +12,7 @@ mod services;
 mod signed;
 
 pub use error::{ApiError, ApiResult, Refusal};
-pub use extract::{Client, Extract, Incoming, Open, access_token};
+pub use extract::{Client, Extract, Incoming, Open, Sender, access_token};
 pub use limiter::Limiter;
 pub use routes::{JsonReply, PeerAddress, Reply, Routes};
 pub use services::{Ctx, Services, Settings, not_in};

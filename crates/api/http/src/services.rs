@@ -1,17 +1,21 @@
 //! Everything that a handler may use.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use halyard_cluster::{Cluster, Feed};
 use halyard_identity::Identity;
-use halyard_model::{Error, Membership, Result};
+use halyard_model::{AccessToken, Error, Membership, Result};
 use halyard_peers::Peers;
-use halyard_protocol::{Owned, Query, history::RoomOf};
-use halyard_worker::Worker;
+use halyard_protocol::{Owned, Query, accounts::FindSession, history::RoomOf};
+use halyard_worker::{Device, Worker};
 use ipnetwork::IpNetwork;
 use ruma::{OwnedServerName, RoomId, UserId};
+use tokio::time::timeout;
 
 use crate::Limiter;
+
+/// After this long the fence is the quicker way, and works while the account's partition is down.
+const LEADER_PATIENCE: Duration = Duration::from_millis(50);
 
 pub type Ctx = Arc<Services>;
 
@@ -42,6 +46,19 @@ pub struct Settings {
 impl Services {
     pub fn is_local(&self, user: &UserId) -> bool {
         user.server_name() == self.server_name
+    }
+
+    /// Sees every logout that was acknowledged before the call. Behind relays, the leader of the
+    /// account's partition is nearer than the log. Only the fence may refuse a token.
+    pub(crate) async fn authenticate_sender(&self, token: AccessToken) -> Result<Device> {
+        if self.cluster.has_relays() {
+            let find = FindSession { user: token.user.clone(), token_hash: token.hash };
+            let found = timeout(LEADER_PATIENCE, self.cluster.read_at_leader(find)).await;
+            if let Ok(Ok(Some(device))) = found {
+                return Ok(Device { user: token.user, device });
+            }
+        }
+        self.worker.authenticate(token).await
     }
 
     /// For a [`crate::Client`]'s request, which has already passed the fence.

@@ -1,6 +1,6 @@
 //! Sending messages, state and redactions.
 
-use halyard_http::{ApiResult, Client, Ctx, Routes};
+use halyard_http::{ApiResult, Client, Ctx, Routes, Sender};
 use halyard_model::{Error, Json, MEMBER, Membership, Result, StateKey, Transaction};
 use halyard_protocol::rooms::{Draft, SendEvent};
 use ruma::{
@@ -25,8 +25,8 @@ pub fn routes() -> Routes {
     paths_without_state_key().fold(routes, |routes, path| routes.ruma_at(&path, send_state))
 }
 
-async fn send_message(ctx: Ctx, request: Client<message::Request>) -> ApiResult<message::Response> {
-    let Client { user, device, body } = request;
+async fn send_message(ctx: Ctx, request: Sender<message::Request>) -> ApiResult<message::Response> {
+    let Sender(Client { user, device, body }) = request;
     let (kind, content) = (body.event_type.to_string(), (&body.body).into());
     let draft = Draft { sender: user, kind, state_key: None, content };
     let transaction = Some(Transaction { device, id: body.txn_id.to_string() });

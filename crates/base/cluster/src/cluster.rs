@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use halyard_model::{
     ClusterMap, Commit, CommitNo, Error, Frontier, Node, PartitionId, Record, Result, Role,
 };
-use halyard_protocol::{Command, Owned, Query, Read, Write};
+use halyard_protocol::{Command, Owned, Query, Read, ReadAtLeader, Write};
 use halyard_wire::Network;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -88,6 +88,11 @@ impl Cluster {
         self.0.links.map.borrow().clone()
     }
 
+    /// Whether this node reaches the log through relays.
+    pub fn has_relays(&self) -> bool {
+        self.0.links.has_relays()
+    }
+
     pub fn watch_map(&self) -> watch::Receiver<Arc<ClusterMap>> {
         self.0.links.map.subscribe()
     }
@@ -120,6 +125,12 @@ impl Cluster {
     /// Asks any replica of the owner's partition, as of `frontier`.
     pub async fn read<Q: Query + Owned>(&self, frontier: &Frontier, query: Q) -> Result<Q::Reply> {
         self.read_partition(frontier, frontier.map.partition_of(query.owner()), query).await
+    }
+
+    /// Asks the owner's leader, as of all that its partition has replicated.
+    pub async fn read_at_leader<Q: Query + Owned>(&self, query: Q) -> Result<Q::Reply> {
+        let partition = self.0.links.map.borrow().partition_of(query.owner());
+        self.0.links.ask_leader(partition, ReadAtLeader { partition, query }).await?.reply
     }
 
     pub async fn read_partition<Q: Query>(

@@ -43,6 +43,11 @@ impl Story {
         Self::start(Topology::CLUSTER, "12").await?.with_alice().await
     }
 
+    pub async fn behind_a_relay() -> Result<Self> {
+        let topology = Topology::Cluster { log: 3, store: 3, relay: 1, sync: 2 };
+        Self::start(topology, "12").await?.with_alice().await
+    }
+
     /// In one process, with Alice joined.
     pub async fn once() -> Result<Self> {
         Self::start(Topology::Serve, "12").await?.with_alice().await

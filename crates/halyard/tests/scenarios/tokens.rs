@@ -89,3 +89,20 @@ async fn logging_out_ends_a_parked_poll_and_the_session_on_every_worker() -> Res
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn behind_a_relay_a_token_sends_from_its_login_until_its_logout() -> Result<()> {
+    let s = Story::behind_a_relay().await?;
+    let unknown = (401, "M_UNKNOWN_TOKEN".to_owned());
+    let note = json!({ "messages": { &s.olive.user_id: { "*": {} } } });
+    for _ in 0..10 {
+        let phone = s.server.homeserver.login("alice").await?;
+        let (here, there) = (phone.via(0), phone.via(1));
+        there.say(&s.room, "still here").await?;
+        there.put("/sendToDevice/x.note/before", note.clone()).await?;
+        here.post("/logout", json!({})).await?;
+        assert_eq!(refusal(there.say(&s.room, "gone").await), unknown);
+        assert_eq!(refusal(there.put("/sendToDevice/x.note/after", note.clone()).await), unknown);
+    }
+    s.alice.say(&s.room, "her other device is not affected").await.map(drop)
+}

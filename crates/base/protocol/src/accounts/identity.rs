@@ -93,6 +93,14 @@ pub struct Deactivate {
 }
 request!(Command Deactivate by user -> ());
 
+/// The device that holds an access token. Only the leader answers this.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindSession {
+    pub user: OwnedUserId,
+    pub token_hash: [u8; 32],
+}
+request!(Query FindSession by user -> Option<OwnedDeviceId>);
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListDevices {
     pub user: OwnedUserId,

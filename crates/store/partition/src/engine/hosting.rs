@@ -3,7 +3,7 @@
 
 use std::{convert::Infallible, io, sync::Arc, time::Duration};
 
-use halyard_cluster::Cluster;
+use halyard_cluster::{Batcher, Cluster};
 use halyard_model::{ClusterMap, CommitNo, PartitionId, Role};
 use halyard_protocol::Declined;
 use halyard_replica::{Group, GroupId, Member, Members};
@@ -32,6 +32,8 @@ pub(super) struct Hosted {
     /// Present while this node leads. `unanswered` bounds it.
     pub inbox: RwLock<Option<mpsc::UnboundedSender<Task>>>,
     pub unanswered: Semaphore,
+    /// Gives whether a quorum has confirmed that this node leads.
+    barriers: Batcher<(), bool>,
 }
 
 impl Hosted {
@@ -49,6 +51,12 @@ impl Hosted {
             Ok(Ok(_)) => Ok(()),
             _ => Err(self.elsewhere()),
         }
+    }
+
+    /// Rows with every commit that was replicated before this call, if this node leads.
+    pub async fn replicated_rows(&self) -> Result<Rows, Declined> {
+        let leads = self.barriers.submit(()).await.map_err(Declined::Failed)?;
+        if leads { Ok(self.rows(CommitNo(u64::MAX))) } else { Err(self.elsewhere()) }
     }
 
     /// How many commands are waiting for their reply.
@@ -105,7 +113,13 @@ async fn hold(store: &Store, id: PartitionId, first: Members) -> io::Result<()> 
     let (publish, applied) = watch::channel(CommitNo(0));
     let group = store.0.host.open(GroupId(id.0.into()), Ledger::new(publish), first).await?;
     let unanswered = Semaphore::new(UNANSWERED_MAX);
-    let hosted = Arc::new(Hosted { id, group, applied, inbox: RwLock::default(), unanswered });
+    let asked = group.clone();
+    let barriers = Batcher::start(store.0.cluster.network(), usize::MAX, move |_| {
+        let group = asked.clone();
+        async move { Ok(group.read_barrier().await.is_ok()) }
+    });
+    let inbox = RwLock::default();
+    let hosted = Arc::new(Hosted { id, group, applied, inbox, unanswered, barriers });
     let slot = &store.0.hosted[usize::from(id.0)];
     *slot.write() = Some(hosted.clone());
 

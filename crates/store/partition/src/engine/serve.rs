@@ -3,13 +3,13 @@
 use std::time::{Duration, Instant};
 
 use halyard_model::Error;
-use halyard_protocol::{Command, Declined, Query, Read, Write};
+use halyard_protocol::{Command, Declined, Query, Read, ReadAtLeader, Write};
 use tokio::sync::oneshot;
 
 use super::{Store, turns::Task};
 use crate::{
     View,
-    builder::{Answer, Decide},
+    builder::{Answer, Decide, Glance},
     rows::{decode, encode},
     txn::Pace,
 };
@@ -78,6 +78,20 @@ pub(crate) fn serve_query<Q: Query>(store: &Store, pace: Pace) {
             };
             took.record(started.elapsed());
             reply.map_err(Declined::Failed)
+        }
+    });
+}
+
+pub(crate) fn serve_leader_query<Q: Query>(store: &Store) {
+    let (serving, answer) = (store.clone(), store.0.builder.handler::<Glance<Q>>(Q::NAME));
+    let took = metrics::histogram!("halyard_partition_query_seconds", "query" => Q::NAME);
+    store.0.cluster.network().on(move |ReadAtLeader { partition, query }: ReadAtLeader<Q>| {
+        let (hosted, took) = (serving.hosted(partition), took.clone());
+        async move {
+            let (hosted, started) = (hosted?, Instant::now());
+            let reply = answer(&hosted.replicated_rows().await?, query);
+            took.record(started.elapsed());
+            Ok(reply)
         }
     });
 }
