@@ -27,6 +27,8 @@ use crate::{
 /// The exit code after a disk error. Starting again is the cure: the node then checks its disk, and
 /// rebuilds it from the others if need be.
 pub const DISK_FAILED: i32 = 75;
+/// Every worker may connect to a store at once, and one that finds no room waits a second.
+const BACKLOG: i32 = 4096;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -110,8 +112,8 @@ impl Node {
 
         let mut entry = halyard_model::Node::new(node.address.to_string(), node.roles.clone());
         entry.client_url = node.client_url();
-        let (name, log) = (node.name.clone(), config.log_addresses());
-        let cluster = Cluster::join(network.clone(), log, name, entry).await;
+        let cluster =
+            Cluster::join(network.clone(), config.seeds(), node.name.clone(), entry).await;
         self.monitor.watch_cluster(cluster.clone());
 
         if let Some(host) = host(Role::Store) {
@@ -194,7 +196,9 @@ impl Node {
 async fn listen(address: impl ToString, whom: &str) -> Result<TcpListener> {
     let address = address.to_string();
     let bound = TcpListener::bind(&address).await;
-    bound.with_context(|| format!("cannot listen for {whom} on {address}"))
+    let listener = bound.with_context(|| format!("cannot listen for {whom} on {address}"))?;
+    socket2::SockRef::from(&listener).listen(BACKLOG)?;
+    Ok(listener)
 }
 
 pub(crate) fn open_disk(config: &Config) -> Result<Disk> {

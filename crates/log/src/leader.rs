@@ -13,7 +13,7 @@ use std::{
 
 use futures::FutureExt;
 use halyard_cluster::{
-    Appended, Batcher, Tail,
+    Appended, Batcher, Gap, Tail,
     calls::{Followed, Mark},
 };
 use halyard_model::{Epoch, Error, Frontier, Record, Role};
@@ -51,11 +51,16 @@ impl Leader {
         tail: Tail,
         is_sealed: Arc<AtomicBool>,
     ) -> Self {
-        let (owned, read) = (group.clone(), tail.clone());
-        // With relays, each round becomes a packet to every worker of a large cluster.
+        let (owned, paced, read) = (group.clone(), group.clone(), tail.clone());
         let has_relays =
             move || read.frontier().map.nodes.values().any(|node| node.serves(Role::Relay));
-        let rounds = Batcher::paced(network, CALLS_PER_ROUND, has_relays, move |records| {
+        // Nobody reads from a follower, so it can hear of a commit with the next beat's entry.
+        // With relays, each round becomes a packet to every worker of a large cluster.
+        let gap = move |callers| Gap {
+            until: paced.keep_to_beat(),
+            is_binding: callers > 1 && has_relays(),
+        };
+        let rounds = Batcher::paced(network, CALLS_PER_ROUND, gap, move |records| {
             round(owned.clone(), itertools::concat(records)).map(Ok)
         });
         Self {
@@ -166,8 +171,6 @@ async fn round(group: Group<LogMachine>, records: Vec<Record>) -> Result<Arc<App
         return confirm(&group).await.map(|()| Arc::default());
     }
     let leadership = (*group.leadership().borrow()).ok_or_else(|| elsewhere(&group))?;
-    // Nobody reads from a follower, so it can hear of this commit with the next entry.
-    group.keep_to_beat();
     propose(&group, leadership, Entry::Append(records)).await.map(Arc::new)
 }
 

@@ -14,6 +14,7 @@ use std::{
 use halyard_cluster::{Appended, Tail, calls::Run};
 use halyard_model::{ClusterMap, Epoch, Frontier, PartitionId, Record};
 use halyard_replica::{Batch, Machine, View};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::sync::watch;
 
@@ -25,8 +26,11 @@ const MAP_KEY: &[u8] = b"m";
 /// Present from a seal until the renewal.
 const SEAL_KEY: &[u8] = b"s";
 
-fn partition_key(partition: PartitionId) -> Vec<u8> {
-    [&b"p"[..], &partition.0.to_be_bytes()].concat()
+/// One entry names a hundred partitions in a large cluster, and a row costs more than its bytes.
+const PARTITIONS_PER_ROW: usize = 32;
+
+fn partitions_key(row: usize) -> Vec<u8> {
+    [&b"p"[..], &(row as u16).to_be_bytes()].concat()
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,8 +84,9 @@ impl Machine for LogMachine {
     fn load(&mut self, view: &View) -> io::Result<()> {
         let Some((epoch, position)) = read(view, HEAD_KEY)? else { return Ok(()) };
         let map: Arc<ClusterMap> = read_present(view, MAP_KEY)?;
-        let partitions = map.partition_ids().map(|id| read_present(view, &partition_key(id)));
-        let partitions = partitions.collect::<io::Result<_>>()?;
+        let rows = 0..map.partitions.len().div_ceil(PARTITIONS_PER_ROW);
+        let rows = rows.map(|row| read_present::<Vec<_>>(view, &partitions_key(row)));
+        let partitions = rows.flatten_ok().try_collect()?;
         self.restart_at(Frontier { epoch, position, partitions, map });
         self.is_sealed.store(view.get(SEAL_KEY)?.is_some(), Ordering::SeqCst);
         Ok(())
@@ -146,8 +151,9 @@ pub fn rows(
     with_map: bool,
 ) -> io::Result<Vec<(Vec<u8>, Vec<u8>)>> {
     let mut rows = vec![(HEAD_KEY.into(), encode(&(frontier.epoch, frontier.position))?)];
-    for id in partitions {
-        rows.push((partition_key(id), encode(&frontier.partitions[usize::from(id.0)])?));
+    for row in partitions.map(|id| usize::from(id.0) / PARTITIONS_PER_ROW).dedup() {
+        let held = frontier.partitions.chunks(PARTITIONS_PER_ROW).nth(row);
+        rows.push((partitions_key(row), encode(&held.expect("the partition exists"))?));
     }
     if with_map {
         rows.push((MAP_KEY.into(), encode(&frontier.map)?));
@@ -173,7 +179,7 @@ fn read_present<T: DeserializeOwned>(view: &View, key: &[u8]) -> io::Result<T> {
 
 #[cfg(test)]
 mod tests {
-    use halyard_model::{CommitNo, CommitRecord, Placement, Position};
+    use halyard_model::{CommitNo, CommitRecord, MapChange, Placement, Position};
 
     use super::*;
 
@@ -221,7 +227,7 @@ mod tests {
     #[test]
     fn of_two_changes_to_one_map_only_the_first_counts() {
         let mut frontier = frontier();
-        let changed = Record::Map(Arc::new(ClusterMap { version: 2, ..(*frontier.map).clone() }));
+        let changed = Record::MapChange(Arc::new(MapChange::between(&frontier.map, &frontier.map)));
         let (run, _) = order(&mut frontier, vec![changed.clone(), changed]);
         assert_eq!(run.len(), 1);
     }

@@ -26,10 +26,15 @@ pub fn start(cluster: &Cluster, feed: &Feed) {
     }
     pass_up(cluster, async |cluster, Append(records)| cluster.append(records).await);
     pass_up(cluster, async |cluster, Fence| cluster.fence().await);
-    pass_up(cluster, async |cluster, GetFrontier| cluster.frontier().await);
-    pass_up(cluster, async |cluster, Heartbeat { reports, map_version }| {
-        cluster.report(reports).await?;
-        Ok(Some(cluster.map()).filter(|map| map.version > map_version))
+    let fresh = feed.clone();
+    pass_up(cluster, move |_, GetFrontier| {
+        let feed = fresh.clone();
+        async move { feed.fresh().await }
+    });
+    let tail = feed.tail().clone();
+    pass_up(cluster, move |cluster, Heartbeat { reports, map_version }| {
+        let tail = tail.clone();
+        async move { cluster.report(reports).await.map(|()| tail.map_news(map_version)) }
     });
 
     let bodies = Arc::new(PackedBodies::default());
@@ -38,14 +43,15 @@ pub fn start(cluster: &Cluster, feed: &Feed) {
         async move { bodies.get(&cluster, partition, commit).await }
     });
 
-    let tail = feed.tail().clone();
+    let (tail, upward) = (feed.tail().clone(), cluster.clone());
     cluster.network().on::<Follow>(move |Follow(mark)| {
-        let tail = tail.clone();
+        let (tail, cluster) = (tail.clone(), upward.clone());
         async move {
             match tail.follow(mark).await {
                 Some(runs @ Followed::Runs(_)) => Ok(runs),
-                // Another source may have a longer tail, so only the log makes a reader reload.
-                Some(Followed::Trimmed) | None => Err(Declined::Elsewhere { leader: None }),
+                // A source above may have a longer tail, so only the log makes a reader reload.
+                Some(Followed::Trimmed) => cluster.follow(mark).await.map_err(Declined::Failed),
+                None => Err(Declined::Elsewhere { leader: None }),
             }
         }
     });

@@ -14,14 +14,38 @@ use tokio::{
         oneshot,
     },
     task::JoinSet,
-    time::timeout,
+    time::{Instant, timeout_at},
 };
 
 /// Room for every poll of a mass wake-up to come back at once.
 const MAX_WAITING: usize = 1 << 18;
-const MAX_UNDER_WAY: usize = 8;
+const MAX_UNDER_WAY: usize = 16;
 /// Along a chain of nodes, waiting for whole round trips would multiply them.
 const OVERLAP_AFTER: Duration = Duration::from_millis(8);
+
+/// The wait between one batch and the next.
+pub struct Gap {
+    pub until: Instant,
+    /// It lasts even if all earlier batches have returned.
+    pub is_binding: bool,
+}
+
+impl Gap {
+    pub fn usual() -> Self {
+        Self { until: Instant::now() + OVERLAP_AFTER, is_binding: false }
+    }
+
+    pub fn at_least(length: Duration) -> Self {
+        Self { until: Instant::now() + length, is_binding: true }
+    }
+
+    /// Until the next of the ticks that have come `every` so often since `first`.
+    pub fn to_tick(first: Instant, every: Duration) -> Self {
+        let ticks = first.elapsed().as_nanos() / every.as_nanos() + 1;
+        let until = first + Duration::from_nanos_u128(ticks * every.as_nanos());
+        Self { until, is_binding: false }
+    }
+}
 
 /// Takes inputs `I`, and gives all callers in a batch the same output `O`.
 pub struct Batcher<I, O> {
@@ -35,15 +59,14 @@ impl<I: Send + 'static, O: Clone + Send + 'static> Batcher<I, O> {
         max_inputs: usize,
         send: impl Fn(Vec<I>) -> Sending + Send + 'static,
     ) -> Self {
-        Self::paced(network, max_inputs, || false, send)
+        Self::paced(network, max_inputs, |_| Gap::usual(), send)
     }
 
-    /// While `is_paced`, a batch that several callers shared is followed by the next only after
-    /// the whole wait, even if it returns sooner. That is for calls which set off many others.
+    /// `gap_after` is told how many callers share the batch that is leaving.
     pub fn paced<Sending: Future<Output = Result<O>> + Send + 'static>(
         network: &Network,
         max_inputs: usize,
-        is_paced: impl Fn() -> bool + Send + 'static,
+        gap_after: impl Fn(usize) -> Gap + Send + 'static,
         send: impl Fn(Vec<I>) -> Sending + Send + 'static,
     ) -> Self {
         let (queue, mut queued) = mpsc::channel::<(I, oneshot::Sender<_>)>(MAX_WAITING);
@@ -55,7 +78,7 @@ impl<I: Send + 'static, O: Clone + Send + 'static> Batcher<I, O> {
                 if inputs.is_empty() {
                     continue;
                 }
-                let waits_in_full = inputs.len() > 1 && is_paced();
+                let gap = gap_after(inputs.len());
                 let sending = send(inputs);
                 under_way.spawn(async move {
                     let output = sending.await;
@@ -65,11 +88,11 @@ impl<I: Send + 'static, O: Clone + Send + 'static> Batcher<I, O> {
                 });
                 let all_ended = async {
                     while under_way.join_next().await.is_some() {}
-                    if waits_in_full {
+                    if gap.is_binding {
                         std::future::pending().await
                     }
                 };
-                _ = timeout(OVERLAP_AFTER, all_ended).await;
+                _ = timeout_at(gap.until, all_ended).await;
                 if under_way.len() >= MAX_UNDER_WAY {
                     under_way.join_next().await;
                 }

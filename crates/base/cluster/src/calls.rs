@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use halyard_model::{
-    ClusterMap, CommitNo, Epoch, Frontier, Node, Ordered, PartitionId, Position, Record,
+    ClusterMap, CommitNo, Epoch, Frontier, MapChange, Node, Ordered, PartitionId, Position, Record,
 };
 use halyard_protocol::Declined;
 use halyard_wire::{Lane, Message};
@@ -107,8 +107,15 @@ pub struct Heartbeat {
 
 impl Message for Heartbeat {
     const NAME: &'static str = "log.Heartbeat";
-    /// The map, if it is newer than the caller's.
-    type Reply = Result<Option<Arc<ClusterMap>>, Declined>;
+    type Reply = Result<MapNews, Declined>;
+}
+
+/// What brings a caller's map up to date.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum MapNews {
+    /// Oldest first, and none if the caller's map is as new as the source's.
+    Changes(Vec<Arc<MapChange>>),
+    Whole(Arc<ClusterMap>),
 }
 
 /// What one node says about itself.

@@ -1,26 +1,25 @@
 //! The handle through which a node writes, reads, appends and fences.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 use halyard_model::{
-    ClusterMap, Commit, CommitNo, Error, Frontier, Node, PartitionId, Record, Result, Role,
+    ClusterMap, Commit, CommitNo, Error, Frontier, Node, PartitionId, Record, Result,
 };
 use halyard_protocol::{Command, Owned, Query, Read, ReadAtLeader, Write};
 use halyard_wire::Network;
-use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::{
     Appended, Batcher,
     bodies::{Bodies, Source},
-    calls::{Append, Fence, GetFrontier, Heartbeat, Mark, Report},
-    links::Links,
+    calls::{Append, Fence, Follow, Followed, GetFrontier, Mark, Report},
+    links::{Links, Seeds},
+    presence::Presence,
     route::Answer,
 };
 
-const HEARTBEAT_EVERY: Duration = Duration::from_millis(500);
 const APPENDS_PER_BATCH: usize = 1024;
 
 #[derive(Clone)]
@@ -32,41 +31,39 @@ struct Shared {
     appends: Batcher<Vec<Record>, Arc<Appended>>,
     fences: Batcher<(), Mark>,
     frontiers: Batcher<(), Arc<Frontier>>,
-    reports: Batcher<Vec<Report>, ()>,
-    leading: Mutex<BTreeMap<PartitionId, Vec<String>>>,
+    presence: Arc<Presence>,
 }
 
 impl Cluster {
     /// Announces this node to the log, and waits for as long as it takes for the map to list it.
     /// The node then keeps itself in the map until its network closes.
-    pub async fn join(network: Network, log: Vec<String>, name: String, node: Node) -> Self {
-        let links = Arc::new(Links::new(network, log, name, node));
-        wait_until_listed(&links).await;
-        let cluster = Self::over(links);
-        cluster.network().spawn(cluster.clone().keep_reporting());
-        cluster
+    pub async fn join(network: Network, seeds: Seeds, name: String, node: Node) -> Self {
+        let presence = Presence::new(Arc::new(Links::new(network, seeds, name, node)));
+        presence.join().await;
+        Self::over(presence)
     }
 
     /// For a short-lived tool, which fetches the map once and is never in it.
     pub async fn visit(network: Network, log: Vec<String>) -> Result<Self> {
-        let node = Node::new(network.address(), []);
-        let links = Arc::new(Links::new(network, log, String::new(), node));
-        heartbeat(&links, Vec::new()).await?;
-        Ok(Self::over(links))
+        let (seeds, node) = (Seeds { log, ..Seeds::default() }, Node::new(network.address(), []));
+        let presence = Presence::new(Arc::new(Links::new(network, seeds, String::new(), node)));
+        presence.reports.submit(Vec::new()).await?;
+        Ok(Self::over(presence))
     }
 
-    fn over(links: Arc<Links>) -> Self {
+    fn over(presence: Arc<Presence>) -> Self {
+        let links = presence.links.clone();
+        let append = async |links: Arc<Links>, records| {
+            links.ask_log(Append(itertools::concat(records))).await
+        };
         Self(Arc::new(Shared {
             bodies: Bodies::start(links.clone()),
-            appends: appender(&links),
-            fences: batcher(&links, async |links, _| links.ask_log(Fence).await),
-            frontiers: batcher(&links, async |links, _| links.ask_log(GetFrontier).await),
-            reports: batcher(&links, async |links, reports| {
-                let heard = heartbeat(&links, itertools::concat(reports));
-                // Bounds how often a relay calls upward, however many nodes report to it.
-                tokio::join!(heard, tokio::time::sleep(HEARTBEAT_EVERY / 5)).0
+            appends: batcher(&links, APPENDS_PER_BATCH, append),
+            fences: batcher(&links, usize::MAX, async |links, _| links.ask_log(Fence).await),
+            frontiers: batcher(&links, usize::MAX, async |links, _| {
+                links.ask_log(GetFrontier).await
             }),
-            leading: Mutex::default(),
+            presence,
             links,
         }))
     }
@@ -190,7 +187,7 @@ impl Cluster {
     /// Says who a partition's voters are while this node leads it, and `None` when it does not.
     /// This is how the map's keeper learns that a move has finished.
     pub fn report_leading(&self, partition: PartitionId, voters: Option<Vec<String>>) {
-        let mut leading = self.0.leading.lock();
+        let mut leading = self.0.presence.leading.lock();
         match voters {
             Some(voters) => leading.insert(partition, voters),
             None => leading.remove(&partition),
@@ -199,72 +196,28 @@ impl Cluster {
 
     /// Passes nodes' reports to the log, and takes in any newer map.
     pub async fn report(&self, reports: Vec<Report>) -> Result<()> {
-        self.0.reports.submit(reports).await
+        self.0.presence.reports.submit(reports).await
+    }
+
+    /// What follows `mark`, or a beat.
+    pub async fn follow(&self, mark: Mark) -> Result<Followed> {
+        self.0.links.ask_log(Follow(mark)).await
     }
 
     pub(crate) fn links(&self) -> &Links {
         &self.0.links
     }
-
-    async fn keep_reporting(self) {
-        loop {
-            tokio::time::sleep(HEARTBEAT_EVERY).await;
-            let report = own_report(self.links(), self.0.leading.lock().clone());
-            if let Err(error) = self.report(vec![report]).await {
-                tracing::warn!(%error, "this node's heartbeat is not reaching the log");
-            }
-        }
-    }
-}
-
-fn appender(links: &Arc<Links>) -> Batcher<Vec<Record>, Arc<Appended>> {
-    let (paced, sending) = (links.clone(), links.clone());
-    let is_paced = move || paced.has_relays() || paced.node.roles.contains(&Role::Relay);
-    Batcher::paced(&links.network, APPENDS_PER_BATCH, is_paced, move |records| {
-        let (links, records) = (sending.clone(), itertools::concat(records));
-        async move { links.ask_log(Append(records)).await }
-    })
 }
 
 fn batcher<I: Send + 'static, O: Clone + Send + 'static, Sending>(
     links: &Arc<Links>,
+    max_inputs: usize,
     send: impl Fn(Arc<Links>, Vec<I>) -> Sending + Send + 'static,
 ) -> Batcher<I, O>
 where
     Sending: Future<Output = Result<O>> + Send + 'static,
 {
-    let owned = links.clone();
-    Batcher::start(&links.network, usize::MAX, move |inputs| send(owned.clone(), inputs))
-}
-
-fn own_report(links: &Links, leading: BTreeMap<PartitionId, Vec<String>>) -> Report {
-    Report { name: links.name.clone(), node: links.node.clone(), leading }
-}
-
-async fn heartbeat(links: &Links, reports: Vec<Report>) -> Result<()> {
-    let map_version = links.map.borrow().version;
-    if let Some(map) = links.ask_log(Heartbeat { reports, map_version }).await? {
-        links.adopt(&map);
-    }
-    Ok(())
-}
-
-async fn wait_until_listed(links: &Links) {
-    let mut warned = false;
-    loop {
-        if let Err(error) = heartbeat(links, vec![own_report(links, BTreeMap::new())]).await {
-            tracing::warn!(%error, "waiting for the log; a majority of its nodes must be up");
-        }
-        let listed = links.map.borrow().nodes.get(&links.name).cloned();
-        match listed {
-            Some(node) if node.address == links.node.address => return,
-            Some(node) if !std::mem::replace(&mut warned, true) => tracing::warn!(
-                "waiting for the node named {} at {} to stop; each node needs a name of its own",
-                links.name,
-                node.address
-            ),
-            _ => {}
-        }
-        tokio::time::sleep(HEARTBEAT_EVERY / 2).await;
-    }
+    let (paced, sending) = (links.clone(), links.clone());
+    let gap = move |_| paced.gap_towards_log();
+    Batcher::paced(&links.network, max_inputs, gap, move |inputs| send(sending.clone(), inputs))
 }

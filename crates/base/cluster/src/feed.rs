@@ -9,11 +9,14 @@ use std::{
 
 use halyard_model::{Error, Frontier, Position, Record, Result};
 use parking_lot::Mutex;
-use tokio::{sync::watch, time::timeout};
+use tokio::{
+    sync::watch,
+    time::{sleep_until, timeout},
+};
 
 use crate::{
     Batcher, Cluster, Tail,
-    calls::{Follow, Followed, Mark, Run},
+    calls::{Followed, Mark, Run},
 };
 
 /// A feed that has had neither records nor a beat for this long is stalled.
@@ -86,7 +89,9 @@ impl Feed {
     pub async fn start(cluster: Cluster) -> Self {
         let tail = Tail::new(first_frontier(&cluster).await);
         let stalled = watch::Sender::new(false);
-        let fresh = Batcher::start(cluster.network(), usize::MAX, {
+        let paced = cluster.clone();
+        let gap = move |_| paced.links().gap_towards_log();
+        let fresh = Batcher::paced(cluster.network(), usize::MAX, gap, {
             let (cluster, tail, stalled) = (cluster.clone(), tail.clone(), stalled.clone());
             move |_| fence_and_reach(cluster.clone(), tail.clone(), stalled.subscribe())
         });
@@ -135,6 +140,10 @@ impl Feed {
             }
             *self.0.last_progress.lock() = Instant::now();
             self.0.stalled.send_if_modified(std::mem::take);
+            // The log's next round is further off than that, and the call can share a packet.
+            if cluster.links().relay_count() > 0 {
+                sleep_until(cluster.links().gap_towards_log().until).await;
+            }
         }
     }
 
@@ -150,7 +159,7 @@ impl Feed {
 
     async fn step(&self, cluster: &Cluster) -> Result<()> {
         let (tail, mut frontier) = (&self.0.tail, self.current());
-        match cluster.links().ask_log(Follow(Mark::from(&*frontier))).await? {
+        match cluster.follow(Mark::from(&*frontier)).await? {
             Followed::Runs(runs) if runs.is_empty() => tail.beat(),
             Followed::Runs(runs) => {
                 let advancing = Arc::make_mut(&mut frontier);

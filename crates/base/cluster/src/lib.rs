@@ -10,14 +10,17 @@ pub mod calls;
 mod cluster;
 mod feed;
 mod links;
+mod pauses;
+mod presence;
 mod rounds;
 mod route;
 mod tail;
 mod topology;
 
-pub use batcher::Batcher;
+pub use batcher::{Batcher, Gap};
 pub use bodies::Source;
 pub use calls::Appended;
 pub use cluster::Cluster;
 pub use feed::{Batch, Feed, Subscription, Update};
+pub use links::Seeds;
 pub use tail::Tail;

@@ -1,23 +1,59 @@
 //! This node's copy of the map, and its routes to the log and to each partition.
 
 use std::{
+    collections::BTreeMap,
     sync::{Arc, OnceLock},
     time::Duration,
 };
 
-use halyard_model::{ClusterMap, Error, Node, PartitionId, Result};
+use halyard_model::{ClusterMap, Error, Node, PartitionId, Result, Role};
 use halyard_wire::Network;
+use itertools::Itertools;
 use parking_lot::RwLock;
-use tokio::sync::watch;
+use tokio::{sync::watch, time::Instant};
 
 use crate::{
+    Gap,
     rounds::Candidates,
     route::{Answer, Repeatable, Route, SILENCE, Search},
-    topology,
+    topology::{self, LogUse, Upstream},
 };
 
 const ANY_REPLICA: Search =
     Search { what: "the partition", hedge_after: Duration::from_millis(50), leader_only: false };
+
+/// A relay rides out a failover above it, so its readers need not all try others meanwhile.
+const THROUGH_RELAYS: Search =
+    Search { what: "the log", hedge_after: SILENCE.saturating_mul(2), leader_only: false };
+
+/// Half of the log's own beat. A write waits for this at each level of relays.
+const TICK_TOWARDS_LOG: Duration = Duration::from_millis(4);
+
+/// What a node knows of the cluster before it has a map.
+#[derive(Clone, Debug, Default)]
+pub struct Seeds {
+    /// The addresses of the log's nodes.
+    pub log: Vec<String>,
+    /// The names and addresses of the relays that are not also nodes of the log.
+    pub relays: BTreeMap<String, String>,
+}
+
+impl Seeds {
+    /// The place that the map will give this node, if the seeds are right. Relays start only
+    /// after the log, so their silence is no reason to turn to it.
+    fn upstream_of(&self, name: &str, own: &Node) -> Upstream {
+        let relay =
+            |(name, address): (&String, _)| (name.clone(), Node::new(address, [Role::Relay]));
+        let map =
+            ClusterMap { nodes: self.relays.iter().map(relay).collect(), ..Default::default() };
+        let upstream = topology::upstream_of(&map, name, own);
+        if upstream.relays.is_empty() {
+            upstream
+        } else {
+            Upstream { log: LogUse::Never, ..upstream }
+        }
+    }
+}
 
 pub struct Links {
     pub network: Network,
@@ -26,9 +62,10 @@ pub struct Links {
     pub map: watch::Sender<Arc<ClusterMap>>,
     configured_log: Vec<String>,
     /// These two are worked out once for each map, because that looks at every node.
-    relays: RwLock<Vec<String>>,
+    upstream: RwLock<Upstream>,
     go_betweens: RwLock<Arc<[String]>>,
-    upstream: Route,
+    to_log: Route,
+    started: Instant,
     partitions: OnceLock<Vec<PartitionRoutes>>,
 }
 
@@ -40,16 +77,17 @@ struct PartitionRoutes {
 }
 
 impl Links {
-    pub fn new(network: Network, configured_log: Vec<String>, name: String, node: Node) -> Self {
+    pub fn new(network: Network, seeds: Seeds, name: String, node: Node) -> Self {
         Self {
+            upstream: RwLock::new(seeds.upstream_of(&name, &node)),
             network,
             name,
             node,
             map: watch::Sender::default(),
-            configured_log,
-            relays: RwLock::default(),
+            configured_log: seeds.log,
             go_betweens: RwLock::default(),
-            upstream: Route::default(),
+            to_log: Route::default(),
+            started: Instant::now(),
             partitions: OnceLock::new(),
         }
     }
@@ -60,9 +98,10 @@ impl Links {
             if newer {
                 let routes = || map.partition_ids().map(|_| PartitionRoutes::default()).collect();
                 self.partitions.get_or_init(routes);
-                let relays = topology::relays_for(map, &self.name, &self.node);
-                if std::mem::replace(&mut *self.relays.write(), relays.clone()) != relays {
-                    self.upstream.forget();
+                let new = topology::upstream_of(map, &self.name, &self.node);
+                if std::mem::replace(&mut *self.upstream.write(), new.clone()).relays != new.relays
+                {
+                    self.to_log.forget();
                 }
                 *self.go_betweens.write() = topology::go_betweens_for(map, &self.name, &self.node);
                 *held = map.clone();
@@ -72,30 +111,73 @@ impl Links {
     }
 
     pub fn has_relays(&self) -> bool {
-        !self.relays.read().is_empty()
+        !self.upstream.read().relays.is_empty()
+    }
+
+    /// How many relays the cluster has.
+    pub fn relay_count(&self) -> usize {
+        self.upstream.read().all_relays
+    }
+
+    /// With relays, a node's batches for the log leave on the same ticks, and so share packets.
+    pub fn gap_towards_log(&self) -> Gap {
+        match self.relay_count() {
+            0 => Gap::usual(),
+            _ => Gap::to_tick(self.started, TICK_TOWARDS_LOG),
+        }
     }
 
     fn candidates(&self, addresses: Vec<String>) -> Candidates {
-        Candidates { addresses, go_betweens: self.go_betweens.read().clone() }
+        Candidates { go_betweens: self.go_betweens.read().clone(), ..Candidates::only(addresses) }
+    }
+
+    fn log_members(&self) -> Vec<String> {
+        let map = self.map.borrow();
+        let listed = topology::leader_candidates(&map, &map.log);
+        listed.into_iter().chain(self.configured_log.iter().cloned()).unique().collect()
+    }
+
+    fn ways_to_log(&self) -> Candidates {
+        let Upstream { mut relays, mut spare_relays, log, .. } = self.upstream.read().clone();
+        match log {
+            LogUse::AfterRelays => relays.extend(self.log_members()),
+            LogUse::IfNoRelayIsReached => spare_relays.extend(self.log_members()),
+            LogUse::Never => {}
+        }
+        Candidates { spares: spare_relays, ..self.candidates(relays) }
+    }
+
+    /// The nodes that this one would need at once if another failed.
+    pub fn standbys(&self) -> Vec<String> {
+        let mut standbys = self.upstream.read().relays.clone();
+        if standbys.is_empty() {
+            standbys = self.log_members();
+        }
+        standbys.extend(topology::fellow_replicas(&self.map.borrow(), &self.name));
+        standbys
     }
 
     /// Asks the log, through a relay if there is one.
     pub async fn ask_log<T>(&self, message: impl Repeatable<T>) -> Result<T> {
-        let search = Search { leader_only: !self.has_relays(), ..Search::for_leader("the log") };
-        let candidates = || {
-            let map = self.map.borrow();
-            let members = topology::leader_candidates(&map, &map.log);
-            self.candidates([&self.relays.read()[..], &members, &self.configured_log].concat())
-        };
-        self.upstream.ask(&self.network, search, candidates, message).await.reply
+        let search = if self.has_relays() { THROUGH_RELAYS } else { Search::for_leader("the log") };
+        self.to_log.ask(&self.network, search, || self.ways_to_log(), message).await.reply
+    }
+
+    /// Asks each of the log's own nodes in turn, and gives up after one round.
+    pub async fn ask_log_directly<T>(&self, message: impl Repeatable<T>) -> Option<T> {
+        self.ask_each(self.log_members(), message).await
     }
 
     /// Asks each of this node's relays in turn, and gives up after one round.
     pub async fn ask_relay<T>(&self, message: impl Repeatable<T>) -> Option<T> {
-        let relays = self.relays.read().clone();
-        for relay in relays {
+        let relays = self.upstream.read().relays.clone();
+        self.ask_each(relays, message).await
+    }
+
+    async fn ask_each<T>(&self, addresses: Vec<String>, message: impl Repeatable<T>) -> Option<T> {
+        for address in addresses {
             if let Ok(Ok(answer)) =
-                self.network.call_unless_silent(&relay, message.clone(), SILENCE).await
+                self.network.call_unless_silent(&address, message.clone(), SILENCE).await
             {
                 return Some(answer);
             }

@@ -24,13 +24,15 @@ impl Path {
 pub struct Candidates {
     /// Best first.
     pub addresses: Vec<String>,
+    /// Asked only in a round that has reached nobody else.
+    pub spares: Vec<String>,
     /// Other nodes, which may reach the candidates when this one reaches none.
     pub go_betweens: Arc<[String]>,
 }
 
 impl Candidates {
     pub fn only(addresses: Vec<String>) -> Self {
-        Self { addresses, go_betweens: Arc::default() }
+        Self { addresses, spares: Vec::new(), go_betweens: Arc::default() }
     }
 }
 
@@ -46,6 +48,7 @@ pub struct Rounds<'a> {
     own_address: &'a str,
     /// The next to ask is last.
     unasked: Vec<Path>,
+    spares: Vec<Path>,
     asked: Vec<Path>,
     /// The other nodes that this round has reached, and those that it has not.
     reached: Vec<String>,
@@ -72,6 +75,7 @@ impl<'a> Rounds<'a> {
         self.reached.clear();
         self.asked.clear();
         self.unasked = candidates.addresses.into_iter().rev().map(Path::direct).collect();
+        self.spares = candidates.spares.into_iter().rev().map(Path::direct).collect();
         if let Some(Favourite { path, is_stale }) = favourite {
             if is_stale && path.via.is_some() {
                 probes.push(Path::direct(path.to.clone()));
@@ -89,7 +93,8 @@ impl<'a> Rounds<'a> {
 
     pub fn next(&mut self) -> Option<Path> {
         loop {
-            let path = self.unasked.pop()?;
+            let is_alone = self.reached.is_empty() && self.open.is_empty();
+            let path = self.unasked.pop().or_else(|| self.spares.pop_if(|_| is_alone))?;
             if !self.asked.contains(&path) && !self.is_under_way(&path) {
                 self.open.push(path.clone());
                 return Some(path);
@@ -130,7 +135,7 @@ mod tests {
 
     fn candidates() -> Candidates {
         let addresses = ["a", "b", "me"].map(String::from).into();
-        Candidates { addresses, go_betweens: ["neighbour".to_owned()].into() }
+        Candidates { go_betweens: ["neighbour".to_owned()].into(), ..Candidates::only(addresses) }
     }
 
     fn detour(to: &str, via: &str) -> Path {
@@ -165,6 +170,19 @@ mod tests {
         assert_eq!(fail_round(&mut begun(), &[]), []);
         let probes = fail_round(&mut begun(), &["a", "b"]);
         assert_eq!(probes, [detour("a", "neighbour"), detour("b", "neighbour")]);
+    }
+
+    #[test]
+    fn a_spare_is_asked_only_if_no_candidate_is_reached_or_still_thinking() {
+        for (outcome, expected) in [(Ok(()), None), (Err(&WireError::Silent), Some("spare"))] {
+            let mut rounds = Rounds::new("me");
+            let only = Candidates::only(vec!["a".into()]);
+            rounds.begin(None, Candidates { spares: vec!["spare".into()], ..only });
+            let first = rounds.next().unwrap();
+            assert_eq!(rounds.next(), None);
+            rounds.finish(&first, outcome);
+            assert_eq!(rounds.next().map(|path| path.to).as_deref(), expected);
+        }
     }
 
     #[test]

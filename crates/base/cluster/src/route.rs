@@ -16,15 +16,16 @@ use halyard_model::{Error, Result};
 use halyard_protocol::Declined;
 use halyard_wire::{Lane, Message, Network, WireError};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::rounds::{Candidates, Favourite, Path, Rounds};
+use crate::{
+    pauses::{FIRST_PAUSE, Pauses, next_pause},
+    rounds::{Candidates, Favourite, Path, Rounds},
+};
 
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 /// A node that answers not even pings for this long is passed over.
 pub const SILENCE: Duration = Duration::from_millis(300);
-const FIRST_PAUSE: Duration = Duration::from_millis(5);
-const LONGEST_PAUSE: Duration = Duration::from_millis(50);
 /// How long a stand-in or a go-between is used before the first choice is tried again.
 const DETOUR: Duration = Duration::from_secs(5);
 /// When every node is slow, hedging every request would triple the load just when there is no
@@ -66,6 +67,7 @@ pub struct Answer<T> {
 pub struct Route {
     answered: Mutex<Option<(Path, Instant)>>,
     hedges: HedgeBudget,
+    pauses: Pauses,
 }
 
 impl Route {
@@ -96,7 +98,7 @@ impl Route {
         let (mut cause, mut first_asked) = (None, None);
 
         while Instant::now() < deadline {
-            let mut wait = hedge_after;
+            let mut pausing = None;
             let may_hedge = || rounds.open_calls() < MAX_OPEN_CALLS && self.hedges.spend();
             if rounds.is_idle() || started.elapsed() > OVERDUE || may_hedge() {
                 if let Some(path) = rounds.next() {
@@ -105,23 +107,29 @@ impl Route {
                 } else {
                     calls.extend(begin(&mut rounds).into_iter().map(call));
                     if rounds.is_idle() {
-                        wait = pause.mul_f32(rand::random_range(0.5..1.0));
-                        pause = LONGEST_PAUSE.min(2 * pause);
+                        pausing = Some(pause);
+                        pause = next_pause(pause, started.elapsed());
                     }
                 }
             }
 
-            let mut waited = pin!(sleep_until(deadline.min(Instant::now() + wait)));
+            let mut waited = pin!(timeout_at(deadline, async {
+                match pausing {
+                    Some(length) => self.pauses.after_failed_round(length).await,
+                    None => sleep(hedge_after).await,
+                }
+            }));
             let (path, reply) = tokio::select! {
                 biased;
                 Some(ended) = calls.next() => ended,
-                () = &mut waited => continue,
+                _ = &mut waited => continue,
             };
             rounds.finish(&path, reply.as_ref().map(drop));
             let has_strays = cause.is_some() || !calls.is_empty();
             let end = |reply| Answer { reply, has_strays };
             match reply {
                 Ok(Ok(answer)) => {
+                    self.pauses.note_answer();
                     // Otherwise the calls under way when a detour ends would renew it for ever.
                     if search.leader_only || first_asked.as_ref() != Some(&path) {
                         self.remember(path);
@@ -141,8 +149,8 @@ impl Route {
             }
             metrics::counter!("halyard_cluster_failed_attempts_total").increment(1);
             // A probe that fails at once must not cut the pause between rounds short.
-            if wait < hedge_after {
-                waited.await;
+            if pausing.is_some() {
+                _ = waited.await;
             }
         }
         let cause = cause.unwrap_or_else(|| "no node was ready to answer".into());
@@ -190,7 +198,9 @@ impl HedgeBudget {
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
+    use std::sync::Arc;
+
+    use futures::{FutureExt, future::join_all};
     use tokio::{net::TcpListener, task::JoinHandle};
 
     use super::*;
@@ -240,8 +250,10 @@ mod tests {
 
         let (route, caller) = (Route::default(), Network::new(&[0; 32], "caller"));
         let (to, via) = (leader.address().to_owned(), neighbour.address().to_owned());
-        let candidates =
-            || Candidates { addresses: vec![to.clone()], go_betweens: [via.clone()].into() };
+        let candidates = || Candidates {
+            go_betweens: [via.clone()].into(),
+            ..Candidates::only(vec![to.clone()])
+        };
         let search = Search::for_leader("the leader");
         assert_eq!(route.ask(&caller, search, candidates, Ask).await.reply, Ok(()));
         assert_eq!(route.favourite(search).unwrap().path, Path { to, via: Some(via) });
@@ -258,6 +270,35 @@ mod tests {
         let candidates = || Candidates::only(vec!["stand-in".into()]);
         route.ask(&network, search, candidates, Ask).await.reply.unwrap();
         assert!(route.favourite(search).is_none());
+    }
+
+    /// When each call came, as `requests` looked for a leader that is there from `elected` on.
+    async fn calls_until(elected: Duration, requests: usize) -> Vec<Duration> {
+        let (network, asked) = (Network::new(&[0; 32], "here"), Arc::new(Mutex::new(Vec::new())));
+        let (started, noted) = (Instant::now(), asked.clone());
+        network.on(move |Ask| {
+            noted.lock().push(started.elapsed());
+            let leads = started.elapsed() >= elected;
+            async move { leads.then_some(()).ok_or(Declined::Elsewhere { leader: None }) }
+        });
+        let (route, search) = (Route::default(), Search::for_leader("the leader"));
+        let ask = |_| route.ask(&network, search, || Candidates::only(vec!["here".into()]), Ask);
+        join_all((0..requests).map(ask)).await;
+        asked.lock().clone()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn rounds_are_close_together_for_a_failover_and_far_apart_after_it() {
+        let calls = calls_until(Duration::MAX, 1).await;
+        let early = calls.partition_point(|at| at.as_secs() < 1);
+        assert!(early >= 20 && calls.len() - early <= 60, "{calls:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn requests_that_wait_for_one_election_share_their_rounds_and_resume_together() {
+        let calls = calls_until(Duration::from_millis(400), 100).await;
+        assert!(calls.len() <= 500, "{}", calls.len());
+        assert!(calls.last().unwrap().as_millis() <= 510, "{:?}", calls.last());
     }
 
     #[test]

@@ -5,10 +5,10 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use halyard_model::{Frontier, Position, Record};
+use halyard_model::{Frontier, MapChange, Position, Record};
 use tokio::{sync::watch, time::timeout};
 
-use crate::calls::{Followed, Mark, Run};
+use crate::calls::{Followed, MapNews, Mark, Run};
 
 /// About 20 s of the peak load in `workloads/tern.toml`.
 const KEPT_BYTES: usize = 32 << 20;
@@ -16,6 +16,8 @@ const KEPT_BYTES: usize = 32 << 20;
 const REPLY_BYTES: usize = 1 << 20;
 /// A source that has had no beat for this long sends its readers elsewhere.
 const BEAT_WAIT: Duration = Duration::from_secs(1);
+/// At least 15 s of them. A node that has missed more gets the whole map.
+const KEPT_MAP_CHANGES: usize = 64;
 
 #[derive(Clone)]
 pub struct Tail(watch::Sender<Stretch>);
@@ -26,11 +28,12 @@ struct Stretch {
     runs: VecDeque<(Position, Run)>,
     bytes: usize,
     beats: u64,
+    map_changes: VecDeque<Arc<MapChange>>,
 }
 
 impl Tail {
     pub fn new(frontier: Arc<Frontier>) -> Self {
-        Self(watch::Sender::new(Stretch { frontier, runs: VecDeque::new(), bytes: 0, beats: 0 }))
+        Self(watch::Sender::new(Stretch::empty(frontier, 0)))
     }
 
     pub fn frontier(&self) -> Arc<Frontier> {
@@ -40,7 +43,7 @@ impl Tail {
     /// Jumps to `frontier`, forgetting all records.
     pub fn restart(&self, frontier: Arc<Frontier>) {
         self.0.send_modify(|stretch| {
-            *stretch = Stretch { frontier, runs: VecDeque::new(), bytes: 0, beats: stretch.beats };
+            *stretch = Stretch::empty(frontier, stretch.beats);
         });
     }
 
@@ -51,6 +54,7 @@ impl Tail {
             for run in runs.into_iter().filter(|run| !run.is_empty()) {
                 let after = Position(before.0 + run.len() as u64);
                 stretch.bytes += bytes_of(&run);
+                stretch.note_map_changes(&run);
                 stretch.runs.push_back((before, run));
                 before = after;
             }
@@ -62,6 +66,16 @@ impl Tail {
                 stretch.bytes -= bytes_of(&oldest);
             }
         });
+    }
+
+    /// What a node lacks whose map has `version`.
+    pub fn map_news(&self, version: u64) -> MapNews {
+        let Stretch { frontier, map_changes, .. } = &*self.0.borrow();
+        let missed = map_changes.iter().filter(|change| change.version > version);
+        match missed.clone().count() as u64 == frontier.map.version.saturating_sub(version) {
+            true => MapNews::Changes(missed.cloned().collect()),
+            false => MapNews::Whole(frontier.map.clone()),
+        }
     }
 
     /// Tells waiting readers that a quorum has just confirmed that there is nothing new.
@@ -105,6 +119,19 @@ impl Tail {
 }
 
 impl Stretch {
+    fn empty(frontier: Arc<Frontier>, beats: u64) -> Self {
+        Self { frontier, runs: VecDeque::new(), bytes: 0, beats, map_changes: VecDeque::new() }
+    }
+
+    fn note_map_changes(&mut self, run: &Run) {
+        for record in &run[..] {
+            if let Record::MapChange(change) = record {
+                self.map_changes.push_back(change.clone());
+            }
+        }
+        self.map_changes.drain(..self.map_changes.len().saturating_sub(KEPT_MAP_CHANGES));
+    }
+
     fn is_past(&self, mark: Mark) -> bool {
         self.frontier.epoch == mark.epoch && self.frontier.position > mark.position
     }
@@ -124,7 +151,7 @@ fn bytes_of(run: &Run) -> usize {
     let owned = |record: &Record| match record {
         Record::Commit(commit) => size_of_val(&commit.users[..]),
         Record::Typing(typing) => typing.room.as_str().len() + typing.user.as_str().len(),
-        Record::Map(map) => 256 * (map.nodes.len() + map.partitions.len()),
+        Record::MapChange(change) => 256 * change.entries(),
     };
     size_of_val(&run[..]) + run.iter().map(owned).sum::<usize>()
 }
@@ -160,6 +187,23 @@ mod tests {
         let run = Run::from([record]);
         tail.extend([run.clone()], Arc::new(frontier));
         run
+    }
+
+    #[test]
+    fn a_node_gets_the_changes_that_it_missed_or_else_the_whole_map() {
+        let tail = empty_tail();
+        let mut changes = Vec::new();
+        for _ in 0..=KEPT_MAP_CHANGES {
+            let mut frontier = (*tail.frontier()).clone();
+            let change = Arc::new(MapChange::between(&frontier.map, &frontier.map));
+            let record = Record::MapChange(change.clone());
+            frontier.advance(&record);
+            tail.extend([Run::from([record])], Arc::new(frontier));
+            changes.push(change);
+        }
+        assert_eq!(tail.map_news(0), MapNews::Whole(tail.frontier().map.clone()));
+        assert_eq!(tail.map_news(1), MapNews::Changes(changes[1..].into()));
+        assert_eq!(tail.map_news(1000), MapNews::Changes(Vec::new()));
     }
 
     #[tokio::test]

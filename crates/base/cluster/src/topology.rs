@@ -1,42 +1,104 @@
 //! Whom a node should ask, going by the map. No IO happens here.
 //!
 //! Relays form a tree under the log, in the order of their names. A relay only ever asks relays
-//! with earlier names, so nodes that hold different maps still cannot form a loop.
+//! with earlier names, so nodes that hold different maps still cannot form a loop. A dead relay
+//! keeps its place, so that only its own readers move.
 
-use std::{cmp::Reverse, sync::Arc};
+use std::{cmp::Reverse, ops::Range, sync::Arc};
 
 use halyard_model::{ClusterMap, Node, Placement, Role, affinity};
 use itertools::Itertools;
 
 /// How many relays the log's leader feeds.
 const TOP_RELAYS: usize = 4;
-/// How many relays one relay feeds.
-const RELAY_FAN_OUT: usize = 8;
-/// How many relays a node tries before it turns to the log itself.
+/// How many relays one relay feeds. Each costs a small machine nearly a tenth of its time at peak.
+const RELAY_FAN_OUT: usize = 6;
+/// How many relays a node uses, and how many more it tries if it reaches none of those.
 const RELAYS_TRIED: usize = 3;
 /// Few, so that an outage does not make every node connect to every other.
 const GO_BETWEENS: usize = 3;
 
-/// The addresses of the relays that `name` should use, best first.
-pub fn relays_for(map: &ClusterMap, name: &str, own: &Node) -> Vec<String> {
+/// One node's ways to the log, as addresses with the best first.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Upstream {
+    pub relays: Vec<String>,
+    pub spare_relays: Vec<String>,
+    pub log: LogUse,
+    /// How many relays the cluster has, which tells how large it is.
+    pub all_relays: usize,
+}
+
+/// When a node calls the log itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum LogUse {
+    #[default]
+    AfterRelays,
+    IfNoRelayIsReached,
+    /// So many nodes are in this one's place that together they would overwhelm it.
+    Never,
+}
+
+pub fn upstream_of(map: &ClusterMap, name: &str, own: &Node) -> Upstream {
     if own.roles.contains(&Role::Log) {
-        return Vec::new();
+        return Upstream::default();
     }
     // On a node of the log, the log itself serves the calls that a relay would.
-    let mut relays: Vec<_> = (map.nodes.iter())
-        .filter(|(_, node)| node.serves(Role::Relay) && !node.roles.contains(&Role::Log))
-        .collect();
-    if own.roles.contains(&Role::Relay) {
-        let earlier = relays.partition_point(|(relay, _)| relay.as_str() < name);
-        let Some(below_top) = earlier.checked_sub(TOP_RELAYS) else { return Vec::new() };
-        relays.truncate(earlier);
-        relays.rotate_left(below_top / RELAY_FAN_OUT);
+    let is_relay = |node: &Node| {
+        node.roles.contains(&Role::Relay) && !node.roles.contains(&Role::Log) && !node.draining
+    };
+    let tree = map.nodes.iter().filter(|(_, node)| is_relay(node)).collect_vec();
+    let (places, shared_out, first_choice) = if own.roles.contains(&Role::Relay) {
+        let parent = parent_of(tree.partition_point(|(relay, _)| relay.as_str() < name));
+        let level = parent.map_or(0..0, level_of);
+        (level.clone(), level, parent)
     } else {
         // A relay that feeds relays is spared other readers.
-        relays.drain(..relays.len().saturating_sub(TOP_RELAYS).div_ceil(RELAY_FAN_OUT));
-        relays.sort_by_cached_key(|(relay, _)| Reverse(affinity(relay, name)));
+        let parents = tree.len().saturating_sub(TOP_RELAYS).div_ceil(RELAY_FAN_OUT);
+        let turn = number_in(name).and_then(|number| number.checked_rem(tree.len() - parents));
+        (0..tree.len(), parents..tree.len(), turn.map(|turn| parents + turn))
+    };
+    let are_few = places.len() <= TOP_RELAYS;
+    let mut sources = (places.map(|place| (place, tree[place])))
+        .filter(|(_, (_, node))| node.live || !are_few)
+        .sorted_by_cached_key(|(place, (relay, node))| {
+            let fit = (Some(*place) == first_choice, shared_out.contains(place));
+            Reverse((node.live, fit, affinity(relay, name)))
+        })
+        .map(|(_, (_, node))| node.address.clone());
+    let relays = sources.by_ref().take(RELAYS_TRIED).collect_vec();
+    let log = match are_few {
+        true if relays.len() < RELAYS_TRIED => LogUse::AfterRelays,
+        true => LogUse::IfNoRelayIsReached,
+        false => LogUse::Never,
+    };
+    let spare_relays = sources.take(RELAYS_TRIED).collect();
+    Upstream { relays, spare_relays, log, all_relays: tree.len() }
+}
+
+fn parent_of(place: usize) -> Option<usize> {
+    Some(place.checked_sub(TOP_RELAYS)? / RELAY_FAN_OUT)
+}
+
+fn level_of(place: usize) -> Range<usize> {
+    let mut level = 0..TOP_RELAYS;
+    while !level.contains(&place) {
+        level = level.end..level.end + level.len() * RELAY_FAN_OUT;
     }
-    relays.iter().take(RELAYS_TRIED).map(|(_, node)| node.address.clone()).collect()
+    level
+}
+
+/// Numbered nodes take the relays in turn. By hash, the busiest would get twice its share, and by
+/// rank in the map, each node that joins would move all others.
+fn number_in(name: &str) -> Option<usize> {
+    name.rsplit(|c: char| !c.is_ascii_digit()).find(|digits| !digits.is_empty())?.parse().ok()
+}
+
+/// The other nodes that hold a group together with `name`.
+pub fn fellow_replicas(map: &ClusterMap, name: &str) -> Vec<String> {
+    let groups = map.partitions.iter().chain([&map.log]);
+    let own = groups.filter(|placement| placement.holders().any(|holder| holder == name));
+    let fellows = own.flat_map(Placement::holders).filter(|holder| *holder != name).unique();
+    fellows.filter_map(|fellow| Some(map.nodes.get(fellow)?.address.clone())).collect()
 }
 
 /// Whom `name` should ask to pass a call on, when it reaches no member of a group. Nodes with its
@@ -83,6 +145,23 @@ mod tests {
         ClusterMap { nodes, ..ClusterMap::default() }
     }
 
+    fn relays_for(map: &ClusterMap, name: &str, own: &Node) -> Vec<String> {
+        upstream_of(map, name, own).relays
+    }
+
+    #[test]
+    fn however_many_relays_die_few_nodes_may_call_the_log() {
+        let mut map = map_of(Role::Relay, 300);
+        let worker = Node::new("worker", [Role::Sync]);
+        for live in [true, false] {
+            map.nodes.values_mut().for_each(|node| node.live = live);
+            let uses = map.nodes.iter().map(|(name, node)| upstream_of(&map, name, node).log);
+            let callers = uses.filter(|log| *log != LogUse::Never).count();
+            assert_eq!(callers, TOP_RELAYS * (1 + RELAY_FAN_OUT));
+            assert_eq!(upstream_of(&map, "sync-1", &worker).log, LogUse::Never);
+        }
+    }
+
     #[test]
     fn many_relays_form_a_tree_with_few_children_each_and_no_loop() {
         let map = map_of(Role::Relay, 100);
@@ -100,17 +179,28 @@ mod tests {
     }
 
     #[test]
+    fn numbered_workers_are_shared_out_evenly() {
+        let (map, worker) = (map_of(Role::Relay, 100), Node::new("worker", [Role::Sync]));
+        let relay_of = |n| relays_for(&map, &format!("sync-{n}"), &worker).remove(0);
+        assert_eq!((1..=420).map(relay_of).counts().values().all_equal_value(), Ok(&5));
+    }
+
+    #[test]
     fn a_dead_relay_moves_only_its_own_readers() {
-        let mut map = map_of(Role::Relay, 4);
         let worker = Node::new("worker", [Role::Sync]);
         let choices = |map: &ClusterMap| -> Vec<_> {
-            (0..100).map(|n| relays_for(map, &format!("sync-{n}"), &worker).remove(0)).collect()
+            let workers = (0..500).map(|n| relays_for(map, &format!("sync-{n}"), &worker));
+            let relays = map.nodes.iter().map(|(name, node)| relays_for(map, name, node));
+            workers.chain(relays).filter_map(|relays| relays.into_iter().next()).collect()
         };
-        let before = choices(&map);
-        assert_eq!(before.iter().unique().count(), 4);
-        map.nodes.get_mut("node-002").unwrap().live = false;
-        for (before, after) in before.iter().zip(choices(&map)) {
-            assert_eq!(*before != after, before == "node-002");
+        for (relays, dead) in [(4, "node-002"), (60, "node-002"), (60, "node-005")] {
+            let mut map = map_of(Role::Relay, relays);
+            let before = choices(&map);
+            assert_eq!(before.iter().unique().count(), relays);
+            map.nodes.get_mut(dead).unwrap().live = false;
+            for (before, after) in before.iter().zip_eq(choices(&map)) {
+                assert_eq!(*before != after, before == dead);
+            }
         }
     }
 

@@ -40,14 +40,14 @@ impl Frontier {
     }
 
     /// Whether `record` may come next: the log takes only a partition's next commit, and only a
-    /// map that was made from the present one.
+    /// change that was made to the present map.
     pub fn accepts(&self, record: &Record) -> bool {
         match record {
             Record::Commit(record) => {
                 let ordered = self.partitions.get(usize::from(record.partition.0));
                 ordered.is_some_and(|ordered| ordered.commit.next() == record.commit)
             }
-            Record::Map(map) => map.version == self.map.version + 1,
+            Record::MapChange(change) => change.follows(&self.map),
             Record::Typing(_) => true,
         }
     }
@@ -65,7 +65,7 @@ impl Frontier {
                 ordered.unrecorded.push((record.commit, self.position));
                 ordered.commit = record.commit;
             }
-            Record::Map(map) => self.map = map.clone(),
+            Record::MapChange(change) => change.apply_to(Arc::make_mut(&mut self.map)),
             Record::Typing(_) => {}
         }
     }

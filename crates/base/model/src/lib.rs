@@ -12,6 +12,7 @@ mod frontier;
 mod ids;
 mod json;
 mod map;
+mod map_change;
 mod record;
 mod visibility;
 
@@ -24,5 +25,6 @@ pub use frontier::*;
 pub use ids::*;
 pub use json::*;
 pub use map::*;
+pub use map_change::*;
 pub use record::*;
 pub use visibility::*;

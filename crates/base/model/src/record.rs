@@ -5,13 +5,13 @@ use std::sync::Arc;
 use ruma::{OwnedRoomId, OwnedUserId};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMap, CommitNo, Hint, PartitionId};
+use crate::{CommitNo, Hint, MapChange, PartitionId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Record {
     Commit(CommitRecord),
     Typing(TypingRecord),
-    Map(Arc<ClusterMap>),
+    MapChange(Arc<MapChange>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -28,7 +28,7 @@ pub async fn campaign_when_leader_is_silent(raft: &Raft) -> io::Result<Infallibl
         sleep(wait).await;
         // Later on, openraft's own slower retries leave each round time to finish.
         let is_due = |now: Watch| (watch.silence + wait..2 * LEASE).contains(&now.silence);
-        if Watch::of(raft).is_some_and(is_due) {
+        if Watch::of(raft).is_some_and(is_due) && raft.runtime_config().is_elect_enabled() {
             raft.trigger().elect(true).await.map_err(io::Error::other)?;
         }
     }

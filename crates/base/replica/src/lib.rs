@@ -4,6 +4,7 @@
 //! one [`Disk`], and so one fsync. On top of what Raft promises, a group survives a replica that
 //! comes back with an old, empty or damaged disk: see `recovery`, and `docs/recovery.md`.
 
+mod backoff;
 mod backup;
 mod campaign;
 mod disk;

@@ -6,6 +6,7 @@ use openraft::{Config, SnapshotPolicy, async_runtime::WatchReceiver};
 use tokio::time::sleep;
 
 use crate::{
+    backoff::hold_back_hasty_elections,
     campaign::{LEASE, campaign_when_leader_is_silent},
     leading::lead,
     machine::Machine,
@@ -104,9 +105,9 @@ async fn serve<M: Machine>(
     let leading = lead(replica, &raft, proposals);
     let following = async {
         catch_up(replica, &raft, floor, is_founder).await?;
-        campaign_when_leader_is_silent(&raft).await
+        tokio::try_join!(campaign_when_leader_is_silent(&raft), hold_back_hasty_elections(&raft))
     };
-    let (never, ..) = tokio::try_join!(following, leading, purge_excess(replica, &raft))?;
+    let (never, ..) = tokio::try_join!(leading, following, purge_excess(replica, &raft))?;
     Ok(never)
 }
 

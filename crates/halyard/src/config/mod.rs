@@ -13,6 +13,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use halyard_cluster::Seeds;
 use halyard_log::Bootstrap;
 use halyard_model::Role;
 use halyard_wire::Network;
@@ -57,6 +58,9 @@ pub struct Cluster {
     #[serde(default = "default_partitions")]
     pub partitions: std::num::NonZeroU16,
     pub log: BTreeMap<String, Address>,
+    /// Through these a node reaches the log until it has a map.
+    #[serde(default)]
+    pub relays: BTreeMap<String, Address>,
     /// The stores that hold the partitions at first. Only nodes that keep data need them.
     #[serde(default)]
     pub first_stores: BTreeMap<String, Address>,
@@ -190,6 +194,13 @@ impl Config {
         self.cluster.log.values().map(Address::to_string).collect()
     }
 
+    pub fn seeds(&self) -> Seeds {
+        let Cluster { log, relays, .. } = &self.cluster;
+        let relays = relays.iter().filter(|(name, _)| !log.contains_key(*name));
+        let relays = relays.map(|(name, address)| (name.clone(), address.to_string())).collect();
+        Seeds { log: self.log_addresses(), relays }
+    }
+
     /// It is keyed by the server's name too. A node that keeps no data has nothing else to show
     /// that its name for the server is wrong, and would make accounts and events under it.
     pub fn network(&self, own_address: impl Into<String>) -> Result<Network> {
@@ -207,7 +218,10 @@ impl Config {
     pub fn bootstrap(&self) -> Bootstrap {
         let cluster = &self.cluster;
         let mut nodes = BTreeMap::new();
-        for (role, members) in [(Role::Log, &cluster.log), (Role::Store, &cluster.first_stores)] {
+        let Cluster { log, relays, first_stores, .. } = cluster;
+        for (role, members) in
+            [(Role::Log, log), (Role::Relay, relays), (Role::Store, first_stores)]
+        {
             for (name, address) in members {
                 let new = || halyard_model::Node::new(address.to_string(), []);
                 nodes.entry(name.clone()).or_insert_with(new).roles.insert(role);

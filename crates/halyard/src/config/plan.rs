@@ -74,6 +74,7 @@ impl Plan {
                 signing_key_file: SIGNING_KEY_FILE.into(),
                 partitions: self.partitions,
                 log: self.addresses(Role::Log),
+                relays: self.addresses(Role::Relay),
                 first_stores,
             },
             clients: self.clients.clone(),

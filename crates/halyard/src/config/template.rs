@@ -44,6 +44,9 @@ partitions = {partitions}
 # The nodes with the log role.
 [cluster.log]
 {log}
+# The nodes with the relay role. A starting node goes through them, which spares the log.
+[cluster.relays]
+{relays}
 # Where the partitions are put at the cluster's first start. Only log and store nodes read this.
 [cluster.first_stores]
 {first_stores}
@@ -77,6 +80,7 @@ notaries = {notaries}
             signing_key_file = value(&cluster.signing_key_file),
             partitions = cluster.partitions,
             log = table(&cluster.log),
+            relays = table(&cluster.relays),
             first_stores = table(&cluster.first_stores),
             open_registration = clients.open_registration,
             rate_limits = clients.rate_limits,

@@ -7,9 +7,9 @@ use std::{sync::Arc, time::Duration};
 
 use halyard_cluster::{
     admin::{Request, Status},
-    calls::Heartbeat,
+    calls::{Heartbeat, MapNews},
 };
-use halyard_model::{ClusterMap, Epoch, Error, Frontier, Record, Role};
+use halyard_model::{ClusterMap, Epoch, Error, Frontier, MapChange, Record, Role};
 use halyard_protocol::Declined;
 use halyard_replica::Leadership;
 use itertools::Itertools;
@@ -36,12 +36,12 @@ impl Keeper {
         Self { leader, first_map, liveness: Mutex::default() }
     }
 
-    pub fn hear(&self, heartbeat: Heartbeat) -> Result<Option<Arc<ClusterMap>>, Declined> {
+    pub fn hear(&self, heartbeat: Heartbeat) -> Result<MapNews, Declined> {
         self.leader.leadership()?;
         let map = self.map();
         let mut liveness = self.liveness.lock();
         heartbeat.reports.into_iter().for_each(|report| liveness.hear(&map, report));
-        Ok((map.version > heartbeat.map_version).then_some(map))
+        Ok(self.leader.tail.map_news(heartbeat.map_version))
     }
 
     pub async fn obey(&self, request: Request) -> Result<Status, Declined> {
@@ -111,10 +111,10 @@ impl Keeper {
         if map == *before {
             return Ok(());
         }
-        map.version += 1;
-        let map = Arc::new(map);
-        self.leader.append(vec![Record::Map(map.clone())]).await?;
-        if self.map() != map {
+        let change = MapChange::between(before, &map);
+        map.version = change.version;
+        self.leader.append(vec![Record::MapChange(Arc::new(change))]).await?;
+        if *self.map() != map {
             return Err(Declined::Failed(Error::unavailable("the map changed meanwhile")));
         }
         log_changes(before, &map);

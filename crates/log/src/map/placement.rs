@@ -104,6 +104,7 @@ impl<'a> Planner<'a> {
         self.load.contains_key(node)
     }
 
+    /// It looks at every node, which takes too long to do for every group on every tick.
     fn emptiest_outside(&self, group: usize) -> Option<&'a str> {
         self.emptiest_outside_by(group, |_| 0)
     }
@@ -120,22 +121,21 @@ impl<'a> Planner<'a> {
 
     fn repair(&mut self) {
         for group in (0..self.groups.len()).filter(|&group| self.facts.led[group].is_some()) {
-            let Some(target) = self.emptiest_outside(group) else { continue };
             let Placement { replicas, moving, .. } = &self.groups[group];
             let lost = replicas.iter().position(|name| (self.facts.is_lost)(name));
             let unwanted = replicas.iter().position(|name| {
                 let node = &self.facts.nodes[name];
                 node.draining || !node.roles.contains(&self.facts.role)
             });
-            if *moving {
+            let is_wanting = lost.or(unwanted).is_some() || replicas.len() < COPIES;
+            let slot = match moving {
                 // A move may be waiting for the very node that was lost.
-                if lost.is_some() {
-                    self.move_replica(group, lost, target);
-                }
-            } else if self.moves < self.move_limit()
-                && (lost.or(unwanted).is_some() || replicas.len() < COPIES)
-            {
-                self.move_replica(group, lost.or(unwanted), target);
+                true if lost.is_some() => lost,
+                false if is_wanting && self.moves < self.move_limit() => lost.or(unwanted),
+                _ => continue,
+            };
+            if let Some(target) = self.emptiest_outside(group) {
+                self.move_replica(group, slot, target);
             }
         }
     }
@@ -164,16 +164,20 @@ impl<'a> Planner<'a> {
     }
 
     fn shift_a_replica(&mut self) -> bool {
+        let by_load = self.load.iter().sorted_by_key(|(_, load)| **load).collect_vec();
         let shifts =
             (0..self.groups.len()).filter(|&group| self.is_steady(group)).filter_map(|group| {
-                let target = self.emptiest_outside(group)?;
-                let loads = self.groups[group].replicas.iter().map(|name| self.load[name.as_str()]);
+                let replicas = &self.groups[group].replicas;
+                let is_outside = |node: &str| replicas.iter().all(|held| held != node);
+                let (_, least) = by_load.iter().find(|(node, _)| is_outside(node))?;
+                let loads = replicas.iter().map(|name| self.load[name.as_str()]);
                 // Of equals this takes the last, which spares the leader.
                 let (slot, fullest) = loads.enumerate().max_by_key(|(_, load)| *load)?;
-                let gap = fullest.checked_sub(self.load[target]).filter(|gap| *gap > 1)?;
-                Some((gap, slot, group, target))
+                let gap = fullest.checked_sub(**least).filter(|gap| *gap > 1)?;
+                Some((gap, slot, group))
             });
-        let Some((_, slot, group, target)) = shifts.max() else { return false };
+        let Some((_, slot, group)) = shifts.max() else { return false };
+        let target = self.emptiest_outside(group).expect("a node outside it has less load");
         self.move_replica(group, Some(slot), target);
         true
     }

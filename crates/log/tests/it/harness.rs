@@ -9,7 +9,7 @@ use std::{
 
 use futures::{FutureExt, future::select};
 use halyard_cluster::{
-    Cluster, Feed, Subscription, Update,
+    Cluster, Feed, Seeds, Subscription, Update,
     admin::{self, Request, Status},
 };
 use halyard_log::Bootstrap;
@@ -77,7 +77,7 @@ impl TestCluster {
             replicated: self.log_addresses().len() > 1,
             quota_bytes: None,
         };
-        let (bootstrap, log) = (self.bootstrap.clone(), self.log_addresses());
+        let (bootstrap, seeds) = (self.bootstrap.clone(), self.seeds());
         let (pauses, mut paused) = tokio::sync::mpsc::unbounded_channel::<mpsc::Receiver<()>>();
         let (announce, joined) = watch::channel(None);
         let (accepting, refusing) = oneshot::channel();
@@ -90,7 +90,7 @@ impl TestCluster {
                 let host = Host::new(Disk::open(disk).unwrap(), network.clone());
                 halyard_log::start(&host, &network, bootstrap).await.unwrap();
             }
-            let joining = Cluster::join(network.clone(), log, name, node);
+            let joining = Cluster::join(network.clone(), seeds, name, node);
             tokio::spawn(async move {
                 let cluster = joining.await;
                 let feed = Feed::start(cluster.clone()).await;
@@ -164,6 +164,12 @@ impl TestCluster {
         };
         let port = self.ports.entry(name.into()).or_insert_with(|| shared_port("127.0.0.1:0"));
         Node::new(port.local_addr().unwrap().to_string(), [role])
+    }
+
+    fn seeds(&self) -> Seeds {
+        let relays = self.bootstrap.nodes.iter().filter(|(_, node)| node.serves(Role::Relay));
+        let relays = relays.map(|(name, node)| (name.clone(), node.address.clone())).collect();
+        Seeds { log: self.log_addresses(), relays }
     }
 
     fn log_addresses(&self) -> Vec<String> {

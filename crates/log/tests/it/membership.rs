@@ -42,6 +42,14 @@ async fn a_move_ends_when_the_partitions_leader_reports_its_new_voters() {
 }
 
 #[tokio::test]
+async fn a_node_whose_seed_relays_are_all_gone_still_joins() {
+    let mut cluster = TestCluster::start(&["log-1", "relay-1", "store-1"]).await;
+    cluster.kill("relay-1");
+    cluster.launch("sync-1");
+    Traffic::new(&cluster).await.deliver(5).await;
+}
+
+#[tokio::test]
 async fn an_unknown_node_cannot_be_drained() {
     let cluster = TestCluster::start(&["log-1", "store-1"]).await;
     let refusal = cluster.admin(Request::Drain("store-9".into())).await.unwrap_err();

@@ -101,7 +101,7 @@ fn route(directory: &mut Directory, batch: &Batch) -> Routed {
             Record::Typing(record) => {
                 typed.extend(directory.note_typing(record, position).map(|room| (position, room)));
             }
-            Record::Map(_) => {}
+            Record::MapChange(_) => {}
         }
     }
     directory.routed = batch.frontier_after.clone();

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use halyard_cluster::Cluster;
+use halyard_cluster::{Cluster, Seeds};
 use halyard_log::Bootstrap;
 use halyard_model::{Error, Node, PartitionId, Role};
 use halyard_partition::Store;
@@ -40,7 +40,8 @@ impl Rig {
         let running = bootstrap.nodes.keys().map(launched).collect();
         let (network, node) = (Network::new(&SECRET, "client"), Node::new("client", [Role::Sync]));
         let log = vec![bootstrap.nodes["log"].address.clone()];
-        let client = soon(Cluster::join(network, log, "client".into(), node)).await;
+        let seeds = Seeds { log, ..Seeds::default() };
+        let client = soon(Cluster::join(network, seeds, "client".into(), node)).await;
         let rig = Self { client, running, bootstrap, _reserved: reserved, dir };
         rig.leader().await;
         rig
@@ -156,9 +157,10 @@ fn launch(bootstrap: &Bootstrap, dir: &TempDir, name: &str) -> (Runtime, Network
             halyard_log::start(&host, &network, bootstrap).await.unwrap();
         } else {
             let log = vec![bootstrap.nodes["log"].address.clone()];
+            let seeds = Seeds { log, ..Seeds::default() };
             let mut builder = Store::builder();
             counters::register(&mut builder);
-            builder.start(&host, &Cluster::join(network, log, name, node).await);
+            builder.start(&host, &Cluster::join(network, seeds, name, node).await);
         }
     });
     (runtime, handle)

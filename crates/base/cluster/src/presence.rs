@@ -1,0 +1,149 @@
+//! Keeps this node in the map, its copy of the map new, and its standby connections open.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use halyard_model::PartitionId;
+use halyard_wire::Message;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use crate::{
+    Batcher, Gap,
+    calls::{Heartbeat, MapNews, Report},
+    links::Links,
+};
+
+const HEARTBEAT_EVERY: Duration = Duration::from_millis(500);
+/// Bounds how often a relay calls upward, however many nodes report to it.
+const REPORTS_GATHER: Duration = Duration::from_millis(100);
+/// How long a node waits for its relays before it asks the log whether they are still the right
+/// ones. It grows with the cluster, so that the rate of such calls at the log does not.
+const PATIENCE_PER_RELAY: Duration = Duration::from_millis(250);
+const LEAST_PATIENCE: Duration = Duration::from_secs(1);
+/// A failover has no time for handshakes, or for a network that has forgotten an idle path.
+const GREET_EVERY: Duration = Duration::from_secs(10);
+
+#[derive(Serialize, Deserialize)]
+struct Greet;
+
+impl Message for Greet {
+    const NAME: &'static str = "cluster.Greet";
+    type Reply = ();
+}
+
+pub struct Presence {
+    pub links: Arc<Links>,
+    pub reports: Batcher<Vec<Report>, ()>,
+    pub leading: Mutex<BTreeMap<PartitionId, Vec<String>>>,
+}
+
+impl Presence {
+    pub fn new(links: Arc<Links>) -> Arc<Self> {
+        let owned = links.clone();
+        let gap = |_| Gap::at_least(REPORTS_GATHER);
+        let reports = Batcher::paced(&links.network, usize::MAX, gap, move |reports| {
+            let (links, reports) = (owned.clone(), itertools::concat(reports));
+            async move {
+                let news = links.ask_log(heartbeat(&links, reports)).await?;
+                take_in(&links, news);
+                Ok(())
+            }
+        });
+        Arc::new(Self { links, reports, leading: Mutex::default() })
+    }
+
+    /// Returns once the map shows this node as live, and keeps it so until the network closes.
+    pub async fn join(self: &Arc<Self>) {
+        let Links { network, name, node: own, map, .. } = &*self.links;
+        network.on(async |Greet| ());
+        let mut warned = false;
+        loop {
+            self.be_heard("waiting for the log; a majority of its nodes must be up").await;
+            let listed = map.borrow().nodes.get(name).filter(|node| node.live).cloned();
+            match listed {
+                Some(node) if node.address == own.address => break,
+                Some(node) if !std::mem::replace(&mut warned, true) => tracing::warn!(
+                    "waiting for the node named {name} at {} to stop; each node needs a name of \
+                     its own",
+                    node.address
+                ),
+                _ => {}
+            }
+            sleep(HEARTBEAT_EVERY / 2).await;
+        }
+        network.spawn(self.clone().keep_reporting());
+        network.spawn(keep_greeting(self.links.clone()));
+    }
+
+    async fn keep_reporting(self: Arc<Self>) {
+        loop {
+            let heard = self.be_heard("this node's heartbeat is not reaching the log");
+            tokio::join!(heard, sleep(HEARTBEAT_EVERY));
+        }
+    }
+
+    async fn be_heard(&self, complaint: &str) {
+        let by_the_usual_way = async {
+            while let Err(error) = self.reports.submit(self.own_report()).await {
+                tracing::warn!(%error, "{complaint}");
+                sleep(HEARTBEAT_EVERY).await;
+            }
+        };
+        tokio::select! {
+            () = by_the_usual_way => {}
+            () = self.go_past_relays() => {}
+        }
+    }
+
+    async fn go_past_relays(&self) {
+        let links = &self.links;
+        loop {
+            let patience = LEAST_PATIENCE.max(PATIENCE_PER_RELAY * links.relay_count() as u32);
+            sleep(patience.mul_f32(rand::random_range(1.0..2.0))).await;
+            if links.has_relays()
+                && let Some(news) =
+                    links.ask_log_directly(heartbeat(links, self.own_report())).await
+            {
+                return take_in(links, news);
+            }
+        }
+    }
+
+    fn own_report(&self) -> Vec<Report> {
+        let Links { name, node, .. } = &*self.links;
+        vec![Report {
+            name: name.clone(),
+            node: node.clone(),
+            leading: self.leading.lock().clone(),
+        }]
+    }
+}
+
+fn heartbeat(links: &Links, reports: Vec<Report>) -> Heartbeat {
+    Heartbeat { reports, map_version: links.map.borrow().version }
+}
+
+fn take_in(links: &Links, news: MapNews) {
+    let changes = match news {
+        MapNews::Whole(map) => return links.adopt(&map),
+        MapNews::Changes(changes) => changes,
+    };
+    // The feed may have brought some of them meanwhile.
+    let mut map = links.map.borrow().clone();
+    for change in changes {
+        if change.follows(&map) {
+            change.apply_to(Arc::make_mut(&mut map));
+        }
+    }
+    links.adopt(&map);
+}
+
+async fn keep_greeting(links: Arc<Links>) {
+    loop {
+        let standbys = links.standbys();
+        join_all(standbys.iter().map(|address| links.network.call(address, Greet))).await;
+        sleep(GREET_EVERY.mul_f32(rand::random_range(0.5..1.0))).await;
+    }
+}
