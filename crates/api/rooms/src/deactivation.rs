@@ -7,7 +7,7 @@ use futures::{StreamExt, stream};
 use halyard_account_api::require_password;
 use halyard_http::{ApiResult, Client, Ctx};
 use halyard_model::{Membership, Result};
-use halyard_protocol::{accounts::Deactivate, history::RoomsOf};
+use halyard_protocol::accounts::Deactivate;
 use ruma::{
     OwnedUserId,
     api::client::account::{ThirdPartyIdRemovalStatus, deactivate::v3 as deactivate},
@@ -35,9 +35,7 @@ pub async fn deactivate(
 }
 
 async fn end_invites_and_knocks(ctx: Ctx, user: OwnedUserId) -> Result<()> {
-    let frontier = ctx.feed.fresh().await?;
-    let rooms = ctx.cluster.read_all(&frontier, RoomsOf { users: vec![user.clone()] }).await?;
-    let mut pending: Vec<_> = rooms.into_iter().flatten().flatten().collect();
+    let mut pending = ctx.worker.rooms_of(&user).await?;
     pending
         .retain(|room| matches!(room.membership(), Some(Membership::Invite | Membership::Knock)));
     let (ctx, user) = (&ctx, &user);

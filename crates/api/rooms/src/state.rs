@@ -2,7 +2,6 @@
 
 use halyard_http::{ApiResult, Client, Ctx, Routes, not_in};
 use halyard_model::{Error, Event, Membership, StateKey};
-use halyard_protocol::history::RoomsOf;
 use ruma::{
     api::client::{
         membership::{
@@ -99,9 +98,7 @@ async fn joined_rooms(
     ctx: Ctx,
     request: Client<joined_rooms::v3::Request>,
 ) -> ApiResult<joined_rooms::v3::Response> {
-    let query = RoomsOf { users: vec![request.user] };
-    let rooms = ctx.cluster.read_all(&ctx.feed.current(), query).await?;
-    let rooms = rooms.into_iter().flatten().flatten();
+    let rooms = ctx.worker.rooms_of(&request.user).await?.into_iter();
     let joined = rooms.filter(|room| room.membership() == Some(Membership::Join));
     Ok(joined_rooms::v3::Response::new(joined.map(|room| room.room).collect()))
 }

@@ -14,6 +14,7 @@ mod json;
 mod map;
 mod map_change;
 mod record;
+mod roster;
 mod visibility;
 
 pub use access_token::*;
@@ -27,4 +28,5 @@ pub use json::*;
 pub use map::*;
 pub use map_change::*;
 pub use record::*;
+pub use roster::*;
 pub use visibility::*;

@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use halyard_model::{
-    Cursor, Delta, Event, Membership, Position, ReadMark, Receipt, Replaced, RoomTotals, StateKey,
-    TimelineEvent,
+    Cursor, Delta, Epoch, Event, Membership, PartitionId, Position, ReadMark, Receipt, Replaced,
+    RoomTotals, Roster, StateKey, TimelineEvent,
 };
 use halyard_wire::Lane;
 use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId};
@@ -25,6 +25,14 @@ pub struct RoomsOf {
     pub users: Vec<OwnedUserId>,
 }
 request!(Query RoomsOf -> Vec<Vec<MemberRoom>>);
+
+/// At least those local users who ever had a membership on the partition that is asked.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadRoster {
+    pub partition: PartitionId,
+    pub epoch: Epoch,
+}
+request!(Query ReadRoster -> Arc<Roster>);
 
 /// One user's standing in one room, if they ever had any.
 #[derive(Clone, Debug, Serialize, Deserialize)]

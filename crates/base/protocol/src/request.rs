@@ -26,7 +26,7 @@ pub trait Command: Owned + Portable {
     }
 }
 
-/// A query that is not [`Owned`] is put to every partition.
+/// A query that is not [`Owned`] is put to the partitions that its caller picks.
 pub trait Query: Portable {
     const NAME: &'static str;
     const LANE: Lane = Lane::Quick;

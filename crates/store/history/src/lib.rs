@@ -11,6 +11,7 @@ mod members;
 mod memo;
 mod notifying;
 mod receipts;
+mod roster;
 mod state;
 mod timeline;
 mod totals;
@@ -23,12 +24,14 @@ pub use memo::HistoryMemo;
 use ruma::ServerName;
 
 pub fn register(builder: &mut Builder, server_name: &ServerName) {
-    let server_name = server_name.to_owned();
+    let (server_name, ours) = (server_name.to_owned(), server_name.to_owned());
+    let rosters = roster::Rosters::default();
     builder
         .room_events(commit::fill_body)
         .command(move |txn, command| receipts::set(txn, &server_name, command))
         .command(commit::note_key_change)
         .command(commit::forget)
+        .query(move |view, query| Ok(rosters.read(view, &ours, query)))
         .quick_query(members::rooms_of)
         .quick_query(members::room_of)
         .quick_query(members::read_heroes)

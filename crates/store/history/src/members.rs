@@ -2,21 +2,23 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use halyard_model::{CommitNo, Delta, Event, Membership, Result, RoomTotals, StateKey};
+use halyard_model::{
+    CommitNo, Delta, Event, Hint, Membership, Result, RoomTotals, Roster, StateKey,
+};
 use halyard_partition::{Rows, THIS_COMMIT, Table, Txn, Versioned, View};
 use halyard_protocol::{
     At,
     history::{MemberRoom, ReadHeroes, ReadServers, RoomOf, RoomsOf},
 };
-use ruma::{OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, UserId};
+use ruma::{OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, ServerName, UserId};
 use serde::{Deserialize, Serialize};
 
 use crate::{events, state, totals, unread};
 
 /// Remote users are here too: their key changes must find their rooms.
 const STANDINGS: Table<(OwnedUserId, OwnedRoomId), Standing> = Table::new(25);
-/// Every partition is asked for a user's rooms, and most have none. A point read learns that from
-/// the files' filters, where a scan would read a block of each.
+/// The users in `STANDINGS`. For one who is not, a point read learns that from the files' filters,
+/// where a scan would read a block of each.
 const HAS_STANDINGS: Table<OwnedUserId, ()> = Table::new(36);
 const FORGOTTEN: Versioned<(OwnedUserId, OwnedRoomId), ()> = Versioned::new(26);
 const JOINED_BY_SERVER: Table<(OwnedRoomId, OwnedServerName), i64> = Table::new(27);
@@ -137,6 +139,15 @@ fn choose_heroes(txn: &mut Txn, room: &RoomId, moves: &[Move]) {
 /// The servers that have a joined member, ours included.
 pub fn servers(rows: &Rows, room: &RoomId) -> Vec<OwnedServerName> {
     SERVERS.get(rows, room).unwrap_or_default()
+}
+
+/// At least those of a server's users who ever had a membership on this partition.
+pub fn roster(rows: &Rows, server: &ServerName) -> Roster {
+    let mut roster = Roster::default();
+    HAS_STANDINGS.users(rows, |user| {
+        roster.extend((user.server_name() == server).then(|| Hint::of(user.as_str())));
+    });
+    roster
 }
 
 /// Does nothing, and returns false, if the user never had a membership.

@@ -2,10 +2,10 @@
 
 use std::{ops::Deref, time::Instant};
 
-use halyard_model::{CommitNo, Horizon, Position};
+use halyard_model::{CommitNo, Hint, Horizon, Position};
 use halyard_protocol::At;
 
-use crate::{Rows, positions};
+use crate::{Rows, ledger::COMMITS, positions};
 
 /// A snapshot of a replica that has applied at least its horizon's commit.
 pub struct View {
@@ -50,6 +50,19 @@ impl View {
     /// A stamped value with its position, unless it comes after the horizon.
     pub fn at<T>(&self, (commit, value): (CommitNo, T)) -> Option<At<T>> {
         Some(At { position: self.position_of(commit)?, value })
+    }
+
+    /// The users whom rooms' records name, from just after `commit` up to the horizon. `None` if
+    /// those commits are no longer kept.
+    pub fn members_named_after(&self, commit: CommitNo) -> Option<Vec<Hint>> {
+        let mut named = Vec::new();
+        for commit in (commit.0 + 1..=self.upto().0).map(CommitNo) {
+            let notice = COMMITS.get(self, commit)?.notice;
+            if notice.room.is_some() {
+                named.extend(notice.users);
+            }
+        }
+        Some(named)
     }
 
     /// The newest commit at or before `position`, and within the horizon.

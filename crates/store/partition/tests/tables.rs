@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use halyard_model::{CommitNo, Error, Position};
 use halyard_partition::{Recent, THIS_COMMIT, Table, Versioned, testing::MemoryPartition};
 use proptest::prelude::*;
-use ruma::{OwnedUserId, user_id};
+use ruma::{OwnedUserId, UserId, user_id};
 
 const PLAIN: Table<(String, String, i64), u8> = Table::new(250);
 const VERSIONED: Versioned<(String,), u8> = Versioned::new(251);
@@ -161,4 +161,30 @@ fn an_oversized_key_is_refused_and_never_found() {
     });
     assert!(matches!(written, Err(Error::Refused { status: 413, .. })));
     assert_eq!(RECENT.get(&partition.view_at(partition.position()), &key), None);
+}
+
+#[test]
+fn every_user_of_a_table_is_found_among_any_number_of_their_other_rows() {
+    const BEFORE: Table<(OwnedUserId, u32), ()> = Table::new(240);
+    const LISTED: Table<OwnedUserId, ()> = Table::new(241);
+    const AFTER: Table<(OwnedUserId, u32), ()> = Table::new(242);
+    let (mut partition, mut listed) = (MemoryPartition::new(|_| {}), Vec::new());
+    let counts = [0_u32, 1, 31, 32, 33, 100];
+    for (before, after, is_listed) in itertools::iproduct!(counts, counts, [false, true]) {
+        let user = UserId::parse(format!("@{before}-{after}-{is_listed}:here")).unwrap();
+        let written = partition.transact(user.as_str(), |txn| {
+            (0..before).for_each(|n| BEFORE.put(txn, (&user, n), &()));
+            (0..after).for_each(|n| AFTER.put(txn, (&user, n), &()));
+            if is_listed {
+                LISTED.flag(txn, &user);
+            }
+            Ok(())
+        });
+        written.unwrap();
+        listed.extend(is_listed.then_some(user));
+    }
+    let mut found = Vec::new();
+    LISTED.users(&partition.view_at(partition.position()), |user| found.push(user));
+    listed.sort();
+    assert_eq!(found, listed);
 }

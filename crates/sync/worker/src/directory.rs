@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 use crate::{
     recent::Recent,
     room::{Follower, Room},
+    rosters::Rosters,
     typing::Typists,
     user::User,
 };
@@ -27,6 +28,7 @@ pub struct Directory {
     pub users: ByHint<User>,
     pub rooms: ByHint<Room>,
     pub typists: Typists,
+    pub rosters: Rosters,
     /// The newest record of any room whose hint falls in each bucket.
     touched: Box<[Position]>,
 }
@@ -42,7 +44,8 @@ impl Directory {
     pub fn new(routed: Arc<Frontier>) -> Self {
         let touched = vec![routed.position; TOUCH_BUCKETS].into();
         let (users, rooms) = (ByHint(FxHashMap::default()), ByHint(FxHashMap::default()));
-        Self { routed, users, rooms, typists: Typists::new(), touched }
+        let rosters = Rosters::new(routed.clone());
+        Self { routed, users, rooms, typists: Typists::new(), rosters, touched }
     }
 
     pub fn user(&self, id: &UserId) -> Option<Arc<User>> {

@@ -16,6 +16,7 @@ use crate::{
     offload::off_thread_if_long,
     pending::Arrival,
     room::Room,
+    rosters,
     user::{Halt, User},
     wake::News,
     worker::Shared,
@@ -42,11 +43,12 @@ pub async fn follow<B: Backend>(shared: Arc<Shared<B>>, updates: impl Stream<Ite
 }
 
 /// Records were missed, so every user is loaded again. Their tokens stay valid.
-fn restart<B>(shared: &Shared<B>, frontier: Arc<Frontier>) {
+fn restart<B: Backend>(shared: &Arc<Shared<B>>, frontier: Arc<Frontier>) {
     let fresh = Directory::new(frontier.clone());
     let stale = std::mem::replace(&mut *shared.directory.write(), fresh);
     stale.users.iter().for_each(|user| user.retire(&shared.directory, Halt::Reload));
     shared.published.set(frontier);
+    shared.backend.run(rosters::fetch_missing(shared.clone()));
     metrics::counter!("halyard_sync_restarts_total").increment(1);
 }
 
@@ -84,6 +86,7 @@ fn route(directory: &mut Directory, batch: &Batch) -> Routed {
     for (position, record) in batch.positioned() {
         match record {
             Record::Commit(record) => {
+                directory.rosters.take_in(record);
                 let about_room = record.room.is_some();
                 let rooms =
                     record.room.map(|hint| directory.touch(hint, position)).unwrap_or_default();

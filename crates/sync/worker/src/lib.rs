@@ -10,6 +10,7 @@
 mod account;
 mod attempt;
 mod backend;
+mod batches;
 mod catch_up;
 mod directory;
 mod elsewhere;
@@ -25,6 +26,7 @@ mod poll;
 mod published;
 mod recent;
 mod room;
+mod rosters;
 mod sweep;
 mod typing;
 mod user;

@@ -1,102 +1,90 @@
-//! Loads users in batches, so that taking over a dead worker's shards costs few round trips.
+//! Loads a user's account and rooms, from only the partitions that hold them.
+//!
+//! The user must already be subscribed to the part, so that the load is as of a later position.
 
 use std::sync::Arc;
 
-use futures::{StreamExt, future::try_join_all, stream};
-use halyard_model::{Error, Frontier, PartitionId, Result};
-use halyard_protocol::{At, accounts::LoadAccounts, history::RoomsOf};
-use tokio::sync::mpsc;
+use futures::future::try_join_all;
+use halyard_model::{Error, PartitionId, Position, Result};
+use halyard_protocol::{
+    At,
+    accounts::{Account, LoadAccounts},
+    history::{MemberRoom, RoomsOf},
+};
+use ruma::UserId;
 
 use crate::{
     Backend,
+    batches::{Batches, Waiting},
     user::{Halt, User},
-    worker::{BUSY, Shared},
+    worker::Shared,
 };
 
-const MOST_WAITING: usize = 1 << 16;
-/// A batch of rooms costs a call to every partition, so few and full batches are cheapest.
-const USERS_PER_BATCH: usize = 512;
-const BATCHES_IN_FLIGHT: usize = 2;
-
-#[derive(Clone, Copy)]
-pub enum Part {
-    /// Each partition has its own queue, so that a dead one holds back only its own accounts.
-    Account(PartitionId),
-    Rooms,
-}
-
+/// One partition's queues.
 pub struct Loader {
-    part: Part,
-    queue: mpsc::Sender<Arc<User>>,
+    accounts: Batches<Option<Account>>,
+    rooms: Batches<Vec<MemberRoom>>,
 }
 
-pub struct Waiting(Part, mpsc::Receiver<Arc<User>>);
+pub struct Unserved(PartitionId, Waiting<Option<Account>>, Waiting<Vec<MemberRoom>>);
 
 impl Loader {
-    pub fn new(part: Part) -> (Self, Waiting) {
-        let (queue, waiting) = mpsc::channel(MOST_WAITING);
-        (Self { part, queue }, Waiting(part, waiting))
-    }
-
-    /// `user` must already be subscribed to the part, so that the load is as of a later position.
-    pub fn ask<B>(&self, shared: &Shared<B>, user: &Arc<User>) {
-        let part = if matches!(self.part, Part::Rooms) { "rooms" } else { "account" };
-        metrics::counter!("halyard_sync_loads_total", "part" => part).increment(1);
-        if self.queue.try_send(user.clone()).is_err() {
-            user.retire(&shared.directory, Halt::Failed(BUSY));
-        }
+    pub fn new(partition: PartitionId) -> (Self, Unserved) {
+        let ((accounts, for_accounts), (rooms, for_rooms)) = (Batches::new(), Batches::new());
+        (Self { accounts, rooms }, Unserved(partition, for_accounts, for_rooms))
     }
 }
 
-pub async fn serve<B: Backend>(shared: Arc<Shared<B>>, Waiting(part, mut waiting): Waiting) {
-    let batches =
-        stream::poll_fn(|context| waiting.poll_recv(context)).ready_chunks(USERS_PER_BATCH);
-    batches.for_each_concurrent(BATCHES_IN_FLIGHT, |users| load(&shared, part, users)).await;
-}
-
-async fn load<B: Backend>(shared: &Shared<B>, part: Part, users: Vec<Arc<User>>) {
-    let frontier = shared.directory.read().routed.clone();
-    let loaded = match part {
-        Part::Account(partition) => load_accounts(shared, &frontier, partition, &users).await,
-        Part::Rooms => load_rooms(shared, &frontier, &users).await,
-    };
-    if let Err(error) = loaded {
-        tracing::warn!(%error, users = users.len(), "cannot load users");
-        let halt =
-            Halt::Failed(Error::unavailable(format!("the account cannot be loaded ({error})")));
-        users.iter().for_each(|user| user.retire(&shared.directory, halt.clone()));
+impl Unserved {
+    pub fn serve<B: Backend>(self, shared: &Arc<Shared<B>>) {
+        let (Self(id, accounts, rooms), backend) = (self, &shared.backend);
+        backend.run(accounts.serve(shared.clone(), id, |users| LoadAccounts { users }));
+        backend.run(rooms.serve(shared.clone(), id, |users| RoomsOf { users }));
     }
 }
 
-async fn load_accounts<B: Backend>(
-    shared: &Shared<B>,
-    frontier: &Frontier,
-    partition: PartitionId,
-    users: &[Arc<User>],
-) -> Result<()> {
-    let query = LoadAccounts { users: users.iter().map(|user| user.id.clone()).collect() };
-    for (user, account) in users.iter().zip(shared.backend.read(frontier, partition, query).await?)
-    {
+pub async fn account<B>(shared: Arc<Shared<B>>, user: Arc<User>) {
+    metrics::counter!("halyard_sync_loads_total", "part" => "account").increment(1);
+    let partition = shared.published.now().map.partition_of(user.id.as_str());
+    match shared.loaders[usize::from(partition.0)].accounts.ask(user.id.clone()).await {
         // An account that does not exist yet may do so by the time that a request's fence passes.
-        let value = account.unwrap_or_default();
-        user.load_account(&shared.directory, At { position: frontier.position, value });
+        Ok(At { position, value }) => {
+            user.load_account(&shared.directory, At { position, value: value.unwrap_or_default() });
+        }
+        Err(error) => give_up(&shared, &user, error),
     }
-    Ok(())
 }
 
-async fn load_rooms<B: Backend>(
-    shared: &Shared<B>,
-    frontier: &Frontier,
-    users: &[Arc<User>],
-) -> Result<()> {
-    let query = RoomsOf { users: users.iter().map(|user| user.id.clone()).collect() };
-    let ask = |partition| shared.backend.read(frontier, partition, query.clone());
-    let mut replies = try_join_all(frontier.map.partition_ids().map(ask)).await?;
-    for (index, user) in users.iter().enumerate() {
-        let value =
-            replies.iter_mut().flat_map(|reply| std::mem::take(&mut reply[index])).collect();
-        user.load_rooms(&shared.directory, At { position: frontier.position, value });
-        tokio::task::consume_budget().await;
+pub async fn rooms<B>(shared: Arc<Shared<B>>, user: Arc<User>) {
+    metrics::counter!("halyard_sync_loads_total", "part" => "rooms").increment(1);
+    match rooms_of(&shared, &user.id).await {
+        Ok(rooms) => user.load_rooms(&shared.directory, rooms),
+        Err(error) => give_up(&shared, &user, error),
     }
-    Ok(())
+}
+
+/// The user's memberships as of one position. Each room comes with the position, which may be
+/// later, as of which the rest of it was read.
+pub async fn rooms_of<B>(shared: &Shared<B>, user: &UserId) -> Result<At<Vec<At<MemberRoom>>>> {
+    let (frontier, partitions) = shared.partitions_of(user).await?;
+    let ask = |id: PartitionId| shared.loaders[usize::from(id.0)].rooms.ask(user.to_owned());
+    let replies = try_join_all(partitions.into_iter().map(ask)).await?;
+    let rooms = replies.into_iter().flat_map(|reply| cut_back(reply, frontier.position));
+    Ok(At { position: frontier.position, value: rooms.collect() })
+}
+
+/// Leaves out the changes of membership after `upto`, which the log brings.
+fn cut_back(reply: At<Vec<MemberRoom>>, upto: Position) -> impl Iterator<Item = At<MemberRoom>> {
+    reply.value.into_iter().filter_map(move |mut room| {
+        room.memberships.retain(|change| change.position <= upto);
+        (!room.memberships.is_empty()).then_some(At { position: reply.position, value: room })
+    })
+}
+
+fn give_up<B>(shared: &Shared<B>, user: &User, error: Error) {
+    let error = match error {
+        Error::Overloaded { .. } => error,
+        error => Error::unavailable(format!("the account cannot be loaded ({error})")),
+    };
+    user.retire(&shared.directory, Halt::Failed(error));
 }

@@ -52,12 +52,12 @@ impl Memberships {
     pub fn new(
         user: &Arc<User>,
         directory: &RwLock<Directory>,
-        as_of: Position,
-        mut rooms: Vec<MemberRoom>,
+        mut rooms: Vec<At<MemberRoom>>,
     ) -> Self {
-        rooms.sort_unstable_by(|a, b| a.room.cmp(&b.room));
+        rooms.sort_unstable_by(|a, b| a.value.room.cmp(&b.value.room));
         let mut all = Self { rooms: Vec::with_capacity(rooms.len()), ..Self::default() };
-        for MemberRoom { room, memberships, read_mark, latest, .. } in rooms {
+        for At { position: as_of, value } in rooms {
+            let MemberRoom { room, memberships, read_mark, latest, .. } = value;
             let place =
                 all.add(all.by_id.len(), Standing { room, memberships: memberships.into() });
             let known = Known { as_of, latest, read_mark: Some(read_mark) };

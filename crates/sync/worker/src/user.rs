@@ -150,10 +150,10 @@ impl User {
     pub fn load_rooms(
         self: &Arc<Self>,
         directory: &RwLock<Directory>,
-        loaded: At<Vec<MemberRoom>>,
+        loaded: At<Vec<At<MemberRoom>>>,
     ) {
         self.advance(directory, |state| {
-            let value = Memberships::new(self, directory, loaded.position, loaded.value);
+            let value = Memberships::new(self, directory, loaded.value);
             state.rooms.loaded = Some(At { position: loaded.position, value });
         });
     }

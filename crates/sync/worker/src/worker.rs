@@ -12,22 +12,22 @@ use futures::{Stream, stream};
 use halyard_answer::{Body, DeviceLists, Since, Tokens};
 use halyard_cluster::{Cluster, Feed, Update};
 use halyard_model::{AccessToken, AccountData, Error, Frontier, Position, Result};
-use halyard_protocol::{Owned, Query, accounts::ReadAccountData};
+use halyard_protocol::{Owned, Query, accounts::ReadAccountData, history::MemberRoom};
 use metrics::{Counter, Gauge, Histogram, counter, gauge, histogram};
 use parking_lot::RwLock;
 use ruma::{OwnedDeviceId, OwnedUserId, UserId};
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 
 use crate::{
     Backend, Live, SyncParams, attempt,
     catch_up::CATCH_UPS_AT_ONCE,
     directory::Directory,
     follow,
-    load::{self, Loader, Part},
+    load::{self, Loader},
     memo::Memo,
     poll::Poll,
     published::Published,
-    sweep,
+    rosters, sweep,
     user::{Halt, User},
     view::View,
     wake::Waker,
@@ -83,8 +83,9 @@ pub(crate) struct Shared<B> {
     pub acknowledgements: Arc<Semaphore>,
     pub catch_ups: Semaphore,
     pub counters: Counters,
-    account_loaders: Vec<Loader>,
-    room_loader: Loader,
+    /// By partition.
+    pub loaders: Vec<Loader>,
+    pub rosters_fetched: Notify,
 }
 
 /// The metrics of busy paths, which are looked up once.
@@ -116,9 +117,8 @@ impl<B: Backend> Worker<B> {
         updates: impl Stream<Item = Update> + Send + 'static,
         config: Config,
     ) -> Self {
-        let (account_loaders, waiting): (Vec<_>, Vec<_>) =
-            frontier.map.partition_ids().map(|id| Loader::new(Part::Account(id))).unzip();
-        let (room_loader, waiting_for_rooms) = Loader::new(Part::Rooms);
+        let (loaders, unserved): (_, Vec<_>) =
+            frontier.map.partition_ids().map(Loader::new).unzip();
         let (waker, delayed_wakes) = Waker::new();
         let shared = Arc::new(Shared {
             backend,
@@ -138,12 +138,11 @@ impl<B: Backend> Worker<B> {
                 parked: gauge!("halyard_sync_parked_polls"),
                 wake: histogram!("halyard_sync_wake_seconds"),
             },
-            account_loaders,
-            room_loader,
+            loaders,
+            rosters_fetched: Notify::new(),
         });
-        for waiting in waiting.into_iter().chain([waiting_for_rooms]) {
-            shared.backend.run(load::serve(shared.clone(), waiting));
-        }
+        unserved.into_iter().for_each(|queues| queues.serve(&shared));
+        shared.backend.run(rosters::fetch_missing(shared.clone()));
         shared.backend.run(follow::follow(shared.clone(), updates));
         shared.backend.run(sweep::keep_house(shared.clone()));
         shared.backend.run(delayed_wakes);
@@ -181,6 +180,13 @@ impl<B: Backend> Worker<B> {
         Poll::new(&self.0, access, params).run(patience).await
     }
 
+    /// Every room in which a local user has had a membership, as of some time during the call.
+    pub async fn rooms_of(&self, user: &UserId) -> Result<Vec<MemberRoom>> {
+        self.0.published.pass(&self.0.backend, self.0.published.ticket()).await?;
+        let rooms = load::rooms_of(&self.0, user).await?.value;
+        Ok(rooms.into_iter().map(|room| room.value).collect())
+    }
+
     /// The `changed` and `left` of `/keys/changes`, between two sync tokens.
     pub async fn key_changes(
         &self,
@@ -188,7 +194,7 @@ impl<B: Backend> Worker<B> {
         from: &str,
         to: &str,
     ) -> Result<(Vec<OwnedUserId>, Vec<OwnedUserId>)> {
-        let (shared, tokens) = (&*self.0, self.tokens());
+        let (shared, tokens) = (&self.0, self.tokens());
         let (from, to) = (tokens.parse_sync(from)?, tokens.parse_sync(to)?);
         let lists = reloading(|| async {
             let (user, frontier) = shared.fenced(user).await?;
@@ -228,20 +234,20 @@ impl<B: Backend> Shared<B> {
     }
 
     /// The user, and a published frontier with everything that was ordered before this call.
-    pub async fn fenced(&self, user: &UserId) -> Result<(Arc<User>, Arc<Frontier>)> {
+    pub async fn fenced(self: &Arc<Self>, user: &UserId) -> Result<(Arc<User>, Arc<Frontier>)> {
         self.published.pass(&self.backend, self.published.ticket()).await?;
         Ok((self.user(user)?, self.published.now().clone()))
     }
 
     /// Starts to follow and load the user's account, if they are not here yet.
-    pub fn user(&self, id: &UserId) -> Result<Arc<User>> {
+    pub fn user(self: &Arc<Self>, id: &UserId) -> Result<Arc<User>> {
         let known = self.directory.read().user(id);
         let user = known.map_or_else(|| self.admit(id), Ok)?;
         user.last_used.store(self.sweeps.load(Relaxed), Relaxed);
         Ok(user)
     }
 
-    fn admit(&self, id: &UserId) -> Result<Arc<User>> {
+    fn admit(self: &Arc<Self>, id: &UserId) -> Result<Arc<User>> {
         let mut directory = self.directory.write();
         if let Some(user) = directory.user(id) {
             return Ok(user);
@@ -252,14 +258,13 @@ impl<B: Backend> Shared<B> {
         let user = User::new(id.to_owned());
         directory.users.insert(id.as_str(), user.clone());
         drop(directory);
-        let partition = self.published.now().map.partition_of(id.as_str());
-        self.account_loaders[usize::from(partition.0)].ask(self, &user);
+        tokio::spawn(load::account(self.clone(), user.clone()));
         Ok(user)
     }
 
-    pub fn follow_rooms(&self, user: &Arc<User>) {
+    pub fn follow_rooms(self: &Arc<Self>, user: &Arc<User>) {
         if user.subscribe_to_rooms() {
-            self.room_loader.ask(self, user);
+            tokio::spawn(load::rooms(self.clone(), user.clone()));
         }
     }
 

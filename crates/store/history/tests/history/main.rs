@@ -1,6 +1,7 @@
 //! What is committed to a room, against what its queries give back.
 
 mod room;
+mod roster;
 mod state;
 mod timeline;
 mod unread;

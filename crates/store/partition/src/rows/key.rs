@@ -70,6 +70,14 @@ pub(super) fn decode_key<K: Key>(stored: &[u8]) -> K {
     K::decode(&mut &parts[..])
 }
 
+/// The range of keys that start with any user's id, whatever their table.
+pub(super) const OF_USERS: [[u8; 2]; 2] = [[OWNER_FIRST, b'@' + 1], [OWNER_FIRST, b'@' + 2]];
+
+/// The bytes that a key shares with all its owner's others.
+pub(super) fn owner_prefix(stored: &[u8]) -> &[u8] {
+    &stored[..text_bytes(stored).expect("the key names its owner")]
+}
+
 /// The length of the encoded string that `bytes` start with.
 fn text_bytes(bytes: &[u8]) -> Option<usize> {
     Some(std::ffi::CStr::from_bytes_until_nul(bytes).ok()?.count_bytes() + 1)

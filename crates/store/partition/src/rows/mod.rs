@@ -101,6 +101,10 @@ impl Rows {
         !is_late
     }
 
+    pub fn is_cut_short(&self) -> bool {
+        self.is_cut_short.get()
+    }
+
     fn get(&self, key: &[u8]) -> Option<Stamped> {
         if let Some(change) = self.own.get(key) {
             return unnumbered(change);

@@ -5,15 +5,19 @@ use std::{
     ops::{Bound, RangeBounds},
 };
 
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use halyard_model::CommitNo;
+use ruma::OwnedUserId;
 use serde::{Serialize, de::DeserializeOwned};
 
 use super::{
     AsKey, Change, Key, Rows, Stamped, StartsWith, decode,
-    key::{Encoded, KeyBytes, TableName, decode_key},
+    key::{Encoded, KeyBytes, OF_USERS, TableName, decode_key, owner_prefix},
 };
 use crate::Txn;
+
+/// Stepping over more rows than this costs more than starting a new scan.
+const ROWS_STEPPED_OVER_MAX: usize = 32;
 
 /// Values are stored with `postcard`, so JSON goes in as a `Json`, and `#[serde(flatten)]`,
 /// `untagged` and `skip_serializing_if` cannot be used.
@@ -145,6 +149,26 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
 
     fn encode(&self, key: &impl AsKey) -> Encoded {
         Encoded::new::<K>(self.name, key)
+    }
+}
+
+impl Table<OwnedUserId, ()> {
+    /// Everyone in the table. It looks at each user who has a row in any table, so it is slow.
+    pub fn users(&self, rows: &Rows, mut take: impl FnMut(OwnedUserId)) {
+        let ([start, end], mut stepped_over) = (OF_USERS, 0);
+        let (mut scan, mut last) = (rows.range(&start, &end), Bytes::new());
+        while let Some((key, _)) = scan.next() {
+            let owner = owner_prefix(&key);
+            stepped_over = if last.starts_with(owner) { stepped_over + 1 } else { 0 };
+            if key[owner.len()..] == self.name {
+                take(decode_key(&key));
+            } else if stepped_over >= ROWS_STEPPED_OVER_MAX {
+                let wanted = [owner, &self.name].concat();
+                let next = if key < wanted { wanted } else { [owner, &[u8::MAX; 2]].concat() };
+                (scan, stepped_over) = (rows.range(&next, &end), 0);
+            }
+            last = key;
+        }
     }
 }
 

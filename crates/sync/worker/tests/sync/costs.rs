@@ -21,8 +21,9 @@ async fn crowd(world: &World, worker: &halyard_worker::Worker<World>, size: usiz
     clients
 }
 
+/// Without the rosters, which a worker fetches once whatever it is asked.
 fn reads_since_last_asked(world: &World) -> Vec<&'static str> {
-    std::mem::take(&mut world.lock().reads)
+    world.lock().reads.drain(..).filter(|read| *read != "Query.ReadRoster").collect()
 }
 
 #[tokio::test(start_paused = true)]

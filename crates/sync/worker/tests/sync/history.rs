@@ -59,17 +59,25 @@ impl History {
                 }
             )*};
         }
-        let rooms_of = |user: &OwnedUserId| {
-            let rooms = self.commits.iter().filter_map(|commit| match &commit.value {
-                Commit::Room(body) => Some(&body.room),
+        let here = || {
+            let bodies = self.commits.iter().filter_map(|commit| match &commit.value {
+                Commit::Room(body) if commit.position <= now => Some(body),
                 _ => None,
             });
-            let here = rooms.filter(|room| frontier.map.partition_of(room.as_str()) == partition);
-            let here: std::collections::BTreeSet<_> = here.collect();
+            bodies.filter(|body| frontier.map.partition_of(body.room.as_str()) == partition)
+        };
+        let rooms_of = |user: &OwnedUserId| {
+            let here: std::collections::BTreeSet<_> = here().map(|body| &body.room).collect();
             here.into_iter().filter_map(|room| self.member_room(room, user, now)).collect()
         };
         dispatch! {
             RoomsOf: |query| query.users.iter().map(rooms_of).collect(),
+            ReadRoster: |_| {
+                let mut roster = Roster::default();
+                let deltas = here().flat_map(|body| &body.deltas);
+                roster.extend(deltas.map(|delta| Hint::of(&delta.key.key)));
+                Arc::new(roster)
+            },
             RoomOf: |query| self.member_room(&query.room, &query.user, now),
             ReadState: |query| self.read_state(query, now),
             ReadChanges: |query| self.read_changes(query),

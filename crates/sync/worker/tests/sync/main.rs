@@ -7,5 +7,6 @@ mod costs;
 mod exact;
 mod faults;
 mod history;
+mod loads;
 mod rooms;
 mod world;

@@ -38,6 +38,9 @@ pub struct Inner {
     pub stalled: bool,
     /// Partitions that fail every request, after a while.
     pub down: BTreeSet<PartitionId>,
+    /// A partition that refuses reads at once, and how many it has refused.
+    pub busy: Option<PartitionId>,
+    pub refusals: usize,
     /// How long the next reads and fetches take, last first. Later ones take no time.
     pub delays_ms: Vec<u64>,
     pub large_body_delay: Duration,
@@ -123,6 +126,8 @@ impl World {
             withheld: None,
             stalled: false,
             down: BTreeSet::new(),
+            busy: None,
+            refusals: 0,
             delays_ms: Vec::new(),
             large_body_delay: Duration::ZERO,
             reads: Vec::new(),
@@ -311,6 +316,10 @@ impl Backend for World {
         inner.most_reads_at_once = inner.most_reads_at_once.max(inner.reading);
         inner.reading -= 1;
         reached?;
+        if inner.busy == Some(partition) {
+            inner.refusals += 1;
+            return Err(Error::Overloaded { retry_after_ms: 100 });
+        }
         inner.reads.push(Q::NAME);
         Ok(inner.history.answer(frontier, partition, &query))
     }

@@ -1,0 +1,85 @@
+//! Asks one partition about many users, one batch at a time.
+//!
+//! The slower the partition, the fuller the batches, so no store has more than one call from each
+//! worker to get through. A dead partition holds back only the users who need it.
+
+use std::{sync::Arc, time::Duration};
+
+use halyard_model::{Error, PartitionId, Result};
+use halyard_protocol::{At, Query};
+use ruma::OwnedUserId;
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::{Instant, sleep},
+};
+
+use crate::{
+    Backend,
+    worker::{BUSY, Shared},
+};
+
+const MOST_WAITING: usize = 1 << 16;
+const USERS_PER_BATCH: usize = 512;
+/// A user who has waited this long is left out when a failed batch is sent again.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// Gives a `T` for each user.
+pub struct Batches<T>(mpsc::Sender<Asked<T>>);
+
+pub struct Waiting<T>(mpsc::Receiver<Asked<T>>);
+
+struct Asked<T> {
+    user: OwnedUserId,
+    since: Instant,
+    reply: oneshot::Sender<Result<At<T>>>,
+}
+
+impl<T> Batches<T> {
+    pub fn new() -> (Self, Waiting<T>) {
+        let (queue, waiting) = mpsc::channel(MOST_WAITING);
+        (Self(queue), Waiting(waiting))
+    }
+
+    /// The reply is as of a position that includes every record routed before this call.
+    pub async fn ask(&self, user: OwnedUserId) -> Result<At<T>> {
+        let (reply, replied) = oneshot::channel();
+        self.0.try_send(Asked { user, since: Instant::now(), reply }).map_err(|_| BUSY)?;
+        replied.await.map_err(|_| Error::unavailable("this node is stopping"))?
+    }
+}
+
+impl<T> Waiting<T> {
+    pub async fn serve<B: Backend, Q: Query<Reply = Vec<T>>>(
+        mut self,
+        shared: Arc<Shared<B>>,
+        partition: PartitionId,
+        query: fn(Vec<OwnedUserId>) -> Q,
+    ) {
+        while let Some(first) = self.0.recv().await {
+            let mut batch = vec![first];
+            while !batch.is_empty() {
+                let more = std::iter::from_fn(|| self.0.try_recv().ok());
+                batch.extend(more.take(USERS_PER_BATCH - batch.len()));
+                let frontier = shared.directory.read().routed.clone();
+                let users = batch.iter().map(|asked| asked.user.clone()).collect();
+                match shared.backend.read(&frontier, partition, query(users)).await {
+                    Ok(values) => batch.drain(..).zip(values).for_each(|(asked, value)| {
+                        _ = asked.reply.send(Ok(At { position: frontier.position, value }));
+                    }),
+                    Err(error) => {
+                        tracing::warn!(%error, %partition, users = batch.len(), "cannot load users");
+                        for asked in batch.extract_if(.., |it| it.since.elapsed() >= PATIENCE) {
+                            _ = asked.reply.send(Err(error.clone()));
+                        }
+                        pause_after_failure().await;
+                    }
+                }
+            }
+        }
+    }
+}
+
+/// Of random length, so that workers which failed together do not come back together.
+pub async fn pause_after_failure() {
+    sleep(Duration::from_millis(rand::random_range(100..500))).await;
+}

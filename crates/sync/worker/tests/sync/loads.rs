@@ -1,0 +1,105 @@
+//! What a cold worker asks to learn a user's rooms.
+
+use std::time::Duration;
+
+use halyard_cluster::Update;
+use tokio::time::sleep;
+
+use crate::{client::*, world::*};
+
+/// A name whose room and user are both on the partition of `owner`, or both off it.
+fn name_near(world: &World, owner: &str, is_near: bool) -> String {
+    let fits = |id: &str| (world.partition_of(id) == world.partition_of(owner)) == is_near;
+    let mut names = (0..).map(|n| format!("n{n}"));
+    names.find(|name| fits(room(name).as_str()) && fits(user(name).as_str())).unwrap()
+}
+
+fn count_reads(world: &World, name: &str) -> usize {
+    world.lock().reads.iter().filter(|read| **read == name).count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_load_asks_only_the_partitions_that_hold_the_users_rooms() {
+    let world = World::new();
+    let later = &name_near(&world, room("early").as_str(), false);
+    (0..20).for_each(|n| world.send(&format!("other{n}"), [member("bob", "join")]));
+    world.send("early", [member("ann", "join")]);
+    let worker = world.worker();
+    world.send(later, [member("ann", "invite")]);
+
+    let (mut ann, mut loner) = (Client::new(&world, "ann"), Client::new(&world, "loner"));
+    loner.sync(&worker).await;
+    assert_eq!(count_reads(&world, "Query.RoomsOf"), 0);
+    ann.sync(&worker).await;
+    assert_eq!(count_reads(&world, "Query.RoomsOf"), 2);
+    assert_eq!(ann.rooms[room("early").as_str()].section, "join");
+    assert_eq!(ann.rooms[room(later).as_str()].section, "invite");
+    assert_eq!(count_reads(&world, "Query.ReadRoster"), world.lock().frontier.partitions.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_partition_does_not_hold_back_the_load_of_a_user_who_has_nothing_there() {
+    let world = World::new();
+    let (worker, name) = (world.worker(), &name_near(&world, room("r").as_str(), false));
+    let (ann, mut other) = (Client::new(&world, "ann"), Client::new(&world, name));
+    world.send("r", [member("ann", "join")]);
+    world.send(name, [member(name, "join")]);
+    let dead = world.partition_of(room("r").as_str());
+    world.lock().down.insert(dead);
+    let (held, _) = tokio::join!(ann.ask(&worker), other.sync(&worker));
+    assert!(held.is_err() && other.rooms.len() == 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_partition_is_asked_again_after_a_pause_and_the_others_are_not() {
+    let world = World::new();
+    let (worker, mut ann) = (world.worker(), Client::new(&world, "ann"));
+    let busy = &name_near(&world, user("ann").as_str(), false);
+    world.send(busy, [member("ann", "join")]);
+    world.send(&name_near(&world, user("ann").as_str(), true), [member("ann", "join")]);
+    let partition = world.partition_of(room(busy).as_str());
+    world.lock().busy = Some(partition);
+    let relent = async {
+        sleep(Duration::from_secs(2)).await;
+        world.lock().busy = None;
+    };
+    tokio::join!(ann.sync(&worker), relent);
+    assert_eq!((ann.rooms.len(), count_reads(&world, "Query.RoomsOf")), (2, 2));
+    assert!((2..=20).contains(&world.lock().refusals));
+}
+
+#[tokio::test(start_paused = true)]
+async fn memberships_that_change_while_a_load_waits_its_turn_count_once() {
+    let world = World::new();
+    let (worker, mut ann) = (world.worker(), Client::new(&world, "ann"));
+    let name = &name_near(&world, user("ann").as_str(), false);
+    world.send(name, [member("ann", "join")]);
+    let partition = world.partition_of(room(name).as_str());
+    world.lock().busy = Some(partition);
+    let come_and_go = async {
+        sleep(Duration::from_secs(1)).await;
+        for membership in ["leave", "join", "leave", "join"] {
+            world.send(name, [member("ann", membership)]);
+        }
+        world.lock().busy = None;
+    };
+    let mut twin = ann.clone();
+    let (loaded_meanwhile, ()) = tokio::join!(ann.sync(&worker), come_and_go);
+    assert_eq!(loaded_meanwhile, twin.sync(&world.worker()).await);
+    let poll = ann.park(&worker).await;
+    world.send(name, [message("ann", "still here")]);
+    assert_eq!(bodies(&ann.woken(poll).await, name), ["still here"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_worker_that_missed_records_fetches_the_rosters_again() {
+    let world = World::new();
+    let (worker, mut ann) = (world.worker(), Client::new(&world, "ann"));
+    world.lock().withheld = Some(Vec::new());
+    world.send("r", [member("ann", "join")]);
+    world.lock().withheld = None;
+    let restart = Update::Restart(world.lock().frontier.clone());
+    world.lock().announce(restart);
+    ann.sync(&worker).await;
+    assert_eq!(ann.rooms.len(), 1);
+}
