@@ -104,6 +104,7 @@ pub struct Read<Q> {
 
 impl<Q: Query> Message for Read<Q> {
     const NAME: &'static str = Q::NAME;
+    const IS_QUESTION: bool = true;
     type Reply = Result<Q::Reply, Declined>;
 
     fn lane(&self) -> Lane {

@@ -26,11 +26,27 @@ const LENGTH_BYTES: usize = size_of::<u32>();
 
 #[derive(Serialize, Deserialize)]
 pub enum Header {
-    Call { id: u64, method: u64 },
-    Reply { id: u64 },
-    Failure { id: u64, error: WireError },
+    Call {
+        id: u64,
+        method: u64,
+    },
+    Reply {
+        id: u64,
+    },
+    Failure {
+        id: u64,
+        error: WireError,
+    },
     Ping,
     Pong,
+    /// A call that stops when it is withdrawn, or its connection ends.
+    Question {
+        id: u64,
+        method: u64,
+    },
+    Withdraw {
+        id: u64,
+    },
 }
 
 pub async fn agree_on_format(stream: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> io::Result<()> {

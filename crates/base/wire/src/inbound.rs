@@ -2,9 +2,12 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::FutureExt;
+use rustc_hash::FxHashMap;
 use tokio::{
     io::AsyncRead,
     net::TcpStream,
+    task::{AbortHandle, JoinSet},
     time::{Instant, timeout},
 };
 
@@ -33,17 +36,22 @@ async fn dispatch(
     outbox: &Arc<Outbox>,
     handlers: &Handlers,
 ) -> Result<(), WireError> {
-    let mut last_pong = Instant::now();
+    let (mut last_pong, mut questions) = (Instant::now(), Questions::default());
     loop {
         // A caller closes an idle connection first, unless its machine has vanished.
         timeout(2 * IDLE_LIMIT, inbox.receive_bytes()).await.map_err(|_| WireError::Silent)??;
         while let Some((header, body)) = inbox.next_frame()? {
             match header {
-                Header::Call { id, method } => {
-                    if let Err(error) = start_call(id, method, &body, outbox, handlers) {
-                        outbox.signal(&Header::Failure { id, error })?;
+                Header::Call { id, method } | Header::Question { id, method } => {
+                    match answering(id, method, &body, outbox, handlers) {
+                        Ok(task) if matches!(header, Header::Call { .. }) => {
+                            drop(tokio::spawn(task))
+                        }
+                        Ok(task) => questions.start(id, task),
+                        Err(error) => outbox.signal(&Header::Failure { id, error })?,
                     }
                 }
+                Header::Withdraw { id } => questions.withdraw(id),
                 Header::Ping => outbox.signal(&Header::Pong)?,
                 _ => return Err(WireError::Malformed("a caller sent a reply".into())),
             }
@@ -56,24 +64,47 @@ async fn dispatch(
     }
 }
 
-fn start_call(
+fn answering(
     id: u64,
     method: u64,
     body: &[u8],
     outbox: &Arc<Outbox>,
     handlers: &Handlers,
-) -> Result<(), WireError> {
+) -> Result<impl Future<Output = ()> + use<>, WireError> {
     // Each running call holds the outbox.
     if Arc::strong_count(outbox) > MAX_CALLS {
         return Err(WireError::Overloaded);
     }
     let answer = handlers.answer(method, id, body)?;
     let outbox = outbox.clone();
-    tokio::spawn(async move {
-        match answer.await.and_then(|frame| outbox.push(&frame)) {
-            Ok(()) => Ok(()),
-            Err(error) => outbox.signal(&Header::Failure { id, error }),
+    Ok(async move {
+        if let Err(error) = answer.await.and_then(|frame| outbox.push(&frame)) {
+            _ = outbox.signal(&Header::Failure { id, error });
         }
-    });
-    Ok(())
+    })
+}
+
+/// The questions under way on one connection. Dropping this stops them.
+#[derive(Default)]
+struct Questions {
+    tasks: JoinSet<u64>,
+    by_id: FxHashMap<u64, AbortHandle>,
+}
+
+impl Questions {
+    fn start(&mut self, id: u64, task: impl Future<Output = ()> + Send + 'static) {
+        while let Some(ended) = self.tasks.try_join_next() {
+            if let Ok(id) = ended {
+                self.by_id.remove(&id);
+            }
+        }
+        self.by_id.insert(id, self.tasks.spawn(task.map(move |()| id)));
+    }
+
+    fn withdraw(&mut self, id: u64) {
+        if let Some(task) = self.by_id.remove(&id).filter(|task| !task.is_finished()) {
+            metrics::counter!("halyard_wire_withdrawn_calls_total").increment(1);
+            task.abort();
+        }
+    }
 }

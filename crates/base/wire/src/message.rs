@@ -6,6 +6,8 @@ pub trait Message: Serialize + DeserializeOwned + Send + 'static {
     /// Unique among all messages, and part of the wire format.
     const NAME: &'static str;
     const LANE: Lane = Lane::Quick;
+    /// Whether it only reads, so that work on it may stop once its caller has gone.
+    const IS_QUESTION: bool = false;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 
     /// For a message whose size depends on what it asks.

@@ -81,7 +81,9 @@ impl Network {
             self.0.handlers.answer_locally(message).map(tokio::spawn).map(Started::Local)
         } else {
             let connection = self.connection(address, message.lane());
-            connection.send(method_of::<M>(), &message, patience).map(Started::Remote)
+            connection
+                .send(method_of::<M>(), M::IS_QUESTION, &message, patience)
+                .map(Started::Remote)
         };
         async move {
             match started? {
@@ -109,7 +111,8 @@ impl Network {
         self.on(move |Forward { address, lane, patience, method, body }| {
             let network = Self(shared.upgrade().expect("a network outlives its calls' dispatch"));
             metrics::counter!("halyard_wire_forwarded_calls_total").increment(1);
-            let sent = network.connection(&address, lane).send(method, &Verbatim(&body), patience);
+            let sent =
+                network.connection(&address, lane).send(method, false, &Verbatim(&body), patience);
             async { Ok(sent?.encoded_reply().await?.freeze()) }
         });
     }

@@ -55,10 +55,11 @@ struct Waiter {
     reply: oneshot::Sender<Result<BytesMut, WireError>>,
 }
 
-/// A call that has been queued. Dropping it forgets the call.
+/// A call that has been queued. Dropping it forgets the call, and withdraws a question.
 pub struct Pending {
     connection: Arc<Connection>,
     id: u64,
+    is_open_question: bool,
     reply: oneshot::Receiver<Result<BytesMut, WireError>>,
 }
 
@@ -69,13 +70,18 @@ impl Pending {
 
     pub async fn encoded_reply(mut self) -> Result<BytesMut, WireError> {
         let stopped = |_| WireError::Disconnected("this node is stopping".into());
-        (&mut self.reply).await.map_err(stopped)?
+        let reply = (&mut self.reply).await.map_err(stopped)?;
+        self.is_open_question &= matches!(reply, Err(WireError::Silent));
+        reply
     }
 }
 
 impl Drop for Pending {
     fn drop(&mut self) {
         self.connection.state.lock().waiting.remove(&self.id);
+        if self.is_open_question {
+            _ = self.connection.outbox.signal(&Header::Withdraw { id: self.id });
+        }
     }
 }
 
@@ -83,11 +89,14 @@ impl Connection {
     pub fn send(
         self: Arc<Self>,
         method: u64,
+        is_question: bool,
         message: &impl Serialize,
         patience: Duration,
     ) -> Result<Pending, WireError> {
         let id = self.next_id.fetch_add(1, Ordering::Relaxed);
-        let frame = encode(&Header::Call { id, method }, message)?;
+        let header =
+            if is_question { Header::Question { id, method } } else { Header::Call { id, method } };
+        let frame = encode(&header, message)?;
         let (sender, reply) = oneshot::channel();
         {
             let mut state = self.state.lock();
@@ -102,7 +111,7 @@ impl Connection {
             }
             state.waiting.insert(id, Waiter { patience, reply: sender });
         }
-        let pending = Pending { connection: self, id, reply };
+        let pending = Pending { connection: self, id, is_open_question: is_question, reply };
         pending.connection.outbox.push(&frame)?;
         Ok(pending)
     }

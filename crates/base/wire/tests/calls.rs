@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use halyard_wire::{Message, Network, WireError};
 use serde::{Deserialize, Serialize};
-use tokio::net::TcpListener;
+use tokio::{
+    net::TcpListener,
+    sync::{mpsc, oneshot},
+};
 
 const SECRET: [u8; 32] = [7; 32];
 const PATIENCE: Duration = Duration::from_millis(300);
@@ -99,4 +102,48 @@ async fn calls_fail_when_the_peer_stops_and_work_when_it_returns() {
 
     let server = echo_server(server.address()).await;
     assert_eq!(caller.call(server.address(), echo("back")).await, Ok("back".into()));
+}
+
+#[derive(Serialize, Deserialize)]
+struct Ponder<const IS_QUESTION: bool>;
+
+impl<const IS_QUESTION: bool> Message for Ponder<IS_QUESTION> {
+    const NAME: &'static str = if IS_QUESTION { "Question" } else { "Order" };
+    const IS_QUESTION: bool = IS_QUESTION;
+    type Reply = ();
+}
+
+/// Serves `M` by never answering. Each call gives a receiver, which ends when work on it does.
+fn never_answer<M: Message>(server: &Network) -> mpsc::UnboundedReceiver<oneshot::Receiver<()>> {
+    let (begun, calls) = mpsc::unbounded_channel();
+    server.on(move |_: M| {
+        let (working, ended) = oneshot::channel();
+        begun.send(ended).unwrap();
+        async move {
+            let _working = working;
+            std::future::pending().await
+        }
+    });
+    calls
+}
+
+#[tokio::test]
+async fn work_on_a_question_stops_when_its_caller_has_gone_and_other_work_does_not() {
+    let (server, caller) = (echo_server("127.0.0.1:0").await, caller());
+    let mut orders = never_answer::<Ponder<false>>(&server);
+    let mut questions = never_answer::<Ponder<true>>(&server);
+    let given_up = (
+        caller.call(server.address(), Ponder::<false>),
+        caller.call(server.address(), Ponder::<true>),
+    );
+    let _cut_off = caller.call(server.address(), Ponder::<true>);
+    let (mut order, first) = (orders.recv().await.unwrap(), questions.recv().await.unwrap());
+    let mut second = questions.recv().await.unwrap();
+
+    drop(given_up);
+    first.await.unwrap_err();
+    assert_eq!(second.try_recv(), Err(oneshot::error::TryRecvError::Empty));
+    caller.close();
+    second.await.unwrap_err();
+    assert_eq!(order.try_recv(), Err(oneshot::error::TryRecvError::Empty));
 }

@@ -26,7 +26,7 @@ pub struct Threads {
 
 pub struct Readers {
     admitted: Semaphore,
-    running: Semaphore,
+    running: Arc<Semaphore>,
     in_place: Semaphore,
 }
 
@@ -36,7 +36,7 @@ impl Default for Threads {
         let threads = cores.max(THREADS_MIN);
         let readers = |threads| Readers {
             admitted: Semaphore::new(READS_WAITING_MAX),
-            running: Semaphore::new(threads),
+            running: Arc::new(Semaphore::new(threads)),
             in_place: Semaphore::new(cores * IN_PLACE_PER_CORE),
         };
         Self {
@@ -62,8 +62,10 @@ impl Readers {
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let _admitted = self.admitted.try_acquire().map_err(|_| overloaded())?;
-        let _running = self.running.acquire().await.map_err(Error::unavailable)?;
-        tokio::task::spawn_blocking(work).await.map_err(Error::unavailable)?
+        let running = self.running.clone().acquire_owned().await.map_err(Error::unavailable)?;
+        // The thread is taken until the work ends, even if its caller goes away.
+        let done = tokio::task::spawn_blocking(move || (work(), drop(running)).0);
+        done.await.map_err(Error::unavailable)?
     }
 }
 
