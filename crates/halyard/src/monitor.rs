@@ -5,6 +5,8 @@ use std::sync::{Arc, OnceLock};
 use axum::{http::StatusCode, routing::get};
 use halyard_account_api::import::Importer;
 use halyard_cluster::Cluster;
+use halyard_http::{Ctx, admin_post};
+use halyard_model::Error;
 use halyard_replica::{GroupId, Host, Phase, Status};
 use halyard_status::Monitor;
 use tokio::net::TcpListener;
@@ -16,11 +18,19 @@ pub struct Vitals {
     pub host: Option<Host>,
     /// Set once all of its roles run.
     pub cluster: Arc<OnceLock<Cluster>>,
+    /// Set before `cluster`, on a node that serves clients.
+    pub services: Arc<OnceLock<Ctx>>,
 }
 
 impl Vitals {
     pub fn replicas(&self) -> Vec<Status> {
         self.host.as_ref().map(Host::statuses).unwrap_or_default()
+    }
+
+    fn serving_clients(&self) -> Result<Ctx, Error> {
+        self.cluster.get().ok_or_else(|| Error::unavailable("this node is starting"))?;
+        let advice = || Error::not_found("Only a node with the sync role takes this request");
+        self.services.get().cloned().ok_or_else(advice)
     }
 
     /// Whether it has started, and counts in every group that the map gives it.
@@ -41,7 +51,12 @@ impl Vitals {
 }
 
 pub async fn serve(listener: TcpListener, vitals: Vitals, monitor: Monitor, importer: Importer) {
-    let router = monitor.router(importer.router(vitals.cluster.clone()));
+    let node = vitals.clone();
+    let members = move |members| async move {
+        halyard_room_api::import_members(node.serving_clients()?, members).await
+    };
+    let imports = importer.router(vitals.cluster.clone()).route("/members", admin_post(members));
+    let router = monitor.router(imports);
     let health = move || async move {
         match vitals.is_healthy() {
             true => (StatusCode::OK, "ok\n"),

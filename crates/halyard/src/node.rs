@@ -79,7 +79,8 @@ impl Node {
         let host = storage.as_ref().map(|(_, host)| host.clone());
         let monitor =
             Monitor::start(&secret, network.clone(), config.log_addresses(), host.clone());
-        let vitals = Vitals { name: config.node.name.clone(), host, cluster: Arc::default() };
+        let (cluster, services) = Default::default();
+        let vitals = Vitals { name: config.node.name.clone(), host, cluster, services };
         admin::serve(&network, vitals.clone());
         if let Some(address) = config.node.admin_listen {
             let listener = listen(address, "operators").await?;
@@ -132,6 +133,7 @@ impl Node {
             }
             if let Some(address) = node.client_listen {
                 let services = self.start_worker(cluster.clone(), feed)?;
+                self.vitals.services.get_or_init(|| services.clone());
                 let listener = halyard_server::listen(address)
                     .with_context(|| format!("cannot listen for clients on {address}"))?;
                 let serving = halyard_server::serve(listener, services, self.draining.clone());

@@ -6,27 +6,20 @@
 
 use std::sync::{Arc, OnceLock};
 
-use axum::{
-    Json, Router,
-    extract::{DefaultBodyLimit, rejection::JsonRejection},
-    response::IntoResponse,
-    routing::post,
-};
+use axum::Router;
 use futures::{StreamExt, TryStreamExt, stream};
 use halyard_cluster::Cluster;
-use halyard_http::ApiError;
+use halyard_http::admin_post;
 use halyard_model::{Error, Result};
 use halyard_protocol::accounts::ImportAccount;
 use itertools::Itertools;
 use ruma::{DeviceId, OwnedDeviceId, OwnedServerName, OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};
 use serde_json::{json, value::RawValue};
-use tokio::time::Instant;
 
 use crate::{FAN_OUT, passwords, registration::new_user_id, sessions::login_with_secret};
 
 pub const MAX_BATCH: usize = 1000;
-const MAX_BODY_BYTES: usize = 4 << 20;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields, expecting = "an object such as {\"user\": \"ann\"}")]
@@ -120,31 +113,14 @@ impl Importer {
         u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
     }
 
-    /// The caller puts the admin password in front. `cluster` is set once the node has joined.
-    ///
-    /// Only `application/json` is read, which a browser that remembers the password will not send
-    /// on behalf of another site.
+    /// `cluster` is set once the node has joined.
     pub fn router(self, cluster: Arc<OnceLock<Cluster>>) -> Router {
-        let serve = move |body| async move {
-            let arrived = Instant::now();
-            match self.answer(cluster.get(), body).await {
-                Ok(answer) => Json(answer).into_response(),
-                Err(error) => ApiError::from(error).into_refusal(arrived).await.into_response(),
-            }
-        };
-        Router::new().route("/accounts", post(serve)).layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        let answer = move |batch| async move { self.answer(cluster.get(), batch).await };
+        Router::new().route("/accounts", admin_post(answer))
     }
 
-    async fn answer(
-        &self,
-        cluster: Option<&Cluster>,
-        body: Result<Json<Batch>, JsonRejection>,
-    ) -> Result<serde_json::Value> {
-        let Json(Batch { accounts }) =
-            body.map_err(|rejection| match rejection.status().as_u16() {
-                413 => Error::too_large(format!("The body is over {MAX_BODY_BYTES} bytes")),
-                _ => Error::bad_json(rejection.body_text()),
-            })?;
+    async fn answer(&self, cluster: Option<&Cluster>, batch: Batch) -> Result<serde_json::Value> {
+        let Batch { accounts } = batch;
         if accounts.len() > MAX_BATCH {
             return Err(Error::too_large(format!("A batch has at most {MAX_BATCH} accounts")));
         }

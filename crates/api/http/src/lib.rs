@@ -3,6 +3,7 @@
 //! A handler is an `async fn(Ctx, X) -> ApiResult<impl Reply>`. `X` is an [`Extract`], which
 //! names the endpoint by its `ruma` request type and says who may call it.
 
+mod admin;
 mod body;
 mod error;
 mod extract;
@@ -11,6 +12,7 @@ mod routes;
 mod services;
 mod signed;
 
+pub use admin::admin_post;
 pub use error::{ApiError, ApiResult, Refusal};
 pub use extract::{Client, Extract, Incoming, Open, Sender, access_token};
 pub use limiter::Limiter;

@@ -54,7 +54,7 @@ async fn forget(ctx: Ctx, request: Client<forget::Request>) -> ApiResult<forget:
 }
 
 /// The room's id, and servers that may be in it.
-async fn locate(
+pub async fn locate(
     ctx: &Ctx,
     name: OwnedRoomOrAliasId,
     mut via: Vec<OwnedServerName>,

@@ -4,6 +4,7 @@ mod canonical_alias;
 mod create;
 mod deactivation;
 mod ephemeral;
+mod import;
 mod join;
 mod membership;
 mod new_room;
@@ -15,6 +16,7 @@ mod timeline;
 
 use halyard_http::Routes;
 
+pub use import::import_members;
 pub use new_room::DEFAULT_VERSION;
 
 pub fn routes() -> Routes {

@@ -48,6 +48,14 @@ request!(Command SendEvent by room -> OwnedEventId {
     }
 });
 
+/// Adds local users' state events in one commit, or not at all. Each is as in [`SendEvent`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SendEvents {
+    pub room: OwnedRoomId,
+    pub drafts: Vec<Draft>,
+}
+request!(Command SendEvents by room -> ());
+
 /// Places a draft on the tips and checks it, without adding it: the template for `make_join` and
 /// its kin, or a signed invite that a remote server must sign too.
 #[derive(Clone, Debug, Serialize, Deserialize)]

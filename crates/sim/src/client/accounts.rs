@@ -116,6 +116,14 @@ impl Homeserver {
         accounts.iter().map(devices_of).collect()
     }
 
+    /// Joins local users through the admin API, and gives the room's id.
+    pub(crate) async fn import_members(&self, room: &str, users: &[String]) -> Result<String> {
+        let admin = self.admin.as_ref().context("members are imported only with `--admin`")?;
+        let body = json!({"room": room, "users": users});
+        let call = post("/members", Some(&admin.authorization), &body);
+        text(&admin.listeners.demand(call).await?, "room_id")
+    }
+
     fn device_of(&self, session: &Value) -> Result<Device> {
         self.device(text(session, "user_id")?, session)
     }

@@ -32,6 +32,9 @@ const SETUP_CONCURRENCY_PER_SLICE: usize = 128;
 const ACCOUNTS_PER_IMPORT: usize = 25;
 /// Few enough that all their accounts fit in the partitions' queues.
 const IMPORTS_AT_ONCE: usize = 256;
+/// If all of those under way are for one room, it still answers each within a few seconds.
+const MEMBERS_PER_IMPORT: usize = 16;
+const MEMBER_IMPORTS_AT_ONCE: usize = 1024;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 
 pub struct Account {
@@ -204,20 +207,33 @@ impl World {
 
     /// Joins this slice's members to the forked rooms, or else to the plain ones.
     pub async fn join_rooms(&self, forked: bool) -> Result<()> {
-        let join = async |room: usize, device: &Device| {
+        let is_imported = self.homeserver.admin.is_some() && !forked;
+        let join = async |(room, accounts): (usize, Vec<usize>)| {
             let alias = || format!("#{}-{room}:{}", self.name, self.homeserver.name());
-            let id = device.join(&self.rooms[room].id.get().cloned().unwrap_or_else(alias)).await?;
+            let name = self.rooms[room].id.get().cloned().unwrap_or_else(alias);
+            let id = if is_imported {
+                let users = accounts.into_iter().map(|account| self.user_id(account));
+                self.homeserver.import_members(&name, &users.collect_vec()).await?
+            } else {
+                self.session(accounts[0]).expect("it is this slice's").join(&name).await?
+            };
             self.rooms[room].id.get_or_init(|| id);
             Ok(())
         };
+        let is_due = |&(room, account): &(usize, usize)| {
+            self.creator(room).is_none() == forked && self.creator(room) != Some(account)
+        };
+        let (size, at_once) = match is_imported {
+            true => (MEMBERS_PER_IMPORT, MEMBER_IMPORTS_AT_ONCE),
+            false => (1, SETUP_CONCURRENCY),
+        };
+        let mut joins = Vec::new();
+        for (room, accounts) in self.memberships().filter(is_due).into_group_map() {
+            joins.extend(accounts.chunks(size).map(|batch| (room, batch.to_vec())));
+        }
         // A room takes its joins one at a time, so those under way are spread over many rooms.
-        let is_due = |&(room, _): &(usize, usize)| self.creator(room).is_none() == forked;
-        let mut joins = self.memberships().filter(is_due).collect_vec();
         joins.shuffle(&mut rand::rng());
-        let joins =
-            joins.into_iter().filter(|&(room, account)| self.creator(room) != Some(account));
-        let joins = joins.filter_map(|(room, account)| Some(join(room, self.session(account)?)));
-        each(&self.plan, joins).await.map(drop)
+        each_within(at_once, &self.plan, joins.into_iter().map(join)).await.map(drop)
     }
 
     /// A plain room's state never changes, so its history is one version: what `/state` says.

@@ -1,10 +1,11 @@
 //! The writes to a room. Those that may need a resolution, or are bulky, ask for time first.
 
-use halyard_graph::{Head, Server};
+use halyard_graph::{Graph, Head, Server};
 use halyard_model::{Error, Json, Result};
 use halyard_partition::Txn;
 use halyard_protocol::rooms::{
-    CreateRoom, Draft, PrepareEvent, ReceiveEvents, Received, RecordMembership, SendEvent, Source,
+    CreateRoom, Draft, PrepareEvent, ReceiveEvents, Received, RecordMembership, SendEvent,
+    SendEvents, Source,
 };
 use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, RoomVersionId};
 use serde_json::Value;
@@ -28,7 +29,7 @@ pub fn create_room(server: &Server, txn: &mut Txn, command: CreateRoom) -> Resul
     }
     turn.with_version(&version)?.run(|graph| {
         graph.create(&create)?;
-        drafts.iter().try_for_each(|draft| graph.send(draft, &[], None, now_ms()).map(drop))
+        send_all(graph, &drafts)
     })
 }
 
@@ -55,6 +56,16 @@ pub fn send_event(server: &Server, txn: &mut Txn, command: SendEvent) -> Result<
         TRANSACTIONS.put(turn.txn, key, &event);
     }
     Ok(event)
+}
+
+pub fn send_events(server: &Server, txn: &mut Txn, command: SendEvents) -> Result<()> {
+    let SendEvents { room, drafts } = command;
+    let mut turn = draft_turn(server, txn, &room, drafts.len() > MAX_QUICK_DRAFTS)?;
+    turn.run(|graph| send_all(graph, &drafts))
+}
+
+fn send_all(graph: &mut Graph, drafts: &[Draft]) -> Result<()> {
+    drafts.iter().try_for_each(|draft| graph.send(draft, &[], None, now_ms()).map(drop))
 }
 
 /// What a transaction id is scoped to in a room: the event's type, and a redaction's target.
@@ -97,16 +108,16 @@ pub fn record_membership(server: &Server, txn: &mut Txn, command: RecordMembersh
     turn.run(|graph| graph.record_membership(&event, stripped_state))
 }
 
-/// A restricted join may search all our members for one who can vouch for it.
+/// `is_long` holds for a restricted join too: it may search all our members for one to vouch for it.
 fn draft_turn<'a>(
     server: &'a Server,
     txn: &'a mut Txn,
     room: &'a ruma::RoomId,
-    is_restricted_join: bool,
+    is_long: bool,
 ) -> Result<Turn<'a>> {
     let turn = Turn::new(server, txn, room);
     let head = turn.head().filter(|head| head.has_state()).ok_or_else(unknown_room)?;
-    if head.is_forked() || is_restricted_join {
+    if head.is_forked() || is_long {
         turn.txn.need_time()?;
     }
     Ok(turn)

@@ -21,6 +21,7 @@ pub fn register(builder: &mut Builder, server: Server) {
     builder
         .command(command(&server, commands::create_room))
         .command(command(&server, commands::send_event))
+        .command(command(&server, commands::send_events))
         .command(command(&server, commands::prepare_event))
         .command(command(&server, commands::receive_events))
         .command(command(&server, commands::record_membership))
