@@ -3,7 +3,7 @@
 use std::fs;
 
 use anyhow::Result;
-use halyard_sim::{Device, Method};
+use halyard_sim::{Device, Method, escape};
 use serde_json::{Value, json};
 
 use crate::site::{SERVER, Site, assert_refused, halyard, output};
@@ -65,10 +65,14 @@ async fn admin_listener(site: &Site) -> Result<[String; 2]> {
     }))
 }
 
-async fn import([url, password]: &[String; 2], accounts: &Value) -> Result<(u16, Value)> {
+async fn import(admin: &[String; 2], accounts: &Value) -> Result<(u16, Value)> {
+    post(admin, "accounts", json!({ "accounts": accounts })).await
+}
+
+async fn post([url, password]: &[String; 2], path: &str, body: Value) -> Result<(u16, Value)> {
     let client = reqwest::Client::builder().no_proxy().build()?;
-    let request = client.post(format!("{url}accounts")).basic_auth("admin", Some(password));
-    let response = request.json(&json!({ "accounts": accounts })).send().await?;
+    let request = client.post(format!("{url}{path}")).basic_auth("admin", Some(password));
+    let response = request.json(&body).send().await?;
     Ok((response.status().as_u16(), response.json().await.unwrap_or_default()))
 }
 
@@ -107,6 +111,44 @@ async fn the_admin_api_judges_each_entry_and_a_repeat_has_no_second_effect() -> 
     as_bob(Method::POST, "logout").await?.ok()?;
     assert_eq!(import(&admin, &accounts).await?.1["accounts"][1]["errcode"], "M_USER_IN_USE");
     assert_eq!(as_bob(Method::GET, "account/whoami").await?.status, 401);
+    Ok(())
+}
+
+#[tokio::test]
+async fn members_are_joined_all_or_none_by_the_rooms_rules_and_only_once() -> Result<()> {
+    let site = closed_site().await?;
+    let admin = admin_listener(&site).await?;
+    let names = Vec::from_iter((0..40).map(|n| format!("@u{n}:halyard.test")));
+    let accounts = names.iter().map(|name| json!({ "user": name, "password_hash": BCRYPT_HASH }));
+    import(&admin, &accounts.collect()).await?;
+    let (first, last) = (site.homeserver.login("u0").await?, site.homeserver.login("u39").await?);
+    let closed = first.create_room(json!({ "preset": "private_chat" })).await?;
+    let open = json!({ "preset": "public_chat", "room_alias_name": "open" });
+    let open = first.create_room(open).await?;
+    let join = |room: &str, users: &[String]| {
+        post(&admin, "members", json!({ "room": room, "users": users }))
+    };
+    let with = |other: &str| [names[39].clone(), other.to_owned()];
+
+    assert_eq!(join(&closed, &names).await?.0, 403);
+    assert_eq!(join(&open, &with("@nobody:halyard.test")).await?.0, 404);
+    assert_eq!(join(&open, &with("@u1:elsewhere.test")).await?.0, 400);
+    assert_eq!(join(&open, &vec![names[1].clone(); 1001]).await?.0, 413);
+    let ban = json!({ "user_id": names[1] });
+    first.call(Method::POST, &format!("/rooms/{}/ban", escape(&open)), Some(&ban)).await?;
+    assert_eq!(join(&open, &with(&names[1])).await?.0, 403);
+    let rooms = || last.call(Method::GET, "/joined_rooms", None);
+    assert_eq!(rooms().await?["joined_rooms"], json!([]));
+
+    assert_eq!(join("#open:halyard.test", &names[2..]).await?, (200, json!({ "room_id": open })));
+    assert_eq!(rooms().await?["joined_rooms"], json!([open]));
+    let ids = async || {
+        let state = first.state(&open).await?;
+        anyhow::Ok(Vec::from_iter(state.iter().map(|event| event["event_id"].clone())))
+    };
+    let before = ids().await?;
+    assert_eq!(join(&open, &names[2..]).await?.0, 200);
+    assert_eq!(ids().await?, before);
     Ok(())
 }
 

@@ -21,6 +21,7 @@ use futures::future::try_join_all;
 pub use meter::Meter;
 use nix::sys::resource::{Resource, getrlimit};
 use poller::Poller;
+use rand::seq::SliceRandom;
 use saved::SavedWorld;
 use target::Target;
 use tokio::{
@@ -267,6 +268,8 @@ impl Conductor<'_> {
                 devices.push((number, device.clone(), follower));
             }
         }
+        // Neighbours share rooms, and would all wait for the same stores.
+        devices.shuffle(&mut rand::rng());
         let first_syncs = devices.into_iter().map(|(number, device, follower)| async move {
             let kind = world.plan.client_kind(number);
             tokio::spawn(Poller::start(world.clone(), device, kind, follower)).await?

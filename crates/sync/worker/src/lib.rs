@@ -16,6 +16,7 @@ mod directory;
 mod elsewhere;
 mod filters;
 mod follow;
+mod gather;
 mod load;
 mod memberships;
 mod memo;

@@ -42,13 +42,25 @@ pub enum Key {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Fact {
-    Changes { after: Position, upto: Position },
+    Changes {
+        after: Position,
+        upto: Position,
+    },
     Step(Span),
-    Timeline { after: Cursor, before: Cursor, limit: usize },
-    Receipts { after: Position, upto: Position },
+    Timeline {
+        after: Cursor,
+        before: Cursor,
+        limit: usize,
+    },
+    Receipts {
+        after: Position,
+        upto: Position,
+    },
     State(Position, Selection),
     Member(Position, Box<str>),
     Members(Position, Vec<Box<str>>),
+    /// No fact, but where reads of members meet.
+    Gathering(Position),
     Present(Position),
     Heroes(Position),
 }

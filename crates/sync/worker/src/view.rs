@@ -19,6 +19,7 @@ use ruma::{OwnedRoomId, OwnedUserId, RoomId, UserId};
 use crate::{
     Backend,
     elsewhere::Elsewhere,
+    gather::Gathering,
     memberships::{OwnRoom, Standing},
     memo::{Fact, Key, SMALL_ITEM},
     offload::off_thread_if_long,
@@ -141,18 +142,33 @@ impl<'a, B: Backend> View<'a, B> {
     }
 
     /// Reads members together, and remembers each alone: timelines mix their senders freely.
-    async fn read_members(&self, at: Position, users: &[&str]) -> Result<(Arc<StateList>, usize)> {
+    async fn read_members(&self, at: Position, users: Vec<String>) -> Result<Arc<StateList>> {
         let keys = users.iter().map(StateKey::member).collect();
-        let read =
+        let (read, _) =
             self.read_state(ReadState { keys, deleted: true, ..self.state_query(at) }).await?;
         for user in users {
-            let member = read.0.get((MEMBER, user)).cloned();
-            if let (Some(key), Some(member)) = (self.key(Fact::Member(at, (*user).into())), member)
-            {
+            let member = read.get((MEMBER, &user)).cloned();
+            if let (Some(key), Some(member)) = (self.key(Fact::Member(at, user.into())), member) {
                 self.shared.memo.insert(key, member.clone(), member.weight());
             }
         }
         Ok(read)
+    }
+
+    async fn gather_members(
+        &self,
+        at: Position,
+        users: &[&str],
+    ) -> Result<(Arc<Few<Arc<Shown>>>, usize)> {
+        let is_crowded = self.followed.as_ref().is_some_and(|glance| glance.room.is_crowded());
+        let place = self.key(Fact::Gathering(at)).filter(|_| is_crowded);
+        let open = || async { Ok((Arc::new(Gathering::default()), SMALL_ITEM)) };
+        let gathering = self.shared.memo.get_or_read(place, open).await?;
+        let read = gathering.share(users, |all| self.read_members(at, all)).await?;
+        let members: Few<_> =
+            users.iter().filter_map(|user| read.get((MEMBER, user)).cloned()).collect();
+        let weight = members.iter().map(|member| member.weight()).sum();
+        Ok((Arc::new(members), weight))
     }
 
     async fn read_standing(&self) -> Result<Option<MemberRoom>> {
@@ -278,8 +294,8 @@ impl<B: Backend> RoomSource for View<'_, B> {
         if !unknown.is_empty() {
             let at = filed_at;
             let fact = Fact::Members(at, unknown.iter().map(|&user| user.into()).collect());
-            let read = self.remembered(fact, || self.read_members(at, &unknown)).await?;
-            members.extend(read.items().iter().cloned());
+            let read = self.remembered(fact, || self.gather_members(at, &unknown)).await?;
+            members.extend(read.iter().cloned());
         }
         Ok(members)
     }

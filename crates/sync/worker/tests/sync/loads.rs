@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use halyard_cluster::Update;
+use halyard_model::StateKey;
+use serde_json::json;
 use tokio::time::sleep;
 
 use crate::{client::*, world::*};
@@ -102,4 +105,23 @@ async fn a_worker_that_missed_records_fetches_the_rosters_again() {
     world.lock().announce(restart);
     ann.sync(&worker).await;
     assert_eq!(ann.rooms.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn lazy_members_of_a_large_room_share_the_reads_of_their_own_member_events() {
+    let world = World::new();
+    let names: Vec<_> = (0..60).map(|n| format!("u{n}")).collect();
+    let filter = json!({"room": {"state": {"lazy_load_members": true}}});
+    let mut clients: Vec<_> =
+        names.iter().map(|name| Client::new(&world, name).filtered(filter.clone())).collect();
+    world.send("r", names.iter().map(|name| member(name, "join")));
+    world.send("r", (0..20).map(|_| message("u0", "hi")));
+    let worker = world.worker();
+    world.lock().delays_ms = vec![10; 1000];
+    join_all(clients.iter_mut().map(|client| client.sync(&worker))).await;
+    assert!(count_reads(&world, "Query.ReadState") <= 5);
+    for (name, client) in names.iter().zip(&clients) {
+        let held = &client.rooms[room("r").as_str()].state;
+        assert!(held.contains_key(&StateKey::member(user(name))) && held.len() <= 7);
+    }
 }

@@ -1,0 +1,50 @@
+//! Lets answers that need different members of one room share a read.
+//!
+//! Each lazy client's first answer needs its own member event, and a large room has only three
+//! replicas to ask. So one read is under way at a time, and the next is for all who came meanwhile.
+
+use std::sync::Arc;
+
+use halyard_answer::StateList;
+use halyard_model::Result;
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+
+#[derive(Default)]
+pub struct Gathering {
+    next: Mutex<Arc<Round>>,
+    turn: tokio::sync::Mutex<()>,
+}
+
+#[derive(Default)]
+struct Round {
+    users: Mutex<Vec<String>>,
+    read: OnceCell<Result<Arc<StateList>>>,
+}
+
+impl Gathering {
+    /// Gives what some caller's `read` found for a list that includes `users`.
+    pub async fn share<Reading: Future<Output = Result<Arc<StateList>>>>(
+        &self,
+        users: &[&str],
+        read: impl FnOnce(Vec<String>) -> Reading,
+    ) -> Result<Arc<StateList>> {
+        let round = {
+            let next = self.next.lock();
+            next.users.lock().extend(users.iter().map(|&user| user.to_owned()));
+            next.clone()
+        };
+        let read = || async {
+            let _turn = self.turn.lock().await;
+            // A round is closed already if the caller that began to read it has gone.
+            if let mut next = self.next.lock()
+                && Arc::ptr_eq(&next, &round)
+            {
+                *next = Arc::default();
+            }
+            let users = round.users.lock().clone();
+            read(users).await
+        };
+        round.read.get_or_init(read).await.clone()
+    }
+}
