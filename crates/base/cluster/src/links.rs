@@ -76,6 +76,17 @@ struct PartitionRoutes {
     bodies: Route,
 }
 
+impl PartitionRoutes {
+    /// Queries share one budget of hedges. With one for each partition, a node that has just
+    /// started could hedge all its first few thousand.
+    fn to_all(map: &ClusterMap) -> Vec<Self> {
+        let queries = Route::default();
+        map.partition_ids()
+            .map(|_| Self { replica: queries.sibling(), ..Self::default() })
+            .collect()
+    }
+}
+
 impl Links {
     pub fn new(network: Network, seeds: Seeds, name: String, node: Node) -> Self {
         Self {
@@ -96,8 +107,7 @@ impl Links {
         self.map.send_if_modified(|held| {
             let newer = map.version > held.version;
             if newer {
-                let routes = || map.partition_ids().map(|_| PartitionRoutes::default()).collect();
-                self.partitions.get_or_init(routes);
+                self.partitions.get_or_init(|| PartitionRoutes::to_all(map));
                 let new = topology::upstream_of(map, &self.name, &self.node);
                 if std::mem::replace(&mut *self.upstream.write(), new.clone()).relays != new.relays
                 {

@@ -7,7 +7,10 @@
 
 use std::{
     pin::pin,
-    sync::atomic::{AtomicU32, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -34,7 +37,7 @@ const REQUESTS_PER_HEDGE: u32 = 10;
 const SAVED_HEDGES: u32 = 20;
 /// When three relays are slow the log is, and must not be called by every node as well.
 const MAX_OPEN_CALLS: usize = 3;
-/// A request this old hedges regardless, so that a hung node cannot hold it to the end.
+/// A request hedges this often regardless, so that a hung node cannot hold it to the end.
 const OVERDUE: Duration = Duration::from_secs(2);
 
 /// A call that a node may decline, and that is safe to send again.
@@ -66,11 +69,16 @@ pub struct Answer<T> {
 #[derive(Default)]
 pub struct Route {
     answered: Mutex<Option<(Path, Instant)>>,
-    hedges: HedgeBudget,
+    hedges: Arc<HedgeBudget>,
     pauses: Pauses,
 }
 
 impl Route {
+    /// A route to another group, whose hedges count against the same budget as this one's.
+    pub fn sibling(&self) -> Self {
+        Self { hedges: self.hedges.clone(), ..Self::default() }
+    }
+
     /// `candidates` is called anew for each round of attempts.
     pub async fn ask<T, M: Repeatable<T>>(
         &self,
@@ -100,7 +108,8 @@ impl Route {
         while Instant::now() < deadline {
             let mut pausing = None;
             let may_hedge = || rounds.open_calls() < MAX_OPEN_CALLS && self.hedges.spend();
-            if rounds.is_idle() || started.elapsed() > OVERDUE || may_hedge() {
+            let is_overdue = || started.elapsed() > OVERDUE * rounds.open_calls() as u32;
+            if rounds.is_idle() || is_overdue() || may_hedge() {
                 if let Some(path) = rounds.next() {
                     first_asked.get_or_insert_with(|| path.clone());
                     calls.push(call(path));
@@ -198,8 +207,6 @@ impl HedgeBudget {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use futures::{FutureExt, future::join_all};
     use tokio::{net::TcpListener, task::JoinHandle};
 
@@ -299,6 +306,29 @@ mod tests {
         let calls = calls_until(Duration::from_millis(400), 100).await;
         assert!(calls.len() <= 500, "{}", calls.len());
         assert!(calls.last().unwrap().as_millis() <= 510, "{:?}", calls.last());
+    }
+
+    #[tokio::test]
+    async fn slow_reads_of_many_groups_hedge_no_more_than_those_of_one() {
+        let (asked, mut nodes) = (Arc::new(AtomicU32::new(0)), Vec::new());
+        for _ in 0..3 {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let network = Network::new(&[0; 32], listener.local_addr().unwrap().to_string());
+            let asked = asked.clone();
+            network.on(move |Ask| {
+                asked.fetch_add(1, Relaxed);
+                sleep(SILENCE).map(Ok)
+            });
+            tokio::spawn(network.serve(listener));
+            nodes.push(network.address().to_owned());
+        }
+        let (first, caller) = (Route::default(), Network::new(&[0; 32], "caller"));
+        let routes = Vec::from_iter((0..200).map(|_| first.sibling()));
+        let search = Search { what: "a replica", hedge_after: SILENCE / 10, leader_only: false };
+        let candidates = || Candidates::only(nodes.clone());
+        let asks = routes.iter().map(|route| route.ask(&caller, search, candidates, Ask));
+        assert!(futures::future::join_all(asks).await.iter().all(|answer| answer.reply.is_ok()));
+        assert!(asked.load(Relaxed) < 400, "each of 200 reads was sent more than once");
     }
 
     #[test]

@@ -9,7 +9,7 @@ use halyard_model::{
     Cursor, Delta, Epoch, Event, Membership, PartitionId, Position, ReadMark, Receipt, Replaced,
     RoomTotals, Roster, StateKey, TimelineEvent,
 };
-use halyard_wire::Lane;
+use halyard_wire::{Lane, Message};
 use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId};
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +33,18 @@ pub struct ReadRoster {
     pub epoch: Epoch,
 }
 request!(Query ReadRoster -> Arc<Roster>);
+
+/// Asks a worker for at least the partitions on which a local user had a room before the call.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LocateMember {
+    pub user: OwnedUserId,
+}
+
+impl Message for LocateMember {
+    const NAME: &'static str = "sync.LocateMember";
+    const IS_QUESTION: bool = true;
+    type Reply = halyard_model::Result<Vec<PartitionId>>;
+}
 
 /// One user's standing in one room, if they ever had any.
 #[derive(Clone, Debug, Serialize, Deserialize)]

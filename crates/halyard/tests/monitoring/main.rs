@@ -1,5 +1,6 @@
 //! What an operator sees: metrics, the status page and logs.
 
+mod costs;
 mod logs;
 mod metrics;
 mod page;

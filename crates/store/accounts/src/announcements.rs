@@ -8,18 +8,20 @@ use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use halyard_cluster::Cluster;
-use halyard_model::{Frontier, Json, MEMBER, Membership, Result};
+use halyard_model::{Json, MEMBER, Membership, Result};
 use halyard_partition::{Builder, Job};
 use halyard_protocol::{
     Command,
     accounts::Profile,
-    history::{MemberRoom, NoteKeyChange, ReadServers, RoomsOf},
+    history::{NoteKeyChange, ReadServers},
     outgoing::QueueEdu,
     rooms::{Draft, SendEvent},
 };
-use ruma::{OwnedServerName, OwnedUserId, ServerName, UserId};
+use ruma::{OwnedServerName, OwnedUserId, ServerName};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+
+use crate::whereabouts::Whereabouts;
 
 const ROOMS_AT_ONCE: usize = 128;
 
@@ -65,26 +67,33 @@ impl Job for LeaveRooms {
 }
 
 pub fn register(builder: &mut Builder, server_name: &ServerName) {
-    let server_name = server_name.to_owned();
     builder
-        .job(move |cluster, job| announce_keys(cluster, server_name.clone(), job))
-        .job(announce_signature)
-        .job(announce_profile)
-        .job(|cluster, LeaveRooms { user }| {
+        .job(job(server_name, announce_keys))
+        .job(job(server_name, announce_signature))
+        .job(job(server_name, announce_profile))
+        .job(job(server_name, |finder, LeaveRooms { user }| {
             let from = &[Membership::Join, Membership::Invite, Membership::Knock];
-            replace_member_events(cluster, user, from, json!({ "membership": "leave" }))
-        });
+            replace_member_events(finder, user, from, json!({ "membership": "leave" }))
+        }));
 }
 
-async fn announce_keys(cluster: Cluster, us: OwnedServerName, job: AnnounceKeys) -> Result<()> {
+fn job<J, F>(
+    us: &ServerName,
+    run: fn(Whereabouts, J) -> F,
+) -> impl Fn(Cluster, J) -> F + use<J, F> {
+    let us = us.to_owned();
+    move |cluster, job| run(Whereabouts { cluster, us: us.clone() }, job)
+}
+
+async fn announce_keys(finder: Whereabouts, job: AnnounceKeys) -> Result<()> {
     let AnnounceKeys { user, edus } = job;
+    let cluster = &finder.cluster;
     // Whoever comes to share a room after this frontier is told by that membership's delta.
     let frontier = cluster.frontier().await?;
-    let rooms =
-        rooms_of(&cluster, &frontier, &user, &[Membership::Join, Membership::Invite]).await?;
+    let rooms = finder.rooms_of(&frontier, &user, &[Membership::Join, Membership::Invite]).await?;
     let encrypted = rooms.iter().filter(|room| room.latest.value.encrypted);
     let notes = encrypted.map(|room| NoteKeyChange { room: room.room.clone(), user: user.clone() });
-    write_each(&cluster, notes.collect()).await?;
+    write_each(cluster, notes.collect()).await?;
     if edus.is_empty() {
         return Ok(());
     }
@@ -96,7 +105,7 @@ async fn announce_keys(cluster: Cluster, us: OwnedServerName, job: AnnounceKeys)
         .await?
         .into_iter()
         .collect();
-    servers.remove(&us);
+    servers.remove(&finder.us);
     if !servers.is_empty() {
         for edu in edus {
             let destinations = servers.iter().cloned().collect();
@@ -107,12 +116,13 @@ async fn announce_keys(cluster: Cluster, us: OwnedServerName, job: AnnounceKeys)
 }
 
 /// One shared room is enough to reach the signer, and the smallest troubles the fewest others.
-async fn announce_signature(cluster: Cluster, job: AnnounceSignature) -> Result<()> {
+async fn announce_signature(finder: Whereabouts, job: AnnounceSignature) -> Result<()> {
     let AnnounceSignature { signer, signed } = job;
+    let cluster = &finder.cluster;
     let frontier = cluster.frontier().await?;
     let (own, theirs) = futures::try_join!(
-        rooms_of(&cluster, &frontier, &signer, &[Membership::Join]),
-        rooms_of(&cluster, &frontier, &signed, &[Membership::Join, Membership::Invite]),
+        finder.rooms_of(&frontier, &signer, &[Membership::Join]),
+        finder.rooms_of(&frontier, &signed, &[Membership::Join, Membership::Invite]),
     )?;
     let theirs: BTreeSet<_> = theirs.into_iter().map(|room| room.room).collect();
     let shared =
@@ -123,7 +133,7 @@ async fn announce_signature(cluster: Cluster, job: AnnounceSignature) -> Result<
     }
 }
 
-async fn announce_profile(cluster: Cluster, job: AnnounceProfile) -> Result<()> {
+async fn announce_profile(finder: Whereabouts, job: AnnounceProfile) -> Result<()> {
     let mut content = json!({ "membership": "join" });
     let Profile { displayname, avatar_url } = job.profile;
     for (field, value) in [("displayname", displayname), ("avatar_url", avatar_url)] {
@@ -131,16 +141,17 @@ async fn announce_profile(cluster: Cluster, job: AnnounceProfile) -> Result<()> 
             content[field] = value.into();
         }
     }
-    replace_member_events(cluster, job.user, &[Membership::Join], content).await
+    replace_member_events(finder, job.user, &[Membership::Join], content).await
 }
 
 /// The room checks the membership again, so that this never undoes a leave that raced with it.
 async fn replace_member_events(
-    cluster: Cluster,
+    finder: Whereabouts,
     user: OwnedUserId,
     from: &'static [Membership],
     content: Value,
 ) -> Result<()> {
+    let cluster = &finder.cluster;
     let frontier = cluster.frontier().await?;
     let draft = Draft {
         sender: user.clone(),
@@ -148,27 +159,14 @@ async fn replace_member_events(
         state_key: Some(user.to_string()),
         content: Json::of(&content),
     };
-    let sends =
-        rooms_of(&cluster, &frontier, &user, from).await?.into_iter().map(|room| SendEvent {
-            room: room.room,
-            draft: draft.clone(),
-            transaction: None,
-            target_is: from.to_vec(),
-            member_of: Vec::new(),
-        });
-    write_each(&cluster, sends.collect()).await
-}
-
-async fn rooms_of(
-    cluster: &Cluster,
-    frontier: &Frontier,
-    user: &UserId,
-    memberships: &[Membership],
-) -> Result<Vec<MemberRoom>> {
-    let answers = cluster.read_all(frontier, RoomsOf { users: vec![user.to_owned()] }).await?;
-    let wanted =
-        |room: &MemberRoom| room.membership().is_some_and(|now| memberships.contains(&now));
-    Ok(answers.into_iter().flatten().flatten().filter(wanted).collect())
+    let sends = finder.rooms_of(&frontier, &user, from).await?.into_iter().map(|room| SendEvent {
+        room: room.room,
+        draft: draft.clone(),
+        transaction: None,
+        target_is: from.to_vec(),
+        member_of: Vec::new(),
+    });
+    write_each(cluster, sends.collect()).await
 }
 
 async fn write_each<C: Command>(cluster: &Cluster, commands: Vec<C>) -> Result<()> {

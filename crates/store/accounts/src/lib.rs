@@ -21,6 +21,7 @@ mod pre_keys;
 mod registration_tokens;
 mod signed;
 mod tables;
+mod whereabouts;
 
 pub use announcements::{AnnounceKeys, AnnounceProfile, LeaveRooms};
 use halyard_model::{Error, Result};

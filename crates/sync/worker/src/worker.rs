@@ -12,7 +12,11 @@ use futures::{Stream, stream};
 use halyard_answer::{Body, DeviceLists, Since, Tokens};
 use halyard_cluster::{Cluster, Feed, Update};
 use halyard_model::{AccessToken, AccountData, Error, Frontier, Position, Result};
-use halyard_protocol::{Owned, Query, accounts::ReadAccountData, history::MemberRoom};
+use halyard_protocol::{
+    Owned, Query,
+    accounts::ReadAccountData,
+    history::{LocateMember, MemberRoom},
+};
 use metrics::{Counter, Gauge, Histogram, counter, gauge, histogram};
 use parking_lot::RwLock;
 use ruma::{OwnedDeviceId, OwnedUserId, UserId};
@@ -105,7 +109,17 @@ impl Worker {
         let updates = stream::unfold(subscription, |mut subscription| async {
             Some((subscription.next().await, subscription))
         });
-        Self::over(Live { cluster, feed }, frontier, updates, config)
+        let network = cluster.network().clone();
+        let worker = Self::over(Live { cluster, feed }, frontier, updates, config);
+        let serving = worker.0.clone();
+        network.on(move |LocateMember { user }| {
+            let shared = serving.clone();
+            async move {
+                shared.pass_fence().await?;
+                Ok(shared.partitions_of(&user).await?.1.into_vec())
+            }
+        });
+        worker
     }
 }
 
@@ -182,7 +196,7 @@ impl<B: Backend> Worker<B> {
 
     /// Every room in which a local user has had a membership, as of some time during the call.
     pub async fn rooms_of(&self, user: &UserId) -> Result<Vec<MemberRoom>> {
-        self.0.published.pass(&self.0.backend, self.0.published.ticket()).await?;
+        self.0.pass_fence().await?;
         let rooms = load::rooms_of(&self.0, user).await?.value;
         Ok(rooms.into_iter().map(|room| room.value).collect())
     }
@@ -233,9 +247,13 @@ impl<B: Backend> Shared<B> {
         &self.config.tokens
     }
 
+    async fn pass_fence(&self) -> Result<()> {
+        self.published.pass(&self.backend, self.published.ticket()).await
+    }
+
     /// The user, and a published frontier with everything that was ordered before this call.
     pub async fn fenced(self: &Arc<Self>, user: &UserId) -> Result<(Arc<User>, Arc<Frontier>)> {
-        self.published.pass(&self.backend, self.published.ticket()).await?;
+        self.pass_fence().await?;
         Ok((self.user(user)?, self.published.now().clone()))
     }
 
