@@ -42,7 +42,7 @@ cat >plan.toml <<END
 server_name = "halyard.test"
 partitions = 16
 clients = { open_registration = true, rate_limits = false }
-federation.peers = { "remote.test" = "http://$net.100:8448" }
+federation.peers = { "remote.test" = "http://$net.100:8448", "flaky.test" = "http://$net.101:8448" }
 END
 for n in "${everyone[@]}"; do
     printf '[[nodes]]\nname = "n%s"\nroles = ["%s"]\n' "$n" "${roles[n]}"
@@ -60,7 +60,7 @@ start "${everyone[@]}"
 trap 'cut_power "${everyone[@]}"; rm ./*.img' EXIT
 HALYARD_ADMIN_PASSWORD=$("$halyard" admin --config config/n0.toml page | sed -n 's/^password: //p')
 export HALYARD_ADMIN_PASSWORD
-"$check" record "http://$net".{11..14}:8008 --remote "$net.100:8448" --seconds 100 --pace 3 \
+"$check" record "http://$net".{11..14}:8008 --remotes "$net".{100,101}:8448 --seconds 100 --pace 3 \
     --admin "http://$net".{1..14}:9400 --out record.json >load.log &
 load=$!
 until [[ -s load.log ]]; do

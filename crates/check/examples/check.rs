@@ -3,13 +3,13 @@
 use std::{fs, net::SocketAddr, path::PathBuf, process::ExitCode, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use clap::{Parser, ValueEnum};
+use clap::Parser;
 use halyard_check::{
-    Admin, REMOTE_NAME, SERVER_NAME, Setup, Workload,
+    Admin, REMOTE_NAMES, SERVER_NAME, Setup, Workload,
     judge::judge,
     play,
     record::{Outage, Record, Severity, Span},
-    schedule::Schedule,
+    schedule::{Ordeal, Schedule},
 };
 use halyard_sim::{Homeserver, Remotes};
 
@@ -23,6 +23,9 @@ enum Command {
         /// The server's executable
         #[arg(long)]
         halyard: PathBuf,
+        /// An older build, to upgrade from
+        #[arg(long)]
+        previous: Option<PathBuf>,
         /// Gets a folder for each seed. Of a seed that passes, only the verdict is kept
         #[arg(long)]
         out: PathBuf,
@@ -41,9 +44,9 @@ enum Command {
         /// Each worker's URL
         #[arg(required = true)]
         urls: Vec<String>,
-        /// Where to serve as remote.test, which the cluster must have as a peer
-        #[arg(long)]
-        remote: SocketAddr,
+        /// Where to serve as remote.test and flaky.test, which the cluster must have as peers
+        #[arg(long, required = true, num_args = 2)]
+        remotes: Vec<SocketAddr>,
         /// The URLs of some admin listeners, for importing accounts
         #[arg(long, required = true, num_args = 1..)]
         admin: Vec<String>,
@@ -67,44 +70,32 @@ enum Command {
     },
 }
 
-#[derive(Clone, Copy, ValueEnum)]
-enum Ordeal {
-    /// Five episodes of faults
-    Faults,
-    /// One of the runbook's procedures
-    Drill,
-    /// Only some of a node's links break, in each way in turn
-    BrokenLinks,
-    /// Links between any nodes keep stalling for moments
-    Flicker,
-}
-
 #[tokio::main]
 async fn main() -> Result<ExitCode> {
     let mut passed = true;
     match Command::parse() {
         Command::Show { seeds } => {
-            seeds.into_iter().for_each(|seed| println!("{:?}", Schedule::new(seed)))
+            seeds.into_iter().for_each(|seed| println!("{:?}", Schedule::new(Ordeal::Faults, seed)))
         }
-        Command::Seeds { seeds, halyard, out, faketime, keep, ordeal } => {
+        Command::Seeds { seeds, halyard, previous, out, faketime, keep, ordeal } => {
             for seed in seeds {
                 let dir = std::path::absolute(out.join(seed.to_string()))?;
-                let setup =
-                    Setup { executable: halyard.canonicalize()?, dir, faketime: faketime.clone() };
-                let schedule = match ordeal {
-                    Ordeal::Faults => Schedule::new(seed),
-                    Ordeal::Drill => Schedule::drill(seed),
-                    Ordeal::BrokenLinks => Schedule::broken_links(seed),
-                    Ordeal::Flicker => Schedule::flickering(seed),
+                let setup = Setup {
+                    executable: halyard.canonicalize()?,
+                    dir,
+                    faketime: faketime.clone(),
+                    previous: previous.as_deref().map(fs::canonicalize).transpose()?,
                 };
-                passed &= play_seed(&schedule, &setup, keep)
+                passed &= play_seed(&Schedule::new(ordeal, seed), &setup, keep)
                     .await
                     .with_context(|| format!("seed {seed}"))?;
             }
         }
-        Command::Record { urls, remote, admin, admin_password, seconds, pace, out } => {
+        Command::Record { urls, remotes: addresses, admin, admin_password, seconds, pace, out } => {
             let mut remotes = Remotes::default();
-            remotes.add(REMOTE_NAME, remote).await?;
+            for (name, address) in REMOTE_NAMES.into_iter().zip(addresses) {
+                remotes.add(name, address).await?;
+            }
             let server = Homeserver::new(SERVER_NAME, &urls)?;
             let admin = Admin::new(admin, admin_password)?;
             let workload =

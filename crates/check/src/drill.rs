@@ -2,29 +2,61 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
-use tokio::time::sleep;
+use anyhow::{Result, ensure};
+use rand::{RngExt, seq::IndexedRandom};
+use tokio::time::{sleep, timeout};
 
 use crate::{
-    Session,
-    record::Severity,
-    schedule::{Drill, Role},
+    CALM, COPY_AGES, Session,
+    record::{Micros, NEVER, Outage, Severity, Span},
+    schedule::{Episode, Kind, Ordeal, Role},
 };
 
 /// Long enough for the map to show a stopped node as down.
 const UNTIL_DOWN: Duration = Duration::from_secs(4);
+/// Less than it takes for a node's replicas to be rebuilt elsewhere.
+const WITHOUT_QUORUM: Duration = Duration::from_secs(12);
+const STALLS: [Kind; 2] = [Kind::Pause, Kind::Isolate];
+/// For when no node is lost. Otherwise a restart leaves groups waiting for an operator.
+const ANY_FAULT: [Kind; 4] = [Kind::Kill, Kind::CrashAll, Kind::Pause, Kind::Isolate];
+const FORCE: [&str; 2] = ["force-recovery", "--accept-lost-writes"];
 
 impl Session {
-    /// The seed decides which nodes are chosen.
-    pub(crate) async fn drill(&mut self, drill: Drill, seed: u64) -> Result<()> {
-        let turn = seed as usize / Drill::ALL.len();
+    /// Consecutive seeds take each main procedure in turn. The seed also chooses the nodes.
+    pub(crate) async fn drill(&mut self, seed: usize) -> Result<()> {
+        let is_main = matches!(self.ordeal, Ordeal::Drill | Ordeal::Meddled);
+        let turn = if is_main { seed / 4 } else { seed };
         let (role, rank) = ([Role::Store, Role::Log][turn % 2], turn / 2);
-        match drill {
-            Drill::RollingRestart => self.restart_all(turn).await,
-            Drill::Replace => self.replace(role, rank).await,
-            Drill::Restore => self.back_up_and_restore().await,
-            Drill::ForceRecovery => self.force_recovery(role, rank).await,
+        match (self.ordeal, seed % 4) {
+            (Ordeal::Grow, _) => self.grow().await,
+            (Ordeal::ForceOld, _) => self.force_with_old_disk(role, rank).await,
+            (Ordeal::Overload, _) => self.overload().await,
+            (Ordeal::NoQuorum, _) => self.lose_quorum(turn).await,
+            (Ordeal::Move, _) => self.back_up_and_restore().await,
+            (Ordeal::Return, _) => self.force_recovery(role, rank).await,
+            (Ordeal::Upgrade | Ordeal::Balanced, _) | (_, 0) => self.restart_all(turn).await,
+            (_, 1) => self.replace(role, rank).await,
+            (_, 2) => self.back_up_and_restore().await,
+            _ => self.force_recovery(role, rank).await,
         }
+    }
+
+    /// If this drill is meddled with, a log node or a store has one of these faults for a moment.
+    async fn meddle(&mut self, kinds: &[Kind]) -> Result<()> {
+        if self.ordeal != Ordeal::Meddled {
+            return Ok(());
+        }
+        let rng = &mut self.rng;
+        let kind = *kinds.choose(rng).expect("there are kinds");
+        let role = if rng.random() { Role::Log } else { Role::Store };
+        let lasts = Duration::from_millis(rng.random_range(200..2000));
+        let episode = Episode::of(kind, role, rng.random_range(0..4), lasts);
+        sleep(Duration::from_millis(1 << rng.random_range(3..10))).await;
+        let start = self.workload.now();
+        let name = self.rig.inflict(&episode).await?;
+        sleep(lasts).await;
+        self.note(name, Severity::Beyond, start);
+        self.rig.repair().await
     }
 
     /// Meanwhile, clients retry notes that thousands of later ones have buried.
@@ -36,7 +68,8 @@ impl Session {
         for (name, role) in nodes {
             let start = self.workload.now();
             self.rig.node(&name).terminate().await?;
-            self.rig.node(&name).start()?;
+            self.rig.upgrade(&name)?;
+            self.meddle(&STALLS).await?;
             self.rig.until_in_order().await?;
             let severity =
                 if role == Role::Sync { Severity::WorkerStops } else { Severity::Planned };
@@ -50,8 +83,10 @@ impl Session {
         let start = self.workload.now();
         let old = self.rig.pick(role, rank);
         self.rig.add(role)?;
+        self.meddle(&ANY_FAULT).await?;
         self.rig.until_in_order().await?;
         self.rig.admin(&["drain", &old]).await?;
+        self.meddle(&ANY_FAULT).await?;
         self.rig.until_in_order().await?;
         self.rig.node(&old).terminate().await?;
         self.rig.remove(&old).await?;
@@ -59,8 +94,9 @@ impl Session {
 
         let start = self.workload.now();
         let lost = self.rig.pick(role, rank);
-        self.rig.node(&lost).kill().await?;
+        self.rig.node(&lost).lose().await?;
         self.rig.add(role)?;
+        self.meddle(&STALLS).await?;
         self.rig.remove(&lost).await?;
         self.note(format!("Lose {lost}"), Severity::Death, start);
         Ok(())
@@ -68,17 +104,33 @@ impl Session {
 
     async fn back_up_and_restore(&mut self) -> Result<()> {
         let start = self.workload.now();
-        self.rig.admin(&["backup", "backup"]).await?;
+        let attempt = tokio::spawn(self.rig.admin(&["backup", "backup"]));
+        self.meddle(&ANY_FAULT).await?;
+        let (mut folder, outcome) = ("backup", attempt.await?);
+        if outcome.is_err() && self.ordeal == Ordeal::Meddled {
+            ensure!(self.rig.admin(&["verify", folder]).await.is_err(), "a failed backup verifies");
+            self.rig.until_in_order().await?;
+            folder = "second-backup";
+            self.rig.admin(&["backup", folder]).await?;
+        } else {
+            outcome?;
+        }
         let backup = self.note("Back up".into(), Severity::Single, start);
-        self.rig.admin(&["verify", "backup"]).await?;
-        sleep(crate::CALM).await;
+        self.rig.admin(&["verify", folder]).await?;
+        if self.ordeal == Ordeal::Meddled {
+            self.rig.until_in_order().await?;
+            self.note("Recover".into(), Severity::Beyond, backup.end);
+        }
+        sleep(CALM).await;
 
-        self.workload.suspend(backup).await;
+        self.workload.suspend(backup, true).await;
         let start = self.workload.now();
-        self.rig.restore("backup").await?;
+        self.rig.restore(folder, self.ordeal == Ordeal::Move).await?;
+        self.meddle(&ANY_FAULT).await?;
+        self.rig.until_in_order().await?;
         self.note("Restore".into(), Severity::NewEpoch, start);
         self.workload.resume();
-        sleep(crate::CALM).await;
+        sleep(CALM).await;
         Ok(())
     }
 
@@ -86,21 +138,97 @@ impl Session {
     async fn force_recovery(&mut self, role: Role, rank: usize) -> Result<()> {
         let start = self.workload.now();
         let (lost, second) = (self.rig.pick(role, rank), self.rig.pick(role, rank + 1));
-        self.rig.node(&lost).kill().await?;
+        self.rig.node(&lost).lose().await?;
         sleep(UNTIL_DOWN).await;
         self.rig.node(&second).kill().await?;
         self.rig.node(&second).start()?;
         self.rig.until_waiting_for(&lost).await?;
         self.note(format!("Lose {lost} and restart {second}"), Severity::Beyond, start);
+        let start = self.force().await?;
+        self.rebuild(&lost, role, start).await
+    }
 
+    /// A group goes on with an old disk and a replica that was cut off, so it loses writes.
+    async fn force_with_old_disk(&mut self, role: Role, rank: usize) -> Result<()> {
         let start = self.workload.now();
-        self.rig.admin(&["force-recovery", "--accept-lost-writes"]).await?;
-        self.note("Force recovery".into(), Severity::NewEpoch, start);
+        let [old, behind, lost] = [0, 1, 2].map(|next| self.rig.pick(role, rank + next));
+        self.rig.node(&old).copy_disk().await?;
+        sleep(COPY_AGES).await;
+        self.rig.node(&behind).kill().await?;
+        sleep(CALM).await;
+        self.workload.suspend(Span { start, end: NEVER }, false).await;
+        self.rig.node(&lost).lose().await?;
+        self.rig.node(&old).roll_back().await?;
+        self.rig.repair().await?;
+        self.rig.until_waiting_for(&lost).await?;
+        self.note(format!("Lose {lost} and roll {old} back"), Severity::Beyond, start);
+        let start = self.force().await?;
+        self.workload.resume();
+        self.rebuild(&lost, role, start).await
+    }
 
+    /// Returns when it was done. If it is meddled with, the command is killed and run again.
+    async fn force(&mut self) -> Result<Micros> {
         let start = self.workload.now();
+        let patience = match self.ordeal {
+            Ordeal::Meddled => Duration::from_millis(self.rng.random_range(500..3000)),
+            _ => Duration::MAX,
+        };
+        match timeout(patience, self.rig.admin(&FORCE)).await {
+            Ok(outcome) => outcome?,
+            Err(_) => self.rig.admin(&FORCE).await?,
+        }
+        Ok(self.note("Force recovery".into(), Severity::NewEpoch, start).end)
+    }
+
+    async fn rebuild(&mut self, lost: &str, role: Role, start: Micros) -> Result<()> {
+        if self.ordeal == Ordeal::Return {
+            sleep(CALM).await;
+            self.rig.node(lost).may_exit = true;
+            self.rig.node(lost).start()?;
+            self.rig.until_in_order().await?;
+            self.note(format!("{lost} returns"), Severity::Beyond, start);
+            // Now its copies are needed.
+            let rank = (0..).find(|&rank| self.rig.pick(role, rank) != lost).unwrap_or(0);
+            return self.suffer(&Episode::of(Kind::Kill, role, rank, CALM)).await;
+        }
         self.rig.add(role)?;
-        self.rig.remove(&lost).await?;
+        self.meddle(&STALLS).await?;
+        self.rig.remove(lost).await?;
         self.note(format!("Rebuild {lost}"), Severity::Beyond, start);
+        Ok(())
+    }
+
+    async fn grow(&mut self) -> Result<()> {
+        let start = self.workload.now();
+        self.rig.grow().await?;
+        sleep(CALM).await;
+        self.rig.wipe_first_of_grown().await?;
+        sleep(CALM).await;
+        self.note("Grow, and wipe the first node".into(), Severity::Beyond, start);
+        Ok(())
+    }
+
+    /// The log stalls under the flood, so that every queue fills.
+    async fn overload(&mut self) -> Result<()> {
+        let (start, flood) = (self.workload.now(), tokio::spawn(self.workload.flood()));
+        sleep(CALM).await;
+        self.suffer(&Episode::of(Kind::Pause, Role::Log, 0, CALM)).await?;
+        let refused = flood.await?;
+        sleep(CALM).await;
+        self.note(format!("A flood, of which {refused} got 429"), Severity::Beyond, start);
+        Ok(())
+    }
+
+    async fn lose_quorum(&mut self, turn: usize) -> Result<()> {
+        self.workload.add_loners().await;
+        let kind = [Kind::Kill, Kind::Pause, Kind::Isolate][turn % 3];
+        let mut episode = Episode::of(kind, Role::Store, turn, WITHOUT_QUORUM);
+        episode.faults.extend(Episode::of(kind, Role::Store, turn + 1, WITHOUT_QUORUM).faults);
+        let start = self.workload.now();
+        self.suffer(&episode).await?;
+        let span = Span { start, end: start + WITHOUT_QUORUM.as_micros() as Micros };
+        self.outages.push(Outage { name: "No quorum".into(), severity: Severity::NoQuorum, span });
         Ok(())
     }
 }

@@ -23,15 +23,17 @@ use std::{fs, time::Duration};
 
 use anyhow::{Context, Result};
 use halyard_sim::{Homeserver, Remotes};
+use rand::{SeedableRng, rngs::Xoshiro256PlusPlus};
 use record::{Micros, Outage, Record, Severity, Span};
 use rig::Rig;
 pub use rig::Setup;
-use schedule::{Episode, Kind, Schedule};
+use schedule::{Episode, Ordeal, Schedule};
 use tokio::time::sleep;
 pub use workload::{Admin, Workload};
 
 pub const SERVER_NAME: &str = "halyard.test";
-pub const REMOTE_NAME: &str = "remote.test";
+/// The first forks rooms. The second keeps going offline.
+pub const REMOTE_NAMES: [&str; 2] = ["remote.test", "flaky.test"];
 
 /// The load runs undisturbed for this long before, between and after faults.
 const CALM: Duration = Duration::from_secs(2);
@@ -40,12 +42,13 @@ const COPY_AGES: Duration = Duration::from_secs(3);
 
 /// Plays a schedule. The nodes' logs and `record.json` are left in the setup's directory.
 pub async fn play(schedule: &Schedule, setup: &Setup) -> Result<Record> {
-    let remotes = Remotes::start(&[REMOTE_NAME]).await?;
-    let rig = Rig::start(schedule, setup, &remotes.servers()[0].url()).await?;
+    let remotes = Remotes::start(&REMOTE_NAMES).await?;
+    let rig = Rig::start(schedule, setup, &remotes).await?;
     let homeserver = Homeserver::new(SERVER_NAME, &rig.client_urls())?;
     let admin = Admin::new(rig.admin_urls(), rig.admin_password().await?)?;
     let workload = Workload::start(&homeserver, admin, &remotes, schedule.seed, 1).await?;
-    let mut session = Session { rig, workload, outages: Vec::new() };
+    let rng = Xoshiro256PlusPlus::seed_from_u64(schedule.seed);
+    let mut session = Session { rig, workload, outages: Vec::new(), ordeal: schedule.ordeal, rng };
     let breakdown = session.follow(schedule).await.err().map(|error| format!("{error:#}"));
     let mut record = session.workload.finish().await;
     record.outages = session.outages;
@@ -59,19 +62,21 @@ struct Session {
     rig: Rig,
     workload: Workload,
     outages: Vec<Outage>,
+    ordeal: Ordeal,
+    rng: Xoshiro256PlusPlus,
 }
 
 impl Session {
     async fn follow(&mut self, schedule: &Schedule) -> Result<()> {
         sleep(CALM).await;
-        if schedule.faults().any(|fault| fault.kind == Kind::Flicker) {
+        if self.ordeal == Ordeal::Flicker {
             self.workload.churn();
         }
         for episode in &schedule.episodes {
             self.suffer(episode).await?;
         }
-        if let Some(drill) = schedule.drill {
-            self.drill(drill, schedule.seed).await?;
+        if schedule.episodes.is_empty() || self.ordeal == Ordeal::Balanced {
+            self.drill(schedule.seed as usize).await?;
             sleep(CALM).await;
         }
         Ok(())
@@ -89,13 +94,15 @@ impl Session {
         self.rig.repair().await?;
         let recovered = self.rig.until_healthy().await.context(name.clone());
         sleep(CALM).await;
-        self.note(name, episode.severity(), start);
+        self.note(name, episode.severity(self.ordeal == Ordeal::Balanced), start);
         recovered
     }
 
     /// Records an outage that ends now.
     fn note(&mut self, name: String, severity: Severity, start: Micros) -> Span {
         let span = Span { start, end: self.workload.now() };
+        let least = if self.ordeal == Ordeal::Meddled { Severity::Beyond } else { severity };
+        let severity = severity.max(least);
         self.outages.push(Outage { name, severity, span });
         span
     }

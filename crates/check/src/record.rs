@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
 /// Microseconds since the run began.
 pub type Micros = u64;
@@ -13,7 +14,12 @@ pub const SECOND: Micros = 1_000_000;
 pub const NEVER: Micros = Micros::MAX;
 
 pub const MEMBER: &str = "m.room.member";
+pub const MESSAGE: &str = "m.room.message";
 pub const JOIN: &str = "join";
+pub const LEAVE: &str = "leave";
+pub const INVITE: &str = "invite";
+pub const KNOCK: &str = "knock";
+pub const PRIVATE_RECEIPT: &str = "m.read.private";
 /// Every reader's filter asks for this many timeline events.
 pub const TIMELINE_LIMIT: usize = 50;
 /// How long a typing notice lasts.
@@ -39,17 +45,21 @@ pub struct Record {
     pub messages: Vec<Message>,
     /// Each key has one writer, so its versions are in order. It starts with no value.
     pub versions: Vec<Version>,
+    /// What `GET` said of keys that sync does not carry.
+    pub readings: Vec<Version>,
     pub notes: Vec<Note>,
     pub one_time_keys: OneTimeKeys,
     /// A user gives at most one typing notice.
     pub notices: Vec<Notice>,
     /// Uploads of new device keys, each with one of the user's encrypted rooms.
     pub key_changes: Vec<Notice>,
+    /// Each from a loner's write until its own parked poll had it.
+    pub echoes: Vec<Notice>,
     pub logins: Vec<Login>,
     pub readers: Vec<Reader>,
     pub looks: Vec<Look>,
-    /// For each room that the remote server is in, the labels that it was sent, as they first came.
-    pub forwarded: BTreeMap<String, Vec<String>>,
+    pub clubs: Vec<Club>,
+    pub federation: Federation,
     /// The labels of each room's messages by `/messages`, oldest first, after the last write.
     pub histories: BTreeMap<String, Vec<String>>,
     /// Every room's `/state`, after the last write.
@@ -67,6 +77,8 @@ pub struct Record {
 pub struct Restore {
     /// While the backup was being made.
     pub backup: Span,
+    /// If not, there was no backup: a forced recovery may have lost any write of that span.
+    pub is_one_position: bool,
     /// When the cluster was stopped. No request was under way.
     pub at: Micros,
     /// The run until then, with what the server held then.
@@ -78,7 +90,13 @@ impl Record {
     pub fn writes(&self) -> impl Iterator<Item = (Span, &str)> {
         let messages = self.messages.iter().map(|message| (message.span, &*message.label));
         let versions = self.versions.iter().map(|version| (version.span, &*version.key.kind));
-        messages.chain(versions).chain(self.notes.iter().map(|note| (note.span, &*note.id.sender)))
+        let notes = self.notes.iter().map(|note| (note.span, &*note.id.sender));
+        messages.chain(versions).chain(notes)
+    }
+
+    /// Whether no fault was under way at any time in the span.
+    pub fn is_calm(&self, span: Span) -> bool {
+        !self.outages.iter().any(|outage| outage.span.overlaps(span))
     }
 
     /// A run that broke down may end with no history to hold a room's messages against.
@@ -86,13 +104,53 @@ impl Record {
         !self.breakdowns.is_empty()
             && self.messages.iter().any(|message| !self.histories.contains_key(&message.room))
     }
+}
 
-    /// The acknowledged local messages that the remote server is still owed.
-    pub fn not_forwarded(&self) -> Vec<&Message> {
-        let forwarded: BTreeSet<_> = self.forwarded.values().flatten().collect();
-        let local = self.messages.iter().filter(|message| !message.event_ids.is_empty());
-        let owed = local.filter(|message| self.forwarded.contains_key(&message.room));
-        owed.filter(|message| !forwarded.contains(&message.label)).collect()
+/// What remote servers are owed, and what they got. A stream is what must stay in order, such as
+/// a room's events or a user's key changes.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Federation {
+    /// The servers that each stream goes to.
+    pub audiences: BTreeMap<String, BTreeSet<String>>,
+    pub exports: Vec<Export>,
+    /// By server and stream, the labels as they first came.
+    pub received: BTreeMap<String, BTreeMap<String, Vec<String>>>,
+}
+
+/// A local write that other servers must hear of.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Export {
+    pub stream: String,
+    pub label: String,
+    pub span: Span,
+}
+
+impl Federation {
+    /// The one stream that is not queued.
+    pub const TYPING: &str = "typing";
+
+    /// The stream of a room's receipts, or of a user's keys or notes.
+    pub fn stream(kind: &str, owner: &str) -> String {
+        format!("{kind} of {owner}")
+    }
+
+    pub fn export(&mut self, stream: &str, label: &str, span: Span) {
+        if self.audiences.contains_key(stream) {
+            self.exports.push(Export { stream: stream.into(), label: label.into(), span });
+        }
+    }
+
+    /// The acknowledged writes that a server is still owed.
+    pub fn missing(&self) -> impl Iterator<Item = (&String, &Export)> {
+        let got = self.received.iter().flat_map(|(server, streams)| {
+            streams.values().flatten().map(move |label| (server, label))
+        });
+        let got: BTreeSet<_> = got.collect();
+        let acknowledged = self.exports.iter().filter(|export| export.span.end != NEVER);
+        let owed = acknowledged.flat_map(|export| {
+            self.audiences[&export.stream].iter().map(move |server| (server, export))
+        });
+        owed.filter(move |(server, export)| !got.contains(&(server, &export.label)))
     }
 }
 
@@ -121,6 +179,8 @@ impl Key {
     pub const STATE: &str = "org.halyard.check";
     pub const RECEIPT: &str = "m.read";
     pub const ACCOUNT_DATA: &str = "account data";
+    /// The owner of whatever an account sets and then asks for by a path.
+    pub const SETTINGS: &str = "settings";
 
     pub fn new(owner: &str, kind: &str, name: &str) -> Self {
         Self { owner: owner.into(), kind: kind.into(), name: name.into() }
@@ -154,9 +214,9 @@ pub struct Note {
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct OneTimeKeys {
-    pub uploaded: BTreeSet<String>,
+    pub uploaded: Vec<(String, Span)>,
     /// The run ends by claiming until none is left.
-    pub claimed: Vec<String>,
+    pub claimed: Vec<(String, Span)>,
     /// Claims with no definite answer, each of which may have used up a key.
     pub doubtful_claims: usize,
 }
@@ -196,6 +256,60 @@ pub struct Look {
     pub joined: BTreeSet<String>,
     /// The labels on a page of `/messages?from=`.
     pub messages: Vec<String>,
+}
+
+/// A room of two fresh accounts, in which one thing happens at a time.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Club {
+    pub room: String,
+    /// Made the room, and stays in it.
+    pub host: String,
+    pub guest: String,
+    /// The room's history visibility.
+    pub visibility: String,
+    pub acts: Vec<Act>,
+    pub views: Vec<View>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Act {
+    pub place: Place,
+    /// As a client would get it. A room's event has a unique `reason`, since memberships can.
+    pub event: Value,
+    pub span: Span,
+}
+
+/// Where sync shows an act. Receipts and account data are the guest's, and typing is the host's.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Place {
+    Timeline,
+    Receipt,
+    Typing,
+    RoomData,
+    AccountData,
+}
+
+/// A sync of one of a club's accounts, with its whole answer.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct View {
+    pub user: String,
+    pub filter: Value,
+    pub state_after: bool,
+    /// The earlier view whose token this one presented.
+    pub since: Option<usize>,
+    /// The act that had to wake it.
+    pub awaits: Option<usize>,
+    pub span: Span,
+    pub body: Value,
+}
+
+impl Club {
+    /// After this many acts.
+    pub fn membership(&self, user: &str, count: usize) -> &str {
+        let last = self.acts[..count].iter().rfind(|act| act.event["state_key"] == user);
+        let first = if user == self.host { JOIN } else { LEAVE };
+        last.and_then(|act| act.event["content"]["membership"].as_str()).unwrap_or(first)
+    }
 }
 
 /// A user's only syncing device.
@@ -241,6 +355,8 @@ pub struct Answer {
     pub changes: Vec<Entry>,
     /// The values that timeline events carried, whether or not the dialect applies them.
     pub in_timelines: Vec<Entry>,
+    /// The event id of each tombstone that is marked as one, and none for an unmarked one.
+    pub tombstones: Vec<Entry>,
     pub notes: Vec<NoteId>,
     pub typists: Vec<String>,
     /// By `device_lists.changed`.
@@ -276,10 +392,21 @@ pub enum Severity {
     Death,
     /// One node, not a worker, failed in another way, or links broke: 2 s for wake-ups and writes.
     Single,
+    /// Some partitions have no majority: those of Single, for users who need none of them.
+    NoQuorum,
     /// Several nodes failed, or a worker hangs with nothing to route round it: none.
     Beyond,
     /// Machines lost power: none, and their connections may hang for ever.
     PowerCut,
     /// A restore or a forced recovery: none, and earlier tokens get a reset.
     NewEpoch,
+}
+
+/// The events in a section of an answer.
+pub fn events(section: &Value) -> &[Value] {
+    section["events"].as_array().map_or(&[], Vec::as_slice)
+}
+
+pub fn fields(object: &Value) -> impl Iterator<Item = (&String, &Value)> {
+    object.as_object().into_iter().flatten()
 }

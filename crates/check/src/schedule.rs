@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use clap::ValueEnum;
+use itertools::iproduct;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::IndexedRandom};
 
 use crate::record::Severity;
@@ -13,7 +15,7 @@ const EPISODES: usize = 5;
 /// Long enough for the map to give a node up and rebuild its replicas on a spare.
 const UNTIL_REBUILT: Duration = Duration::from_secs(18);
 /// Long enough for a detour to try its direct link again.
-const LINK_BROKEN: Duration = Duration::from_secs(6);
+const A_WHILE: Duration = Duration::from_secs(6);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Role {
@@ -47,6 +49,9 @@ pub enum Kind {
     FullDisk,
     /// Every node of the role has a full disk.
     AllDisksFull,
+    /// Up to this many nodes of the role run out of space at once, so that their writes fail. Only
+    /// schedules without space have it.
+    NoSpace(usize),
     /// Every node of the cluster is killed at once.
     CrashAll,
     /// The case that plain Raft loses: one replica is cut off while the others take writes, then
@@ -91,7 +96,8 @@ impl Kind {
     }
 
     fn hits_many(self) -> bool {
-        matches!(self, Self::AllDisksFull | Self::CrashAll | Self::RollBackQuorum | Self::Flicker)
+        use Kind::*;
+        matches!(self, AllDisksFull | CrashAll | RollBackQuorum | Flicker | NoSpace(2..))
     }
 }
 
@@ -119,8 +125,14 @@ pub struct Episode {
 }
 
 impl Episode {
-    pub fn severity(&self) -> Severity {
+    pub fn of(kind: Kind, role: Role, rank: usize, lasts: Duration) -> Self {
+        Self { faults: vec![Fault { kind, role, rank, detail: 0 }], lasts }
+    }
+
+    /// A load balancer routes round a worker that hangs.
+    pub fn severity(&self, is_balanced: bool) -> Severity {
         match self.faults[..] {
+            [Fault { kind: Kind::Pause, .. }] if is_balanced => Severity::Single,
             [Fault { kind: Kind::Kill, .. }] => Severity::Death,
             [Fault { kind: Kind::ClockJump | Kind::Sever | Kind::CutFrom(Role::Store), .. }] => {
                 Severity::Single
@@ -133,31 +145,89 @@ impl Episode {
     }
 }
 
-/// One of the runbook's procedures.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Drill {
-    RollingRestart,
-    Replace,
-    Restore,
-    ForceRecovery,
-}
-
-impl Drill {
-    pub const ALL: [Self; 4] =
-        [Self::RollingRestart, Self::Replace, Self::Restore, Self::ForceRecovery];
+/// What happens to a seed's cluster.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, ValueEnum)]
+pub enum Ordeal {
+    /// Five episodes of faults
+    Faults,
+    /// Only some of a node's links break, in each way in turn
+    BrokenLinks,
+    /// Links between any nodes keep stalling for moments
+    Flicker,
+    /// Disks fill up until writes to them fail. Needs root
+    NoSpace,
+    /// Workers fail and restart behind HAProxy
+    Balanced,
+    /// One of the runbook's four main procedures
+    Drill,
+    /// The same, with faults in the middle of it
+    Meddled,
+    /// Each node in turn is restarted with a newer build
+    Upgrade,
+    /// A single process grows into a cluster
+    Grow,
+    /// A backup is restored onto other nodes
+    Move,
+    /// Recovery is forced with an old disk
+    ForceOld,
+    /// Recovery is forced, and then the lost node returns
+    Return,
+    /// Thousands of clients write to one room at once
+    Overload,
+    /// Two of six stores fail
+    NoQuorum,
 }
 
 #[derive(Debug, Clone)]
 pub struct Schedule {
     pub seed: u64,
+    pub ordeal: Ordeal,
     pub nodes: Vec<Role>,
     pub episodes: Vec<Episode>,
-    pub drill: Option<Drill>,
 }
 
 impl Schedule {
+    pub fn new(ordeal: Ordeal, seed: u64) -> Self {
+        use Role::*;
+        let Self { mut nodes, episodes, .. } = Self::of_faults(seed);
+        let episode = |(kind, role)| Episode::of(kind, role, seed as usize % 12, A_WHILE);
+        let episodes = match ordeal {
+            Ordeal::Faults => episodes,
+            Ordeal::BrokenLinks => {
+                let severed = [Store, Sync, Relay, Log].map(|role| (Kind::Sever, role));
+                let cut = [(Store, Log), (Sync, Store), (Relay, Log), (Sync, Log)];
+                let faults =
+                    severed.into_iter().chain(cut.map(|(role, from)| (Kind::CutFrom(from), role)));
+                faults.filter(|(_, role)| nodes.contains(role)).map(episode).collect()
+            }
+            Ordeal::Flicker => {
+                let fault = Fault { kind: Kind::Flicker, role: Store, rank: 0, detail: seed };
+                vec![Episode { faults: vec![fault], lasts: Duration::ZERO }]
+            }
+            Ordeal::NoSpace => {
+                iproduct!([1, 4].map(Kind::NoSpace), [Store, Log]).map(episode).collect()
+            }
+            Ordeal::Balanced => {
+                [Kind::Kill, Kind::Pause, Kind::Isolate].map(|kind| episode((kind, Sync))).into()
+            }
+            _ => Vec::new(),
+        };
+        let mut resize = |role, count| {
+            nodes.retain(|&other| other != role);
+            nodes.extend(vec![role; count]);
+        };
+        match ordeal {
+            // As many as `deploy/haproxy.cfg` names.
+            Ordeal::Balanced => resize(Sync, 2),
+            Ordeal::NoQuorum => resize(Store, 6),
+            Ordeal::Grow => nodes = vec![Sync],
+            _ => {}
+        }
+        Self { seed, ordeal, nodes, episodes }
+    }
+
     /// Consecutive seeds begin with each kind of fault in turn.
-    pub fn new(seed: u64) -> Self {
+    fn of_faults(seed: u64) -> Self {
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
         let counts = [
             (Role::Log, 3),
@@ -166,7 +236,7 @@ impl Schedule {
             (Role::Sync, rng.random_range(2..=3)),
         ];
         let nodes = counts.iter().flat_map(|&(role, count)| vec![role; count]).collect();
-        let mut schedule = Self { seed, nodes, episodes: Vec::new(), drill: None };
+        let mut schedule = Self { seed, ordeal: Ordeal::Faults, nodes, episodes: Vec::new() };
         let first = Kind::ALL[seed as usize % Kind::ALL.len()];
         let kinds = &Kind::ALL[..Kind::ALL.len() - usize::from(first != Kind::ClockJump)];
         while schedule.episodes.len() < EPISODES {
@@ -178,34 +248,6 @@ impl Schedule {
             }
         }
         schedule
-    }
-
-    /// The seed's cluster, with a drill in place of faults. Consecutive seeds take each in turn.
-    pub fn drill(seed: u64) -> Self {
-        let drill = Some(Drill::ALL[seed as usize % Drill::ALL.len()]);
-        Self { episodes: Vec::new(), drill, ..Self::new(seed) }
-    }
-
-    /// The seed's cluster, with each way of breaking only some of a node's links in turn.
-    pub fn broken_links(seed: u64) -> Self {
-        use Role::*;
-        let (schedule, rank) = (Self::new(seed), seed as usize % 12);
-        let severed = [Store, Sync, Relay, Log].map(|role| (role, Kind::Sever));
-        let cut = [(Store, Log), (Sync, Store), (Relay, Log), (Sync, Log)];
-        let faults = severed.into_iter().chain(cut.map(|(role, from)| (role, Kind::CutFrom(from))));
-        let episodes =
-            faults.filter(|(role, _)| schedule.nodes.contains(role)).map(|(role, kind)| Episode {
-                faults: vec![Fault { kind, role, rank, detail: 0 }],
-                lasts: LINK_BROKEN,
-            });
-        Self { episodes: episodes.collect(), ..schedule }
-    }
-
-    /// The seed's cluster, with links that keep stalling.
-    pub fn flickering(seed: u64) -> Self {
-        let fault = Fault { kind: Kind::Flicker, role: Role::Store, rank: 0, detail: seed };
-        let episode = Episode { faults: vec![fault], lasts: Duration::ZERO };
-        Self { episodes: vec![episode], ..Self::new(seed) }
     }
 
     pub fn faults(&self) -> impl Iterator<Item = &Fault> {

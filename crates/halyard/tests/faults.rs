@@ -7,7 +7,7 @@ use halyard_check::{
     Setup,
     judge::judge,
     play,
-    schedule::{Kind, Schedule},
+    schedule::{Kind, Ordeal, Schedule},
 };
 use tempfile::TempDir;
 
@@ -20,7 +20,7 @@ const FLICKER: u64 = 3;
 
 #[test]
 fn the_seeds_cover_every_fault_that_needs_no_library() {
-    let schedules = SEEDS.map(Schedule::new);
+    let schedules = SEEDS.map(|seed| Schedule::new(Ordeal::Faults, seed));
     for kind in Kind::ALL.into_iter().filter(|&kind| kind != Kind::ClockJump) {
         assert!(schedules.iter().flat_map(Schedule::faults).any(|f| f.kind == kind), "no {kind:?}");
     }
@@ -29,12 +29,13 @@ fn the_seeds_cover_every_fault_that_needs_no_library() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn the_promises_hold_while_nodes_fail_and_an_operator_works() {
     let mut failures = Vec::new();
-    let faults = SEEDS.map(Schedule::new).into_iter().chain([Schedule::flickering(FLICKER)]);
-    for schedule in faults.chain(DRILLS.map(Schedule::drill)) {
-        let seed = format!("{} ({:?})", schedule.seed, schedule.drill);
+    let faults = SEEDS.map(|seed| (Ordeal::Faults, seed)).into_iter();
+    let drills = DRILLS.map(|seed| (Ordeal::Drill, seed));
+    for (ordeal, seed) in faults.chain([(Ordeal::Flicker, FLICKER)]).chain(drills) {
+        let (schedule, seed) = (Schedule::new(ordeal, seed), format!("{seed} ({ordeal:?})"));
         let dir = TempDir::with_prefix("halyard-faults-").unwrap();
         let executable = env!("CARGO_BIN_EXE_halyard").into();
-        let setup = Setup { executable, dir: dir.path().into(), faketime: None };
+        let setup = Setup { executable, dir: dir.path().into(), faketime: None, previous: None };
         let failure = match play(&schedule, &setup).await {
             Ok(record) => {
                 let verdict = judge(&record);

@@ -10,7 +10,6 @@ use crate::record::{Key, MEMBER, NEVER, Record};
 pub fn judge(record: &Record, verdict: &mut Verdict) {
     messages(record, verdict);
     state(record, verdict);
-    forwarded(record, verdict);
 }
 
 fn messages(record: &Record, verdict: &mut Verdict) {
@@ -45,18 +44,6 @@ fn messages(record: &Record, verdict: &mut Verdict) {
                 verdict.broken(Promise::Ordered, format!("{message:?} precedes what it cites"));
             }
             _ => {}
-        }
-    }
-}
-
-fn forwarded(record: &Record, verdict: &mut Verdict) {
-    for message in record.not_forwarded() {
-        verdict.broken(Promise::Durable, format!("the remote server never got {message:?}"));
-    }
-    for (room, labels) in &record.forwarded {
-        let mut history = record.histories.get(room).into_iter().flatten();
-        if let Some(label) = labels.iter().find(|label| !history.contains(label)) {
-            verdict.broken(Promise::Ordered, format!("the remote server got {label} out of order"));
         }
     }
 }

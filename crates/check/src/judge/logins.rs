@@ -17,6 +17,8 @@ pub fn judge(login: &Login, verdict: &mut Verdict) {
     for &(span, accepted) in &login.uses {
         if accepted && gone < span.start {
             verdict.broken(Promise::Private, format!("a token outlived its logout: {login:?}"));
+        } else if accepted && span.end < login.import.start {
+            verdict.broken(Promise::Private, format!("a token outlived a restore: {login:?}"));
         } else if !accepted && login.import.end <= span.start && span.end < leaving {
             verdict.broken(Promise::Durable, format!("an imported token was refused: {login:?}"));
         }

@@ -1,6 +1,10 @@
 //! Judges a record against the promises in `docs/promises.md`. No IO happens here.
 
+mod clubs;
+mod containment;
 mod device_lists;
+mod federation;
+mod filters;
 mod history;
 mod logins;
 mod looks;
@@ -42,11 +46,16 @@ pub enum Promise {
     Takeover,
     /// An operator's restart loses no poll. A starved machine can, so this counts as a time bound.
     KeepsPolls,
+    /// A partition without a majority holds up nobody else.
+    Contained,
 }
 
 impl Promise {
     pub fn is_time_bound(self) -> bool {
-        matches!(self, Self::Prompt | Self::WritesResume | Self::Takeover | Self::KeepsPolls)
+        matches!(
+            self,
+            Self::Prompt | Self::WritesResume | Self::Takeover | Self::KeepsPolls | Self::Contained
+        )
     }
 }
 
@@ -98,10 +107,13 @@ pub fn judge(record: &Record) -> Verdict {
     match &record.restore {
         None => judge_answers(record, &mut verdict),
         Some(restore) => {
-            judge_answers(&restore.before, &mut verdict);
+            let before = Record { outages: record.outages.clone(), ..restore.before.clone() };
+            judge_answers(&before, &mut verdict);
             judge_answers(&restore::survivors(record, restore), &mut verdict);
         }
     }
+    record.clubs.iter().for_each(|club| clubs::judge(record, club, &mut verdict));
+    containment::judge(record, &mut verdict);
     typing::judge(record, &mut verdict);
     timing::judge(record, &mut verdict);
     verdict
@@ -110,6 +122,7 @@ pub fn judge(record: &Record) -> Verdict {
 fn judge_answers(record: &Record, verdict: &mut Verdict) {
     if !record.lacks_history() {
         history::judge(record, verdict);
+        federation::judge(record, verdict);
     }
     one_time_keys::judge(&record.one_time_keys, verdict);
     record.logins.iter().for_each(|login| logins::judge(login, verdict));

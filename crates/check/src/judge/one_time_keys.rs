@@ -1,16 +1,20 @@
 //! Judges that each one-time key is given out once.
 
+use std::collections::HashSet;
+
 use itertools::Itertools;
 
 use super::{Promise, Verdict};
-use crate::record::OneTimeKeys;
+use crate::record::{NEVER, OneTimeKeys};
 
 pub fn judge(keys: &OneTimeKeys, verdict: &mut Verdict) {
-    for key in keys.claimed.iter().duplicates() {
+    let claimed = keys.claimed.iter().map(|(key, _)| key);
+    for key in claimed.clone().duplicates() {
         verdict.broken(Promise::Once, format!("the one-time key {key} was given out twice"));
     }
-    let claimed = keys.claimed.iter().cloned().collect();
-    let missing = keys.uploaded.difference(&claimed).collect_vec();
+    let claimed: HashSet<_> = claimed.collect();
+    let uploaded = keys.uploaded.iter().filter(|(_, span)| span.end != NEVER).map(|(key, _)| key);
+    let missing = uploaded.filter(|key| !claimed.contains(key)).collect_vec();
     if missing.len() > keys.doubtful_claims {
         let doubtful = keys.doubtful_claims;
         let evidence =

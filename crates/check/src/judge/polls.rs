@@ -15,7 +15,7 @@ use super::{
     timelines::{Cursors, Timelines},
     values::{Held, Values},
 };
-use crate::record::{Answer, Micros, NEVER, Outcome, Poll, Reader, Record, Severity, Span};
+use crate::record::{Answer, Micros, NEVER, Outcome, Poll, Reader, Record, SECOND, Severity, Span};
 
 /// One answer under judgement.
 pub struct Case<'a, 'v> {
@@ -97,6 +97,8 @@ pub fn judge(record: &Record, verdict: &mut Verdict) {
             looks::judge((record, &values), then, look, verdict);
         }
     }
+    record.readings.iter().for_each(|reading| values.judge_reading(reading, verdict));
+    values.judge_tombstones(record, verdict);
     judge_endings(record, verdict);
 }
 
@@ -140,9 +142,19 @@ fn judge_reset(case: &mut Case, due: Reset) {
     }
 }
 
+/// A 503 is held for a second, because some clients retry without a pause.
 fn judge_refusal(reader: &Reader, poll: &Poll, verdict: &mut Verdict) {
-    if matches!(poll.outcome, Outcome::Refused { status, .. } if ![429, 503].contains(&status)) {
-        verdict.broken(Promise::Monotonic, format!("{} lost its token: {poll:?}", reader.user));
+    match poll.outcome {
+        Outcome::Refused { status: 503, .. } if poll.span.end - poll.span.start < SECOND => {
+            verdict.broken(
+                Promise::Recovers,
+                format!("{} was refused at once: {poll:?}", reader.user),
+            );
+        }
+        Outcome::Refused { status, .. } if ![429, 503].contains(&status) => {
+            verdict.broken(Promise::Monotonic, format!("{} lost its token: {poll:?}", reader.user));
+        }
+        _ => {}
     }
 }
 

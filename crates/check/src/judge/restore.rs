@@ -3,7 +3,7 @@
 //! A backup is one position, reached while the command ran. The messages that survived narrow that
 //! down: it is after each of them began, and before any lost one was acknowledged.
 
-use std::collections::HashSet;
+use std::{collections::HashSet, iter::once};
 
 use crate::record::{NEVER, Record, Restore, Span};
 
@@ -14,7 +14,7 @@ const UNSENT: Span = Span { start: NEVER, end: NEVER };
 pub fn survivors(record: &Record, restore: &Restore) -> Record {
     let kept: HashSet<_> = record.histories.values().flatten().collect();
     let Span { start: mut earliest, end: mut latest } = restore.backup;
-    for message in &restore.before.messages {
+    for message in restore.before.messages.iter().filter(|_| restore.is_one_position) {
         if kept.contains(&message.label) {
             earliest = earliest.max(message.span.start.min(restore.backup.end));
         } else {
@@ -26,10 +26,16 @@ pub fn survivors(record: &Record, restore: &Restore) -> Record {
     let versions = record.versions.iter_mut().map(|version| &mut version.span);
     let notes = record.notes.iter_mut().map(|note| &mut note.span);
     let key_changes = record.key_changes.iter_mut().map(|change| &mut change.span);
-    let spans = messages.chain(versions).chain(notes).chain(key_changes);
+    let logins = record.logins.iter_mut().flat_map(|l| once(&mut l.import).chain(&mut l.logout));
+    let keys = &mut record.one_time_keys;
+    let key_spans = keys.uploaded.iter_mut().chain(&mut keys.claimed).map(|(_, span)| span);
+    let spans =
+        messages.chain(versions).chain(notes).chain(key_changes).chain(logins).chain(key_spans);
     for span in spans.filter(|span| span.start < restore.at && span.end >= earliest) {
         *span = if span.start > latest { UNSENT } else { Span { end: NEVER, ..*span } };
     }
+    let undone = keys.claimed.extract_if(.., |(_, span)| span.end == NEVER);
+    keys.doubtful_claims += undone.filter(|(_, span)| *span != UNSENT).count();
     record.messages.retain(|message| message.span != UNSENT);
     record
 }

@@ -7,8 +7,8 @@ use serde::Serialize;
 
 use super::{Promise, Verdict};
 use crate::record::{
-    Answer, Entry, Key, MEMBER, Micros, NEVER, NoteId, Outcome, Reader, Record, SECOND, Severity,
-    Span,
+    Act, Answer, Entry, Key, MEMBER, Micros, NEVER, NoteId, Outcome, Reader, Record, SECOND,
+    Severity, Span,
 };
 
 /// A poll that is sent just as its worker stops listening cannot be saved.
@@ -70,6 +70,15 @@ pub fn judge(record: &Record, verdict: &mut Verdict) {
         if logout.end < end && end != NEVER {
             let span = Span { start: logout.end, end };
             measure(record, verdict, Delay::Wake, span, format_args!("{}'s logout", login.user));
+        }
+    }
+    for club in &record.clubs {
+        for view in &club.views {
+            let Some(Act { event, span, .. }) = view.awaits.map(|act| &club.acts[act]) else {
+                continue;
+            };
+            let span = Span { start: span.end.min(view.span.end), end: view.span.end };
+            measure(record, verdict, Delay::Wake, span, format_args!("{event} in {}", club.room));
         }
     }
     for reader in &record.readers {

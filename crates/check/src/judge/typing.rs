@@ -14,7 +14,7 @@ pub fn judge(record: &Record, verdict: &mut Verdict) {
         let span = Span { start: notice.span.start, end: poll.end };
         if reader.rooms.contains(&notice.room)
             && span.end - span.start < TYPING_LASTS
-            && !record.outages.iter().any(|outage| outage.span.overlaps(span))
+            && record.is_calm(span)
         {
             verdict.broken(Promise::Fresh, format!("{} lacks {notice:?} in {poll:?}", reader.user));
         }

@@ -7,8 +7,8 @@ use std::collections::{BTreeSet, HashMap};
 
 use itertools::Itertools;
 
-use super::{Promise, polls::Case};
-use crate::record::{Answer, Entry, JOIN, Key, MEMBER, Micros, Record, Span, Version};
+use super::{Promise, Verdict, polls::Case};
+use crate::record::{Answer, Entry, JOIN, Key, MEMBER, Micros, Poll, Record, Span, Version};
 
 pub struct Values<'a>(HashMap<&'a Key, Vec<&'a Version>>);
 
@@ -21,6 +21,10 @@ pub struct Held<'a> {
 
 fn is_join(membership: &Option<String>) -> bool {
     membership.as_deref() == Some(JOIN)
+}
+
+fn value_after<'a>(line: &[&'a Version], count: usize) -> &'a Option<String> {
+    line[..count].last().map_or(&None, |version| &version.value)
 }
 
 impl Held<'_> {
@@ -72,6 +76,29 @@ impl<'a> Values<'a> {
         possible.take_while(|v| v.span.start <= span.end).any(|version| is_join(&version.value))
     }
 
+    /// A reading must be a value that was current while it was made.
+    pub fn judge_reading(&self, reading: &Version, verdict: &mut Verdict) {
+        let line = self.0.get(&reading.key).map_or(&[][..], Vec::as_slice);
+        let acknowledged = line.partition_point(|version| version.span.end < reading.span.start);
+        let sent = line.partition_point(|version| version.span.start <= reading.span.end);
+        if !(acknowledged..=sent).any(|count| *value_after(line, count) == reading.value) {
+            verdict
+                .broken(Promise::Durable, format!("read {reading:?}, after {acknowledged} writes"));
+        }
+    }
+
+    /// Every worker gives one deletion the same tombstone.
+    pub fn judge_tombstones(&self, record: &Record, verdict: &mut Verdict) {
+        let answers = record.readers.iter().flat_map(|r| &r.polls).filter_map(Poll::answer);
+        let tombstones = answers.flat_map(|answer| &answer.tombstones).unique();
+        for (key, ids) in tombstones.map(|(key, id)| (key, id)).into_group_map() {
+            let versions = self.0.get(key).into_iter().flatten();
+            if ids.contains(&&None) || ids.len() > versions.filter(|v| v.value.is_none()).count() {
+                verdict.broken(Promise::Exact, format!("{key:?} has the tombstones {ids:?}"));
+            }
+        }
+    }
+
     pub fn judge(&self, case: &mut Case<'a, '_>, held: &mut Held<'a>) {
         let Case { reader, answer, .. } = *case;
         held.values.extend(answer.changes.iter().map(|(key, value)| (key, value)));
@@ -100,7 +127,7 @@ impl<'a> Values<'a> {
             case.broken(Promise::Once, format!("an old write to {key:?} took effect again"));
         }
         let shown = shown.into_iter().max().unwrap_or(0);
-        let fits = |&count: &usize| *line[..count].last().map_or(&None, |v| &v.value) == value;
+        let fits = |&count: &usize| *value_after(line, count) == value;
 
         if let Some(count) = (passed.max(acknowledged).max(shown)..=sent).find(fits) {
             if count != passed {

@@ -1,10 +1,52 @@
-//! What can happen to a node's data directory while the node is not running.
+//! What can happen to a node's data directory.
 
-use std::{fs, path::Path, process::Command};
+use std::{
+    fs, io,
+    os::unix::fs::symlink,
+    path::{Path, PathBuf},
+    process::Command,
+};
 
 use anyhow::{Context, Result, ensure};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::IndexedRandom};
 use walkdir::WalkDir;
+
+const FILLER: &str = "filler";
+
+/// A file system in memory that is small enough to fill. It needs root.
+pub struct SmallDisk(PathBuf);
+
+impl SmallDisk {
+    /// `data` becomes a link to a folder on it.
+    pub fn mount(at: PathBuf, data: &Path) -> Result<Self> {
+        fs::create_dir(&at)?;
+        let mount =
+            Command::new("mount").args(["-ttmpfs", "-osize=256m", "tmpfs"]).arg(&at).status();
+        ensure!(mount?.success(), "cannot mount {}", at.display());
+        let disk = Self(at);
+        fs::create_dir(disk.0.join("data"))?;
+        symlink(disk.0.join("data"), data)?;
+        Ok(disk)
+    }
+
+    pub fn free(&self) {
+        // Most have no filler.
+        fs::remove_file(self.0.join(FILLER)).unwrap_or(());
+    }
+}
+
+impl Drop for SmallDisk {
+    fn drop(&mut self) {
+        drop(Command::new("umount").arg("--lazy").arg(&self.0).status());
+    }
+}
+
+pub fn fill(small_disk: &Path) -> Result<()> {
+    match io::copy(&mut io::repeat(1), &mut fs::File::create(small_disk.join(FILLER))?) {
+        Err(error) if error.kind() != io::ErrorKind::StorageFull => Err(error.into()),
+        _ => Ok(()),
+    }
+}
 
 pub fn copy(from: &Path, to: &Path) -> Result<()> {
     // The database reserves its journal as a sparse file, which `fs::copy` would fill in.

@@ -52,10 +52,7 @@ impl Rig {
             |fault: &&Fault| matches!(fault.kind, Kind::OldDisk | Kind::RollBackQuorum);
         let Some(fault) = episode.faults.iter().find(rolls_back) else { return Ok(None) };
         let node = &self.nodes[self.targets(fault.role, fault.rank)[0]];
-        let (data, old) = (node.path("data"), node.path("old"));
-        node.signal(Signal::SIGSTOP);
-        spawn_blocking(move || disks::copy(&data, &old)).await??;
-        node.signal(Signal::SIGCONT);
+        node.copy_disk().await?;
         Ok(Some(format!("Copy {}", node.name)))
     }
 
@@ -83,18 +80,17 @@ impl Rig {
         match fault.kind {
             Kind::Kill => self.nodes[target].kill().await?,
             Kind::Pause => self.nodes[target].signal(Signal::SIGSTOP),
-            Kind::Isolate => self.links.cut(everyone.flat_map(both_ways)),
-            Kind::Deafen => self.links.cut(everyone.map(|other| (other, target))),
-            Kind::Mute => self.links.cut(everyone.map(|other| (target, other))),
+            Kind::Isolate => self.cut(everyone.flat_map(both_ways)),
+            Kind::Deafen => self.cut(everyone.map(|other| (other, target))),
+            Kind::Mute => self.cut(everyone.map(|other| (target, other))),
             Kind::Sever => {
-                self.links
-                    .cut([next, self.targets(Role::Log, 0)[0]].into_iter().flat_map(both_ways));
+                self.cut([next, self.targets(Role::Log, 0)[0]].into_iter().flat_map(both_ways));
             }
             Kind::CutFrom(role) => {
-                self.links.cut(self.targets(role, 0).into_iter().flat_map(both_ways));
+                self.cut(self.targets(role, 0).into_iter().flat_map(both_ways));
             }
             Kind::Flicker => self.flicker(fault.detail).await,
-            Kind::OldDisk => roll_back(&mut self.nodes[target]).await?,
+            Kind::OldDisk => self.nodes[target].roll_back().await?,
             Kind::EmptyDisk => {
                 self.nodes[target].kill().await?;
                 fs::remove_dir_all(self.nodes[target].path("data"))?;
@@ -115,6 +111,13 @@ impl Rig {
                     fill_disk(&mut self.nodes[node]).await?;
                 }
             }
+            Kind::NoSpace(count) => {
+                for &node in targets.iter().take(count) {
+                    self.nodes[node].may_exit = true;
+                    let disk = self.nodes[node].path("disk");
+                    spawn_blocking(move || disks::fill(&disk)).await??;
+                }
+            }
             Kind::CrashAll => {
                 self.nodes.iter().for_each(|node| node.signal(Signal::SIGSTOP));
                 for node in &mut self.nodes {
@@ -122,10 +125,10 @@ impl Rig {
                 }
             }
             Kind::RollBackQuorum => {
-                self.links.cut(everyone.flat_map(|other| [(next, other), (other, next)]));
+                self.cut(everyone.flat_map(|other| [(next, other), (other, next)]));
                 sleep(MEANWHILE).await;
                 self.nodes[targets[2]].kill().await?;
-                roll_back(&mut self.nodes[target]).await?;
+                self.nodes[target].roll_back().await?;
                 self.nodes[target].start()?;
                 self.links.heal();
                 sleep(MEANWHILE).await;
@@ -135,11 +138,17 @@ impl Rig {
         Ok(String::new())
     }
 
+    /// Links know nodes by their address, since members come and go.
+    fn cut(&self, directions: impl IntoIterator<Item = (usize, usize)>) {
+        let host = |node: usize| usize::from(self.nodes[node].ip.octets()[3]) - 1;
+        self.links.cut(directions.into_iter().map(|(from, to)| (host(from), host(to))));
+    }
+
     async fn flicker(&self, seed: u64) {
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
         for _ in 0..FLICKERS {
             let directions = iproduct!(0..self.nodes.len(), 0..self.nodes.len());
-            self.links.cut(directions.filter(|_| rng.random_bool(0.1)));
+            self.cut(directions.filter(|_| rng.random_bool(0.1)));
             sleep(Duration::from_millis(rng.random_range(100..1200))).await;
             self.links.heal();
             sleep(Duration::from_millis(200)).await;
@@ -159,7 +168,8 @@ impl Rig {
 
     pub async fn repair(&mut self) -> Result<()> {
         self.links.heal();
-        for node in &mut self.nodes {
+        self.small_disks.iter().for_each(disks::SmallDisk::free);
+        for node in self.nodes.iter_mut().filter(|node| !node.is_lost) {
             node.signal(Signal::SIGCONT);
             if node.environment.remove(QUOTA).is_some() {
                 node.kill().await?;
@@ -168,11 +178,6 @@ impl Rig {
         }
         Ok(())
     }
-}
-
-async fn roll_back(node: &mut Node) -> Result<()> {
-    node.kill().await?;
-    disks::replace(&node.path("data"), &node.path("old"))
 }
 
 async fn fill_disk(node: &mut Node) -> Result<()> {

@@ -2,11 +2,13 @@
 
 mod disks;
 mod faults;
+mod growth;
 mod links;
 mod node;
 mod operator;
 
 use std::{
+    collections::BTreeMap,
     fs,
     net::{Ipv4Addr, SocketAddr},
     path::PathBuf,
@@ -15,7 +17,8 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use halyard_sim::Homeserver;
+use disks::SmallDisk;
+use halyard_sim::{Homeserver, Remotes};
 use itertools::Itertools;
 use links::{Endpoint, Links};
 use node::Node;
@@ -23,20 +26,23 @@ use serde_json::json;
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    REMOTE_NAME, SERVER_NAME,
-    schedule::{Kind, Role, Schedule},
+    SERVER_NAME,
+    schedule::{Kind, Ordeal, Role, Schedule},
     workload::PATIENCE,
 };
 
-const SPARES: [Role; 4] = [Role::Log, Role::Log, Role::Store, Role::Store];
+const SPARES: [Role; 6] = [Role::Log, Role::Log, Role::Log, Role::Store, Role::Store, Role::Store];
 const PROXY_PORT: u16 = 7400;
 const NODE_PORT: u16 = 7401;
 const CLIENT_PORT: u16 = 7402;
 const ADMIN_PORT: u16 = 7403;
+const BALANCER_PORT: u16 = 7404;
 
 #[derive(Clone)]
 pub struct Setup {
     pub executable: PathBuf,
+    /// An older build, for upgrades.
+    pub previous: Option<PathBuf>,
     /// An absolute path for this run's configuration, data and logs.
     pub dir: PathBuf,
     /// The path of `libfaketimeMT.so.1`, for schedules with clock jumps.
@@ -48,12 +54,18 @@ pub struct Rig {
     /// Nodes outside the plan, with those that were removed last.
     spares: Vec<Node>,
     links: Links,
+    small_disks: Vec<SmallDisk>,
+    /// HAProxy, if clients go through it.
+    balancer: Option<Node>,
+    /// The folder of a server that is run by `serve` or `cluster up`.
+    whole: Option<PathBuf>,
     setup: Setup,
-    remote_url: String,
+    /// The URL of each remote server.
+    peers: BTreeMap<String, String>,
 }
 
 impl Rig {
-    pub async fn start(schedule: &Schedule, setup: &Setup, remote_url: &str) -> Result<Self> {
+    pub async fn start(schedule: &Schedule, setup: &Setup, remotes: &Remotes) -> Result<Self> {
         fs::create_dir_all(&setup.dir)?;
         // A loopback network of its own keeps runs apart, and leaves no port to race for.
         let network = [rand::random_range(1..=254), rand::random()];
@@ -70,10 +82,32 @@ impl Rig {
         });
         let links = Links::start(endpoints.collect()).await?;
         let spares = nodes.split_off(schedule.nodes.len());
-        let mut rig =
-            Self { nodes, spares, links, setup: setup.clone(), remote_url: remote_url.into() };
-        rig.write_configs()?;
+        let peers = remotes.servers().iter().map(|remote| (remote.name().into(), remote.url()));
+        let mut rig = Self {
+            nodes,
+            spares,
+            links,
+            small_disks: Vec::new(),
+            balancer: None,
+            whole: None,
+            setup: setup.clone(),
+            peers: peers.collect(),
+        };
+        for node in rig.nodes.iter_mut().filter(|_| schedule.ordeal == Ordeal::Upgrade) {
+            node.executable = setup.previous.clone().context("an upgrade needs an older build")?;
+        }
+        if schedule.ordeal == Ordeal::Grow {
+            rig.serve();
+        } else {
+            rig.write_configs()?;
+        }
+        if schedule.ordeal == Ordeal::Balanced {
+            rig.balance()?;
+        }
         for node in &mut rig.nodes {
+            if schedule.ordeal == Ordeal::NoSpace && node.has_disk() {
+                rig.small_disks.push(SmallDisk::mount(node.path("disk"), &node.path("data"))?);
+            }
             if schedule.faults().any(|fault| fault.kind == Kind::ClockJump) {
                 let library = setup.faketime.as_ref().context("clock jumps need libfaketime")?;
                 faults::fake_clock(node, library)?;
@@ -84,9 +118,28 @@ impl Rig {
         Ok(rig)
     }
 
-    pub fn client_urls(&self) -> Vec<String> {
+    /// Starts HAProxy as the runbook does, on the first node's address.
+    fn balance(&mut self) -> Result<()> {
+        let mut proxy = Node::new("haproxy".into(), Role::Sync, self.nodes[0].ip, &self.setup);
+        fs::write(proxy.path("cfg"), include_str!("../../../../deploy/haproxy.cfg"))?;
+        (proxy.executable, proxy.arguments) =
+            ("haproxy".into(), vec!["-f".into(), proxy.path("cfg").into()]);
+        let addresses = [address(&proxy, BALANCER_PORT)].into_iter().chain(self.workers());
+        let variables = ["HALYARD_LISTEN", "HALYARD_SYNC_1", "HALYARD_SYNC_2"].into_iter();
+        proxy.environment.extend(variables.zip(addresses.map(|at| at.to_string().into())));
+        self.balancer.insert(proxy).start()
+    }
+
+    fn workers(&self) -> impl Iterator<Item = SocketAddr> {
         let workers = self.nodes.iter().filter(|node| node.role == Role::Sync);
-        workers.map(|node| format!("http://{}", address(node, CLIENT_PORT))).collect()
+        workers.map(|node| address(node, CLIENT_PORT))
+    }
+
+    pub fn client_urls(&self) -> Vec<String> {
+        match &self.balancer {
+            Some(proxy) => vec![format!("http://{}", address(proxy, BALANCER_PORT))],
+            None => self.workers().map(|at| format!("http://{at}")).collect(),
+        }
     }
 
     pub fn admin_urls(&self) -> Vec<String> {
@@ -108,7 +161,7 @@ impl Rig {
     }
 
     fn write_configs(&self) -> Result<()> {
-        let Self { nodes, setup, remote_url, .. } = self;
+        let Self { nodes, setup, peers, .. } = self;
         let nodes = nodes.iter().map(|node| {
             let mut entry = json!({
                 "name": node.name,
@@ -127,11 +180,11 @@ impl Rig {
             "server_name": SERVER_NAME,
             "partitions": 8,
             "clients": {"open_registration": true, "rate_limits": false},
-            "federation": {"peers": {REMOTE_NAME: remote_url}},
+            "federation": {"peers": peers},
             "nodes": nodes.collect_vec(),
         });
         fs::write(setup.dir.join("plan.toml"), toml::to_string(&plan)?)?;
-        let mut command = Command::new(&setup.executable);
+        let mut command = Command::new(&self.nodes[0].executable);
         command.args(["cluster", "plan", "plan.toml", "--out", "config"]).current_dir(&setup.dir);
         let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
         ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
@@ -140,7 +193,10 @@ impl Rig {
 
     /// Returns the exits that no fault explains.
     pub async fn stop(mut self) -> Result<Vec<String>> {
-        for node in &mut self.nodes {
+        if self.whole.is_some() {
+            self.nodes[0].terminate().await?;
+        }
+        for node in self.nodes.iter_mut().chain(&mut self.balancer) {
             node.kill().await?;
         }
         Ok(self

@@ -16,10 +16,11 @@ use nix::sys::signal::{Signal, kill};
 use tokio::{
     process::Command,
     sync::{oneshot, watch},
-    task::JoinHandle,
+    task::{JoinHandle, spawn_blocking},
     time::{sleep, timeout},
 };
 
+use super::disks;
 use crate::{schedule::Role, workload::PATIENCE};
 
 const RESTART_PAUSE: Duration = Duration::from_millis(200);
@@ -34,7 +35,11 @@ pub struct Node {
     /// The documentation lets a node exit when it meets damage.
     pub may_exit: bool,
     pub unprovoked_exits: Vec<String>,
-    executable: PathBuf,
+    /// Gone for good, so that no repair starts it.
+    pub is_lost: bool,
+    pub executable: PathBuf,
+    /// Those of `halyard node`, unless it is a whole server.
+    pub arguments: Vec<OsString>,
     dir: PathBuf,
     pid: watch::Sender<Option<nix::unistd::Pid>>,
     supervisor: Option<Supervisor>,
@@ -48,23 +53,31 @@ struct Supervisor {
 
 impl Node {
     pub fn new(name: String, role: Role, ip: Ipv4Addr, setup: &super::Setup) -> Self {
-        Self {
+        let mut node = Self {
             name,
             role,
             ip,
             environment: BTreeMap::new(),
             may_exit: false,
             unprovoked_exits: Vec::new(),
+            is_lost: false,
             executable: setup.executable.clone(),
+            arguments: Vec::new(),
             dir: setup.dir.clone(),
             pid: watch::Sender::default(),
             supervisor: None,
-        }
+        };
+        node.arguments = vec!["node".into(), "--config".into(), node.config().into()];
+        node
     }
 
     /// One of this node's files or folders.
     pub fn path(&self, extension: &str) -> PathBuf {
         self.dir.join(&self.name).with_extension(extension)
+    }
+
+    pub fn has_disk(&self) -> bool {
+        matches!(self.role, Role::Log | Role::Store)
     }
 
     pub fn config(&self) -> PathBuf {
@@ -87,14 +100,11 @@ impl Node {
         if self.supervisor.is_some() {
             return Ok(());
         }
+        self.is_lost = false;
         let mut log = File::options().create(true).append(true).open(self.path("log"))?;
         writeln!(log, "--- started by the checker with {:?}", self.environment)?;
         let mut command = Command::new(&self.executable);
-        command
-            .args(["node", "--config"])
-            .arg(self.config())
-            .envs(&self.environment)
-            .kill_on_drop(true);
+        command.args(&self.arguments).envs(&self.environment).kill_on_drop(true);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let (stop, stopped) = oneshot::channel();
         let exits = tokio::spawn(supervise(command, self.pid.clone(), stopped));
@@ -106,6 +116,26 @@ impl Node {
         let Some(Supervisor { stop, exits }) = self.supervisor.take() else { return Ok(()) };
         drop(stop);
         self.await_exit(exits).await
+    }
+
+    pub async fn lose(&mut self) -> Result<()> {
+        self.is_lost = true;
+        self.kill().await
+    }
+
+    /// Pauses the node meanwhile.
+    pub async fn copy_disk(&self) -> Result<()> {
+        let (data, old) = (self.path("data"), self.path("old"));
+        self.signal(Signal::SIGSTOP);
+        spawn_blocking(move || disks::copy(&data, &old)).await??;
+        self.signal(Signal::SIGCONT);
+        Ok(())
+    }
+
+    /// Kills the node, and puts the copy back.
+    pub async fn roll_back(&mut self) -> Result<()> {
+        self.kill().await?;
+        disks::replace(&self.path("data"), &self.path("old"))
     }
 
     pub async fn terminate(&mut self) -> Result<()> {

@@ -1,6 +1,6 @@
 //! What the runbook has an operator do, with `halyard admin` and the plan.
 
-use std::{fs, process::Output, time::Duration};
+use std::{fs, io, mem::replace, process::Output, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use tokio::{
@@ -42,17 +42,30 @@ impl Rig {
         self.until_in_order().await
     }
 
-    pub async fn restore(&mut self, backup: &str) -> Result<()> {
+    /// Starts a stopped node with the newest build.
+    pub fn upgrade(&mut self, name: &str) -> Result<()> {
+        self.node(name).executable = self.setup.executable.clone();
+        self.node(name).start()
+    }
+
+    /// Restoring `elsewhere` puts the spares in place of all log nodes and stores.
+    pub async fn restore(&mut self, backup: &str, elsewhere: bool) -> Result<()> {
         for node in &mut self.nodes {
             node.kill().await?;
         }
-        for node in self.nodes.iter().filter(|node| matches!(node.role, Role::Log | Role::Store)) {
+        for node in self.nodes.iter().filter(|node| node.has_disk()) {
             fs::remove_dir_all(node.path("data"))?;
+        }
+        if elsewhere {
+            let former = self.nodes.extract_if(.., |node| node.has_disk()).collect();
+            self.nodes.extend(replace(&mut self.spares, former));
+            self.write_configs()?;
+        }
+        for node in self.nodes.iter().filter(|node| node.has_disk()) {
             let output = self.admin_on(node, &["restore", backup]).await?;
             ensure!(output.status.success(), "restoring {}: {output:?}", node.name);
         }
-        self.nodes.iter_mut().try_for_each(Node::start)?;
-        self.until_in_order().await
+        self.nodes.iter_mut().try_for_each(Node::start)
     }
 
     pub async fn until_in_order(&self) -> Result<()> {
@@ -68,10 +81,14 @@ impl Rig {
         .await
     }
 
-    pub async fn admin(&self, arguments: &[&str]) -> Result<()> {
-        let output = self.admin_on(self.worker(), arguments).await?;
-        ensure!(output.status.success(), "admin {arguments:?}: {output:?}");
-        Ok(())
+    /// Dropping the future kills the command.
+    pub fn admin(&self, arguments: &[&str]) -> impl Future<Output = Result<()>> + use<> {
+        let (running, name) = (self.admin_on(self.worker(), arguments), arguments.join(" "));
+        async move {
+            let output = running.await?;
+            ensure!(output.status.success(), "admin {name}: {output:?}");
+            Ok(())
+        }
     }
 
     pub async fn admin_password(&self) -> Result<String> {
@@ -92,10 +109,18 @@ impl Rig {
         }
     }
 
-    async fn admin_on(&self, node: &Node, arguments: &[&str]) -> Result<Output> {
-        let mut command = Command::new(&self.setup.executable);
-        command.args(["admin", "--config"]).arg(node.config()).args(arguments);
-        Ok(command.current_dir(&self.setup.dir).kill_on_drop(true).output().await?)
+    fn admin_on(
+        &self,
+        node: &Node,
+        arguments: &[&str],
+    ) -> impl Future<Output = io::Result<Output>> + use<> {
+        let mut command = Command::new(&node.executable);
+        match &self.whole {
+            Some(dir) => command.args(["admin", "--dir"]).arg(dir),
+            None => command.args(["admin", "--config"]).arg(node.config()),
+        };
+        command.args(arguments).current_dir(&self.setup.dir).kill_on_drop(true);
+        async move { command.output().await }
     }
 
     fn worker(&self) -> &Node {

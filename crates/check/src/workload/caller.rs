@@ -20,7 +20,7 @@ pub struct Caller {
     pub device: Device,
     pub rng: Xoshiro256PlusPlus,
     pub run: Run,
-    /// How likely it is to go to another worker after a success.
+    /// How likely it is to go to another worker after a success. With zero, it never goes.
     pub restlessness: f64,
     worker: usize,
 }
@@ -72,6 +72,11 @@ impl Caller {
         Self::new(&self.device, &self.run, self.rng.random())
     }
 
+    /// The same, on this one's worker.
+    pub fn beside(&mut self) -> Self {
+        Self { worker: self.worker, restlessness: self.restlessness, ..self.another() }
+    }
+
     /// Waits for about this long. Returns whether the writers are to go on.
     pub async fn pause(&mut self, millis: u64) -> bool {
         sleep(Duration::from_millis(self.rng.random_range(millis / 2..=millis * 3 / 2))).await;
@@ -88,12 +93,16 @@ impl Caller {
         };
         let is_connect = hyper_util::client::legacy::Error::is_connect;
         let attempt = match outcome {
+            // A proxy's own page says that it lost the connection to the worker.
+            Some(Ok(Reply { status: 502, body: Value::String(_) })) => Attempt::Unanswered,
             Some(Ok(reply)) => Attempt::Answered(reply),
             Some(Err(error)) if error.downcast_ref().is_some_and(is_connect) => Attempt::NotSent,
             _ => Attempt::Unanswered,
         };
         let served = matches!(&attempt, Attempt::Answered(reply) if reply.status == 200);
-        self.worker += usize::from(!served || self.rng.random_bool(self.restlessness));
+        let is_patient = self.restlessness == 0.0;
+        self.worker +=
+            usize::from(!served && !is_patient || self.rng.random_bool(self.restlessness));
         attempt
     }
 

@@ -43,6 +43,17 @@ impl Admin {
         };
         Request { name: format!("importing {users:?}"), send: Box::new(send) }
     }
+
+    /// A device of a new account. Unlike a registration, this is cheap and can be repeated.
+    pub(super) async fn newcomer(&self, caller: &mut Caller, seed: u64) -> Option<Device> {
+        let user = [format!("{}.{seed}", caller.run.label())];
+        let imported = caller.demand(&self.import(&user, DEVICE), &[200]).await;
+        let mut device = caller.device.clone();
+        device.user_id = format!("@{}:{}", user[0], crate::SERVER_NAME);
+        device.device_id = DEVICE.into();
+        device.access_token = outcomes(&imported, 0).pop_first()?;
+        Some(device)
+    }
 }
 
 pub async fn imports(mut caller: Caller, admin: Admin, seed: u64) {

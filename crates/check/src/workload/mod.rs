@@ -4,18 +4,26 @@
 //! |---|---|
 //! | Six members, one for each dialect with and without lazy loading | Write and poll in all the busy rooms, two of which a remote server keeps forking |
 //! | Three visitors | Join and leave busy rooms, at times by invitation. History is for members only |
+//! | Two pawns | Are kicked from the forked rooms and invited to them, on branches that resolution then drops |
 //! | Four hermits | Poll one quiet room each, where no other traffic can hide a missed wake-up |
 //! | A listener | Polls a quiet room of a crowd, who type and send receipts |
 //! | Three hasty readers | Poll with short timeouts, each time on another worker, just as a write is acknowledged |
 //! | A lurker | Is in the crowd's room and the hasty readers', filters out the first, and reads nothing |
+//! | A host and a guest, anew every few seconds | Knock, ban, mention, redact, read and type, one thing at a time, and sync with random filters |
+//! | Two remote servers, of which one keeps going offline | Are in some of the rooms, and talk on branches of their own in one |
+//! | A tinkerer | Changes a profile, a push rule and the like, and reads them back |
 //! | An operator | Imports accounts, whose devices are used and logged out |
 
 mod caller;
+mod clubs;
+mod exports;
 mod imports;
 mod looks;
 mod readers;
 mod remote;
 mod run;
+mod settings;
+mod throngs;
 mod writers;
 
 use std::{
@@ -27,16 +35,19 @@ use std::{
 
 use anyhow::Result;
 use caller::Caller;
-use futures::future::{join_all, try_join_all};
+use futures::{
+    FutureExt,
+    future::{join_all, try_join_all},
+};
 use halyard_sim::{Device, Homeserver, RemoteServer, Remotes, escape};
 pub use imports::Admin;
 use itertools::{Itertools, iproduct};
 use readers::{DIALECTS, Poller};
 use remote::Forker;
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::{sync::Notify, task::JoinSet, time::timeout};
 
-use crate::record::{Micros, Record, Restore, Span};
+use crate::record::{Federation, Key, Micros, Record, Restore, Span};
 
 /// How long anything is retried: long enough for a whole cluster to restart on a busy machine.
 pub const PATIENCE: Duration = Duration::from_secs(120);
@@ -60,9 +71,11 @@ pub struct Workload {
     resting: Vec<Poller>,
     /// Each room, with a lasting member.
     rooms: Vec<(Device, String)>,
+    admin: Admin,
+    seed: u64,
     key_owner: Device,
     listener: Device,
-    remote: RemoteServer,
+    remotes: Vec<RemoteServer>,
 }
 
 impl Workload {
@@ -81,6 +94,7 @@ impl Workload {
         let hermits = register(server, "hermit", 4, seed).await?;
         let crowd = register(server, "crowd", CROWD, seed).await?;
         let hasty = register(server, "hasty", 3, seed).await?;
+        let pawns = register(server, "pawn", 2, seed).await?;
         let lurker = server.register(&format!("lurker.{seed}")).await?;
         let (crowded, hurried) =
             (create_room(&crowd, "12").await?, create_room(&hasty, "12").await?);
@@ -90,13 +104,22 @@ impl Workload {
         let busy = try_join_all(versions.map(|version| create_room(&members, version))).await?;
         let quiet = try_join_all(hermits.chunks(1).map(|hermit| create_room(hermit, "12"))).await?;
         let (forked, plain) = busy.split_at(FORKED_ROOM_VERSIONS.len());
-        let forkers = forked.iter().map(|room| Forker::join(remote, &members[0], room));
+        let flaky = &remotes.servers()[1];
+        for (server, room) in [(remote, &crowded), (flaky, &forked[0]), (flaky, &plain[0])] {
+            server.join(room, &server.user("admin")).await?;
+        }
+        let mut branches = Vec::new();
+        for server in remotes.servers() {
+            branches.push((server.clone(), server.join(&hurried, &server.user("admin")).await?));
+        }
+        try_join_all(forked.iter().map(|room| pawns[0].join(room))).await?;
+        let forkers = forked.iter().map(|room| Forker::join(remote, &members[0], room, &pawns));
         let forkers = try_join_all(forkers).await?;
 
         let began_unix_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis().try_into()?;
-        let forwarded = forked.iter().map(|room| (room.clone(), Vec::new())).collect();
+        let versions = forkers.iter().map(Forker::first_version).collect();
         let run =
-            Arc::new(run::Shared::new(Record { began_unix_ms, forwarded, ..Record::default() }));
+            Arc::new(run::Shared::new(Record { began_unix_ms, versions, ..Record::default() }));
         let rooms = iproduct!(&members[..1], &busy).chain(hermits.iter().zip(&quiet));
         let rooms = rooms.chain([(&crowd[0], &crowded), (&hasty[0], &hurried)]);
         let mut load = Self {
@@ -106,10 +129,14 @@ impl Workload {
             readers: JoinSet::new(),
             resting: Vec::new(),
             rooms: rooms.map(|(member, room)| (member.clone(), room.clone())).collect(),
+            admin: admin.clone(),
+            seed,
             key_owner: members[0].clone(),
             listener: crowd[0].clone(),
-            remote: remote.clone(),
+            remotes: remotes.servers().to_vec(),
         };
+        load.address(remote, &[&forked[0], &forked[1], &crowded, &hurried]);
+        load.address(flaky, &[&forked[0], &plain[0], &hurried]);
         for (member, (lazy, section)) in members.iter().zip(iproduct!([false, true], DIALECTS)) {
             let tokens = load.read(member, section, lazy, &busy).await;
             if !lazy {
@@ -123,6 +150,9 @@ impl Workload {
             load.write(visitor, |caller| looks::looks(caller, tokens, rooms[..2].to_vec()));
             load.write(visitor, |caller| writers::visits(caller, members[0].clone(), rooms));
         }
+        for (turn, pawn) in (seed as usize..).zip(&pawns) {
+            load.read(pawn, DIALECTS[turn % DIALECTS.len()], false, &[]).await;
+        }
         for (hermit, room, section) in itertools::izip!(&hermits, quiet, DIALECTS.iter().cycle()) {
             load.read(hermit, section, false, from_ref(&room)).await;
             load.write(hermit, |caller| writers::messages(caller, room, 2500));
@@ -135,14 +165,37 @@ impl Workload {
         for (member, room) in [(&members[1], &busy[0]), (&hasty[0], &hurried)] {
             load.write(member, |caller| writers::key_changes(caller, room.clone()));
         }
+        load.write(&members[0], |caller| clubs::clubs(caller, admin.clone(), seed));
+        load.write(&members[0], |caller| settings::settings(caller, admin.clone(), seed).map(drop));
         load.write(&members[0], |caller| imports::imports(caller, admin, seed));
-        load.write(&members[0], |caller| remote::collect(caller, remote.clone()));
+        load.write(&members[0], |caller| exports::collect(caller, remotes.servers().to_vec()));
+        for (server, tip) in branches {
+            let stream = |user: &Device| Federation::stream("keys", &user.user_id);
+            let notes = Federation::stream("notes", &server.user("admin"));
+            load.expect(&server, [stream(&members[1]), stream(&hasty[0]), notes]);
+            load.write(&members[3], |caller| exports::notes(caller, server.user("admin")));
+            load.write(&members[0], |caller| remote::chatter(caller, server, hurried.clone(), tip));
+        }
+        load.expect(remote, [Federation::TYPING.to_owned()]);
         for forker in forkers {
             load.write(&members[0], |caller| forker.run(caller));
         }
         load.write_in_rooms(&members, &busy, pace);
         load.write_to_accounts(&members, remote);
         Ok(load)
+    }
+
+    /// Notes that a remote server is in these rooms.
+    fn address(&self, server: &RemoteServer, rooms: &[&String]) {
+        let streams = |&room: &&String| [room.clone(), Federation::stream(Key::RECEIPT, room)];
+        self.expect(server, rooms.iter().flat_map(streams));
+    }
+
+    fn expect(&self, server: &RemoteServer, streams: impl IntoIterator<Item = String>) {
+        let audiences = &mut self.run.record().federation.audiences;
+        for stream in streams {
+            audiences.entry(stream).or_default().insert(server.name().into());
+        }
     }
 
     fn hurry(&mut self, devices: &[Device], room: &String) {
@@ -232,16 +285,16 @@ impl Workload {
         self.run.now()
     }
 
-    /// Stops the load so that this backup can be restored.
-    pub async fn suspend(&mut self, backup: Span) {
+    /// Stops the load, so that the cluster can go back to some time in this span.
+    pub async fn suspend(&mut self, mut backup: Span, is_one_position: bool) {
         let before = self.settle().await;
-        let mut record = self.run.record();
-        record.restore = Some(Box::new(Restore { backup, at: self.now(), before }));
-        // Keys that were claimed since the backup can be claimed again.
-        record.one_time_keys = Default::default();
-        record.logins.clear();
+        let (mut record, at) = (self.run.record(), self.now());
+        backup.end = backup.end.min(at);
+        record.restore = Some(Box::new(Restore { backup, is_one_position, at, before }));
+        record.logins.iter_mut().for_each(|login| login.uses.clear());
         record.looks.clear();
-        record.forwarded.clear();
+        record.readings.clear();
+        record.federation = Federation::default();
     }
 
     /// Readers go on from their old tokens. Writers take new keys, since the old ones went back.
@@ -269,7 +322,8 @@ impl Workload {
         while writers::claim(&mut claimer, &owner).await {}
         self.resting.extend(take(&mut self.readers).join_all().await);
         imports::use_all(&mut claimer).await;
-        remote::await_forwarded(&run, &self.remote).await;
+        settings::read_all(&mut claimer).await;
+        exports::await_all(&run, &self.remotes).await;
         run.await_watched().await;
         run.record().final_state.clear();
         let rooms = self.rooms.iter().map(|(member, room)| read_back(member, room, &run));
@@ -288,16 +342,20 @@ async fn register(server: &Homeserver, kind: &str, count: usize, seed: u64) -> R
     try_join_all(names.iter().map(|name| server.register(name))).await
 }
 
+/// For an encrypted room.
+fn room_settings(version: &str, visibility: &str, join_rule: &str) -> Value {
+    let state = [
+        ("m.room.history_visibility", json!({"history_visibility": visibility})),
+        ("m.room.encryption", json!({"algorithm": "m.megolm.v1.aes-sha2"})),
+        ("m.room.join_rules", json!({"join_rule": join_rule})),
+    ];
+    let state =
+        state.map(|(kind, content)| json!({"type": kind, "state_key": "", "content": content}));
+    json!({"preset": "public_chat", "room_version": version, "initial_state": state})
+}
+
 async fn create_room(members: &[Device], version: &str) -> Result<String> {
-    let content = json!({"history_visibility": "joined"});
-    let encryption = json!({"algorithm": "m.megolm.v1.aes-sha2"});
-    let state = json!([
-        {"type": "m.room.history_visibility", "state_key": "", "content": content},
-        {"type": "m.room.encryption", "state_key": "", "content": encryption},
-    ]);
-    let settings =
-        json!({"preset": "public_chat", "room_version": version, "initial_state": state});
-    let room = members[0].create_room(settings).await?;
+    let room = members[0].create_room(room_settings(version, "joined", "public")).await?;
     try_join_all(members[1..].iter().map(|member| member.join(&room))).await?;
     Ok(room)
 }

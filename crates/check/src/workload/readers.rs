@@ -16,7 +16,8 @@ use super::{
     looks::Tokens,
 };
 use crate::record::{
-    Answer, Entry, Key, MEMBER, Outcome, Poll, Reader, RoomAnswer, Span, TIMELINE_LIMIT,
+    Answer, Entry, Key, MEMBER, Outcome, Poll, Reader, RoomAnswer, Span, TIMELINE_LIMIT, events,
+    fields,
 };
 
 /// Longer than the bound on waking, so that a missed wake-up shows.
@@ -185,6 +186,11 @@ impl Poller {
         let timeline = events(&part["timeline"]);
         let in_timeline = || timeline.iter().filter_map(|event| entry(room, event));
         answer.changes.extend(events(&part[self.section]).iter().filter_map(|e| entry(room, e)));
+        let emptied = events(&part[self.section]).iter().filter(|e| e["content"] == json!({}));
+        answer.tombstones.extend(emptied.filter_map(|event| {
+            let is_marked = event["unsigned"]["org.halyard.deleted"] == true;
+            Some((entry(room, event)?.0, text(&event["event_id"]).filter(|_| is_marked)))
+        }));
         if !self.reader.state_after {
             answer.changes.extend(in_timeline());
         }
@@ -226,12 +232,4 @@ pub fn label(event: &Value) -> Option<String> {
 
 fn text(value: &Value) -> Option<String> {
     value.as_str().map(str::to_owned)
-}
-
-fn events(section: &Value) -> &[Value] {
-    section["events"].as_array().map_or(&[], Vec::as_slice)
-}
-
-fn fields(object: &Value) -> impl Iterator<Item = (&String, &Value)> {
-    object.as_object().into_iter().flatten()
 }

@@ -1,30 +1,33 @@
-//! The remote server's writes: forks whose outcome is known without a resolver, and notes.
+//! The remote servers' writes: forks whose outcome is known without a resolver, and notes.
 //!
 //! ```text
-//! join <- promote <- base <- overwrite <- add                (by the new moderator)
-//!                     ^----- demote <- message <- message    (by the admin)
+//! join <- promote <- base <- overwrite <- add <- kick <- invite    (by the new moderator)
+//!                     ^----- demote <- message <- message          (by the admin)
 //! ```
 //!
 //! When the demotion arrives, resolution drops the moderator's branch: one key reverts to `base`
-//! and the other is deleted. The next round cites both branches. Each round has a new moderator,
-//! so that no later promotion brings an old branch back.
+//! and the other is deleted, and so are two local users' memberships. The next round cites both
+//! branches. Each round has a new moderator, so that no later promotion brings an old branch back.
 
-use std::{collections::HashSet, time::Duration};
+use std::slice::from_ref;
 
 use anyhow::Result;
 use halyard_sim::{Device, Draft, RemoteServer, escape};
-use itertools::Itertools;
 use rand::RngExt;
 use serde_json::{Value, json};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::timeout;
 
 use super::{
     PATIENCE, Run,
     caller::{Caller, SILENCE},
-    readers,
     writers::{late_retry, note_content},
 };
-use crate::record::{Key, Message, NEVER, Note, NoteId, Span, Version};
+use crate::{
+    REMOTE_NAMES,
+    record::{
+        INVITE, JOIN, Key, LEAVE, MEMBER, Message, NEVER, Note, NoteId, Notice, Span, Version,
+    },
+};
 
 const POWER_LEVELS: &str = "m.room.power_levels";
 
@@ -32,19 +35,34 @@ pub struct Forker {
     remote: RemoteServer,
     room: String,
     admin: String,
+    /// The local user who is kicked, and the one who is invited.
+    pawns: [String; 2],
     power_levels: Value,
     tips: Vec<String>,
 }
 
 impl Forker {
-    pub async fn join(remote: &RemoteServer, creator: &Device, room: &str) -> Result<Self> {
+    pub async fn join(
+        remote: &RemoteServer,
+        creator: &Device,
+        room: &str,
+        pawns: &[Device],
+    ) -> Result<Self> {
         let admin = remote.user("admin");
         remote.join(room, &admin).await?;
         let tips = vec![creator.set_power(room, &[(&admin, 100)]).await?];
         remote.pdu(room, &tips[0]).await?;
         let path = format!("/rooms/{}/state/{POWER_LEVELS}/", escape(room));
-        let power_levels = creator.get(&path).await?;
-        Ok(Self { remote: remote.clone(), room: room.into(), admin, power_levels, tips })
+        let mut power_levels = creator.get(&path).await?;
+        power_levels["invite"] = json!(50);
+        let pawns = [0, 1].map(|index| pawns[index].user_id.clone());
+        Ok(Self { remote: remote.clone(), room: room.into(), admin, pawns, power_levels, tips })
+    }
+
+    /// The pawn who is to be kicked joined before the run.
+    pub fn first_version(&self) -> Version {
+        let key = Key::new(&self.room, MEMBER, &self.pawns[0]);
+        Version { key, value: Some(JOIN.into()), span: Span { start: 0, end: 0 } }
     }
 
     pub async fn run(mut self, mut caller: Caller) {
@@ -74,9 +92,16 @@ impl Forker {
         let overwrite = self.send(caller, overwrite, &[("reverted", &second)]).await?;
         let add = set(&moderator, "deleted", &third).after([overwrite]);
         let add = self.send(caller, add, &[("deleted", &third)]).await?;
-        let undone = [("reverted", &first), ("deleted", &None)];
+        let ([member, stranger], [joined, invited]) =
+            (&self.pawns, [JOIN, INVITE].map(|m| Some(m.into())));
+        let kick = Draft::member(&moderator, member, LEAVE).after([add]);
+        let kick = self.send(caller, kick, &[(member, &None)]).await?;
+        let invite = Draft::member(&moderator, stranger, INVITE).after([kick]);
+        let invite = self.send(caller, invite, &[(stranger, &invited)]).await?;
+        let undone =
+            [("reverted", &first), ("deleted", &None), (member, &joined), (stranger, &None)];
         let demote = self.send(caller, power(0).after([base]), &undone).await?;
-        self.tips = vec![add, self.say_twice(caller, demote).await?];
+        self.tips = vec![invite, self.say_twice(caller, demote).await?];
         Ok(())
     }
 
@@ -89,21 +114,17 @@ impl Forker {
     ) -> Result<String> {
         caller.pause(150).await;
         let id = self.remote.build(&self.room, draft).await?;
-        let (span, delivered) = self.deliver(&caller.run, std::slice::from_ref(&id)).await;
+        let (span, delivered) = deliver(&caller.run, &self.remote, &self.room, from_ref(&id)).await;
         caller.run.record().versions.extend(outcomes.iter().map(|&(name, value)| Version {
-            key: Key::new(&self.room, Key::STATE, name),
+            key: Key::new(
+                &self.room,
+                if name.starts_with('@') { MEMBER } else { Key::STATE },
+                name,
+            ),
             value: value.clone(),
             span,
         }));
         delivered.map(|()| id)
-    }
-
-    async fn deliver(&self, run: &Run, ids: &[String]) -> (Span, Result<()>) {
-        let deliver = || {
-            let (remote, room, ids) = (self.remote.clone(), self.room.clone(), ids.to_vec());
-            async move { remote.deliver(&room, &ids).await }
-        };
-        timed(run, deliver).await
     }
 
     /// Half the time, only the second message is sent, and the server has to fetch the first.
@@ -114,7 +135,7 @@ impl Forker {
             ids.push(self.remote.build(&self.room, draft).await?);
         }
         let sent = &ids[caller.rng.random_range(1..=2)..];
-        let (span, delivered) = self.deliver(&caller.run, sent).await;
+        let (span, delivered) = deliver(&caller.run, &self.remote, &self.room, sent).await;
         let cited = [None, Some(labels[0].clone())];
         caller.run.record().messages.extend(labels.into_iter().zip(cited).map(|(label, after)| {
             Message { room: self.room.clone(), label, after, event_ids: [].into(), span }
@@ -157,6 +178,19 @@ pub async fn notes(mut caller: Caller, remote: RemoteServer, recipient: Device) 
     }
 }
 
+async fn deliver(
+    run: &Run,
+    remote: &RemoteServer,
+    room: &str,
+    ids: &[String],
+) -> (Span, Result<()>) {
+    let deliver = || {
+        let (remote, room, ids) = (remote.clone(), room.to_owned(), ids.to_vec());
+        async move { remote.deliver(&room, &ids).await }
+    };
+    timed(run, deliver).await
+}
+
 async fn send_edus(run: &Run, remote: &RemoteServer, edus: &[Value]) -> (Span, Result<Value>) {
     let send = || {
         let (remote, edus) = (remote.clone(), edus.to_vec());
@@ -165,30 +199,38 @@ async fn send_edus(run: &Run, remote: &RemoteServer, edus: &[Value]) -> (Span, R
     timed(run, send).await
 }
 
-/// Keeps up with what the remote server is sent, since it remembers only the latest.
-pub async fn collect(mut caller: Caller, remote: RemoteServer) {
-    while caller.pause(1000).await {
-        note_forwarded(&caller.run, &remote);
-    }
-}
-
-pub async fn await_forwarded(run: &Run, remote: &RemoteServer) {
-    let deadline = Instant::now() + PATIENCE;
-    while Instant::now() < deadline {
-        note_forwarded(run, remote);
-        if run.has_broken_down() || run.record().not_forwarded().is_empty() {
+/// Talks on a branch of its own, and changes its keys. A flaky server also goes offline.
+pub async fn chatter(mut caller: Caller, remote: RemoteServer, room: String, mut tip: String) {
+    let (user, is_flaky) = (remote.user("admin"), remote.name() == REMOTE_NAMES[1]);
+    let mut chat = async |caller: &mut Caller, number: u64| {
+        let label = caller.run.label();
+        tip = remote.build(&room, Draft::message(&user, &label).after([&tip])).await?;
+        let (span, delivered) = deliver(&caller.run, &remote, &room, from_ref(&tip)).await;
+        let message =
+            Message { room: room.clone(), label, after: None, event_ids: [].into(), span };
+        caller.run.record().messages.push(message);
+        let content = json!({"user_id": user, "device_id": "FAR", "stream_id": number});
+        let edu = json!({"edu_type": "m.device_list_update", "content": content});
+        let (span, sent) = send_edus(&caller.run, &remote, &[edu]).await;
+        caller.run.record().key_changes.push(Notice {
+            room: room.clone(),
+            user: user.clone(),
+            span,
+        });
+        delivered.and(sent)
+    };
+    for number in 1.. {
+        if is_flaky && number % 8 == 0 {
+            remote.set_offline(true);
+            caller.pause(2000).await;
+            remote.set_offline(false);
+        }
+        if !caller.pause(600).await {
             return;
         }
-        sleep(Duration::from_millis(200)).await;
-    }
-}
-
-fn note_forwarded(run: &Run, remote: &RemoteServer) {
-    let received = remote.received_pdus().into_iter().map(|pdu| json!(pdu.json)).collect_vec();
-    for (room, labels) in &mut run.record().forwarded {
-        let mut seen: HashSet<_> = labels.iter().cloned().collect();
-        let events = received.iter().filter(|event| event["room_id"] == **room);
-        labels.extend(events.filter_map(readers::label).filter(|label| seen.insert(label.clone())));
+        if let Err(error) = chat(&mut caller, number).await {
+            caller.run.break_down(format!("{} talking: {error:#}", remote.name()));
+        }
     }
 }
 

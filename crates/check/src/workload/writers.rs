@@ -12,12 +12,14 @@ use serde_json::{Value, json};
 use tokio::sync::Notify;
 
 use super::caller::{Caller, Request, Written};
-use crate::record::{JOIN, Key, MEMBER, Message, Note, NoteId, Notice, TYPING_LASTS, Version};
+use crate::record::{
+    Federation, JOIN, Key, MEMBER, Message, Note, NoteId, Notice, TYPING_LASTS, Version,
+};
 
 /// After a write with a transaction id, how likely the writer is to retry any earlier one.
 const LATE_RETRIES: f64 = 0.05;
 
-fn message(device: &Device, room: &str, label: &str) -> Request {
+pub fn message(device: &Device, room: &str, label: &str) -> Request {
     let path = format!("/rooms/{}/send/m.room.message/{label}", escape(room));
     let body = json!({"msgtype": "m.text", "body": label, "padding": "-".repeat(600)});
     Request::new(device, Method::PUT, &path, Some(&body))
@@ -33,9 +35,10 @@ async fn say(caller: &mut Caller, room: &str) -> usize {
     let written = caller.demand(&message(&caller.device, room, &label), &[200]).await;
     let event_ids = event_ids(&written).collect();
     let message = Message { room: room.into(), label, after: None, event_ids, span: written.span };
-    let messages = &mut caller.run.record().messages;
-    messages.push(message);
-    messages.len() - 1
+    let mut record = caller.run.record();
+    record.federation.export(room, &message.label, message.span);
+    record.messages.push(message);
+    record.messages.len() - 1
 }
 
 pub async fn messages(mut caller: Caller, room: String, pause_ms: u64) {
@@ -64,14 +67,22 @@ pub async fn announcements(mut caller: Caller, room: String, acknowledged: Arc<N
 }
 
 /// Returns whether the key can be written again.
-async fn set(
+pub async fn set(
     caller: &mut Caller,
     (key, value): (Key, Option<&str>),
     (method, path, body): (Method, String, Value),
 ) -> bool {
     let written = caller.write(method, &path, &body).await;
     let version = Version { key, value: value.map(str::to_owned), span: written.span };
-    caller.run.record().versions.push(version);
+    let mut record = caller.run.record();
+    let stream = match &*version.key.kind {
+        Key::RECEIPT => Federation::stream(Key::RECEIPT, &version.key.owner),
+        _ => version.key.owner.clone(),
+    };
+    if let Some(label) = body["reason"].as_str().or(value) {
+        record.federation.export(&stream, label, written.span);
+    }
+    record.versions.push(version);
     written.doubtful == 0
 }
 
@@ -136,6 +147,7 @@ pub async fn murmurs(mut caller: Caller, crowd: Vec<Device>, room: String) {
         let path = format!("/rooms/{}/typing/{}", escape(&room), escape(&user));
         let body = json!({"typing": true, "timeout": TYPING_LASTS / 1000});
         let span = caller.write(Method::PUT, &path, &body).await.span;
+        caller.run.record().federation.export(Federation::TYPING, &user, span);
         caller.run.record().notices.push(Notice { room: room.clone(), user, span });
         if !caller.pause(3000).await {
             return;
@@ -152,11 +164,8 @@ pub async fn visits(mut caller: Caller, host: Device, rooms: Vec<String>) {
             if !caller.pause(1000).await {
                 return;
             }
-            let (sender, body) = match action {
-                "invite" => (&host, json!({"user_id": visitor.user_id})),
-                _ => (&visitor, json!({})),
-            };
-            caller.device = sender.clone();
+            caller.device = if action == "invite" { &host } else { &visitor }.clone();
+            let body = json!({"user_id": visitor.user_id, "reason": caller.run.label()});
             let request = (Method::POST, format!("/rooms/{}/{action}", escape(&room)), body);
             let value = Some(action).filter(|&action| action != "leave");
             if !set(&mut caller, (key.clone(), value), request).await {
@@ -170,16 +179,19 @@ pub async fn visits(mut caller: Caller, host: Device, rooms: Vec<String>) {
 pub async fn key_changes(mut caller: Caller, room: String) {
     let (user, device) = (caller.device.user_id.clone(), caller.device.device_id.clone());
     while caller.pause(1000).await {
+        let label = caller.run.label();
         let body = json!({"device_keys": {
             "user_id": user,
             "device_id": device,
             "algorithms": [],
-            "keys": {format!("ed25519:{device}"): caller.run.label()},
+            "keys": {format!("ed25519:{device}"): label},
             "signatures": {},
         }});
         let span = caller.write(Method::POST, "/keys/upload", &body).await.span;
         let change = Notice { room: room.clone(), user: user.clone(), span };
-        caller.run.record().key_changes.push(change);
+        let mut record = caller.run.record();
+        record.federation.export(&Federation::stream("keys", &user), &label, span);
+        record.key_changes.push(change);
     }
 }
 
@@ -229,9 +241,8 @@ pub async fn key_uploads(mut caller: Caller) {
         let ids = [(); 4].map(|()| format!("signed_curve25519:{}", caller.run.label()));
         let keys = ids.iter().map(|id| (id, json!({"key": id, "signatures": {}})));
         let body = json!({"one_time_keys": keys.collect::<Value>()});
-        if !caller.write(Method::POST, "/keys/upload", &body).await.replies.is_empty() {
-            caller.run.record().one_time_keys.uploaded.extend(ids);
-        }
+        let span = caller.write(Method::POST, "/keys/upload", &body).await.span;
+        caller.run.record().one_time_keys.uploaded.extend(ids.map(|id| (id, span)));
     }
 }
 
@@ -248,7 +259,8 @@ pub async fn claim(caller: &mut Caller, owner: &Device) -> bool {
     let written = caller.write(Method::POST, "/keys/claim", &body).await;
     let given =
         written.replies.iter().filter_map(|r| r.body["one_time_keys"][user][device].as_object());
-    let given: Vec<_> = given.flat_map(|keys| keys.keys().cloned()).collect();
+    let given: Vec<_> =
+        given.flat_map(|keys| keys.keys()).map(|id| (id.clone(), written.span)).collect();
     let keys = &mut caller.run.record().one_time_keys;
     keys.doubtful_claims += written.doubtful;
     keys.claimed.extend_from_slice(&given);

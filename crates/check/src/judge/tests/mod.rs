@@ -2,6 +2,8 @@
 //!
 //! Times are in milliseconds here. Ann is a lasting member of the room, and Vic visits it.
 
+mod clubs;
+
 use itertools::Itertools;
 
 use super::{Promise, Promise::*, judge};
@@ -98,8 +100,8 @@ fn true_record() -> Record {
             .map(|n| Note { id: note(n as usize), span: span(100 * n + 10, 100 * n + 20) })
             .collect(),
         one_time_keys: OneTimeKeys {
-            uploaded: ["k1", "k2", "k3"].map(String::from).into(),
-            claimed: vec!["k1".into(), "k3".into()],
+            uploaded: ["k1", "k2", "k3"].map(|key| (key.into(), span(10, 20))).into(),
+            claimed: vec![("k1".into(), span(30, 40)), ("k3".into(), span(230, 240))],
             doubtful_claims: 1,
         },
         readers: vec![
@@ -173,7 +175,7 @@ fn second_effects_break_once() {
     assert_breaks(Once, |r| answer(r, 0, 2).notes.insert(0, note(1)));
     let replayed = ["base", "branch", "base"].map(|value| topic(Some(value)));
     assert_breaks(Once, |r| answer(r, 0, 3).in_timelines.extend(replayed));
-    assert_breaks(Once, |r| r.one_time_keys.claimed.push("k1".into()));
+    assert_breaks(Once, |r| r.one_time_keys.claimed.push(("k1".into(), span(50, 60))));
 }
 
 #[test]
@@ -423,14 +425,51 @@ fn a_lurker_has_every_message_unread() {
 }
 
 #[test]
-fn the_remote_server_gets_every_local_message_in_order() {
-    let forwarded = |labels: &[&str]| {
-        let labels = labels.iter().map(|&label| label.into()).collect();
-        broken_by(|r| r.forwarded = [(ROOM.into(), labels)].into())
+fn each_remote_server_gets_what_concerns_it_in_order() {
+    let sent = |stream: &str, near: &[&str], far: &[&str], doctor: fn(&mut Record)| {
+        broken_by(|r| {
+            let federation = &mut r.federation;
+            federation.audiences.insert(stream.into(), ["near".into(), "far".into()].into());
+            r.messages
+                .iter()
+                .for_each(|m| federation.export(stream, &format!("{}'", m.label), m.span));
+            for (server, labels) in [("near", near), ("far", far)] {
+                let labels = labels.iter().map(|&label| label.into()).collect();
+                federation.received.insert(server.into(), [(stream.into(), labels)].into());
+            }
+            doctor(r);
+        })
     };
-    assert_eq!(forwarded(&["a", "b", "c"]), []);
-    assert_eq!(forwarded(&["a", "c"]), [Durable]);
-    assert_eq!(forwarded(&["b", "a", "c"]), [Ordered]);
+    let all = ["a'", "b'", "c'"];
+    assert_eq!(sent(ROOM, &all, &all, |_| {}), []);
+    assert_eq!(sent(ROOM, &all, &["a'", "c'"], |_| {}), [Durable]);
+    assert_eq!(sent(ROOM, &["b'", "a'", "c'"], &all, |_| {}), [Ordered]);
+    assert_eq!(sent(ROOM, &all, &["a'", "b'", "c'", "b", "a"], |_| {}), [Ordered]);
+    let far_is_not_in =
+        |r: &mut Record| drop(r.federation.audiences.insert(ROOM.into(), ["near".into()].into()));
+    assert_eq!(sent(ROOM, &all, &["a'"], far_is_not_in), [Private]);
+    let fault = |r: &mut Record| r.outages.push(outage(Severity::Death, span(1000, 1100)));
+    assert_eq!(sent(Federation::TYPING, &all, &[], |_| {}), [Durable]);
+    assert_eq!(sent(Federation::TYPING, &all, &[], fault), []);
+    assert_eq!(sent(ROOM, &all, &[], fault), [Durable]);
+}
+
+#[test]
+fn a_loner_who_is_served_without_a_quorum_is_always_served_in_time() {
+    let echoed = |echoes: &[(&str, u64, u64)]| {
+        broken_by(|r| {
+            r.outages.push(outage(Severity::NoQuorum, span(10_000, 20_000)));
+            r.echoes.extend(echoes.iter().map(|&(user, start, end)| Notice {
+                room: String::new(),
+                user: user.into(),
+                span: span(start, end),
+            }));
+        })
+    };
+    let (spared, stuck) = ((ANN, 13_000, 13_010), (VIC, 13_000, 21_000));
+    assert_eq!(echoed(&[spared, stuck]), []);
+    assert_eq!(echoed(&[spared, (ANN, 14_000, 21_000)]), [Contained]);
+    assert_eq!(echoed(&[stuck]), [Contained]);
 }
 
 #[test]
@@ -456,11 +495,16 @@ fn a_reset_repeats_unacknowledged_notes_unless_its_poll_began_in_their_epoch() {
 /// The backup is made between the messages `b` and `c`, and Ann presents her newest token.
 fn broken_after_restore(doctor: impl FnOnce(&mut Record)) -> Vec<Promise> {
     broken_by(|r| {
-        r.restore =
-            Some(Box::new(Restore { backup: span(170, 180), at: 6_000_000, before: r.clone() }));
+        r.restore = Some(Box::new(Restore {
+            backup: span(170, 180),
+            is_one_position: true,
+            at: 6_000_000,
+            before: r.clone(),
+        }));
         let severity = Severity::NewEpoch;
         r.outages.push(outage(severity, span(6000, 7000)));
         history(r).pop();
+        r.one_time_keys.claimed.push(("k3".into(), span(7200, 7210)));
         let state = [topic(Some("branch"))];
         r.readers[0].polls.push(poll(Some(4), span(7100, 7110), &["a", "b"], &state, &[]));
         let reset = answer(r, 0, 5);
@@ -483,4 +527,82 @@ fn a_restore_must_give_a_reset_and_exactly_what_the_backup_held() {
         [Fresh]
     );
     assert_eq!(broken_after_restore(|r| r.versions[1].span = span(190, 200)), [Exact]);
+}
+
+#[test]
+fn a_restore_undoes_later_claims_logins_and_logouts_and_no_earlier_ones() {
+    assert_eq!(
+        broken_after_restore(|r| r.one_time_keys.claimed[2].0 = "k1".into()),
+        [Durable, Once]
+    );
+    let (earlier, later) = (span(10, 20), span(300, 310));
+    let used = |import, logout, is_accepted| {
+        let (user, tokens, conflicts) = ("imp".into(), ["hly_1".into()].into(), [].into());
+        let uses = vec![(span(7200, 7210), is_accepted)];
+        let login = Login { user, import, tokens, conflicts, logout, uses, unparked: None };
+        broken_after_restore(|r| r.logins.push(login))
+    };
+    assert_eq!(used(earlier, Some(later), true), []);
+    assert_eq!(used(earlier, Some(later), false), [Durable]);
+    assert_eq!(used(earlier, Some(span(30, 40)), true), [Private]);
+    assert_eq!(used(later, None, false), []);
+    assert_eq!(used(later, None, true), [Private]);
+}
+
+#[test]
+fn forcing_with_an_old_disk_may_lose_only_what_came_after_the_copy() {
+    let forced = |copied| {
+        broken_after_restore(|r| {
+            let restore = r.restore.as_mut().unwrap();
+            (restore.backup, restore.is_one_position) = (span(copied, 6000), false);
+            // `c` is lost, though a later message is kept.
+            r.messages.push(Message {
+                label: "d".into(),
+                span: span(400, 410),
+                ..r.messages[0].clone()
+            });
+            r.restore.as_mut().unwrap().before.messages.push(r.messages[3].clone());
+            r.restore.as_mut().unwrap().before.messages[3].span.end = NEVER;
+            history(r).push("d".into());
+            timeline(r, 5).push("d".into());
+        })
+    };
+    assert_eq!(forced(170), []);
+    assert!(forced(250).contains(&Durable));
+}
+
+#[test]
+fn a_setting_reads_back_as_it_was_last_set() {
+    let read = |value: Option<&str>, span| {
+        let (key, value) = topic(value);
+        broken_by(|r| r.readings.push(Version { key, value, span }))
+    };
+    assert_eq!(read(Some("branch"), span(105, 115)), []);
+    assert_eq!(read(Some("base"), span(130, 140)), [Durable]);
+    assert_eq!(read(Some("branch"), span(30, 40)), [Durable]);
+}
+
+#[test]
+fn a_deletion_has_one_tombstone_which_is_marked() {
+    let shown = |ids: &[Option<&str>]| {
+        broken_by(|r| answer(r, 0, 4).tombstones.extend(ids.iter().copied().map(topic)))
+    };
+    assert_eq!(shown(&[Some("$1"), Some("$1")]), []);
+    assert_eq!(shown(&[Some("$1"), Some("$2")]), [Exact]);
+    assert_eq!(shown(&[None]), [Exact]);
+}
+
+#[test]
+fn a_refusal_is_held_for_a_second() {
+    let refused = |end| {
+        let (span, outcome) = (span(6000, end), Outcome::Refused { status: 503, body: "".into() });
+        broken_by(|r| r.readers[0].polls.push(Poll { since: Some(4), span, outcome }))
+    };
+    assert_eq!(refused(7000), []);
+    assert_eq!(refused(6900), [Recovers]);
+}
+
+#[test]
+fn a_write_that_was_refused_as_too_many_has_no_effect() {
+    assert_eq!(broken_by(|r| drop(r.messages.pop())), [Exact]);
 }

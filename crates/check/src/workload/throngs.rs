@@ -1,0 +1,115 @@
+//! Further clients for two ordeals: loners who need few partitions, and a flood.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use halyard_sim::{Method, escape};
+use serde_json::json;
+use tokio::time::Instant;
+
+use super::{
+    Workload,
+    caller::{Attempt, Caller, Request, SILENCE},
+    writers::message,
+};
+use crate::record::{Message, NEVER, Notice, Span};
+
+const LONERS: usize = 24;
+/// Well over the 2,048 writes that may wait for one room.
+const FLOODERS: usize = 4000;
+const FLOOD: Duration = Duration::from_secs(8);
+
+impl Workload {
+    /// Each has a room to itself, and stays on one worker. Returns once all have synced there.
+    pub async fn add_loners(&mut self) {
+        let callers = [(); LONERS].map(|()| self.caller(&self.key_owner.clone()));
+        let (admin, seed) = (&self.admin, self.seed);
+        let arrivals = callers.map(async |mut caller| {
+            caller.device = admin.newcomer(&mut caller, seed).await?;
+            let created = caller.write(Method::POST, "/createRoom", &json!({})).await;
+            let room = created.replies.last()?.body["room_id"].as_str()?.to_owned();
+            caller.restlessness = 0.0;
+            let mut loner = Loner { caller, room, since: String::new() };
+            loner.echo().await.map(|()| loner)
+        });
+        for mut loner in join_all(arrivals).await.into_iter().flatten() {
+            self.writers.spawn(async move {
+                while loner.caller.pause(300).await && loner.echo().await.is_some() {}
+            });
+        }
+    }
+
+    /// Gives the number of writes that were refused as too many.
+    pub fn flood(&mut self) -> impl Future<Output = usize> + use<> {
+        let (member, room) = self.rooms[super::PLAIN_ROOMS].clone();
+        let until = Instant::now() + FLOOD;
+        let flooders = (0..FLOODERS).map(|_| flood(self.caller(&member), room.clone(), until));
+        let flooders = join_all(flooders.map(tokio::spawn));
+        async { flooders.await.into_iter().map(|count| count.expect("it does not panic")).sum() }
+    }
+}
+
+struct Loner {
+    caller: Caller,
+    room: String,
+    since: String,
+}
+
+impl Loner {
+    /// Says something, and syncs until that comes back.
+    async fn echo(&mut self) -> Option<()> {
+        let Self { caller, room, since } = self;
+        let (start, label) = (caller.run.now(), caller.run.label());
+        let (mut writer, write) = (caller.beside(), message(&caller.device, room, &label));
+        let heard = async {
+            loop {
+                let path = format!("/sync?timeout=3000{since}");
+                let request = Request::new(&caller.device, Method::GET, &path, None);
+                // A repeat of the same request has all that the first answer had.
+                let body = caller.demand(&request, &[200]).await.replies.pop()?.body;
+                *since = format!("&since={}", escape(body["next_batch"].as_str()?));
+                if body.to_string().contains(&format!("\"{label}\"")) {
+                    return Some(());
+                }
+            }
+        };
+        let (heard, _) = tokio::join!(heard, writer.demand(&write, &[200]));
+        let (user, span) = (caller.device.user_id.clone(), Span { start, end: caller.run.now() });
+        caller.run.record().echoes.push(Notice { room: room.clone(), user, span });
+        heard
+    }
+}
+
+/// Never retries. A write that got 429 is left out of the record, so it must not be in the room.
+async fn flood(mut caller: Caller, room: String, until: Instant) -> usize {
+    let mut refused = 0;
+    while Instant::now() < until {
+        let (start, label) = (caller.run.now(), caller.run.label());
+        let request = message(&caller.device, &room, &label);
+        let end = match caller.attempt(&request, SILENCE).await {
+            Attempt::Answered(reply) => match reply.status {
+                200 => caller.run.now(),
+                429 if reply.body["retry_after_ms"].is_u64() => {
+                    refused += 1;
+                    caller.pause(200).await;
+                    continue;
+                }
+                503 => NEVER,
+                _ => {
+                    caller.run.break_down(format!("{} in a flood: {reply:?}", request.name));
+                    break;
+                }
+            },
+            Attempt::NotSent | Attempt::Unanswered => NEVER,
+        };
+        let (span, event_ids) = (Span { start, end }, [].into());
+        caller.run.record().messages.push(Message {
+            room: room.clone(),
+            label,
+            after: None,
+            event_ids,
+            span,
+        });
+    }
+    refused
+}
