@@ -5,13 +5,17 @@ use std::{fs, net::SocketAddr, path::PathBuf, process::ExitCode, time::Duration}
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use halyard_check::{
-    Admin, REMOTE_NAMES, SERVER_NAME, Setup, Workload,
+    Admin, CALM, REMOTE_NAMES, SERVER_NAME, Setup, Workload,
     judge::judge,
     play,
     record::{Outage, Record, Severity, Span},
     schedule::{Ordeal, Schedule},
 };
 use halyard_sim::{Homeserver, Remotes};
+use tokio::{
+    signal::ctrl_c,
+    time::{sleep, timeout},
+};
 
 #[derive(Parser)]
 enum Command {
@@ -53,8 +57,13 @@ enum Command {
         /// What `halyard admin page` prints
         #[arg(long, env = "HALYARD_ADMIN_PASSWORD", hide_env_values = true)]
         admin_password: String,
+        /// Ctrl-C ends the load sooner
         #[arg(long)]
         seconds: u64,
+        /// A shell command that makes a backup after the load. Then the load goes on once more,
+        /// when something else has stopped the cluster and restored that backup
+        #[arg(long)]
+        backup: Option<String>,
         /// Multiplies the 80 messages a second
         #[arg(long, default_value_t = 1)]
         pace: usize,
@@ -91,19 +100,32 @@ async fn main() -> Result<ExitCode> {
                     .with_context(|| format!("seed {seed}"))?;
             }
         }
-        Command::Record { urls, remotes: addresses, admin, admin_password, seconds, pace, out } => {
+        Command::Record {
+            urls,
+            remotes: addresses,
+            admin,
+            admin_password,
+            seconds,
+            backup,
+            pace,
+            out,
+        } => {
             let mut remotes = Remotes::default();
             for (name, address) in REMOTE_NAMES.into_iter().zip(addresses) {
                 remotes.add(name, address).await?;
             }
             let server = Homeserver::new(SERVER_NAME, &urls)?;
             let admin = Admin::new(admin, admin_password)?;
-            let workload =
+            let mut workload =
                 Workload::start(&server, admin, &remotes, rand::random::<u32>().into(), pace)
                     .await?;
             println!("the load is running");
-            tokio::time::sleep(Duration::from_secs(seconds)).await;
-            fs::write(out, serde_json::to_vec(&workload.finish().await)?)?;
+            timeout(Duration::from_secs(seconds), ctrl_c()).await.unwrap_or(Ok(()))?;
+            let outages = match backup {
+                Some(command) => go_through_restore(&mut workload, &server, &command).await?,
+                None => Vec::new(),
+            };
+            fs::write(out, serde_json::to_vec(&Record { outages, ..workload.finish().await })?)?;
         }
         Command::Judge { record, outages } => {
             let mut record: Record = serde_json::from_slice(&fs::read(record)?)?;
@@ -121,6 +143,33 @@ async fn main() -> Result<ExitCode> {
         }
     }
     Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+async fn go_through_restore(
+    workload: &mut Workload,
+    server: &Homeserver,
+    backup: &str,
+) -> Result<Vec<Outage>> {
+    let start = workload.now();
+    let status = tokio::process::Command::new("sh").args(["-c", backup]).status().await?;
+    ensure!(status.success(), "the backup failed");
+    let backup = Span { start, end: workload.now() };
+    sleep(CALM).await;
+    workload.suspend(backup, true).await;
+    println!("the load waits for a restore");
+    let start = workload.now();
+    for awaited in [false, true] {
+        while server.is_healthy().await != awaited {
+            sleep(Duration::from_millis(100)).await;
+        }
+    }
+    // The first worker is back, and the others may be later.
+    sleep(CALM).await;
+    let restore = Span { start, end: workload.now() };
+    workload.resume();
+    sleep(3 * CALM).await;
+    let outages = [("Back up", Severity::Single, backup), ("Restore", Severity::NewEpoch, restore)];
+    Ok(outages.map(|(name, severity, span)| Outage { name: name.into(), severity, span }).into())
 }
 
 async fn play_seed(schedule: &Schedule, setup: &Setup, keep: bool) -> Result<bool> {

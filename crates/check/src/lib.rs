@@ -36,7 +36,7 @@ pub const SERVER_NAME: &str = "halyard.test";
 pub const REMOTE_NAMES: [&str; 2] = ["remote.test", "flaky.test"];
 
 /// The load runs undisturbed for this long before, between and after faults.
-const CALM: Duration = Duration::from_secs(2);
+pub const CALM: Duration = Duration::from_secs(2);
 /// How far a copy of a disk falls behind before it is put back.
 const COPY_AGES: Duration = Duration::from_secs(3);
 
