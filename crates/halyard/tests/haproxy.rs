@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use halyard_sim::{
-    Device, Dialect, Launch, Launched, Method, Node, Remotes, Topology, free_address,
+    Device, Dialect, Launch, Launched, Method, Node, Remotes, Topology, escape, free_address,
 };
 use nix::{
     sys::signal::{Signal, kill},
@@ -130,6 +130,25 @@ async fn a_killed_workers_polls_are_answered_by_the_other() -> Result<()> {
 #[tokio::test]
 async fn a_hung_workers_polls_are_answered_by_the_other() -> Result<()> {
     Stage::new().await?.fail_over(Signal::SIGSTOP).await
+}
+
+/// The hung worker may wake and carry out its copy, so a success would be a false promise.
+#[tokio::test]
+async fn a_write_is_sent_again_only_if_it_has_a_transaction_id() -> Result<()> {
+    let stage = Stage::new().await?;
+    let (user, room) = (&stage.users[0], escape(&stage.room));
+    let worker = usize::from(stage.worker_of(user, false).await? == "sync-2");
+    stage.signal(worker, Signal::SIGSTOP)?;
+    let is_acknowledged = async |path: String| {
+        let reply = user.request_once(Method::PUT, &path, Some(&json!({}))).await;
+        reply.is_ok_and(|reply| reply.status == 200)
+    };
+    let outcomes = tokio::join!(
+        is_acknowledged(format!("/rooms/{room}/send/org.example/1")),
+        is_acknowledged(format!("/rooms/{room}/state/org.example/1")),
+    );
+    assert_eq!(outcomes, (true, false));
+    Ok(())
 }
 
 #[tokio::test]
