@@ -3,13 +3,19 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::Result;
-use futures::FutureExt;
+use futures::{FutureExt, future::join_all};
 use halyard_sim::{Device, Method, Reply, escape};
 use itertools::Itertools;
 use serde_json::{Value, json};
 
-use super::caller::{Caller, Request, Written};
-use crate::record::Login;
+use super::{
+    caller::{Caller, Request, Written},
+    writers::note_content,
+};
+use crate::{
+    SERVER_NAME,
+    record::{Key, Login, MESSAGE, NoteId},
+};
 
 const BATCH: usize = 4;
 const DEVICE: &str = "CHECK";
@@ -49,14 +55,15 @@ impl Admin {
         let user = [format!("{}.{seed}", caller.run.label())];
         let imported = caller.demand(&self.import(&user, DEVICE), &[200]).await;
         let mut device = caller.device.clone();
-        device.user_id = format!("@{}:{}", user[0], crate::SERVER_NAME);
+        device.user_id = format!("@{}:{SERVER_NAME}", user[0]);
         device.device_id = DEVICE.into();
         device.access_token = outcomes(&imported, 0).pop_first()?;
         Some(device)
     }
 }
 
-pub async fn imports(mut caller: Caller, admin: Admin, seed: u64) {
+/// Those that log out first join the lobby. The caller's device must be a reader's.
+pub async fn imports(mut caller: Caller, admin: Admin, lobby: String, seed: u64) {
     caller.restlessness = 1.0;
     while caller.pause(300).await {
         let users = [(); BATCH].map(|()| format!("{}.{seed}", caller.run.label()));
@@ -75,7 +82,7 @@ pub async fn imports(mut caller: Caller, admin: Admin, seed: u64) {
         for login in &mut logins {
             use_token(&mut caller, login).await;
         }
-        log_out(&mut caller, &mut logins[0]).await;
+        log_out(&mut caller, &mut logins[0], &lobby).await;
         let again = caller.demand(&import, &[200]).await;
         let other = caller.demand(&admin.import(&users, "OTHER"), &[200]).await;
         for (entry, login) in logins.iter_mut().enumerate() {
@@ -115,12 +122,43 @@ fn device(caller: &Caller, login: &Login) -> Device {
 /// Returns a sync token, if it was accepted.
 async fn use_token(caller: &mut Caller, login: &mut Login) -> Option<String> {
     let request = Request::new(&device(caller, login), Method::GET, "/sync", None);
-    let Written { span, replies, .. } = caller.demand(&request, &[200, 401]).await;
-    login.uses.extend(replies.iter().map(|reply| (span, reply.status == 200)));
-    Some(replies.last()?.body["next_batch"].as_str()?.to_owned())
+    let used = caller.demand(&request, &[200, 401]).await;
+    note_use(login, &used);
+    Some(used.replies.last()?.body["next_batch"].as_str()?.to_owned())
 }
 
-async fn log_out(caller: &mut Caller, login: &mut Login) {
+/// Syncs, sends a message and sends a note, all at once. After the logout the last two carry what
+/// no judge will accept, so they must have no effect.
+async fn use_in_every_way(caller: &mut Caller, login: &mut Login, lobby: &str) {
+    let (device, label) = (device(caller, login), caller.run.label());
+    let stray = NoteId { sender: login.user.clone(), recipient: "nobody".into(), number: 0 };
+    let (content, note) = match login.logout {
+        Some(_) => (json!({"body": label}), note_content(&stray, &caller.device)),
+        None => (json!({}), json!({format!("@{}:{SERVER_NAME}", login.user): {DEVICE: {}}})),
+    };
+    let note = json!({"messages": note});
+    let put = |path: String, body| Request::new(&device, Method::PUT, &path, Some(body));
+    let requests = [
+        put(format!("/rooms/{}/send/{MESSAGE}/{label}", escape(lobby)), &content),
+        put(format!("/sendToDevice/{}/{label}", Key::STATE), &note),
+        Request::new(&device, Method::GET, "/sync", None),
+    ];
+    let uses = requests.map(|request| {
+        let mut caller = caller.another();
+        async move { caller.demand(&request, &[200, 401]).await }
+    });
+    join_all(uses).await.iter().for_each(|used| note_use(login, used));
+}
+
+fn note_use(login: &mut Login, used: &Written) {
+    login.uses.extend(used.replies.iter().map(|reply| (used.span, reply.status == 200)));
+}
+
+async fn log_out(caller: &mut Caller, login: &mut Login, lobby: &str) {
+    let path = format!("/rooms/{}/join", escape(lobby));
+    let join = Request::new(&device(caller, login), Method::POST, &path, Some(&json!({})));
+    caller.demand(&join, &[200]).await;
+    use_in_every_way(caller, login, lobby).await;
     let Some(since) = use_token(caller, login).await else { return };
     let (device, mut poller) = (device(caller, login), caller.another());
     let path = format!("/sync?timeout={}&since={}", PARKED.as_millis(), escape(&since));
@@ -130,7 +168,7 @@ async fn log_out(caller: &mut Caller, login: &mut Login) {
         // A retry is refused if an earlier attempt took effect.
         let request = Request::new(&device, Method::POST, "/logout", Some(&json!({})));
         login.logout = Some(caller.demand(&request, &[200, 401]).await.span);
-        use_token(caller, login).await;
+        use_in_every_way(caller, login, lobby).await;
     };
     let (parked, ()) = tokio::join!(poller.demand(&poll, &[200, 401]), logout);
     login.unparked = Some(parked.span.end);

@@ -99,6 +99,7 @@ impl Workload {
         let (crowded, hurried) =
             (create_room(&crowd, "12").await?, create_room(&hasty, "12").await?);
         try_join_all([&crowded, &hurried].map(|room| lurker.join(room))).await?;
+        let lobby = create_room(&crowd[1..2], "12").await?;
         let versions =
             FORKED_ROOM_VERSIONS.iter().cycle().take(FORKED_ROOM_VERSIONS.len() + PLAIN_ROOMS);
         let busy = try_join_all(versions.map(|version| create_room(&members, version))).await?;
@@ -121,7 +122,8 @@ impl Workload {
         let run =
             Arc::new(run::Shared::new(Record { began_unix_ms, versions, ..Record::default() }));
         let rooms = iproduct!(&members[..1], &busy).chain(hermits.iter().zip(&quiet));
-        let rooms = rooms.chain([(&crowd[0], &crowded), (&hasty[0], &hurried)]);
+        let rooms =
+            rooms.chain([(&crowd[0], &crowded), (&hasty[0], &hurried), (&crowd[1], &lobby)]);
         let mut load = Self {
             run,
             next_seed: seed << 16,
@@ -167,7 +169,7 @@ impl Workload {
         }
         load.write(&members[0], |caller| clubs::clubs(caller, admin.clone(), seed));
         load.write(&members[0], |caller| settings::settings(caller, admin.clone(), seed).map(drop));
-        load.write(&members[0], |caller| imports::imports(caller, admin, seed));
+        load.write(&members[0], |caller| imports::imports(caller, admin, lobby, seed));
         load.write(&members[0], |caller| exports::collect(caller, remotes.servers().to_vec()));
         for (server, tip) in branches {
             let stream = |user: &Device| Federation::stream("keys", &user.user_id);
