@@ -19,4 +19,5 @@ that users of a dead partition keep nobody out. We built no other design, and tu
 | After: 240,000 devices on one machine | never | 15 s |
 
 Other changes lie between the first two rows. The limit does not cover loading users, which is what
-[collapsed with 460 workers](climbing-to-tern.md#974-machines-3-log-100-relays-300-stores-460-workers).
+[collapsed with 460 workers](climbing-to-tern.md#974-machines-3-log-100-relays-300-stores-460-workers), and
+[has bounds of its own](cold-loads.md#not-feeding-an-overload).

@@ -17,7 +17,7 @@ use std::{
 use futures::{StreamExt, future::Either, stream::FuturesUnordered};
 use halyard_model::{Error, Result};
 use halyard_protocol::Declined;
-use halyard_wire::{Lane, Message, Network, WireError};
+use halyard_wire::{Message, Network, WireError};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -87,7 +87,7 @@ impl Route {
         candidates: impl Fn() -> Candidates,
         message: M,
     ) -> Answer<T> {
-        let hedge_after = search.hedge_after * if message.lane() == Lane::Bulk { 10 } else { 1 };
+        let hedge_after = search.hedge_after * if message.is_costly() { 10 } else { 1 };
         let started = Instant::now();
         let deadline = started + GIVE_UP_AFTER;
         self.hedges.earn();

@@ -24,7 +24,11 @@ const LONG_PAGE: u32 = 250;
 pub struct RoomsOf {
     pub users: Vec<OwnedUserId>,
 }
-request!(Query RoomsOf -> Vec<Vec<MemberRoom>>);
+request!(Query RoomsOf -> Vec<Vec<MemberRoom>> {
+    fn is_batch(&self) -> bool {
+        self.users.len() > 1
+    }
+});
 
 /// At least those local users who ever had a membership on the partition that is asked.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -32,7 +36,11 @@ pub struct ReadRoster {
     pub partition: PartitionId,
     pub epoch: Epoch,
 }
-request!(Query ReadRoster -> Arc<Roster>);
+request!(Query ReadRoster -> Arc<Roster> {
+    fn is_batch(&self) -> bool {
+        true
+    }
+});
 
 /// Asks a worker for at least the partitions on which a local user had a room before the call.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -37,6 +37,11 @@ pub trait Query: Portable {
         false
     }
 
+    /// Whether it is about many users. Every worker sends such queries at the same moments.
+    fn is_batch(&self) -> bool {
+        false
+    }
+
     /// For a query whose size depends on what it asks.
     fn lane(&self) -> Lane {
         if self.is_long() { Lane::Bulk } else { Self::LANE }
@@ -109,6 +114,10 @@ impl<Q: Query> Message for Read<Q> {
 
     fn lane(&self) -> Lane {
         self.query.lane()
+    }
+
+    fn is_costly(&self) -> bool {
+        self.query.is_batch() || self.lane() == Lane::Bulk
     }
 }
 

@@ -14,6 +14,11 @@ pub trait Message: Serialize + DeserializeOwned + Send + 'static {
     fn lane(&self) -> Lane {
         Self::LANE
     }
+
+    /// Whether its answer is so much work that a second node should be asked only much later.
+    fn is_costly(&self) -> bool {
+        self.lane() == Lane::Bulk
+    }
 }
 
 /// Each lane has its own connection, so that large transfers never queue ahead of small ones.

@@ -12,7 +12,11 @@ use crate::{At, request};
 pub struct LoadAccounts {
     pub users: Vec<OwnedUserId>,
 }
-request!(Query LoadAccounts -> Vec<Option<Account>>);
+request!(Query LoadAccounts -> Vec<Option<Account>> {
+    fn is_batch(&self) -> bool {
+        self.users.len() > 1
+    }
+});
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Account {
