@@ -21,7 +21,7 @@ use halyard_protocol::Declined;
 use halyard_replica::{Group, Leadership, ProposeError};
 use halyard_wire::Network;
 use parking_lot::Mutex;
-use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio::time::{MissedTickBehavior, interval, sleep_until, timeout};
 
 use crate::{
     machine::{Entry, LogMachine, Sealed},
@@ -56,9 +56,8 @@ impl Leader {
             move || read.frontier().map.nodes.values().any(|node| node.serves(Role::Relay));
         // Nobody reads from a follower, so it can hear of a commit with the next beat's entry.
         // With relays, each round becomes a packet to every worker of a large cluster.
-        let gap = move |callers| Gap {
-            until: paced.keep_to_beat(),
-            is_binding: callers > 1 && has_relays(),
+        let gap = move |callers| {
+            Gap::until(sleep_until(paced.keep_to_beat())).binding_if(callers > 1 && has_relays())
         };
         let rounds = Batcher::paced(network, CALLS_PER_ROUND, gap, move |records| {
             round(owned.clone(), itertools::concat(records)).map(Ok)
@@ -101,8 +100,7 @@ impl Leader {
             return Err(Sealed.into());
         }
         let named = Appended::named_in(&records);
-        self.notices.lock().drop_copies(&mut records);
-        let notices = records.iter().filter_map(Notices::id_of).collect();
+        let notices = self.notices.lock().admit(&mut records);
         let appended = self.rounds.submit(records).await.map_err(Declined::Failed)??;
         self.notices.lock().remember(notices);
         Ok(appended.only(&named))

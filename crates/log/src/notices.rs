@@ -17,12 +17,16 @@ pub struct Notices {
 }
 
 impl Notices {
-    pub fn id_of(record: &Record) -> Option<u64> {
-        if let Record::Typing(notice) = record { Some(notice.id) } else { None }
-    }
-
-    pub fn drop_copies(&self, records: &mut Vec<Record>) {
-        records.retain(|record| Self::id_of(record).is_none_or(|id| !self.ids.contains(&id)));
+    /// Drops copies, and takes the ids out of the other notices, since no reader needs them.
+    pub fn admit(&self, records: &mut Vec<Record>) -> Vec<u64> {
+        let mut ids = Vec::new();
+        records.retain_mut(|record| {
+            let Record::Typing(notice) = record else { return true };
+            let is_new = !self.ids.contains(&notice.id);
+            ids.extend(is_new.then(|| std::mem::take(&mut notice.id)));
+            is_new
+        });
+        ids
     }
 
     pub fn remember(&mut self, ids: Vec<u64>) {

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use futures::{FutureExt, future::BoxFuture};
 use halyard_model::{Error, Result};
 use halyard_wire::Network;
 use tokio::{
@@ -14,7 +15,7 @@ use tokio::{
         oneshot,
     },
     task::JoinSet,
-    time::{Instant, timeout_at},
+    time::sleep,
 };
 
 /// Room for every poll of a mass wake-up to come back at once.
@@ -25,25 +26,22 @@ const OVERLAP_AFTER: Duration = Duration::from_millis(8);
 
 /// The wait between one batch and the next.
 pub struct Gap {
-    pub until: Instant,
+    ends: BoxFuture<'static, ()>,
     /// It lasts even if all earlier batches have returned.
-    pub is_binding: bool,
+    is_binding: bool,
 }
 
 impl Gap {
+    pub fn until(ends: impl Future + Send + 'static) -> Self {
+        Self { ends: ends.map(drop).boxed(), is_binding: false }
+    }
+
     pub fn usual() -> Self {
-        Self { until: Instant::now() + OVERLAP_AFTER, is_binding: false }
+        Self::until(sleep(OVERLAP_AFTER))
     }
 
-    pub fn at_least(length: Duration) -> Self {
-        Self { until: Instant::now() + length, is_binding: true }
-    }
-
-    /// Until the next of the ticks that have come `every` so often since `first`.
-    pub fn to_tick(first: Instant, every: Duration) -> Self {
-        let ticks = first.elapsed().as_nanos() / every.as_nanos() + 1;
-        let until = first + Duration::from_nanos_u128(ticks * every.as_nanos());
-        Self { until, is_binding: false }
+    pub fn binding_if(self, is_binding: bool) -> Self {
+        Self { is_binding, ..self }
     }
 }
 
@@ -92,7 +90,10 @@ impl<I: Send + 'static, O: Clone + Send + 'static> Batcher<I, O> {
                         std::future::pending().await
                     }
                 };
-                _ = timeout_at(gap.until, all_ended).await;
+                tokio::select! {
+                    () = all_ended => {}
+                    () = gap.ends => {}
+                }
                 if under_way.len() >= MAX_UNDER_WAY {
                     under_way.join_next().await;
                 }

@@ -218,6 +218,6 @@ where
     Sending: Future<Output = Result<O>> + Send + 'static,
 {
     let (paced, sending) = (links.clone(), links.clone());
-    let gap = move |_| paced.gap_towards_log();
+    let gap = move |callers| paced.gap_towards_log(callers);
     Batcher::paced(&links.network, max_inputs, gap, move |inputs| send(sending.clone(), inputs))
 }

@@ -9,10 +9,7 @@ use std::{
 
 use halyard_model::{Error, Frontier, Position, Record, Result};
 use parking_lot::Mutex;
-use tokio::{
-    sync::watch,
-    time::{sleep_until, timeout},
-};
+use tokio::{sync::watch, time::timeout};
 
 use crate::{
     Batcher, Cluster, Tail,
@@ -90,7 +87,7 @@ impl Feed {
         let tail = Tail::new(first_frontier(&cluster).await);
         let stalled = watch::Sender::new(false);
         let paced = cluster.clone();
-        let gap = move |_| paced.links().gap_towards_log();
+        let gap = move |callers| paced.links().gap_towards_log(callers);
         let fresh = Batcher::paced(cluster.network(), usize::MAX, gap, {
             let (cluster, tail, stalled) = (cluster.clone(), tail.clone(), stalled.clone());
             move |_| fence_and_reach(cluster.clone(), tail.clone(), stalled.subscribe())
@@ -140,10 +137,7 @@ impl Feed {
             }
             *self.0.last_progress.lock() = Instant::now();
             self.0.stalled.send_if_modified(std::mem::take);
-            // The log's next round is further off than that, and the call can share a packet.
-            if cluster.links().relay_count() > 0 {
-                sleep_until(cluster.links().gap_towards_log().until).await;
-            }
+            cluster.links().after_feed().await;
         }
     }
 

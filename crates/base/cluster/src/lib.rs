@@ -6,6 +6,7 @@
 pub mod admin;
 mod batcher;
 mod bodies;
+mod cadence;
 pub mod calls;
 mod cluster;
 mod feed;

@@ -10,10 +10,11 @@ use halyard_model::{ClusterMap, Error, Node, PartitionId, Result, Role};
 use halyard_wire::Network;
 use itertools::Itertools;
 use parking_lot::RwLock;
-use tokio::{sync::watch, time::Instant};
+use tokio::{sync::watch, time::sleep};
 
 use crate::{
     Gap,
+    cadence::Cadence,
     rounds::Candidates,
     route::{Answer, Repeatable, Route, SILENCE, Search},
     topology::{self, LogUse, Upstream},
@@ -26,8 +27,7 @@ const ANY_REPLICA: Search =
 const THROUGH_RELAYS: Search =
     Search { what: "the log", hedge_after: SILENCE.saturating_mul(2), leader_only: false };
 
-/// Half of the log's own beat. A write waits for this at each level of relays.
-const TICK_TOWARDS_LOG: Duration = Duration::from_millis(4);
+const STORE_GAP: Duration = Duration::from_millis(4);
 
 /// What a node knows of the cluster before it has a map.
 #[derive(Clone, Debug, Default)]
@@ -65,7 +65,7 @@ pub struct Links {
     upstream: RwLock<Upstream>,
     go_betweens: RwLock<Arc<[String]>>,
     to_log: Route,
-    started: Instant,
+    cadence: Cadence,
     partitions: OnceLock<Vec<PartitionRoutes>>,
 }
 
@@ -90,6 +90,7 @@ impl PartitionRoutes {
 impl Links {
     pub fn new(network: Network, seeds: Seeds, name: String, node: Node) -> Self {
         Self {
+            cadence: Cadence::default(),
             upstream: RwLock::new(seeds.upstream_of(&name, &node)),
             network,
             name,
@@ -98,7 +99,6 @@ impl Links {
             configured_log: seeds.log,
             go_betweens: RwLock::default(),
             to_log: Route::default(),
-            started: Instant::now(),
             partitions: OnceLock::new(),
         }
     }
@@ -129,12 +129,20 @@ impl Links {
         self.upstream.read().all_relays
     }
 
-    /// With relays, a node's batches for the log leave on the same ticks, and so share packets.
-    pub fn gap_towards_log(&self) -> Gap {
+    /// A cluster without relays is small, and has packets to spare. A store reads no feed, and its
+    /// partitions have their own beat.
+    pub fn gap_towards_log(&self, callers: usize) -> Gap {
+        let reads_feed = [Role::Relay, Role::Sync].iter().any(|it| self.node.roles.contains(it));
         match self.relay_count() {
             0 => Gap::usual(),
-            _ => Gap::to_tick(self.started, TICK_TOWARDS_LOG),
+            _ if reads_feed => self.cadence.gap_after(callers),
+            _ => Gap::until(sleep(STORE_GAP)),
         }
+    }
+
+    pub async fn after_feed(&self) {
+        let depth = self.upstream.read().relay_depth;
+        self.cadence.after_feed(depth).await;
     }
 
     fn candidates(&self, addresses: Vec<String>) -> Candidates {

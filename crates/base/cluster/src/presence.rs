@@ -42,7 +42,7 @@ pub struct Presence {
 impl Presence {
     pub fn new(links: Arc<Links>) -> Arc<Self> {
         let owned = links.clone();
-        let gap = |_| Gap::at_least(REPORTS_GATHER);
+        let gap = |_| Gap::until(sleep(REPORTS_GATHER)).binding_if(true);
         let reports = Batcher::paced(&links.network, usize::MAX, gap, move |reports| {
             let (links, reports) = (owned.clone(), itertools::concat(reports));
             async move {

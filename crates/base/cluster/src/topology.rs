@@ -4,7 +4,7 @@
 //! with earlier names, so nodes that hold different maps still cannot form a loop. A dead relay
 //! keeps its place, so that only its own readers move.
 
-use std::{cmp::Reverse, ops::Range, sync::Arc};
+use std::{cmp::Reverse, iter::successors, ops::Range, sync::Arc};
 
 use halyard_model::{ClusterMap, Node, Placement, Role, affinity};
 use itertools::Itertools;
@@ -26,6 +26,8 @@ pub struct Upstream {
     pub log: LogUse,
     /// How many relays the cluster has, which tells how large it is.
     pub all_relays: usize,
+    /// If this node is a relay, how many others stand between it and the log.
+    pub relay_depth: Option<u32>,
 }
 
 /// When a node calls the log itself.
@@ -47,8 +49,9 @@ pub fn upstream_of(map: &ClusterMap, name: &str, own: &Node) -> Upstream {
         node.roles.contains(&Role::Relay) && !node.roles.contains(&Role::Log) && !node.draining
     };
     let tree = map.nodes.iter().filter(|(_, node)| is_relay(node)).collect_vec();
-    let (places, shared_out, first_choice) = if own.roles.contains(&Role::Relay) {
-        let parent = parent_of(tree.partition_point(|(relay, _)| relay.as_str() < name));
+    let own_place = (own.roles.contains(&Role::Relay))
+        .then(|| tree.partition_point(|(relay, _)| relay.as_str() < name));
+    let (places, shared_out, first_choice) = if let Some(parent) = own_place.map(parent_of) {
         let level = parent.map_or(0..0, level_of);
         (level.clone(), level, parent)
     } else {
@@ -72,7 +75,14 @@ pub fn upstream_of(map: &ClusterMap, name: &str, own: &Node) -> Upstream {
         false => LogUse::Never,
     };
     let spare_relays = sources.take(RELAYS_TRIED).collect();
-    Upstream { relays, spare_relays, log, all_relays: tree.len() }
+    let depth = |place| successors(parent_of(place), |above| parent_of(*above)).count() as u32;
+    Upstream {
+        relays,
+        spare_relays,
+        log,
+        all_relays: tree.len(),
+        relay_depth: own_place.map(depth),
+    }
 }
 
 fn parent_of(place: usize) -> Option<usize> {

@@ -34,7 +34,7 @@ pub struct TypingRecord {
     pub user: OwnedUserId,
     /// How long the user counts as typing; 0 means that they stopped.
     pub timeout_ms: u32,
-    /// Random. It tells the log a second copy from a second notice.
+    /// Random. It tells the log a second copy from a second notice, and is 0 once ordered.
     pub id: u64,
     /// The user is local, and other homeservers are in the room.
     pub outgoing: bool,

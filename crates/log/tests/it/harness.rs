@@ -24,7 +24,9 @@ use tokio::{
 };
 
 const SECRET: [u8; 32] = [3; 32];
-pub const PARTITION: PartitionId = PartitionId(0);
+/// The last, which is not in the first of the log's rows.
+pub const PARTITION: PartitionId = PartitionId(39);
+pub const INDEX: usize = PARTITION.0 as usize;
 
 pub struct TestCluster {
     running: BTreeMap<String, Running>,
@@ -46,7 +48,7 @@ struct Running {
 impl TestCluster {
     /// Each node's role is the start of its name, as in `log-1`.
     pub async fn start(names: &[&str]) -> Self {
-        let bootstrap = Bootstrap { nodes: BTreeMap::new(), partitions: 1 };
+        let bootstrap = Bootstrap { nodes: BTreeMap::new(), partitions: 40 };
         let dir = TempDir::new().unwrap();
         let mut cluster = Self { running: BTreeMap::new(), ports: BTreeMap::new(), bootstrap, dir };
         cluster.bootstrap.nodes =
@@ -219,7 +221,7 @@ impl Traffic {
                 }
             }
         });
-        let commit = fresh.await.partitions[0].commit;
+        let commit = fresh.await.partitions[INDEX].commit;
         Self { writer, reader: feed.subscribe(), commit }
     }
 

@@ -2,7 +2,7 @@
 
 use halyard_cluster::admin::Request;
 
-use crate::harness::{PARTITION, TestCluster, Traffic};
+use crate::harness::{INDEX, PARTITION, TestCluster, Traffic};
 
 #[tokio::test]
 async fn the_logs_leader_is_drained_onto_a_new_node_and_removed() {
@@ -33,12 +33,12 @@ async fn a_move_ends_when_the_partitions_leader_reports_its_new_voters() {
     let (store, _) = cluster.node("store-1").await;
     store.report_leading(PARTITION, Some(vec!["store-1".into()]));
     cluster.launch("store-2");
-    let status = cluster.status_when(|status| status.frontier.map.partitions[0].moving).await;
-    assert_eq!(status.frontier.map.partitions[0].replicas, ["store-1", "store-2"]);
-    assert_eq!(status.partition_leaders, [Some("store-1".into())]);
+    let status = cluster.status_when(|status| status.frontier.map.partitions[INDEX].moving).await;
+    assert_eq!(status.frontier.map.partitions[INDEX].replicas, ["store-1", "store-2"]);
+    assert_eq!(status.partition_leaders[INDEX].as_deref(), Some("store-1"));
 
     store.report_leading(PARTITION, Some(vec!["store-2".into(), "store-1".into()]));
-    cluster.status_when(|status| !status.frontier.map.partitions[0].moving).await;
+    cluster.status_when(|status| !status.frontier.map.partitions[INDEX].moving).await;
 }
 
 #[tokio::test]

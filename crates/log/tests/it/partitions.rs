@@ -10,7 +10,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::harness::{PARTITION, TestCluster};
+use crate::harness::{INDEX, PARTITION, TestCluster};
 
 const STORES: [&str; 3] = ["store-1", "store-2", "store-3"];
 
@@ -74,7 +74,7 @@ async fn reads_find_the_one_replica_that_is_neither_paused_nor_hung() {
         let (reader, feed) = cluster.node(name).await;
         let frontier = feed.current();
         let reads = (0..20).map(|_| reader.read_all(&frontier, Anyone));
-        assert_eq!(try_join_all(reads).await.unwrap(), [["3"]; 20]);
+        assert_eq!(try_join_all(reads).await.unwrap(), [["3"; INDEX + 1]; 20]);
     }
 }
 
