@@ -175,17 +175,19 @@ impl Homeserver {
     /// Repeats the very same request until some node gives a definite answer.
     pub(crate) async fn insist(&self, call: Call<'_>) -> Result<Reply> {
         let deadline = Instant::now() + PATIENCE;
-        let mut last_failure = anyhow::anyhow!("no answer");
+        // No error is made ahead of need: with `RUST_BACKTRACE` set, each takes a global lock.
+        let mut last_failure = None;
         let mut failures = 0;
         while let Ok(outcome) = timeout_at(deadline, self.attempt_after(failures, &call)).await {
-            last_failure = match outcome {
+            last_failure = Some(match outcome {
                 Ok(reply) if !is_transient(reply.status) => return Ok(reply),
                 Ok(reply) => Refusal(reply).into(),
                 Err(error) => error,
-            };
+            });
             sleep(retry_pause(failures)).await;
             failures += 1;
         }
+        let last_failure = last_failure.unwrap_or_else(|| anyhow::anyhow!("no answer"));
         Err(last_failure.context(format!("gave up after {PATIENCE:?}")))
     }
 
