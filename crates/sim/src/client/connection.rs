@@ -102,8 +102,9 @@ async fn read(
 ) -> Result<Answer> {
     let (head, body) = response.await?.into_parts();
     let head_at = clock::now();
-    let mut body = body.collect().await?.to_bytes();
+    let pieces = body.collect().await?;
     let end_at = clock::now();
+    let mut body = pieces.to_bytes();
     if head.headers.contains_key(header::CONTENT_ENCODING) {
         // A gzip stream ends with its plain length.
         let length = body.last_chunk().map_or(0, |length| u32::from_le_bytes(*length));
