@@ -87,6 +87,7 @@ takeover would pay for it and has no use for it.
 | Each partition's route could save up 20 hedges, so a worker that had just started hedged nearly everything | A node's queries share one budget. In the restart above, the hedges of all nodes fell from 17,600 to 1,700, though the back-off between rounds changed too |
 | A batch was hedged after 50 ms, which a full one needs anyway | After 500 ms |
 | After 2 s a request went to all three replicas within 50 ms | One more every 2 s |
+| Large batches could take six threads of a one-core store, against the one that runs Raft and serves bodies | They have two of their own. Not measured |
 | A store worked off queries whose callers had gone | The caller withdraws them, and a closed connection does too |
 
 On paper we rejected refusing a query that has waited a second or two. Callers come back, and a refusal costs these

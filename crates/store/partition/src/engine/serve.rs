@@ -65,7 +65,11 @@ pub(crate) fn serve_query<Q: Query>(store: &Store, pace: Pace) {
             hosted.reach(upto).await?;
             let view = move || View { rows: hosted.rows(upto), horizon: horizon.clone() };
             let threads = &store.0.threads;
-            let readers = if query.is_long() { &threads.long_queries } else { &threads.queries };
+            let readers = match (query.is_long(), query.is_batch()) {
+                (true, _) => &threads.long_queries,
+                (_, true) => &threads.batches,
+                _ => &threads.queries,
+            };
             let hurried = || {
                 view().read_until(Instant::now() + QUICK_QUERY, |view| answer(view, query.clone()))
             };

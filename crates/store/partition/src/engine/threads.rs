@@ -13,12 +13,15 @@ const READS_WAITING_MAX: usize = 16_384;
 const THREADS_MIN: usize = 6;
 /// Between so many short reads, an async thread sees to its sockets and its other tasks.
 const IN_PLACE_PER_CORE: usize = 4;
+const BATCH_THREADS_MIN: usize = 2;
 const CORES_PER_LONG_QUERY: usize = 4;
 
 pub struct Threads {
     pub queries: Readers,
     /// A merge sends all of a room's clients back through its history at once.
     pub long_queries: Readers,
+    /// After a restart every worker loads its users at once. Few threads leave Raft its share.
+    pub batches: Readers,
     /// Apart from queries, so that delivery never waits behind a row of large reads.
     pub bodies: Readers,
     deciding: Arc<Semaphore>,
@@ -42,6 +45,7 @@ impl Default for Threads {
         Self {
             queries: readers(threads),
             long_queries: readers(cores.div_ceil(CORES_PER_LONG_QUERY)),
+            batches: readers(cores.max(BATCH_THREADS_MIN)),
             bodies: readers(threads),
             deciding: Arc::new(Semaphore::new(threads)),
         }

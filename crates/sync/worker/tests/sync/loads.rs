@@ -125,3 +125,18 @@ async fn lazy_members_of_a_large_room_share_the_reads_of_their_own_member_events
         assert!(held.contains_key(&StateKey::member(user(name))) && held.len() <= 7);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_sync_is_refused_and_not_answered_in_part_while_a_roster_is_missing() {
+    let world = World::new();
+    let (mut ann, name) =
+        (Client::new(&world, "ann"), &name_near(&world, user("ann").as_str(), false));
+    world.send(name, [member("ann", "join")]);
+    let partition = world.partition_of(room(name).as_str());
+    world.lock().busy = Some(partition);
+    let worker = world.worker();
+    assert!(ann.try_sync(&worker).await.is_err());
+    world.lock().busy = None;
+    ann.sync(&worker).await;
+    assert_eq!(ann.rooms.len(), 1);
+}
