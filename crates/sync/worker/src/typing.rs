@@ -30,8 +30,8 @@ pub struct Typists {
 struct Typist {
     user: OwnedUserId,
     until: Instant,
-    /// The id of their latest notice.
-    notice: u64,
+    /// Of their latest notice.
+    position: Position,
     outgoing: bool,
 }
 
@@ -49,14 +49,14 @@ impl Typists {
 
     /// Returns whether the room's list changed.
     pub fn take_in(&mut self, record: &TypingRecord, position: Position) -> bool {
-        let TypingRecord { room, user, timeout_ms, id, outgoing } = record;
+        let TypingRecord { room, user, timeout_ms, outgoing, .. } = record;
         if *timeout_ms == 0 {
             return self.stop(room, user, position);
         }
         let until =
             Instant::now() + Duration::from_millis((*timeout_ms).into()).min(LONGEST_TIMEOUT);
         let list = self.active.entry(room.clone()).or_insert(At { position, value: Few::new() });
-        let typist = Typist { user: user.clone(), until, notice: *id, outgoing: *outgoing };
+        let typist = Typist { user: user.clone(), until, position, outgoing: *outgoing };
         if let Some(known) = list.value.iter_mut().find(|known| known.user == *user) {
             *known = typist;
             return false;
@@ -114,7 +114,7 @@ impl Typist {
     /// Every worker makes the same record, so that the log keeps one.
     fn ending(&self, room: &RoomId) -> TypingRecord {
         let (room, user) = (room.to_owned(), self.user.clone());
-        TypingRecord { room, user, timeout_ms: 0, id: !self.notice, outgoing: self.outgoing }
+        TypingRecord { room, user, timeout_ms: 0, id: self.position.0, outgoing: self.outgoing }
     }
 }
 
@@ -139,6 +139,10 @@ mod tests {
         assert!((30..300).contains(&endings(false).len()));
         let followed = endings(true);
         assert_eq!(followed.len(), 100 * WORKERS);
-        assert!(followed.iter().all(|ending| *ending == followed[0] && ending.id != typing.id));
+        assert!(followed.iter().all(|ending| *ending == followed[0]));
+
+        typists.take_in(&typing, Position(2));
+        tokio::time::advance(Duration::from_secs(1)).await;
+        assert_ne!(typists.overdue(WORKERS, |_| true)[0].id, followed[0].id);
     }
 }
