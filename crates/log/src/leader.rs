@@ -16,7 +16,7 @@ use halyard_cluster::{
     Appended, Batcher, Gap, Tail,
     calls::{Followed, Mark},
 };
-use halyard_model::{Epoch, Error, Frontier, Record, Role};
+use halyard_model::{Epoch, Error, Frontier, Passenger, Record, Role};
 use halyard_protocol::Declined;
 use halyard_replica::{Group, Leadership, ProposeError};
 use halyard_wire::Network;
@@ -60,7 +60,7 @@ impl Leader {
             Gap::until(sleep_until(paced.keep_to_beat())).binding_if(callers > 1 && has_relays())
         };
         let rounds = Batcher::paced(network, CALLS_PER_ROUND, gap, move |records| {
-            round(owned.clone(), itertools::concat(records)).map(Ok)
+            round(owned.clone(), Passenger::board(records)).map(Ok)
         });
         Self {
             group,

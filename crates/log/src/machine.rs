@@ -199,6 +199,7 @@ mod tests {
             room: None,
             users: Vec::new(),
             outgoing: false,
+            body: None,
         })
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use halyard_model::{
-    ClusterMap, Commit, CommitNo, Error, Frontier, Node, PartitionId, Record, Result,
+    ClusterMap, Commit, CommitNo, Error, Frontier, Node, PartitionId, Passenger, Record, Result,
 };
 use halyard_protocol::{Command, Owned, Query, Read, ReadAtLeader, Write};
 use halyard_wire::Network;
@@ -54,7 +54,7 @@ impl Cluster {
     fn over(presence: Arc<Presence>) -> Self {
         let links = presence.links.clone();
         let append = async |links: Arc<Links>, records| {
-            links.ask_log(Append(itertools::concat(records))).await
+            links.ask_log(Append(Passenger::board(records))).await
         };
         Self(Arc::new(Shared {
             bodies: Bodies::start(links.clone()),

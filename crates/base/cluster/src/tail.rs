@@ -5,7 +5,7 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use halyard_model::{Frontier, MapChange, Position, Record};
+use halyard_model::{Frontier, MapChange, Passenger, Position, Record};
 use tokio::{sync::watch, time::timeout};
 
 use crate::calls::{Followed, MapNews, Mark, Run};
@@ -149,7 +149,9 @@ impl Stretch {
 /// Roughly the memory that a run takes.
 fn bytes_of(run: &Run) -> usize {
     let owned = |record: &Record| match record {
-        Record::Commit(commit) => size_of_val(&commit.users[..]),
+        Record::Commit(commit) => {
+            size_of_val(&commit.users[..]) + commit.body.as_ref().map_or(0, Passenger::bytes)
+        }
         Record::Typing(typing) => typing.room.as_str().len() + typing.user.as_str().len(),
         Record::MapChange(change) => 256 * change.entries(),
     };
@@ -182,6 +184,7 @@ mod tests {
             room: None,
             users: vec![Hint(0); users],
             outgoing: false,
+            body: None,
         });
         frontier.advance(&record);
         let run = Run::from([record]);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ruma::{OwnedRoomId, OwnedUserId};
 use serde::{Deserialize, Serialize};
 
-use crate::{CommitNo, Hint, MapChange, PartitionId};
+use crate::{CommitNo, Hint, MapChange, PartitionId, Passenger};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Record {
@@ -25,6 +25,8 @@ pub struct CommitRecord {
     pub users: Vec<Hint>,
     /// The commit queued something for other homeservers.
     pub outgoing: bool,
+    /// Any node may drop this on the way, and workers then fetch the body.
+    pub body: Option<Passenger>,
 }
 
 /// Typing has no body in any partition, so its record carries full ids.

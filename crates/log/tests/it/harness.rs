@@ -244,6 +244,7 @@ impl Traffic {
             room: None,
             users: Vec::new(),
             outgoing: false,
+            body: None,
         });
         self.commit = self.commit.next();
         let appended = self.writer.append(vec![record.clone()]).await.unwrap();

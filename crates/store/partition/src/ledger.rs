@@ -68,7 +68,15 @@ impl Summary {
 
     pub fn record(&self, partition: PartitionId, commit: CommitNo) -> CommitRecord {
         let Notice { room, users, outgoing } = self.notice.clone();
-        CommitRecord { partition, commit, recorded: self.recorded, room, users, outgoing }
+        CommitRecord {
+            partition,
+            commit,
+            recorded: self.recorded,
+            room,
+            users,
+            outgoing,
+            body: None,
+        }
     }
 }
 

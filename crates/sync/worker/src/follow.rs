@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Instant};
 use futures::{Stream, StreamExt};
 use halyard_answer::{Few, Prepared};
 use halyard_cluster::{Batch, Source, Update};
-use halyard_model::{Commit, CommitNo, Frontier, PartitionId, Position, Record, Result};
+use halyard_model::{Commit, CommitNo, Frontier, PartitionId, Passenger, Position, Record, Result};
 
 use crate::{
     Backend,
@@ -26,6 +26,7 @@ use crate::{
 struct Wanted {
     position: Position,
     commit: CommitNo,
+    passenger: Option<Passenger>,
     about_room: bool,
     rooms: Few<Arc<Room>>,
     users: Few<Arc<User>>,
@@ -69,8 +70,15 @@ fn take_in<B: Backend>(shared: &Arc<Shared<B>>, batch: &Batch) {
     shared.published.set(batch.frontier_after.clone());
 
     let mut by_partition: BTreeMap<PartitionId, Vec<Wanted>> = BTreeMap::new();
-    for (partition, body) in wanted {
-        by_partition.entry(partition).or_default().push(body);
+    let mut carried = Vec::new();
+    for (partition, mut body) in wanted {
+        match body.passenger.take() {
+            Some(passenger) => carried.push((body, passenger)),
+            None => by_partition.entry(partition).or_default().push(body),
+        }
+    }
+    if !carried.is_empty() {
+        tokio::spawn(unload(shared.clone(), carried, heard));
     }
     for (partition, wanted) in by_partition {
         tokio::spawn(fetch(shared.clone(), partition, wanted, heard));
@@ -97,7 +105,8 @@ fn route(directory: &mut Directory, batch: &Batch) -> Routed {
                 users.sort_unstable_by_key(Arc::as_ptr);
                 users.dedup_by_key(|user| Arc::as_ptr(user));
                 if !rooms.is_empty() || !users.is_empty() {
-                    let body = Wanted { position, commit: record.commit, about_room, rooms, users };
+                    let (commit, passenger) = (record.commit, record.body.clone());
+                    let body = Wanted { position, commit, passenger, about_room, rooms, users };
                     wanted.push((record.partition, body));
                 }
             }
@@ -109,6 +118,16 @@ fn route(directory: &mut Directory, batch: &Batch) -> Routed {
     }
     directory.routed = batch.frontier_after.clone();
     (wanted, typed)
+}
+
+async fn unload<B>(shared: Arc<Shared<B>>, carried: Vec<(Wanted, Passenger)>, heard: Instant) {
+    shared.counters.carried_bodies.increment(carried.len() as u64);
+    let mut rooms = Vec::new();
+    for (wanted, passenger) in carried {
+        rooms.extend(hand_over(&shared, wanted, Ok(passenger.body())).await);
+    }
+    shared.waker.wake_followers(rooms);
+    shared.counters.wake.record(heard.elapsed());
 }
 
 async fn fetch<B: Backend>(

@@ -96,6 +96,7 @@ pub(crate) struct Shared<B> {
 pub(crate) struct Counters {
     pub answers: Counter,
     pub bodies: Counter,
+    pub carried_bodies: Counter,
     pub store_reads: Counter,
     pub parked: Gauge,
     /// From hearing of a batch of records to waking those whom its bodies concern.
@@ -148,6 +149,7 @@ impl<B: Backend> Worker<B> {
             counters: Counters {
                 answers: counter!("halyard_sync_answers_total"),
                 bodies: counter!("halyard_sync_bodies_fetched_total"),
+                carried_bodies: counter!("halyard_sync_bodies_carried_total"),
                 store_reads: counter!("halyard_sync_store_reads_total"),
                 parked: gauge!("halyard_sync_parked_polls"),
                 wake: histogram!("halyard_sync_wake_seconds"),

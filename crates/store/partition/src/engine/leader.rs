@@ -10,7 +10,7 @@ use futures::{
     future::BoxFuture,
     stream::{FuturesOrdered, FuturesUnordered},
 };
-use halyard_model::{CommitNo, Error, Result};
+use halyard_model::{CommitNo, Error, Passenger, Result};
 use halyard_replica::{Leadership, ProposeError};
 use itertools::Itertools;
 use tokio::{
@@ -212,7 +212,10 @@ impl<'a> Leader<'a> {
         let Consequences { commits, owed, turns_ended, .. } = consequences;
         metrics::counter!("halyard_partition_entries_total").increment(1);
         metrics::counter!("halyard_partition_commits_total").increment(commits.len() as u64);
-        self.outbox.send(commits.into_iter().map(|(record, body)| {
+        // Without relays a cluster is small, and its workers' fetches share packets.
+        let is_large = self.store.0.cluster.has_relays();
+        self.outbox.send(commits.into_iter().map(|(mut record, body)| {
+            record.body = is_large.then(|| Passenger::of(&body.commit, body.bytes)).flatten();
             self.store.0.bodies.insert(record.partition, record.commit, body);
             record
         }));

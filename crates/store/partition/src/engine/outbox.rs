@@ -39,17 +39,17 @@ impl Outbox {
 
     pub fn send(&mut self, records: impl IntoIterator<Item = CommitRecord>) {
         self.unordered.extend(records);
-        let records = self.unordered.iter().take(RECORDS_PER_APPEND_MAX);
-        let Some(newest) = records.clone().next_back().map(|record| record.commit) else { return };
+        let count = self.unordered.len().min(RECORDS_PER_APPEND_MAX);
+        let Some(newest) = self.unordered.range(..count).next_back() else { return };
+        let newest = newest.commit;
         if newest > self.sent && self.appending.len() < APPENDS_IN_FLIGHT {
             fail::fail_point!("partition.replicated_not_ordered");
             fail::fail_point!(&format!("partition.{}.replicated_not_ordered", self.partition.0));
             self.sent = newest;
-            self.appending.spawn(append(
-                self.cluster.clone(),
-                self.partition,
-                records.cloned().collect(),
-            ));
+            // A record may be sent several times, and its body rides only the first.
+            let records = (self.unordered.range_mut(..count))
+                .map(|record| CommitRecord { body: record.body.take(), ..record.clone() });
+            self.appending.spawn(append(self.cluster.clone(), self.partition, records.collect()));
         }
     }
 

@@ -49,6 +49,21 @@ async fn a_message_costs_one_fetch_and_no_read_however_many_polls_it_wakes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_body_that_rides_in_its_record_needs_no_fetch_and_waits_for_earlier_ones() {
+    let world = World::new();
+    let worker = world.worker();
+    let mut ann = crowd(&world, &worker, 300).await.remove(0);
+    let poll = ann.park(&worker).await;
+    world.lock().carries_bodies = true;
+    world.lock().bodies_fetched = 0;
+    let long = "too long to ride ".repeat(100);
+    world.send("r", [message("cara", &long)]);
+    world.send("r", [message("cara", "hi")]);
+    assert_eq!(bodies(&ann.woken(poll).await, "r"), [&long, "hi"]);
+    assert_eq!(world.lock().bodies_fetched, 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn typing_in_a_crowded_room_waits_a_little_for_a_message_to_take_it_along() {
     let world = World::new();
     let worker = world.worker();

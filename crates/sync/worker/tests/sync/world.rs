@@ -46,6 +46,8 @@ pub struct Inner {
     pub large_body_delay: Duration,
     pub reads: Vec<&'static str>,
     pub bodies_fetched: usize,
+    /// As behind relays.
+    pub carries_bodies: bool,
     pub fences: usize,
     reading: usize,
     pub most_reads_at_once: usize,
@@ -132,6 +134,7 @@ impl World {
             large_body_delay: Duration::ZERO,
             reads: Vec::new(),
             bodies_fetched: 0,
+            carries_bodies: false,
             fences: 0,
             reading: 0,
             most_reads_at_once: 0,
@@ -266,6 +269,7 @@ impl Inner {
         let recorded = self.frontier.horizon(partition).ordered.commit;
         let commit = recorded.next();
         self.bodies.insert((partition, commit), body.clone());
+        let passenger = Passenger::of(&body, 0).filter(|_| self.carries_bodies);
         self.history.commits.push(At { position: self.frontier.position.next(), value: body });
         self.order(Record::Commit(CommitRecord {
             partition,
@@ -274,6 +278,7 @@ impl Inner {
             room,
             users,
             outgoing: false,
+            body: passenger,
         }));
     }
 
