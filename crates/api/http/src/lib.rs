@@ -17,5 +17,5 @@ pub use error::{ApiError, ApiResult, Refusal};
 pub use extract::{Client, Extract, Incoming, Open, Sender, access_token};
 pub use limiter::Limiter;
 pub use routes::{JsonReply, PeerAddress, Reply, Routes};
-pub use services::{Ctx, Services, Settings, not_in};
+pub use services::{Ctx, LeaderChecks, Services, Settings, not_in};
 pub use signed::Signed;

@@ -10,12 +10,13 @@ use halyard_protocol::{Owned, Query, accounts::FindSession, history::RoomOf};
 use halyard_worker::{Device, Worker};
 use ipnetwork::IpNetwork;
 use ruma::{OwnedServerName, RoomId, UserId};
-use tokio::time::timeout;
+use tokio::{sync::Semaphore, time::timeout};
 
 use crate::Limiter;
 
 /// After this long the fence is the quicker way, and works while the account's partition is down.
 const LEADER_PATIENCE: Duration = Duration::from_millis(50);
+const LEADER_CHECKS_AT_ONCE: usize = 4;
 
 pub type Ctx = Arc<Services>;
 
@@ -28,12 +29,23 @@ pub struct Services {
     pub worker: Worker,
     pub peers: Peers,
     pub settings: Settings,
+    pub leader_checks: LeaderChecks,
     /// Paces each user's writes.
     pub write_limiter: Limiter,
     /// Paces logins and registrations, by account and by client address.
     pub login_limiter: Limiter,
     /// Paces each other homeserver's requests.
     pub server_limiter: Limiter,
+}
+
+/// Few tokens are with leaders at a time. A crowd of senders shares one fence instead, which costs
+/// the stores nothing just when they may be busy.
+pub struct LeaderChecks(Semaphore);
+
+impl Default for LeaderChecks {
+    fn default() -> Self {
+        Self(Semaphore::new(LEADER_CHECKS_AT_ONCE))
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -51,7 +63,9 @@ impl Services {
     /// Sees every logout that was acknowledged before the call. Behind relays, the leader of the
     /// account's partition is nearer than the log. Only the fence may refuse a token.
     pub(crate) async fn authenticate_sender(&self, token: AccessToken) -> Result<Device> {
-        if self.cluster.has_relays() {
+        if self.cluster.has_relays()
+            && let Ok(_place) = self.leader_checks.0.try_acquire()
+        {
             let find = FindSession { user: token.user.clone(), token_hash: token.hash };
             let found = timeout(LEADER_PATIENCE, self.cluster.read_at_leader(find)).await;
             if let Ok(Ok(Some(device))) = found {
