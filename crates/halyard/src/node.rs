@@ -168,6 +168,7 @@ impl Node {
             peers,
             leader_checks: LeaderChecks::default(),
             write_limiter: limiter(500, 20),
+            write_turns: Default::default(),
             login_limiter: limiter(30, 5000),
             server_limiter: limiter(2000, 10),
             settings: Settings {

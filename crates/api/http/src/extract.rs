@@ -27,6 +27,7 @@ pub struct Incoming {
 pub trait Extract: Sized + Send + 'static {
     type Request: IncomingRequest;
     const BODY_LIMIT: usize = 4 << 20;
+    const TAKES_TURNS: bool = false;
 
     fn extract(
         services: &Services,
@@ -146,9 +147,22 @@ pub struct Sender<R>(pub Client<R>);
 
 impl<R: IncomingRequest + Send + 'static> Extract for Sender<R> {
     type Request = R;
+    const TAKES_TURNS: bool = true;
 
     async fn extract(services: &Services, incoming: Incoming) -> ApiResult<Self> {
         let device = services.authenticate_sender(incoming.access_token()?).await?;
         Ok(Self(Client::admit(services, device, incoming)?))
+    }
+}
+
+/// A [`Client`] whose request is a frequent write. Like a [`Sender`], it [waits its turn](crate::WriteTurns).
+pub struct Frequent<R>(pub Client<R>);
+
+impl<R: IncomingRequest + Send + 'static> Extract for Frequent<R> {
+    type Request = R;
+    const TAKES_TURNS: bool = true;
+
+    async fn extract(services: &Services, incoming: Incoming) -> ApiResult<Self> {
+        Client::extract(services, incoming).await.map(Self)
     }
 }

@@ -11,11 +11,13 @@ mod limiter;
 mod routes;
 mod services;
 mod signed;
+mod write_turns;
 
 pub use admin::admin_post;
 pub use error::{ApiError, ApiResult, Refusal};
-pub use extract::{Client, Extract, Incoming, Open, Sender, access_token};
+pub use extract::{Client, Extract, Frequent, Incoming, Open, Sender, access_token};
 pub use limiter::Limiter;
 pub use routes::{JsonReply, PeerAddress, Reply, Routes};
 pub use services::{Ctx, LeaderChecks, Services, Settings, not_in};
 pub use signed::Signed;
+pub use write_turns::WriteTurns;

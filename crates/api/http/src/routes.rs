@@ -79,8 +79,14 @@ impl Routes {
             let arrived = Instant::now();
             let answer = async {
                 let (incoming, _charge) = read(request, X::BODY_LIMIT).await?;
-                let extracted = X::extract(&ctx, incoming).await?;
-                handler(ctx, extracted).await?.into_reply()
+                let handle = async {
+                    let extracted = X::extract(&ctx, incoming).await?;
+                    handler(ctx.clone(), extracted).await?.into_reply()
+                };
+                match X::TAKES_TURNS {
+                    true => ctx.write_turns.run(&ctx.cluster.map(), handle).await,
+                    false => handle.await,
+                }
             };
             match answer.await {
                 Ok(response) => response,

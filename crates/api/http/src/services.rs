@@ -12,7 +12,7 @@ use ipnetwork::IpNetwork;
 use ruma::{OwnedServerName, RoomId, UserId};
 use tokio::{sync::Semaphore, time::timeout};
 
-use crate::Limiter;
+use crate::{Limiter, WriteTurns};
 
 /// After this long the fence is the quicker way, and works while the account's partition is down.
 const LEADER_PATIENCE: Duration = Duration::from_millis(50);
@@ -32,6 +32,7 @@ pub struct Services {
     pub leader_checks: LeaderChecks,
     /// Paces each user's writes.
     pub write_limiter: Limiter,
+    pub write_turns: WriteTurns,
     /// Paces logins and registrations, by account and by client address.
     pub login_limiter: Limiter,
     /// Paces each other homeserver's requests.

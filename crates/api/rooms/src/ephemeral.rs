@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use halyard_http::{ApiResult, Client, Ctx, Routes, Services};
+use halyard_http::{ApiResult, Client, Ctx, Frequent, Routes, Services};
 use halyard_model::{AccountData, Error, Json, Receipt, Record, Result, TypingRecord};
 use halyard_protocol::{
     accounts::SetAccountData,
@@ -24,8 +24,8 @@ pub fn routes() -> Routes {
     Routes::new().ruma(typing).ruma(receipt).ruma(read_markers)
 }
 
-async fn typing(ctx: Ctx, request: Client<typing::Request>) -> ApiResult<typing::Response> {
-    let Client { user, body, .. } = request;
+async fn typing(ctx: Ctx, request: Frequent<typing::Request>) -> ApiResult<typing::Response> {
+    let Client { user, body, .. } = request.0;
     if body.user_id != user {
         return Err(Error::forbidden("You cannot type for another user").into());
     }
@@ -44,15 +44,15 @@ async fn typing(ctx: Ctx, request: Client<typing::Request>) -> ApiResult<typing:
     Ok(typing::Response::new())
 }
 
-async fn receipt(ctx: Ctx, request: Client<receipt::Request>) -> ApiResult<receipt::Response> {
-    let Client { user, body, .. } = request;
+async fn receipt(ctx: Ctx, request: Frequent<receipt::Request>) -> ApiResult<receipt::Response> {
+    let Client { user, body, .. } = request.0;
     let thread = body.thread.as_str().map(str::to_owned);
     mark(&ctx, &body.room_id, &user, body.receipt_type, body.event_id, thread).await?;
     Ok(receipt::Response::new())
 }
 
-async fn read_markers(ctx: Ctx, request: Client<marker::Request>) -> ApiResult<marker::Response> {
-    let Client { user, body, .. } = request;
+async fn read_markers(ctx: Ctx, request: Frequent<marker::Request>) -> ApiResult<marker::Response> {
+    let Client { user, body, .. } = request.0;
     let marks = [
         (ReceiptType::FullyRead, body.fully_read),
         (ReceiptType::Read, body.read_receipt),

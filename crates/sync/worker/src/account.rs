@@ -187,11 +187,13 @@ impl Inbox {
         kept.shrink_to_fit();
     }
 
-    /// Notes that the device holds every message up to `cursor`. Returns whether that is news.
+    /// Notes that the device holds every message up to `cursor`. Returns whether that is news,
+    /// and the store may have something to delete.
     pub fn acknowledge(&mut self, cursor: u64) -> bool {
         let kept = self.kept.get_or_insert_default();
+        let before = kept.len();
         while kept.pop_front_if(|message| message.value.number <= cursor).is_some() {}
-        let is_news = cursor > self.acknowledged;
+        let is_news = cursor > self.acknowledged && (self.stored.value > 0 || kept.len() < before);
         self.acknowledged = self.acknowledged.max(cursor);
         is_news
     }

@@ -20,8 +20,9 @@ use crate::{
 
 const MOST_WAITING: usize = 1 << 16;
 const USERS_PER_BATCH: usize = 512;
-/// A user who has waited this long is left out when a failed batch is sent again.
-const PATIENCE: Duration = Duration::from_secs(5);
+/// How long a load is tried. A client that is refused turns to another worker, which must ask the
+/// same stores all over again.
+pub const PATIENCE: Duration = Duration::from_secs(25);
 
 /// Gives a `T` for each user.
 pub struct Batches<T>(mpsc::Sender<Asked<T>>);

@@ -6,11 +6,12 @@
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use halyard_model::{Error, Position};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::{
     Backend,
     attempt::Outcome,
+    batches::{PATIENCE, pause_after_failure},
     poll::Poll,
     user::{Halt, User},
 };
@@ -35,7 +36,20 @@ impl<B: Backend> Poll<'_, B> {
         let known_from = followed.max(user.loaded_at().unwrap_or_default());
         shared.published.reach(fenced.epoch, known_from).await?;
 
-        let turn = shared.catch_ups.acquire().await.map_err(Error::unavailable)?;
+        let began = Instant::now();
+        let may_pass = |error: &Error| {
+            !error.is_refusal() && !shared.backend.is_stalled() && began.elapsed() < PATIENCE
+        };
+        loop {
+            match self.work_out_in_turn(user, quiet_upto).await {
+                Err(Halt::Failed(error)) if may_pass(&error) => pause_after_failure().await,
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn work_out_in_turn(&self, user: &User, quiet_upto: Position) -> Result<Outcome, Halt> {
+        let turn = self.shared.catch_ups.acquire().await.map_err(Error::unavailable)?;
         let mut working = pin!(self.work_out(user, quiet_upto));
         if let Ok(outcome) = timeout(LONGEST_TURN, &mut working).await {
             return outcome;

@@ -3,7 +3,7 @@
 //! A partition's roster is fetched once. From then on the log keeps it whole, because a commit's
 //! record names every local user whose membership it changes.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use halyard_answer::Few;
@@ -13,10 +13,13 @@ use rand::seq::SliceRandom;
 use ruma::UserId;
 use tokio::time::timeout;
 
-use crate::{Backend, batches::pause_after_failure, worker::Shared};
+use crate::{
+    Backend,
+    batches::{PATIENCE, pause_after_failure},
+    worker::Shared,
+};
 
 const FETCHES_AT_ONCE: usize = 16;
-const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 pub struct Rosters {
     /// Where this worker began to read the log.
@@ -97,7 +100,7 @@ impl<B> Shared<B> {
                 }
             }
         };
-        let found = timeout(LONGEST_WAIT, found).await;
+        let found = timeout(PATIENCE, found).await;
         found.map_err(|_| Error::unavailable("a partition has not yet listed its members"))
     }
 }

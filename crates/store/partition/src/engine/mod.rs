@@ -10,6 +10,7 @@
 
 mod bodies;
 mod hosting;
+mod in_place;
 mod jobs;
 mod leader;
 mod machine;

@@ -71,10 +71,11 @@ pub(crate) fn serve_query<Q: Query>(store: &Store, pace: Pace) {
                 _ => &threads.queries,
             };
             let hurried = || {
-                view().read_until(Instant::now() + QUICK_QUERY, |view| answer(view, query.clone()))
+                let (view, answer, query) = (view.clone(), answer.clone(), query.clone());
+                move || view().read_until(Instant::now() + QUICK_QUERY, |view| answer(view, query))
             };
             let reply = if pace == Pace::Quick
-                && let Some(reply) = readers.run_in_place(hurried).await.transpose()
+                && let Some(reply) = readers.run_in_place(hurried()).await.transpose()
             {
                 reply.flatten()
             } else {

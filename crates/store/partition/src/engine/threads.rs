@@ -6,13 +6,11 @@ use halyard_model::{Error, Result};
 use halyard_replica::lower_priority;
 use tokio::sync::{Semaphore, oneshot};
 
-use super::serve::overloaded;
+use super::{in_place::InPlace, serve::overloaded};
 
 const READS_WAITING_MAX: usize = 16_384;
 /// Several even on one core, so that a long piece of work does not hold up a short one.
 const THREADS_MIN: usize = 6;
-/// Between so many short reads, an async thread sees to its sockets and its other tasks.
-const IN_PLACE_PER_CORE: usize = 4;
 const BATCH_THREADS_MIN: usize = 2;
 const CORES_PER_LONG_QUERY: usize = 4;
 
@@ -30,7 +28,7 @@ pub struct Threads {
 pub struct Readers {
     admitted: Semaphore,
     running: Arc<Semaphore>,
-    in_place: Semaphore,
+    in_place: InPlace,
 }
 
 impl Default for Threads {
@@ -40,7 +38,7 @@ impl Default for Threads {
         let readers = |threads| Readers {
             admitted: Semaphore::new(READS_WAITING_MAX),
             running: Arc::new(Semaphore::new(threads)),
-            in_place: Semaphore::new(cores * IN_PLACE_PER_CORE),
+            in_place: InPlace::new(cores),
         };
         Self {
             queries: readers(threads),
@@ -53,12 +51,13 @@ impl Default for Threads {
 }
 
 impl Readers {
-    /// For short work. A flood of it waits here, and not in front of Raft's heartbeats.
-    pub async fn run_in_place<T>(&self, work: impl FnOnce() -> T) -> Result<T> {
+    /// For short work.
+    pub async fn run_in_place<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T> {
         let _admitted = self.admitted.try_acquire().map_err(|_| overloaded())?;
-        let _running = self.in_place.acquire().await.map_err(Error::unavailable)?;
-        tokio::task::yield_now().await;
-        Ok(work())
+        self.in_place.run(work).await
     }
 
     pub async fn run<T: Send + 'static>(
