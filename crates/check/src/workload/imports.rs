@@ -2,14 +2,16 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures::{FutureExt, future::join_all};
 use halyard_sim::{Device, Method, Reply, escape};
 use itertools::Itertools;
 use serde_json::{Value, json};
+use tokio::time::{Instant, sleep};
 
 use super::{
-    caller::{Caller, Request, Written},
+    PATIENCE,
+    caller::{Caller, RETRY_PAUSE, Request, Written},
     writers::note_content,
 };
 use crate::{
@@ -18,6 +20,7 @@ use crate::{
 };
 
 const BATCH: usize = 4;
+const AUDIENCE: usize = 400;
 const DEVICE: &str = "CHECK";
 /// Longer than the bound on waking, and shorter than a silence.
 const PARKED: Duration = Duration::from_secs(3);
@@ -36,10 +39,13 @@ impl Admin {
 
     fn import(&self, users: &[String], device: &str) -> Request {
         let accounts = users.iter().map(|user| json!({"user": user, "devices": [device]}));
-        let (admin, body) = (self.clone(), json!({"accounts": accounts.collect_vec()}));
+        self.post("accounts", json!({"accounts": accounts.collect_vec()}))
+    }
+
+    fn post(&self, path: &'static str, body: Value) -> Request {
+        let (admin, name) = (self.clone(), format!("POST /{path} {body}"));
         let send = move |node: usize| {
-            let post =
-                admin.client.post(format!("{}/accounts", admin.urls[node % admin.urls.len()]));
+            let post = admin.client.post(format!("{}/{path}", admin.urls[node % admin.urls.len()]));
             let sending = post.basic_auth("admin", Some(&admin.password)).json(&body).send();
             let reply = async {
                 let response = sending.await?;
@@ -47,7 +53,24 @@ impl Admin {
             };
             reply.boxed()
         };
-        Request { name: format!("importing {users:?}"), send: Box::new(send) }
+        Request { name, send: Box::new(send) }
+    }
+
+    /// Joins so many silent users to these rooms that their bodies take the path of a big room's.
+    pub(super) async fn fill(&self, rooms: &[&String], seed: u64) -> Result<()> {
+        let users = (0..AUDIENCE).map(|n| format!("@silent{n}.{seed}:{SERVER_NAME}")).collect_vec();
+        let joins =
+            rooms.iter().map(|room| self.post("members", json!({"room": room, "users": users})));
+        for request in [self.import(&users, DEVICE)].into_iter().chain(joins) {
+            // Only workers take members.
+            let (deadline, mut node) = (Instant::now() + PATIENCE, 0);
+            while let Err(error) = (request.send)(node).await.and_then(Reply::ok) {
+                ensure!(Instant::now() < deadline, "filling the big rooms: {error:#}");
+                node += 1;
+                sleep(RETRY_PAUSE).await;
+            }
+        }
+        Ok(())
     }
 
     /// A device of a new account. Unlike a registration, this is cheap and can be repeated.

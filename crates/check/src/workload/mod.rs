@@ -8,6 +8,7 @@
 //! | Four hermits | Poll one quiet room each, where no other traffic can hide a missed wake-up |
 //! | A listener | Polls a quiet room of a crowd, who type and send receipts |
 //! | Three hasty readers | Poll with short timeouts, each time on another worker, just as a write is acknowledged |
+//! | 400 silent users | Make the crowd's room and the hasty readers' big |
 //! | A lurker | Is in the crowd's room and the hasty readers', filters out the first, and reads nothing |
 //! | A host and a guest, anew every few seconds | Knock, ban, mention, redact, read and type, one thing at a time, and sync with random filters |
 //! | Two remote servers, of which one keeps going offline | Are in some of the rooms, and talk on branches of their own in one |
@@ -99,6 +100,7 @@ impl Workload {
         let (crowded, hurried) =
             (create_room(&crowd, "12").await?, create_room(&hasty, "12").await?);
         try_join_all([&crowded, &hurried].map(|room| lurker.join(room))).await?;
+        admin.fill(&[&crowded, &hurried], seed).await?;
         let lobby = create_room(&crowd[1..2], "12").await?;
         let versions =
             FORKED_ROOM_VERSIONS.iter().cycle().take(FORKED_ROOM_VERSIONS.len() + PLAIN_ROOMS);
