@@ -5,7 +5,7 @@ saturate the stores first.
 
 | Option | Verdict |
 |---|---|
-| **Each worker pulls what its users need, in batches, from any replica** | Kept |
+| **Each worker pulls what its users need, in batches, from any replica** | Kept, and [later joined by a narrower form of the next](#with-hundreds-of-workers) |
 | Bodies of up to 4 KiB, in rooms of 16 or more, ride in the log's record | Built in `52b75c1`, removed in `30949d3` |
 | Stores push to subscribed workers | On paper. It saves the request but still encodes a body for each worker, and needs subscriptions that survive failover, with pulling kept for the gaps |
 
@@ -43,7 +43,7 @@ so fetches hardly batch. They were about 65% of the stores' packets and 40% of t
 replica gave the same latency (p99 236 and 244 ms, against 246, on 53 machines). We ask the leader, which has the body in
 memory and has it first.
 
-We priced three ways out on paper, and built none.
+We priced three ways out on paper, and at that time built none.
 
 | Option | Why not |
 |---|---|
@@ -51,4 +51,34 @@ We priced three ways out on paper, and built none.
 | Relays serve small bodies | It moves the packets from stores to relays, and adds a hop to each delivery |
 | Stores push | It saves the request's packet, but the reply and its acknowledgement remain, and subscriptions add their own |
 
-Fewer, larger machines are the real remedy, since fetches then batch again.
+## With hundreds of workers
+
+With 111 workers and 68 stores the median machine had used 92% of what its host gives it, so we counted packets by
+connection. A worker had 4,500 a second: 2,318 with clients, 1,702 with stores and 472 with its relay. A fetch is three, the
+last a bare acknowledgement. That makes about 170 µs of the host's time a packet. Such a machine moves 33 MB/s, so **a fetch
+costs each side as much as 17 KB in a packet that is sent anyway**. Our paper verdict above had priced inlining all bodies of
+rooms over 16, and missed that the balance depends on the body's size against the room's.
+
+For 520 workers, in KB at that rate, summed over both ends:
+
+| Body | Workers that want it | Pulled | Sent to all |
+|---|---|---|---|
+| A message of 1.3 KB in a room of 22 | 6 | 220 | 1,600 |
+| The same in a room of 155 | 45 | 1,650 | 1,600 |
+| The same in a room of 1,000 | 215 | 7,900 | 1,600 |
+| A receipt of 0.2 KB in a room of 155 | 45 | 1,550 | 250 |
+
+| Option | Verdict |
+|---|---|
+| Ask any replica, not the leader, for rooms over 300 (`720ed60`) | Kept, for bodies that do not ride. By arithmetic, the busiest room's fetches alone were half of its leader's core |
+| **Behind relays, a body rides in its record if it has at most 4 bytes for each member** (`5a6ca6e`) | Chosen. With 32 workers, 37% of the bodies that they needed came that way |
+| Let messages of middling rooms ride too | On paper. It only breaks even, and would put 26 MB/s on the log's leader |
+| Stores push to workers that have lately fetched the room | On paper. Two packets for three, which is 9% of a worker's and 19% of a store's |
+| A tier of hubs that fetch for many workers | On paper. A store makes only 70 commits a second, so the hubs' own fetches do not batch either |
+| Fetch receipts late, with the next message | On paper. About a tenth of what is left, and other answers would have to force the fetch |
+
+A record may reach the log three times, so only its first copy has the body. Every batch on the way keeps at most 16 KiB of
+bodies and drops the rest, which workers then fetch. So a large room that turns hot cannot flood the log. The price is that
+the log's disks and the relays' memory briefly hold such messages.
+
+Fewer, larger machines remain the real remedy, since fetches then batch again.

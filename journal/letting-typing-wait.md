@@ -33,3 +33,21 @@ A worker keeps the typists of every room, because it may start to follow one at 
 those whose time is up. Each room's list was an allocation of its own, so with Tern's 7,300 notices a second of two
 minutes each, that search would have been a cache miss for each of some 100,000 rooms. Short lists now lie inside the map.
 We found this by reading, and did not measure it.
+
+## Two costs that grew with the cluster
+
+We found both by reading, before a run with 480 workers. The runs on separate machines had been too short for the first:
+the simulator's notices last two minutes.
+
+**Every worker ended every forgotten notice.** Three seconds after a notice ran out in a room that nobody follows, each
+worker appended its end, until it heard of another's. With a sweep every 500 ms and 40 ms to hear, 420 workers would make
+33 copies, and about 33,000 records a second: more than the whole load. Now a worker takes that duty in one sweep out of
+as many as there are workers. All make the same record, so the log drops the copies that remain. An owner for each room
+by hashing would also do, but a dead owner's rooms would wait for the map.
+
+The record's id first came from the notice's. Another change stopped the log from passing ids on, so every ending looked like a
+copy of the first. Reading caught that, and so did the fault check. The id is now the notice's position.
+
+**Eight workers looked up every typed-in room**, to see whether another server should hear of it: 1,250 calls a second each.
+The worker that takes the notice already asks the room's partition whether the user is a member. It now asks for the
+servers in the same packet, and marks the record.
