@@ -36,6 +36,7 @@ pub struct Append(pub Vec<Record>);
 
 impl Message for Append {
     const NAME: &'static str = "log.Append";
+    const LANE: Lane = Lane::Urgent;
     type Reply = Result<Arc<Appended>, Declined>;
 }
 
@@ -70,6 +71,7 @@ pub struct Fence;
 
 impl Message for Fence {
     const NAME: &'static str = "log.Fence";
+    const LANE: Lane = Lane::Urgent;
     type Reply = Result<Mark, Declined>;
 }
 
@@ -79,6 +81,7 @@ pub struct GetFrontier;
 
 impl Message for GetFrontier {
     const NAME: &'static str = "log.GetFrontier";
+    const LANE: Lane = Lane::Urgent;
     type Reply = Result<Arc<Frontier>, Declined>;
 }
 
@@ -88,6 +91,7 @@ pub struct Follow(pub Mark);
 
 impl Message for Follow {
     const NAME: &'static str = "log.Follow";
+    const LANE: Lane = Lane::Urgent;
     type Reply = Result<Followed, Declined>;
 }
 
@@ -107,6 +111,7 @@ pub struct Heartbeat {
 
 impl Message for Heartbeat {
     const NAME: &'static str = "log.Heartbeat";
+    const LANE: Lane = Lane::Urgent;
     type Reply = Result<MapNews, Declined>;
 }
 

@@ -69,7 +69,6 @@ pub struct Links {
     partitions: OnceLock<Vec<PartitionRoutes>>,
 }
 
-#[derive(Default)]
 struct PartitionRoutes {
     leader: Route,
     replica: Route,
@@ -80,9 +79,13 @@ impl PartitionRoutes {
     /// Queries share one budget of hedges. With one for each partition, a node that has just
     /// started could hedge all its first few thousand.
     fn to_all(map: &ClusterMap) -> Vec<Self> {
-        let queries = Route::default();
+        let [writes, queries, bodies] = [(); 3].map(|()| Route::default());
         map.partition_ids()
-            .map(|_| Self { replica: queries.sibling(), ..Self::default() })
+            .map(|_| Self {
+                leader: writes.sibling(),
+                replica: queries.sibling(),
+                bodies: bodies.sibling(),
+            })
             .collect()
     }
 }

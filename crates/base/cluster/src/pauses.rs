@@ -1,16 +1,14 @@
-//! How long a request waits after a round in which no node had the answer.
+//! How requests wait for a group in which no node has the answer.
 //!
-//! A group without an answer may be starved, and every round adds to that. So pauses grow, and
-//! requests that wait for one group let one of their number do the asking.
+//! Such a group may be starved, and every round of calls adds to that. So the requests take turns
+//! at one round each, ever further apart, and all go on as soon as one has been answered.
 
-use std::{
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
-    time::Duration,
-};
+use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::{
-    sync::Notify,
-    time::{sleep, timeout},
+    sync::{Mutex as Turns, MutexGuard, Notify},
+    time::{Instant, sleep_until},
 };
 
 pub const FIRST_PAUSE: Duration = Duration::from_millis(5);
@@ -24,37 +22,64 @@ pub fn next_pause(last: Duration, searching: Duration) -> Duration {
     (2 * last).min(limit.clamp(FAILOVER_PAUSE, LONGEST_PAUSE))
 }
 
+pub fn jittered(pause: Duration) -> Duration {
+    pause.mul_f32(rand::random_range(0.5..1.0))
+}
+
+/// While this is kept, the group's other requests wait.
+pub type Turn<'a> = MutexGuard<'a, ()>;
+
 /// Shared by the requests for one group.
 #[derive(Default)]
 pub struct Pauses {
-    /// Since the last answer.
-    failed_rounds: AtomicU64,
+    outage: Mutex<Option<Outage>>,
+    turns: Turns<()>,
     answered: Notify,
 }
 
+#[derive(Clone, Copy)]
+struct Outage {
+    began: Instant,
+    pause: Duration,
+    next_round: Instant,
+}
+
 impl Pauses {
-    /// Waits for up to `length`, and longer while other requests' rounds go on failing.
-    pub async fn after_failed_round(&self, length: Duration) {
-        let answered = self.answered.notified();
-        let mut seen = self.failed_rounds.fetch_add(1, Relaxed) + 1;
-        let length = length.mul_f32(rand::random_range(0.5..1.0));
-        sleep(length).await;
-        let others_ask = async {
-            while std::mem::replace(&mut seen, self.failed_rounds.load(Relaxed)) != seen {
-                sleep(length).await;
-            }
+    pub fn note_failed_round(&self) {
+        let now = Instant::now();
+        let (began, pause) = match self.outage() {
+            // Rounds that were under way together count as one.
+            Some(outage) if now < outage.next_round => return,
+            Some(Outage { began, pause, .. }) => (began, next_pause(pause, now - began)),
+            None => (now, FIRST_PAUSE),
         };
-        tokio::select! {
-            () = answered => {}
-            // The others may be failing for reasons of their own.
-            _ = timeout(LONGEST_PAUSE - length, others_ask) => {}
-        }
+        *self.outage.lock() = Some(Outage { began, pause, next_round: now + jittered(pause) });
     }
 
     pub fn note_answer(&self) {
-        if self.failed_rounds.load(Relaxed) > 0 {
-            self.failed_rounds.store(0, Relaxed);
+        if self.outage.lock().take().is_some() {
             self.answered.notify_waiters();
         }
+    }
+
+    /// Waits until a round may begin, which is at once if the group has been answering.
+    pub async fn turn(&self) -> Option<Turn<'_>> {
+        let answered = self.answered.notified();
+        self.outage()?;
+        let in_turn = async {
+            let turn = self.turns.lock().await;
+            sleep_until(self.outage()?.next_round).await;
+            Some(turn)
+        };
+        tokio::select! {
+            biased;
+            () = answered => None,
+            turn = in_turn => turn,
+        }
+    }
+
+    /// One that nobody has lately looked into is taken to be over.
+    fn outage(&self) -> Option<Outage> {
+        self.outage.lock().filter(|outage| outage.next_round.elapsed() < FAILOVER)
     }
 }

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use halyard_model::PartitionId;
-use halyard_wire::Message;
+use halyard_wire::{Lane, Message};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
@@ -30,6 +30,7 @@ struct Greet;
 
 impl Message for Greet {
     const NAME: &'static str = "cluster.Greet";
+    const LANE: Lane = Lane::Urgent;
     type Reply = ();
 }
 

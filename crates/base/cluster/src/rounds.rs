@@ -64,7 +64,12 @@ impl<'a> Rounds<'a> {
     }
 
     /// Begins a round, and returns the probes to send.
-    pub fn begin(&mut self, favourite: Option<Favourite>, candidates: Candidates) -> Vec<Path> {
+    pub fn begin(
+        &mut self,
+        favourite: Option<Favourite>,
+        candidates: Candidates,
+        may_probe: impl Fn() -> bool,
+    ) -> Vec<Path> {
         let able =
             if self.reached.is_empty() { &candidates.go_betweens[..] } else { &self.reached };
         let detour = |to: String| {
@@ -83,6 +88,9 @@ impl<'a> Rounds<'a> {
             self.unasked.push(path);
         }
         probes.retain(|probe| !self.is_under_way(probe));
+        if !probes.is_empty() && !may_probe() {
+            probes.clear();
+        }
         self.probes.extend(probes.iter().cloned());
         probes
     }
@@ -148,12 +156,12 @@ mod tests {
             let is_silent = silent.contains(&&*path.to);
             rounds.finish(&path, if is_silent { Err(&WireError::Silent) } else { Ok(()) });
         }
-        rounds.begin(None, candidates())
+        rounds.begin(None, candidates(), || true)
     }
 
     fn begun() -> Rounds<'static> {
         let mut rounds = Rounds::new("me");
-        assert_eq!(rounds.begin(None, candidates()), []);
+        assert_eq!(rounds.begin(None, candidates(), || true), []);
         rounds
     }
 
@@ -177,7 +185,7 @@ mod tests {
         for (outcome, expected) in [(Ok(()), None), (Err(&WireError::Silent), Some("spare"))] {
             let mut rounds = Rounds::new("me");
             let only = Candidates::only(vec!["a".into()]);
-            rounds.begin(None, Candidates { spares: vec!["spare".into()], ..only });
+            rounds.begin(None, Candidates { spares: vec!["spare".into()], ..only }, || true);
             let first = rounds.next().unwrap();
             assert_eq!(rounds.next(), None);
             rounds.finish(&first, outcome);
@@ -189,7 +197,10 @@ mod tests {
     fn an_old_detour_stays_in_use_while_the_direct_link_is_probed() {
         let (mut rounds, path) = (Rounds::new("me"), detour("a", "b"));
         let favourite = Favourite { path: path.clone(), is_stale: true };
-        assert_eq!(rounds.begin(Some(favourite), candidates()), [Path::direct("a".into())]);
+        assert_eq!(
+            rounds.begin(Some(favourite), candidates(), || true),
+            [Path::direct("a".into())]
+        );
         assert_eq!(rounds.next(), Some(path));
     }
 }

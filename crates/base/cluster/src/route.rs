@@ -6,7 +6,6 @@
 //! A node that cannot be reached is also tried through another, in case only the link is broken.
 
 use std::{
-    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicU32, Ordering::Relaxed},
@@ -14,15 +13,15 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, future::Either, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, future::Either, stream::FuturesUnordered};
 use halyard_model::{Error, Result};
 use halyard_protocol::Declined;
 use halyard_wire::{Message, Network, WireError};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::{
-    pauses::{FIRST_PAUSE, Pauses, next_pause},
+    pauses::{FIRST_PAUSE, Pauses, jittered, next_pause},
     rounds::{Candidates, Favourite, Path, Rounds},
 };
 
@@ -31,6 +30,8 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 pub const SILENCE: Duration = Duration::from_millis(300);
 /// How long a stand-in or a go-between is used before the first choice is tried again.
 const DETOUR: Duration = Duration::from_secs(5);
+const PROBE_EVERY: Duration = Duration::from_secs(1);
+const SAVED_PROBES: u32 = 3;
 /// When every node is slow, hedging every request would triple the load just when there is no
 /// room for it. Few hedges suffice, since the winner is asked first from then on.
 const REQUESTS_PER_HEDGE: u32 = 10;
@@ -71,6 +72,7 @@ pub struct Route {
     answered: Mutex<Option<(Path, Instant)>>,
     hedges: Arc<HedgeBudget>,
     pauses: Pauses,
+    probes_paid_off: Mutex<Option<Instant>>,
 }
 
 impl Route {
@@ -100,45 +102,66 @@ impl Route {
             };
             async { (path, reply.await) }
         };
-        let begin = |rounds: &mut Rounds| rounds.begin(self.favourite(search), candidates());
-        let mut calls: FuturesUnordered<_> = begin(&mut rounds).into_iter().map(call).collect();
-        let mut pause = FIRST_PAUSE;
+        let begin = |rounds: &mut Rounds| {
+            let favourite = self.favourite(search, |to| network.hears(to, message.lane()));
+            rounds.begin(favourite, candidates(), || self.may_probe()).into_iter()
+        };
+        let (mut calls, mut turn) = (FuturesUnordered::new(), None);
+        let (mut pause, mut round_began) = (FIRST_PAUSE, started);
         let (mut cause, mut first_asked) = (None, None);
+        // A node that gives a reason of its own says nothing about the group's other requests.
+        let mut is_refused = false;
+        // `Some` between rounds, with the time before which this request sits still.
+        let mut resting = Some(started);
 
         while Instant::now() < deadline {
-            let mut pausing = None;
             let may_hedge = || rounds.open_calls() < MAX_OPEN_CALLS && self.hedges.spend();
-            let is_overdue = || started.elapsed() > OVERDUE * rounds.open_calls() as u32;
-            if rounds.is_idle() || is_overdue() || may_hedge() {
+            let is_overdue = || round_began.elapsed() > OVERDUE * rounds.open_calls() as u32;
+            if resting.is_none() && (rounds.is_idle() || is_overdue() || may_hedge()) {
                 if let Some(path) = rounds.next() {
                     first_asked.get_or_insert_with(|| path.clone());
                     calls.push(call(path));
-                } else {
-                    calls.extend(begin(&mut rounds).into_iter().map(call));
-                    if rounds.is_idle() {
-                        pausing = Some(pause);
-                        pause = next_pause(pause, started.elapsed());
+                } else if rounds.is_idle() {
+                    if !std::mem::take(&mut is_refused) {
+                        self.pauses.note_failed_round();
                     }
+                    (turn, resting) = (None, Some(Instant::now() + jittered(pause)));
+                    pause = next_pause(pause, started.elapsed());
+                } else {
+                    calls.extend(begin(&mut rounds).map(call));
+                    round_began = Instant::now();
                 }
             }
 
-            let mut waited = pin!(timeout_at(deadline, async {
-                match pausing {
-                    Some(length) => self.pauses.after_failed_round(length).await,
-                    None => sleep(hedge_after).await,
+            let waited = timeout_at(deadline, async {
+                match resting {
+                    Some(until) if until > started => sleep_until(until).await,
+                    Some(_) => {}
+                    None => return sleep(hedge_after).map(|()| None).await,
                 }
-            }));
+                self.pauses.turn().await
+            });
             let (path, reply) = tokio::select! {
                 biased;
                 Some(ended) = calls.next() => ended,
-                _ = &mut waited => continue,
+                waited = waited => {
+                    // A slow call gives its turn up, since it may hang.
+                    turn = waited.ok().flatten();
+                    if resting.take().is_some() && Instant::now() < deadline {
+                        calls.extend(begin(&mut rounds).map(call));
+                        round_began = Instant::now();
+                    }
+                    continue;
+                }
             };
             rounds.finish(&path, reply.as_ref().map(drop));
             let has_strays = cause.is_some() || !calls.is_empty();
             let end = |reply| Answer { reply, has_strays };
+            if matches!(reply, Ok(Ok(_) | Err(Declined::Failed(_)))) {
+                self.pauses.note_answer();
+            }
             match reply {
                 Ok(Ok(answer)) => {
-                    self.pauses.note_answer();
                     // Otherwise the calls under way when a detour ends would renew it for ever.
                     if search.leader_only || first_asked.as_ref() != Some(&path) {
                         self.remember(path);
@@ -146,7 +169,9 @@ impl Route {
                     return end(Ok(answer));
                 }
                 Ok(Err(Declined::Elsewhere { leader })) => rounds.suggest(leader),
-                Ok(Err(Declined::Failed(Error::Unavailable(why)))) => cause = Some(why),
+                Ok(Err(Declined::Failed(Error::Unavailable(why)))) => {
+                    (cause, is_refused) = (Some(why), true)
+                }
                 // `Overloaded` promises that nothing happened, and another attempt is in doubt.
                 Ok(Err(Declined::Failed(Error::Overloaded { .. }))) if has_strays => {
                     return end(Err(Error::unavailable(format!("{} is overloaded", search.what))));
@@ -157,11 +182,8 @@ impl Route {
                 Err(error) => cause = Some(format!("{}: {error}", path.to)),
             }
             metrics::counter!("halyard_cluster_failed_attempts_total").increment(1);
-            // A probe that fails at once must not cut the pause between rounds short.
-            if pausing.is_some() {
-                _ = waited.await;
-            }
         }
+        drop(turn);
         let cause = cause.unwrap_or_else(|| "no node was ready to answer".into());
         let reply = Err(Error::unavailable(format!("cannot reach {} ({cause})", search.what)));
         Answer { reply, has_strays: true }
@@ -171,8 +193,19 @@ impl Route {
         *self.answered.lock() = None;
     }
 
-    fn favourite(&self, search: Search) -> Option<Favourite> {
-        let (path, since) = self.answered.lock().clone()?;
+    /// A probe costs three nodes their packets, and its target is more often busy than cut off.
+    fn may_probe(&self) -> bool {
+        let now = Instant::now();
+        let mut paid_off = self.probes_paid_off.lock();
+        let later = paid_off.map_or(now, |at| at.max(now)) + PROBE_EVERY;
+        let is_allowed = later <= now + SAVED_PROBES * PROBE_EVERY;
+        *paid_off = if is_allowed { Some(later) } else { *paid_off };
+        is_allowed
+    }
+
+    fn favourite(&self, search: Search, is_heard: impl Fn(&str) -> bool) -> Option<Favourite> {
+        let (mut path, since) = self.answered.lock().clone()?;
+        path.via.take_if(|_| is_heard(&path.to));
         let is_stale = since.elapsed() >= DETOUR;
         (search.leader_only || !is_stale).then_some(Favourite { path, is_stale })
     }
@@ -207,7 +240,7 @@ impl HedgeBudget {
 
 #[cfg(test)]
 mod tests {
-    use futures::{FutureExt, future::join_all};
+    use futures::future::join_all;
     use tokio::{net::TcpListener, task::JoinHandle};
 
     use super::*;
@@ -263,7 +296,7 @@ mod tests {
         };
         let search = Search::for_leader("the leader");
         assert_eq!(route.ask(&caller, search, candidates, Ask).await.reply, Ok(()));
-        assert_eq!(route.favourite(search).unwrap().path, Path { to, via: Some(via) });
+        assert_eq!(route.favourite(search, |_| false).unwrap().path, Path { to, via: Some(via) });
     }
 
     #[tokio::test]
@@ -276,7 +309,7 @@ mod tests {
         let search = Search { what: "the log", hedge_after: GIVE_UP_AFTER, leader_only: false };
         let candidates = || Candidates::only(vec!["stand-in".into()]);
         route.ask(&network, search, candidates, Ask).await.reply.unwrap();
-        assert!(route.favourite(search).is_none());
+        assert!(route.favourite(search, |_| false).is_none());
     }
 
     /// When each call came, as `requests` looked for a leader that is there from `elected` on.
@@ -304,7 +337,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn requests_that_wait_for_one_election_share_their_rounds_and_resume_together() {
         let calls = calls_until(Duration::from_millis(400), 100).await;
-        assert!(calls.len() <= 500, "{}", calls.len());
+        assert!(calls.len() <= 220, "{}", calls.len());
         assert!(calls.last().unwrap().as_millis() <= 510, "{:?}", calls.last());
     }
 

@@ -4,7 +4,7 @@
 //! `postcard` header and a `postcard` body. Frames that gather during one write leave together
 //! in the next, so a busy connection makes few system calls and an idle one adds no delay.
 
-use std::io;
+use std::{io, time::Duration};
 
 use bytes::{Buf, BytesMut};
 use parking_lot::Mutex;
@@ -12,10 +12,14 @@ use serde::{Deserialize, Serialize};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     sync::Notify,
+    time::{Instant, timeout_at},
 };
 use tokio_util::codec::{Decoder, LengthDelimitedCodec};
 
-use crate::WireError;
+use crate::{
+    WireError,
+    congestion::{Congestion, Stamp},
+};
 
 const FORMAT_VERSION: u32 = 1;
 pub const MAX_FRAME_BYTES: usize = 128 << 20;
@@ -47,6 +51,8 @@ pub enum Header {
     Withdraw {
         id: u64,
     },
+    /// Begins each write.
+    Stamp(Stamp),
 }
 
 pub async fn agree_on_format(stream: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> io::Result<()> {
@@ -74,24 +80,78 @@ pub fn encode(header: &Header, body: &impl Serialize) -> Result<Vec<u8>, WireErr
 }
 
 /// Frames that wait for the socket.
-#[derive(Default)]
 pub struct Outbox {
-    queued: Mutex<Vec<u8>>,
+    queue: Mutex<Queue>,
     filled: Notify,
+    released: Notify,
+}
+
+struct Queue {
+    frames: Vec<u8>,
+    congestion: Congestion,
+    /// A ping or a pong is among the frames.
+    is_hurried: bool,
+    /// A ping is unanswered, so a further packet would only queue behind it.
+    awaits_pong: bool,
+}
+
+impl Queue {
+    /// How long after the last write the next is due. `None` until the peer is heard again.
+    fn gap(&self) -> Option<Duration> {
+        if self.is_hurried || self.congestion.is_urgent {
+            return Some(Duration::ZERO);
+        }
+        let is_full = self.frames.len() >= 2 * BUFFER_BYTES;
+        (!self.awaits_pong).then(|| if is_full { Duration::ZERO } else { self.congestion.gap() })
+    }
+}
+
+impl Default for Outbox {
+    fn default() -> Self {
+        Self::new(false)
+    }
 }
 
 impl Outbox {
+    pub fn new(is_urgent: bool) -> Self {
+        let congestion = Congestion::new(is_urgent);
+        let queue = Queue { frames: Vec::new(), congestion, is_hurried: false, awaits_pong: false };
+        Self { queue: Mutex::new(queue), filled: Notify::new(), released: Notify::new() }
+    }
+
     pub fn push(&self, frame: &[u8]) -> Result<(), WireError> {
         self.push_within(frame, MAX_QUEUED_BYTES)
     }
 
     /// Sends a frame with no body. These have room beyond the bound, to say that it was reached.
     pub fn signal(&self, header: &Header) -> Result<(), WireError> {
-        self.push_within(&encode(header, &())?, 2 * MAX_QUEUED_BYTES + MAX_FRAME_BYTES)
+        self.push_within(&encode(header, &())?, 2 * MAX_QUEUED_BYTES + MAX_FRAME_BYTES)?;
+        if matches!(header, Header::Ping | Header::Pong) {
+            let mut queue = self.queue.lock();
+            queue.is_hurried = !queue.frames.is_empty();
+            queue.awaits_pong = matches!(header, Header::Ping);
+            self.released.notify_one();
+        }
+        Ok(())
+    }
+
+    /// Takes in the stamp of a packet from the other end.
+    pub fn hear(&self, stamp: Stamp) {
+        let mut queue = self.queue.lock();
+        queue.congestion.hear(stamp);
+        queue.awaits_pong = false;
+        if !queue.frames.is_empty() {
+            self.released.notify_one();
+        }
+    }
+
+    /// How much longer than usual the other end may take to be heard.
+    pub fn slack(&self) -> Duration {
+        self.queue.lock().congestion.gap()
     }
 
     fn push_within(&self, frame: &[u8], bound: usize) -> Result<(), WireError> {
-        let mut queued = self.queued.lock();
+        let queued = &mut self.queue.lock().frames;
         if queued.len() > bound {
             return Err(WireError::Overloaded);
         }
@@ -105,17 +165,40 @@ impl Outbox {
     /// Returns only when the socket fails.
     pub async fn drain_into(&self, mut socket: impl AsyncWrite + Unpin) -> Result<(), WireError> {
         let sent = metrics::counter!("halyard_wire_sent_bytes_total");
-        let mut writing = Vec::new();
+        let (mut writing, mut written) = (Vec::new(), Instant::now());
         loop {
             self.filled.notified().await;
+            self.wait_out_gap(written).await;
             // Tasks that are ready to run get to add their frames to this write.
             tokio::task::yield_now().await;
-            std::mem::swap(&mut writing, &mut *self.queued.lock());
-            socket.write_all(&writing).await?;
+            let stamp = {
+                let mut queue = self.queue.lock();
+                std::mem::swap(&mut writing, &mut queue.frames);
+                queue.is_hurried = false;
+                queue.congestion.stamp()
+            };
+            let stamp = encode(&Header::Stamp(stamp), &())?;
+            socket.write_all_buf(&mut Buf::chain(&stamp[..], &writing[..])).await?;
             socket.flush().await?;
-            sent.increment(writing.len() as u64);
+            written = Instant::now();
+            sent.increment((stamp.len() + writing.len()) as u64);
             writing.clear();
             writing.shrink_to(4 * BUFFER_BYTES);
+        }
+    }
+
+    async fn wait_out_gap(&self, written: Instant) {
+        loop {
+            let gap = self.queue.lock().gap();
+            match gap {
+                None => self.released.notified().await,
+                Some(gap) if written.elapsed() >= gap => return,
+                Some(gap) => {
+                    if timeout_at(written + gap, self.released.notified()).await.is_err() {
+                        metrics::counter!("halyard_wire_held_packets_total").increment(1);
+                    }
+                }
+            }
         }
     }
 }

@@ -52,6 +52,7 @@ async fn dispatch(
                     }
                 }
                 Header::Withdraw { id } => questions.withdraw(id),
+                Header::Stamp(stamp) => outbox.hear(stamp),
                 Header::Ping => outbox.signal(&Header::Pong)?,
                 _ => return Err(WireError::Malformed("a caller sent a reply".into())),
             }

@@ -4,6 +4,7 @@
 //! once, and nothing here retries: after an error, its handler may or may not have run. A handler
 //! that has started runs to its end, even if the caller has gone.
 
+mod congestion;
 mod error;
 mod forward;
 mod frame;

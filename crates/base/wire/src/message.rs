@@ -24,6 +24,8 @@ pub trait Message: Serialize + DeserializeOwned + Send + 'static {
 /// Each lane has its own connection, so that large transfers never queue ahead of small ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Lane {
+    /// Never held back by congestion. For calls that pace themselves and keep the cluster alive.
+    Urgent,
     Quick,
     Bulk,
 }

@@ -23,6 +23,7 @@ struct Shared {
     address: String,
     tls: Tls,
     handlers: Handlers,
+    urgent: Connections,
     quick: Connections,
     bulk: Connections,
     closed: CancellationToken,
@@ -42,6 +43,7 @@ impl Network {
             address: own_address.into(),
             tls: Tls::new(secret),
             handlers: Handlers::default(),
+            urgent: Connections::default(),
             quick: Connections::default(),
             bulk: Connections::default(),
             closed: CancellationToken::new(),
@@ -91,6 +93,11 @@ impl Network {
                 Started::Remote(pending) => pending.reply::<M>().await,
             }
         }
+    }
+
+    /// Whether a connection to `address` is open in this lane, and no ping on it is unanswered.
+    pub fn hears(&self, address: &str, lane: Lane) -> bool {
+        self.0.connections(lane).read().get(address).is_some_and(|open| open.is_heard())
     }
 
     /// Has the node at `via` make [`Self::call_unless_silent`] on this one's behalf.
@@ -158,7 +165,7 @@ impl Network {
         }
         let mut connections = connections.write();
         let entry = connections.entry(address.to_owned()).or_insert_with(|| {
-            let connection = Arc::new(Connection::default());
+            let connection = Arc::new(Connection::new(lane));
             tokio::spawn(self.0.clone().maintain(address.to_owned(), lane, connection.clone()));
             connection
         });
@@ -169,6 +176,7 @@ impl Network {
 impl Shared {
     fn connections(&self, lane: Lane) -> &Connections {
         match lane {
+            Lane::Urgent => &self.urgent,
             Lane::Quick => &self.quick,
             Lane::Bulk => &self.bulk,
         }

@@ -3,6 +3,7 @@
 //! A slow answer and a dead peer look alike to a timeout. So while calls wait and nothing
 //! arrives, the connection pings, and a call fails only when pings go unanswered too. Silence is
 //! counted in ticks of our own, so that a pause of this process is not blamed on the peer.
+//! A peer that is known to be congested gets longer.
 
 use std::{
     sync::{
@@ -23,19 +24,20 @@ use tokio::{
 };
 
 use crate::{
-    Message, WireError,
+    Lane, Message, WireError,
     frame::{Header, Inbox, Outbox, encode},
     tls::Tls,
 };
 
 pub const TICK: Duration = Duration::from_millis(50);
 const PING_AFTER: Duration = Duration::from_millis(100);
+/// Pings for slow calls get rarer, or a node with a backlog would be swamped by them.
+const RAREST_PING: Duration = Duration::from_millis(1600);
 /// After this much silence the connection is dropped. TCP's own retries back off for minutes.
 pub const SILENCE_LIMIT: Duration = Duration::from_secs(3);
 pub const IDLE_LIMIT: Duration = Duration::from_secs(300);
 pub const MAX_CALLS: usize = 32_768;
 
-#[derive(Default)]
 pub struct Connection {
     next_id: AtomicU64,
     state: Mutex<State>,
@@ -46,8 +48,20 @@ pub struct Connection {
 #[derive(Default)]
 struct State {
     waiting: FxHashMap<u64, Waiter>,
+    /// Since the peer was last heard, until it is pinged.
+    quiet: Duration,
+    /// On top of the usual wait before a ping. It grows while only pongs come.
+    ping_backoff: Duration,
+    /// Zero unless a ping is unanswered. It counts as if that had left after the usual wait.
     silence: Duration,
+    is_established: bool,
     closed: Option<WireError>,
+}
+
+impl State {
+    fn hear(&mut self) {
+        (self.quiet, self.silence, self.is_established) = (Duration::ZERO, Duration::ZERO, true);
+    }
 }
 
 struct Waiter {
@@ -86,6 +100,16 @@ impl Drop for Pending {
 }
 
 impl Connection {
+    pub fn new(lane: Lane) -> Self {
+        let outbox = Outbox::new(lane == Lane::Urgent);
+        Self { next_id: AtomicU64::new(0), state: Mutex::default(), outbox, in_use: Notify::new() }
+    }
+
+    pub fn is_heard(&self) -> bool {
+        let state = self.state.lock();
+        state.is_established && state.silence.is_zero()
+    }
+
     pub fn send(
         self: Arc<Self>,
         method: u64,
@@ -102,11 +126,12 @@ impl Connection {
             let mut state = self.state.lock();
             if let Some(error) = &state.closed {
                 return Err(error.clone());
-            } else if state.silence >= patience {
+            } else if !state.silence.is_zero() && state.silence >= patience + self.outbox.slack() {
                 return Err(WireError::Silent);
             } else if state.waiting.len() >= MAX_CALLS {
                 return Err(WireError::Overloaded);
             } else if state.waiting.is_empty() {
+                state.ping_backoff = Duration::ZERO;
                 self.in_use.notify_one();
             }
             state.waiting.insert(id, Waiter { patience, reply: sender });
@@ -120,7 +145,7 @@ impl Connection {
     pub async fn run(&self, address: &str, tls: &Tls) -> Result<(), WireError> {
         let exchange = async {
             let (reading, writing) = tokio::io::split(tls.connect(address).await?);
-            self.state.lock().silence = Duration::ZERO;
+            self.state.lock().hear();
             tokio::select! {
                 biased;
                 ended = self.receive(Inbox::new(reading)) => ended,
@@ -146,14 +171,22 @@ impl Connection {
         loop {
             inbox.receive_bytes().await?;
             let mut state = self.state.lock();
-            state.silence = Duration::ZERO;
+            state.hear();
             while let Some((header, body)) = inbox.next_frame()? {
                 let (id, outcome) = match header {
                     Header::Reply { id } => (id, Ok(body)),
                     Header::Failure { id, error } => (id, Err(error)),
-                    Header::Pong => continue,
+                    Header::Pong => {
+                        state.ping_backoff = RAREST_PING.min(2 * state.ping_backoff + PING_AFTER);
+                        continue;
+                    }
+                    Header::Stamp(stamp) => {
+                        self.outbox.hear(stamp);
+                        continue;
+                    }
                     _ => return Err(WireError::Malformed("a callee sent a call".into())),
                 };
+                state.ping_backoff = (state.ping_backoff / 2).saturating_sub(TICK);
                 if let Some(waiter) = state.waiting.remove(&id) {
                     _ = waiter.reply.send(outcome);
                 }
@@ -176,19 +209,26 @@ impl Connection {
     /// Returns whether anything is still expected from the peer.
     fn count_silence(&self) -> Result<bool, WireError> {
         let mut state = self.state.lock();
-        if state.waiting.is_empty() && state.silence.is_zero() {
+        if state.waiting.is_empty() && state.quiet.is_zero() {
             return Ok(false);
         }
+        let slack = self.outbox.slack();
+        if state.silence.is_zero() {
+            state.quiet += TICK;
+            // The call and its reply may each have waited out a gap.
+            if state.quiet >= PING_AFTER + state.ping_backoff + 2 * slack {
+                state.silence = PING_AFTER;
+                self.outbox.signal(&Header::Ping)?;
+            }
+            return Ok(true);
+        }
         state.silence += TICK;
-        let silence = state.silence;
+        let silence = state.silence.saturating_sub(slack);
         if silence >= SILENCE_LIMIT {
             return Err(WireError::Silent);
-        } else if silence == PING_AFTER {
-            self.outbox.signal(&Header::Ping)?;
-        } else if silence > PING_AFTER {
-            for (_, waiter) in state.waiting.extract_if(|_, waiter| waiter.patience <= silence) {
-                _ = waiter.reply.send(Err(WireError::Silent));
-            }
+        }
+        for (_, waiter) in state.waiting.extract_if(|_, waiter| waiter.patience <= silence) {
+            _ = waiter.reply.send(Err(WireError::Silent));
         }
         Ok(true)
     }

@@ -133,11 +133,11 @@ macro_rules! messages {
 }
 
 messages! {
-    Probe: "replica.probe", Quick -> Report;
-    Append: "replica.append", Quick -> Appended;
+    Probe: "replica.probe", Urgent -> Report;
+    Append: "replica.append", Urgent -> Appended;
     LargeAppend: "replica.large_append", Bulk -> Appended;
-    AskVote: "replica.vote", Quick -> VoteResponse<Types>;
-    TakeOver: "replica.take_over", Quick -> TransferLeaderResponse<Types>;
+    AskVote: "replica.vote", Urgent -> VoteResponse<Types>;
+    TakeOver: "replica.take_over", Urgent -> TransferLeaderResponse<Types>;
     SnapshotPiece: "replica.snapshot_piece", Bulk -> ();
-    InstallSnapshot: "replica.install_snapshot", Quick -> SnapshotResponse<Types>;
+    InstallSnapshot: "replica.install_snapshot", Urgent -> SnapshotResponse<Types>;
 }
