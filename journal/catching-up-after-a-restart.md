@@ -21,3 +21,24 @@ that users of a dead partition keep nobody out. We built no other design, and tu
 Other changes lie between the first two rows. The limit does not cover loading users, which is what
 [collapsed with 460 workers](climbing-to-tern.md#974-machines-3-log-100-relays-300-stores-460-workers), and
 [has bounds of its own](cold-loads.md#not-feeding-an-overload).
+
+## A restart under load
+
+On 276 one-core machines that were 90% busy, with 162,000 devices, a whole restart never recovered. About 65,000 writes
+had been saved up meanwhile.
+
+| Seen in the first 66 s | Cause | Now |
+|---|---|---|
+| The worst stores answered about 300 queries a second, after waits of 10 to 21 s | Four quick queries were let through for each pass of the run queue, and with every connection busy a pass was long | They get as much time as the pass took, up to 15 ms |
+| Every saved-up write reached the stores at once | Nothing bounded them | Sends, typing, receipts and markers wait at the worker: 4,096 in the cluster, and at least 32 for each worker |
+| 578,000 answers of 503, and 962,000 loads of accounts | A refused client turns to another worker, which loads it again | Loads and catch-ups are tried for 25 s |
+| 172,000 acknowledgements of to-device messages | A new worker passed on every device's cursor | Only if the store holds a message |
+
+We reproduced a mild form with 39 nodes restarted on four cores, 24,000 devices and 12 s of saved-up writes. One run each,
+on a busy machine, and other changes lie between the two builds. With so few workers and clients the bound on writes
+hardly applied.
+
+| | Mean wait of a query | Prompt broken | Longest time without a poll, the 12 s included |
+|---|---|---|---|
+| Before | 431 ms | 6 times | 35 s |
+| After | 58 ms | never | 21 s |

@@ -13,6 +13,14 @@ the question was where late history goes. The options were weighed on paper.
 
 Sync never reads those rows, since it stops at the event that marks the gap.
 
+## An ancestor that is delivered late
+
+We first filed such an event under the commit that received it, after its child. The fault check found that a client
+which pages back from the gap then never meets it, and no fetch brings it, since we hold it. So the graph's mark on a
+missing ancestor now names the earliest shown event that references it, and the ancestor is filed under that event's
+commit, as a fetch would have filed it. Like fetched history it goes to the front of the gap, so one that comes after its
+own parent was filed there is listed before that parent.
+
 ## Who may see it
 
 An event's audience is stored as a difference from the state of its commit, and the graph works it out against the

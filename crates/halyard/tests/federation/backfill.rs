@@ -117,6 +117,30 @@ async fn a_limited_sync_is_made_whole_between_its_two_tokens() -> Result<()> {
     syncer.check_state(&s.room).await
 }
 
+/// `base <- early <- first <- second <- hello <- after`, where two are delivered last of all.
+#[tokio::test]
+async fn an_ancestor_that_is_delivered_late_is_filed_in_the_gap_before_its_child() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let early = s.far.send(&s.room, Draft::message(FAY, "early").after([&s.base])).await?;
+    let since = s.alice.get("/sync").await?["next_batch"].as_str().map(escape).expect("a token");
+    let first = s.withheld(Draft::message(FAY, "first"), &early).await?;
+    let second = s.withheld(Draft::message(FAY, "second"), &first).await?;
+    s.far.set_hidden(&s.room, &second, true)?;
+    let hello = s.far.send(&s.room, Draft::message(FAY, "hello").after([&second])).await?;
+    s.far.send(&s.room, Draft::message(FAY, "after").after([&hello])).await?;
+    let synced = s.alice.get(&format!("/sync?since={since}")).await?;
+    let timeline = &synced["rooms"]["join"][&s.room]["timeline"];
+
+    s.far.set_hidden(&s.room, &second, false)?;
+    s.far.deliver(&s.room, &[&second]).await?;
+    let from = timeline["prev_batch"].as_str().map(String::from);
+    let between = page_back(&s.alice, &s.room, &format!("to={since}"), from).await?;
+    assert_eq!(between, ["first", "second"]);
+    let all = history(&s.alice, &s.room, 10).await?;
+    assert_eq!(all, ["early", "first", "second", "hello", "after"]);
+    Ok(())
+}
+
 /// Bob ends our absence and leaves again before anything is fetched. So he is out of the room both
 /// at the secret and when it is fetched, but in it at the commit under which it is filed.
 #[tokio::test]

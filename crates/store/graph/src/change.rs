@@ -1,12 +1,12 @@
 //! Says what a turn did, in the terms that sync understands: timeline events and deltas.
 
-use std::sync::Arc;
+use std::{collections::HashMap, sync::Arc};
 
 use halyard_model::{
     Delta, Event, Json, Membership, Replaced, TimelineEvent, Transaction, Unsigned,
 };
 use itertools::Itertools;
-use ruma::OwnedServerName;
+use ruma::{OwnedEventId, OwnedServerName};
 use rustc_hash::FxHashMap;
 use serde_json::json;
 
@@ -17,6 +17,8 @@ pub struct Change {
     /// No event that is not backfill comes before one that it references, here or in an earlier
     /// change.
     pub timeline: Vec<TimelineEvent>,
+    /// For backfill in `timeline`, the event that it should have come before.
+    pub precedes: HashMap<OwnedEventId, OwnedEventId>,
     /// History is missing just before `timeline`.
     pub gap: bool,
     /// The difference from the state that earlier changes add up to.
@@ -47,8 +49,8 @@ pub(crate) struct Placement {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Shown {
     Live,
-    /// After an event that references it, so only `/messages` has it.
-    Late,
+    /// After an event that references it, so only `/messages` has it. That event may be known.
+    Late(Option<EventNo>),
     InGap,
     Never,
 }
@@ -69,8 +71,11 @@ impl Graph<'_> {
                 change.departing.extend(self.departing_server(&node));
                 change.welcome = self.welcome(&node);
             }
+            if let Shown::Late(Some(descendant)) = shown {
+                change.precedes.insert(node.id().clone(), self.node(descendant).id().clone());
+            }
             let list = match shown {
-                Shown::Live | Shown::Late => &mut change.timeline,
+                Shown::Live | Shown::Late(_) => &mut change.timeline,
                 Shown::InGap => &mut change.earlier,
                 Shown::Never => continue,
             };

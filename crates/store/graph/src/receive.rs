@@ -14,7 +14,7 @@ use crate::{
     change::{Placement, Shown},
     graph::CREATE,
     pdu::Pdu,
-    storage::{State, Verdict},
+    storage::{EventNo, Marks, State, Verdict},
 };
 
 /// Resolving the tips after each event of a long branch would take quadratic time. Once a turn has
@@ -209,11 +209,11 @@ impl Graph<'_> {
                 Some(states) if states.before == intake.present => states.after,
                 _ => self.forest.with(intake.present, event.slot.map(|slot| (slot, event.no))),
             };
-            self.mark_references_late(&event.pdu, intake.batch);
+            self.mark_references_late(&event.pdu, marks.precedes.or(Some(event.no)), intake.batch);
             if self.apply_redaction(event) {
                 shown = match (is_history, marks.late) {
                     (true, _) => Shown::InGap,
-                    (false, true) => Shown::Late,
+                    (false, true) => Shown::Late(marks.precedes),
                     (false, false) => Shown::Live,
                 };
             }
@@ -229,21 +229,23 @@ impl Graph<'_> {
             if self.find(pdu.id()).is_some() {
                 self.mark(pdu.id(), |marks| marks.late = true);
             }
-            if self.marks(pdu.id()).late {
-                self.mark_references_late(pdu, batch);
+            if let Marks { late: true, precedes, .. } = self.marks(pdu.id()) {
+                self.mark_references_late(pdu, precedes, batch);
             }
         }
     }
 
     /// Marks all that an event references, through every event that is not in the timeline.
-    fn mark_references_late(&mut self, event: &Arc<Pdu>, batch: &Batch) {
+    fn mark_references_late(&mut self, event: &Arc<Pdu>, precedes: Option<EventNo>, batch: &Batch) {
+        let note = |marks: &mut Marks| {
+            marks.late = true;
+            marks.precedes = marks.precedes.into_iter().chain(precedes).min();
+        };
         let mut pending = vec![event.clone()];
         while let Some(event) = pending.pop() {
             for id in event.references() {
                 let held = self.find(id);
-                if !held.as_ref().is_some_and(|held| held.is_established())
-                    && self.mark(id, |marks| marks.late = true)
-                {
+                if !held.as_ref().is_some_and(|held| held.is_established()) && self.mark(id, note) {
                     let arriving = || batch.get(id).map(|arrival| arrival.pdu.clone());
                     pending.extend(held.map(|held| held.pdu.clone()).or_else(arriving));
                 }

@@ -159,6 +159,8 @@ impl Node {
 pub struct Marks {
     /// An event that references it, directly or not, is in the timeline.
     pub(crate) late: bool,
+    /// The earliest of those events, if one is known.
+    pub(crate) precedes: Option<EventNo>,
     /// It has an accepted descendant, so it can never be a tip.
     pub(crate) superseded: bool,
     /// Redactions that came before it.

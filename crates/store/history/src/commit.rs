@@ -1,6 +1,9 @@
 //! Turns a change to a room into rows, and into the body that workers are given.
 
-use std::{collections::HashSet, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
 
 use halyard_model::{
     CommitNo, Delta, Error, Event, Hint, Membership, Result, RoomCommit, RoomTotals, StateKey,
@@ -25,6 +28,8 @@ use crate::{
 pub struct RoomChange {
     /// Parents before children.
     pub timeline: Vec<TimelineEvent>,
+    /// For backfill in `timeline`, the event that it should have come before.
+    pub precedes: HashMap<OwnedEventId, OwnedEventId>,
     /// History is missing just before `timeline`.
     pub gap: bool,
     pub deltas: Vec<Delta>,
@@ -42,7 +47,7 @@ pub fn commit(
     change: RoomChange,
     memo: &mut HistoryMemo,
 ) {
-    let RoomChange { timeline, gap, deltas, redacted, earlier } = change;
+    let RoomChange { mut timeline, precedes, gap, deltas, redacted, earlier } = change;
     if let Some((before, events)) = earlier {
         gaps::fill(txn, server_name, room, &before, events);
     }
@@ -51,6 +56,8 @@ pub fn commit(
     let is_local = |user: &UserId| user.server_name() == server_name;
 
     body.deltas = state::apply(txn, room, deltas);
+    // Their audiences are differences from the state that the deltas lead to.
+    gaps::file_late(txn, server_name, room, &mut timeline, &precedes);
     let encryption = StateKey::new("m.room.encryption", "");
     if let Some(delta) = body.deltas.iter().find(|delta| delta.key == encryption) {
         body.totals.encrypted = delta.new.is_some();

@@ -1,10 +1,10 @@
 //! Puts fetched history into a gap of the timeline, such as the one before our join.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 use halyard_model::{Audience, CommitNo, Membership, Tally, TimelineEvent};
 use halyard_partition::{Rows, Txn};
-use ruma::{EventId, OwnedUserId, RoomId, ServerName};
+use ruma::{EventId, OwnedEventId, OwnedUserId, RoomId, ServerName};
 
 use crate::{
     events::{self, Place, Stored},
@@ -24,11 +24,44 @@ pub fn fill(
     server_name: &ServerName,
     room: &RoomId,
     before: &EventId,
+    earlier: Vec<TimelineEvent>,
+) {
+    if let Some(commit) = commit_listing(txn, room, before) {
+        put_before(txn, server_name, room, commit, earlier);
+    }
+}
+
+/// Takes out of `timeline` each event that `precedes` one which is listed already, and puts it
+/// where a fetch would have. A client that pages back from that one then meets it.
+pub fn file_late(
+    txn: &mut Txn,
+    server_name: &ServerName,
+    room: &RoomId,
+    timeline: &mut Vec<TimelineEvent>,
+    precedes: &HashMap<OwnedEventId, OwnedEventId>,
+) {
+    let mut late = BTreeMap::<_, Vec<_>>::new();
+    timeline.retain(|shown| {
+        let commit = precedes.get(&shown.event.id).and_then(|id| commit_listing(txn, room, id));
+        commit.map(|commit| late.entry(commit).or_default().push(shown.clone())).is_none()
+    });
+    for (commit, earlier) in late {
+        put_before(txn, server_name, room, commit, earlier);
+    }
+}
+
+fn commit_listing(rows: &Rows, room: &RoomId, id: &EventId) -> Option<CommitNo> {
+    Some(events::find(rows, room, id).filter(|known| known.in_timeline)?.place.commit)
+}
+
+fn put_before(
+    txn: &mut Txn,
+    server_name: &ServerName,
+    room: &RoomId,
+    commit: CommitNo,
     mut earlier: Vec<TimelineEvent>,
 ) {
-    let listed = |id: &EventId| events::find(txn, room, id).filter(|known| known.in_timeline);
-    earlier.retain(|shown| listed(&shown.event.id).is_none());
-    let Some(Stored { place: Place { commit, .. }, .. }) = listed(before) else { return };
+    earlier.retain(|shown| commit_listing(txn, room, &shown.event.id).is_none());
     let moved = moved_since(txn, server_name, room, commit);
     let end = timeline::first_index(txn, room, commit);
     let stored = (end - earlier.len() as i64..).zip(earlier).map(|(index, shown)| Stored {

@@ -76,12 +76,21 @@ impl<'a> Turn<'a> {
     }
 
     fn publish(&mut self, change: Change, is_federated: bool, memo: &mut HistoryMemo) {
-        let Change { timeline, gap, deltas, redacted, earlier, outgoing, departing, welcome } =
-            change;
+        let Change {
+            timeline,
+            precedes,
+            gap,
+            deltas,
+            redacted,
+            earlier,
+            outgoing,
+            departing,
+            welcome,
+        } = change;
         let ours = &self.server.identity.server_name;
         metrics::counter!("halyard_room_events_total").increment(timeline.len() as u64);
         let earlier = self.gap_before.map(|event| (event.to_owned(), earlier));
-        let change = RoomChange { timeline, gap, deltas, redacted, earlier };
+        let change = RoomChange { timeline, precedes, gap, deltas, redacted, earlier };
         halyard_history::commit(self.txn, ours, self.room, change, memo);
 
         let mut destinations = departing;

@@ -3,6 +3,7 @@
 use halyard_graph::testing::member;
 use halyard_identity::ROOM_VERSIONS;
 use halyard_model::{Cursor, Json, SignedEvent};
+use halyard_protocol::history::ReadEvent;
 use halyard_protocol::{
     history::ReadTimeline,
     rooms::{ReceiveEvents, Received, RecordMembership, Source},
@@ -76,8 +77,12 @@ fn a_gap_is_flagged_and_its_events_come_as_backfill() {
     assert!(commit.gap);
     assert_eq!((timeline(&commit), deltas(&commit)), (vec![&hello], vec![(CARA, Some(&join))]));
 
-    let commit = scene.push(&[&join]).unwrap();
-    assert!(commit.timeline[0].backfill && commit.deltas.is_empty());
+    assert_eq!(scene.push(&[&join]), None, "sync has nothing to learn");
+    let entry = |event: &ruma::OwnedEventId| {
+        let query = ReadEvent { room: commit.room.clone(), event: event.clone() };
+        scene.partition.read(query).unwrap().unwrap()
+    };
+    assert!(entry(&join).event.backfill && entry(&join).cursor < entry(&hello).cursor);
     assert_eq!(scene.tips(), json!([hello]));
 }
 
