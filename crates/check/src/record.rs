@@ -43,6 +43,8 @@ pub struct Record {
     /// Milliseconds from the Unix epoch to time zero, for reading the nodes' logs.
     pub began_unix_ms: u64,
     pub messages: Vec<Message>,
+    /// The labels of messages whose parent was held back until they had been accepted.
+    pub after_gaps: BTreeSet<String>,
     /// Each key has one writer, so its versions are in order. It starts with no value.
     pub versions: Vec<Version>,
     /// What `GET` said of keys that sync does not carry.

@@ -4,7 +4,7 @@
 //! so. A lurker's unread count is the length of that history so far. Anybody else may see only
 //! what was sent while they were in the room.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use super::{Promise, polls::Case, values::Values};
 use crate::record::{Answer, Message, Micros, NEVER, Record, RoomAnswer, TIMELINE_LIMIT};
@@ -12,6 +12,7 @@ use crate::record::{Answer, Message, Micros, NEVER, Record, RoomAnswer, TIMELINE
 pub struct Timelines<'a> {
     sent: HashMap<&'a str, &'a Message>,
     places: HashMap<&'a str, usize>,
+    after_gaps: &'a BTreeSet<String>,
     /// For each place in a room's history, the earliest acknowledgement at or after it.
     due: HashMap<&'a str, Vec<Micros>>,
 }
@@ -33,7 +34,7 @@ impl<'a> Timelines<'a> {
             }
             due.insert(room.as_str(), earliest);
         }
-        Self { sent, places, due }
+        Self { sent, places, after_gaps: &record.after_gaps, due }
     }
 
     fn messages(&self, part: &RoomAnswer) -> impl Iterator<Item = &'a Message> {
@@ -65,7 +66,9 @@ impl<'a> Timelines<'a> {
 
     fn follow(&self, case: &mut Case, part: &RoomAnswer, (next, after_gap): &mut (usize, bool)) {
         let is_whole = case.reader.state_after && case.poll.since.is_some() && !case.answer.reset;
-        if part.limited && is_whole && part.event_count < TIMELINE_LIMIT {
+        let follows_gap =
+            part.messages.first().is_some_and(|label| self.after_gaps.contains(label));
+        if part.limited && is_whole && !follows_gap && part.event_count < TIMELINE_LIMIT {
             case.broken(Promise::Exact, format!("limited without need: {part:?}"));
         }
         *after_gap |= part.limited;

@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use futures::{FutureExt, future::join_all};
 use halyard_sim::{Device, Method, Reply, escape};
 use itertools::Itertools;
+use rand::RngExt;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
@@ -189,7 +190,8 @@ async fn log_out(caller: &mut Caller, login: &mut Login, lobby: &str) {
     let logout = async {
         caller.pause(50).await;
         // A retry is refused if an earlier attempt took effect.
-        let request = Request::new(&device, Method::POST, "/logout", Some(&json!({})));
+        let path = if caller.rng.random() { "/logout" } else { "/logout/all" };
+        let request = Request::new(&device, Method::POST, path, Some(&json!({})));
         login.logout = Some(caller.demand(&request, &[200, 401]).await.span);
         use_in_every_way(caller, login, lobby).await;
     };

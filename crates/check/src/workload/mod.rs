@@ -5,7 +5,7 @@
 //! | Six members, one for each dialect with and without lazy loading | Write and poll in all the busy rooms, two of which a remote server keeps forking |
 //! | Three visitors | Join and leave busy rooms, at times by invitation. History is for members only |
 //! | Two pawns | Are kicked from the forked rooms and invited to them, on branches that resolution then drops |
-//! | Four hermits | Poll one quiet room each, where no other traffic can hide a missed wake-up |
+//! | Five hermits | Poll one quiet room each, where no other traffic can hide a missed wake-up. In one, a remote server leaves gaps |
 //! | A listener | Polls a quiet room of a crowd, who type and send receipts |
 //! | Three hasty readers | Poll with short timeouts, each time on another worker, just as a write is acknowledged |
 //! | 400 silent users | Make the crowd's room and the hasty readers' big |
@@ -42,7 +42,7 @@ use futures::{
 };
 use halyard_sim::{Device, Homeserver, RemoteServer, Remotes, escape};
 pub use imports::Admin;
-use itertools::{Itertools, iproduct};
+use itertools::{Itertools, iproduct, izip};
 use readers::{DIALECTS, Poller};
 use remote::Forker;
 use serde_json::{Value, json};
@@ -92,7 +92,7 @@ impl Workload {
         let remote = &remotes.servers()[0];
         let members = register(server, "member", 6, seed).await?;
         let visitors = register(server, "visitor", 3, seed).await?;
-        let hermits = register(server, "hermit", 4, seed).await?;
+        let hermits = register(server, "hermit", 5, seed).await?;
         let crowd = register(server, "crowd", CROWD, seed).await?;
         let hasty = register(server, "hasty", 3, seed).await?;
         let pawns = register(server, "pawn", 2, seed).await?;
@@ -111,6 +111,7 @@ impl Workload {
         for (server, room) in [(remote, &crowded), (flaky, &forked[0]), (flaky, &plain[0])] {
             server.join(room, &server.user("admin")).await?;
         }
+        let before_gaps = remote.join(&quiet[0], &remote.user("admin")).await?;
         let mut branches = Vec::new();
         for server in remotes.servers() {
             branches.push((server.clone(), server.join(&hurried, &server.user("admin")).await?));
@@ -139,7 +140,7 @@ impl Workload {
             listener: crowd[0].clone(),
             remotes: remotes.servers().to_vec(),
         };
-        load.address(remote, &[&forked[0], &forked[1], &crowded, &hurried]);
+        load.address(remote, &[&forked[0], &forked[1], &crowded, &hurried, &quiet[0]]);
         load.address(flaky, &[&forked[0], &plain[0], &hurried]);
         for (member, (lazy, section)) in members.iter().zip(iproduct!([false, true], DIALECTS)) {
             let tokens = load.read(member, section, lazy, &busy).await;
@@ -157,8 +158,13 @@ impl Workload {
         for (turn, pawn) in (seed as usize..).zip(&pawns) {
             load.read(pawn, DIALECTS[turn % DIALECTS.len()], false, &[]).await;
         }
-        for (hermit, room, section) in itertools::izip!(&hermits, quiet, DIALECTS.iter().cycle()) {
-            load.read(hermit, section, false, from_ref(&room)).await;
+        for (hermit, room, section) in izip!(&hermits, &quiet, DIALECTS.iter().cycle()) {
+            load.read(hermit, section, false, from_ref(room)).await;
+        }
+        load.write(&hermits[0], |caller| {
+            remote::gaps(caller, remote.clone(), quiet[0].clone(), before_gaps)
+        });
+        for (hermit, room) in hermits.iter().zip(quiet).skip(1) {
             load.write(hermit, |caller| writers::messages(caller, room, 2500));
         }
         load.read(&crowd[0], DIALECTS[0], false, from_ref(&crowded)).await;

@@ -101,7 +101,11 @@ impl Forker {
         let undone =
             [("reverted", &first), ("deleted", &None), (member, &joined), (stranger, &None)];
         let demote = self.send(caller, power(0).after([base]), &undone).await?;
-        self.tips = vec![invite, self.say_twice(caller, demote).await?];
+        // It fails softly, so it must never be shown.
+        let content = json!({"value": "hidden", "body": "hidden"});
+        let hidden = Draft::state(&moderator, Key::STATE, "deleted", content).after([invite]);
+        let hidden = self.send(caller, hidden, &[]).await?;
+        self.tips = vec![hidden, self.say_twice(caller, demote).await?];
         Ok(())
     }
 
@@ -141,6 +145,39 @@ impl Forker {
             Message { room: self.room.clone(), label, after, event_ids: [].into(), span }
         }));
         delivered.map(|()| ids.swap_remove(2))
+    }
+}
+
+/// Sends a message whose parent cannot be fetched, and then that parent.
+pub async fn gaps(mut caller: Caller, remote: RemoteServer, room: String, mut tip: String) {
+    let user = remote.user("admin");
+    let mut leave_gap = async |run: &Run| {
+        let [late, early] = [(); 2].map(|()| run.label());
+        let parent = remote.build(&room, Draft::message(&user, &late).after([&tip])).await?;
+        tip = remote.build(&room, Draft::message(&user, &early).after([&parent])).await?;
+        remote.set_hidden(&room, &parent, true)?;
+        let (span, first) = deliver(run, &remote, &room, from_ref(&tip)).await;
+        remote.set_hidden(&room, &parent, false)?;
+        let (Span { end, .. }, second) = deliver(run, &remote, &room, from_ref(&parent)).await;
+        let message = |label, after, span| Message {
+            room: room.clone(),
+            label,
+            after,
+            event_ids: [].into(),
+            span,
+        };
+        let mut record = run.record();
+        record.after_gaps.insert(early.clone());
+        record.messages.extend([
+            message(late.clone(), None, Span { end, ..span }),
+            message(early, Some(late), span),
+        ]);
+        first.and(second)
+    };
+    while caller.pause(1500).await {
+        if let Err(error) = leave_gap(&caller.run).await {
+            caller.run.break_down(format!("leaving a gap: {error:#}"));
+        }
     }
 }
 

@@ -606,3 +606,20 @@ fn a_refusal_is_held_for_a_second() {
 fn a_write_that_was_refused_as_too_many_has_no_effect() {
     assert_eq!(broken_by(|r| drop(r.messages.pop())), [Exact]);
 }
+
+#[test]
+fn a_parent_that_comes_late_leaves_a_gap_and_is_never_synced_after_its_child() {
+    let gapped = |is_limited, later: &[&str]| {
+        broken_by(|r| {
+            r.after_gaps.insert("c".into());
+            for poll in [2, 3] {
+                *timeline(r, poll) = vec!["c".into()];
+                answer(r, 0, poll).rooms[0].limited = is_limited;
+            }
+            timeline(r, 4).extend(later.iter().map(|&label| label.into()));
+        })
+    };
+    assert_eq!(gapped(true, &[]), []);
+    assert_eq!(gapped(false, &[]), [Durable]);
+    assert_eq!(gapped(true, &["b"]), [Ordered]);
+}
