@@ -51,7 +51,7 @@ class Player:
         server_cores, simulator_cores = split_cores()
         workload = self.workload(run)
         population = workload["population"]
-        population["passwords"] = True
+        population |= {"passwords": True, "processes": 1}
         for kind in population["clients"]:
             kind["dialect"] = "msc4222"
         workload["prompt_s"] = 300
