@@ -55,6 +55,8 @@ pub async fn converse(server: &Server, mut socket: Socket, peer: PeerAddress) ->
                     Err(error) => Response::refusal(refusal(error, arrived).await, closes),
                 };
                 send(server, &mut socket, &response).await?;
+                drop(response);
+                server.ctx.worker.give_way().await;
                 !closes
             }
             Ok(Head::Other(length)) => {

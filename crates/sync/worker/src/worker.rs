@@ -186,6 +186,11 @@ impl<B: Backend> Worker<B> {
         Ok(Device { user: token.user, device })
     }
 
+    /// For a device that has been answered to wait on, before its next request is read.
+    pub async fn give_way(&self) {
+        self.0.waker.crowds.give_way().await;
+    }
+
     /// Answers `/sync`, waiting for something to say until `patience` ends.
     pub async fn sync(
         &self,

@@ -1,0 +1,117 @@
+//! Wakes many users at once, so that the last of them is answered as soon as can be.
+//!
+//! A device asks again as soon as it is answered, and reading that request costs about as much as
+//! the answer did. So while a crowd is woken, those requests wait for the others' answers.
+
+use std::{
+    future::poll_fn,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+    },
+    task::Poll,
+    time::Duration,
+};
+
+use tokio::{runtime::Handle, sync::Notify, time::Instant};
+
+use crate::user::User;
+
+/// A mass wake-up gives way to other work after this many users.
+const USERS_PER_TURN: usize = 128;
+/// Fewer are all answered within a few tens of milliseconds anyway.
+const SMALLEST_CROWD: usize = 4096;
+/// Devices outside the crowd are held too.
+const LONGEST_HOLD: Duration = Duration::from_millis(60);
+
+#[derive(Default)]
+pub struct Crowds {
+    holding: AtomicUsize,
+    released: Notify,
+}
+
+/// Holds up devices' next requests until it is dropped.
+struct Hold(Arc<Crowds>);
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        self.0.holding.fetch_sub(1, SeqCst);
+        // Even if others remain, so that overlapping crowds hold no one for ever.
+        self.0.released.notify_waiters();
+    }
+}
+
+impl Crowds {
+    /// Wakes a few users at once, and many in turns on every thread.
+    pub fn wake(self: &Arc<Self>, users: Vec<Arc<User>>) {
+        let ring = |users: &[Arc<User>]| users.iter().for_each(|user| user.bell.notify_waiters());
+        if users.len() <= USERS_PER_TURN {
+            return ring(&users);
+        }
+        let threads = Handle::current().metrics().num_workers();
+        let wakers = threads.min(users.len() / USERS_PER_TURN);
+        let hold = (users.len() >= SMALLEST_CROWD).then(|| Arc::new(self.hold()));
+        let (turns, began) = (Arc::new((users, AtomicUsize::new(0))), Instant::now());
+        for (turns, mut hold) in std::iter::repeat_n((turns, hold), wakers) {
+            tokio::spawn(async move {
+                let (users, next) = &*turns;
+                while let Some(turn) = users.chunks(USERS_PER_TURN).nth(next.fetch_add(1, SeqCst)) {
+                    ring(turn);
+                    requeue().await;
+                    hold.take_if(|_| began.elapsed() > LONGEST_HOLD);
+                }
+            });
+        }
+    }
+
+    /// Returns at once, unless a crowd is being woken.
+    pub async fn give_way(&self) {
+        let released = self.released.notified();
+        if self.holding.load(SeqCst) > 0 {
+            released.await;
+        }
+    }
+
+    fn hold(self: &Arc<Self>) -> Hold {
+        self.holding.fetch_add(1, SeqCst);
+        Hold(self.clone())
+    }
+}
+
+/// Goes behind the tasks that are ready. Tokio's `yield_now` would wait for the sockets' too.
+async fn requeue() {
+    let mut has_waited = false;
+    poll_fn(|context| {
+        if std::mem::replace(&mut has_waited, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use futures::poll;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_request_waits_for_one_crowd_at_most() {
+        let crowds = Arc::new(Crowds::default());
+        assert!(poll!(pin!(crowds.give_way())).is_ready());
+
+        let first = crowds.hold();
+        let mut request = pin!(crowds.give_way());
+        assert!(poll!(&mut request).is_pending());
+        let second = crowds.hold();
+        drop(first);
+        assert!(poll!(&mut request).is_ready());
+
+        drop(second);
+        assert!(poll!(pin!(crowds.give_way())).is_ready());
+    }
+}
