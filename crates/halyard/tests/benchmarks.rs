@@ -33,7 +33,7 @@ async fn a_saved_world_is_played_only_by_the_workload_that_made_it() {
         ["pairs.toml", "world.json"].map(|name| folder.path().join(name).display().to_string());
     let pairs = include_str!("../../../workloads/pairs.toml");
     let pairs = pairs.replace("duration_s = 20", "duration_s = 1\nprompt_s = 25");
-    std::fs::write(&workload, pairs).unwrap();
+    std::fs::write(&workload, pairs.replace("processes = 2", "processes = 1")).unwrap();
     let url = &server.homeserver.urls()[0];
     let run = |scale, flag| sim(&["run", &workload, "--url", url, "--scale", scale, flag, &world]);
 
