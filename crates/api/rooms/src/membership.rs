@@ -46,22 +46,24 @@ impl<'a> MemberChange<'a> {
     }
 
     pub async fn draft(self, services: &Services) -> Result<Draft> {
-        let Self { sender, target, membership, reason, is_direct } = self;
-        let arriving = !matches!(membership, Membership::Leave | Membership::Ban);
-        let Profile { displayname, avatar_url } = if arriving && services.is_local(target) {
-            let query = ReadProfile { user: target.to_owned() };
-            let profile = services.read(query).await?;
-            profile.ok_or_else(|| Error::not_found(format!("There is no user {target}")))?
+        let arriving = !matches!(self.membership, Membership::Leave | Membership::Ban);
+        let profile = if arriving && services.is_local(self.target) {
+            profile_of(services, self.target).await?
         } else {
             Profile::default()
         };
+        Ok(self.draft_with(profile))
+    }
+
+    pub fn draft_with(self, Profile { displayname, avatar_url }: Profile) -> Draft {
+        let Self { sender, target, membership, reason, is_direct } = self;
         let content = MemberContent { membership, displayname, avatar_url, reason, is_direct };
-        Ok(Draft {
+        Draft {
             sender: sender.to_owned(),
             kind: MEMBER.to_owned(),
             state_key: Some(target.to_string()),
             content: Json::of(&content),
-        })
+        }
     }
 
     /// `target_is` lists the memberships that the change makes sense for; empty means any.
@@ -75,6 +77,11 @@ impl<'a> MemberChange<'a> {
         send_as_member(services, SendEvent { target_is: target_is.to_vec(), ..event }).await?;
         Ok(())
     }
+}
+
+pub async fn profile_of(services: &Services, user: &UserId) -> Result<Profile> {
+    let profile = services.read(ReadProfile { user: user.to_owned() }).await?;
+    profile.ok_or_else(|| Error::not_found(format!("There is no user {user}")))
 }
 
 pub fn plain_send(room: &RoomId, draft: Draft) -> SendEvent {

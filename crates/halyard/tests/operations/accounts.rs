@@ -137,17 +137,25 @@ async fn members_are_joined_all_or_none_by_the_rooms_rules_and_only_once() -> Re
     let ban = json!({ "user_id": names[1] });
     first.call(Method::POST, &format!("/rooms/{}/ban", escape(&open)), Some(&ban)).await?;
     assert_eq!(join(&open, &with(&names[1])).await?.0, 403);
+    let gone = site.homeserver.login("u2").await?;
+    let auth = json!({
+        "type": "m.login.password",
+        "identifier": { "type": "m.id.user", "user": "u2" },
+        "password": Device::PASSWORD,
+    });
+    gone.call(Method::POST, "/account/deactivate", Some(&json!({ "auth": auth }))).await?;
+    assert_eq!(join(&open, &with(&names[2])).await?.0, 403);
     let rooms = || last.call(Method::GET, "/joined_rooms", None);
     assert_eq!(rooms().await?["joined_rooms"], json!([]));
 
-    assert_eq!(join("#open:halyard.test", &names[2..]).await?, (200, json!({ "room_id": open })));
+    assert_eq!(join("#open:halyard.test", &names[3..]).await?, (200, json!({ "room_id": open })));
     assert_eq!(rooms().await?["joined_rooms"], json!([open]));
     let ids = async || {
         let state = first.state(&open).await?;
         anyhow::Ok(Vec::from_iter(state.iter().map(|event| event["event_id"].clone())))
     };
     let before = ids().await?;
-    assert_eq!(join(&open, &names[2..]).await?.0, 200);
+    assert_eq!(join(&open, &names[3..]).await?.0, 200);
     assert_eq!(ids().await?, before);
     Ok(())
 }
