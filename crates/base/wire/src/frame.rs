@@ -21,7 +21,7 @@ use crate::{
     congestion::{Congestion, Stamp},
 };
 
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 pub const MAX_FRAME_BYTES: usize = 128 << 20;
 /// A connection takes no further call or reply while this much waits to be written.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
@@ -250,9 +250,9 @@ mod tests {
     #[tokio::test]
     async fn another_format_version_is_refused_by_name() {
         let (mut ours, mut theirs) = tokio::io::duplex(64);
-        theirs.write_u32(2).await.unwrap();
+        theirs.write_u32(1).await.unwrap();
         let error = agree_on_format(&mut ours).await.unwrap_err();
-        assert!(error.to_string().contains("wire format 2"), "{error}");
+        assert!(error.to_string().contains("wire format 1"), "{error}");
     }
 
     #[tokio::test]

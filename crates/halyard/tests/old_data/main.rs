@@ -7,6 +7,7 @@
 //! HALYARD_KEEP_DATA=1 cargo test --test old_data
 //! ```
 
+mod encodings;
 mod story;
 
 use std::{

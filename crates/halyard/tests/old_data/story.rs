@@ -23,6 +23,16 @@ pub async fn tell(server: &Homeserver, far: &RemoteServer) -> Result<Kept> {
     far.join(&room, MODERATOR).await?;
     ann.put(&first_message(&room), json!({ "body": "Before the token" })).await?;
     let fork = ann.set_power(&room, &[(MODERATOR, 100)]).await?;
+    // One ancestor is delivered after its child, and another never.
+    let mut missing = Vec::new();
+    for body in ["Late", "Lost"] {
+        let event = far.build(&room, Draft::message(MODERATOR, body).after([&fork])).await?;
+        far.set_hidden(&room, &event, true)?;
+        far.send(&room, Draft::message(MODERATOR, "After a gap").after([&event])).await?;
+        missing.push(event);
+    }
+    far.set_hidden(&room, &missing[0], false)?;
+    far.deliver(&room, &missing[..1]).await?;
     far.send(&room, Draft::join("@cara:far.test").after([&fork])).await?;
     let filter = json!({ "room": { "timeline": { "limit": 3 } } });
     let filter = ann.post(&format!("{own}/filter"), filter).await?;
@@ -50,7 +60,9 @@ pub async fn tell(server: &Homeserver, far: &RemoteServer) -> Result<Kept> {
         format!("/sync?use_state_after=true&since={since}"),
         format!("/sync?filter={filter}&since={since}"),
         format!("{here}/messages?dir=b&limit=100&from={page}"),
+        format!("{here}/messages?dir=f&limit=100&from={page}"),
         format!("{here}/state"),
+        "/joined_rooms".into(),
         format!("/directory/room/%23quay:{}", server.name()),
         "/account/whoami".into(),
         "/room_keys/version".into(),

@@ -113,10 +113,10 @@ async fn data_of_an_unknown_format_version_is_refused_and_left_alone() -> Result
     let path = site.data("node-1").join("identity");
     let mut identity = fs::read(&path)?;
     let (checksum, body) = identity.split_at_mut(4);
-    body[0] = 2;
+    body[0] = 1;
     checksum.copy_from_slice(&crc32fast::hash(body).to_le_bytes());
     fs::write(&path, &identity)?;
-    assert_refused(start(&site).await, "has format version 2, but this build reads only version 1");
+    assert_refused(start(&site).await, "has format version 1, but this build reads only version 2");
     assert_eq!(fs::read(path)?, identity);
     Ok(())
 }

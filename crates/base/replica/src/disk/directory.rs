@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use super::{DiskConfig, journal};
 use crate::types::{decode, encode};
 
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 const SET_ASIDE: &str = "set-aside-";
 
 #[derive(Debug, thiserror::Error)]

@@ -25,7 +25,7 @@ pub use self::{
 use crate::config::secrets;
 
 /// Rows are copied as they are, so a change of the disk's format changes this too.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 const MANIFEST_FILE: &str = "manifest.json";
 
 #[derive(Serialize, Deserialize)]

@@ -1,0 +1,76 @@
+//! What a cluster keeps on disk, and a folder of `halyard serve` lacks or never reads again.
+
+use std::sync::Arc;
+
+use halyard_graph::Marks;
+use halyard_model::{
+    ClusterMap, Commit, CommitNo, CommitRecord, Hint, MapChange, Node, PartitionId, Passenger,
+    Placement, Record, Role, RoomCommit, RoomTotals, TypingRecord,
+};
+use ruma::{owned_room_id, owned_user_id};
+
+fn assert_reads_as(bytes: &[u8], record: Record) {
+    let now = postcard::to_stdvec(&record).unwrap().escape_ascii().to_string();
+    assert_eq!(
+        postcard::take_from_bytes(bytes),
+        Ok((record, &[][..])),
+        "it is now written as {now}"
+    );
+}
+
+#[test]
+fn a_record_whose_body_rides_in_it() {
+    let body = Commit::Room(Arc::new(RoomCommit {
+        room: owned_room_id!("!r:a"),
+        timeline: Vec::new(),
+        gap: true,
+        deltas: Vec::new(),
+        sender: None,
+        redacted: Vec::new(),
+        receipts: Vec::new(),
+        key_changes: vec![owned_user_id!("@ann:a")],
+        read_marks: Vec::new(),
+        forgotten_by: None,
+        totals: RoomTotals { joined: 100, ..RoomTotals::default() },
+    }));
+    let record = CommitRecord {
+        partition: PartitionId(3),
+        commit: CommitNo(5),
+        recorded: CommitNo(4),
+        room: Some(Hint(6)),
+        users: vec![Hint(7)],
+        outgoing: false,
+        body: Some(Passenger::of(&body, 0).unwrap()),
+    };
+    let kept = b"\x00\x03\x05\x04\x01\x06\x01\x07\x00\x01\x1b\
+        \x00\x04!r:a\x00\x01\x00\x00\x00\x00\x01\x06@ann:a\x00\x00d\x00\x00\x00\x00";
+    assert_reads_as(kept, Record::Commit(record));
+}
+
+#[test]
+fn a_typing_notice() {
+    let notice = TypingRecord::new(owned_room_id!("!r:a"), owned_user_id!("@ann:a"), 9);
+    let record = Record::Typing(TypingRecord { id: 0, outgoing: true, ..notice });
+    assert_reads_as(b"\x01\x04!r:a\x06@ann:a\t\x00\x01", record);
+}
+
+#[test]
+fn a_change_of_the_map() {
+    let map = |name: &str| ClusterMap {
+        version: 7,
+        nodes: [(name.into(), Node::new("host:1", [Role::Relay]))].into(),
+        partitions: vec![Placement::on(vec![name.into()])],
+        log: Placement::on(vec!["log".into()]),
+    };
+    let record = Record::MapChange(Arc::new(MapChange::between(&map("old"), &map("new"))));
+    let kept = b"\x02\x08\x02\x03new\x01\x06host:1\x01\x02\x00\x01\x00\x03old\x00\
+        \x01\x00\x01\x03new\x00\x00\x01\x03log\x00\x00";
+    assert_reads_as(kept, record);
+}
+
+#[test]
+fn the_marks_on_an_ancestor_that_is_still_missing() {
+    let marks: Marks = postcard::from_bytes(&[1, 1, 9, 0, 1, 8]).unwrap();
+    let expected = "Marks { late: true, precedes: Some(9), superseded: false, redactions: [8] }";
+    assert_eq!(format!("{marks:?}"), expected);
+}
