@@ -38,7 +38,8 @@ with calls waiting pings after 100 ms of silence, and each call says how much *s
   transfer would look like death. This is why we drive `LengthDelimitedCodec` ourselves instead of using `FramedRead`.
 - A connection that is already silent fails new calls at once. That is most of "remember dead replicas".
 
-The cost: a round trip above 200 ms looks like silence. Halyard is for one region.
+The cost: a round trip above 200 ms looks like silence. Halyard is for one region. Pings alone did not tell a dead
+peer from a swamped one, which led to [congestion control](congestion-control.md).
 
 ## Identity
 

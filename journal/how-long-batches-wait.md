@@ -70,4 +70,5 @@ space the rounds well enough. It did not: the leader simply went round as fast a
 
 It has a price where the network is fast. A message now meets several waits of up to 8 ms. On one machine,
 `many-workers.toml` had a p99 of 29 to 36 ms before the pacing and has 77 to 85 now. Other changes lie between those
-runs, and we did not isolate this one. A cluster without relays is not paced.
+runs, and we did not isolate this one. A cluster without relays is not paced. The waits of successive hops were
+[later aligned](one-packet-for-each-feed-packet.md).

@@ -33,14 +33,13 @@ leader has it already. Storing it would add a write and a delete for each record
 outlives a restart of the whole log while behind. That worker reloads, and its tokens stay valid.
 
 Only the log may tell a reader that it has fallen off the tail. A relay that has just started has a short tail, and
-would otherwise make every slightly late worker drop its caches. It declines, and the reader asks the next source.
+would otherwise make every slightly late worker drop its caches. It passes the request upward instead.
 
 ## The tree
 
-Relays are ordered by name. The first four (eight at first, until [the leader saturated](climbing-to-tern.md)) read from the log, and each later one from an earlier one, eight to a
+Relays are ordered by name. The first four (eight at first, until [the leader saturated](climbing-to-tern.md)) read from the log, and each later one from an earlier one, six to a
 parent. We rejected hashing for relays' parents on paper: two relays with different versions of the map could pick each
-other. Order by name cannot loop, whatever the maps. Other nodes pick relays by rendezvous hashing, and turn to the log
-when three have failed them.
+other. Order by name cannot loop, whatever the maps. [Other nodes are dealt out in turn](dealing-out-relays.md).
 
 ## A first load figure
 
