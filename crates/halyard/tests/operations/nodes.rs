@@ -153,3 +153,26 @@ async fn a_single_process_grows_into_a_cluster_with_its_data_and_tokens() -> Res
     assert_eq!(node(&status?, "node-1").unwrap()["replicas"], 0);
     Ok(())
 }
+
+/// With more than four relays, no node turns to the log by itself.
+#[tokio::test]
+async fn a_cluster_that_has_lost_all_its_relays_goes_on_with_a_new_one_or_with_none() -> Result<()>
+{
+    let relays = ["relay-1", "relay-2", "relay-3", "relay-4", "relay-5"];
+    let mut site = Site::of(&[&LOGS[..], &STORES, &SYNCS, &relays].concat()).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    load.during(async {
+        site.kill(&relays).await?;
+        site.replan(&["relay-6"], &[]).await?;
+        site.start(&["relay-6"])
+    })
+    .await?;
+    load.during(async {
+        site.kill(&["relay-6"]).await?;
+        for relay in relays.iter().chain(&["relay-6"]) {
+            site.until(&format!("remove {relay}"), "no longer").await?;
+        }
+        Ok(())
+    })
+    .await
+}
