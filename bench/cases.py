@@ -14,7 +14,9 @@ STATISTICS = {
     "last start ms": "first_byte_max_ms",
 }
 CPU, PARKED, PEAK = "CPU µs a delivery", "KiB a parked poll", "peak MiB"
-SHARING, LATENESS = "deliveries a response", "own lateness, p99 ms"
+SHARING = "deliveries a response"
+#: These show whether the simulator was the limit.
+LATENESS, OWN_CORES, QUEUED = "own lateness, p99 ms", "own cores", "queued writes"
 COSTS = {CPU: "cpu_us_per_delivery", PARKED: "kib_per_parked_poll", PEAK: "peak_mib"}
 
 
@@ -32,7 +34,7 @@ class Workload:
     shares_cores: bool = False
 
     def read(self, report: Report) -> Figures:
-        return {name: figure(report, name) for name in (*self.figures, LATENESS)}
+        return {name: figure(report, name) for name in (*self.figures, LATENESS, OWN_CORES)}
 
 
 @dataclass(frozen=True)
@@ -47,6 +49,10 @@ def figure(report: Report, name: str) -> float:
         return report["deliveries_per_s"]
     if name == SHARING:
         return report["counters"]["deliveries"] / report["counters"]["responses"]
+    if name == OWN_CORES:
+        return report["simulator_cpu_us_per_delivery"] * report["deliveries_per_s"] / 1e6
+    if name == QUEUED:
+        return report["counters"].get("queued_writes", 0)
     if name in COSTS:
         return report["server"][COSTS[name]]
     row, _, statistic = name.rpartition(", ")
@@ -75,9 +81,9 @@ TIPS = tuple(
 )
 POLLING_AGAIN = "polling again after a fault, worst ms"
 CASES: dict[str, Workload | Script] = {
-    "steady": Workload(THROUGHPUT, (500, 3500, 7000, 10000), (2, 10)),
-    "steady-federated": Workload((*THROUGHPUT, "sent to a remote server, p99 ms")),
-    "pairs": Workload(THROUGHPUT, (5000, 16000, 20000), (20, 40)),
+    "steady": Workload(THROUGHPUT, (500, 3500, 7000, 10000), (2, 4, 10)),
+    "steady-federated": Workload((*THROUGHPUT, "sent to a remote server, p99 ms"), (3500,)),
+    "pairs": Workload((*THROUGHPUT, QUEUED), (5000, 16000, 18000, 20000), (20, 40)),
     "wake-10k": Workload(("p50 ms", "worst ms", PARKED), (1,), (0.1,)),
     "initial-sync": Workload(("initial sync, warm, p50 ms",), (10, 500), (10,)),
     "merge-netsplit": MERGE,
