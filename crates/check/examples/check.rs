@@ -42,6 +42,9 @@ enum Command {
         /// What happens to each seed's cluster
         #[arg(long, value_enum, default_value_t = Ordeal::Faults)]
         ordeal: Ordeal,
+        /// Give each cluster seven relays, so that they form a tree
+        #[arg(long)]
+        tree: bool,
     },
     /// Load a running cluster named halyard.test while something else breaks it, and save the record
     Record {
@@ -67,6 +70,9 @@ enum Command {
         /// Multiplies the 80 messages a second
         #[arg(long, default_value_t = 1)]
         pace: usize,
+        /// Add a thousand polling devices in one room
+        #[arg(long)]
+        crowd: bool,
         #[arg(long)]
         out: PathBuf,
     },
@@ -86,7 +92,7 @@ async fn main() -> Result<ExitCode> {
         Command::Show { seeds } => {
             seeds.into_iter().for_each(|seed| println!("{:?}", Schedule::new(Ordeal::Faults, seed)))
         }
-        Command::Seeds { seeds, halyard, previous, out, faketime, keep, ordeal } => {
+        Command::Seeds { seeds, halyard, previous, out, faketime, keep, ordeal, tree } => {
             for seed in seeds {
                 let dir = std::path::absolute(out.join(seed.to_string()))?;
                 let setup = Setup {
@@ -95,7 +101,11 @@ async fn main() -> Result<ExitCode> {
                     faketime: faketime.clone(),
                     previous: previous.as_deref().map(fs::canonicalize).transpose()?,
                 };
-                passed &= play_seed(&Schedule::new(ordeal, seed), &setup, keep)
+                let mut schedule = Schedule::new(ordeal, seed);
+                if tree {
+                    schedule.grow_tree();
+                }
+                passed &= play_seed(&schedule, &setup, keep)
                     .await
                     .with_context(|| format!("seed {seed}"))?;
             }
@@ -108,6 +118,7 @@ async fn main() -> Result<ExitCode> {
             seconds,
             backup,
             pace,
+            crowd,
             out,
         } => {
             let mut remotes = Remotes::default();
@@ -119,6 +130,9 @@ async fn main() -> Result<ExitCode> {
             let mut workload =
                 Workload::start(&server, admin, &remotes, rand::random::<u32>().into(), pace)
                     .await?;
+            if crowd {
+                workload.add_crowd().await?;
+            }
             println!("the load is running");
             timeout(Duration::from_secs(seconds), ctrl_c()).await.unwrap_or(Ok(()))?;
             let outages = match backup {

@@ -68,6 +68,9 @@ struct Session {
 
 impl Session {
     async fn follow(&mut self, schedule: &Schedule) -> Result<()> {
+        if self.ordeal == Ordeal::Crowd {
+            self.workload.add_crowd().await?;
+        }
         sleep(CALM).await;
         if self.ordeal == Ordeal::Flicker {
             self.workload.churn();

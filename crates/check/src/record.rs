@@ -7,6 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use crate::judge::Promise;
+
 /// Microseconds since the run began.
 pub type Micros = u64;
 pub const SECOND: Micros = 1_000_000;
@@ -61,6 +63,7 @@ pub struct Record {
     pub readers: Vec<Reader>,
     pub looks: Vec<Look>,
     pub clubs: Vec<Club>,
+    pub probes: Vec<Probe>,
     pub federation: Federation,
     /// The labels of each room's messages by `/messages`, oldest first, after the last write.
     pub histories: BTreeMap<String, Vec<String>>,
@@ -260,6 +263,16 @@ pub struct Look {
     pub messages: Vec<String>,
 }
 
+/// One look at what an errand's acknowledged writes led to.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Probe {
+    pub promise: Promise,
+    pub subject: String,
+    pub found: Value,
+    pub allowed: Vec<Value>,
+    pub at: Micros,
+}
+
 /// A room of two fresh accounts, in which one thing happens at a time.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Club {
@@ -394,6 +407,8 @@ pub enum Severity {
     Death,
     /// One node, not a worker, failed in another way, or links broke: 2 s for wake-ups and writes.
     Single,
+    /// Every link is slow, within what a cluster may have: 2 s for wake-ups.
+    Sluggish,
     /// Some partitions have no majority: those of Single, for users who need none of them.
     NoQuorum,
     /// Several nodes failed, or a worker hangs with nothing to route round it: none.

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use clap::ValueEnum;
-use itertools::iproduct;
+use itertools::{Itertools, iproduct};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::IndexedRandom};
 
 use crate::record::Severity;
@@ -16,6 +16,12 @@ const EPISODES: usize = 5;
 const UNTIL_REBUILT: Duration = Duration::from_secs(18);
 /// Long enough for a detour to try its direct link again.
 const A_WHILE: Duration = Duration::from_secs(6);
+/// Round trips of 40 to 80 ms, which is well below the 200 ms that a cluster may have.
+const TOLERABLE_LAG_MS: u64 = 20;
+/// Round trips of 300 to 600 ms, at which a node looks dead about half the time.
+const HEAVY_LAG_MS: u64 = 150;
+/// Four that the log's leader serves, and three below those.
+const TREE: usize = 7;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Role {
@@ -43,6 +49,11 @@ pub enum Kind {
     /// Links between any nodes stall for moments, so that calls overtake each other. Only schedules
     /// of flickering links have it.
     Flicker,
+    /// Its links hold bytes for this many milliseconds, each way. Only schedules of slow links
+    /// have it.
+    Lag(u64),
+    /// The same for every link.
+    LagAll(u64),
     OldDisk,
     EmptyDisk,
     CorruptDisk,
@@ -134,6 +145,9 @@ impl Episode {
         match self.faults[..] {
             [Fault { kind: Kind::Pause, .. }] if is_balanced => Severity::Single,
             [Fault { kind: Kind::Kill, .. }] => Severity::Death,
+            [Fault { kind: Kind::Lag(..=TOLERABLE_LAG_MS), .. }] => Severity::Single,
+            [Fault { kind: Kind::LagAll(..=TOLERABLE_LAG_MS), .. }] => Severity::Sluggish,
+            [Fault { kind: Kind::Lag(_) | Kind::LagAll(_), .. }] => Severity::Beyond,
             [Fault { kind: Kind::ClockJump | Kind::Sever | Kind::CutFrom(Role::Store), .. }] => {
                 Severity::Single
             }
@@ -154,6 +168,12 @@ pub enum Ordeal {
     BrokenLinks,
     /// Links between any nodes keep stalling for moments
     Flicker,
+    /// One node's links are slow, and then all, so that nodes take each other for congested
+    SlowLinks,
+    /// Each of a tree of relays fails in turn, and then nodes lose all their relays
+    Relays,
+    /// Each message of one room wakes a thousand polls, while a node of each role fails
+    Crowd,
     /// Disks fill up until writes to them fail. Needs root
     NoSpace,
     /// Workers fail and restart behind HAProxy
@@ -204,6 +224,32 @@ impl Schedule {
                 let fault = Fault { kind: Kind::Flicker, role: Store, rank: 0, detail: seed };
                 vec![Episode { faults: vec![fault], lasts: Duration::ZERO }]
             }
+            Ordeal::SlowLinks => {
+                let lags = [TOLERABLE_LAG_MS, HEAVY_LAG_MS];
+                let one = iproduct!(lags.map(Kind::Lag), [Store, Sync, Relay, Log]);
+                let faults = one.chain(lags.map(|ms| (Kind::LagAll(ms), Log)));
+                let mut slow =
+                    faults.filter(|(_, role)| nodes.contains(role)).map(episode).collect_vec();
+                // A congested peer is given longer, also when it has hung.
+                slow.extend([Log, Store].map(|role| {
+                    let mut both = Episode::of(Kind::Pause, role, 0, A_WHILE);
+                    both.faults.extend(episode((Kind::LagAll(TOLERABLE_LAG_MS), role)).faults);
+                    both
+                }));
+                slow
+            }
+            Ordeal::Relays => {
+                let kinds = [Kind::CutFrom(Log)].iter().chain(&Kind::ALL[..6]).cycle();
+                let kinds = kinds.skip(seed as usize % TREE).zip(0..TREE);
+                let each = kinds.map(|(&kind, rank)| Episode::of(kind, Relay, rank, A_WHILE));
+                let cut = [Sync, Store, Log].map(|role| episode((Kind::CutFrom(Relay), role)));
+                each.chain(cut).collect()
+            }
+            Ordeal::Crowd => {
+                let faults = iproduct!([Kind::Kill, Kind::Pause], [Log, Store, Relay, Sync]);
+                let faults = faults.filter(|(_, role)| nodes.contains(role));
+                faults.map(|(kind, role)| Episode::of(kind, role, 0, A_WHILE / 2)).collect()
+            }
             Ordeal::NoSpace => {
                 iproduct!([1, 4].map(Kind::NoSpace), [Store, Log]).map(episode).collect()
             }
@@ -219,11 +265,18 @@ impl Schedule {
         match ordeal {
             // As many as `deploy/haproxy.cfg` names.
             Ordeal::Balanced => resize(Sync, 2),
+            Ordeal::Relays => resize(Relay, TREE),
             Ordeal::NoQuorum => resize(Store, 6),
             Ordeal::Grow => nodes = vec![Sync],
             _ => {}
         }
         Self { seed, ordeal, nodes, episodes }
+    }
+
+    /// Adds relays until there are enough for some to hang below others.
+    pub fn grow_tree(&mut self) {
+        let relays = self.nodes.iter().filter(|&&role| role == Role::Relay).count();
+        self.nodes.extend(vec![Role::Relay; TREE - relays]);
     }
 
     /// Consecutive seeds begin with each kind of fault in turn.

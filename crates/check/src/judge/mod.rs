@@ -21,7 +21,7 @@ mod values;
 
 use std::fmt;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 pub use timing::{Times, Worst};
 
 use crate::record::{Record, Severity};
@@ -29,7 +29,7 @@ use crate::record::{Record, Severity};
 /// One fault tends to spoil every later poll, so only the first few of each kind are kept.
 const KEPT_PER_PROMISE: usize = 5;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Promise {
     Durable,
     /// The part of Durable that says that a retry has no second effect.
@@ -113,6 +113,9 @@ pub fn judge(record: &Record) -> Verdict {
         }
     }
     record.clubs.iter().for_each(|club| clubs::judge(record, club, &mut verdict));
+    for probe in record.probes.iter().filter(|probe| !probe.allowed.contains(&probe.found)) {
+        verdict.broken(probe.promise, format!("{probe:?}"));
+    }
     containment::judge(record, &mut verdict);
     typing::judge(record, &mut verdict);
     timing::judge(record, &mut verdict);

@@ -89,6 +89,10 @@ impl Rig {
             Kind::CutFrom(role) => {
                 self.cut(self.targets(role, 0).into_iter().flat_map(both_ways));
             }
+            Kind::Lag(ms) => self.slow(everyone.flat_map(both_ways), Duration::from_millis(ms)),
+            Kind::LagAll(ms) => {
+                self.slow(iproduct!(everyone.clone(), everyone), Duration::from_millis(ms));
+            }
             Kind::Flicker => self.flicker(fault.detail).await,
             Kind::OldDisk => self.nodes[target].roll_back().await?,
             Kind::EmptyDisk => {
@@ -138,10 +142,14 @@ impl Rig {
         Ok(String::new())
     }
 
-    /// Links know nodes by their address, since members come and go.
     fn cut(&self, directions: impl IntoIterator<Item = (usize, usize)>) {
+        self.slow(directions, Duration::MAX);
+    }
+
+    /// Links know nodes by their address, since members come and go.
+    fn slow(&self, directions: impl IntoIterator<Item = (usize, usize)>, lag: Duration) {
         let host = |node: usize| usize::from(self.nodes[node].ip.octets()[3]) - 1;
-        self.links.cut(directions.into_iter().map(|(from, to)| (host(from), host(to))));
+        self.links.slow(directions.into_iter().map(|(from, to)| (host(from), host(to))), lag);
     }
 
     async fn flicker(&self, seed: u64) {

@@ -1,9 +1,10 @@
-//! The network between nodes: a TCP proxy in front of each, which can hold back either direction.
+//! The network between nodes: a TCP proxy in front of each, which can slow or hold back either
+//! direction.
 //!
 //! Held bytes arrive when the link heals, as retransmitted packets would. The sender of a
 //! connection is found through `/proc`, so nothing here needs root.
 
-use std::{collections::HashSet, net::SocketAddr, sync::Arc};
+use std::{collections::HashMap, net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use procfs::process::{FDTarget, Process};
@@ -15,12 +16,13 @@ use tokio::{
     },
     sync::{OnceCell, watch},
     task::{JoinSet, spawn_blocking},
+    time::timeout,
 };
 
 use super::node::Pid;
 
-/// The directions that are cut, as `(from, to)`.
-type Cuts = HashSet<(usize, usize)>;
+/// For how long each direction, as `(from, to)`, holds what it carries.
+type Cuts = HashMap<(usize, usize), Duration>;
 
 pub struct Links {
     cuts: watch::Sender<Cuts>,
@@ -53,8 +55,9 @@ impl Links {
         Ok(Self { cuts, _proxies: proxies })
     }
 
-    pub fn cut(&self, directions: impl IntoIterator<Item = (usize, usize)>) {
-        self.cuts.send_modify(|cuts| cuts.extend(directions));
+    /// Bytes that come while others are held queue behind them, so they take up to twice the lag.
+    pub fn slow(&self, directions: impl IntoIterator<Item = (usize, usize)>, lag: Duration) {
+        self.cuts.send_modify(|cuts| cuts.extend(directions.into_iter().map(|way| (way, lag))));
     }
 
     pub fn heal(&self) {
@@ -108,7 +111,9 @@ impl Connection {
             if any_cut {
                 // A caller that cannot be found has gone, and its bytes must not slip through.
                 let Some(caller) = self.caller().await? else { return Ok(()) };
-                cuts.wait_for(|cuts| !cuts.contains(&direction(caller))).await?;
+                let lag = cuts.borrow().get(&direction(caller)).copied().unwrap_or_default();
+                let healed = cuts.wait_for(|cuts| !cuts.contains_key(&direction(caller)));
+                timeout(lag, healed).await.ok().transpose()?;
             }
             if length == 0 {
                 return Ok(());

@@ -59,7 +59,7 @@ impl Admin {
 
     /// Joins so many silent users to these rooms that their bodies take the path of a big room's.
     pub(super) async fn fill(&self, rooms: &[&String], seed: u64) -> Result<()> {
-        let users = (0..AUDIENCE).map(|n| format!("@silent{n}.{seed}:{SERVER_NAME}")).collect_vec();
+        let users = silent_users(seed);
         let joins =
             rooms.iter().map(|room| self.post("members", json!({"room": room, "users": users})));
         for request in [self.import(&users, DEVICE)].into_iter().chain(joins) {
@@ -76,14 +76,47 @@ impl Admin {
 
     /// A device of a new account. Unlike a registration, this is cheap and can be repeated.
     pub(super) async fn newcomer(&self, caller: &mut Caller, seed: u64) -> Option<Device> {
-        let user = [format!("{}.{seed}", caller.run.label())];
-        let imported = caller.demand(&self.import(&user, DEVICE), &[200]).await;
-        let mut device = caller.device.clone();
-        device.user_id = format!("@{}:{SERVER_NAME}", user[0]);
-        device.device_id = DEVICE.into();
-        device.access_token = outcomes(&imported, 0).pop_first()?;
-        Some(device)
+        self.newcomers(caller, seed, 1).await?.pop()
     }
+
+    pub(super) async fn newcomers(
+        &self,
+        caller: &mut Caller,
+        seed: u64,
+        count: usize,
+    ) -> Option<Vec<Device>> {
+        let name = |_| format!("@{}.{seed}:{SERVER_NAME}", caller.run.label());
+        let users = (0..count).map(name).collect_vec();
+        let imported = caller.demand(&self.import(&users, DEVICE), &[200]).await;
+        let devices = users.into_iter().enumerate().map(|(entry, user)| {
+            let mut device = caller.device.clone();
+            (device.user_id, device.device_id) = (user, DEVICE.into());
+            device.access_token = outcomes(&imported, entry).pop_first()?;
+            Some(device)
+        });
+        devices.collect()
+    }
+
+    /// Joins users to a room in one commit, through whichever node takes members.
+    pub(super) async fn join(
+        &self,
+        caller: &mut Caller,
+        room: &str,
+        users: Vec<&String>,
+    ) -> Option<Reply> {
+        let request = self.post("members", json!({"room": room, "users": users}));
+        caller.restlessness = 1.0;
+        loop {
+            let reply = caller.demand(&request, &[200, 400, 403, 404]).await.replies.pop()?;
+            if !reply.body["error"].as_str().is_some_and(|error| error.contains("sync role")) {
+                return Some(reply);
+            }
+        }
+    }
+}
+
+pub fn silent_users(seed: u64) -> Vec<String> {
+    (0..AUDIENCE).map(|n| format!("@silent{n}.{seed}:{SERVER_NAME}")).collect()
 }
 
 /// Those that log out first join the lobby. The caller's device must be a reader's.

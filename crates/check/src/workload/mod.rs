@@ -13,10 +13,12 @@
 //! | A host and a guest, anew every few seconds | Knock, ban, mention, redact, read and type, one thing at a time, and sync with random filters |
 //! | Two remote servers, of which one keeps going offline | Are in some of the rooms, and talk on branches of their own in one |
 //! | A tinkerer | Changes a profile, a push rule and the like, and reads them back |
+//! | An errand runner, with new accounts each time | Races for names and aliases, changes passwords, joins remote rooms and the like, and looks at the result |
 //! | An operator | Imports accounts, whose devices are used and logged out |
 
 mod caller;
 mod clubs;
+mod errands;
 mod exports;
 mod imports;
 mod looks;
@@ -177,6 +179,7 @@ impl Workload {
         }
         load.write(&members[0], |caller| clubs::clubs(caller, admin.clone(), seed));
         load.write(&members[0], |caller| settings::settings(caller, admin.clone(), seed).map(drop));
+        load.write(&members[0], |caller| errands::run(caller, admin.clone(), remote.clone(), seed));
         load.write(&members[0], |caller| imports::imports(caller, admin, lobby, seed));
         load.write(&members[0], |caller| exports::collect(caller, remotes.servers().to_vec()));
         for (server, tip) in branches {

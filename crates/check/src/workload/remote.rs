@@ -215,7 +215,7 @@ pub async fn notes(mut caller: Caller, remote: RemoteServer, recipient: Device) 
     }
 }
 
-async fn deliver(
+pub async fn deliver(
     run: &Run,
     remote: &RemoteServer,
     room: &str,

@@ -1,7 +1,8 @@
-//! Further clients for two ordeals: loners who need few partitions, and a flood.
+//! Further clients for three ordeals: loners who need few partitions, a crowd, and a flood.
 
-use std::time::Duration;
+use std::{slice::from_ref, time::Duration};
 
+use anyhow::{Context, Result};
 use futures::future::join_all;
 use halyard_sim::{Method, escape};
 use serde_json::json;
@@ -10,11 +11,15 @@ use tokio::time::Instant;
 use super::{
     Workload,
     caller::{Attempt, Caller, Request, SILENCE},
-    writers::message,
+    create_room,
+    readers::{DIALECTS, Poller},
+    writers::{message, messages},
 };
 use crate::record::{Message, NEVER, Notice, Span};
 
 const LONERS: usize = 24;
+/// As many as one import takes.
+const CROWD: usize = 1000;
 /// Well over the 2,048 writes that may wait for one room.
 const FLOODERS: usize = 4000;
 const FLOOD: Duration = Duration::from_secs(8);
@@ -37,6 +42,23 @@ impl Workload {
                 while loner.caller.pause(300).await && loner.echo().await.is_some() {}
             });
         }
+    }
+
+    /// Each device polls as any other reader does, in a room with a message every second.
+    pub async fn add_crowd(&mut self) -> Result<()> {
+        let mut caller = self.caller(&self.key_owner.clone());
+        let devices = self.admin.newcomers(&mut caller, self.seed, CROWD).await;
+        let devices = devices.context("the crowd was not imported")?;
+        let room = create_room(&devices[..1], "12").await?;
+        let users = devices.iter().map(|device| &device.user_id).collect();
+        self.admin.join(&mut caller, &room, users).await.context("the crowd did not join")?.ok()?;
+        for (device, section) in devices.iter().zip(DIALECTS.iter().cycle()) {
+            let poller = Poller::new(self.caller(device), section, true, from_ref(&room));
+            self.readers.spawn(poller.run());
+        }
+        self.write(&devices[0], |caller| messages(caller, room.clone(), 1000));
+        self.rooms.push((devices[0].clone(), room));
+        Ok(())
     }
 
     /// Gives the number of writes that were refused as too many.

@@ -18,10 +18,14 @@ use crate::record::{
 
 /// After a write with a transaction id, how likely the writer is to retry any earlier one.
 const LATE_RETRIES: f64 = 0.05;
+/// Near the limit on an event, for one message in a hundred.
+const LARGE_BODY: usize = 60_000;
 
 pub fn message(device: &Device, room: &str, label: &str) -> Request {
     let path = format!("/rooms/{}/send/m.room.message/{label}", escape(room));
-    let body = json!({"msgtype": "m.text", "body": label, "padding": "-".repeat(600)});
+    // Labels count up. A large body takes another path than its neighbours, and can overtake none.
+    let padding = if label.ends_with("00") { LARGE_BODY } else { 600 };
+    let body = json!({"msgtype": "m.text", "body": label, "padding": "-".repeat(padding)});
     Request::new(device, Method::PUT, &path, Some(&body))
 }
 

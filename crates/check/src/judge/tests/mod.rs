@@ -264,6 +264,7 @@ fn each_time_bound_holds_for_the_outages_that_it_covers() {
     };
     assert_eq!(slow(Severity::Death), [Prompt, WritesResume, Takeover]);
     assert_eq!(slow(Severity::Single), [Prompt]);
+    assert_eq!(slow(Severity::Sluggish), [Prompt]);
     assert_eq!(slow(Severity::Beyond), []);
 }
 
@@ -622,4 +623,15 @@ fn a_parent_that_comes_late_leaves_a_gap_and_is_never_synced_after_its_child() {
     assert_eq!(gapped(true, &[]), []);
     assert_eq!(gapped(false, &[]), [Durable]);
     assert_eq!(gapped(true, &["b"]), [Ordered]);
+}
+
+#[test]
+fn an_errand_must_find_one_of_the_outcomes_that_its_writes_allow() {
+    let found = |found: u8| {
+        let (found, allowed) = (found.into(), vec![0.into(), 1.into()]);
+        let probe = Probe { promise: Once, subject: String::new(), found, allowed, at: 0 };
+        broken_by(|r| r.probes.push(probe))
+    };
+    assert_eq!(found(1), []);
+    assert_eq!(found(2), [Once]);
 }
