@@ -70,9 +70,9 @@ enum Command {
         /// Multiplies the 80 messages a second
         #[arg(long, default_value_t = 1)]
         pace: usize,
-        /// Add a thousand polling devices in one room
+        /// Add this many polling devices in one room
         #[arg(long)]
-        crowd: bool,
+        crowd: Option<usize>,
         #[arg(long)]
         out: PathBuf,
     },
@@ -130,8 +130,8 @@ async fn main() -> Result<ExitCode> {
             let mut workload =
                 Workload::start(&server, admin, &remotes, rand::random::<u32>().into(), pace)
                     .await?;
-            if crowd {
-                workload.add_crowd().await?;
+            if let Some(size) = crowd {
+                workload.add_crowd(size).await?;
             }
             println!("the load is running");
             timeout(Duration::from_secs(seconds), ctrl_c()).await.unwrap_or(Ok(()))?;

@@ -39,6 +39,8 @@ pub const REMOTE_NAMES: [&str; 2] = ["remote.test", "flaky.test"];
 pub const CALM: Duration = Duration::from_secs(2);
 /// How far a copy of a disk falls behind before it is put back.
 const COPY_AGES: Duration = Duration::from_secs(3);
+/// Over the 4,096 users from which a worker puts their next requests off.
+const CROWD: usize = 5000;
 
 /// Plays a schedule. The nodes' logs and `record.json` are left in the setup's directory.
 pub async fn play(schedule: &Schedule, setup: &Setup) -> Result<Record> {
@@ -69,7 +71,7 @@ struct Session {
 impl Session {
     async fn follow(&mut self, schedule: &Schedule) -> Result<()> {
         if self.ordeal == Ordeal::Crowd {
-            self.workload.add_crowd().await?;
+            self.workload.add_crowd(CROWD).await?;
         }
         sleep(CALM).await;
         if self.ordeal == Ordeal::Flicker {

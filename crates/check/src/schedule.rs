@@ -16,7 +16,7 @@ const EPISODES: usize = 5;
 const UNTIL_REBUILT: Duration = Duration::from_secs(18);
 /// Long enough for a detour to try its direct link again.
 const A_WHILE: Duration = Duration::from_secs(6);
-/// Round trips of 40 to 80 ms, which is well below the 200 ms that a cluster may have.
+/// Round trips of 40 to 80 ms, about the most that a cluster should have.
 const TOLERABLE_LAG_MS: u64 = 20;
 /// Round trips of 300 to 600 ms, at which a node looks dead about half the time.
 const HEAVY_LAG_MS: u64 = 150;
@@ -170,9 +170,9 @@ pub enum Ordeal {
     Flicker,
     /// One node's links are slow, and then all, so that nodes take each other for congested
     SlowLinks,
-    /// Each of a tree of relays fails in turn, and then nodes lose all their relays
+    /// Each of a tree of relays fails in turn, then nodes lose all their relays, and then all die
     Relays,
-    /// Each message of one room wakes a thousand polls, while a node of each role fails
+    /// Each message of one room wakes 5,000 polls, while a node of each role fails
     Crowd,
     /// Disks fill up until writes to them fail. Needs root
     NoSpace,
@@ -243,7 +243,10 @@ impl Schedule {
                 let kinds = kinds.skip(seed as usize % TREE).zip(0..TREE);
                 let each = kinds.map(|(&kind, rank)| Episode::of(kind, Relay, rank, A_WHILE));
                 let cut = [Sync, Store, Log].map(|role| episode((Kind::CutFrom(Relay), role)));
-                each.chain(cut).collect()
+                let kill = |rank| Episode::of(Kind::Kill, Relay, rank, UNTIL_REBUILT).faults;
+                let all =
+                    Episode { faults: (0..TREE).flat_map(kill).collect(), lasts: UNTIL_REBUILT };
+                each.chain(cut).chain([all]).collect()
             }
             Ordeal::Crowd => {
                 let faults = iproduct!([Kind::Kill, Kind::Pause], [Log, Store, Relay, Sync]);

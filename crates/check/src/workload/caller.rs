@@ -77,6 +77,11 @@ impl Caller {
         Self { worker: self.worker, restlessness: self.restlessness, ..self.another() }
     }
 
+    /// Starts at the first worker, and hardly ever leaves one that serves it.
+    pub fn at_first_worker(self) -> Self {
+        Self { worker: 0, restlessness: 0.001, ..self }
+    }
+
     /// Waits for about this long. Returns whether the writers are to go on.
     pub async fn pause(&mut self, millis: u64) -> bool {
         sleep(Duration::from_millis(self.rng.random_range(millis / 2..=millis * 3 / 2))).await;

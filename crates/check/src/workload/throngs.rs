@@ -18,8 +18,8 @@ use super::{
 use crate::record::{Message, NEVER, Notice, Span};
 
 const LONERS: usize = 24;
-/// As many as one import takes.
-const CROWD: usize = 1000;
+/// How many of a crowd are imported, joined or first synced at once.
+const ARRIVALS: usize = 250;
 /// Well over the 2,048 writes that may wait for one room.
 const FLOODERS: usize = 4000;
 const FLOOD: Duration = Duration::from_secs(8);
@@ -44,20 +44,34 @@ impl Workload {
         }
     }
 
-    /// Each device polls as any other reader does, in a room with a message every second.
-    pub async fn add_crowd(&mut self) -> Result<()> {
+    /// Devices that poll as any other reader does, in one quiet room. They keep to one worker
+    /// until it fails, and then all move to the next.
+    pub async fn add_crowd(&mut self, size: usize) -> Result<()> {
         let mut caller = self.caller(&self.key_owner.clone());
-        let devices = self.admin.newcomers(&mut caller, self.seed, CROWD).await;
-        let devices = devices.context("the crowd was not imported")?;
-        let room = create_room(&devices[..1], "12").await?;
-        let users = devices.iter().map(|device| &device.user_id).collect();
-        self.admin.join(&mut caller, &room, users).await.context("the crowd did not join")?.ok()?;
-        for (device, section) in devices.iter().zip(DIALECTS.iter().cycle()) {
-            let poller = Poller::new(self.caller(device), section, true, from_ref(&room));
-            self.readers.spawn(poller.run());
+        let host = self.admin.newcomer(&mut caller, self.seed).await.context("no host")?;
+        let room = create_room(from_ref(&host), "12").await?;
+        let mut crowd = Vec::new();
+        for first in (0..size).step_by(ARRIVALS) {
+            let devices = self.admin.newcomers(&mut caller, self.seed, ARRIVALS.min(size - first));
+            let devices = devices.await.context("the crowd was not imported")?;
+            let users = devices.iter().map(|device| &device.user_id).collect();
+            self.admin.join(&mut caller, &room, users).await.context("it did not join")?.ok()?;
+            crowd.extend(devices);
         }
-        self.write(&devices[0], |caller| messages(caller, room.clone(), 1000));
-        self.rooms.push((devices[0].clone(), room));
+        for devices in crowd.chunks(ARRIVALS) {
+            let pollers = devices.iter().zip(DIALECTS.iter().cycle()).map(|(device, section)| {
+                let caller = self.caller(device).at_first_worker();
+                let mut poller = Poller::new(caller, section, true, from_ref(&room));
+                async move {
+                    poller.poll(Duration::ZERO).await;
+                    poller
+                }
+            });
+            let pollers = join_all(pollers).await;
+            self.readers.extend(pollers.into_iter().map(Poller::run));
+        }
+        self.write(&host, |caller| messages(caller, room.clone(), 1500));
+        self.rooms.push((host, room));
         Ok(())
     }
 
