@@ -269,9 +269,9 @@ fn a_disk_of_another_node_cluster_or_version_or_in_use_is_refused() {
     assert!(matches!(cluster.open_error(other_cluster), OpenError::OtherCluster(_)));
     assert_eq!(Disk::open(own.clone()).unwrap().groups().unwrap(), [GROUP]);
 
-    let version_2 = [&crc32fast::hash(&[2]).to_le_bytes()[..], &[2]].concat();
-    fs::write(own.dir.join("identity"), version_2).unwrap();
-    assert!(matches!(cluster.open_error(own), OpenError::UnknownFormat { found: 2, .. }));
+    let version_1 = [&crc32fast::hash(&[1]).to_le_bytes()[..], &[1]].concat();
+    fs::write(own.dir.join("identity"), version_1).unwrap();
+    assert!(matches!(cluster.open_error(own), OpenError::UnknownFormat { found: 1, .. }));
 }
 
 fn fill(cluster: &Cluster, node: usize) {
