@@ -50,10 +50,11 @@ impl Joined {
         let typing = room
             .typing()
             .filter(|typing| {
-                since.map_or(!typing.value.is_empty(), |since| typing.position > since)
+                let is_anyone_typing = || typing.value.clone().next().is_some();
+                since.map_or_else(is_anyone_typing, |since| typing.position > since)
             })
             .filter(|_| limit_of(filter.limit) > 0 && allows_type(filter, room.id(), "m.typing"))
-            .map(|typing| typing.value.iter().filter(|user| is_shown(user)).cloned().collect());
+            .map(|typing| typing.value.filter(|user| is_shown(user)).cloned().collect());
         let mut receipts = Vec::new();
         if limit_of(filter.limit) > usize::from(typing.is_some())
             && allows_type(filter, room.id(), "m.receipt")

@@ -57,7 +57,7 @@ pub trait RoomSource: Sync {
     fn memberships(&self) -> &[At<Option<Membership>>];
 
     /// Who is typing, and when that last changed.
-    fn typing(&self) -> Option<&At<Arc<[OwnedUserId]>>>;
+    fn typing(&self) -> Option<At<impl Iterator<Item = &OwnedUserId> + Clone>>;
 
     /// Steps that cover the range, oldest first.
     fn steps(

@@ -65,9 +65,9 @@ impl Directory {
     /// Returns the room, if it is followed and its list of typists changed.
     pub fn note_typing(&mut self, record: &TypingRecord, position: Position) -> Option<Arc<Room>> {
         let changed = self.typists.take_in(record, position);
-        let room = changed.then(|| self.room(&record.room)).flatten()?;
+        let room = self.room(&record.room)?;
         room.set_typing(self.typists.of(&record.room));
-        Some(room)
+        changed.then_some(room)
     }
 
     /// Returns the room, and a position since which it has not changed.

@@ -11,19 +11,18 @@ use std::{
 use halyard_model::{Position, ReadMark};
 use halyard_protocol::At;
 use parking_lot::Mutex;
-use ruma::{OwnedRoomId, OwnedUserId};
+use ruma::OwnedRoomId;
 use tokio::{sync::Notify, time::Instant};
 
 use crate::{
     pending::{Arrival, Pending},
     recent::Recent,
+    typing::Typing,
     user::User,
 };
 
 const MOST_MEMBERS_TOLD_AT_ONCE: u32 = 20;
 const MOST_MEMBERS_SERVED_BY_LEADER: u32 = 300;
-
-pub type Typing = Option<At<Arc<[OwnedUserId]>>>;
 
 pub struct Room {
     pub id: OwnedRoomId,

@@ -1,9 +1,10 @@
 //! Who is typing, in every room of the server.
 //!
 //! A token can only tell changes that have a position. So when a typist's time runs out, a worker
-//! that follows the room appends the record that they did not.
+//! that follows the room appends the record that they did not. The log may not take it for a
+//! while, so answers leave the typist out meanwhile.
 
-use std::{collections::HashMap, time::Duration};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use halyard_answer::Few;
 use halyard_model::{Position, TypingRecord};
@@ -12,13 +13,13 @@ use quick_cache::unsync::Cache;
 use ruma::{OwnedRoomId, OwnedUserId, RoomId};
 use tokio::time::Instant;
 
-use crate::room::Typing;
-
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(120);
 const MOST_TYPISTS_IN_A_ROOM: usize = 100;
 const QUIET_ROOMS_KEPT: usize = 100_000;
 /// How long the workers that follow a room have to end overdue typing in it.
 const PATIENCE: Duration = Duration::from_secs(3);
+
+pub type Typing = Option<At<Arc<[Typist]>>>;
 
 pub struct Typists {
     /// Searched whole for overdue typists, so they are held in the map's own memory.
@@ -27,7 +28,8 @@ pub struct Typists {
     quiet: Cache<OwnedRoomId, Position>,
 }
 
-struct Typist {
+#[derive(Clone)]
+pub struct Typist {
     user: OwnedUserId,
     until: Instant,
     /// Of their latest notice.
@@ -44,7 +46,7 @@ impl Typists {
         let Some(At { position, value }) = self.active.get(room) else {
             return self.quiet.peek(room).map(|&position| At { position, value: [].into() });
         };
-        Some(At { position: *position, value: value.iter().map(|one| one.user.clone()).collect() })
+        Some(At { position: *position, value: value[..].into() })
     }
 
     /// Returns whether the room's list changed.
@@ -58,8 +60,10 @@ impl Typists {
         let list = self.active.entry(room.clone()).or_insert(At { position, value: Few::new() });
         let typist = Typist { user: user.clone(), until, position, outgoing: *outgoing };
         if let Some(known) = list.value.iter_mut().find(|known| known.user == *user) {
-            *known = typist;
-            return false;
+            // Answers may have left them out since their time ran out.
+            let had_ended = std::mem::replace(known, typist).if_still_typing().is_none();
+            list.position = if had_ended { position } else { list.position };
+            return had_ended;
         }
         let has_room = list.value.len() < MOST_TYPISTS_IN_A_ROOM;
         if has_room {
@@ -111,6 +115,10 @@ impl Typists {
 }
 
 impl Typist {
+    pub fn if_still_typing(&self) -> Option<&OwnedUserId> {
+        (Instant::now() < self.until).then_some(&self.user)
+    }
+
     /// Every worker makes the same record, so that the log keeps one.
     fn ending(&self, room: &RoomId) -> TypingRecord {
         let (room, user) = (room.to_owned(), self.user.clone());

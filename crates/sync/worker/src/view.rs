@@ -26,6 +26,7 @@ use crate::{
     past::{Past, widen},
     recent::{Recent, Versions},
     room::Glance,
+    typing::Typist,
     user::User,
     worker::Shared,
 };
@@ -190,8 +191,9 @@ impl<B: Backend> RoomSource for View<'_, B> {
         &self.standing.memberships
     }
 
-    fn typing(&self) -> Option<&At<Arc<[OwnedUserId]>>> {
-        self.followed.as_ref()?.typing.as_ref()
+    fn typing(&self) -> Option<At<impl Iterator<Item = &OwnedUserId> + Clone>> {
+        let At { position, value } = self.followed.as_ref()?.typing.as_ref()?;
+        Some(At { position: *position, value: value.iter().filter_map(Typist::if_still_typing) })
     }
 
     async fn steps(&self, after: Position, upto: Position) -> Result<Few<Arc<Step>>> {

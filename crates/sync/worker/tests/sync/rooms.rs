@@ -1,5 +1,7 @@
 //! What a device is told about its rooms.
 
+use std::time::Duration;
+
 use std::sync::Arc;
 
 use halyard_model::*;
@@ -261,6 +263,26 @@ async fn typing_wakes_the_poll_when_it_starts_and_when_it_runs_out() {
     let (poll, mut elsewhere) = (ann.park(&worker).await, ann.clone());
     assert_eq!(typists(ann.woken(poll).await), json!([]));
     assert_eq!(typists(elsewhere.sync(&idle).await), json!([]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn typing_is_shown_until_it_runs_out_though_the_log_cannot_record_that() {
+    let (world, worker, mut ann) = ann_and_bob().await;
+    world.lock().refuses_appends = true;
+    let start =
+        || world.lock().order(Record::Typing(TypingRecord::new(room("r"), user("bob"), 1000)));
+    let typists =
+        |response| joined(&response, "r")["ephemeral"]["events"][0]["content"]["user_ids"].clone();
+    for _ in 0..2 {
+        start();
+        tokio::time::sleep(Duration::from_millis(900)).await;
+        assert_eq!(typists(ann.clone().sync(&worker).await), json!([user("bob")]));
+    }
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    assert_eq!(typists(ann.sync(&worker).await), json!([]));
+    let poll = ann.park(&worker).await;
+    start();
+    assert_eq!(typists(ann.woken(poll).await), json!([user("bob")]));
 }
 
 #[tokio::test(start_paused = true)]

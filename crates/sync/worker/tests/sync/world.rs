@@ -36,6 +36,8 @@ pub struct Inner {
     /// While this is `Some`, workers hear of no records.
     pub withheld: Option<Vec<Update>>,
     pub stalled: bool,
+    /// As when the log's disks are full: fences still pass.
+    pub refuses_appends: bool,
     /// Partitions that fail every request, after a while.
     pub down: BTreeSet<PartitionId>,
     /// A partition that refuses reads at once, and how many it has refused.
@@ -135,6 +137,7 @@ impl World {
             reads: Vec::new(),
             bodies_fetched: 0,
             carries_bodies: false,
+            refuses_appends: false,
             fences: 0,
             reading: 0,
             most_reads_at_once: 0,
@@ -359,6 +362,9 @@ impl Backend for World {
     }
 
     async fn append(&self, records: Vec<Record>) -> Result<()> {
+        if self.lock().refuses_appends {
+            return Err(Error::unavailable("the log is full"));
+        }
         records.into_iter().for_each(|record| self.lock().order(record));
         Ok(())
     }
