@@ -51,11 +51,31 @@ We expected a gain, from the run above that was not alternated. Three builds of 
 
 Only the initial sync gains beyond the noise, by about a millisecond. That is not worth tripling every install, so we use none.
 
+## Ruling out the simulator
+
+In the runs above at 18,000/s and more, the simulator's own tasks started 12 to 25 ms late at p99, and we suspected it of
+the miss. It had two faults. Each write made an error ahead of need, which with `RUST_BACKTRACE` set takes a backtrace
+under a global lock (`7ea12ce`). And a process keeps at most 1,024 writes unanswered, only 50 ms of them, so `pairs` now
+plays from two (`941de08`).
+
+Mending them did not meet the goal. These are six runs of 10 s at 20,000/s on a quiet machine, at `941de08` and `9b2411e`
+in turn, whose write paths are the same:
+
+| | | | | | | |
+|---|---|---|---|---|---|---|
+| p99, ms | 270 | 391 | 614 | 96 | 110 | 135 |
+| The server's cores, of 8 | 7.7 | 7.7 | 7.7 | 7.4 | 7.4 | 7.3 |
+| The simulator's cores, of 24 | 3.7 | 3.7 | 3.5 | 3.7 | 3.6 | 3.6 |
+| Its lateness at p99, ms | 4.3 | 4.3 | 3.7 | 4.2 | 3.8 | 4.2 |
+| Writes that met its cap, of 199,924 | 86,672 | 100,641 | 130,231 | 0 | 0 | 6,544 |
+
+The cap is now 100 ms of writes, so it binds only once the goal is lost. The server is at its limit: the three bad runs
+cost 197 to 203 µs a delivery and the others 184 to 187, and 200 is all that 8 cores have.
+
 ## What bounds it
 
 An event is three HTTP exchanges, one send and two syncs, and costs 350 to 375 µs at 20,000/s: 7 of the 8 cores. Offered
-25,000/s, the fat build delivered 19,300 in its one run. The simulator keeps at most 1,024 writes unanswered, which may
-cap that, and at these rates its own tasks start up to 25 ms late.
+25,000/s, the fat build delivered 19,300 in its one run, which the simulator may have capped.
 
 The profile is flat. At 18,000/s on a busy machine:
 

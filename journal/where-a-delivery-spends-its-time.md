@@ -49,7 +49,7 @@ half is flat again: the allocator 4%, decoding the query 2%, three token checksu
 | `mimalloc` never returning pages | Run once: 33.3 and 310 µs. Noise again |
 | Remembering the parsed token and user for each connection | On paper. About 6% of the profile, and nothing behind a proxy that shares connections |
 | Rendering a room's section once for all who have the same token | On paper. It helps where a worker has a crowd in one room. In Tern a worker has one or two members of most rooms |
-| Reading no request until the whole crowd is answered | On paper. It only moves work, and holds up those devices' other rooms |
+| Reading no request until the whole crowd is answered | Rejected on paper, since it only moves work. [Built later](#answering-the-whole-crowd-first) |
 
 ## A mass wake-up
 
@@ -62,9 +62,27 @@ limits these runs as much as the server does. The table shows **no gain in the l
 added a stall. Two more runs, read wake-up by wake-up, had 53 to 58 ms for all ten in one, and 57 to 131 in the other
 with no pattern. We put the outliers down to the machine, and did not prove it.
 
-On a quiet machine at `74ed9dc`, the last answer of ten wake-ups took 75.3, 81 and 81 ms, so 75 is still missed. At 30 µs
-a response the server needs 38 ms of all eight cores, and the figure is the worst of 100,000 answers. We did not find
-where the rest goes. [Link-time optimisation](the-write-path.md#link-time-optimisation) made no difference.
+On a quiet machine at `74ed9dc`, the last answer of ten wake-ups took 75.3, 81 and 81 ms, so 75 was still missed.
+[Link-time optimisation](the-write-path.md#link-time-optimisation) made no difference.
+
+### Answering the whole crowd first
+
+A device asks again as soon as it is answered, and reading that request costs about as much as the answer did. So the last
+device waited for the others' answers and for their next requests too. Two changes in `9b2411e` put the answers first:
+
+- While 4,096 users or more are being woken, a connection that has just been answered waits before it reads again.
+- Between turns a waker goes behind the tasks that are ready. Tokio's `yield_now` made it wait for the sockets' too.
+
+The two builds took turns on a quiet machine, two runs at a time. We did not time the two changes apart.
+
+| `wake-10k` | Before (`941de08`) | After (`9b2411e`) |
+|---|---|---|
+| Last answer of ten wake-ups, ms | 83.5, 77.3, 94.2, 80.9, 81.9, 74.2 | 73.7, 67.6, 71.2, 72.7, 68.6, 65.3 |
+| Their median | 81 | 70 |
+| Median answer, ms | 37 to 45 | 36 to 40 |
+
+The work is only moved. The price is that any device answered during such a wake-up, in the crowd or not, has its next
+request held. A hold ends at the first turn after 60 ms, and a request waits for one crowd at most.
 
 ## Initial sync
 
