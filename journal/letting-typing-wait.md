@@ -51,3 +51,15 @@ copy of the first. Reading caught that, and so did the fault check. The id is no
 **Eight workers looked up every typed-in room**, to see whether another server should hear of it: 1,250 calls a second each.
 The worker that takes the notice already asks the room's partition whether the user is a member. It now asks for the
 servers in the same packet, and marks the record.
+
+## When a notice runs out
+
+The fault check twice saw a notice of one second shown after its time.
+
+| Seen | Cause | Change |
+|---|---|---|
+| For 4 s, while the log's disks were full | Running out is a record, and the log took none | An answer leaves out typists whose time is up. The record only wakes the polls |
+| By a worker that had been cut off for 3 s | It counted the time from when it heard | It counts from its last call to the feed that left nothing behind |
+
+For the second we weighed a time in the record, which needs clocks that agree, and a weaker promise. Counting from the last
+call needs neither, and errs towards ending early.

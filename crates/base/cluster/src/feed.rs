@@ -2,14 +2,14 @@
 //!
 //! Subscribers see every record once and in order, or an explicit [`Update::Restart`].
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Duration};
 
 use halyard_model::{Error, Frontier, Position, Record, Result};
 use parking_lot::Mutex;
-use tokio::{sync::watch, time::timeout};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout},
+};
 
 use crate::{
     Batcher, Cluster, Tail,
@@ -43,6 +43,8 @@ pub enum Update {
 pub struct Batch {
     /// Never empty. The last record has the position of `frontier_after`.
     pub runs: Vec<Run>,
+    /// None of the records is older, however late they come.
+    pub ordered_after: Instant,
     pub frontier_after: Arc<Frontier>,
 }
 
@@ -72,12 +74,11 @@ impl Subscription {
 
     /// Everything since the last update. Safe to cancel.
     pub async fn next(&mut self) -> Update {
-        let (frontier, runs) = self.tail.after(Mark::from(&*self.frontier)).await;
+        let update = self.tail.after(Mark::from(&*self.frontier)).await;
+        let (Update::Batch(Batch { frontier_after: frontier, .. }) | Update::Restart(frontier)) =
+            &update;
         self.frontier = frontier.clone();
-        match runs {
-            Some(runs) => Update::Batch(Batch { runs, frontier_after: frontier }),
-            None => Update::Restart(frontier),
-        }
+        update
     }
 }
 
@@ -152,14 +153,9 @@ impl Feed {
     }
 
     async fn step(&self, cluster: &Cluster) -> Result<()> {
-        let (tail, mut frontier) = (&self.0.tail, self.current());
+        let (tail, frontier, asked) = (&self.0.tail, self.current(), Instant::now());
         match cluster.follow(Mark::from(&*frontier)).await? {
-            Followed::Runs(runs) if runs.is_empty() => tail.beat(),
-            Followed::Runs(runs) => {
-                let advancing = Arc::make_mut(&mut frontier);
-                runs.iter().flat_map(|run| &run[..]).for_each(|record| advancing.advance(record));
-                tail.extend(runs, frontier);
-            }
+            Followed::Runs(runs) => tail.take_reply(runs, asked),
             Followed::Trimmed => {
                 tail.restart(cluster.frontier().await?);
                 tracing::warn!(from = %frontier.position, "fell behind the log's tail; reloading");

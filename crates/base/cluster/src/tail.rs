@@ -6,9 +6,15 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use halyard_model::{Frontier, MapChange, Passenger, Position, Record};
-use tokio::{sync::watch, time::timeout};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout},
+};
 
-use crate::calls::{Followed, MapNews, Mark, Run};
+use crate::{
+    Batch, Update,
+    calls::{Followed, MapNews, Mark, Run},
+};
 
 /// About 20 s of the peak load in `workloads/tern.toml`.
 const KEPT_BYTES: usize = 32 << 20;
@@ -24,11 +30,19 @@ pub struct Tail(watch::Sender<Stretch>);
 
 struct Stretch {
     frontier: Arc<Frontier>,
-    /// Each run with the position just before it.
-    runs: VecDeque<(Position, Run)>,
+    runs: VecDeque<Kept>,
+    /// Whatever was ordered before this moment has arrived.
+    whole_at: Instant,
     bytes: usize,
     beats: u64,
     map_changes: VecDeque<Arc<MapChange>>,
+}
+
+struct Kept {
+    /// The position just before the run.
+    before: Position,
+    ordered_after: Instant,
+    run: Run,
 }
 
 impl Tail {
@@ -55,17 +69,36 @@ impl Tail {
                 let after = Position(before.0 + run.len() as u64);
                 stretch.bytes += bytes_of(&run);
                 stretch.note_map_changes(&run);
-                stretch.runs.push_back((before, run));
+                stretch.runs.push_back(Kept { before, ordered_after: stretch.whole_at, run });
                 before = after;
             }
             assert_eq!(before, frontier.position, "the records do not lead to the frontier");
             stretch.frontier = frontier;
             while stretch.bytes > KEPT_BYTES
-                && let Some((_, oldest)) = stretch.runs.pop_front()
+                && let Some(oldest) = stretch.runs.pop_front()
             {
-                stretch.bytes -= bytes_of(&oldest);
+                stretch.bytes -= bytes_of(&oldest.run);
             }
         });
+    }
+
+    /// Adds a source's reply to a call made at `asked`. No runs are a beat.
+    pub(crate) fn take_reply(&self, runs: Vec<Run>, asked: Instant) {
+        let is_cut_short = runs.iter().map(bytes_of).sum::<usize>() >= REPLY_BYTES;
+        if runs.is_empty() {
+            self.beat();
+        } else {
+            let mut frontier = self.frontier();
+            let advancing = Arc::make_mut(&mut frontier);
+            runs.iter().flat_map(|run| &run[..]).for_each(|record| advancing.advance(record));
+            self.extend(runs, frontier);
+        }
+        if !is_cut_short {
+            self.0.send_if_modified(|stretch| {
+                stretch.whole_at = asked;
+                false
+            });
+        }
     }
 
     /// What a node lacks whose map has `version`.
@@ -92,7 +125,7 @@ impl Tail {
         let stretch = timeout(BEAT_WAIT, news).await.ok()?.ok()?;
         let Some(runs) = stretch.runs_after(mark) else { return Some(Followed::Trimmed) };
         let mut bytes = 0;
-        let fitting = runs.take_while(|run| {
+        let fitting = runs.map(|kept| &kept.run).take_while(|run| {
             let fits = bytes < REPLY_BYTES;
             bytes += bytes_of(run);
             fits
@@ -100,13 +133,18 @@ impl Tail {
         Some(Followed::Runs(fitting.cloned().collect()))
     }
 
-    /// Waits until the tail has moved on from `mark`. Returns the frontier and the runs up to it,
-    /// if they are still kept.
-    pub(crate) async fn after(&self, mark: Mark) -> (Arc<Frontier>, Option<Vec<Run>>) {
+    /// Waits until the tail has moved on from `mark`.
+    pub(crate) async fn after(&self, mark: Mark) -> Update {
         let mut watching = self.0.subscribe();
         let moved = watching.wait_for(|stretch| Mark::from(&*stretch.frontier) != mark);
         let stretch = moved.await.expect("this tail holds the sender");
-        (stretch.frontier.clone(), stretch.runs_after(mark).map(|runs| runs.cloned().collect()))
+        let frontier_after = stretch.frontier.clone();
+        let mut kept = stretch.runs_after(mark).into_iter().flatten().peekable();
+        let Some(&&Kept { ordered_after, .. }) = kept.peek() else {
+            return Update::Restart(frontier_after);
+        };
+        let runs = kept.map(|kept| kept.run.clone()).collect();
+        Update::Batch(Batch { runs, ordered_after, frontier_after })
     }
 
     pub(crate) async fn reach(&self, mark: Mark) -> Arc<Frontier> {
@@ -120,7 +158,8 @@ impl Tail {
 
 impl Stretch {
     fn empty(frontier: Arc<Frontier>, beats: u64) -> Self {
-        Self { frontier, runs: VecDeque::new(), bytes: 0, beats, map_changes: VecDeque::new() }
+        let (runs, map_changes) = Default::default();
+        Self { frontier, runs, whole_at: Instant::now(), bytes: 0, beats, map_changes }
     }
 
     fn note_map_changes(&mut self, run: &Run) {
@@ -136,13 +175,13 @@ impl Stretch {
         self.frontier.epoch == mark.epoch && self.frontier.position > mark.position
     }
 
-    fn runs_after(&self, mark: Mark) -> Option<impl Iterator<Item = &Run>> {
+    fn runs_after(&self, mark: Mark) -> Option<impl Iterator<Item = &Kept>> {
         let first = if self.is_past(mark) {
-            self.runs.binary_search_by_key(&mark.position, |(before, _)| *before).ok()?
+            self.runs.binary_search_by_key(&mark.position, |kept| kept.before).ok()?
         } else {
             (self.frontier.epoch == mark.epoch).then_some(self.runs.len())?
         };
-        Some(self.runs.range(first..).map(|(_, run)| run))
+        Some(self.runs.range(first..))
     }
 }
 
@@ -235,8 +274,22 @@ mod tests {
         let tail = empty_tail();
         let runs: Vec<_> = (0..40).map(|_| push(&tail, REPLY_BYTES / size_of::<Hint>())).collect();
         assert_eq!(tail.follow(mark(0)).await, Some(Followed::Trimmed));
-        assert!(tail.after(mark(0)).await.1.is_none());
+        assert!(matches!(tail.after(mark(0)).await, Update::Restart(_)));
         assert!(tail.follow(mark(30)).await == Some(Followed::Runs(vec![runs[30].clone()])));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn records_count_as_no_newer_than_the_last_call_that_left_nothing_behind() {
+        let (source, tail, mut asked) = (empty_tail(), empty_tail(), Vec::new());
+        for users in [0, REPLY_BYTES / size_of::<Hint>(), 0, 0] {
+            tokio::time::advance(Duration::from_secs(1)).await;
+            asked.push(Instant::now());
+            tail.take_reply(vec![push(&source, users)], Instant::now());
+        }
+        for (position, call) in [(1, 0), (2, 0), (3, 2)] {
+            let Update::Batch(batch) = tail.after(mark(position)).await else { panic!("trimmed") };
+            assert_eq!(batch.ordered_after, asked[call]);
+        }
     }
 
     #[tokio::test]

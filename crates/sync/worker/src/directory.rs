@@ -10,6 +10,7 @@ use halyard_model::{Frontier, Hint, Position, ReadMark, RoomTotals, TypingRecord
 use halyard_protocol::At;
 use ruma::{RoomId, UserId};
 use rustc_hash::FxHashMap;
+use tokio::time::Instant;
 
 use crate::{
     recent::Recent,
@@ -63,8 +64,13 @@ impl Directory {
     }
 
     /// Returns the room, if it is followed and its list of typists changed.
-    pub fn note_typing(&mut self, record: &TypingRecord, position: Position) -> Option<Arc<Room>> {
-        let changed = self.typists.take_in(record, position);
+    pub fn note_typing(
+        &mut self,
+        record: &TypingRecord,
+        position: Position,
+        began: Instant,
+    ) -> Option<Arc<Room>> {
+        let changed = self.typists.take_in(record, position, began);
         let room = self.room(&record.room)?;
         room.set_typing(self.typists.of(&record.room));
         changed.then_some(room)

@@ -111,7 +111,8 @@ fn route(directory: &mut Directory, batch: &Batch) -> Routed {
                 }
             }
             Record::Typing(record) => {
-                typed.extend(directory.note_typing(record, position).map(|room| (position, room)));
+                let room = directory.note_typing(record, position, batch.ordered_after);
+                typed.extend(room.map(|room| (position, room)));
             }
             Record::MapChange(_) => {}
         }

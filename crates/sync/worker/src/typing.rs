@@ -50,13 +50,12 @@ impl Typists {
     }
 
     /// Returns whether the room's list changed.
-    pub fn take_in(&mut self, record: &TypingRecord, position: Position) -> bool {
+    pub fn take_in(&mut self, record: &TypingRecord, position: Position, began: Instant) -> bool {
         let TypingRecord { room, user, timeout_ms, outgoing, .. } = record;
         if *timeout_ms == 0 {
             return self.stop(room, user, position);
         }
-        let until =
-            Instant::now() + Duration::from_millis((*timeout_ms).into()).min(LONGEST_TIMEOUT);
+        let until = began + Duration::from_millis((*timeout_ms).into()).min(LONGEST_TIMEOUT);
         let list = self.active.entry(room.clone()).or_insert(At { position, value: Few::new() });
         let typist = Typist { user: user.clone(), until, position, outgoing: *outgoing };
         if let Some(known) = list.value.iter_mut().find(|known| known.user == *user) {
@@ -137,7 +136,7 @@ mod tests {
         const WORKERS: usize = 400;
         let typing = TypingRecord::new(owned_room_id!("!r:a"), owned_user_id!("@ann:a"), 1000);
         let mut typists = Typists::new();
-        typists.take_in(&typing, Position(1));
+        typists.take_in(&typing, Position(1), Instant::now());
         tokio::time::advance(Duration::from_secs(1) + PATIENCE).await;
 
         let endings = |is_followed| {
@@ -149,7 +148,7 @@ mod tests {
         assert_eq!(followed.len(), 100 * WORKERS);
         assert!(followed.iter().all(|ending| *ending == followed[0]));
 
-        typists.take_in(&typing, Position(2));
+        typists.take_in(&typing, Position(2), Instant::now());
         tokio::time::advance(Duration::from_secs(1)).await;
         assert_ne!(typists.overdue(WORKERS, |_| true)[0].id, followed[0].id);
     }

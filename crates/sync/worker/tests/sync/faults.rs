@@ -26,8 +26,7 @@ async fn a_worker_that_is_behind_waits_instead_of_answering_from_the_past() {
     world.lock().withheld = Some(Vec::new());
     world.send("r", [message("bob", "acknowledged")]);
     let poll = ann.park(&worker).await;
-    let withheld = world.lock().withheld.take().unwrap();
-    withheld.into_iter().for_each(|update| world.lock().announce(update));
+    world.lock().release();
     assert_eq!(bodies(&ann.woken(poll).await, "r"), ["acknowledged"]);
 }
 

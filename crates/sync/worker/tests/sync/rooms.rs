@@ -1,11 +1,10 @@
 //! What a device is told about its rooms.
 
-use std::time::Duration;
-
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use halyard_model::*;
-use serde_json::json;
+use serde_json::{Value, json};
+use tokio::time::sleep;
 
 use crate::{client::*, world::*};
 
@@ -127,7 +126,7 @@ async fn filters_hide_events_without_hiding_state_or_waking_the_poll() {
         Change::resolving(StateKey::new("y", ""), Some(event("bob", "y", Some(""), json!({})))),
         |_| {},
     );
-    tokio::time::sleep(POLL / 2).await;
+    sleep(POLL / 2).await;
     world.send("r", [event("bob", "x.state", Some(""), json!({}))]);
     let response = ann.woken(poll).await;
     assert_eq!(response["rooms"]["join"].as_object().unwrap().len(), 1);
@@ -251,14 +250,16 @@ async fn receipts_are_folded_and_private_ones_go_only_to_their_owner() {
     );
 }
 
+fn typists(response: Value) -> Value {
+    joined(&response, "r")["ephemeral"]["events"][0]["content"]["user_ids"].clone()
+}
+
 #[tokio::test(start_paused = true)]
 async fn typing_wakes_the_poll_when_it_starts_and_when_it_runs_out() {
     let (world, worker, mut ann) = ann_and_bob().await;
     let idle = world.worker();
     let poll = ann.park(&worker).await;
     world.lock().order(Record::Typing(TypingRecord::new(room("r"), user("bob"), 1000)));
-    let typists =
-        |response| joined(&response, "r")["ephemeral"]["events"][0]["content"]["user_ids"].clone();
     assert_eq!(typists(ann.woken(poll).await), json!([user("bob")]));
     let (poll, mut elsewhere) = (ann.park(&worker).await, ann.clone());
     assert_eq!(typists(ann.woken(poll).await), json!([]));
@@ -271,18 +272,26 @@ async fn typing_is_shown_until_it_runs_out_though_the_log_cannot_record_that() {
     world.lock().refuses_appends = true;
     let start =
         || world.lock().order(Record::Typing(TypingRecord::new(room("r"), user("bob"), 1000)));
-    let typists =
-        |response| joined(&response, "r")["ephemeral"]["events"][0]["content"]["user_ids"].clone();
     for _ in 0..2 {
         start();
-        tokio::time::sleep(Duration::from_millis(900)).await;
+        sleep(Duration::from_millis(900)).await;
         assert_eq!(typists(ann.clone().sync(&worker).await), json!([user("bob")]));
     }
-    tokio::time::sleep(Duration::from_millis(100)).await;
+    sleep(Duration::from_millis(100)).await;
     assert_eq!(typists(ann.sync(&worker).await), json!([]));
     let poll = ann.park(&worker).await;
     start();
     assert_eq!(typists(ann.woken(poll).await), json!([user("bob")]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_worker_that_hears_of_typing_late_gives_it_no_more_time() {
+    let (world, worker, mut ann) = ann_and_bob().await;
+    world.lock().withheld = Some(Vec::new());
+    world.lock().order(Record::Typing(TypingRecord::new(room("r"), user("bob"), 1000)));
+    sleep(Duration::from_secs(1)).await;
+    world.lock().release();
+    assert_eq!(typists(ann.sync(&worker).await), json!([]));
 }
 
 #[tokio::test(start_paused = true)]

@@ -288,9 +288,14 @@ impl Inner {
     pub fn order(&mut self, record: Record) {
         Arc::make_mut(&mut self.frontier).advance(&record);
         self.announce(Update::Batch(Batch {
+            ordered_after: tokio::time::Instant::now(),
             runs: vec![[record].into()],
             frontier_after: self.frontier.clone(),
         }));
+    }
+
+    pub fn release(&mut self) {
+        self.withheld.take().into_iter().flatten().for_each(|update| self.announce(update));
     }
 
     pub fn announce(&mut self, update: Update) {
