@@ -31,6 +31,7 @@ impl Session {
             (Ordeal::Grow, _) => self.grow().await,
             (Ordeal::ForceOld, _) => self.force_with_old_disk(role, rank).await,
             (Ordeal::Overload, _) => self.overload().await,
+            (Ordeal::Trimmed, _) => self.outlast_the_logs(turn).await,
             (Ordeal::NoQuorum, _) => self.lose_quorum(turn).await,
             (Ordeal::Move, _) => self.back_up_and_restore().await,
             (Ordeal::Return, _) => self.force_recovery(role, rank).await,
@@ -217,6 +218,39 @@ impl Session {
         let refused = flood.await?;
         sleep(CALM).await;
         self.note(format!("A flood, of which {refused} got 429"), Severity::Beyond, start);
+        Ok(())
+    }
+
+    /// The worker wakes behind the log's tail, and with requests that are minutes old.
+    async fn outlast_the_logs(&mut self, rank: usize) -> Result<()> {
+        let start = self.workload.now();
+        self.rig.inflict(&Episode::of(Kind::Pause, Role::Sync, 1, Duration::MAX)).await?;
+        sleep(CALM).await;
+        // As a load balancer would. A remote server never leaves a worker that is only silent.
+        let urls = self.rig.client_urls();
+        self.homeserver.set_urls(&urls[..1])?;
+        self.workload.age().await;
+        // Only a restart empties the tail this soon.
+        let logs = [0, 1, 2].map(|rank| self.rig.pick(Role::Log, rank));
+        for name in &logs {
+            self.rig.node(name).kill().await?;
+        }
+        logs.iter().try_for_each(|name| self.rig.node(name).start())?;
+        sleep(CALM).await;
+        self.homeserver.set_urls(&urls)?;
+        self.rig.repair().await?;
+        self.rig.until_in_order().await?;
+        sleep(CALM).await;
+        self.note("A worker sleeps, and the log restarts".into(), Severity::Beyond, start);
+
+        for role in [Role::Store, Role::Log] {
+            self.suffer(&Episode::of(Kind::EmptyDisk, role, rank, CALM)).await?;
+            self.rig.until_in_order().await?;
+            // Now the rebuilt copies are needed.
+            for other in 0..3 {
+                self.suffer(&Episode::of(Kind::Pause, role, other, CALM)).await?;
+            }
+        }
         Ok(())
     }
 

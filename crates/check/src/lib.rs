@@ -50,7 +50,8 @@ pub async fn play(schedule: &Schedule, setup: &Setup) -> Result<Record> {
     let admin = Admin::new(rig.admin_urls(), rig.admin_password().await?)?;
     let workload = Workload::start(&homeserver, admin, &remotes, schedule.seed, 1).await?;
     let rng = Xoshiro256PlusPlus::seed_from_u64(schedule.seed);
-    let mut session = Session { rig, workload, outages: Vec::new(), ordeal: schedule.ordeal, rng };
+    let (outages, ordeal) = (Vec::new(), schedule.ordeal);
+    let mut session = Session { rig, homeserver, workload, outages, ordeal, rng };
     let breakdown = session.follow(schedule).await.err().map(|error| format!("{error:#}"));
     let mut record = session.workload.finish().await;
     record.outages = session.outages;
@@ -62,6 +63,7 @@ pub async fn play(schedule: &Schedule, setup: &Setup) -> Result<Record> {
 /// A cluster under load, and what has been done to it.
 struct Session {
     rig: Rig,
+    homeserver: Homeserver,
     workload: Workload,
     outages: Vec<Outage>,
     ordeal: Ordeal,

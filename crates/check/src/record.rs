@@ -386,6 +386,8 @@ pub struct RoomAnswer {
     pub event_count: usize,
     pub messages: Vec<String>,
     pub unread: Option<usize>,
+    /// Senders in a lazy reader's timeline whose member event is not in the same answer.
+    pub unexplained: Vec<String>,
 }
 
 /// A fault, from its start until the cluster was whole again.

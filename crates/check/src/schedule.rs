@@ -194,6 +194,8 @@ pub enum Ordeal {
     Return,
     /// Thousands of clients write to one room at once
     Overload,
+    /// A worker sleeps until the logs have been trimmed, and then disks are rebuilt from snapshots
+    Trimmed,
     /// Two of six stores fail
     NoQuorum,
 }
@@ -269,6 +271,11 @@ impl Schedule {
             // As many as `deploy/haproxy.cfg` names.
             Ordeal::Balanced => resize(Sync, 2),
             Ordeal::Relays => resize(Relay, TREE),
+            // Every store holds every partition, and no relay paces the writes.
+            Ordeal::Trimmed => {
+                resize(Store, 3);
+                resize(Relay, 0);
+            }
             Ordeal::NoQuorum => resize(Store, 6),
             Ordeal::Grow => nodes = vec![Sync],
             _ => {}

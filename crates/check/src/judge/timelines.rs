@@ -71,6 +71,9 @@ impl<'a> Timelines<'a> {
         if part.limited && is_whole && !follows_gap && part.event_count < TIMELINE_LIMIT {
             case.broken(Promise::Exact, format!("limited without need: {part:?}"));
         }
+        if !part.unexplained.is_empty() {
+            case.broken(Promise::Exact, format!("lacks the member events of senders: {part:?}"));
+        }
         *after_gap |= part.limited;
         for label in &part.messages {
             let Some(&place) = self.places.get(label.as_str()) else {

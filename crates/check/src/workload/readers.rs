@@ -205,7 +205,12 @@ impl Poller {
         let typists = events(&part["ephemeral"]).iter().map(|event| &event["content"]["user_ids"]);
         answer.typists.extend(typists.filter_map(Value::as_array).flatten().filter_map(text));
         let unread = part["unread_notifications"]["notification_count"].as_u64();
+        let members = events(&part[self.section]).iter().chain(timeline);
+        let members = members.filter(|event| event["type"] == MEMBER);
+        let senders = timeline.iter().map(|event| &event["sender"]).filter(|_| self.lazy);
+        let unexplained = senders.filter(|&by| members.clone().all(|m| m["state_key"] != *by));
         answer.rooms.push(RoomAnswer {
+            unexplained: unexplained.filter_map(text).collect(),
             unread: unread.map(|count| count as usize),
             room: room.into(),
             limited: part["timeline"]["limited"] == true,

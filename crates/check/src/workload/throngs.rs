@@ -1,4 +1,4 @@
-//! Further clients for three ordeals: loners who need few partitions, a crowd, and a flood.
+//! Further clients for some ordeals: loners who need few partitions, a crowd, ballast, and a flood.
 
 use std::{slice::from_ref, time::Duration};
 
@@ -20,6 +20,9 @@ use crate::record::{Message, NEVER, Notice, Span};
 const LONERS: usize = 24;
 /// How many of a crowd are imported, joined or first synced at once.
 const ARRIVALS: usize = 250;
+const BALLAST_WRITERS: usize = 4;
+/// Well over the 20,000 entries that a replica keeps.
+const BALLAST: usize = 32_000;
 /// Well over the 2,048 writes that may wait for one room.
 const FLOODERS: usize = 4000;
 const FLOOD: Duration = Duration::from_secs(8);
@@ -73,6 +76,21 @@ impl Workload {
         self.write(&host, |caller| messages(caller, room.clone(), 1500));
         self.rooms.push((host, room));
         Ok(())
+    }
+
+    /// Fills the Raft logs of some partitions, and the log's, with writes that nobody reads.
+    pub async fn age(&mut self) {
+        let callers = [(); BALLAST_WRITERS].map(|()| self.caller(&self.key_owner.clone()));
+        let (admin, seed) = (&self.admin, self.seed);
+        let writers = callers.map(async |mut caller| {
+            caller.device = admin.newcomer(&mut caller, seed).await?;
+            let path = format!("/user/{}/account_data/ballast", escape(&caller.device.user_id));
+            for number in 0..BALLAST {
+                caller.write(Method::PUT, &path, &json!({"number": number})).await.replies.pop()?;
+            }
+            Some(())
+        });
+        join_all(writers).await;
     }
 
     /// Gives the number of writes that were refused as too many.

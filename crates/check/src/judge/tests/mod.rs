@@ -184,6 +184,7 @@ fn wrong_state_breaks_exact() {
     assert_breaks(Exact, |r| answer(r, 0, 0).changes.push(topic(Some("branch"))));
     assert_breaks(Exact, |r| history(r).push("invented".into()));
     assert_breaks(Exact, |r| answer(r, 0, 2).rooms[0].limited = true);
+    assert_breaks(Exact, |r| answer(r, 0, 2).rooms[0].unexplained.push(VIC.into()));
     assert_breaks(Exact, |r| answer(r, 0, 0).in_timelines.push(topic(Some("branch"))));
 }
 
