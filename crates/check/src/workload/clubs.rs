@@ -23,9 +23,9 @@ use crate::record::{
 
 const ACTS: usize = 40;
 const VISIBILITIES: [&str; 3] = ["joined", "invited", "shared"];
-const BRIEF_TYPING: Micros = SECOND;
+pub const BRIEF_TYPING: Micros = SECOND;
 /// For a worker's timer to fire.
-const LAPSE_MARGIN: Micros = SECOND / 2;
+pub const LAPSE_MARGIN: Micros = SECOND / 2;
 /// Longer than the bound on waking, and shorter than a silence.
 const PARKED_MS: u64 = 3000;
 

@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 use super::{
     Admin, PATIENCE,
     caller::{Caller, Request, Written},
+    clubs::{BRIEF_TYPING, LAPSE_MARGIN},
     imports::silent_users,
     remote::deliver,
 };
@@ -53,6 +54,15 @@ pub async fn run(mut caller: Caller, admin: Admin, remote: RemoteServer, seed: u
             6 => errand.mute_and_relate().await,
             _ => errand.present_wrong_tokens().await,
         };
+    }
+}
+
+/// Keeps a notice running out, so that most faults begin while one does.
+pub async fn lapses(mut caller: Caller, admin: Admin, seed: u64) {
+    caller.restlessness = 1.0;
+    while caller.pause(100).await {
+        let Some(mut errand) = Errand::begin(caller.beside(), &admin, seed).await else { return };
+        while caller.run.is_writing() && errand.let_typing_lapse().await.is_some() {}
     }
 }
 
@@ -270,6 +280,21 @@ impl Errand {
         self.look(&guest, &format!("/sync?since={foreign}")).await?;
         let notes = events(&self.look(&guest, "/sync").await?.body["to_device"]).len();
         self.expect(Durable, "the notes left after another device's token", notes, 1);
+        Some(())
+    }
+
+    /// Gives nothing if a copy of the notice may still land.
+    async fn let_typing_lapse(&mut self) -> Option<()> {
+        let host = self.host.clone();
+        let path = format!("/rooms/<room>/typing/{}", escape(&host.user_id));
+        let body = json!({"typing": true, "timeout": BRIEF_TYPING / 1000});
+        let request = self.request(&host, Method::PUT, &path, body);
+        (self.caller.demand(&request, &[200]).await.doubtful == 0).then_some(())?;
+        sleep(Duration::from_micros(BRIEF_TYPING + LAPSE_MARGIN)).await;
+        let synced = self.look(&host, "/sync").await?.body;
+        let mut shown = events(&synced["rooms"][JOIN][&self.room]["ephemeral"]).iter();
+        let is_shown = shown.any(|event| event["content"]["user_ids"] == json!([host.user_id]));
+        self.expect(Fresh, "whether a notice that ran out is shown", is_shown, false);
         Some(())
     }
 

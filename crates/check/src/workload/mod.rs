@@ -180,6 +180,7 @@ impl Workload {
         load.write(&members[0], |caller| clubs::clubs(caller, admin.clone(), seed));
         load.write(&members[0], |caller| settings::settings(caller, admin.clone(), seed).map(drop));
         load.write(&members[0], |caller| errands::run(caller, admin.clone(), remote.clone(), seed));
+        load.write(&members[0], |caller| errands::lapses(caller, admin.clone(), seed));
         load.write(&members[0], |caller| imports::imports(caller, admin, lobby, seed));
         load.write(&members[0], |caller| exports::collect(caller, remotes.servers().to_vec()));
         for (server, tip) in branches {
