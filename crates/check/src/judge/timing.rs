@@ -59,7 +59,13 @@ pub fn judge(record: &Record, verdict: &mut Verdict) {
         ..Worst::default()
     });
     verdict.times = Times([calm].into_iter().chain(rows).collect());
+    // A parent that was held back counts as sent with its child, but is a second transaction.
+    let children = record.messages.iter().filter(|m| record.after_gaps.contains(&m.label));
+    let sent_later: HashMap<_, _> =
+        children.filter_map(|child| Some((child.after.as_deref()?, child.span.end))).collect();
     for (span, what) in record.writes().dedup().filter(|(span, _)| span.end != NEVER) {
+        let start = sent_later.get(what).copied().filter(|&start| start <= span.end);
+        let span = Span { start: start.unwrap_or(span.start), ..span };
         measure(record, verdict, Delay::Write, span, format_args!("a write ({what})"));
     }
     for (span, user, change) in wakes(record) {

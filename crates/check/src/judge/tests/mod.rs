@@ -636,3 +636,18 @@ fn an_errand_must_find_one_of_the_outcomes_that_its_writes_allow() {
     assert_eq!(found(1), []);
     assert_eq!(found(2), [Once]);
 }
+
+#[test]
+fn a_held_back_parent_and_its_child_are_timed_as_two_writes() {
+    let is_late = |child_end, parent_end| {
+        let broken = broken_by(|r| {
+            r.after_gaps.insert("c".into());
+            r.messages[2].after = Some("b".into());
+            (r.messages[1].span, r.messages[2].span) = (span(0, parent_end), span(0, child_end));
+        });
+        broken.contains(&WritesResume)
+    };
+    assert!(!is_late(900, 1800));
+    assert!(is_late(1100, 1200));
+    assert!(is_late(100, 1200));
+}
