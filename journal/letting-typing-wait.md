@@ -62,4 +62,12 @@ The fault check twice saw a notice of one second shown after its time.
 | By a worker that had been cut off for 3 s | It counted the time from when it heard | It counts from its last call to the feed that left nothing behind |
 
 For the second we weighed a time in the record, which needs clocks that agree, and a weaker promise. Counting from the last
-call needs neither, and errs towards ending early.
+call needs neither, but ended notices up to 200 ms early on a quiet feed, which the check also caught. So the first 250 ms
+of a record's apparent age do not count.
+
+## Late signals do not wait
+
+We had reasoned that a failover of a second plus 500 ms fits in Prompt's two. A saturated worker is later than that. On
+[1,000 machines](climbing-to-tern.md#1000-machines-3-log-90-relays-280-stores-497-workers) the one breach in ten minutes at the
+peak was a receipt that took 2,282 ms, and on 120 overloaded ones 15 of the 32 that the logs kept were receipts or typing, none over
+2.4 s. Now a signal that is 500 ms old when the worker has it wakes the room at once. A test holds that; those runs were not repeated.

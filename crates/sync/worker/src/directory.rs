@@ -68,9 +68,9 @@ impl Directory {
         &mut self,
         record: &TypingRecord,
         position: Position,
-        began: Instant,
+        ordered_after: Instant,
     ) -> Option<Arc<Room>> {
-        let changed = self.typists.take_in(record, position, began);
+        let changed = self.typists.take_in(record, position, ordered_after);
         let room = self.room(&record.room)?;
         room.set_typing(self.typists.of(&record.room));
         changed.then_some(room)

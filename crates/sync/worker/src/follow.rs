@@ -3,12 +3,14 @@
 //! A position is published only after everyone whom its records may concern knows that a body is
 //! due. Nothing here waits for a body before reading on.
 
-use std::{collections::BTreeMap, sync::Arc, time::Instant};
+use std::{collections::BTreeMap, sync::Arc};
 
 use futures::{Stream, StreamExt};
 use halyard_answer::{Few, Prepared};
 use halyard_cluster::{Batch, Source, Update};
 use halyard_model::{Commit, CommitNo, Frontier, PartitionId, Passenger, Position, Record, Result};
+
+use tokio::time::Instant;
 
 use crate::{
     Backend,
@@ -30,6 +32,12 @@ struct Wanted {
     about_room: bool,
     rooms: Few<Arc<Room>>,
     users: Few<Arc<User>>,
+}
+
+#[derive(Clone, Copy)]
+struct Age {
+    ordered_after: Instant,
+    heard: Instant,
 }
 
 pub async fn follow<B: Backend>(shared: Arc<Shared<B>>, updates: impl Stream<Item = Update>) {
@@ -54,7 +62,7 @@ fn restart<B: Backend>(shared: &Arc<Shared<B>>, frontier: Arc<Frontier>) {
 }
 
 fn take_in<B: Backend>(shared: &Arc<Shared<B>>, batch: &Batch) {
-    let heard = Instant::now();
+    let age = Age { ordered_after: batch.ordered_after, heard: Instant::now() };
     let (wanted, typed) = route(&mut shared.directory.write(), batch);
     let mut changed: Vec<_> = typed.iter().map(|(position, room)| (room, *position)).collect();
     for (_, body) in &wanted {
@@ -78,12 +86,13 @@ fn take_in<B: Backend>(shared: &Arc<Shared<B>>, batch: &Batch) {
         }
     }
     if !carried.is_empty() {
-        tokio::spawn(unload(shared.clone(), carried, heard));
+        tokio::spawn(unload(shared.clone(), carried, age));
     }
     for (partition, wanted) in by_partition {
-        tokio::spawn(fetch(shared.clone(), partition, wanted, heard));
+        tokio::spawn(fetch(shared.clone(), partition, wanted, age));
     }
-    shared.waker.wake_followers(typed.into_iter().map(|(_, room)| (room, News::Signals)).collect());
+    let typed = typed.into_iter().map(|(_, room)| (room, News::Signals)).collect();
+    shared.waker.wake_followers(typed, age.ordered_after);
 }
 
 type Routed = (Vec<(PartitionId, Wanted)>, Vec<(Position, Arc<Room>)>);
@@ -121,21 +130,20 @@ fn route(directory: &mut Directory, batch: &Batch) -> Routed {
     (wanted, typed)
 }
 
-async fn unload<B>(shared: Arc<Shared<B>>, carried: Vec<(Wanted, Passenger)>, heard: Instant) {
+async fn unload<B>(shared: Arc<Shared<B>>, carried: Vec<(Wanted, Passenger)>, age: Age) {
     shared.counters.carried_bodies.increment(carried.len() as u64);
     let mut rooms = Vec::new();
     for (wanted, passenger) in carried {
         rooms.extend(hand_over(&shared, wanted, Ok(passenger.body())).await);
     }
-    shared.waker.wake_followers(rooms);
-    shared.counters.wake.record(heard.elapsed());
+    wake(&shared, rooms, age);
 }
 
 async fn fetch<B: Backend>(
     shared: Arc<Shared<B>>,
     partition: PartitionId,
     wanted: Vec<Wanted>,
-    heard: Instant,
+    age: Age,
 ) {
     shared.counters.bodies.increment(wanted.len() as u64);
     let commits = wanted.iter().map(|body| body.commit).collect();
@@ -150,22 +158,25 @@ async fn fetch<B: Backend>(
     for (wanted, body) in wanted.into_iter().zip(bodies) {
         match body.transpose() {
             Some(body) => rooms.extend(hand_over(&shared, wanted, body).await),
-            None => drop(tokio::spawn(fetch_large(shared.clone(), partition, wanted, heard))),
+            None => drop(tokio::spawn(fetch_large(shared.clone(), partition, wanted, age))),
         }
     }
-    shared.waker.wake_followers(rooms);
-    shared.counters.wake.record(heard.elapsed());
+    wake(&shared, rooms, age);
 }
 
 async fn fetch_large<B: Backend>(
     shared: Arc<Shared<B>>,
     partition: PartitionId,
     wanted: Wanted,
-    heard: Instant,
+    age: Age,
 ) {
     let body = shared.backend.large_body(partition, wanted.commit).await;
-    shared.waker.wake_followers(hand_over(&shared, wanted, body).await.into_vec());
-    shared.counters.wake.record(heard.elapsed());
+    wake(&shared, hand_over(&shared, wanted, body).await.into_vec(), age);
+}
+
+fn wake<B>(shared: &Shared<B>, rooms: Vec<(Arc<Room>, News)>, age: Age) {
+    shared.waker.wake_followers(rooms, age.ordered_after);
+    shared.counters.wake.record(age.heard.elapsed());
 }
 
 /// Returns the rooms whose followers are to be woken.

@@ -14,6 +14,8 @@ use ruma::{OwnedRoomId, OwnedUserId, RoomId};
 use tokio::time::Instant;
 
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(120);
+/// A quiet feed beats every 100 ms, so a new record may seem two beats old.
+const ORDINARY_AGE: Duration = Duration::from_millis(250);
 const MOST_TYPISTS_IN_A_ROOM: usize = 100;
 const QUIET_ROOMS_KEPT: usize = 100_000;
 /// How long the workers that follow a room have to end overdue typing in it.
@@ -50,11 +52,17 @@ impl Typists {
     }
 
     /// Returns whether the room's list changed.
-    pub fn take_in(&mut self, record: &TypingRecord, position: Position, began: Instant) -> bool {
+    pub fn take_in(
+        &mut self,
+        record: &TypingRecord,
+        position: Position,
+        ordered_after: Instant,
+    ) -> bool {
         let TypingRecord { room, user, timeout_ms, outgoing, .. } = record;
         if *timeout_ms == 0 {
             return self.stop(room, user, position);
         }
+        let began = Instant::now().min(ordered_after + ORDINARY_AGE);
         let until = began + Duration::from_millis((*timeout_ms).into()).min(LONGEST_TIMEOUT);
         let list = self.active.entry(room.clone()).or_insert(At { position, value: Few::new() });
         let typist = Typist { user: user.clone(), until, position, outgoing: *outgoing };

@@ -12,7 +12,6 @@ use tokio::{
 
 use crate::{crowd::Crowds, room::Room};
 
-/// With a failover of a second on top, this still keeps the promise of 2 s.
 const SIGNAL_DELAY: Duration = Duration::from_millis(500);
 const MOST_DELAYED: usize = 1 << 16;
 
@@ -46,11 +45,13 @@ impl Waker {
         (waker, task)
     }
 
-    pub fn wake_followers(&self, mut rooms: Vec<(Arc<Room>, News)>) {
+    /// News that has already been held up on its way waits no further.
+    pub fn wake_followers(&self, mut rooms: Vec<(Arc<Room>, News)>, ordered_after: Instant) {
+        let is_late = ordered_after.elapsed() >= SIGNAL_DELAY;
         rooms.sort_unstable_by_key(|(room, news)| (room.serial, *news));
         rooms.dedup_by_key(|(room, _)| room.serial);
         for (room, news) in rooms {
-            if news == News::Events || !room.is_crowded() || !self.delay(&room) {
+            if is_late || news == News::Events || !room.is_crowded() || !self.delay(&room) {
                 self.crowds.wake(room.take_wake());
             }
         }

@@ -85,6 +85,21 @@ async fn typing_in_a_crowded_room_waits_a_little_for_a_message_to_take_it_along(
 }
 
 #[tokio::test(start_paused = true)]
+async fn typing_that_reaches_a_worker_late_waits_no_further() {
+    let world = World::new();
+    let worker = world.worker();
+    let mut ann = crowd(&world, &worker, 30).await.remove(0);
+    let poll = ann.park(&worker).await;
+    world.lock().withheld = Some(Vec::new());
+    world.lock().order(Record::Typing(TypingRecord::new(room("r"), user("cara"), 60_000)));
+    sleep(Duration::from_millis(600)).await;
+    world.lock().release();
+    sleep(Duration::from_millis(5)).await;
+    assert!(poll.is_finished());
+    assert_eq!(pluck(&joined(&ann.woken(poll).await, "r")["ephemeral"], "/type"), ["m.typing"]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn polls_that_park_share_a_fence_and_need_none_when_they_wake() {
     let world = World::new();
     let worker = world.worker();

@@ -289,7 +289,7 @@ async fn a_worker_that_hears_of_typing_late_gives_it_no_more_time() {
     let (world, worker, mut ann) = ann_and_bob().await;
     world.lock().withheld = Some(Vec::new());
     world.lock().order(Record::Typing(TypingRecord::new(room("r"), user("bob"), 1000)));
-    sleep(Duration::from_secs(1)).await;
+    sleep(Duration::from_millis(1250)).await;
     world.lock().release();
     assert_eq!(typists(ann.sync(&worker).await), json!([]));
 }
