@@ -91,6 +91,8 @@ pub struct SignalAudit {
     /// Indices of writes that have not arrived, among the first `cursor`.
     awaited: Vec<usize>,
     cursor: usize,
+    /// The response being judged has a list of typists.
+    lists_typists: bool,
 }
 
 impl SignalAudit {
@@ -99,6 +101,7 @@ impl SignalAudit {
             let content: Value = serde_json::from_str(event.content.get()).unwrap_or_default();
             match &*event.kind {
                 "m.typing" => {
+                    self.lists_typists = true;
                     self.held.retain(|(kind, _), _| *kind != SignalKind::Typing);
                     for typist in content["user_ids"].as_array().into_iter().flatten() {
                         self.hold(SignalKind::Typing, typist.as_str().unwrap_or_default(), "");
@@ -140,6 +143,7 @@ impl SignalAudit {
         let mut indices = std::mem::take(&mut self.awaited);
         indices.extend(self.cursor..end);
         self.cursor = end;
+        let lists_typists = std::mem::take(&mut self.lists_typists);
 
         for index in indices {
             let write = &signals.writes[index];
@@ -153,10 +157,11 @@ impl SignalAudit {
                 SignalKind::Keys => keys_changed.contains(writer),
                 _ => signals.and_later(index).any(|write| write.value.as_ref() == held),
             };
-            if has_arrived {
-                arrived.push(write.scheduled);
-            } else {
+            if !has_arrived {
                 self.awaited.push(index);
+            } else if *kind != SignalKind::Typing || lists_typists {
+                // Ending a notice that has run out changes nothing, so no response delivers it.
+                arrived.push(write.scheduled);
             }
             let Some(acked) = write.acked else { continue };
             if !has_arrived {
