@@ -1,6 +1,9 @@
 //! Collects counts, latencies and violations from many tasks at once.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{
+    OnceLock,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
 
 use hdrhistogram::Histogram;
 use parking_lot::{Mutex, MutexGuard};
@@ -8,7 +11,7 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     checks::Violation,
-    clock::{self, Micros, micros},
+    clock::{self, Micros, micros, seconds},
     report::{Buckets, Counter, Counters, Latencies, Outcome, PhaseIndex, PhaseTotals, Second},
     workload::{Plan, Series},
 };
@@ -58,6 +61,7 @@ impl Shard {
 pub struct Stats {
     shards: Vec<Mutex<Shard>>,
     outcome: Mutex<Outcome>,
+    start: OnceLock<Micros>,
     /// By group, a moment shortly before the commit of its latest bulk change.
     uncommitted_at: Mutex<FxHashMap<usize, Micros>>,
 }
@@ -67,12 +71,14 @@ impl Stats {
         Self {
             shards: (0..SHARDS).map(|_| Mutex::default()).collect(),
             outcome: Mutex::default(),
+            start: OnceLock::new(),
             uncommitted_at: Mutex::default(),
         }
     }
 
     /// Until the run starts, nothing belongs to a phase.
     pub fn start_phases(&self, plan: &Plan, start: Micros) {
+        self.start.get_or_init(|| start);
         for shard in &self.shards {
             let starts = plan.phases().map(|(phase, _)| start + micros(phase.at_s.0));
             shard.lock().phase_starts = starts.collect();
@@ -133,9 +139,12 @@ impl Stats {
 
     pub fn take(&self, plan: &Plan) -> Outcome {
         let mut outcome = std::mem::take(&mut *self.outcome.lock());
-        outcome.phases.extend(plan.phases().map(|(phase, seconds)| PhaseTotals {
+        // A run that ends early has its rates taken over what was played.
+        let played = self.start.get().map_or(0, |&start| clock::now().saturating_sub(start));
+        outcome.seconds = seconds(played);
+        outcome.phases.extend(plan.phases().map(|(phase, length)| PhaseTotals {
             name: phase.name.clone(),
-            seconds,
+            seconds: (seconds(played) - phase.at_s.0).clamp(0.0, length),
             counters: Counters::default(),
         }));
         let mut sums: FxHashMap<_, [Histogram<u64>; 2]> = FxHashMap::default();

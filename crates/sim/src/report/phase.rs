@@ -37,7 +37,8 @@ impl PhaseReport {
                 latencies,
             }
         };
-        outcome.phases.iter().enumerate().map(report).collect()
+        let played = outcome.phases.iter().enumerate().filter(|(_, phase)| phase.seconds > 0.0);
+        played.map(report).collect()
     }
 }
 
