@@ -17,7 +17,7 @@ pub async fn create_account(cluster: &Cluster, user: OwnedUserId, password: Stri
 /// Also logs out all of the user's devices.
 pub async fn reset_password(cluster: &Cluster, user: OwnedUserId, password: String) -> Result<()> {
     let password_hash = passwords::hash(password).await?;
-    cluster.write(SetPassword { user, password_hash, log_out: Devices::All }).await
+    cluster.write(SetPassword { user, checked: None, password_hash, log_out: Devices::All }).await
 }
 
 /// A token that lets `uses` people register while registration is closed.

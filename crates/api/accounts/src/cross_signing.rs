@@ -21,10 +21,10 @@ async fn upload_keys(
         self_signing: body.self_signing_key.as_ref().map(Json::from),
         user_signing: body.user_signing_key.as_ref().map(Json::from),
     };
-    let upload = UploadSigningKeys { user, keys, reauthenticated: false };
+    let upload = UploadSigningKeys { user, keys, checked: None };
     if !ctx.cluster.write(upload.clone()).await? {
-        require_password(&ctx, &upload.user, body.auth.as_ref()).await?;
-        ctx.cluster.write(UploadSigningKeys { reauthenticated: true, ..upload }).await?;
+        let checked = Some(require_password(&ctx, &upload.user, body.auth.as_ref()).await?);
+        ctx.cluster.write(UploadSigningKeys { checked, ..upload }).await?;
     }
     Ok(upload_signing_keys::v3::Response::new())
 }

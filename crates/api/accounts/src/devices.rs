@@ -66,9 +66,9 @@ async fn delete_one(
     ctx: Ctx,
     Client { user, body, .. }: Client<delete_device::v3::Request>,
 ) -> ApiResult<delete_device::v3::Response> {
-    require_password(&ctx, &user, body.auth.as_ref()).await?;
+    let checked = Some(require_password(&ctx, &user, body.auth.as_ref()).await?);
     let devices = Devices::These(vec![body.device_id]);
-    ctx.cluster.write(DeleteDevices { user, devices }).await?;
+    ctx.cluster.write(DeleteDevices { user, checked, devices }).await?;
     Ok(delete_device::v3::Response::new())
 }
 
@@ -76,7 +76,9 @@ async fn delete_several(
     ctx: Ctx,
     Client { user, body, .. }: Client<delete_devices::v3::Request>,
 ) -> ApiResult<delete_devices::v3::Response> {
-    require_password(&ctx, &user, body.auth.as_ref()).await?;
-    ctx.cluster.write(DeleteDevices { user, devices: Devices::These(body.devices) }).await?;
+    let checked = Some(require_password(&ctx, &user, body.auth.as_ref()).await?);
+    ctx.cluster
+        .write(DeleteDevices { user, checked, devices: Devices::These(body.devices) })
+        .await?;
     Ok(delete_devices::v3::Response::new())
 }

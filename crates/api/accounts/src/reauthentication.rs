@@ -5,6 +5,7 @@
 
 use halyard_http::{ApiError, ApiResult, Services};
 use halyard_model::Error;
+use halyard_protocol::accounts::CheckedPassword;
 use http::StatusCode;
 use ruma::{
     UserId,
@@ -31,15 +32,13 @@ pub async fn require_password(
     services: &Services,
     user: &UserId,
     auth: Option<&AuthData>,
-) -> ApiResult<()> {
+) -> ApiResult<CheckedPassword> {
     let Some(AuthData::Password(given)) = auth else {
         return Err(challenge(AuthType::Password, auth, None));
     };
     if identified_user(services, &given.identifier).as_deref() != Some(user) {
         return Err(Error::forbidden("The password must be that of the logged-in user").into());
     }
-    match check_password(services, user, &given.password).await? {
-        Some(_) => Ok(()),
-        None => Err(challenge(AuthType::Password, auth, Some("The password is wrong"))),
-    }
+    let checked = check_password(services, user, &given.password).await?;
+    checked.ok_or_else(|| challenge(AuthType::Password, auth, Some("The password is wrong")))
 }

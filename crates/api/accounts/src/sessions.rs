@@ -3,7 +3,7 @@
 use halyard_http::{ApiResult, Client, Ctx, Open, Routes, Services};
 use halyard_model::{AccessToken, Error, Result, Session};
 use halyard_protocol::accounts::{
-    DeleteDevices, Devices, Login, ReadCredentials, SetPassword, StartSession,
+    CheckedPassword, DeleteDevices, Devices, Login, ReadCredentials, SetPassword, StartSession,
 };
 use ruma::{
     OwnedDeviceId, OwnedUserId, UserId,
@@ -71,7 +71,7 @@ pub async fn check_password(
     services: &Services,
     user: &UserId,
     password: &str,
-) -> Result<Option<String>> {
+) -> Result<Option<CheckedPassword>> {
     services.login_limiter.check(user.as_str())?;
     let credentials = services.read(ReadCredentials { user: user.to_owned() }).await?;
     if credentials.as_ref().is_some_and(|credentials| credentials.deactivated) {
@@ -81,7 +81,7 @@ pub async fn check_password(
     let matches = passwords::verify(password.to_owned(), hash.clone()).await?;
     let outcome = if matches { "right" } else { "wrong" };
     metrics::counter!("halyard_password_checks_total", "outcome" => outcome).increment(1);
-    Ok(hash.filter(|_| matches))
+    Ok(hash.filter(|_| matches).map(CheckedPassword))
 }
 
 async fn get_login_types(
@@ -109,9 +109,9 @@ async fn log_in(
     let wrong = || Error::forbidden("The user name or password is wrong");
     let user = user.ok_or_else(wrong)?;
     let (login, token) = new_login(&user, body.device_id, body.initial_device_display_name)?;
-    let password_hash = check_password(&ctx, &user, &given.password).await?.ok_or_else(wrong)?;
+    let checked = check_password(&ctx, &user, &given.password).await?.ok_or_else(wrong)?;
     let device = login.session.device.clone();
-    ctx.cluster.write(StartSession { user: user.clone(), password_hash, login }).await?;
+    ctx.cluster.write(StartSession { user: user.clone(), checked, login }).await?;
     Ok(login::v3::Response::new(user, token, device))
 }
 
@@ -119,7 +119,9 @@ async fn log_out(
     ctx: Ctx,
     Client { user, device, .. }: Client<logout::v3::Request>,
 ) -> ApiResult<logout::v3::Response> {
-    ctx.cluster.write(DeleteDevices { user, devices: Devices::These(vec![device]) }).await?;
+    ctx.cluster
+        .write(DeleteDevices { user, checked: None, devices: Devices::These(vec![device]) })
+        .await?;
     Ok(logout::v3::Response::new())
 }
 
@@ -127,7 +129,7 @@ async fn log_out_all(
     ctx: Ctx,
     Client { user, .. }: Client<logout_all::v3::Request>,
 ) -> ApiResult<logout_all::v3::Response> {
-    ctx.cluster.write(DeleteDevices { user, devices: Devices::All }).await?;
+    ctx.cluster.write(DeleteDevices { user, checked: None, devices: Devices::All }).await?;
     Ok(logout_all::v3::Response::new())
 }
 
@@ -144,10 +146,10 @@ async fn change_password(
     ctx: Ctx,
     Client { user, device, body }: Client<change_password::v3::Request>,
 ) -> ApiResult<change_password::v3::Response> {
-    require_password(&ctx, &user, body.auth.as_ref()).await?;
+    let checked = Some(require_password(&ctx, &user, body.auth.as_ref()).await?);
     let password_hash = passwords::hash(body.new_password).await?;
     let log_out =
         if body.logout_devices { Devices::AllBut(device) } else { Devices::These(Vec::new()) };
-    ctx.cluster.write(SetPassword { user, password_hash, log_out }).await?;
+    ctx.cluster.write(SetPassword { user, checked, password_hash, log_out }).await?;
     Ok(change_password::v3::Response::new())
 }

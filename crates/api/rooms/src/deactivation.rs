@@ -21,8 +21,8 @@ pub async fn deactivate(
     ctx: Ctx,
     Client { user, body, .. }: Client<deactivate::Request>,
 ) -> ApiResult<deactivate::Response> {
-    require_password(&ctx, &user, body.auth.as_ref()).await?;
-    ctx.cluster.write(Deactivate { user: user.clone() }).await?;
+    let checked = require_password(&ctx, &user, body.auth.as_ref()).await?;
+    ctx.cluster.write(Deactivate { user: user.clone(), checked }).await?;
     // The client need not wait for servers that are down.
     let network = ctx.cluster.network().clone();
     network.spawn(async move {

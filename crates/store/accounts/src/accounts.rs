@@ -5,9 +5,9 @@ use halyard_partition::{Builder, Rows, Txn, View};
 use halyard_protocol::{
     At,
     accounts::{
-        Account, CreateAccount, Credentials, Deactivate, DeviceStatus, Devices, ImportAccount,
-        LoadAccounts, Profile, ProfileField, ReadCredentials, ReadProfile, RequireFreeName,
-        SetPassword, SetProfile, StartSession,
+        Account, CheckedPassword, CreateAccount, Credentials, Deactivate, DeviceStatus, Devices,
+        ImportAccount, LoadAccounts, Profile, ProfileField, ReadCredentials, ReadProfile,
+        RequireFreeName, SetPassword, SetProfile, StartSession,
     },
 };
 use ruma::UserId;
@@ -44,6 +44,18 @@ pub fn register(builder: &mut Builder) {
 fn active(rows: &Rows, user: &UserId) -> Result<AccountRow> {
     let account = ACCOUNTS.get(rows, user).filter(|account| !account.credentials.deactivated);
     account.ok_or_else(|| Error::forbidden(format!("{user} is not an active account")))
+}
+
+pub fn require_unchanged(
+    rows: &Rows,
+    user: &UserId,
+    checked: Option<CheckedPassword>,
+) -> Result<()> {
+    let Some(CheckedPassword(hash)) = checked else { return Ok(()) };
+    if active(rows, user)?.credentials.password_hash != Some(hash) {
+        return Err(Error::forbidden("The password has just been changed"));
+    }
+    Ok(())
 }
 
 fn require_free(rows: &Rows, user: &UserId) -> Result<()> {
@@ -84,9 +96,7 @@ fn import(txn: &mut Txn, command: ImportAccount) -> Result<()> {
 }
 
 fn start_session(txn: &mut Txn, command: StartSession) -> Result<()> {
-    if active(txn, &command.user)?.credentials.password_hash != Some(command.password_hash) {
-        return Err(Error::forbidden("The password has just been changed"));
-    }
+    require_unchanged(txn, &command.user, Some(command.checked))?;
     let mut others = devices::all(txn, &command.user);
     others.retain(|device| *device != command.login.session.device);
     devices::check_count(others.len() + 1)?;
@@ -95,6 +105,7 @@ fn start_session(txn: &mut Txn, command: StartSession) -> Result<()> {
 }
 
 fn set_password(txn: &mut Txn, command: SetPassword) -> Result<()> {
+    require_unchanged(txn, &command.user, command.checked)?;
     let mut account = active(txn, &command.user)?;
     account.credentials.password_hash = Some(command.password_hash);
     ACCOUNTS.put(txn, &command.user, &account);
@@ -115,8 +126,8 @@ fn set_profile(txn: &mut Txn, SetProfile { user, field }: SetProfile) -> Result<
     Ok(())
 }
 
-fn deactivate(txn: &mut Txn, Deactivate { user }: Deactivate) -> Result<()> {
-    active(txn, &user)?;
+fn deactivate(txn: &mut Txn, Deactivate { user, checked }: Deactivate) -> Result<()> {
+    require_unchanged(txn, &user, Some(checked))?;
     let credentials = Credentials { password_hash: None, deactivated: true };
     ACCOUNTS.put(txn, &user, &AccountRow { credentials, profile: Profile::default() });
     devices::delete(txn, &user, Devices::All)?;

@@ -11,6 +11,7 @@ use halyard_protocol::accounts::{
 use ruma::{DeviceId, OwnedDeviceId, OwnedUserId, UserId};
 
 use crate::{
+    accounts::require_unchanged,
     announcements::AnnounceSignature,
     device_keys::announce,
     devices,
@@ -37,8 +38,10 @@ fn parse_signing_key(json: &Json, owner: &UserId, usage: &str) -> Result<(Signed
 }
 
 fn upload_keys(txn: &mut Txn, command: UploadSigningKeys) -> Result<bool> {
-    let UploadSigningKeys { user, keys: uploaded, reauthenticated } = command;
+    let UploadSigningKeys { user, keys: uploaded, checked } = command;
     txn.await_jobs();
+    let reauthenticated = checked.is_some();
+    require_unchanged(txn, &user, checked)?;
     let stored = SIGNING_KEYS.get(txn, &user).unwrap_or_default();
     let if_new = |uploaded: Option<Json>, stored: &Option<Json>, usage| -> Result<_> {
         let Some(uploaded) = uploaded else { return Ok(None) };

@@ -8,6 +8,7 @@ use halyard_protocol::accounts::{
 use ruma::{DeviceId, OwnedDeviceId, UserId};
 
 use crate::{
+    accounts::require_unchanged,
     device_keys, inbox, pre_keys,
     tables::{DEVICES, DeviceRow, KEY_COUNTS, SESSIONS},
 };
@@ -16,7 +17,10 @@ const MAX_DEVICES: usize = 1000;
 
 pub fn register(builder: &mut Builder) {
     builder
-        .command(|txn, DeleteDevices { user, devices }| delete(txn, &user, devices))
+        .command(|txn, DeleteDevices { user, checked, devices }| {
+            require_unchanged(txn, &user, checked)?;
+            delete(txn, &user, devices)
+        })
         .command(rename)
         .leader_query(|rows, FindSession { user, token_hash }| {
             SESSIONS.scan(rows, (user,)).find(|row| row.value == token_hash).map(|row| row.key.1)

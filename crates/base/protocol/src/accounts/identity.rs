@@ -54,11 +54,15 @@ pub struct Credentials {
     pub deactivated: bool,
 }
 
+/// The hash that a password was checked against. Checking takes a while, so a command that
+/// carries this is refused if the password has changed since.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct CheckedPassword(pub String);
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct StartSession {
     pub user: OwnedUserId,
-    /// The hash that the password was checked against. The login is refused if it has changed.
-    pub password_hash: String,
+    pub checked: CheckedPassword,
     pub login: Login,
 }
 request!(Command StartSession by user -> ());
@@ -71,9 +75,11 @@ pub enum Devices {
 }
 
 /// Ends the devices' sessions and deletes their keys and inboxes.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct DeleteDevices {
     pub user: OwnedUserId,
+    /// `None` for a logout.
+    pub checked: Option<CheckedPassword>,
     pub devices: Devices,
 }
 request!(Command DeleteDevices by user -> ());
@@ -81,15 +87,18 @@ request!(Command DeleteDevices by user -> ());
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SetPassword {
     pub user: OwnedUserId,
+    /// `None` for an operator.
+    pub checked: Option<CheckedPassword>,
     pub password_hash: String,
     pub log_out: Devices,
 }
 request!(Command SetPassword by user -> ());
 
 /// Deletes the account's devices and profile, and makes it leave its rooms. The name stays taken.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Deactivate {
     pub user: OwnedUserId,
+    pub checked: CheckedPassword,
 }
 request!(Command Deactivate by user -> ());
 

@@ -6,6 +6,7 @@ use halyard_model::{Json, KeyCounts};
 use ruma::{OwnedDeviceId, OwnedUserId};
 use serde::{Deserialize, Serialize};
 
+use super::CheckedPassword;
 use crate::request;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -61,11 +62,11 @@ pub struct SigningKeys {
 
 /// Replies false, and does nothing, if the keys would add to or replace an existing identity and
 /// the user has not just proved who they are.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct UploadSigningKeys {
     pub user: OwnedUserId,
     pub keys: SigningKeys,
-    pub reauthenticated: bool,
+    pub checked: Option<CheckedPassword>,
 }
 request!(Command UploadSigningKeys by user -> bool);
 

@@ -59,7 +59,7 @@ impl Identity {
 }
 
 fn publish(store: &mut MemoryPartition, keys: SigningKeys, reauthenticated: bool) -> Result<bool> {
-    store.write(UploadSigningKeys { user: ann(), keys, reauthenticated })
+    store.write(UploadSigningKeys { user: ann(), keys, checked: reauthenticated.then(checked) })
 }
 
 fn add_signature(

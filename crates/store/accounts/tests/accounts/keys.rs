@@ -104,7 +104,7 @@ fn each_change_of_keys_is_announced_once_in_an_unbroken_stream() {
     store.write(upload(Some(&identity("key")))).unwrap();
     add(&mut store, &["a"], &[]).unwrap();
     assert_eq!(load_at(&store, store.position()).keys_changed, uploaded);
-    store.write(DeleteDevices { user: ann(), devices: Devices::All }).unwrap();
+    store.write(DeleteDevices { user: ann(), checked: None, devices: Devices::All }).unwrap();
 
     let edus = store.jobs::<AnnounceKeys>().into_iter().flat_map(|job| job.edus);
     let stream = edus.map(|edu| {

@@ -9,7 +9,9 @@ mod to_device;
 
 use halyard_model::{AccountChange, Commit, Error, Position, Session};
 use halyard_partition::testing::MemoryPartition;
-use halyard_protocol::accounts::{Account, CreateAccount, LoadAccounts, Login, StartSession};
+use halyard_protocol::accounts::{
+    Account, CheckedPassword, CreateAccount, LoadAccounts, Login, StartSession,
+};
 use ruma::{OwnedUserId, owned_user_id, server_name};
 
 fn ann() -> OwnedUserId {
@@ -21,9 +23,12 @@ fn login(device: &str, token: u8) -> Login {
     Login { session, display_name: Some(format!("Ann's {device}")), ts: 1 }
 }
 
+fn checked() -> CheckedPassword {
+    CheckedPassword("hash".into())
+}
+
 fn log_in(store: &mut MemoryPartition, device: &str) {
-    let command =
-        StartSession { user: ann(), password_hash: "hash".into(), login: login(device, 0) };
+    let command = StartSession { user: ann(), checked: checked(), login: login(device, 0) };
     store.write(command).unwrap();
 }
 

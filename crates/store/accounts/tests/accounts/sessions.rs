@@ -13,7 +13,7 @@ fn logging_in_again_replaces_the_token_as_of_its_position() {
     let mut store = with_devices(&["PHONE"]);
     let before = store.position();
     let login = login("PHONE", 7);
-    store.write(StartSession { user: ann(), password_hash: "hash".into(), login }).unwrap();
+    store.write(StartSession { user: ann(), checked: checked(), login }).unwrap();
     log_in(&mut store, "TABLET");
 
     assert_eq!(tokens_at(&store, before), [("PHONE".into(), 0)]);
@@ -21,14 +21,26 @@ fn logging_in_again_replaces_the_token_as_of_its_position() {
 }
 
 #[test]
-fn a_login_that_raced_with_a_password_change_is_refused() {
+fn whatever_the_old_password_allowed_is_refused_once_it_has_changed() {
     let mut store = with_devices(&["PHONE", "STOLEN"]);
     let before = store.position();
-    let log_out = Devices::AllBut("PHONE".into());
-    store.write(SetPassword { user: ann(), password_hash: "new".into(), log_out }).unwrap();
+    let (user, log_out) = (ann(), Devices::AllBut("PHONE".into()));
+    let change =
+        SetPassword { user, checked: Some(checked()), password_hash: "new".into(), log_out };
+    store.write(change.clone()).unwrap();
 
-    let late = StartSession { user: ann(), password_hash: "hash".into(), login: login("THIEF", 1) };
-    assert_eq!(refusal(store.write(late)), "M_FORBIDDEN");
+    let late = StartSession { user: ann(), checked: checked(), login: login("THIEF", 1) };
+    let deletion = DeleteDevices { user: ann(), checked: Some(checked()), devices: Devices::All };
+    let keys =
+        UploadSigningKeys { user: ann(), keys: SigningKeys::default(), checked: Some(checked()) };
+    let refusals = [
+        refusal(store.write(late)),
+        refusal(store.write(change)),
+        refusal(store.write(deletion)),
+        refusal(store.write(keys)),
+        refusal(store.write(Deactivate { user: ann(), checked: checked() })),
+    ];
+    assert_eq!(refusals, ["M_FORBIDDEN"; 5]);
     assert_eq!(published(&store, before), [AccountChange::SessionEnded("STOLEN".into())]);
     assert_eq!(tokens_at(&store, store.position()), [("PHONE".into(), 0)]);
 }
@@ -36,7 +48,7 @@ fn a_login_that_raced_with_a_password_change_is_refused() {
 #[test]
 fn a_deactivated_account_leaves_its_rooms_and_keeps_its_name() {
     let mut store = with_devices(&["PHONE"]);
-    store.write(Deactivate { user: ann() }).unwrap();
+    store.write(Deactivate { user: ann(), checked: checked() }).unwrap();
 
     assert_eq!(tokens_at(&store, store.position()), []);
     assert_eq!(store.jobs::<LeaveRooms>().len(), 1);

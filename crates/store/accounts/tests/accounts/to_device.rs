@@ -116,7 +116,7 @@ fn a_reader_sees_no_message_after_its_position() {
 fn a_device_id_used_again_gets_no_old_message_and_no_old_number() {
     let mut store = with_devices(&["PHONE"]);
     send(&mut store, None, 10);
-    store.write(DeleteDevices { user: ann(), devices: Devices::All }).unwrap();
+    store.write(DeleteDevices { user: ann(), checked: None, devices: Devices::All }).unwrap();
     send(&mut store, Some("PHONE"), 11);
     log_in(&mut store, "PHONE");
     send(&mut store, None, 12);
