@@ -102,8 +102,8 @@ network about sixteen times between a client's send and another's response, and 
 
 ### 68 machines: 3 log, 3 relays, 13 stores, 25 workers
 
-With the log paced and the catch-up fixed, a tenth of the population passed every trial, the whole restart included:
-[the figures](../docs/performance.md#many-machines). At half its load the p99 was 90 ms, which made our verdict on 100 ms
+With the log paced and the catch-up fixed, a tenth of the population passed every trial, the whole restart included,
+with a p50 of 62 and a p99 of 118 at the peak, and 285 for other rooms during the merge. At half its load the p99 was 90 ms, which made our verdict on 100 ms
 look too gloomy. We took that as reason enough for the whole population, on as many machines as would start.
 
 ### One machine again, at four tenths
@@ -150,11 +150,90 @@ We made it worse by using every machine that started. We had expected about 700 
 of either makes this product larger. We also jumped from 145 service nodes to 863, where a step at 400 would have shown
 both faults at a price that left a second try.
 
-| What we would try, in this order | Against |
-|---|---|
-| Back off to about a second, with jitter, while a route keeps failing. Name a few relays in each node's file, so that only relays ever call the log | The start |
-| Pause after a failed load, ask again only the partitions that failed, and drop a queued query when its caller has gone | The collapse |
-| Keep, with each account, the set of partitions that hold its rooms, so that a load asks those alone | Workers × partitions |
-| Send changes of the map, not the map | The leader's 12 MB/s |
+We then changed [how nodes reach the log](a-crowd-at-the-log.md) and [which partitions a load asks](cold-loads.md#which-partitions-to-ask),
+and climbed again.
 
-None is built, since we had no way left to measure it at the size that shows the fault.
+### 67 machines: 3 log, 4 relays, 17 stores, 28 workers
+
+At 0.067 every trial passed, with a p50 of 63 and a p99 of 119. The nodes' metrics put 24 ms of a delivery in the sender's
+fence, so that [went to the account's leader](confirming-a-senders-token.md).
+
+The machines' clocks turned out to be 46 to 79 ms apart, and to drift by about 33 parts in a million. From here on we
+steered the simulators' clocks to the first one's. The figures above this section have that noise in them.
+
+### 276 machines: 3 log, 30 relays, 68 stores, 111 workers
+
+At 0.27 the nodes were in order 2 s after starting together, and 162,000 initial syncs took 12 s, so both faults of the 974
+were gone at this size. The median host was 92% used, for 81 / 229 at p50 and p99. The kills broke nothing.
+
+**The restart collapsed**, and broke Prompt 1,199 times. That led to [congestion control](congestion-control.md). Counting
+packets led to [bodies that ride in their records](how-bodies-reach-workers.md#with-hundreds-of-workers). A cluster of 55 at
+a like load did not collapse even without the fix, so only a large one could test it.
+
+### 271 machines: 3 log, 24 relays, 81 stores, 133 workers
+
+A day later the same kind of machine was over twice as fast: an idle send took 8 ms where it had taken 22. So the gain
+from here on is mostly not ours. At 0.27 the median host was 38% used, and [every trial passed](../docs/performance.md#the-trials).
+It took three times its load with a p99 of 110.
+
+We had expected the relays and the log's leader to saturate first at full size. So we appended 23,000 further typing records
+a second, which brings the feed to the target's rate. The leader went from 26 to 31% busy and the busiest relay from 27 to 29%.
+That guess was wrong: they pay for packets, and those did not grow. But each worker's process went from 7.4 to 10.7% of a core.
+
+This run had too much slack to show that the collapse was cured.
+
+### 120 service nodes, with the whole population
+
+The goal's number of cores: 3 log, 8 relays, 40 stores and 69 workers. **Failed.**
+
+| Load | Latency | |
+|---|---|---|
+| Half | 31 / 55 / 133 | Workers 54% busy |
+| Three quarters | 90 / 975 / 19,000 | Workers saturated, with a fifth of their time withheld by the hosts. Prompt broken once |
+| Whole | 2,064 / 15,400 / 30,900 | 308,000 deliveries/s of 380,000. Prompt broken once |
+| Whole, and every node restarted | | All polling again in 44 s. Prompt broken 58 times, by polls of up to 3.1 s in the examples kept |
+
+That restart was under a worse overload than the one that had collapsed, and afterwards about 50 attempts a second failed,
+against 243 million in all. It is our evidence for congestion control, on fewer and faster machines.
+
+Workers' processes used 15 of their 69 cores. Halving our own code's cost would free about a ninth of a worker, so we did not try.
+
+### 330 service nodes, with the whole population
+
+We sized this for a p99 under 100, from the 241 nodes' medians. It gave 37 / 68 / 432. The same work took 32% of one worker's machine
+and 97% of another's. Seven of 191 were saturated, and their devices are more than the slowest 1%. Some writes through them took 20 s.
+
+We stopped it after three minutes, with no promise broken, to keep the means for 1,000 machines.
+
+| Option against slow machines | Verdict |
+|---|---|
+| More workers | Tried next |
+| A saturated worker refuses some shards, so that the balancer moves them | On paper. Any worker can answer, but in a general overload every move adds a cold load |
+| Weights in the balancer | An operator can set them today. We did not, since the simulator has none |
+
+### 1,000 machines: 3 log, 90 relays, 280 stores, 497 workers
+
+The other 130 were simulators. The nodes started together, and the whole population [held its peak for ten minutes and went
+through every trial](../docs/performance.md#many-machines). No answer was wrong. What missed:
+
+| Seen | Cause, as far as we know it |
+|---|---|
+| p50 53 and p99 139, where 330 nodes had a p50 of 37 | A command took 37 ms against 25, and a round trip to the log 26 against 13. The relay tree has a third level. And the machines were slower: for the same packets and bytes, the log's three processes took 1.3 to 1.9 times the CPU, and the top relays' 1.2 to 1.5 |
+| 394 cores busy against 170, for the same load | That slowness, and the feed, which cost each of 497 workers what it had cost each of 191 |
+| **Prompt broken once**, by a receipt at 2,282 ms | Nearly all slices saw deliveries of over 1.5 s in those seconds, which fits one starved worker. The receipt then waited its 500 ms on top, which [it no longer does](letting-typing-wait.md#late-signals-do-not-wait) |
+| 163 partitions changed leader in 4 s, at 46 s, and some writes took 8 s | Not found. It happened once, and broke no promise |
+| A dead worker's devices needed up to 2.4 s | Not isolated. At this size the tunnel delays the first packet to a peer that has been quiet |
+| The restart took 43.5 s against 4.9, and the slowest write 127 s | The busiest stores were full until the backlog had drained |
+| **Prompt broken 7 times** in the push's first minute | The three that we read were messages in one room, at 2.0 to 2.2 s, 45 s after the restart |
+| The push ended at 1.3 times the peak | Stores were the first that we saw full, with our process at 13 to 18% of each |
+
+We had expected to saturate near 2.5 times the peak, by scaling the smaller runs. We also spoiled the push. We started an
+import of 1,400,000 accounts 43 s after the restart, to get to 2,000,000 devices, and expected it to take half
+a minute. It made 294,000 in 95 s, and ran beside every step. Set-up had taken twice as long as we allowed, so we had to stop
+before the closing comparison, and there was no second run.
+
+| What we would try next | Against |
+|---|---|
+| Relays pass a worker only the typing of rooms that it follows | The feed's cost, and most of a worker's 370 MiB |
+| Two to four cores a machine, with a quarter of the nodes | Fetches that do not batch, and the third level of relays |
+| Imports that yield to other writes | Stores that an import saturates |
