@@ -201,7 +201,7 @@ Workers' processes used 15 of their 69 cores. Halving our own code's cost would 
 ### 330 service nodes, with the whole population
 
 We sized this for a p99 under 100, from the 241 nodes' medians. It gave 37 / 68 / 432. The same work took 32% of one worker's machine
-and 97% of another's. Seven of 191 were saturated, and their devices are more than the slowest 1%. Some writes through them took 20 s.
+and 97% of another's. Eight of 191 were saturated, and their devices are more than the slowest 1%. Some writes through them took 20 s.
 
 We stopped it after three minutes, with no promise broken, to keep the means for 1,000 machines.
 
