@@ -197,6 +197,7 @@ impl Outcome {
         self.simulator_load = self.simulator_load.max(other.simulator_load);
         add_counters(&mut self.counters, other.counters);
         for (phase, more) in self.phases.iter_mut().zip(other.phases) {
+            phase.seconds = phase.seconds.max(more.seconds);
             add_counters(&mut phase.counters, more.counters);
         }
         for (promise, breaches) in other.violations {
