@@ -201,7 +201,7 @@ Workers' processes used 15 of their 69 cores. Halving our own code's cost would 
 ### 330 service nodes, with the whole population
 
 We sized this for a p99 under 100, from the 241 nodes' medians. It gave 37 / 68 / 432. The same work took 32% of one worker's machine
-and 97% of another's. Eight of 191 were saturated, and their devices are more than the slowest 1%. Some writes through them took 20 s.
+and 97% of another's. About eight of 191 were saturated, and their devices are more than the slowest 1%. Some writes through them took 20 s.
 
 We stopped it after three minutes, with no promise broken, to keep the means for 1,000 machines.
 
@@ -218,14 +218,14 @@ through every trial](../docs/performance.md#many-machines). No answer was wrong.
 
 | Seen | Cause, as far as we know it |
 |---|---|
-| p50 53 and p99 139, where 330 nodes had a p50 of 37 | A command took 37 ms against 25, and a round trip to the log 26 against 13. The relay tree has a third level. And the machines were slower: for the same packets and bytes, the log's three processes took 1.3 to 1.9 times the CPU, and the top relays' 1.2 to 1.5 |
+| p50 53 and p99 139, where 330 nodes had a p50 of 37 | A command took 37 ms against 25, and a round trip to the log 26 against 13. The relay tree has a third level. And the machines were slower: for the same packets and bytes, the log's three processes took 1.6 to 2.2 times the CPU, and the top relays' 1.2 to 1.5 in the first two minutes |
 | 394 cores busy against 170, for the same load | That slowness, and the feed, which cost each of 497 workers what it had cost each of 191 |
 | **Prompt broken once**, by a receipt at 2,282 ms | Nearly all slices saw deliveries of over 1.5 s in those seconds, which fits one starved worker. The receipt then waited its 500 ms on top, which [it no longer does](letting-typing-wait.md#late-signals-do-not-wait) |
 | 163 partitions changed leader in 4 s, at 46 s, and some writes took 8 s | Not found. It happened once, and broke no promise |
-| A dead worker's devices needed up to 2.4 s | Not isolated. At this size the tunnel delays the first packet to a peer that has been quiet |
+| A dead worker's devices needed up to 2.4 s, and a write 3.6 | Not isolated. At this size the tunnel delays the first packet to a peer that has been quiet |
 | The restart took 43.5 s against 4.9, and the slowest write 127 s | The busiest stores were full until the backlog had drained |
-| **Prompt broken 7 times** in the push's first minute | The three that we read were messages in one room, at 2.0 to 2.2 s, 45 s after the restart |
-| The push ended at 1.3 times the peak | Stores were the first that we saw full, with our process at 13 to 18% of each |
+| **Prompt broken 7 times**, some 45 s after the restart | Polls of 2.0 to 2.4 s in the examples kept. The backlog was still draining, and the import was just beginning |
+| The push ended at 1.3 times the writes and 1.2 times the deliveries | Our last samples are from the import's first seconds. Seven or more stores were full, with our process at 13 to 18% of each |
 
 We had expected to saturate near 2.5 times the peak, by scaling the smaller runs. We also spoiled the push. We started an
 import of 1,400,000 accounts 43 s after the restart, to get to 2,000,000 devices, and expected it to take half

@@ -58,12 +58,12 @@ The fault check twice saw a notice of one second shown after its time.
 
 | Seen | Cause | Change |
 |---|---|---|
-| For 4 s, while the log's disks were full | Running out is a record, and the log took none | An answer leaves out typists whose time is up. The record only wakes the polls |
+| For 4 s, while the log's disks were full | Running out is a record, and the log took none | An answer leaves out typists whose time is up. A device that already has the list still learns of the end from the record |
 | By a worker that had been cut off for 3 s | It counted the time from when it heard | It counts from its last call to the feed that left nothing behind |
 
 For the second we weighed a time in the record, which needs clocks that agree, and a weaker promise. Counting from the last
 call needs neither, but ended notices up to 200 ms early on a quiet feed, which the check also caught. So the first 250 ms
-of a record's apparent age do not count.
+of a record's apparent age do not count. A relay that lags steadily, without falling silent, hides its lag from this count.
 
 ## Late signals do not wait
 
@@ -71,3 +71,4 @@ We had reasoned that a failover of a second plus 500 ms fits in Prompt's two. A 
 [1,000 machines](climbing-to-tern.md#1000-machines-3-log-90-relays-280-stores-497-workers) the one breach in ten minutes at the
 peak was a receipt that took 2,282 ms, and on 120 overloaded ones 15 of the 32 that the logs kept were receipts or typing, none over
 2.4 s. Now a signal that is 500 ms old when the worker has it wakes the room at once. A test holds that; those runs were not repeated.
+The price, which we have not measured, is that a worker so far behind stops merging signals and makes more responses.
