@@ -24,7 +24,7 @@ events, but not its sync client, its oracle or its checks.
 - **Partitions without root.** Namespaces need root, and `iptables` too. A proxy before each node finds the calling
   process in `/proc`, and holds bytes back in either direction.
 
-Each judge is shown to fail on a doctored record in `crates/check/src/judge/tests.rs`.
+Each judge is shown to fail on a doctored record in `crates/check/src/judge/tests`.
 
 ## What it found
 
@@ -135,9 +135,9 @@ more, unchanged, one at a time on an idle machine. All five kept every bound: a 
 leader was killed, and under any single failure at most 582 ms, with wake-ups of at most 441 ms. The misses stand as
 what an oversubscribed machine does.
 
-## The final commit
+## Before the work on large clusters
 
-No seed was played twice on a build. `docs/promises.md` has the delays for `74ed9dc`, and what is not judged.
+No seed was played twice on a build.
 
 | Build | Run | Result |
 |---|---|---|
@@ -152,3 +152,42 @@ No seed was played twice on a build. `docs/promises.md` has the delays for `74ed
 On two pinned cores the fixed set passed four times of five after the false alarm was fixed, in 6 to 8 minutes, at load
 averages of up to about 120. In the fifth, other work took the load average past 500 and a restored cluster kept electing
 for 2 minutes. A second such run at that time, of seed 9, failed Recovers in the same way.
+
+## After the work on large clusters
+
+The check passed on `9b2411e` as it stood: 74 runs and the power cuts. But it could not reach most of what was new. To aim
+the faults we read the docs, the journal, and the comments of `fefd43e` and `9b2411e`. Each path was confirmed from the
+nodes' metrics, except the crowd's, which has none.
+
+| Never reached | Why | Now |
+|---|---|---|
+| A relay below another | At most two relays | `--tree` and `relays` |
+| Congestion | Links were up or down | `slow-links` |
+| Holding a crowd's next requests | It takes 4,096 users on one worker | `crowd` |
+| Snapshots, and a worker that reloads | No run trimmed a log | `trimmed` |
+| Large bodies through relays | Every commit was small | 60 KB messages, and 400 joins in one commit |
+| Passwords, aliases, follow-up jobs and remote joins | Left to tests without faults | Errands |
+
+| Finding | Cause |
+|---|---|
+| Seed 7126, Fresh: a typing notice was shown 2 s after it ran out, while the log's disks were full | Its end is a log record. Since `84cbd63` answers leave it out. A probe that always has a notice running out failed four seeds of four before that, and passed them after |
+| Seed 7206, the same on a worker that had been cut off | It counted from when it heard of the notice. We proposed to narrow the promise, and the server was fixed instead (`cacfc95`) |
+| Once: a login with a new password got 403 after the change was acknowledged. 1 of 84 such errands in one run | Two overlapping copies of the change both took effect, each with its own salt. With a hang-up and a retry it happened 23 times in 200, and after `f91b75c` never in 200 |
+| Crowds 8000, 8001 and 8005, Writes resume: 1.1 to 1.6 s after a worker's kill | **Open, and not isolated.** The slow writes began as 5,000 devices moved to one worker. The first two ran at a load average of over 60, so we played four fresh seeds alone, and one of those missed too. The three plays of the draft, at a load average of 45, had kept the bound |
+
+| What was wrong with the check | Change |
+|---|---|
+| The draft of `slow-links` held writes to 2 s while every link was slow. Transactions that fetch parents took up to 3.1 s | Nothing promises that, so the bound on writes is dropped for that episode, which is looser. Prompt still holds |
+| A held-back parent was timed from its child's transaction, so 846 and 210 ms counted as one write | Each has its own 1 s. In the same minute, at a load average of 55, one transaction on an earlier build did take 1,043 ms |
+| In the draft of `trimmed`, remote servers kept calling the paused worker until they gave up | The rig takes it out of rotation, as a balancer would |
+| The draft of an errand took a refusal from a node that is no worker for the answer | It asks the next node |
+
+A model that had not written the first two changes agreed to them.
+
+| Run on `f91b75c` | Result |
+|---|---|
+| Seeds 8000 to 8099, drills 8000 to 8015, meddled 8000 to 8007 | All pass, bounds included |
+| `trimmed` and `grow` once, and each other ordeal twice | All pass but the two crowds |
+| Crowds 8002 to 8005, one at a time | No wrong answer. One misses the bound on writes |
+| Seven power cuts on loop devices, 28,126 writes | Pass. Without fsync it fails Durable, Once, Exact, Fresh, Ordered and Recovers |
+| 15 machines: 17 kills and pauses, a rolling restart, 7 partitions, a slow store and 6 power cuts | Pass, bounds included. Without fsync it fails. The one log node that lost power alone was a follower then |
