@@ -155,9 +155,9 @@ for 2 minutes. A second such run at that time, of seed 9, failed Recovers in the
 
 ## After the work on large clusters
 
-The check passed on `9b2411e` as it stood: 74 runs and the power cuts. But it could not reach most of what was new. To aim
-the faults we read the docs, the journal, and the comments of `fefd43e` and `9b2411e`. Each path was confirmed from the
-nodes' metrics, except the crowd's, which has none.
+The check passed on `9b2411e` as it stood: 76 runs and the power cuts. But it could not reach most of what was new. To aim
+the faults we read the docs, the journal, and the comments of `fefd43e` and `9b2411e`. The nodes' metrics then showed held
+packets, bodies that rode or came through relays, snapshots and a reload. We did not confirm the crowd's path that way.
 
 | Never reached | Why | Now |
 |---|---|---|
