@@ -14,19 +14,23 @@ use tokio::{
         TcpListener, TcpStream,
         tcp::{ReadHalf, WriteHalf},
     },
+    runtime::{Builder, Runtime},
     sync::{OnceCell, watch},
-    task::{JoinSet, spawn_blocking},
+    task::spawn_blocking,
     time::timeout,
 };
 
 use super::node::Pid;
+
+const THREADS: usize = 4;
 
 /// For how long each direction, as `(from, to)`, holds what it carries.
 type Cuts = HashMap<(usize, usize), Duration>;
 
 pub struct Links {
     cuts: watch::Sender<Cuts>,
-    _proxies: JoinSet<()>,
+    /// On the clients' threads, a crowd that reconnects would stall every link at once.
+    runtime: Option<Runtime>,
 }
 
 pub struct Endpoint {
@@ -38,10 +42,12 @@ pub struct Endpoint {
 impl Links {
     pub async fn start(endpoints: Vec<Endpoint>) -> Result<Self> {
         let endpoints = Arc::new(endpoints);
-        let (cuts, mut proxies) = (watch::Sender::default(), JoinSet::new());
+        let runtime = Builder::new_multi_thread().worker_threads(THREADS).enable_all().build()?;
+        let proxies = runtime.handle().clone();
+        let links = Self { cuts: watch::Sender::default(), runtime: Some(runtime) };
         for (callee, endpoint) in endpoints.iter().enumerate() {
-            let listener = TcpListener::bind(endpoint.proxy).await?;
-            let (endpoints, cuts) = (endpoints.clone(), cuts.subscribe());
+            let listener = proxies.spawn(TcpListener::bind(endpoint.proxy)).await??;
+            let (endpoints, cuts) = (endpoints.clone(), links.cuts.subscribe());
             proxies.spawn(async move {
                 while let Ok((stream, source)) = listener.accept().await {
                     let (endpoints, cuts, caller) =
@@ -52,7 +58,7 @@ impl Links {
                 }
             });
         }
-        Ok(Self { cuts, _proxies: proxies })
+        Ok(links)
     }
 
     /// Bytes that come while others are held queue behind them, so they take up to twice the lag.
@@ -62,6 +68,12 @@ impl Links {
 
     pub fn heal(&self) {
         self.cuts.send_modify(Cuts::clear);
+    }
+}
+
+impl Drop for Links {
+    fn drop(&mut self) {
+        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
     }
 }
 
