@@ -42,6 +42,17 @@ Writes that commit sooner leave fewer deliveries to share a response: a response
 **The initial sync is no faster than the baseline's.** Our changes to its rendering do not show here, and the rounds
 differ by far more than the two builds do.
 
+## Getting Synapse to finish
+
 We allowed Synapse about three minutes a round for `steady`, having guessed two for its set-up. It finished in none, so
-we now set Synapse up once and play on copies of its database. [Performance](../docs/performance.md) has those runs, and
-the present comparison with the baseline.
+we now set Synapse up once and play on copies of its database. Of the next three rounds, two were cut off at 500 s:
+`wake-10k` alone takes 417 to 453 s.
+
+We then allowed 600 s, with `wake-10k` on half of the cores and the other cases in turn on the rest. All three rounds
+finished `wake-10k`, `steady` and `pairs` at 20/s, and were cut off before `pairs` at 40/s and `initial-sync`. We ran the
+last of those later. After each cut Halyard's first busy run, `steady`, had a p99 of 48 and 52 ms against 30 before any.
+Synapse's database may still have been writing; we did not check.
+
+We expected a quiet machine to favour Synapse, and it did not. Its wake-up took 105 to 109 s there, and 22 s in one run on
+a busy machine with a newer processor. We did not find why, so the docs also give ratios to its best run.
+[Performance](../docs/performance.md) has those, and the present comparison with the baseline.

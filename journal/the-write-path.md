@@ -1,7 +1,7 @@
 # The write path's speed
 
 The goal is 20,000 events/s in two-person rooms at p99 < 100 ms, with `halyard serve` on 8 cores and fsync on
-(`workloads/pairs.toml`). **It is narrowly missed**: the server keeps up, with a p99 of about 100 ms. The bound is CPU.
+(`workloads/pairs.toml`). **It is missed by a tenth**: 18,000/s holds, and 20,000 in some runs only. The bound is CPU.
 
 | Build | Offered, events/s | Delivered | p99, ms |
 |---|---|---|---|
@@ -15,6 +15,8 @@ The goal is 20,000 events/s in two-person rooms at p99 < 100 ms, with `halyard s
 | | 20,000 for 20 s | 19,100 to 19,600/s | 397, 696, 987 |
 | After step 8 (`74ed9dc`), on a quiet host, for 10 s | 16,000 | all | 63, 57, 61 |
 | | 20,000 | all | 99, 102, 130 |
+| The same at `f91b75c`, with [the simulator mended](#ruling-out-the-simulator) | 18,000 | all | 59, 62, 52 |
+| | 20,000 | all | 174, 74, 121 |
 
 Each p99 is one run. Sync's own path also changed between these builds.
 
@@ -53,7 +55,7 @@ Only the initial sync gains beyond the noise, by about a millisecond. That is no
 
 ## Ruling out the simulator
 
-In the runs above at 18,000/s and more, the simulator's own tasks started 12 to 25 ms late at p99, and we suspected it of
+Up to `74ed9dc`, at 18,000/s and more, the simulator's own tasks started 12 to 25 ms late at p99, and we suspected it of
 the miss. It had two faults. Each write made an error ahead of need, which with `RUST_BACKTRACE` set takes a backtrace
 under a global lock (`7ea12ce`). And a process keeps at most 1,024 writes unanswered, only 50 ms of them, so `pairs` now
 plays from two (`941de08`).
