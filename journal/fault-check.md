@@ -173,7 +173,7 @@ packets, bodies that rode or came through relays, snapshots and a reload. We did
 | Seed 7126, Fresh: a typing notice was shown 2 s after it ran out, while the log's disks were full | Its end is a log record. Since `84cbd63` answers leave it out. A probe that always has a notice running out failed four seeds of four before that, and passed them after |
 | Seed 7206, the same on a worker that had been cut off | It counted from when it heard of the notice. We proposed to narrow the promise, and the server was fixed instead (`cacfc95`) |
 | Once: a login with a new password got 403 after the change was acknowledged. 1 of 84 such errands in one run | Two overlapping copies of the change both took effect, each with its own salt. With a hang-up and a retry it happened 23 times in 200, and after `f91b75c` never in 200 |
-| Crowds 8000, 8001 and 8005, Writes resume: 1.1 to 1.6 s after a worker's kill | **Open, and not isolated.** The slow writes began as 5,000 devices moved to one worker. The first two ran at a load average of over 60, so we played four fresh seeds alone, and one of those missed too. The three plays of the draft, at a load average of 45, had kept the bound |
+| Crowds 8000, 8001 and 8005, Writes resume: 1.1 to 1.6 s after a worker's kill | At least in part the rig: see [below](#the-crowd-and-the-rig) |
 
 | What was wrong with the check | Change |
 |---|---|
@@ -191,3 +191,37 @@ A model that had not written the first two changes agreed to them.
 | Crowds 8002 to 8005, one at a time | No wrong answer. One misses the bound on writes |
 | Seven power cuts on loop devices, 28,126 writes | Pass. Without fsync it fails Durable, Once, Exact, Fresh, Ordered and Recovers |
 | 15 machines: 17 kills and pauses, a rolling restart, 7 partitions, a slow store and 6 power cuts | Pass, bounds included. Without fsync it fails. The one log node that lost power alone was a follower then |
+
+### The crowd and the rig
+
+Crowds 8000 and 8001 missed the bound on writes with 1,342 and 1,628 ms, at a load average of 64 to 70. So we played four
+fresh seeds alone, at 7 to 11. They gave 392, 566, 584 and 1,070 ms: 8005 missed too.
+
+In 8005 no write was acknowledged anywhere for 440 ms after the kill. The link proxies shared a runtime with the 5,000
+reconnecting clients, so every link stalled: a fault that the schedule did not name. `4a0c955` gave them threads of their own.
+Its author played four seeds at once: 1,207 to 1,264 ms before, on a server with tracing added, and 675 to 914 ms after.
+
+A model that had not written that change checked it. No bound, seed or workload differs, cuts and lags still show in the
+delays, and a crowd whose nodes all share one core fails Prompt, Writes resume, Takeover and Recovers.
+
+We then played the whole check once more on `f91b75c`, meaning to keep the load average under 45. We failed at that: eight
+clusters, that control and a build took it to 138.
+
+| Run | Load average at its end | Result |
+|---|---|---|
+| Crowds 8000, 8004 and 8005 | 89, 75 and 61 | Pass, with 906, 832 and 900 ms |
+| Crowds 8001, 8002 and 8003 | 113, 126 and 120 | Miss Writes resume, with 1,519, 1,570 and 1,643 ms after the worker's kill. 8002 also misses Takeover, and was slow before any fault |
+| `slow-links` 8001 | 110 | Misses Prompt while every link is slow, with 2,205 ms. On the first play the worst was 1,537 ms |
+| Seed 8056 | 42 | **Fails Private**, as below |
+| The other 148 runs, with 99 of the 100 seeds | | Pass, bounds included |
+| The power cuts | 114 | Pass, and fail without fsync |
+
+None was played again, so no run shows the crowd under the new rig on an idle machine.
+
+**Seed 8056 is open, and not reproduced.** With every log disk full, a deactivation returned after 4.1 s, which is one silence
+and a retry. Its token then passed `whoami`. The errand takes a retry's 401 or 403 as proof that the first attempt was
+committed, and the record lacks the status. We think that the retry's password check read a row that was replicated but
+not ordered, as a retried registration once did. The deactivation took effect when the log had room. The judge is unchanged.
+
+One cost on the server's side was measured apart and left alone. Linux pauses `accept` for about 30 ms each time that a
+process's table of files doubles, and it doubles six times on the way to 8,192.
