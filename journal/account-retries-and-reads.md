@@ -55,6 +55,10 @@ That was wrong for one read. On a starved machine a retried registration was tol
 and its login by another that the password was wrong. A name that reads as taken is now put to the leader, whose refusal
 waits for the account's position.
 
+It was wrong for a second, which we should have looked for then. While the log's disks were full, a retried deactivation
+was answered although its token still worked. We take it that the retry's password check saw the first attempt's row. Now
+every refusal of a password waits for the account's position in the same way.
+
 ## User-interactive authentication keeps no sessions
 
 Every flow that we offer has one stage. The request that passes it also does the work, so the `session` is only

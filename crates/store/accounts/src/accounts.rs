@@ -7,7 +7,7 @@ use halyard_protocol::{
     accounts::{
         Account, CheckedPassword, CreateAccount, Credentials, Deactivate, DeviceStatus, Devices,
         ImportAccount, LoadAccounts, Profile, ProfileField, ReadCredentials, ReadProfile,
-        RequireFreeName, SetPassword, SetProfile, StartSession,
+        RequireFreeName, SetPassword, SetProfile, SettleAccount, StartSession,
     },
 };
 use ruma::UserId;
@@ -21,6 +21,10 @@ pub fn register(builder: &mut Builder) {
     builder
         .command(create)
         .command(|txn, RequireFreeName { user }| require_free(txn, &user))
+        .command(|txn, SettleAccount { user }| {
+            ACCOUNTS.contains(txn, &user);
+            Ok(())
+        })
         .command(import)
         .command(start_session)
         .command(set_password)

@@ -23,6 +23,13 @@ pub struct RequireFreeName {
 }
 request!(Command RequireFreeName by user -> ());
 
+/// Changes nothing. Its reply waits until whatever a query has shown of the account has a position.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SettleAccount {
+    pub user: OwnedUserId,
+}
+request!(Command SettleAccount by user -> ());
+
 /// As [`CreateAccount`], but succeeds without a change if the account already has this password
 /// hash and these sessions.
 #[derive(Clone, Serialize, Deserialize)]
