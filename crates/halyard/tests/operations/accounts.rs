@@ -1,10 +1,11 @@
 //! Accounts that an operator makes while registration is closed.
 
-use std::fs;
+use std::{fs, time::Duration};
 
 use anyhow::Result;
 use halyard_sim::{Device, Method, escape};
 use serde_json::{Value, json};
+use tokio::time::timeout;
 
 use crate::site::{SERVER, Site, assert_refused, halyard, output};
 
@@ -195,5 +196,48 @@ async fn a_registration_token_lets_in_as_many_people_as_it_was_made_for() -> Res
         let reply = site.homeserver.request(Method::POST, path, Some(&body)).await?;
         assert_eq!(reply.status == 200, is_let_in, "{reply:?}");
     }
+    Ok(())
+}
+
+/// A full log passes fences and orders nothing, so the change stays replicated without a position.
+#[tokio::test]
+async fn a_password_is_not_refused_for_a_change_that_has_no_position_yet() -> Result<()> {
+    let nodes = ["log-1", "store-1", "sync-1"];
+    let mut site = Site::planned(&nodes).await?;
+    let config = fs::read_to_string(site.config("log-1"))?;
+    fs::write(site.config("log-1"), config.replace("[node]", "[node]\ndisk_quota_mib = 64"))?;
+    site.start(&nodes)?;
+    site.settle().await?;
+    let ann = site.homeserver.register("ann").await?;
+    let bob = site.homeserver.register("bob").await?;
+    let ballast = site.data("log-1").join("ballast");
+    fs::write(&ballast, vec![1; 50 << 20])?;
+    while !site.metrics("log-1").await?.contains("halyard_disk_full 1") {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+
+    let password_of = |user: &Device| {
+        let identifier = json!({"type": "m.id.user", "user": user.user_id});
+        json!({"type": "m.login.password", "identifier": identifier, "password": Device::PASSWORD})
+    };
+    let status = async |user: &Device, path, body| {
+        let answer = user.request_once(Method::POST, path, Some(&body));
+        timeout(Duration::from_secs(3), answer).await.ok()?.ok().map(|reply| reply.status)
+    };
+    for (user, path) in [(&ann, "/account/deactivate"), (&bob, "/account/password")] {
+        user.get("/account/whoami").await?;
+        let change = json!({"auth": password_of(user), "new_password": "another"});
+        assert_ne!(status(user, path, change).await, Some(200), "the log is not full");
+        assert_ne!(status(user, "/login", password_of(user)).await, Some(403), "after {path}");
+        user.get("/account/whoami").await?;
+    }
+
+    fs::remove_file(ballast)?;
+    site.settle().await?;
+    for user in [&ann, &bob] {
+        let login = user.request(Method::POST, "/login", Some(&password_of(user))).await?;
+        assert_eq!(login.status, 403);
+    }
+    assert_eq!(ann.request(Method::GET, "/account/whoami", None).await?.status, 401);
     Ok(())
 }
