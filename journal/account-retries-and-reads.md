@@ -56,8 +56,8 @@ and its login by another that the password was wrong. A name that reads as taken
 waits for the account's position.
 
 It was wrong for a second, which we should have looked for then. While the log's disks were full, a retried deactivation
-was answered although its token still worked. We take it that the retry's password check saw the first attempt's row. Now
-every refusal of a password waits for the account's position in the same way.
+was answered although its token still worked. A password check saw the first attempt's row, which a test now
+reproduces. Every refusal of a password now waits for the account's position in the same way.
 
 ## User-interactive authentication keeps no sessions
 
