@@ -216,12 +216,31 @@ clusters, that control and a build took it to 138.
 | The other 148 runs, with 99 of the 100 seeds | | Pass, bounds included |
 | The power cuts | 114 | Pass, and fail without fsync |
 
-None was played again, so no run shows the crowd under the new rig on an idle machine.
+None was played again on that build, and no run shows the crowd under the new rig on an idle machine.
 
-**Seed 8056 is open, and not reproduced.** With every log disk full, a deactivation returned after 4.1 s, which is one silence
+**Seed 8056 was not reproduced.** With every log disk full, a deactivation returned after 4.1 s, which is one silence
 and a retry. Its token then passed `whoami`. The errand takes a retry's 401 or 403 as proof that the first attempt was
 committed, and the record lacks the status. We think that the retry's password check read a row that was replicated but
 not ordered, as a retried registration once did. The deactivation took effect when the log had room. The judge is unchanged.
 
 One cost on the server's side was measured apart and left alone. Linux pauses `accept` for about 30 ms each time that a
 process's table of files doubles, and it doubles six times on the way to 8,192.
+
+## After the fix for seed 8056
+
+`dba635f` makes a refusal of a password wait for the account's position. We played as much of the check on it as fitted in
+13 minutes, five clusters at a time, at a load average of 26 to 50. No judge, bound or workload changed, and each run was
+played once.
+
+| Run on `dba635f` | Result |
+|---|---|
+| Seed 8056 | Passes. It also passed one of two plays before the fix, so this does not confirm our guess at the cause |
+| Crowds 8001 to 8003 | Pass, with 451, 622 and 817 ms after the worker's kill. The fix does not touch that path; the load average was 36 to 50, not 113 to 126 |
+| `slow-links` 8001 | Passes, with a wake-up of 1,586 ms while every link is slow |
+| Seeds 8000 to 8042, drills 8000 to 8003, meddled 8001, and each other ordeal once | All pass, bounds included. `upgrade` began from `f91b75c` |
+| Seven power cuts on loop devices, 28,989 writes | Pass. Without fsync it fails Durable, Once, Exact, Fresh, Ordered and Recovers |
+| 15 machines: 17 kills and pauses, a rolling restart, 3 partitions and a power cut of all nodes | Pass, bounds included |
+
+On separate machines a store's kill held a write for 696 to 874 ms, against 560 to 633 ms before, and the bound is 1 s. With
+no fault the slowest write took 821 ms, against 701. The machines were others, and their stores were about 90% busy in one
+reading, but we did not isolate the cause.
