@@ -24,7 +24,9 @@ mod storage;
 mod types;
 
 pub use backup::Export;
-pub use disk::{Disk, DiskConfig, OpenError, Scan, View, lower_priority};
+pub use disk::{
+    Disk, DiskConfig, FORMAT_VERSION, OLDEST_FORMAT_VERSION, OpenError, Scan, View, lower_priority,
+};
 pub use fjall::Slice;
 pub use group::{Group, NotLeader};
 pub use host::Host;

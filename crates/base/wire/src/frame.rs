@@ -21,7 +21,7 @@ use crate::{
     congestion::{Congestion, Stamp},
 };
 
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 pub const MAX_FRAME_BYTES: usize = 128 << 20;
 /// A connection takes no further call or reply while this much waits to be written.
 const MAX_QUEUED_BYTES: usize = 64 << 20;

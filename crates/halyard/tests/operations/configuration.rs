@@ -116,7 +116,10 @@ async fn data_of_an_unknown_format_version_is_refused_and_left_alone() -> Result
     body[0] = 1;
     checksum.copy_from_slice(&crc32fast::hash(body).to_le_bytes());
     fs::write(&path, &identity)?;
-    assert_refused(start(&site).await, "has format version 1, but this build reads only version 2");
+    assert_refused(
+        start(&site).await,
+        "has format version 1, but this build reads only versions 2 to 3",
+    );
     assert_eq!(fs::read(path)?, identity);
     Ok(())
 }

@@ -25,14 +25,16 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use super::{DiskConfig, journal};
 use crate::types::{decode, encode};
 
-const FORMAT_VERSION: u32 = 2;
+pub const FORMAT_VERSION: u32 = 3;
+/// Later formats only add tables and kinds of record, so nothing has to be rewritten.
+pub const OLDEST_FORMAT_VERSION: u32 = 2;
 const SET_ASIDE: &str = "set-aside-";
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
     #[error("{} is in use by another process", .0.display())]
     InUse(PathBuf),
-    #[error("{} has format version {found}, but this build reads only version {FORMAT_VERSION}", dir.display())]
+    #[error("{} has format version {found}, but this build reads only versions {OLDEST_FORMAT_VERSION} to {FORMAT_VERSION}", dir.display())]
     UnknownFormat { dir: PathBuf, found: u32 },
     #[error("{} belongs to another cluster: check the cluster secret and the data directory", .0.display())]
     OtherCluster(PathBuf),
@@ -91,13 +93,18 @@ impl Directory {
         if let Some(reason) = read_if_present(&self.path.join("damage"))? {
             return Err(self.damaged(String::from_utf8_lossy(&reason)));
         }
-        if !self.has_database()? {
+        let Some(version) = self.version_of_database()? else {
             self.write_identity(false)?;
             ignore_absence(fs::remove_dir_all(self.database()))?;
             ignore_absence(fs::remove_file(self.path.join("syncs")))?;
             let created = open(0)?;
             self.write_identity(true)?;
             return Ok(created);
+        };
+        // Before anything is written that an earlier release would misread.
+        if version < FORMAT_VERSION {
+            self.write_identity(true)?;
+            tracing::info!("the data's format was raised from {version} to {FORMAT_VERSION}");
         }
 
         match journal::check(&self.database(), &self.path.join("cut-off"))? {
@@ -106,15 +113,16 @@ impl Directory {
         }
     }
 
-    fn has_database(&self) -> Result<bool, OpenError> {
+    /// `None` if there is no database yet.
+    fn version_of_database(&self) -> Result<Option<u32>, OpenError> {
         let dir = self.path.clone();
         let file = match read_if_present(&self.path.join("identity"))? {
             Some(file) => file,
             None if self.database().exists() => return Err(self.damaged("`identity` is missing")),
-            None => return Ok(false),
+            None => return Ok(None),
         };
         let found = unseal(&file).ok_or_else(|| self.damaged("`identity` fails its checksum"))?;
-        if found != FORMAT_VERSION {
+        if !(OLDEST_FORMAT_VERSION..=FORMAT_VERSION).contains(&found) {
             return Err(OpenError::UnknownFormat { dir, found });
         }
         let stored: Identity = decode(&file[4..])?;
@@ -125,7 +133,7 @@ impl Directory {
         } else if stored.has_database && !self.database().exists() {
             Err(self.damaged("`db` is missing"))
         } else {
-            Ok(stored.has_database)
+            Ok(stored.has_database.then_some(found))
         }
     }
 

@@ -22,7 +22,7 @@ use fjall::{
 
 pub use self::{
     chores::lower_priority,
-    directory::OpenError,
+    directory::{FORMAT_VERSION, OLDEST_FORMAT_VERSION, OpenError},
     health::Space,
     tree::Tree,
     view::{RESERVED, Scan, View},

@@ -14,6 +14,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use halyard_model::{Frontier, PartitionId};
+use halyard_replica::{FORMAT_VERSION, OLDEST_FORMAT_VERSION};
 use ruma::OwnedServerName;
 use serde::{Deserialize, Serialize};
 
@@ -24,12 +25,11 @@ pub use self::{
 };
 use crate::config::secrets;
 
-/// Rows are copied as they are, so a change of the disk's format changes this too.
-const FORMAT_VERSION: u32 = 2;
 const MANIFEST_FILE: &str = "manifest.json";
 
 #[derive(Serialize, Deserialize)]
 struct Manifest<T> {
+    /// The disk's, because rows are copied as they are.
     version: u32,
     /// Of the contents, as compact JSON. All hashes here are BLAKE3.
     hash: String,
@@ -73,8 +73,9 @@ impl Backup {
         let Manifest::<serde_json::Value> { version, hash, contents } =
             serde_json::from_slice(&text).with_context(|| damaged(&path))?;
         ensure!(
-            version == FORMAT_VERSION,
-            "{} has format version {version}, but this build reads only version {FORMAT_VERSION}",
+            (OLDEST_FORMAT_VERSION..=FORMAT_VERSION).contains(&version),
+            "{} has format version {version}, but this build reads only versions \
+             {OLDEST_FORMAT_VERSION} to {FORMAT_VERSION}",
             folder.display()
         );
         let contents = Contents::deserialize(contents).with_context(|| damaged(&path))?;
