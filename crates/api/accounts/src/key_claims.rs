@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use futures::future::join;
-use halyard_http::{ApiResult, Client, Ctx, Routes, Services, Signed};
+use halyard_http::{ApiResult, Client, Ctx, Routes, Services, Signed, SpeltOut};
 use halyard_model::{Json, Result};
 use halyard_protocol::accounts::{ClaimKeys, PreKey, UploadKeys};
 use ruma::{
@@ -68,7 +68,7 @@ async fn claim_local(services: &Services, claims: OneTimeKeyClaims) -> Result<On
 async fn claim(
     ctx: Ctx,
     Client { body, .. }: Client<claim_keys::v3::Request>,
-) -> ApiResult<claim_keys::v3::Response> {
+) -> ApiResult<SpeltOut<claim_keys::v3::Response>> {
     let (local, remote) = remote::split_by_server(&ctx, body.one_time_keys);
     let requests = remote.into_iter().map(|(to, claims)| (to, server_claim::Request::new(claims)));
     let asking = remote::ask_each(&ctx, requests.collect(), body.timeout);
@@ -78,7 +78,7 @@ async fn claim(
     for (server, answer) in answers {
         response.one_time_keys.extend(remote::own_users(&server, answer.one_time_keys));
     }
-    Ok(response)
+    Ok(SpeltOut(response, r#"{"failures":{}}"#))
 }
 
 async fn answer_server(

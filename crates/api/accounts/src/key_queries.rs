@@ -4,7 +4,7 @@
 //! cannot leave us handing out a stale list.
 
 use futures::future::{join, try_join_all};
-use halyard_http::{ApiResult, Client, Ctx, Routes, Services, Signed};
+use halyard_http::{ApiResult, Client, Ctx, Routes, Services, Signed, SpeltOut};
 use halyard_model::{Error, Json, Result};
 use halyard_protocol::accounts::{AddOwnSignatures, ReadKeys, UserKeys};
 use itertools::Itertools;
@@ -20,6 +20,9 @@ use ruma::{
 };
 
 use crate::remote::{self, ByUser};
+
+const NO_KEYS: &str = r#"{"failures":{}, "device_keys":{},
+    "master_keys":{}, "self_signing_keys":{}, "user_signing_keys":{}}"#;
 
 pub fn routes() -> Routes {
     Routes::new().ruma(query).ruma(answer_server).ruma(list_devices_for_server)
@@ -69,7 +72,7 @@ async fn query_local(
 async fn query(
     ctx: Ctx,
     Client { user, body, .. }: Client<get_keys::v3::Request>,
-) -> ApiResult<get_keys::v3::Response> {
+) -> ApiResult<SpeltOut<get_keys::v3::Response>> {
     let (local, remote) = remote::split_by_server(&ctx, body.device_keys);
     let requests = remote.into_iter().map(|(to, wanted)| (to, server_query::Request::new(wanted)));
     let asking = remote::ask_each(&ctx, requests.collect(), body.timeout);
@@ -89,7 +92,7 @@ async fn query(
             .master_keys
             .extend(signed.into_iter().map(|(owner, key)| (owner, Raw::from(&key))));
     }
-    Ok(response)
+    Ok(SpeltOut(response, NO_KEYS))
 }
 
 async fn answer_server(

@@ -1,10 +1,12 @@
-//! Presence, push gateways and third-party ids are not offered. Clients ask anyway, and some show
-//! an error for a 404, so these answer that there is nothing, and keep nothing that they are given.
+//! Presence, push gateways, peeking and third-party ids are not offered. Clients ask anyway, and
+//! some show an error or hang on a 404, so these answer that there is nothing, or refuse.
 
 use halyard_http::{ApiResult, Client, Ctx, JsonReply, Routes};
+use halyard_model::Error;
 use ruma::{
     api::client::{
         account::get_3pids,
+        peeking::get_current_state,
         presence::{get_presence, set_presence},
         push::{get_pushers, set_pusher},
     },
@@ -20,6 +22,7 @@ pub fn routes() -> Routes {
         .ruma(set_presence)
         .ruma(get_pushers)
         .ruma(set_pusher)
+        .ruma(peek)
         .ruma(get_third_party_ids)
 }
 
@@ -47,9 +50,19 @@ async fn get_pushers(
 
 async fn set_pusher(
     _: Ctx,
-    _: Client<set_pusher::v3::Request>,
+    Client { body, .. }: Client<set_pusher::v3::Request>,
 ) -> ApiResult<set_pusher::v3::Response> {
-    Ok(set_pusher::v3::Response::new())
+    match body.action {
+        set_pusher::v3::PusherAction::Delete(_) => Ok(set_pusher::v3::Response::new()),
+        _ => Err(Error::forbidden("This server sends no push notifications").into()),
+    }
+}
+
+async fn peek(
+    _: Ctx,
+    _: Client<get_current_state::v3::Request>,
+) -> ApiResult<get_current_state::v3::Response> {
+    Err(Error::forbidden("Rooms cannot be previewed here: join the room, and sync").into())
 }
 
 async fn get_third_party_ids(

@@ -17,7 +17,7 @@ pub use admin::admin_post;
 pub use error::{ApiError, ApiResult, Refusal};
 pub use extract::{Client, Extract, Frequent, Incoming, Open, Sender, access_token};
 pub use limiter::Limiter;
-pub use routes::{JsonReply, PeerAddress, Reply, Routes};
+pub use routes::{JsonReply, PeerAddress, Reply, Routes, SpeltOut};
 pub use services::{Ctx, LeaderChecks, Services, Settings, not_in};
 pub use signed::Signed;
 pub use write_turns::WriteTurns;

@@ -1,6 +1,6 @@
 //! Mounts handlers on every path that `ruma` knows for their endpoint, `/r0` included.
 
-use std::net::IpAddr;
+use std::{collections::BTreeMap, net::IpAddr};
 
 use axum::{
     Router,
@@ -13,6 +13,7 @@ use bytes::BytesMut;
 use halyard_model::Error;
 use ruma::api::{Metadata, OutgoingResponse, OutgoingResponseExt, path_builder::PathBuilder};
 use serde::Serialize;
+use serde_json::value::RawValue;
 use tokio::time::Instant;
 
 use crate::{
@@ -31,10 +32,26 @@ pub trait Reply {
 
 impl<T: OutgoingResponse> Reply for T {
     fn into_reply(self) -> ApiResult<Response> {
-        let response = self
-            .try_into_http_response::<BytesMut>()
-            .map_err(|error| Error::refused(500, "M_UNKNOWN", error))?;
+        let response = self.try_into_http_response::<BytesMut>().map_err(cannot_encode)?;
         Ok(response.map(|body| Body::from(body.freeze())))
+    }
+}
+
+fn cannot_encode(error: impl ToString) -> Error {
+    Error::refused(500, "M_UNKNOWN", error.to_string())
+}
+
+/// A `ruma` response, and a JSON object of the fields to put back if `ruma` leaves them out as
+/// empty. The spec makes them optional, but stock clients read them without looking.
+pub struct SpeltOut<T>(pub T, pub &'static str);
+
+impl<T: OutgoingResponse> Reply for SpeltOut<T> {
+    fn into_reply(self) -> ApiResult<Response> {
+        let response = self.0.try_into_http_response::<Vec<u8>>().map_err(cannot_encode)?;
+        let parse = serde_json::from_slice::<BTreeMap<&str, &RawValue>>;
+        let mut fields = parse(self.1.as_bytes()).map_err(cannot_encode)?;
+        fields.extend(parse(response.body()).map_err(cannot_encode)?);
+        JsonReply(fields).into_reply()
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use halyard_http::{ApiResult, Client, Ctx, Frequent, Routes, Services};
+use halyard_http::{ApiResult, Client, Ctx, Extract, Frequent, Incoming, Routes, Services};
 use halyard_model::{AccountData, Error, Json, Receipt, Record, Result, TypingRecord};
 use halyard_protocol::{
     accounts::SetAccountData,
@@ -16,15 +16,35 @@ use ruma::{
         typing::create_typing_event::v3::{self as typing, Typing},
     },
 };
-use serde_json::json;
+use serde_json::{Value, json};
 
 const LONGEST_TYPING: Duration = Duration::from_secs(120);
+const DEFAULT_TYPING_MS: u64 = 30_000;
 
 pub fn routes() -> Routes {
     Routes::new().ruma(typing).ruma(receipt).ruma(read_markers)
 }
 
-async fn typing(ctx: Ctx, request: Frequent<typing::Request>) -> ApiResult<typing::Response> {
+/// The spec lets a notice leave out its timeout, and `ruma` does not.
+struct TypingNotice(Client<typing::Request>);
+
+impl Extract for TypingNotice {
+    type Request = typing::Request;
+    const BODY_LIMIT: usize = 4 << 10;
+    const TAKES_TURNS: bool = true;
+
+    async fn extract(services: &Services, mut incoming: Incoming) -> ApiResult<Self> {
+        if let Ok(mut notice @ Value::Object(_)) = serde_json::from_slice(incoming.request.body())
+            && notice["timeout"].is_null()
+        {
+            notice["timeout"] = DEFAULT_TYPING_MS.into();
+            *incoming.request.body_mut() = notice.to_string().into();
+        }
+        Client::extract(services, incoming).await.map(Self)
+    }
+}
+
+async fn typing(ctx: Ctx, request: TypingNotice) -> ApiResult<typing::Response> {
     let Client { user, body, .. } = request.0;
     if body.user_id != user {
         return Err(Error::forbidden("You cannot type for another user").into());

@@ -124,8 +124,10 @@ impl Reader {
         Raw::from_json(render_event(event, Some(&self.room), Some((&self.user, &self.device))))
     }
 
+    /// Some clients send a token empty instead of leaving it out.
     pub fn parse_token(&self, text: Option<&str>) -> Result<Option<PageToken>> {
         let tokens = self.ctx.worker.tokens();
+        let text = text.filter(|text| !text.is_empty());
         text.map(|text| tokens.parse_page(text, self.frontier.epoch)).transpose()
     }
 

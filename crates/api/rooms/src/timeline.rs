@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use halyard_answer::PageToken;
-use halyard_http::{ApiResult, Client, Ctx, Routes};
+use halyard_http::{ApiResult, Client, Ctx, Routes, SpeltOut};
 use halyard_model::{Cursor, Position, Result, StateKey};
 use halyard_protocol::history::Entry;
 use ruma::{
@@ -58,7 +58,11 @@ async fn messages(ctx: Ctx, request: Client<messages::Request>) -> ApiResult<mes
     }
 
     let mut response = messages::Response::new();
-    response.start = body.from.clone().unwrap_or_else(|| reader.print_token(walk.from));
+    response.start = body
+        .from
+        .clone()
+        .filter(|from| !from.is_empty())
+        .unwrap_or_else(|| reader.print_token(walk.from));
     response.end = walked.more.then(|| reader.print_token(walked.end));
     response.chunk = render(&reader, &walked.entries);
     let newest = walked.entries.iter().map(|entry| entry.cursor).max();
@@ -102,7 +106,10 @@ async fn event(ctx: Ctx, request: Client<event::Request>) -> ApiResult<event::Re
     Ok(event::Response::new(reader.render(&reader.event(&body.event_id).await?.event.event)))
 }
 
-async fn context(ctx: Ctx, request: Client<context::Request>) -> ApiResult<context::Response> {
+async fn context(
+    ctx: Ctx,
+    request: Client<context::Request>,
+) -> ApiResult<SpeltOut<context::Response>> {
     let Client { user, device, body } = request;
     let reader = Reader::open(ctx, body.room_id, user, device).await?;
     reader.reach().await?;
@@ -137,7 +144,7 @@ async fn context(ctx: Ctx, request: Client<context::Request>) -> ApiResult<conte
     response.event = Some(reader.render(&centre.event.event));
     response.events_after = render(&reader, &later.entries);
     response.state = state.iter().map(|event| reader.render(event)).collect();
-    Ok(response)
+    Ok(SpeltOut(response, r#"{"events_before":[], "events_after":[], "state":[]}"#))
 }
 
 /// The three relations endpoints differ only in how much of the relation their path names.

@@ -6,6 +6,7 @@ mod keys;
 mod private_data;
 mod profiles_and_aliases;
 mod sessions;
+mod stock_clients;
 
 use std::time::{Duration, Instant};
 
