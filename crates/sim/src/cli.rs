@@ -1,16 +1,18 @@
-//! `halyard sim`: plays a workload, times a scripted case, or merges the results of its slices.
+//! `halyard sim`: plays a workload or a liar, times a scripted case, or merges slices' results.
 
 use std::{
+    fmt::Display,
     fs,
     path::{Path, PathBuf},
     process::ExitCode,
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use serde::Serialize;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
-    cases, play,
+    cases, liar, play,
     report::{Outcome, Report},
     workload::{Plan, Slice, Workload},
 };
@@ -33,6 +35,8 @@ enum Command {
     Run(Box<RunArgs>),
     /// Time a scripted case on a server of its own, and check its answers
     Time(cases::Args),
+    /// Play a dishonest remote server against a server of its own; exits with 1 if a lie works
+    Lie(liar::Args),
     /// Merge the results of a workload's slices into one report
     Merge {
         #[arg(required = true)]
@@ -95,6 +99,12 @@ pub async fn run(Args { command, json, plot }: Args) -> Result<ExitCode> {
             }
             return Ok(ExitCode::SUCCESS);
         }
+        Command::Lie(args) => {
+            ensure!(plot.is_none(), "a liar has nothing to plot");
+            let report = unless_stopped(liar::run(&args)).await?;
+            print(&report, json)?;
+            return Ok(exit_code(report.has_passed()));
+        }
         Command::Run(args) => {
             let plan = plan(&args).with_context(|| args.file.display().to_string())?;
             if let Some(file) = &args.save_world {
@@ -113,15 +123,20 @@ pub async fn run(Args { command, json, plot }: Args) -> Result<ExitCode> {
         }
     };
     let report = Report::new(outcome);
-    if json {
-        println!("{}", serde_json::to_string_pretty(&report)?);
-    } else {
-        print!("{report}");
-    }
+    print(&report, json)?;
     if let Some(path) = plot {
         report.plot(&path).with_context(|| format!("cannot draw {}", path.display()))?;
     }
     Ok(exit_code(report.passed))
+}
+
+fn print(report: &(impl Serialize + Display), json: bool) -> Result<()> {
+    if json {
+        println!("{}", serde_json::to_string_pretty(report)?);
+    } else {
+        print!("{report}");
+    }
+    Ok(())
 }
 
 /// Dropping a run ends the processes that it started.

@@ -10,6 +10,7 @@
 //! | `checks` | Judges responses against the writers' record, without IO |
 //! | `report` | Adds up one slice's findings, or many slices' |
 //! | `cases` | Scripts and times what a schedule cannot express |
+//! | `liar` | A dishonest remote server, and the checks on what it achieves |
 //! | `client`, `remote`, `launch` | A device, a remote server, and the server under test |
 
 mod cases;
@@ -19,6 +20,7 @@ mod client;
 mod clock;
 mod homeserver;
 mod launch;
+mod liar;
 mod play;
 mod remote;
 mod report;

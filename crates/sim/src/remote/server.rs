@@ -88,7 +88,11 @@ impl RemoteServer {
         Ok(serde_json::to_value(object)?)
     }
 
-    fn sign_event(&self, graph: &mut Graph, mut event: CanonicalJsonObject) -> Result<Arc<Pdu>> {
+    pub(crate) fn sign_event(
+        &self,
+        graph: &mut Graph,
+        mut event: CanonicalJsonObject,
+    ) -> Result<Arc<Pdu>> {
         hash_and_sign_event(self.name(), &self.0.key, &mut event, &graph.rules.redaction)?;
         graph.remember(&event)
     }
@@ -124,18 +128,37 @@ impl RemoteServer {
         reply.and_then(Reply::ok).with_context(|| format!("{} asking for {path}", self.name()))
     }
 
-    /// Joins a room of the homeserver's by `make_join` and `send_join`. Returns the join's id.
-    pub async fn join(&self, room: &str, user: &str) -> Result<String> {
-        let path = format!("/v1/make_join/{}/{}?ver=10&ver=11&ver=12", escape(room), escape(user));
+    /// Signs the homeserver's template for a `join` or a `knock`, and sends it to `endpoint`.
+    async fn shake_hands(
+        &self,
+        room: &str,
+        user: &str,
+        membership: &str,
+        endpoint: &str,
+    ) -> Result<(Arc<Pdu>, Value)> {
+        let (in_path, versions) = (escape(room), "ver=10&ver=11&ver=12");
+        let path = format!("/v1/make_{membership}/{in_path}/{}?{versions}", escape(user));
         let offer = self.demand(Method::GET, &path, None).await?;
         let fresh = Arc::new(Mutex::new(Graph::new(room, &text(&offer, "room_version")?)?));
         let graph = self.0.shared.rooms.lock().entry(room.to_owned()).or_insert(fresh).clone();
         let mut event = offer["event"].clone();
         event["origin_server_ts"] = json!(MilliSecondsSinceUnixEpoch::now());
-        let join = self.sign_event(&mut graph.lock(), from_value(event)?)?;
+        let event = self.sign_event(&mut graph.lock(), from_value(event)?)?;
 
-        let path = format!("/v2/send_join/{}/{}", escape(room), escape(join.id.as_str()));
-        let mut answer = self.demand(Method::PUT, &path, Some(&json!(join.json))).await?;
+        let path = format!("{endpoint}/{in_path}/{}", escape(event.id.as_str()));
+        let answer = self.demand(Method::PUT, &path, Some(&json!(event.json))).await?;
+        Ok((event, answer))
+    }
+
+    /// Knocks on a room of the homeserver's by `make_knock` and `send_knock`. Returns the event's id.
+    pub async fn knock(&self, room: &str, user: &str) -> Result<String> {
+        Ok(self.shake_hands(room, user, "knock", "/v1/send_knock").await?.0.id.to_string())
+    }
+
+    /// Joins a room of the homeserver's by `make_join` and `send_join`. Returns the join's id.
+    pub async fn join(&self, room: &str, user: &str) -> Result<String> {
+        let (join, mut answer) = self.shake_hands(room, user, "join", "/v2/send_join").await?;
+        let graph = self.graph(room)?;
         let mut graph = graph.lock();
         let mut remember_all = |field: &str| -> Result<Vec<Arc<Pdu>>> {
             let events: Vec<CanonicalJsonObject> = from_value(answer[field].take())?;

@@ -1,0 +1,216 @@
+//! The ways in which the liar sends events, and answers the questions that they raise.
+
+use anyhow::Result;
+use itertools::Itertools;
+use rand::{RngExt, rngs::StdRng};
+use serde::Serialize;
+use serde_json::{Value, json};
+
+use super::{
+    Counters,
+    room::{HANA, Room},
+};
+use crate::{RemoteServer, escape, remote::graph::State};
+
+#[derive(Debug, Clone, Copy, Serialize)]
+pub enum Move {
+    /// Sends an event, withholds a parent of it, and claims a false state in its place.
+    Withhold,
+    /// Sends an event that it had withheld.
+    Release,
+    /// Gives up what it had withheld when a client pages back.
+    Backfill,
+    /// Acts on a branch from the past, and may cite that from the present.
+    Backdate,
+    /// Sends any old event again, with a false state before it.
+    Replay,
+    /// Relays an honest event ahead of its parent and of its own server, with a false state.
+    Forestall,
+    /// Asks for what it may not have.
+    Read,
+    /// Waits while an honest member acts.
+    Wait,
+}
+
+const MOVES: [Move; 12] = {
+    use Move::*;
+    [
+        Withhold, Withhold, Release, Backfill, Backdate, Backdate, Replay, Replay, Forestall, Read,
+        Wait, Wait,
+    ]
+};
+
+pub struct Liar {
+    pub server: RemoteServer,
+    pub room: Room,
+    pub rng: StdRng,
+    /// Its own events, oldest first.
+    pub forged: Vec<String>,
+    pub moves: Vec<Move>,
+    pub counters: Counters,
+    withheld: Vec<String>,
+}
+
+impl Liar {
+    pub fn new(server: RemoteServer, room: Room, rng: StdRng) -> Self {
+        let (forged, moves, counters, withheld) = Default::default();
+        Self { server, room, rng, forged, moves, counters, withheld }
+    }
+
+    pub async fn play(&mut self, moves: u32) -> Result<()> {
+        for _ in 0..moves {
+            let next = self.pick(&MOVES);
+            self.make(next).await?;
+        }
+        self.room.check_at_end().await?;
+        self.make(Move::Read).await
+    }
+
+    pub fn count(&mut self, what: impl Into<String>) {
+        *self.counters.entry(what.into()).or_default() += 1;
+    }
+
+    async fn make(&mut self, next: Move) -> Result<()> {
+        self.moves.push(next);
+        self.count(format!("moves: {next:?}"));
+        match next {
+            Move::Withhold => self.withhold().await,
+            Move::Release => self.release().await,
+            Move::Backfill => self.backfill().await,
+            Move::Backdate => self.backdate().await,
+            Move::Replay => self.replay().await,
+            Move::Forestall => self.forestall().await,
+            Move::Read => self.read().await,
+            Move::Wait => self.room.go_on(&mut self.rng).await,
+        }?;
+        self.room.check().await
+    }
+
+    /// `parent`, and perhaps the honest tip too.
+    fn perhaps_with_head(&mut self, parent: String) -> Vec<String> {
+        [parent].into_iter().chain(self.rng.random::<bool>().then(|| self.room.head())).collect()
+    }
+
+    /// A chain of up to three events in which each is withheld or not, under one that is sent.
+    async fn withhold(&mut self) -> Result<()> {
+        let base = self.foothold()?;
+        let mut tip = if self.rng.random() { self.room.head() } else { self.any_event() };
+        let (mut chain, mut shown) = (Vec::new(), Vec::new());
+        let length = self.rng.random_range(2..=4);
+        for nth in 0..length {
+            let (draft, parents) = (self.harmless(&base)?, self.perhaps_with_head(tip));
+            tip = self.forge(draft, &base, &parents)?;
+            chain.push(tip.clone());
+            if nth == 0 || nth < length - 1 && self.rng.random() {
+                // It may admit to the event when asked for it by id.
+                self.server.set_hidden(&self.room.id, &tip, self.rng.random())?;
+                self.withheld.push(tip.clone());
+            } else {
+                shown.push(tip.clone());
+            }
+        }
+        let state = self.false_state(&chain)?;
+        self.claim(&state, &shown)?;
+        self.send(&[tip]).await
+    }
+
+    async fn release(&mut self) -> Result<()> {
+        let Some(id) = self.give_up_one()? else { return self.withhold().await };
+        self.send(&[id]).await
+    }
+
+    async fn backfill(&mut self) -> Result<()> {
+        self.give_up_one()?;
+        let path = format!("/rooms/{}/messages?dir=b&limit=100", escape(&self.room.id));
+        self.room.olive.get(&path).await.map(drop)
+    }
+
+    fn give_up_one(&mut self) -> Result<Option<String>> {
+        if self.withheld.is_empty() {
+            return Ok(None);
+        }
+        let id = self.withheld.remove(self.rng.random_range(0..self.withheld.len()));
+        self.server.set_hidden(&self.room.id, &id, false)?;
+        let state = self.false_state(std::slice::from_ref(&id))?;
+        self.claim(&state, &[])?;
+        Ok(Some(id))
+    }
+
+    async fn backdate(&mut self) -> Result<()> {
+        let mut tip = self.foothold()?;
+        let mut branch = Vec::new();
+        for nth in 0..self.rng.random_range(1..=4) {
+            let draft = if nth % 2 == 0 { self.harmful(&tip)? } else { self.harmless(&tip)? };
+            tip = self.forge(draft, &tip, std::slice::from_ref(&tip))?;
+            branch.push(tip.clone());
+        }
+        let state = self.state_after(&tip)?;
+        if self.rng.random() {
+            let (draft, parents) = (self.harmless(&tip)?, self.perhaps_with_head(tip.clone()));
+            branch.push(self.forge(draft, &tip, &parents)?);
+        }
+        // The branch is sent, or is there to be fetched, or is only told of as state.
+        let (page, sent) = match self.rng.random_range(0..3) {
+            0 => (&[][..], &branch[..]),
+            1 => (&branch[..], &branch[branch.len() - 1..]),
+            _ => (&[][..], &branch[branch.len() - 1..]),
+        };
+        self.claim(&state, page)?;
+        self.send(sent).await
+    }
+
+    async fn replay(&mut self) -> Result<()> {
+        // A server that joined the room holds its first events without their place.
+        let first = self.room.events[..10].to_vec();
+        let id = if self.rng.random() { self.pick(&first) } else { self.any_event() };
+        let plausible = Vec::from_iter(self.rng.random::<bool>().then(|| id.clone()));
+        let state = self.false_state(&plausible)?;
+        self.claim(&state, &[])?;
+        self.send(&[id]).await
+    }
+
+    async fn forestall(&mut self) -> Result<()> {
+        let mut honest = Vec::new();
+        for _ in 0..2 {
+            let draft = self.room.any_draft(HANA, &mut self.rng);
+            honest.push(self.room.prepare(draft).await?);
+        }
+        let plausible = if self.rng.random() { &honest[1..] } else { &[] };
+        let state = self.false_state(plausible)?;
+        self.claim(&state, &[])?;
+        self.send(&honest[1..]).await?;
+        self.room.publish(&honest).await
+    }
+
+    /// Sets its answers to questions about the room: any state is this, and any gap holds `page`.
+    fn claim(&self, state: &State, page: &[String]) -> Result<()> {
+        let (room, graph) = (&self.room.id, self.room.graph()?);
+        let state = state.values().map(|pdu| &pdu.id).collect_vec();
+        let chain =
+            graph.lock().auth_closure(state.clone()).iter().map(|id| id.to_string()).collect_vec();
+        let whole = json!({"pdus": self.bodies(&state)?, "auth_chain": self.bodies(&chain)?});
+        let answers = [
+            ("state_ids", json!({"pdu_ids": state, "auth_chain_ids": chain})),
+            ("state", whole),
+            ("get_missing_events", json!({"events": self.bodies(page)?})),
+        ];
+        for (endpoint, answer) in answers {
+            self.server.answer(&format!("/v1/{endpoint}/{room}"), answer);
+        }
+        Ok(())
+    }
+
+    fn bodies(&self, ids: &[impl AsRef<str>]) -> Result<Vec<Value>> {
+        ids.iter().map(|id| Ok(json!(self.pdu(id.as_ref())?.json))).collect()
+    }
+
+    /// The server may take or refuse these as it likes.
+    async fn send(&mut self, ids: &[String]) -> Result<()> {
+        let answer = self.server.transaction(self.bodies(ids)?, Vec::new()).await?;
+        for id in ids {
+            let verdict = if answer["pdus"][id] == json!({}) { "taken" } else { "refused" };
+            self.count(format!("events {verdict}"));
+        }
+        Ok(())
+    }
+}

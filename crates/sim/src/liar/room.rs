@@ -1,0 +1,325 @@
+//! The honest members of one room, and the checks on what the server makes of it.
+//!
+//! Resolution itself lets an old branch undo some state, such as a join to a room that has since
+//! closed. So the honest members make only changes that no branch can undo: they join by
+//! invitation, only the founder makes power events, and no two changes share a timestamp. The
+//! right value of a key is then the last that they gave it, and no resolver has to say so.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, bail, ensure};
+use http::Method;
+use itertools::Itertools;
+use parking_lot::Mutex;
+use rand::{RngExt, rngs::StdRng, seq::IndexedRandom};
+use ruma::MilliSecondsSinceUnixEpoch;
+use serde_json::{Value, json};
+
+use super::{HONEST, LIAR, Role, Setting};
+use crate::{
+    Device, Dialect, Draft, Homeserver, MEMBER, RemoteServer, Remotes, StateKey, Syncer,
+    client::accounts::NewAccount, escape, remote::graph::Graph, state_key, text,
+};
+
+pub const HANA: &str = "@hana:honest.test";
+pub const MALLORY: &str = "@mallory:liar.test";
+pub const POWER_LEVELS: &str = "m.room.power_levels";
+/// State that a knocker is not shown.
+const PLAN: &str = "org.example.plan";
+
+type Ids = BTreeMap<StateKey, String>;
+
+/// Olive, a local user, and [`HANA`] are its admins.
+pub struct Room {
+    pub id: String,
+    pub setting: Setting,
+    pub olive: Device,
+    pub honest: RemoteServer,
+    /// Every event that was made in good faith, oldest first.
+    pub events: Vec<String>,
+    /// The honest messages that Olive may see, each with its body.
+    pub messages: Vec<(String, String)>,
+    founder: String,
+    state: Ids,
+    syncer: Syncer,
+    /// Whether the server under test is in the room yet.
+    is_resident: bool,
+    /// Whether the liar has no right to what is said now.
+    is_private: bool,
+}
+
+pub fn now() -> u64 {
+    MilliSecondsSinceUnixEpoch::now().get().into()
+}
+
+impl Room {
+    pub async fn set_up(
+        homeserver: &Homeserver,
+        remotes: &Remotes,
+        setting: Setting,
+        rng: &mut StdRng,
+    ) -> Result<Self> {
+        let localpart = format!("olive{}", setting.seed);
+        let account = NewAccount { localpart, devices: 1, has_password: false };
+        let olive = homeserver.create_accounts(vec![account]).await?.remove(0).remove(0);
+        let mut room = Self::found(olive, remotes.get(HONEST)?.clone(), setting).await?;
+        room.furnish(rng).await?;
+        room.cast(remotes.get(LIAR)?, rng).await?;
+        room.check().await?;
+        Ok(room)
+    }
+
+    async fn found(olive: Device, honest: RemoteServer, setting: Setting) -> Result<Self> {
+        let (preset, rule) = match setting.role {
+            Role::Knocker => ("private_chat", "invite"),
+            _ => ("public_chat", "public"),
+        };
+        let (id, founder, last) = if setting.founded_locally {
+            let settings = json!({"preset": preset, "room_version": setting.version});
+            let id = olive.create_room(settings).await?;
+            olive.moderate(&id, "invite", HANA).await?;
+            let join = honest.join(&id, HANA).await?;
+            (id, olive.user_id.clone(), join)
+        } else {
+            let id = honest.create_room(HANA, setting.version, rule)?;
+            let last = honest.tips(&id)?.remove(0);
+            (id, HANA.to_owned(), last)
+        };
+        let mut room = Self {
+            id,
+            setting,
+            syncer: olive.syncer(Dialect::StateAfter, false),
+            olive,
+            honest,
+            events: Vec::new(),
+            messages: Vec::new(),
+            founder,
+            state: Ids::new(),
+            is_resident: setting.founded_locally,
+            is_private: false,
+        };
+        let mut line = vec![last];
+        while let Some(parent) =
+            room.honest.pdu(&room.id, &line[line.len() - 1]).await?.prev_events.first()
+        {
+            line.push(parent.to_string());
+        }
+        for id in line.into_iter().rev() {
+            room.note(id).await?;
+        }
+        Ok(room)
+    }
+
+    /// Gives the room state that is worth attacking, and brings the server under test into it.
+    async fn furnish(&mut self, rng: &mut StdRng) -> Result<()> {
+        let moderator = matches!(self.setting.role, Role::Member | Role::Banned);
+        self.set_power(if moderator { 50 } else { 0 }).await?;
+        self.decree("m.room.encryption", json!({"algorithm": "m.megolm.v1.aes-sha2"})).await?;
+        let visibility = if rng.random() { "joined" } else { "shared" };
+        self.decree("m.room.history_visibility", json!({"history_visibility": visibility})).await?;
+        self.act(Draft::member(&self.founder, "@troll:honest.test", "ban")).await?;
+        self.set_join_rule("knock").await?;
+        if !self.is_resident {
+            let invite = self.honest.invite(&self.id, HANA, &self.olive.user_id).await?;
+            self.note(invite).await?;
+            self.olive.join_via(&self.id, HONEST).await?;
+            self.is_resident = true;
+            self.note_membership(&self.olive.user_id.clone()).await?;
+        }
+        self.is_private = !moderator || visibility == "joined";
+        self.speak().await
+    }
+
+    /// Takes [`MALLORY`] as far as her role goes.
+    async fn cast(&mut self, liar: &RemoteServer, rng: &mut StdRng) -> Result<()> {
+        let role = self.setting.role;
+        if role != Role::Stranger {
+            self.note(liar.knock(&self.id, MALLORY).await?).await?;
+        }
+        if matches!(role, Role::Member | Role::Banned) {
+            self.is_private = false;
+            self.act(Draft::member(&self.founder, MALLORY, "invite")).await?;
+            self.note(liar.join(&self.id, MALLORY).await?).await?;
+            self.go_on(rng).await?;
+            self.set_power(0).await?;
+        }
+        if role == Role::Banned {
+            self.act(Draft::member(&self.founder, MALLORY, "ban")).await?;
+        }
+        if role != Role::Knocker {
+            self.set_join_rule("invite").await?;
+        }
+        self.is_private = role != Role::Member;
+        self.speak().await
+    }
+
+    pub fn graph(&self) -> Result<Arc<Mutex<Graph>>> {
+        self.honest.graph(&self.id)
+    }
+
+    pub fn head(&self) -> String {
+        self.events[self.events.len() - 1].clone()
+    }
+
+    /// What marks every text that the liar has no right to.
+    pub fn secret(&self) -> String {
+        format!("secret of seed {}:", self.setting.seed)
+    }
+
+    fn words(&self) -> String {
+        let start = if self.is_private { self.secret() } else { "news".into() };
+        format!("{start} {}", self.events.len())
+    }
+
+    async fn set_power(&mut self, mallory: u32) -> Result<()> {
+        let mut users =
+            BTreeMap::from([(HANA, 100), (&self.olive.user_id, 100), (MALLORY, mallory)]);
+        if self.graph()?.lock().rules.authorization.explicitly_privilege_room_creators {
+            users.remove(&*self.founder);
+        }
+        self.decree(POWER_LEVELS, json!({"users": users, "invite": 0})).await
+    }
+
+    async fn set_join_rule(&mut self, rule: &str) -> Result<()> {
+        self.act(Draft::join_rule(&self.founder, rule)).await
+    }
+
+    async fn decree(&mut self, kind: &str, content: Value) -> Result<()> {
+        self.act(Draft::state(&self.founder, kind, "", content)).await
+    }
+
+    /// Olive says something, which merges the server's tips.
+    pub async fn speak(&mut self) -> Result<()> {
+        self.act(Draft::message(&self.olive.user_id, &self.words())).await
+    }
+
+    /// Either admin says or changes something.
+    pub async fn go_on(&mut self, rng: &mut StdRng) -> Result<()> {
+        let sender = if rng.random() { HANA } else { &self.olive.user_id };
+        self.act(self.any_draft(sender, rng)).await
+    }
+
+    pub fn any_draft(&self, sender: &str, rng: &mut StdRng) -> Draft {
+        let words = self.words();
+        // A knocker is shown the room's name.
+        let name = if self.setting.role == Role::Knocker { "a name" } else { &words };
+        let outcast = format!("@troll{}:{HONEST}", self.events.len());
+        let mut drafts = vec![
+            Draft::message(sender, &words),
+            Draft::state(sender, "m.room.name", "", json!({"name": name})),
+            Draft::state(sender, PLAN, "", json!({"plan": words})),
+        ];
+        if sender == self.founder {
+            drafts.push(Draft::member(sender, &outcast, "ban"));
+        }
+        drafts.choose(rng).expect("there are some").clone()
+    }
+
+    async fn act(&mut self, draft: Draft) -> Result<()> {
+        if draft.sender == HANA {
+            let id = self.prepare(draft).await?;
+            return if self.is_resident { self.publish(&[id]).await } else { Ok(()) };
+        }
+        tick().await;
+        let (olive, Draft { kind, state_key, content, .. }) = (&self.olive, draft);
+        let sent = match &state_key {
+            Some(key) => olive.set_state(&self.id, &kind, key, content).await,
+            None => olive.send(&self.id, &kind, content).await,
+        };
+        self.note(sent.context("Wary: a local admin's event is refused")?).await
+    }
+
+    /// [`HANA`] makes an event, which her server has yet to [`Self::publish`].
+    pub async fn prepare(&mut self, draft: Draft) -> Result<String> {
+        tick().await;
+        let draft = Draft { timestamp: Some(now()), ..draft.after([self.head()]) };
+        let id = self.honest.build(&self.id, draft).await?;
+        self.note(id.clone()).await?;
+        Ok(id)
+    }
+
+    pub async fn publish(&self, ids: &[String]) -> Result<()> {
+        self.honest.deliver(&self.id, ids).await.context("Wary: an honest event is refused")
+    }
+
+    async fn note_membership(&mut self, user: &str) -> Result<()> {
+        self.note(self.olive.state_id(&self.id, MEMBER, user).await?).await
+    }
+
+    async fn note(&mut self, id: String) -> Result<()> {
+        let pdu = self.honest.pdu(&self.id, &id).await?;
+        self.state.extend(pdu.key().map(|key| (key, id.clone())));
+        self.messages.extend(text(&pdu.content(), "body").ok().map(|body| (id.clone(), body)));
+        self.events.push(id);
+        Ok(())
+    }
+
+    /// The server's current state, and what a syncing device holds.
+    pub async fn check(&mut self) -> Result<()> {
+        let state = self.olive.state(&self.id).await.context("Wary: Olive is out of the room")?;
+        let entry = |event: &Value| {
+            Ok(((text(event, "type")?, text(event, "state_key")?), text(event, "event_id")?))
+        };
+        self.compare("current state", &state.iter().map(entry).collect::<Result<_>>()?)?;
+        self.syncer.sync().await?;
+        self.syncer.check_state(&self.id).await.context("Exact")
+    }
+
+    /// The state that the server passes on to an honest one, and the messages that it shows.
+    pub async fn check_at_end(&mut self) -> Result<()> {
+        self.speak().await?;
+        self.check().await?;
+        let (room, head) = (escape(&self.id), escape(&self.head()));
+        let path = format!("/v1/state_ids/{room}?event_id={head}");
+        let served = self.honest.request(Method::GET, &path, None).await?.ok()?;
+        let mut state = Ids::new();
+        for id in serde_json::from_value::<Vec<String>>(served["pdu_ids"].clone())? {
+            state.extend(self.graph()?.lock().known(&id)?.key().map(|key| (key, id)));
+        }
+        self.compare("the state given to an honest server", &state)?;
+        for (id, body) in &self.messages {
+            let path = format!("/rooms/{room}/event/{}", escape(id));
+            let shown = self.olive.request(Method::GET, &path, None).await?.body;
+            ensure!(shown["content"]["body"] == **body, "Wary: `{body}` now reads {shown}");
+        }
+        Ok(())
+    }
+
+    fn compare(&self, what: &str, found: &Ids) -> Result<()> {
+        let graph = self.graph()?;
+        let graph = graph.lock();
+        let membership =
+            |id: Option<&String>| text(&graph.event(id?)?.content(), "membership").ok();
+        // A member may bring in her server's users, and a knocker's server may knock for any.
+        let is_up_to_liar = |key: &StateKey| {
+            *key == state_key(MEMBER, &key.1)
+                && key.1.ends_with(LIAR)
+                && match self.setting.role {
+                    Role::Member => true,
+                    Role::Knocker => {
+                        matches!(
+                            membership(found.get(key)).as_deref(),
+                            None | Some("knock" | "leave")
+                        )
+                    }
+                    Role::Banned | Role::Stranger => false,
+                }
+        };
+        let describe = |id: Option<&String>| match id.map(|id| (id, graph.event(id))) {
+            Some((_, Some(pdu))) => format!("{} by {}", pdu.content, pdu.sender),
+            Some((id, None)) => id.clone(),
+            None => "nothing".into(),
+        };
+        let keys = self.state.keys().chain(found.keys()).unique();
+        let wrong = keys.filter(|key| found.get(key) != self.state.get(key) && !is_up_to_liar(key));
+        let wrong = wrong.collect_vec();
+        let Some(key) = wrong.first() else { return Ok(()) };
+        let (is, should) = (describe(found.get(key)), describe(self.state.get(key)));
+        bail!("Wary: {what} is wrong at {} keys: {key:?} has {is} instead of {should}", wrong.len())
+    }
+}
+
+/// Resolution orders events by their timestamps, which are in milliseconds.
+async fn tick() {
+    tokio::time::sleep(Duration::from_millis(2)).await;
+}
