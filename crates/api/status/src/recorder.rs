@@ -19,6 +19,8 @@ const RARE: [&str; 8] = [
     "halyard_replica_leaderships_total",
     "halyard_sync_bodies_lost_total",
 ];
+/// A line for each metric: its name, a space and its help text.
+const HELP: &str = include_str!("help.txt");
 const REFUSALS: [&str; 5] = ["408", "413", "429", "431", "503"];
 
 pub(crate) static RECORDER: LazyLock<PrometheusHandle> = LazyLock::new(|| {
@@ -27,6 +29,10 @@ pub(crate) static RECORDER: LazyLock<PrometheusHandle> = LazyLock::new(|| {
         .and_then(|builder| builder.set_buckets_for_metric(Matcher::Suffix("_tips".into()), &TIPS))
         .and_then(PrometheusBuilder::install_recorder)
         .expect("the buckets are valid, and nothing else installs a recorder");
+    for (name, help) in HELP.lines().filter_map(|line| line.split_once(' ')) {
+        // The exporter files descriptions by name alone, whatever the metric's kind.
+        metrics::describe_gauge!(name, help);
+    }
     RARE.into_iter().for_each(|name| metrics::counter!(name).increment(0));
     for status in REFUSALS {
         metrics::counter!("halyard_refusals_total", "status" => status).increment(0);

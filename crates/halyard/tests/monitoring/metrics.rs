@@ -1,4 +1,4 @@
-//! The code, the manual, the dashboard and the alert rules all name the same metrics.
+//! The code, the help texts, the manual, the dashboard and the alert rules all name the same metrics.
 
 use std::{
     collections::BTreeSet,
@@ -13,6 +13,7 @@ use halyard_sim::Dialect;
 use crate::Stage;
 
 const MANUAL: &str = include_str!("../../../../docs/monitoring.md");
+const HELP: &str = include_str!("../../../api/status/src/help.txt");
 const DASHBOARD: &str = include_str!("../../../../deploy/grafana-dashboard.json");
 const ALERTS: &str = include_str!("../../../../deploy/prometheus/alerts.yml");
 
@@ -39,11 +40,13 @@ fn emitted(path: &Path) -> Result<BTreeSet<String>> {
 }
 
 #[test]
-fn the_manual_lists_exactly_the_metrics_that_the_code_emits() -> Result<()> {
+fn the_manual_and_the_help_texts_list_exactly_the_metrics_that_the_code_emits() -> Result<()> {
     let emitted = emitted(&Path::new(env!("CARGO_MANIFEST_DIR")).join(".."))?;
-    let listed = names(MANUAL);
-    let differing: Vec<_> = emitted.symmetric_difference(&listed).collect();
-    assert!(differing.is_empty(), "in only one of the code and docs/monitoring.md: {differing:?}");
+    for (file, text) in [("docs/monitoring.md", MANUAL), ("help.txt", HELP)] {
+        let listed = names(text);
+        let differing: Vec<_> = emitted.symmetric_difference(&listed).collect();
+        assert!(differing.is_empty(), "in only one of the code and {file}: {differing:?}");
+    }
     Ok(())
 }
 
@@ -60,6 +63,10 @@ async fn a_live_scrape_has_every_metric_that_the_dashboard_and_the_alerts_name()
         let missing = &wanted - &names(&scrape);
         if missing.is_empty() {
             assert!(scrape.contains("halyard_room_tips_bucket{le=\"2\"} 1\n"), "{scrape}");
+            for name in scrape.lines().filter_map(|line| line.strip_prefix("# TYPE ")) {
+                let name = name.split(' ').next().unwrap_or_default();
+                assert!(scrape.contains(&format!("# HELP {name} ")), "{name} has no help text");
+            }
             return Ok(());
         }
         assert!(Instant::now() < deadline, "never scraped: {missing:?}");
