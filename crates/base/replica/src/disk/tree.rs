@@ -226,3 +226,41 @@ impl Drop for Shared {
         }
     }
 }
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::mem::MaybeUninit;
+
+    use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
+
+    use crate::{Disk, DiskConfig, GroupId};
+
+    /// A sync cannot be watched, but a flush has no other reason to open the directory.
+    #[tokio::test]
+    async fn a_flush_syncs_the_directory_of_large_values_before_the_tree_names_the_new_file() {
+        let dir = tempfile::tempdir().unwrap();
+        let disk = Disk::open(DiskConfig {
+            dir: dir.path().into(),
+            cluster: [0; 32],
+            node: "node".into(),
+            replicated: false,
+            quota_bytes: None,
+        });
+        let disk = disk.unwrap();
+        let tree = disk.forest().draft(GroupId(0)).unwrap();
+        tree.write([("key".into(), Some(vec![7; 4096].into()))], 1).await.unwrap();
+        let watcher = inotify::init(CreateFlags::NONBLOCK).unwrap();
+        inotify::add_watch(&watcher, &tree.0.path, WatchFlags::OPEN | WatchFlags::MOVED_TO)
+            .unwrap();
+        tree.flush().unwrap();
+
+        let mut buffer = [MaybeUninit::uninit(); 4096];
+        let (mut events, mut before_switch) = (inotify::Reader::new(&watcher, &mut buffer), vec![]);
+        while let event = events.next().expect("`current` is replaced")
+            && !event.events().contains(ReadFlags::MOVED_TO)
+        {
+            before_switch.extend(event.file_name().map(ToOwned::to_owned));
+        }
+        assert!(before_switch.contains(&c"blobs".into()), "{before_switch:?}");
+    }
+}
