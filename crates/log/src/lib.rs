@@ -8,6 +8,7 @@
 mod leader;
 mod machine;
 mod map;
+mod members;
 mod notices;
 pub mod recovery;
 mod serve;
@@ -19,10 +20,9 @@ use std::{
 };
 
 use halyard_cluster::Tail;
-use halyard_model::{ClusterMap, Epoch, Frontier, Node, Role};
-use halyard_replica::{Group, GroupId, Host, Member, Members};
+use halyard_model::{ClusterMap, Epoch, Frontier, Node};
+use halyard_replica::{GroupId, Host};
 use halyard_wire::Network;
-use tokio::sync::watch;
 
 pub use crate::map::COPIES;
 use crate::{leader::Leader, machine::LogMachine, map::Keeper};
@@ -48,8 +48,8 @@ pub async fn start(host: &Host, network: &Network, bootstrap: Bootstrap) -> io::
     let tail = Tail::new(Arc::new(Frontier::new(Epoch::default(), Arc::default())));
     let is_sealed = Arc::<AtomicBool>::default();
     let (machine, maps) = LogMachine::new(tail.clone(), is_sealed.clone());
-    let group = host.open(GroupId::LOG, machine, members(&first_map)).await?;
-    network.spawn(follow_membership(group.clone(), maps));
+    let group = host.open(GroupId::LOG, machine, members::of(&first_map)).await?;
+    members::follow(network, host.name(), group.clone(), maps, first_map.clone());
 
     let leader = Arc::new(Leader::start(network, group, tail, is_sealed));
     let keeper = Arc::new(Keeper::new(leader.clone(), first_map));
@@ -57,22 +57,4 @@ pub async fn start(host: &Host, network: &Network, bootstrap: Bootstrap) -> io::
     network.spawn(leader.keep_beating());
     network.spawn(keeper.run());
     Ok(())
-}
-
-async fn follow_membership(group: Group<LogMachine>, mut maps: watch::Receiver<Arc<ClusterMap>>) {
-    while maps.changed().await.is_ok() {
-        let map = maps.borrow_and_update().clone();
-        group.set_members(members(&map));
-    }
-}
-
-fn members(map: &ClusterMap) -> Members {
-    let member =
-        |name: &String| Member { name: name.clone(), address: map.nodes[name].address.clone() };
-    let others = (map.nodes.iter())
-        .filter(|(name, node)| node.roles.contains(&Role::Log) && !map.log.replicas.contains(name));
-    Members {
-        wanted: map.log.replicas.iter().map(member).collect(),
-        others: others.map(|(name, _)| member(name)).collect(),
-    }
 }

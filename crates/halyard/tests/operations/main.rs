@@ -5,5 +5,6 @@ mod backups;
 mod configuration;
 mod forcing;
 mod load;
+mod moving;
 mod nodes;
 mod site;

@@ -27,7 +27,8 @@ pub struct Facts<'a> {
 /// The map of a new cluster.
 pub fn first(Bootstrap { nodes, partitions }: Bootstrap) -> Result<ClusterMap, &'static str> {
     let serving = |role| nodes.iter().filter(move |(_, node)| node.serves(role));
-    let log = Placement::on(serving(Role::Log).map(|(name, _)| name.clone()).collect());
+    let log = serving(Role::Log).take(COPIES).map(|(name, _)| name.clone());
+    let log = Placement::on(log.collect());
     if log.replicas.is_empty() || serving(Role::Store).next().is_none() {
         return Err("a cluster's first nodes must include a log node and a store node");
     } else if partitions == 0 {
@@ -134,7 +135,10 @@ impl<'a> Planner<'a> {
                 false if is_wanting && self.moves < self.move_limit() => lost.or(unwanted),
                 _ => continue,
             };
-            if let Some(target) = self.emptiest_outside(group) {
+            // The first log of an earlier release may have more members than it needs.
+            if let Some(slot) = slot.filter(|_| replicas.len() > COPIES) {
+                self.retire_replica(group, slot);
+            } else if let Some(target) = self.emptiest_outside(group) {
                 self.move_replica(group, slot, target);
             }
         }
@@ -143,17 +147,26 @@ impl<'a> Planner<'a> {
     /// Puts `target` in place of the replica at `slot`, or beside the others.
     fn move_replica(&mut self, group: usize, slot: Option<usize>, target: &str) {
         *self.load_of(target) += 1;
-        let placement = &mut self.groups[group];
-        if let Some(replaced) = slot.map(|slot| placement.replicas.remove(slot)) {
-            if let Some(load) = self.load.get_mut(replaced.as_str()) {
-                *load -= 1;
-            }
-            placement.leaving.push(replaced);
+        if let Some(slot) = slot {
+            self.retire_replica(group, slot);
         }
+        let placement = self.set_moving(group);
         placement.leaving.retain(|leaving| leaving != target);
         placement.replicas.push(target.to_owned());
-        self.moves += usize::from(!placement.moving);
-        placement.moving = true;
+    }
+
+    fn retire_replica(&mut self, group: usize, slot: usize) {
+        let retired = self.set_moving(group).replicas.remove(slot);
+        if let Some(load) = self.load.get_mut(retired.as_str()) {
+            *load -= 1;
+        }
+        self.groups[group].leaving.push(retired);
+    }
+
+    fn set_moving(&mut self, group: usize) -> &mut Placement {
+        let placement = &mut self.groups[group];
+        self.moves += usize::from(!std::mem::replace(&mut placement.moving, true));
+        placement
     }
 
     fn is_steady(&self, group: usize) -> bool {

@@ -183,3 +183,22 @@ fn with_as_many_partitions_as_stores_each_store_leads_one() {
         assert!(world.map.partitions.iter().map(|placement| &placement.replicas[0]).all_unique());
     }
 }
+
+#[test]
+fn a_fourth_log_node_is_a_spare_and_a_log_that_began_with_four_lets_a_lost_one_go() {
+    let names = ["a", "b", "c", "d"].map(String::from);
+    let nodes = names.clone().map(|name| (name, Node::new("", [Role::Log, Role::Store]))).into();
+    let map = first(Bootstrap { nodes, partitions: 1 }).unwrap();
+    assert_eq!(map.log.replicas, ["a", "b", "c"]);
+
+    let led = Led { leader: "a".into(), voters: names.to_vec() };
+    let mut log = [Placement::on(names.into())];
+    for (lost, left) in [("", &["a", "b", "c", "d"][..]), ("b", &["a", "c", "d"])] {
+        let is_lost = &|name: &str| name == lost;
+        improve(
+            Facts { role: Role::Log, nodes: &map.nodes, is_lost, led: &[Some(&led)] },
+            &mut log,
+        );
+        assert_eq!(log[0].replicas, left);
+    }
+}
