@@ -1,29 +1,29 @@
-//! Every release must open the data folders of earlier ones, and honour their tokens.
+//! Every release must open the data folders and backups of earlier ones, and honour their tokens.
 //!
-//! Each archive beside this file holds a folder of `halyard serve`, and the answers that its
-//! release gave. Its secrets are for this test alone. To write this release's archive:
+//! Each archive beside this file holds a folder, and the answers that its release gave. Its secrets
+//! are for this test alone. To write the archives that a released binary does not have yet:
 //!
 //! ```text
-//! HALYARD_KEEP_DATA=1 cargo test --test old_data
+//! HALYARD_KEEP_DATA=/usr/bin/halyard cargo test --test old_data keep
 //! ```
 
+mod archive;
 mod encodings;
 mod story;
+mod writers;
 
-use std::{
-    env, fs,
-    path::{Path, PathBuf},
-    process::Command,
-};
+use std::{env, fs, path::Path, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use halyard::config::plan::Plan;
-use halyard_sim::{Launch, Launched, Method, Remotes, Topology};
+use halyard_replica::FORMAT_VERSION;
+use halyard_sim::{Device, Launched, Method};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/old_data");
-const KEPT: &str = "kept.json";
+use crate::{
+    archive::{Kind, admin},
+    writers::Writers,
+};
 
 #[derive(Serialize, Deserialize)]
 struct Kept {
@@ -31,62 +31,122 @@ struct Kept {
     room: String,
     /// By the path of a `GET`, which may hold sync and pagination tokens.
     answers: Vec<(String, Value)>,
+    /// The path, body and answer of some `POST`s.
+    #[serde(default)]
+    queries: Vec<(String, Value, Value)>,
+    /// Those who were writing when the server was killed.
+    writers: Option<Writers>,
 }
 
-async fn serve() -> Result<(Launched, Remotes)> {
-    let remotes = Remotes::start(&["far.test"]).await?;
-    let launch = Launch::new(env!("CARGO_BIN_EXE_halyard"), Topology::Serve);
-    Ok((launch.start(&remotes).await?, remotes))
+#[tokio::test]
+async fn a_folder_of_serve_survives_a_crash_in_its_upgrade_and_gives_the_same_answers() -> Result<()>
+{
+    open_all(Kind::Serve).await
 }
 
-fn tar(action: &str, archive: &Path, folder: &Path, members: &[&str]) -> Result<()> {
-    let mut tar = Command::new("tar");
-    tar.args([action, "--gzip", "--file"]).arg(archive).arg("-C").arg(folder).args(members);
-    ensure!(tar.status()?.success(), "{tar:?} failed");
+#[tokio::test]
+async fn a_cluster_that_was_killed_under_writes_does_so_too_at_new_addresses() -> Result<()> {
+    open_all(Kind::Cluster).await
+}
+
+#[tokio::test]
+async fn a_backup_restores_whole_and_resets_its_tokens() -> Result<()> {
+    open_all(Kind::Backup).await
+}
+
+#[tokio::test]
+async fn a_release_keeps_an_archive_of_each_kind() -> Result<()> {
+    if let Some(binary) = env::var_os("HALYARD_KEEP_DATA") {
+        archive::keep(Path::new(&binary)).await?;
+    }
+    let counts = [Kind::Serve, Kind::Cluster, Kind::Backup].map(|kind| kind.archives().len());
+    assert!(counts[0] > 0 && counts == [counts[0]; 3], "{counts:?}");
     Ok(())
 }
 
-async fn keep_this_release() -> Result<()> {
-    let (mut server, remotes) = serve().await?;
-    let kept = story::tell(&server.homeserver, remotes.get("far.test")?).await?;
-    // A restart cuts the padding off the journal.
-    server.restart().await?;
-    server.kill_all();
-    fs::write(server.data_dir().join(KEPT), serde_json::to_vec_pretty(&kept)?)?;
-    let archive = Path::new(FOLDER).join(concat!(env!("CARGO_PKG_VERSION"), ".tgz"));
-    tar("--create", &archive, &server.data_dir(), &["."])
+async fn open_all(kind: Kind) -> Result<()> {
+    for archive in kind.archives() {
+        let advice = "if a format has changed, read the old one too";
+        open(kind, &archive).await.with_context(|| format!("{}: {advice}", archive.display()))?;
+    }
+    Ok(())
 }
 
-async fn open(archive: &Path) -> Result<()> {
-    let (mut server, _remotes) = serve().await?;
-    let (homeserver, folder) = (server.homeserver.clone(), server.data_dir());
-    server.kill_all();
-    fs::remove_dir_all(&folder)?;
-    fs::create_dir(&folder)?;
-    tar("--extract", archive, &folder, &[])?;
-    // The folder's own ports may be taken here.
-    let mut plan = Plan::load(&folder.join("plan.toml"))?;
-    plan.nodes[0].address = halyard_sim::free_address()?.into();
-    plan.nodes[0].admin_listen = None;
-    fs::write(folder.join("plan.toml"), toml::to_string(&plan)?)?;
+async fn open(kind: Kind, archive: &Path) -> Result<()> {
+    let (mut server, _remotes, kept) = archive::unpack(kind, archive).await?;
+    match kind {
+        Kind::Backup => admin(archive::THIS_RELEASE.as_ref(), &server, "restore")?,
+        _ => crash_while_upgrading(&mut server).await?,
+    }
     server.restart().await?;
+    server.settle().await?;
+    let formats = formats(&server.data_dir());
+    ensure!(formats.iter().all(|format| *format == FORMAT_VERSION), "the formats are {formats:?}");
 
-    let Kept { access_token, room, answers } =
-        serde_json::from_slice(&fs::read(folder.join(KEPT))?)?;
-    let mut ann = homeserver.login("ann").await.context("the old password")?;
-    ann.access_token = access_token;
-    for (path, then) in answers {
+    let mut ann = server.homeserver.login("ann").await.context("the old password")?;
+    ann.access_token = kept.access_token;
+    for (path, then) in kept.answers {
+        if kind == Kind::Backup && (path.contains("since=") || path.contains("from=")) {
+            ensure_cut_off(&ann, &path).await?;
+            continue;
+        }
         let now = ann.call(Method::GET, &path, None).await?;
         ensure!(covers(&now, &then), "GET {path} gave\n{then}\nand now gives\n{now}");
     }
-    story::carry_on(&ann, &room).await
+    for (path, body, then) in kept.queries {
+        let now = ann.post(&path, body).await?;
+        ensure!(covers(&now, &then), "POST {path} gave\n{then}\nand now gives\n{now}");
+    }
+    if let Some(writers) = kept.writers {
+        writers.carry_on(&server.homeserver).await?;
+    }
+    story::carry_on(&ann, &kept.room).await
+}
+
+async fn ensure_cut_off(ann: &Device, path: &str) -> Result<()> {
+    let reply = ann.request(Method::GET, path, None).await?;
+    let is_told = match path.starts_with("/sync") {
+        true => reply.body["org.halyard.reset"] == true,
+        false => reply.status == 400,
+    };
+    ensure!(is_told, "GET {path} gives {}", reply.body);
+    Ok(())
+}
+
+/// The format version of each data directory, which follows the checksum in its `identity`.
+fn formats(folder: &Path) -> Vec<u32> {
+    let nodes = fs::read_dir(folder.join("data")).into_iter().flatten().flatten();
+    nodes.filter_map(|node| Some(fs::read(node.path().join("identity")).ok()?[4].into())).collect()
+}
+
+/// Kills every node as soon as one has marked its directory.
+async fn crash_while_upgrading(server: &mut Launched) -> Result<()> {
+    let folder = server.data_dir();
+    let marked = async {
+        while !formats(&folder).contains(&FORMAT_VERSION) {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    };
+    tokio::select! {
+        started = server.restart() => started?,
+        () = marked => {}
+    }
+    server.kill_all();
+    // What a crash a moment earlier leaves.
+    for node in fs::read_dir(folder.join("data"))? {
+        fs::write(node?.path().join("identity.new"), "half")?;
+    }
+    Ok(())
 }
 
 /// A later release may add fields.
 fn covers(now: &Value, then: &Value) -> bool {
     match (now, then) {
         (Value::Object(_), Value::Object(then)) => {
-            then.iter().all(|(field, then)| covers(&now[field], then))
+            then.iter().all(|(field, then)| match field.as_str() {
+                "state" | "state_after" => covers(&by_key(&now[field]), &by_key(then)),
+                _ => covers(&now[field], then),
+            })
         }
         (Value::Array(now), Value::Array(then)) => {
             now.len() == then.len() && now.iter().zip(then).all(|(now, then)| covers(now, then))
@@ -95,19 +155,9 @@ fn covers(now: &Value, then: &Value) -> bool {
     }
 }
 
-#[tokio::test]
-async fn every_kept_folder_opens_and_gives_the_answers_that_it_gave() -> Result<()> {
-    if env::var_os("HALYARD_KEEP_DATA").is_some() {
-        keep_this_release().await?;
-    }
-    let mut archives: Vec<PathBuf> =
-        fs::read_dir(FOLDER)?.map(|entry| Ok(entry?.path())).collect::<Result<_>>()?;
-    archives.retain(|path| path.extension().is_some_and(|extension| extension == "tgz"));
-    assert!(!archives.is_empty(), "{FOLDER} holds no archive");
-    for archive in archives {
-        let advice = "a format has changed: read the old one too, or, if it was never released, \
-                      write the archive again with HALYARD_KEEP_DATA=1";
-        open(&archive).await.with_context(|| format!("{}: {advice}", archive.display()))?;
-    }
-    Ok(())
+/// The events of a state section, which come in no particular order.
+fn by_key(section: &Value) -> Value {
+    let mut events = section["events"].as_array().cloned().unwrap_or_default();
+    events.sort_by_key(|event| [&event["type"], &event["state_key"]].map(Value::to_string));
+    events.into()
 }

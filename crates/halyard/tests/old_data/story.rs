@@ -55,6 +55,28 @@ pub async fn tell(server: &Homeserver, far: &RemoteServer) -> Result<Kept> {
     ann.post("/keys/upload", json!({ "one_time_keys": { "curve25519:a": "key" } })).await?;
     ann.post("/room_keys/version", json!({ "algorithm": "x", "auth_data": {} })).await?;
 
+    let backed_up = json!({
+        "first_message_index": 0, "forwarded_count": 0, "is_verified": true, "session_data": {},
+    });
+    ann.put(&format!("/room_keys/keys/{}/session?version=1", escape(&room)), backed_up).await?;
+    ann.put(&format!("{own}{here}/account_data/y"), json!({ "b": 2 })).await?;
+    let profile = format!("/profile/{}", bob.user_id);
+    bob.put(&format!("{profile}/displayname"), json!({ "displayname": "Bob" })).await?;
+    bob.put(&format!("{profile}/avatar_url"), json!({ "avatar_url": "mxc://a/b" })).await?;
+    let device_keys = json!({
+        "user_id": bob.user_id, "device_id": bob.device_id, "algorithms": ["x"],
+        "keys": { format!("ed25519:{}", bob.device_id): "key" }, "signatures": {},
+    });
+    let one_time_keys = json!({ "curve25519:b": "bob's key" });
+    bob.post("/keys/upload", json!({ "device_keys": device_keys, "one_time_keys": one_time_keys }))
+        .await?;
+    let invited = bob.create_room(json!({ "invite": [ann.user_id], "name": "Jetty" })).await?;
+    // The profile reaches the room in the background.
+    let member = format!("{here}/state/m.room.member/{}", bob.user_id);
+    while ann.get(&member).await?["avatar_url"].is_null() {}
+    bob.say(&invited, "Before Ann joins").await?;
+    bob.say(&room, "Unread").await?;
+
     let mut answers = Vec::new();
     for path in [
         format!("/sync?use_state_after=true&since={since}"),
@@ -66,6 +88,14 @@ pub async fn tell(server: &Homeserver, far: &RemoteServer) -> Result<Kept> {
         format!("/directory/room/%23quay:{}", server.name()),
         "/account/whoami".into(),
         "/room_keys/version".into(),
+        "/room_keys/keys?version=1".into(),
+        format!("{own}/account_data/x"),
+        format!("{own}{here}/account_data/y"),
+        format!("{own}{here}/tags"),
+        format!("{own}/filter/{filter}"),
+        format!("{here}/event/{}", escape(&regret)),
+        format!("{here}/joined_members"),
+        profile,
         "/_matrix/key/v2/server".into(),
     ] {
         let mut answer = ann.get(&path).await?;
@@ -74,7 +104,13 @@ pub async fn tell(server: &Homeserver, far: &RemoteServer) -> Result<Kept> {
         }
         answers.push((path, answer));
     }
-    Ok(Kept { access_token: ann.access_token, room, answers })
+    let query = json!({ "device_keys": { &bob.user_id: [] } });
+    let keys = ann.post("/keys/query", query.clone()).await?;
+    // Not asked now, since it uses the key up.
+    let claim = json!({ "one_time_keys": { &bob.user_id: { &bob.device_id: "curve25519" } } });
+    let claimed = json!({ "one_time_keys": { &bob.user_id: { &bob.device_id: one_time_keys } } });
+    let queries = vec![("/keys/query".into(), query, keys), ("/keys/claim".into(), claim, claimed)];
+    Ok(Kept { access_token: ann.access_token, room, answers, queries, writers: None })
 }
 
 /// The old graph takes a new event, and an old transaction id still makes none.
