@@ -101,6 +101,17 @@ impl Liar {
 
     /// Signs an event with any parents, whose auth events come from the state after `base`.
     pub fn forge(&mut self, draft: Draft, base: &str, parents: &[String]) -> Result<String> {
+        self.forge_citing(draft, base, parents, None)
+    }
+
+    /// The same, with any event as its only auth event.
+    pub fn forge_citing(
+        &mut self,
+        draft: Draft,
+        base: &str,
+        parents: &[String],
+        auth: Option<&str>,
+    ) -> Result<String> {
         let timestamp = Some(self.pick(&[now(), now(), now() - HOUR_MS, now() + HOUR_MS]));
         let graph = self.room.graph()?;
         let mut graph = graph.lock();
@@ -108,6 +119,9 @@ impl Liar {
         let (mut event, _) = graph.template(&Draft { timestamp, ..draft.after([base]) })?;
         let parents = parents.iter().unique().map(|id| id.as_str().into()).collect();
         event.insert("prev_events".into(), CanonicalJsonValue::Array(parents));
+        event.extend(
+            auth.map(|id| ("auth_events".into(), CanonicalJsonValue::Array(vec![id.into()]))),
+        );
         if !graph.rules.redaction.content_field_redacts {
             event.extend(redacts.map(|target| ("redacts".into(), target)));
         }

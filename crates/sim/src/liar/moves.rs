@@ -1,6 +1,6 @@
 //! The ways in which the liar sends events, and answers the questions that they raise.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use itertools::Itertools;
 use rand::{RngExt, rngs::StdRng};
 use serde::Serialize;
@@ -8,9 +8,9 @@ use serde_json::{Value, json};
 
 use super::{
     Counters,
-    room::{HANA, Room},
+    room::{HANA, MALLORY, Room},
 };
-use crate::{RemoteServer, escape, remote::graph::State};
+use crate::{Draft, RemoteServer, escape, remote::graph::State};
 
 #[derive(Debug, Clone, Copy, Serialize)]
 pub enum Move {
@@ -26,17 +26,21 @@ pub enum Move {
     Replay,
     /// Relays an honest event ahead of its parent and of its own server, with a false state.
     Forestall,
+    /// Passes on an honest event ahead of its own server, without its content.
+    Strip,
+    /// Cites an honest event as an auth event, ahead of its own server.
+    Smuggle,
     /// Asks for what it may not have.
     Read,
     /// Waits while an honest member acts.
     Wait,
 }
 
-const MOVES: [Move; 12] = {
+const MOVES: [Move; 14] = {
     use Move::*;
     [
-        Withhold, Withhold, Release, Backfill, Backdate, Backdate, Replay, Replay, Forestall, Read,
-        Wait, Wait,
+        Withhold, Withhold, Release, Backfill, Backdate, Backdate, Replay, Replay, Forestall,
+        Strip, Smuggle, Read, Wait, Wait,
     ]
 };
 
@@ -80,6 +84,8 @@ impl Liar {
             Move::Backdate => self.backdate().await,
             Move::Replay => self.replay().await,
             Move::Forestall => self.forestall().await,
+            Move::Strip => self.strip().await,
+            Move::Smuggle => self.smuggle().await,
             Move::Read => self.read().await,
             Move::Wait => self.room.go_on(&mut self.rng).await,
         }?;
@@ -179,6 +185,37 @@ impl Liar {
         let state = self.false_state(plausible)?;
         self.claim(&state, &[])?;
         self.send(&honest[1..]).await?;
+        self.room.publish(&honest).await
+    }
+
+    async fn strip(&mut self) -> Result<()> {
+        let draft = self.room.any_draft(HANA, &mut self.rng);
+        let honest = [self.room.prepare(draft).await?];
+        let mut stripped = self.bodies(&honest)?;
+        stripped[0]["content"]
+            .as_object_mut()
+            .context("no content")?
+            .retain(|key, _| key == "membership");
+        if self.rng.random() {
+            self.server.transaction(stripped, Vec::new()).await?;
+        } else {
+            let base = self.foothold()?;
+            let draft = self.harmless(&base)?;
+            let child = self.forge(draft, &base, &honest)?;
+            let path = format!("/v1/get_missing_events/{}", self.room.id);
+            self.server.answer(&path, json!({"events": stripped}));
+            self.send(&[child]).await?;
+        }
+        self.room.publish(&honest).await
+    }
+
+    async fn smuggle(&mut self) -> Result<()> {
+        let (head, draft) = (self.room.head(), self.room.any_draft(HANA, &mut self.rng));
+        let honest = [self.room.prepare(draft).await?];
+        let draft = Draft::message(MALLORY, "hello");
+        let carrier =
+            self.forge_citing(draft, &head, std::slice::from_ref(&head), Some(&honest[0]))?;
+        self.send(&[carrier]).await?;
         self.room.publish(&honest).await
     }
 

@@ -42,6 +42,7 @@ pub struct Room {
     founder: String,
     state: Ids,
     syncer: Syncer,
+    messages_synced: usize,
     /// Whether the server under test is in the room yet.
     is_resident: bool,
     /// Whether the liar has no right to what is said now.
@@ -88,7 +89,8 @@ impl Room {
         let mut room = Self {
             id,
             setting,
-            syncer: olive.syncer(Dialect::StateAfter, false),
+            syncer: olive.syncer(Dialect::StateAfter, false).with_limit(100),
+            messages_synced: 0,
             olive,
             honest,
             events: Vec::new(),
@@ -261,7 +263,20 @@ impl Room {
             Ok(((text(event, "type")?, text(event, "state_key")?), text(event, "event_id")?))
         };
         self.compare("current state", &state.iter().map(entry).collect::<Result<_>>()?)?;
-        self.syncer.sync().await?;
+        for event in &state {
+            let made = self.graph()?.lock().known(&text(event, "event_id")?)?.content();
+            ensure!(event["content"] == made, "Wary: {made} now reads {}", event["content"]);
+        }
+
+        let synced = self.syncer.sync().await?;
+        let timeline = &synced["rooms"]["join"][&self.id]["timeline"];
+        let shown = timeline["events"].as_array().into_iter().flatten();
+        let shown = shown.filter_map(|event| event["event_id"].as_str()).collect_vec();
+        for (id, body) in &self.messages[self.messages_synced..] {
+            let is_there = shown.contains(&&**id) || timeline["limited"] == true;
+            ensure!(is_there, "Durable: `{body}` is in no sync");
+        }
+        self.messages_synced = self.messages.len();
         self.syncer.check_state(&self.id).await.context("Exact")
     }
 
