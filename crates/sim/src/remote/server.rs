@@ -97,6 +97,11 @@ impl RemoteServer {
         graph.remember(&event)
     }
 
+    /// Hashes and signs an event that a script has altered.
+    pub fn sign_again(&self, room: &str, event: Value) -> Result<Value> {
+        Ok(json!(self.sign_event(&mut self.graph(room)?.lock(), from_value(event)?)?.json))
+    }
+
     /// The `Authorization` header of a request. `path` starts at the root.
     pub fn authorization(
         &self,
