@@ -8,7 +8,7 @@ use halyard_http::{Ctx, not_in};
 use halyard_model::{Error, Event, Frontier, Membership, Position, Result, StateKey, Visibility};
 use halyard_protocol::{
     Owned, Query,
-    history::{Entry, MemberRoom, ReadEvent, ReadState, RoomOf},
+    history::{Entry, MemberRoom, ReadEvent, ReadState, RoomOf, State},
 };
 use ruma::{EventId, OwnedDeviceId, OwnedRoomId, OwnedUserId, UserId, serde::Raw};
 use serde::Deserialize;
@@ -96,6 +96,11 @@ impl Reader {
 
     /// The state at `at`, or the newest that the user may see if that is earlier.
     pub async fn state(&self, at: Option<Position>, select: Select) -> Result<Vec<Arc<Event>>> {
+        Ok(self.state_and_deleted(at, select).await?.events)
+    }
+
+    /// Like [`Self::state`], and also the selected keys that resolution has deleted.
+    pub async fn state_and_deleted(&self, at: Option<Position>, select: Select) -> Result<State> {
         let reach = self.reach().await?;
         let at = at.map_or(reach, |at| at.min(reach));
         if self.is_joined() || self.viewer().last_stay_end() != Some(at) {
@@ -103,12 +108,15 @@ impl Reader {
         }
         // The commit that removed the user may be a merge. Of it, they see only their own removal.
         let own = StateKey::member(&self.user);
-        let mut events = self.read_state(at.previous(), &select).await?;
-        if let Some(found) = events.iter().position(|event| event.slot().as_ref() == Some(&own)) {
-            events.swap_remove(found);
-            events.extend(self.read_state(at, &Select::Keys(vec![own])).await?);
+        let mut state = self.read_state(at.previous(), &select).await?;
+        let is_own = |event: &Arc<Event>| event.slot().as_ref() == Some(&own);
+        if let Some(found) = state.events.iter().position(is_own) {
+            state.events.swap_remove(found);
+            let removal = self.read_state(at, &Select::Keys(vec![own])).await?;
+            state.events.extend(removal.events);
+            state.deleted.extend(removal.deleted);
         }
-        Ok(events)
+        Ok(state)
     }
 
     /// An event that the user may not see is not found, so that its existence stays private.
@@ -141,12 +149,12 @@ impl Reader {
             history_visibility: Visibility,
         }
         let key = Select::Keys(vec![StateKey::new("m.room.history_visibility", "")]);
-        let events = self.read_state(at, &key).await?;
+        let events = self.read_state(at, &key).await?.events;
         let content = events.first().and_then(|event| event.content.parse::<Content>().ok());
         Ok(content.map(|content| content.history_visibility).unwrap_or_default())
     }
 
-    async fn read_state(&self, at: Position, select: &Select) -> Result<Vec<Arc<Event>>> {
+    async fn read_state(&self, at: Position, select: &Select) -> Result<State> {
         let (non_members, members, keys) = match select {
             Select::All => (true, true, Vec::new()),
             Select::Members => (false, true, Vec::new()),
@@ -154,7 +162,7 @@ impl Reader {
             Select::NonMembersAnd(keys) => (true, false, keys.clone()),
         };
         let room = self.room.clone();
-        let query = ReadState { room, at, non_members, members, keys, deleted: false };
-        Ok(self.read(query).await?.events)
+        let query = ReadState { room, at, non_members, members, keys, deleted: true };
+        self.read(query).await
     }
 }

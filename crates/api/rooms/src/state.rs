@@ -1,5 +1,6 @@
 //! Reading a room's state and members, and a user's list of rooms.
 
+use halyard_answer::Shown;
 use halyard_http::{ApiResult, Client, Ctx, Routes, not_in};
 use halyard_model::{Error, Event, Membership, StateKey};
 use ruma::{
@@ -13,6 +14,7 @@ use ruma::{
         },
     },
     events::room::member::MembershipState,
+    serde::Raw,
 };
 use serde_json::Value;
 
@@ -71,9 +73,13 @@ async fn members(ctx: Ctx, request: Client<members::Request>) -> ApiResult<membe
             || is.is_some_and(|is| event.membership == is)
             || is_not.is_some_and(|is_not| event.membership != is_not)
     };
-    let events = reader.state(at, Select::Members).await?;
-    let chunk = events.iter().filter(|event| wanted(event)).map(|event| reader.render(event));
-    Ok(members::Response::new(chunk.collect()))
+    let state = reader.state_and_deleted(at, Select::Members).await?;
+    let events = state.events.iter().filter(|event| wanted(event)).map(|it| reader.render(it));
+    // Clients keep a member whom the list merely omits.
+    let tombstones = (state.deleted.iter().map(|(key, last)| Shown::tombstone(key, last)))
+        .filter(|tombstone| wanted(&tombstone.event))
+        .map(|tombstone| Raw::from_json(tombstone.render_in(&reader.room)));
+    Ok(members::Response::new(events.chain(tombstones).collect()))
 }
 
 async fn joined_members(ctx: Ctx, request: Client<joined::Request>) -> ApiResult<joined::Response> {

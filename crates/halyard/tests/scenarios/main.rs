@@ -4,6 +4,7 @@
 //! She does so in every dialect, lazily and not. Most stories began as a bug report about another
 //! server, which their comment links to.
 
+mod between_tokens;
 mod crashes;
 mod deltas;
 mod device_lists;

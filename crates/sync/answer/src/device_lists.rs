@@ -9,7 +9,8 @@ use halyard_model::{Membership, Position, Result};
 use ruma::{OwnedUserId, UserId};
 
 use crate::{
-    Merged, RoomSource, Since, UserList, Viewer, list::Item, source::read_each, step::ENCRYPTION,
+    Few, Merged, RoomSource, Since, UserList, Viewer, list::Item, source::read_each,
+    step::ENCRYPTION,
 };
 
 /// No user is in both lists.
@@ -48,6 +49,7 @@ impl DeviceLists {
         Ok(all)
     }
 
+    /// A user in `changed` is in this room at `upto`, so no other room can rightly say `left`.
     async fn of_room(
         room: &impl RoomSource,
         user: &UserId,
@@ -55,41 +57,39 @@ impl DeviceLists {
         upto: Position,
     ) -> Result<Self> {
         let viewer = Viewer { user, memberships: room.memberships() }.upto(upto);
-        let mut lists = Self::default();
-        let joined_at = |position| viewer.membership_at(position) == Some(Membership::Join);
-        let meets_everyone = match (joined_at(after), joined_at(upto), viewer.last_stay_end()) {
-            (true, true, _) => {
-                let mut encryption_changed = false;
-                for step in room.steps(after, upto).await? {
-                    let state = step.state.as_ref();
-                    encryption_changed |=
-                        state.is_some_and(|state| state.get(ENCRYPTION).is_some());
-                    if let Some(users) = &step.rekeyed {
-                        lists.left.subtract(&users.clone().into());
-                        lists.changed.overlay(users.clone());
-                    }
-                    if let Some(users) = &step.departed {
-                        Box::pin(lists.part_from(
-                            room,
-                            users.clone(),
-                            step.position,
-                            [after, upto],
-                        ))
-                        .await?;
-                    }
-                }
-                encryption_changed
+        let (mut lists, tokens) = (Self::default(), [after, upto]);
+        let [was_joined, is_joined] =
+            tokens.map(|position| viewer.membership_at(position) == Some(Membership::Join));
+        let stay_end = viewer.last_stay_end().filter(|end| *end > after);
+        if !is_joined {
+            if let Some(end) = stay_end.filter(|_| was_joined)
+                && room.totals(after).await?.encrypted
+            {
+                Box::pin(lists.part_from(room, room.present(after).await?, end, tokens)).await?;
             }
-            (true, false, Some(end)) => {
-                if room.totals(after).await?.encrypted {
-                    Box::pin(lists.part_from(room, room.present(after).await?, end, [after, upto]))
-                        .await?;
-                }
-                false
+            return Ok(lists);
+        }
+
+        let steps = if was_joined { room.steps(after, upto).await? } else { Few::new() };
+        let mut states = steps.iter().filter_map(|step| step.state.as_ref());
+        let encryption_changed = states.any(|state| state.get(ENCRYPTION).is_some());
+        let encrypted = room.totals(upto).await?.encrypted;
+        if !encrypted && !encryption_changed {
+            return Ok(lists);
+        }
+        for step in &steps {
+            if let Some(users) = &step.rekeyed {
+                lists.left.subtract(&users.clone().into());
+                lists.changed.overlay(users.clone());
             }
-            (_, joined, _) => joined,
-        };
-        if meets_everyone && room.totals(upto).await?.encrypted {
+            if let Some(users) = &step.departed {
+                Box::pin(lists.part_from(room, users.clone(), step.position, tokens)).await?;
+            }
+        }
+        if !encrypted {
+            Box::pin(lists.part_from(room, room.present(upto).await?, upto, tokens)).await?;
+        } else if !was_joined || stay_end.is_some() || encryption_changed {
+            // A room may note no change of keys while the user is out, or while it is unencrypted.
             lists.changed.overlay(room.present(upto).await?);
         }
         Ok(lists)
@@ -105,8 +105,8 @@ impl DeviceLists {
     ) -> Result<()> {
         let elsewhere = room.still_shared(&users, at, tokens).await?;
         let mut gone = Merged::from(users);
-        elsewhere.iter().for_each(|user| gone.remove(user.key()));
         self.changed.subtract(&gone);
+        elsewhere.iter().for_each(|user| gone.remove(user.key()));
         self.left.overlay(gone);
         Ok(())
     }

@@ -56,6 +56,13 @@ impl Shown {
         self.deleted
     }
 
+    /// The event in the client format, with its room's id.
+    pub fn render_in(&self, room: &RoomId) -> Box<RawValue> {
+        let mut out = Vec::new();
+        self.write(&mut out, Some(room), None);
+        into_raw(&out)
+    }
+
     /// Roughly the memory that the event and its rendering take.
     pub fn weight(&self) -> usize {
         let before =
@@ -98,7 +105,11 @@ pub fn render_event(
     let transaction = reader.and_then(|(user, device)| own_transaction(event, user, device));
     let mut out = Vec::new();
     write_event(&mut out, event, room, transaction, false);
-    serde_json::from_slice(&out).expect("an event is made of valid JSON")
+    into_raw(&out)
+}
+
+fn into_raw(event: &[u8]) -> Box<RawValue> {
+    serde_json::from_slice(event).expect("an event is made of valid JSON")
 }
 
 /// The event's transaction id, if this very device sent it.

@@ -20,9 +20,9 @@ pub struct Step {
     /// The last value of each key that changed. A deleted key stays, as a tombstone: leaving it
     /// out would look like "unchanged" to the client.
     pub state: Option<Arc<StateList>>,
-    /// In an encrypted room, members who arrived or whose keys changed, and who are still there.
+    /// Members who arrived or whose keys changed, and who are still there.
     pub(crate) rekeyed: Option<Arc<UserList>>,
-    /// In an encrypted room, members who went and did not come back.
+    /// Members who went and did not come back.
     pub(crate) departed: Option<Arc<UserList>>,
 }
 
@@ -31,7 +31,6 @@ impl Step {
         position: Position,
         deltas: impl Iterator<Item = &'a Delta> + Clone,
         key_changes: impl Iterator<Item = &'a OwnedUserId>,
-        encrypted: bool,
     ) -> Self {
         let value = |delta: &Delta| match &delta.new {
             Some(event) => Some(Shown::new(event.clone())),
@@ -40,7 +39,7 @@ impl Step {
         let state = list_of(deltas.clone().filter_map(value));
         let mut present: BTreeMap<&str, bool> =
             key_changes.map(|user| (user.as_str(), true)).collect();
-        for delta in deltas.filter(|delta| encrypted && delta.key.is_member()) {
+        for delta in deltas.filter(|delta| delta.key.is_member()) {
             let old = delta.old.as_ref().and_then(|old| old.membership);
             let new = delta.new.as_ref().and_then(|new| new.membership);
             if old != new && (is_present(old) || is_present(new)) {
@@ -103,7 +102,7 @@ pub struct Prepared {
 impl Prepared {
     pub fn new(position: Position, commit: &RoomCommit) -> Self {
         let RoomCommit { deltas, key_changes, totals, .. } = commit;
-        let step = Step::new(position, deltas.iter(), key_changes.iter(), totals.encrypted);
+        let step = Step::new(position, deltas.iter(), key_changes.iter());
         let place = |(index, event): (i64, &TimelineEvent)| {
             let (cursor, gap) = (Cursor { position, index }, commit.gap && index == 0);
             Placed::new(Entry { cursor, event: event.clone(), gap })

@@ -27,7 +27,6 @@ pub struct Past {
 pub struct Span {
     first: Position,
     last: Position,
-    encrypted: bool,
 }
 
 impl Past {
@@ -62,17 +61,17 @@ impl Past {
         within(&self.changes.deltas, span.first.previous(), span.last).len()
     }
 
-    pub fn step(&self, Span { first, last, encrypted }: Span) -> Step {
+    pub fn step(&self, Span { first, last }: Span) -> Step {
         let deltas = within(&self.changes.deltas, first.previous(), last);
         let rekeyed = within(&self.changes.key_changes, first.previous(), last);
         let deltas = deltas.iter().map(|delta| &delta.value);
-        Step::new(last, deltas, rekeyed.iter().map(|user| &user.value), encrypted)
+        Step::new(last, deltas, rekeyed.iter().map(|user| &user.value))
     }
 
     fn span(&self, after: Position, upto: Position) -> Option<Span> {
-        let Changes { deltas, key_changes, totals } = &self.changes;
+        let Changes { deltas, key_changes, .. } = &self.changes;
         let ends = ends(within(deltas, after, upto)).chain(ends(within(key_changes, after, upto)));
-        Some(Span { first: ends.clone().min()?, last: ends.max()?, encrypted: totals.encrypted })
+        Some(Span { first: ends.clone().min()?, last: ends.max()? })
     }
 }
 

@@ -206,7 +206,7 @@ fn begin(dialect: usize, lazy: bool, limit: usize) -> (World, Client) {
     (world, client)
 }
 
-fn in_paused_time(test: impl Future<Output = ()>) {
+pub fn in_paused_time(test: impl Future<Output = ()>) {
     let runtime =
         tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
     runtime.unwrap().block_on(test);
