@@ -130,7 +130,7 @@ proptest! {
         prop_assert!(decodes_soundly::<Commit>(&after(postcard::to_stdvec(&(0, &room))?)));
         let write = after(postcard::to_stdvec(&(0, 0, &room))?);
         prop_assert!(decodes_soundly::<Write<ReceiveEvents>>(&write));
-        let read = after(postcard::to_stdvec(&([0; 4], &room))?);
+        let read = after(postcard::to_stdvec(&([0; 6], &room))?);
         prop_assert!(decodes_soundly::<Read<ReadState>>(&read));
         prop_assert!(decodes_soundly::<Arc<Frontier>>(&noise));
     }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
+use halyard_budget::parsed_size;
 use halyard_model::{Error, Result};
 use http_body_util::BodyExt;
 use tokio::{
@@ -20,12 +21,6 @@ const BUDGET_BYTES: usize = 512 << 20;
 const FREE_BYTES: usize = 256 << 10;
 /// The densest body that a limit allows must still get its turn, and leave room for others.
 const LARGEST_CHARGE_BYTES: usize = BUDGET_BYTES / 4 * 3;
-/// A parsed object takes a whole B-tree node, however little it holds.
-const OBJECT_BYTES: usize = 640;
-const ARRAY_BYTES: usize = 128;
-const VALUE_BYTES: usize = 64;
-/// As received, as parsed, and as passed on.
-const COPIES: usize = 3;
 
 static BUDGET: Semaphore = Semaphore::const_new(BUDGET_BYTES);
 
@@ -79,13 +74,4 @@ async fn collect(body: &mut Body, limit: usize) -> Result<(Bytes, Charge)> {
     }
     charge.raise_to(parsed_size(&bytes))?;
     Ok((bytes.into(), charge))
-}
-
-/// An estimate that errs high: it also counts the punctuation inside strings.
-fn parsed_size(json: &[u8]) -> usize {
-    let count = |mark: u8| memchr::memchr_iter(mark, json).count();
-    COPIES * json.len()
-        + OBJECT_BYTES * count(b'{')
-        + ARRAY_BYTES * count(b'[')
-        + VALUE_BYTES * count(b',')
 }

@@ -6,6 +6,7 @@
 use std::{io, pin::pin, time::Duration};
 
 use axum::Router;
+use halyard_budget as budget;
 use halyard_http::{ApiError, Ctx, PeerAddress, Refusal};
 use halyard_model::{Error, Result};
 use halyard_worker::Body;
@@ -16,7 +17,7 @@ use crate::{
     head::{self, Head},
     response::Response,
     routed,
-    slow::SlowReaders,
+    slow::{SlowReaders, unshared},
     socket::Socket,
     sync::Asked,
 };
@@ -56,12 +57,15 @@ pub async fn converse(server: &Server, mut socket: Socket, peer: PeerAddress) ->
                 };
                 send(server, &mut socket, &response).await?;
                 drop(response);
+                budget::release();
                 server.ctx.worker.give_way().await;
                 !closes
             }
             Ok(Head::Other(length)) => {
                 let length = length.filter(|_| !server.drain.has_begun());
-                Box::pin(routed::serve(&server.router, &mut socket, peer, length)).await?
+                let goes_on = Box::pin(routed::serve(server, &mut socket, peer, length)).await?;
+                budget::release();
+                goes_on
             }
             Err(error) => {
                 return Box::pin(socket.turn_away(refusal(error, Instant::now()).await)).await;
@@ -94,6 +98,7 @@ async fn sync(ctx: &Ctx, asked: &Result<Asked>, alarm: &mut Alarm<'_>) -> Result
 
 /// Boxed, as is all that is rare, because a connection's task is as large as its largest state.
 fn refusal(error: Error, arrived: Instant) -> impl Future<Output = Refusal> {
+    budget::release();
     Box::pin(ApiError::from(error).into_refusal(arrived))
 }
 
@@ -101,8 +106,6 @@ async fn send(server: &Server, socket: &mut Socket, response: &Response) -> io::
     tokio::select! {
         biased;
         sent = socket.send(response) => sent,
-        () = server.slow_readers.overflow(&response.body.pieces) => {
-            Err(io::Error::other("too many clients are slow to read"))
-        }
+        error = server.slow_readers.overflow(|| unshared(&response.body.pieces)) => Err(error),
     }
 }

@@ -1,7 +1,8 @@
 //! Accepts connections, up to a limit, until the node drains.
 
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{io, net::SocketAddr, pin::pin, sync::Arc, time::Duration};
 
+use halyard_budget::with_tab;
 use halyard_http::{ApiError, Ctx, PeerAddress};
 use halyard_model::Error;
 use nix::sys::resource::{Resource, getrlimit};
@@ -58,7 +59,7 @@ pub async fn serve(listener: TcpListener, ctx: Ctx, draining: CancellationToken)
                 let server = server.clone();
                 connections.spawn(async move {
                     let (socket, peer) = (Socket::new(stream), PeerAddress(peer.ip()));
-                    if let Err(error) = converse(&server, socket, peer).await {
+                    if let Err(error) = with_tab(pin!(converse(&server, socket, peer))).await {
                         tracing::debug!(%error, "a client's connection ended");
                     }
                 });

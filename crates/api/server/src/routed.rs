@@ -6,37 +6,48 @@ use std::{
     task::{Context, Poll, ready},
 };
 
-use axum::Router;
+use futures::FutureExt;
+use halyard_budget::{charged, memory_for};
 use halyard_http::PeerAddress;
 use hyper::{Request, body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::TokioIo;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    sync::Notify,
+};
 use tower::ServiceExt;
 
-use crate::{head::LARGEST_HEAD_BYTES, socket::Socket};
+use crate::{connection::Server, head::LARGEST_HEAD_BYTES, socket::Socket};
 
 /// Serves the request that the socket's unread bytes start with, and returns whether another may
 /// follow. None does unless `length` says where this one ends.
 pub async fn serve(
-    router: &Router,
+    server: &Server,
     socket: &mut Socket,
     peer: PeerAddress,
     length: Option<u64>,
 ) -> io::Result<bool> {
+    let answered = Notify::new();
     let service = service_fn(|mut request: Request<Incoming>| {
         request.extensions_mut().insert(peer);
-        router.clone().oneshot(request)
+        server.router.clone().oneshot(request).inspect(|_| answered.notify_one())
     });
     let mut lent = Lent { socket, unsent: length.unwrap_or(u64::MAX), wants_next: false };
-    http1::Builder::new()
+    let serving = http1::Builder::new()
         .keep_alive(length.is_some())
         // Or `hyper` would read on while the handler runs, to notice a hang-up.
         .half_close(true)
         .header_read_timeout(None)
         .max_buf_size(LARGEST_HEAD_BYTES)
-        .serve_connection(TokioIo::new(&mut lent), service)
-        .await
-        .map_err(io::Error::other)?;
+        .serve_connection(TokioIo::new(&mut lent), service);
+    // A compressed response has no length yet, but what was read for it does.
+    let stored_bytes = || charged() / memory_for(1);
+    let overflow = answered.notified().then(|()| server.slow_readers.overflow(stored_bytes));
+    tokio::select! {
+        biased;
+        served = serving => served.map_err(io::Error::other)?,
+        error = overflow => return Err(error),
+    }
     Ok(lent.wants_next)
 }
 

@@ -1,6 +1,6 @@
 //! Bounds the memory that slow readers hold, all together.
 
-use std::time::Duration;
+use std::{io, time::Duration};
 
 use bytes::Bytes;
 use tokio::sync::Semaphore;
@@ -19,15 +19,22 @@ impl SlowReaders {
         Self { most_bytes, bytes: Semaphore::new(most_bytes as usize) }
     }
 
-    /// Runs beside the sending of `pieces`, and ends only if there is no room to wait for their
-    /// reader. Pieces that responses share are not counted, and one response always fits.
-    pub async fn overflow(&self, pieces: &[Bytes]) {
+    /// Runs beside the sending of a response, and ends only if there is no room to wait for its
+    /// reader. One response always fits. It stops counting as an answer that is being built.
+    pub async fn overflow(&self, bytes: impl FnOnce() -> usize) -> io::Error {
         tokio::time::sleep(GRACE).await;
-        let own: usize = pieces.iter().filter(|piece| piece.is_unique()).map(Bytes::len).sum();
-        if let Ok(_held) = self.bytes.try_acquire_many(own.min(self.most_bytes as usize) as u32) {
-            std::future::pending().await
-        }
+        let Ok(_held) = self.bytes.try_acquire_many(bytes().min(self.most_bytes as usize) as u32)
+        else {
+            return io::Error::other("too many clients are slow to read");
+        };
+        halyard_budget::release();
+        std::future::pending().await
     }
+}
+
+/// Pieces that responses share are not counted.
+pub fn unshared(pieces: &[Bytes]) -> usize {
+    pieces.iter().filter(|piece| piece.is_unique()).map(Bytes::len).sum()
 }
 
 #[cfg(test)]
@@ -41,12 +48,16 @@ mod tests {
         let readers = SlowReaders::new(100);
         let own = |length| [Bytes::from(vec![0; length])];
         let (huge, small, block) = (own(1000), own(10), own(1000));
-        let mut first = Box::pin(readers.overflow(&huge));
+        let copy = block.clone();
+        let mut first = Box::pin(readers.overflow(|| unshared(&huge)));
         assert!(timeout(2 * GRACE, &mut first).await.is_err(), "one response always fits");
-        assert!(timeout(GRACE / 2, readers.overflow(&small)).await.is_err(), "quick enough");
-        assert!(timeout(2 * GRACE, readers.overflow(&block.clone())).await.is_err(), "shared");
-        assert!(timeout(2 * GRACE, readers.overflow(&small)).await.is_ok());
+        assert!(
+            timeout(GRACE / 2, readers.overflow(|| unshared(&small))).await.is_err(),
+            "quick enough"
+        );
+        assert!(timeout(2 * GRACE, readers.overflow(|| unshared(&copy))).await.is_err(), "shared");
+        assert!(timeout(2 * GRACE, readers.overflow(|| unshared(&small))).await.is_ok());
         drop(first);
-        assert!(timeout(2 * GRACE, readers.overflow(&small)).await.is_err());
+        assert!(timeout(2 * GRACE, readers.overflow(|| unshared(&small))).await.is_err());
     }
 }

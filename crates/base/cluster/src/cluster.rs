@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use halyard_model::{
     ClusterMap, Commit, CommitNo, Error, Frontier, Node, PartitionId, Passenger, Record, Result,
 };
-use halyard_protocol::{Command, Owned, Query, Read, ReadAtLeader, Write};
+use halyard_protocol::{Command, Owned, Query, ReadAtLeader, Write};
 use halyard_wire::Network;
 use tokio::sync::watch;
 
@@ -17,6 +17,7 @@ use crate::{
     calls::{Append, Fence, Follow, Followed, GetFrontier, Mark, Report},
     links::{Links, Seeds},
     presence::Presence,
+    reads,
     route::Answer,
 };
 
@@ -136,8 +137,7 @@ impl Cluster {
         partition: PartitionId,
         query: Q,
     ) -> Result<Q::Reply> {
-        let read = Read { partition, horizon: frontier.horizon(partition), query };
-        self.0.links.ask_replica(partition, read).await
+        reads::read(&self.0.links, frontier, partition, query).await
     }
 
     /// Asks every partition. The replies are in the order of the partitions.

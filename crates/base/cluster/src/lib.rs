@@ -13,6 +13,7 @@ mod feed;
 mod links;
 mod pauses;
 mod presence;
+mod reads;
 mod rounds;
 mod route;
 mod tail;

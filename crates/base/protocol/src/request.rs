@@ -1,5 +1,6 @@
 //! Commands, queries, and the envelopes in which they reach a partition.
 
+use halyard_budget::Share;
 use halyard_model::{Commit, CommitNo, Error, Horizon, PartitionId, Position};
 use halyard_wire::{Lane, Message};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -104,16 +105,38 @@ impl<C: Command> Message for Write<C> {
 pub struct Read<Q> {
     pub partition: PartitionId,
     pub horizon: Horizon,
+    pub allowance: Allowance,
     pub query: Q,
+}
+
+/// How large a reply the caller is ready for.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Allowance {
+    pub bytes: usize,
+    /// A smaller one did not suffice, so the store too must set memory aside.
+    pub is_raised: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Measured<T> {
+    Within {
+        reply: T,
+        bytes: usize,
+        /// The store's memory for it, until it has been sent.
+        #[serde(skip)]
+        share: Option<Box<Share<'static>>>,
+    },
+    /// Ask again with an allowance of at least this.
+    Needs(usize),
 }
 
 impl<Q: Query> Message for Read<Q> {
     const NAME: &'static str = Q::NAME;
     const IS_QUESTION: bool = true;
-    type Reply = Result<Q::Reply, Declined>;
+    type Reply = Result<Measured<Q::Reply>, Declined>;
 
     fn lane(&self) -> Lane {
-        self.query.lane()
+        if self.allowance.is_raised { Lane::Bulk } else { self.query.lane() }
     }
 
     fn is_costly(&self) -> bool {

@@ -25,8 +25,7 @@ use crate::{
 
 const MAX_WAITING: usize = 16_384;
 const MAX_WAITING_BYTES: usize = 32 << 20;
-/// Leaves room for the rest of a call within one frame.
-const MAX_ENTRY_BYTES: usize = halyard_wire::MAX_FRAME_BYTES / 2;
+const MAX_ENTRY_BYTES: usize = 64 << 20;
 
 /// One unbroken spell of leading, which began with every earlier entry applied. A term can have
 /// several: a leader that loses touch with its quorum for a moment starts a new one.

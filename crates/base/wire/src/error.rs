@@ -12,7 +12,7 @@ pub enum WireError {
     Overloaded,
     #[error("the peer does not serve this call; it may lack the role, or still be starting")]
     Unhandled,
-    #[error("a message of {0} bytes is too large to send")]
+    #[error("a call of over {0} bytes is too large to send")]
     TooLarge(usize),
     #[error("a message could not be encoded or decoded: {0}")]
     Malformed(String),

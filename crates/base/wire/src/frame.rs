@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
-    sync::Notify,
+    sync::{Notify, Semaphore},
     time::{Instant, timeout_at},
 };
 use tokio_util::codec::{Decoder, LengthDelimitedCodec};
@@ -22,7 +22,10 @@ use crate::{
 };
 
 const FORMAT_VERSION: u32 = 3;
-pub const MAX_FRAME_BYTES: usize = 128 << 20;
+/// A call is one frame. This is above all that a request or another server's answer can hold.
+const MAX_FRAME_BYTES: usize = 512 << 20;
+/// How many parts of large replies may wait to be written, in front of any small reply.
+const QUEUED_PARTS: usize = 4;
 /// A connection takes no further call or reply while this much waits to be written.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 const BUFFER_BYTES: usize = 32 << 10;
@@ -53,6 +56,11 @@ pub enum Header {
     },
     /// Begins each write.
     Stamp(Stamp),
+    /// The next bytes of a reply that has `total` of them.
+    Part {
+        id: u64,
+        total: usize,
+    },
 }
 
 pub async fn agree_on_format(stream: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> io::Result<()> {
@@ -68,15 +76,41 @@ pub async fn agree_on_format(stream: &mut (impl AsyncRead + AsyncWrite + Unpin))
 }
 
 pub fn encode(header: &Header, body: &impl Serialize) -> Result<Vec<u8>, WireError> {
-    let mut frame = Vec::with_capacity(256);
-    frame.extend([0; LENGTH_BYTES]);
-    postcard::to_io(&(header, body), &mut frame)?;
-    let length = frame.len() - LENGTH_BYTES;
-    if length > MAX_FRAME_BYTES {
-        return Err(WireError::TooLarge(length));
+    encode_within(header, body, MAX_FRAME_BYTES)
+}
+
+/// Gives up as soon as the frame is over `limit`.
+pub fn encode_within(
+    header: &Header,
+    body: &impl Serialize,
+    limit: usize,
+) -> Result<Vec<u8>, WireError> {
+    let mut frame = Capped { bytes: Vec::with_capacity(256), room: Some(limit) };
+    frame.bytes.extend([0; LENGTH_BYTES]);
+    let written = postcard::to_io(&(header, body), &mut frame).map(drop);
+    let length = limit - frame.room.ok_or(WireError::TooLarge(limit))?;
+    written?;
+    frame.bytes[..LENGTH_BYTES].copy_from_slice(&(length as u32).to_be_bytes());
+    Ok(frame.bytes)
+}
+
+struct Capped {
+    bytes: Vec<u8>,
+    /// `None` once a write did not fit.
+    room: Option<usize>,
+}
+
+impl io::Write for Capped {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.room = self.room.and_then(|room| room.checked_sub(bytes.len()));
+        self.room.ok_or(io::ErrorKind::StorageFull)?;
+        self.bytes.extend_from_slice(bytes);
+        Ok(bytes.len())
     }
-    frame[..LENGTH_BYTES].copy_from_slice(&(length as u32).to_be_bytes());
-    Ok(frame)
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Frames that wait for the socket.
@@ -84,10 +118,13 @@ pub struct Outbox {
     queue: Mutex<Queue>,
     filled: Notify,
     released: Notify,
+    room_for_parts: Semaphore,
 }
 
 struct Queue {
     frames: Vec<u8>,
+    /// How many of them are parts.
+    parts: usize,
     congestion: Congestion,
     /// A ping or a pong is among the frames.
     is_hurried: bool,
@@ -115,12 +152,46 @@ impl Default for Outbox {
 impl Outbox {
     pub fn new(is_urgent: bool) -> Self {
         let congestion = Congestion::new(is_urgent);
-        let queue = Queue { frames: Vec::new(), congestion, is_hurried: false, awaits_pong: false };
-        Self { queue: Mutex::new(queue), filled: Notify::new(), released: Notify::new() }
+        let queue = Queue {
+            frames: Vec::new(),
+            parts: 0,
+            congestion,
+            is_hurried: false,
+            awaits_pong: false,
+        };
+        let (filled, released) = (Notify::new(), Notify::new());
+        Self {
+            queue: Mutex::new(queue),
+            filled,
+            released,
+            room_for_parts: Semaphore::new(QUEUED_PARTS),
+        }
     }
 
     pub fn push(&self, frame: &[u8]) -> Result<(), WireError> {
         self.push_within(frame, MAX_QUEUED_BYTES)
+    }
+
+    /// Waits until the socket has taken most earlier parts.
+    pub async fn push_part(&self, header: &Header, part: &[u8]) -> Result<(), WireError> {
+        let ended = |_| WireError::Disconnected("the connection has ended".into());
+        self.room_for_parts.acquire().await.map_err(ended)?.forget();
+        let head = postcard::to_stdvec(header)?;
+        let mut queue = self.queue.lock();
+        if queue.frames.is_empty() {
+            self.filled.notify_one();
+        }
+        queue
+            .frames
+            .extend(((head.len() + part.len()) as u32).to_be_bytes().into_iter().chain(head));
+        queue.frames.extend_from_slice(part);
+        queue.parts += 1;
+        Ok(())
+    }
+
+    /// Fails the parts that wait for room.
+    pub fn close(&self) {
+        self.room_for_parts.close();
     }
 
     /// Sends a frame with no body. These have room beyond the bound, to say that it was reached.
@@ -171,16 +242,17 @@ impl Outbox {
             self.wait_out_gap(written).await;
             // Tasks that are ready to run get to add their frames to this write.
             tokio::task::yield_now().await;
-            let stamp = {
+            let (stamp, parts) = {
                 let mut queue = self.queue.lock();
                 std::mem::swap(&mut writing, &mut queue.frames);
                 queue.is_hurried = false;
-                queue.congestion.stamp()
+                (queue.congestion.stamp(), std::mem::take(&mut queue.parts))
             };
             let stamp = encode(&Header::Stamp(stamp), &())?;
             socket.write_all_buf(&mut Buf::chain(&stamp[..], &writing[..])).await?;
             socket.flush().await?;
             written = Instant::now();
+            self.room_for_parts.add_permits(parts);
             sent.increment((stamp.len() + writing.len()) as u64);
             writing.clear();
             writing.shrink_to(4 * BUFFER_BYTES);

@@ -6,10 +6,7 @@ use futures::{FutureExt, future::BoxFuture};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 
-use crate::{
-    Message, WireError,
-    frame::{Header, encode},
-};
+use crate::{Message, WireError, frame::Outbox, reply};
 
 /// Any closure from a message to a future of its reply.
 pub trait Handler<M: Message>: Fn(M) -> Self::Future + Send + Sync + 'static {
@@ -24,19 +21,19 @@ where
     type Future = Fut;
 }
 
-/// Resolves to the reply's frame.
-pub type Answer = BoxFuture<'static, Result<Vec<u8>, WireError>>;
+/// Ends when the reply is in the outbox.
+pub type Answer = BoxFuture<'static, Result<(), WireError>>;
 
 trait Route: Any + Send + Sync {
-    fn answer(&self, id: u64, body: &[u8]) -> Result<Answer, WireError>;
+    fn answer(&self, id: u64, body: &[u8], outbox: Arc<Outbox>) -> Result<Answer, WireError>;
 }
 
 struct Typed<M: Message>(Box<dyn Fn(M) -> BoxFuture<'static, M::Reply> + Send + Sync>);
 
 impl<M: Message> Route for Typed<M> {
-    fn answer(&self, id: u64, body: &[u8]) -> Result<Answer, WireError> {
+    fn answer(&self, id: u64, body: &[u8], outbox: Arc<Outbox>) -> Result<Answer, WireError> {
         let reply = self.0(postcard::from_bytes(body)?);
-        Ok(reply.map(move |reply| encode(&Header::Reply { id }, &reply)).boxed())
+        Ok(async move { reply::send(&outbox, id, reply.await).await }.boxed())
     }
 }
 
@@ -59,8 +56,14 @@ impl Handlers {
         drop(routes);
     }
 
-    pub fn answer(&self, method: u64, id: u64, body: &[u8]) -> Result<Answer, WireError> {
-        self.route(method)?.answer(id, body)
+    pub fn answer(
+        &self,
+        method: u64,
+        id: u64,
+        body: &[u8],
+        outbox: Arc<Outbox>,
+    ) -> Result<Answer, WireError> {
+        self.route(method)?.answer(id, body, outbox)
     }
 
     pub fn answer_locally<M: Message>(

@@ -24,10 +24,19 @@ const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 pub async fn serve(socket: TcpStream, tls: &Tls, handlers: &Handlers) -> Result<(), WireError> {
     let stream = timeout(HANDSHAKE_LIMIT, tls.accept(socket)).await;
     let (reading, writing) = tokio::io::split(stream.map_err(|_| WireError::Silent)??);
-    let outbox = Arc::new(Outbox::default());
+    let Closing(outbox) = &Closing(Arc::default());
     tokio::select! {
-        ended = dispatch(Inbox::new(reading), &outbox, handlers) => ended,
+        ended = dispatch(Inbox::new(reading), outbox, handlers) => ended,
         ended = outbox.drain_into(writing) => ended,
+    }
+}
+
+/// Calls outlive their connection, and must not wait for it to take their replies.
+struct Closing(Arc<Outbox>);
+
+impl Drop for Closing {
+    fn drop(&mut self) {
+        self.0.close();
     }
 }
 
@@ -72,14 +81,14 @@ fn answering(
     outbox: &Arc<Outbox>,
     handlers: &Handlers,
 ) -> Result<impl Future<Output = ()> + use<>, WireError> {
-    // Each running call holds the outbox.
-    if Arc::strong_count(outbox) > MAX_CALLS {
+    // Each running call holds the outbox twice.
+    if Arc::strong_count(outbox) > 2 * MAX_CALLS {
         return Err(WireError::Overloaded);
     }
-    let answer = handlers.answer(method, id, body)?;
+    let answer = handlers.answer(method, id, body, outbox.clone())?;
     let outbox = outbox.clone();
     Ok(async move {
-        if let Err(error) = answer.await.and_then(|frame| outbox.push(&frame)) {
+        if let Err(error) = answer.await {
             _ = outbox.signal(&Header::Failure { id, error });
         }
     })

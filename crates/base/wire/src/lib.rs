@@ -15,10 +15,10 @@ mod inbound;
 mod message;
 mod network;
 mod outbound;
+mod reply;
 mod tls;
 
 pub use error::WireError;
-pub use frame::MAX_FRAME_BYTES;
 pub use handlers::Handler;
 pub use message::{Lane, Message};
 pub use network::Network;

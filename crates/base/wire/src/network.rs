@@ -13,6 +13,7 @@ use crate::{
     handlers::{Handlers, method_of},
     inbound,
     outbound::{Connection, Pending, SILENCE_LIMIT},
+    reply,
     tls::Tls,
 };
 
@@ -110,7 +111,7 @@ impl Network {
     ) -> impl Future<Output = Result<M::Reply, WireError>> + Send + use<M> {
         let forward = Forward::of(address, &message, patience);
         let call = forward.map(|forward| self.call_unless_silent(via, forward, patience));
-        async { Ok(postcard::from_bytes(&call?.await??)?) }
+        async { reply::decode(call?.await??.into()).await }
     }
 
     fn forward_for_others(&self) {

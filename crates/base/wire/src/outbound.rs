@@ -26,6 +26,7 @@ use tokio::{
 use crate::{
     Lane, Message, WireError,
     frame::{Header, Inbox, Outbox, encode},
+    reply,
     tls::Tls,
 };
 
@@ -66,6 +67,8 @@ impl State {
 
 struct Waiter {
     patience: Duration,
+    /// What has come of a large reply.
+    parts: BytesMut,
     reply: oneshot::Sender<Result<BytesMut, WireError>>,
 }
 
@@ -79,7 +82,7 @@ pub struct Pending {
 
 impl Pending {
     pub async fn reply<M: Message>(self) -> Result<M::Reply, WireError> {
-        Ok(postcard::from_bytes(&self.encoded_reply().await?)?)
+        reply::decode(self.encoded_reply().await?).await
     }
 
     pub async fn encoded_reply(mut self) -> Result<BytesMut, WireError> {
@@ -134,7 +137,7 @@ impl Connection {
                 state.ping_backoff = Duration::ZERO;
                 self.in_use.notify_one();
             }
-            state.waiting.insert(id, Waiter { patience, reply: sender });
+            state.waiting.insert(id, Waiter { patience, parts: BytesMut::new(), reply: sender });
         }
         let pending = Pending { connection: self, id, is_open_question: is_question, reply };
         pending.connection.outbox.push(&frame)?;
@@ -175,6 +178,17 @@ impl Connection {
             while let Some((header, body)) = inbox.next_frame()? {
                 let (id, outcome) = match header {
                     Header::Reply { id } => (id, Ok(body)),
+                    Header::Part { id, total } => {
+                        let Some(Waiter { parts, .. }) = state.waiting.get_mut(&id) else {
+                            continue;
+                        };
+                        parts.reserve(total.saturating_sub(parts.len()));
+                        parts.extend_from_slice(&body);
+                        if parts.len() < total {
+                            continue;
+                        }
+                        (id, Ok(std::mem::take(parts)))
+                    }
                     Header::Failure { id, error } => (id, Err(error)),
                     Header::Pong => {
                         state.ping_backoff = RAREST_PING.min(2 * state.ping_backoff + PING_AFTER);

@@ -59,6 +59,28 @@ async fn a_large_message_arrives_whole() {
     assert!(caller().call(server.address(), echo(&text)).await == Ok(text));
 }
 
+#[derive(Serialize, Deserialize)]
+struct Fill(usize);
+
+impl Message for Fill {
+    const NAME: &'static str = "Fill";
+    type Reply = String;
+}
+
+#[tokio::test]
+async fn a_reply_of_any_size_arrives_and_lets_small_ones_pass() {
+    let (server, caller) = (echo_server("127.0.0.1:0").await, caller());
+    server.on(|Fill(bytes)| async move { "x".repeat(bytes) });
+    let large = tokio::spawn(caller.call(server.address(), Fill(140 << 20)));
+    let mut passed = 0;
+    while !large.is_finished() {
+        assert_eq!(caller.call(server.address(), echo("hi")).await, Ok("hi".into()));
+        passed += 1;
+    }
+    assert_eq!(large.await.unwrap().map(|text| text.len()), Ok(140 << 20));
+    assert!(passed >= 5, "{passed}");
+}
+
 #[tokio::test]
 async fn a_call_to_oneself_needs_no_listener() {
     let network = caller();

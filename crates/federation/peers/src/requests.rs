@@ -1,6 +1,7 @@
 //! Signs the requests that we send, and verifies those that we get.
 
 use bytes::{Bytes, BytesMut};
+use halyard_budget::on_a_tab;
 use halyard_identity::{Identity, canonical, without_reserved_keys};
 use halyard_model::{Error, Result};
 use halyard_protocol::outgoing::Payload;
@@ -41,14 +42,20 @@ impl Peers {
     {
         let (uri, body) = encode(request)?;
         let request = (R::METHOD, uri.as_str(), body);
-        let response = self.0.transport.exchange(self.identity(), server, request, limits).await?;
-        let (parts, body) = response.into_parts();
-        let decode = by_size(body.len(), move || {
-            let body = without_reserved_keys(&body);
-            let response = http::Response::from_parts(parts, &body[..]);
-            <R::IncomingResponse>::try_from_http_response_inner(response)
-        });
-        decode.await.map_err(|error| bad_answer(format!("{server}'s answer is malformed: {error}")))
+        on_a_tab(async {
+            let response =
+                self.0.transport.exchange(self.identity(), server, request, limits).await?;
+            let (parts, body) = response.into_parts();
+            let decode = by_size(body.len(), move || {
+                let body = without_reserved_keys(&body);
+                let response = http::Response::from_parts(parts, &body[..]);
+                <R::IncomingResponse>::try_from_http_response_inner(response)
+            });
+            decode
+                .await
+                .map_err(|error| bad_answer(format!("{server}'s answer is malformed: {error}")))
+        })
+        .await
     }
 
     /// Payloads are canonical already, so a copy for each destination is all that they cost.
@@ -71,7 +78,9 @@ impl Peers {
         );
         let uri = format!("/_matrix/federation/v1/send/{id:x}");
         let request = (Method::PUT, uri.as_str(), body.into());
-        self.0.transport.exchange(self.identity(), server, request, TRANSACTION).await.map(drop)
+        on_a_tab(self.0.transport.exchange(self.identity(), server, request, TRANSACTION))
+            .await
+            .map(drop)
     }
 
     /// The server that signed `request`.

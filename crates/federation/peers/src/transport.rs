@@ -3,13 +3,14 @@
 use std::{collections::HashMap, error::Error as _, path::Path, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use halyard_budget as budget;
 use halyard_identity::Identity;
 use halyard_model::{Error, Result};
 use http::{
     Method,
     header::{AUTHORIZATION, CONTENT_TYPE},
 };
-use http_body_util::{BodyExt, LengthLimitError, Limited};
+use http_body_util::BodyExt;
 use reqwest::{Certificate, Client, Url, redirect::Policy};
 use ruma::{OwnedServerName, ServerName};
 use serde::Deserialize;
@@ -141,15 +142,26 @@ fn read_authorities(path: &Path) -> Result<Vec<Certificate>, SetupError> {
     found.ok_or_else(|| failed("it holds no PEM certificate".into()))
 }
 
+/// Reads no further than the memory budget lets the answer be parsed.
 pub async fn read_body(response: reqwest::Response, limit: usize) -> Result<http::Response<Bytes>> {
-    let (parts, body) = http::Response::from(response).into_parts();
-    match Limited::new(body, limit).collect().await {
-        Ok(body) => Ok(http::Response::from_parts(parts, body.to_bytes())),
-        Err(error) if error.is::<LengthLimitError>() => {
-            Err(bad_answer(format!("a remote server's answer is over {limit} bytes")))
+    let (parts, mut body) = http::Response::from(response).into_parts();
+    let (mut bytes, mut charged) = (Vec::new(), 0);
+    let read = async {
+        while let Some(frame) = body.frame().await {
+            let cut_short = |_| Error::unavailable("a remote server's answer was cut short");
+            let data = frame.map_err(cut_short)?.into_data().unwrap_or_default();
+            if bytes.len() + data.len() > limit {
+                return Err(bad_answer(format!("a remote server's answer is over {limit} bytes")));
+            }
+            let parsed = budget::parsed_size(&data);
+            charged += parsed;
+            budget::charge(parsed).await?;
+            bytes.extend_from_slice(&data);
         }
-        Err(_) => Err(Error::unavailable("a remote server's answer was cut short")),
-    }
+        Ok(())
+    };
+    read.await.inspect_err(|_| budget::refund(charged))?;
+    Ok(http::Response::from_parts(parts, bytes.into()))
 }
 
 /// Another server answered, but not as the spec says.

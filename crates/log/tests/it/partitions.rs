@@ -68,7 +68,9 @@ async fn a_refusal_is_passed_on() {
 async fn reads_find_the_one_replica_that_is_neither_paused_nor_hung() {
     let cluster = start().await;
     cluster.node("store-2").await.0.network().on::<Read<Anyone>>(|_| pending());
-    cluster.node("store-3").await.0.network().on::<Read<Anyone>>(|_| async { Ok("3".into()) });
+    cluster.node("store-3").await.0.network().on::<Read<Anyone>>(|_| async {
+        Ok(halyard_protocol::Measured::Within { reply: "3".into(), bytes: 2, share: None })
+    });
     let _paused = cluster.pause("store-1");
     for name in ["sync-1", "sync-2", "store-2"] {
         let (reader, feed) = cluster.node(name).await;

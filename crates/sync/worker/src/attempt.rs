@@ -5,6 +5,7 @@ use std::sync::Arc;
 use halyard_answer::{
     AccountNews, Body, DeviceTag, Question, Response, Settings, Since, SyncToken, Update,
 };
+use halyard_budget as budget;
 use halyard_model::{
     AccessToken, AccountData, Error, Frontier, KeyCounts, Position, Result, ToDeviceMessage,
 };
@@ -80,6 +81,8 @@ impl<B: Backend> Poll<'_, B> {
 
     /// The fence must have passed, and the user's rooms must have been asked for.
     pub async fn work_out(&self, user: &User, quiet_upto: Position) -> Result<Outcome, Halt> {
+        // Nothing is left of an earlier attempt.
+        budget::release();
         let shared = &**self.shared;
         let frontier = shared.published.now();
         let upto = frontier.position;

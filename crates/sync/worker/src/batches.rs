@@ -57,16 +57,23 @@ impl<T> Waiting<T> {
         query: fn(Vec<OwnedUserId>) -> Q,
     ) {
         while let Some(first) = self.0.recv().await {
-            let mut batch = vec![first];
+            let (mut batch, mut most) = (vec![first], USERS_PER_BATCH);
             while !batch.is_empty() {
                 let more = std::iter::from_fn(|| self.0.try_recv().ok());
                 batch.extend(more.take(USERS_PER_BATCH - batch.len()));
                 let frontier = shared.directory.read().routed.clone();
-                let users = batch.iter().map(|asked| asked.user.clone()).collect();
+                let users = batch.iter().take(most).map(|asked| asked.user.clone()).collect();
                 match shared.backend.read(&frontier, partition, query(users)).await {
-                    Ok(values) => batch.drain(..).zip(values).for_each(|(asked, value)| {
-                        _ = asked.reply.send(Ok(At { position: frontier.position, value }));
-                    }),
+                    Ok(values) => {
+                        batch.drain(..values.len()).zip(values).for_each(|(asked, value)| {
+                            _ = asked.reply.send(Ok(At { position: frontier.position, value }));
+                        })
+                    }
+                    // Too large together. Only a user who is too large alone is refused.
+                    Err(error) if error.is_refusal() => match most.min(batch.len()) / 2 {
+                        0 => _ = batch.remove(0).reply.send(Err(error)),
+                        half => most = half,
+                    },
                     Err(error) => {
                         tracing::warn!(%error, %partition, users = batch.len(), "cannot load users");
                         for asked in batch.extract_if(.., |it| it.since.elapsed() >= PATIENCE) {

@@ -94,6 +94,7 @@ impl<'a, B: Backend> Poll<'a, B> {
                 match within_limit(attempt).await? {
                     Outcome::Answer(body) => return Ok(body),
                     Outcome::Quiet { upto, may_park } => {
+                        halyard_budget::release();
                         quiet_upto = upto;
                         if !may_park {
                             continue;

@@ -2,8 +2,10 @@
 
 use std::time::{Duration, Instant};
 
+use halyard_budget::{Budget, Share};
 use halyard_model::Error;
-use halyard_protocol::{Command, Declined, Query, Read, ReadAtLeader, Write};
+use halyard_protocol::{Allowance, Command, Declined, Measured, Query, Read, ReadAtLeader, Write};
+use serde::Serialize;
 use tokio::sync::oneshot;
 
 use super::{Store, turns::Task};
@@ -15,6 +17,11 @@ use crate::{
 };
 
 const QUICK_QUERY: Duration = Duration::from_millis(1);
+/// As built and as encoded.
+const REPLY_COPIES: usize = 2;
+
+/// Each caller has a budget of its own, but a store has many callers.
+static LARGE_REPLIES: Budget = Budget::new(512 << 20, Duration::from_secs(8));
 
 pub(super) fn overloaded() -> Error {
     metrics::counter!("halyard_partition_overloaded_total").increment(1);
@@ -57,34 +64,70 @@ pub(crate) fn serve_command<C: Command>(store: &Store) {
 pub(crate) fn serve_query<Q: Query>(store: &Store, pace: Pace) {
     let (serving, answer) = (store.clone(), store.0.builder.handler::<Answer<Q>>(Q::NAME));
     let took = metrics::histogram!("halyard_partition_query_seconds", "query" => Q::NAME);
-    store.0.cluster.network().on(move |Read { partition, horizon, query }: Read<Q>| {
+    store.0.cluster.network().on(move |Read { partition, horizon, allowance, query }: Read<Q>| {
         let (store, answer, took) = (serving.clone(), answer.clone(), took.clone());
         async move {
             let (hosted, started) = (store.hosted(partition)?, Instant::now());
             let upto = horizon.ordered.commit;
             hosted.reach(upto).await?;
-            let view = move || View { rows: hosted.rows(upto), horizon: horizon.clone() };
             let threads = &store.0.threads;
             let readers = match (query.is_long(), query.is_batch()) {
                 (true, _) => &threads.long_queries,
                 (_, true) => &threads.batches,
                 _ => &threads.queries,
             };
+            let view = move || {
+                let mut rows = hosted.rows(upto);
+                // Only a quick query is written to be cut short.
+                rows.allowance = if pace == Pace::Quick { allowance.bytes } else { usize::MAX };
+                View { rows, horizon: horizon.clone() }
+            };
             let hurried = || {
                 let (view, answer, query) = (view.clone(), answer.clone(), query.clone());
-                move || view().read_until(Instant::now() + QUICK_QUERY, |view| answer(view, query))
+                let read = move |view: &View| measure(view, answer(view, query), allowance, None);
+                move || view().read_until(Instant::now() + QUICK_QUERY, read)
             };
             let reply = if pace == Pace::Quick
+                && !allowance.is_raised
                 && let Some(reply) = readers.run_in_place(hurried()).await.transpose()
             {
                 reply.flatten()
             } else {
-                readers.run(move || answer(&view(), query)).await
+                let share = set_aside(allowance).await.map_err(Declined::Failed)?;
+                let read = move |view: View| measure(&view, answer(&view, query), allowance, share);
+                readers.run(move || read(view())).await
             };
             took.record(started.elapsed());
             reply.map_err(Declined::Failed)
         }
     });
+}
+
+async fn set_aside(allowance: Allowance) -> Result<Option<Box<Share<'static>>>, Error> {
+    if !allowance.is_raised {
+        return Ok(None);
+    }
+    let mut share = Box::new(LARGE_REPLIES.share());
+    share.raise_to(REPLY_COPIES * allowance.bytes).await?;
+    Ok(Some(share))
+}
+
+fn measure<T: Serialize>(
+    view: &View,
+    reply: Result<T, Error>,
+    allowance: Allowance,
+    mut share: Option<Box<Share<'static>>>,
+) -> Result<Measured<T>, Error> {
+    if view.is_cut_short() {
+        return Ok(Measured::Needs(allowance.bytes + 1));
+    }
+    let reply = reply?;
+    let bytes = postcard::experimental::serialized_size(&reply).map_err(Error::unavailable)?;
+    if bytes > allowance.bytes {
+        return Ok(Measured::Needs(bytes));
+    }
+    share.iter_mut().for_each(|share| share.lower_to(REPLY_COPIES * bytes));
+    Ok(Measured::Within { reply, bytes, share })
 }
 
 pub(crate) fn serve_leader_query<Q: Query>(store: &Store) {

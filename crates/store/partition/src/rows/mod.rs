@@ -77,14 +77,28 @@ pub struct Rows {
     pub(crate) overtaken: Cell<bool>,
     /// When a query that runs on an async thread must give up.
     pub(crate) deadline: Option<Instant>,
-    /// The deadline has ended a scan early, so the answer is worthless.
+    /// A query that has read more bytes of values than this must give up too.
+    pub(crate) allowance: usize,
+    bytes_read: Cell<usize>,
+    /// The deadline or the allowance has ended a scan early, so the answer is worthless.
     pub(crate) is_cut_short: Cell<bool>,
 }
 
 impl Rows {
     pub(crate) fn new(applied: Arc<dyn Applied>, pending: Overlay, upto: CommitNo) -> Self {
-        let (own, overtaken, is_cut_short) = Default::default();
-        Self { own, pending, applied, upto, overtaken, deadline: None, is_cut_short }
+        let (own, overtaken, bytes_read, is_cut_short) = Default::default();
+        let (deadline, allowance) = (None, usize::MAX);
+        Self {
+            own,
+            pending,
+            applied,
+            upto,
+            overtaken,
+            deadline,
+            allowance,
+            bytes_read,
+            is_cut_short,
+        }
     }
 
     /// The newest commit that the reader is meant to see: its horizon's in a query, and
@@ -94,11 +108,11 @@ impl Rows {
     }
 
     /// For a quick query that goes through a list. Once this is false its answer is thrown away, and
-    /// it is run again where it has time. Scans check by themselves.
+    /// it is run again with more time or memory. Scans check by themselves.
     pub fn has_time(&self) -> bool {
         let is_late = self.deadline.is_some_and(|deadline| Instant::now() >= deadline);
-        self.is_cut_short.set(is_late);
-        !is_late
+        self.is_cut_short.set(is_late || self.bytes_read.get() > self.allowance);
+        !self.is_cut_short()
     }
 
     pub fn is_cut_short(&self) -> bool {
@@ -121,6 +135,7 @@ impl Rows {
     }
 
     fn resolve(&self, row: Stamped) -> Option<Stamped> {
+        self.bytes_read.update(|bytes| bytes + row.1.len());
         staging::resolve(row, |key| self.applied.get(key))
     }
 

@@ -1,0 +1,17 @@
+//! What JSON grows into.
+
+/// A parsed object takes a whole B-tree node, however little it holds.
+const OBJECT_BYTES: usize = 640;
+const ARRAY_BYTES: usize = 128;
+const VALUE_BYTES: usize = 64;
+/// As received, as parsed, and as passed on.
+const COPIES: usize = 3;
+
+/// An estimate that errs high: it also counts the punctuation inside strings.
+pub fn parsed_size(json: &[u8]) -> usize {
+    let count = |mark: u8| memchr::memchr_iter(mark, json).count();
+    COPIES * json.len()
+        + OBJECT_BYTES * count(b'{')
+        + ARRAY_BYTES * count(b'[')
+        + VALUE_BYTES * count(b',')
+}

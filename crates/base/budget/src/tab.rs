@@ -1,0 +1,155 @@
+//! What the current request has been charged, in bytes of memory.
+//!
+//! The tab goes with the task, so that no read can forget it. Without one these calls do nothing.
+
+use std::{
+    cell::{Cell, OnceCell},
+    future::poll_fn,
+    pin::{Pin, pin},
+    sync::Arc,
+    time::Duration,
+};
+
+use halyard_model::{Error, Result};
+use tokio::{
+    runtime::{Handle, RuntimeFlavor},
+    sync::Mutex,
+    task::{block_in_place, yield_now},
+};
+
+use crate::{Budget, Share};
+
+/// As stored. Building it takes half of a node with 4 GiB.
+pub const LARGEST_ANSWER_BYTES: usize = 512 << 20;
+/// As received, as decoded, as rendered and as sent.
+const COPIES: usize = 4;
+const FREE_BYTES: usize = 1 << 20;
+/// Any step of a request that holds this much may keep its thread for long.
+const HEAVY_BYTES: usize = 8 << 20;
+
+static ANSWERS: Budget = Budget::new(512 << 20, Duration::from_secs(20));
+
+tokio::task_local! {
+    static TAB: Tab;
+}
+
+#[derive(Default)]
+struct Tab {
+    charged: Cell<usize>,
+    /// The part of that which is only set aside.
+    reserved: Cell<usize>,
+    /// Behind a lock, so that of a request's concurrent reads only one waits for the budget.
+    share: OnceCell<Arc<Mutex<Share<'static>>>>,
+}
+
+/// Runs `work` with a tab of its own. While that is heavy, other tasks move to another thread.
+pub fn with_tab<F: Future>(mut work: Pin<&mut F>) -> impl Future<Output = F::Output> {
+    let may_block = || Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread;
+    let step = poll_fn(move |cx| match charged() >= HEAVY_BYTES && may_block() {
+        true => block_in_place(|| work.as_mut().poll(cx)),
+        false => work.as_mut().poll(cx),
+    });
+    TAB.scope(Tab::default(), step)
+}
+
+/// Runs `work` on the request's tab or, in a background task, on one that ends with it.
+pub async fn on_a_tab<F: Future>(work: F) -> F::Output {
+    let work = pin!(work);
+    if has_tab() { work.await } else { with_tab(work).await }
+}
+
+pub fn has_tab() -> bool {
+    TAB.try_with(|_| ()).is_ok()
+}
+
+/// What it takes to answer with this many stored bytes.
+pub const fn memory_for(stored_bytes: usize) -> usize {
+    COPIES * stored_bytes
+}
+
+pub fn charged() -> usize {
+    TAB.try_with(|tab| tab.charged.get()).unwrap_or(0)
+}
+
+/// Charges for what has been taken already. The next [`charge`] waits for the budget to cover it.
+pub fn note(bytes: usize) -> Result<()> {
+    let taken = TAB.try_with(|tab| {
+        tab.charged.update(|charged| charged + bytes);
+        tab.charged.get().saturating_sub(tab.reserved.get())
+    });
+    if taken.unwrap_or(0) > memory_for(LARGEST_ANSWER_BYTES) { Err(too_large()) } else { Ok(()) }
+}
+
+/// Waits until the request may take `bytes` more. They stay on its tab even if this fails.
+pub async fn charge(bytes: usize) -> Result<()> {
+    note(bytes)?;
+    if charged() <= FREE_BYTES { Ok(()) } else { Box::pin(draw_on_budget()).await }
+}
+
+/// Sets `bytes` aside while `work` runs. What that turns out to take, it must [`note`].
+pub async fn reserve<T>(bytes: usize, work: impl Future<Output = Result<T>>) -> Result<T> {
+    struct Reserved(usize);
+    impl Drop for Reserved {
+        fn drop(&mut self) {
+            _ = TAB.try_with(|tab| tab.reserved.update(|all| all.saturating_sub(self.0)));
+            refund(self.0);
+        }
+    }
+    _ = TAB.try_with(|tab| tab.reserved.update(|all| all + bytes));
+    let _reserved = Reserved(bytes);
+    charge(bytes).await?;
+    work.await
+}
+
+async fn draw_on_budget() -> Result<()> {
+    let open = || Arc::new(Mutex::new(ANSWERS.share()));
+    let share = TAB.with(|tab| tab.share.get_or_init(open).clone());
+    share.lock().await.raise_to(owed()).await?;
+    if charged() >= HEAVY_BYTES {
+        // So that the next step begins as a heavy one.
+        yield_now().await;
+    }
+    Ok(())
+}
+
+fn owed() -> usize {
+    charged().saturating_sub(FREE_BYTES)
+}
+
+pub fn refund(bytes: usize) {
+    _ = TAB.try_with(|tab| {
+        tab.charged.update(|charged| charged.saturating_sub(bytes));
+        if let Some(mut share) = tab.share.get().and_then(|share| share.try_lock().ok()) {
+            share.lower_to(owed());
+        }
+    });
+}
+
+/// The request holds nothing any more.
+pub fn release() {
+    refund(usize::MAX);
+}
+
+pub fn too_large() -> Error {
+    let most = LARGEST_ANSWER_BYTES >> 20;
+    Error::too_large(format!("The answer would be over {most} MiB; ask for less at once"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn only_what_is_taken_counts_towards_the_largest_answer() {
+        let most = memory_for(LARGEST_ANSWER_BYTES);
+        on_a_tab(async {
+            assert_eq!(reserve(2 * most, async { note(most) }).await, Ok(()));
+            assert_eq!(charged(), most);
+            assert_eq!(charge(1).await, Err(too_large()));
+            release();
+            assert_eq!(charge(1).await, Ok(()));
+        })
+        .await;
+        assert_eq!(charged(), 0);
+    }
+}

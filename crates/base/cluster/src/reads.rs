@@ -1,0 +1,44 @@
+//! Reads a partition within the [memory budget](halyard_budget).
+//!
+//! No reply is larger than its read's allowance. The first is small and costs nothing. If that does
+//! not suffice, the caller sets more memory aside and asks again. Each allowance is many times the
+//! last, so the attempts that were cut short add little to a large read.
+
+use halyard_budget::{self as budget, LARGEST_ANSWER_BYTES, memory_for};
+use halyard_model::{Frontier, PartitionId, Result};
+use halyard_protocol::{Allowance, Measured, Query, Read};
+
+use crate::links::Links;
+
+const FIRST_ALLOWANCE_BYTES: usize = 256 << 10;
+const GROWTH: usize = 16;
+
+pub async fn read<Q: Query>(
+    links: &Links,
+    frontier: &Frontier,
+    partition: PartitionId,
+    query: Q,
+) -> Result<Q::Reply> {
+    let ask = async |allowance| {
+        let (horizon, query) = (frontier.horizon(partition), query.clone());
+        match links.ask_replica(partition, Read { partition, horizon, allowance, query }).await? {
+            Measured::Within { reply, bytes, .. } => {
+                budget::note(memory_for(bytes)).map(|()| Ok(reply))
+            }
+            Measured::Needs(bytes) => Ok(Err(bytes)),
+        }
+    };
+    // Background tasks are few, and read in batches.
+    let mut bytes = FIRST_ALLOWANCE_BYTES * if budget::has_tab() { 1 } else { GROWTH };
+    budget::charge(0).await?;
+    let mut outcome = ask(Allowance { bytes, is_raised: false }).await?;
+    loop {
+        match outcome {
+            Ok(reply) => return Ok(reply),
+            Err(needed) if needed > LARGEST_ANSWER_BYTES => return Err(budget::too_large()),
+            Err(needed) => bytes = needed.max(bytes * GROWTH).min(LARGEST_ANSWER_BYTES),
+        }
+        let again = budget::reserve(memory_for(bytes), ask(Allowance { bytes, is_raised: true }));
+        outcome = Box::pin(budget::on_a_tab(again)).await?;
+    }
+}

@@ -1,0 +1,57 @@
+//! Replies of any size.
+//!
+//! A large one is encoded and decoded off the async threads. It travels in parts, at the socket's
+//! pace, and other replies pass between them.
+
+use bytes::BytesMut;
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::task::spawn_blocking;
+
+use crate::{
+    WireError,
+    frame::{Header, Outbox, encode_within},
+};
+
+const PART_BYTES: usize = 256 << 10;
+
+pub async fn send<T: Serialize + Send + 'static>(
+    outbox: &Outbox,
+    id: u64,
+    reply: T,
+) -> Result<(), WireError> {
+    match encode_within(&Header::Reply { id }, &reply, PART_BYTES) {
+        Err(WireError::TooLarge(_)) => Box::pin(send_in_parts(outbox, id, reply)).await,
+        frame => outbox.push(&frame?),
+    }
+}
+
+async fn send_in_parts<T: Serialize + Send + 'static>(
+    outbox: &Outbox,
+    id: u64,
+    reply: T,
+) -> Result<(), WireError> {
+    // The reply may hold its share of a memory budget, so it lives until the last part has left.
+    let (encoded, _reply) = off_thread(move || {
+        let room = Vec::with_capacity(postcard::experimental::serialized_size(&reply)?);
+        Ok((postcard::to_io(&reply, room)?, reply))
+    })
+    .await?;
+    for part in encoded.chunks(PART_BYTES) {
+        outbox.push_part(&Header::Part { id, total: encoded.len() }, part).await?;
+    }
+    Ok(())
+}
+
+pub async fn decode<T: DeserializeOwned + Send + 'static>(
+    encoded: BytesMut,
+) -> Result<T, WireError> {
+    let is_large = encoded.len() > PART_BYTES;
+    let decode = move || Ok(postcard::from_bytes(&encoded)?);
+    if is_large { off_thread(decode).await } else { decode() }
+}
+
+async fn off_thread<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, WireError> + Send + 'static,
+) -> Result<T, WireError> {
+    spawn_blocking(work).await.map_err(std::io::Error::from)?
+}
