@@ -5,14 +5,49 @@ use std::sync::Arc;
 use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId};
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountCommit, Audience, Event, Json, Membership, StateKey};
+use crate::{AccountCommit, Audience, Event, Json, Membership, StateKey, UnreadChanges, Urgency};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(from = "Encoded", into = "Encoded")]
 pub enum Commit {
     Room(Arc<RoomCommit>),
     Account(Arc<AccountCommit>),
     /// Bookkeeping that no device is told about.
     Silent,
+}
+
+/// Most commits have no [`UnreadChanges`], and spend no byte on them.
+#[derive(Serialize, Deserialize)]
+enum Encoded {
+    Room(Arc<RoomCommit>),
+    Account(Arc<AccountCommit>),
+    Silent,
+    RoomWithUnread(Arc<RoomCommit>, UnreadChanges),
+}
+
+impl From<Commit> for Encoded {
+    fn from(commit: Commit) -> Self {
+        match commit {
+            Commit::Room(room) if room.unread.is_empty() => Self::Room(room),
+            Commit::Room(room) => Self::RoomWithUnread(room.clone(), room.unread.clone()),
+            Commit::Account(account) => Self::Account(account),
+            Commit::Silent => Self::Silent,
+        }
+    }
+}
+
+impl From<Encoded> for Commit {
+    fn from(encoded: Encoded) -> Self {
+        match encoded {
+            Encoded::Room(room) => Self::Room(room),
+            Encoded::Account(account) => Self::Account(account),
+            Encoded::Silent => Self::Silent,
+            Encoded::RoomWithUnread(mut room, unread) => {
+                Arc::make_mut(&mut room).unread = unread;
+                Self::Room(room)
+            }
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -32,8 +67,11 @@ pub struct RoomCommit {
     pub receipts: Vec<Receipt>,
     /// Members whose device or cross-signing keys changed. Only in encrypted rooms.
     pub key_changes: Vec<OwnedUserId>,
-    /// Local members whose unread baseline this commit moved.
+    /// The marks that this commit moved, in the order of users.
     pub read_marks: Vec<(OwnedUserId, ReadMark)>,
+    /// Encoded by [`Commit`].
+    #[serde(skip)]
+    pub unread: UnreadChanges,
     /// A local user who forgot the room.
     pub forgotten_by: Option<OwnedUserId>,
     /// The room's totals just after this commit.
@@ -96,19 +134,30 @@ pub struct RoomTotals {
     pub tally: Tally,
 }
 
-/// Running counts over a room's whole timeline. A member's unread counts are the room's tally
-/// less the tally at their mark, so an event costs the same however many members there are.
+/// Running counts over a room's whole timeline. A member's unread counts start from the room's
+/// tally less the tally at their mark, so an event costs the same however many members there are.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
     pub notifying: u64,
     pub room_mentions: u64,
 }
 
-/// Where a member has read up to, by receipt, by speaking or by joining.
+impl Tally {
+    /// How the tally counts the one event that took it to `after`.
+    pub fn urgency_of_step_to(self, after: Self) -> Urgency {
+        match () {
+            () if after.room_mentions > self.room_mentions => Urgency::Highlight,
+            () if after.notifying > self.notifying => Urgency::Notify,
+            () => Urgency::Silent,
+        }
+    }
+}
+
+/// Where a local member has read the main timeline up to, by receipt, by speaking or by joining.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadMark {
     pub tally: Tally,
-    /// Events after the mark that mention this member.
+    /// Events after the mark that name this member, redacted or not.
     pub mentions: u32,
 }
 

@@ -16,6 +16,7 @@ mod map_change;
 mod passenger;
 mod record;
 mod roster;
+mod unread;
 mod visibility;
 
 pub use access_token::*;
@@ -31,4 +32,5 @@ pub use map_change::*;
 pub use passenger::*;
 pub use record::*;
 pub use roster::*;
+pub use unread::*;
 pub use visibility::*;

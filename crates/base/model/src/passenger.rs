@@ -70,6 +70,7 @@ mod tests {
             receipts: Vec::new(),
             key_changes: vec![owned_user_id!("@ninety:a"); bytes / 10],
             read_marks: Vec::new(),
+            unread: Default::default(),
             forgotten_by: None,
             totals: RoomTotals { joined, ..RoomTotals::default() },
         }))

@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use halyard_model::{
-    Cursor, Delta, Epoch, Event, Membership, PartitionId, Position, ReadMark, Receipt, Replaced,
-    RoomTotals, Roster, StateKey, TimelineEvent,
+    Cursor, Delta, Epoch, Event, Ignored, Membership, PartitionId, Position, Receipt, Replaced,
+    RoomTotals, Roster, StateKey, TimelineEvent, Unread,
 };
 use halyard_wire::{Lane, Message};
 use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId};
@@ -23,6 +23,8 @@ const LONG_PAGE: u32 = 250;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RoomsOf {
     pub users: Vec<OwnedUserId>,
+    /// Also count what is unread in each joined room, as if the user ignored nobody.
+    pub counted: bool,
 }
 request!(Query RoomsOf -> Vec<Vec<MemberRoom>> {
     fn is_batch(&self) -> bool {
@@ -70,7 +72,7 @@ pub struct MemberRoom {
     pub memberships: Vec<At<Option<Membership>>>,
     /// The user forgot the room since their membership last changed.
     pub forgotten: bool,
-    pub read_mark: ReadMark,
+    pub unread: Option<Unread>,
     /// The room's totals, with a position since which the room has not changed.
     pub latest: At<RoomTotals>,
 }
@@ -80,6 +82,15 @@ impl MemberRoom {
         self.memberships.last()?.value
     }
 }
+
+/// What a local member has not read, as of the horizon.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CountUnread {
+    pub room: OwnedRoomId,
+    pub user: OwnedUserId,
+    pub ignored: Arc<Ignored>,
+}
+request!(Query CountUnread by room -> Unread);
 
 /// Current state as it was at `at`.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -325,11 +325,11 @@ impl Scene<'_> {
             receipt.and_then(|act| self.act_of(&json!({"event_id": self.event(act)["reads"]}))),
         );
         let unread = (mark.map_or(0, |mark| mark + 1)..upto)
-            .filter(|&act| self.event(act)["type"] == MESSAGE);
+            .filter(|&act| self.event(act)["type"] == MESSAGE)
+            .filter(|&act| !Self { upto, ..*self }.is_redacted(act));
         let highlights = unread.clone().filter(|&act| {
             let mentions = &self.event(act)["content"]["m.mentions"];
-            let is_redacted = Self { upto, ..*self }.is_redacted(act);
-            mentions["room"] == true || mentions["user_ids"][0] == guest && !is_redacted
+            mentions["room"] == true || mentions["user_ids"][0] == guest
         });
         [unread.count(), highlights.count()]
     }

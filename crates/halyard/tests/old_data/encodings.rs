@@ -30,6 +30,7 @@ fn a_record_whose_body_rides_in_it() {
         receipts: Vec::new(),
         key_changes: vec![owned_user_id!("@ann:a")],
         read_marks: Vec::new(),
+        unread: Default::default(),
         forgotten_by: None,
         totals: RoomTotals { joined: 100, ..RoomTotals::default() },
     }));

@@ -27,7 +27,7 @@ impl Whereabouts {
     ) -> Result<Vec<MemberRoom>> {
         let located = self.locate(user).await;
         let partitions = located.unwrap_or_else(|| frontier.map.partition_ids().collect());
-        let query = RoomsOf { users: vec![user.to_owned()] };
+        let query = RoomsOf { users: vec![user.to_owned()], counted: false };
         let ask = |id| self.cluster.read_partition(frontier, id, query.clone());
         let answers = try_join_all(partitions.into_iter().map(ask)).await?;
         let wanted =

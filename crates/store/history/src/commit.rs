@@ -1,13 +1,10 @@
 //! Turns a change to a room into rows, and into the body that workers are given.
 
-use std::{
-    collections::{HashMap, HashSet},
-    sync::Arc,
-};
+use std::{collections::HashMap, sync::Arc};
 
 use halyard_model::{
     CommitNo, Delta, Error, Event, Hint, Membership, Result, RoomCommit, RoomTotals, StateKey,
-    Tally, TimelineEvent,
+    TimelineEvent, UnreadChanges,
 };
 use halyard_partition::{Rows, THIS_COMMIT, Txn};
 use halyard_protocol::history::{Forget, NoteKeyChange};
@@ -15,12 +12,11 @@ use ruma::{OwnedEventId, RoomId, ServerName, UserId};
 
 use crate::{
     HistoryMemo,
+    counter::Counter,
     events::{self, Place, Stored},
     gaps,
     members::{self, Move},
-    notifying::{self, Highlights},
     state, timeline, totals,
-    unread::Marks,
 };
 
 /// What one commit does to a room.
@@ -67,14 +63,8 @@ pub fn commit(
     moves.retain(|change| is_local(&change.user));
 
     let joined = moves.iter().filter(|change| change.gain(Membership::Join) > 0);
-    let mut counter = Counter {
-        room,
-        server_name,
-        tally: before.tally,
-        marks: Marks::new(room),
-        joiners: joined.map(|change| &*change.user).collect(),
-    };
-    counter.joiners.iter().for_each(|user| counter.marks.join(txn, user, before.tally));
+    let joiners = joined.map(|change| &*change.user).collect();
+    let mut counter = Counter::new(txn, server_name, room, before.tally, joiners);
     let first_in_sync = timeline.iter().position(|shown| !shown.backfill);
     let placed = timeline.into_iter().enumerate().map(|(index, shown)| {
         if !shown.backfill {
@@ -90,64 +80,18 @@ pub fn commit(
 
     for pruned in redacted {
         if let Some(stored) = events::find(txn, room, &pruned.id) {
-            counter.withdraw_mentions(txn, &stored);
+            counter.withdraw(txn, &stored);
             timeline::drop_relation(txn, room, &stored);
             body.redacted.extend(events::redact(txn, room, stored, &pruned));
         }
     }
-    body.read_marks = counter.marks.save(txn);
+    counter.save(txn, &mut body);
     memo.follow(&body);
     body.sender = lone_sender(&body)
         .and_then(|user| memo.member_event(user, || member_event(txn, room, user, THIS_COMMIT)));
     if !(body.timeline.is_empty() && body.deltas.is_empty() && body.redacted.is_empty()) {
         let users = moves.iter().map(|change| Hint::of(change.user.as_str())).collect();
         publish(txn, before, body, users);
-    }
-}
-
-/// Follows a commit's timeline, moving the room's tally and its local members' marks.
-struct Counter<'a> {
-    room: &'a RoomId,
-    server_name: &'a ServerName,
-    tally: Tally,
-    marks: Marks<'a>,
-    /// Local users whom this commit makes members.
-    joiners: HashSet<&'a UserId>,
-}
-
-impl Counter<'_> {
-    fn count(&mut self, txn: &mut Txn, event: &Event) {
-        let state =
-            |kind: &str| state::event_at(txn, self.room, &StateKey::new(kind, ""), THIS_COMMIT);
-        let highlights = notifying::judge(event, state);
-        self.tally.notifying += u64::from(highlights.is_some());
-        match &highlights {
-            None => {}
-            Some(Highlights::Room) => self.tally.room_mentions += 1,
-            Some(Highlights::Users(users)) => {
-                for user in users.iter().filter(|user| user.server_name() == self.server_name) {
-                    if state::membership(txn, self.room, user) == Some(Membership::Join) {
-                        self.marks.mention(txn, user, self.tally);
-                    }
-                }
-            }
-        }
-        let speaks = event.state_key.is_none() || highlights.is_some();
-        let joins =
-            event.membership == Some(Membership::Join) && self.joiners.contains(&*event.sender);
-        if (speaks || joins) && event.sender.server_name() == self.server_name {
-            self.marks.read_upto(txn, &event.sender, self.tally);
-        }
-    }
-
-    /// A redacted event stops highlighting those whom it names. It stays in the tally, since
-    /// taking it out would move the mark of every member who has read past it.
-    fn withdraw_mentions(&mut self, txn: &mut Txn, redacted: &Stored) {
-        if !redacted.shown.backfill {
-            for user in notifying::mentioned(&redacted.shown.event) {
-                self.marks.withdraw_mention(txn, &user, redacted.tally);
-            }
-        }
     }
 }
 
@@ -167,6 +111,7 @@ fn body_with(room: &RoomId, totals: RoomTotals) -> RoomCommit {
         receipts: Vec::new(),
         key_changes: Vec::new(),
         read_marks: Vec::new(),
+        unread: UnreadChanges::default(),
         forgotten_by: None,
         totals,
     }

@@ -4,9 +4,12 @@
 //! position, at a cost that follows their answer. Nothing here knows of parents, tips or
 //! resolution.
 
+mod alerts;
 mod commit;
+mod counter;
 mod events;
 mod gaps;
+mod marks;
 mod members;
 mod memo;
 mod notifying;
@@ -41,5 +44,6 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
         .quick_query(state::read_changes)
         .quick_query(timeline::read_timeline)
         .quick_query(timeline::read_event)
-        .quick_query(timeline::read_relations);
+        .quick_query(timeline::read_relations)
+        .quick_query(unread::read);
 }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use halyard_model::{
-    CommitNo, Delta, Event, Hint, Membership, Result, RoomTotals, Roster, StateKey,
+    CommitNo, Delta, Event, Hint, Ignored, Membership, Result, RoomTotals, Roster, StateKey,
 };
 use halyard_partition::{Rows, THIS_COMMIT, Table, Txn, Versioned, View};
 use halyard_protocol::{
@@ -150,9 +150,14 @@ pub fn roster(rows: &Rows, server: &ServerName) -> Roster {
     roster
 }
 
+/// Whether the user ever had a membership.
+pub fn has_standing(rows: &Rows, room: &RoomId, user: &UserId) -> bool {
+    STANDINGS.contains(rows, (user, room))
+}
+
 /// Does nothing, and returns false, if the user never had a membership.
 pub fn forget(txn: &mut Txn, room: &RoomId, user: &UserId) -> bool {
-    let known = STANDINGS.contains(txn, (user, room));
+    let known = has_standing(txn, room, user);
     if known {
         FORGOTTEN.put(txn, (user, room), ());
     }
@@ -184,7 +189,15 @@ pub fn rooms_of(view: &View, query: RoomsOf) -> Result<Vec<Vec<MemberRoom>>> {
             return Vec::new();
         }
         let rows = STANDINGS.scan(view, (user,));
-        rows.filter_map(|row| member_room(view, row.key.1, user, (row.commit, row.value))).collect()
+        let rooms =
+            rows.filter_map(|row| member_room(view, row.key.1, user, (row.commit, row.value)));
+        let with_counts = |own: MemberRoom| {
+            let count =
+                || unread::count(view, &own.room, user, &Ignored::new(), own.latest.value.tally);
+            let unread = (query.counted && own.membership() == Some(Membership::Join)).then(count);
+            MemberRoom { unread, ..own }
+        };
+        rooms.map(with_counts).collect()
     };
     Ok(query.users.iter().take_while(|_| view.has_time()).map(rooms).collect())
 }
@@ -209,6 +222,5 @@ fn member_room(
             .and_then(|forgot| view.at(forgot))
             .is_some_and(|forgot| forgot.position > last.position);
     let latest = view.at(totals::stamped_at(view, &room, view.upto()))?;
-    let read_mark = unread::mark_within(view, &room, user, latest.value.tally);
-    Some(MemberRoom { room, memberships, forgotten, read_mark, latest })
+    Some(MemberRoom { room, memberships, forgotten, unread: None, latest })
 }

@@ -1,21 +1,17 @@
-//! Which events count as unread, and for whom they are highlights, under the default push rules.
+//! Which events notify whom, under the default push rules, and which thread an event is in.
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use halyard_model::Event;
-use ruma::{OwnedUserId, UserId};
+use halyard_model::{Event, MEMBER, Urgency};
+use ruma::{EventId, OwnedEventId, OwnedUserId, UserId};
 use serde::Deserialize;
 use serde_json::Value;
 
-use crate::timeline::relation;
+use crate::timeline::{Relation, relation};
 
 const ROOM_MENTION_LEVEL_DEFAULT: i64 = 50;
-
-/// Whom an unread event highlights.
-pub enum Highlights {
-    Room,
-    Users(BTreeSet<OwnedUserId>),
-}
+/// As the spec recommends.
+const RELATIONS_FOLLOWED: usize = 3;
 
 /// Fields of the wrong type are ignored one by one, as push rules ignore them.
 #[derive(Default, Deserialize)]
@@ -26,31 +22,48 @@ struct Content {
     mentions: Value,
 }
 
-/// `None` if `event` does not notify. `state` finds a state event by its type.
-pub fn judge(event: &Event, state: impl Fn(&str) -> Option<Arc<Event>>) -> Option<Highlights> {
-    match (event.kind.as_str(), event.state_key.as_deref()) {
-        ("m.room.tombstone", Some("")) => return Some(Highlights::Room),
-        ("m.room.message" | "m.room.encrypted" | "m.call.invite", None) => {}
-        _ => return None,
+/// What `event` is to everyone, and whom it names. `state` finds a state event by its type.
+pub fn judge(
+    event: &Event,
+    state: impl Fn(&str) -> Option<Arc<Event>>,
+) -> (Urgency, BTreeSet<OwnedUserId>) {
+    if event.kind == MEMBER || event.unsigned.redacted_because.is_some() {
+        return (Urgency::Silent, BTreeSet::new());
     }
     let Content { msgtype, mentions } = event.content.parse().unwrap_or_default();
-    let is_edit = relation(event).is_some_and(|relation| relation.rel_type == "m.replace");
-    if msgtype == "m.notice" || is_edit || event.unsigned.redacted_because.is_some() {
-        return None;
+    if msgtype == "m.notice" {
+        return (Urgency::Silent, BTreeSet::new());
     }
-    if mentions["room"] == true && may_mention_room(&event.sender, state) {
-        return Some(Highlights::Room);
-    }
+    // The rules for mentions come before those that silence edits, or pick types.
+    let everyone = match (event.kind.as_str(), event.state_key.as_deref()) {
+        _ if mentions["room"] == true && may_mention_room(&event.sender, state) => {
+            Urgency::Highlight
+        }
+        ("m.room.tombstone", Some("")) => Urgency::Highlight,
+        ("m.room.message" | "m.room.encrypted" | "m.call.invite", None)
+            if relation(event).is_none_or(|relation| relation.rel_type != "m.replace") =>
+        {
+            Urgency::Notify
+        }
+        _ => Urgency::Silent,
+    };
     let users = mentions["user_ids"].as_array().into_iter().flatten();
-    Some(Highlights::Users(users.filter_map(|user| UserId::parse(user.as_str()?).ok()).collect()))
+    (everyone, users.filter_map(|user| UserId::parse(user.as_str()?).ok()).collect())
 }
 
-/// Those whom `event` names, if it notifies.
-pub fn mentioned(event: &Event) -> BTreeSet<OwnedUserId> {
-    match judge(event, |_| None) {
-        Some(Highlights::Users(users)) => users,
-        Some(Highlights::Room) | None => BTreeSet::new(),
+/// The root of the thread that an event with this relation replies in, or that what it edits or
+/// reacts to is in.
+pub fn thread(
+    mut link: Relation,
+    relation_of: impl Fn(&EventId) -> Option<Relation>,
+) -> Option<OwnedEventId> {
+    for _ in 1..RELATIONS_FOLLOWED {
+        if link.rel_type != "m.thread" {
+            link = relation_of(&link.event_id)?;
+        }
     }
+    let Relation { rel_type, event_id } = link;
+    (rel_type == "m.thread").then_some(event_id)
 }
 
 fn may_mention_room(sender: &UserId, state: impl Fn(&str) -> Option<Arc<Event>>) -> bool {

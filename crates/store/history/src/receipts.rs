@@ -11,7 +11,12 @@ use ruma::{
 };
 use serde_json::json;
 
-use crate::{commit, events, members, state, unread::Marks};
+use crate::{
+    commit,
+    events::{self, Stored},
+    marks::Marks,
+    members, state,
+};
 
 /// The event and the time, by whether the receipt is private, and by thread.
 const RECEIPTS: Recent<(OwnedRoomId, OwnedUserId, bool, String), (OwnedEventId, u64)> =
@@ -57,12 +62,14 @@ pub fn set(txn: &mut Txn, server_name: &ServerName, command: SetReceipt) -> Resu
     BY_COMMIT.put(txn, (&room, THIS_COMMIT), &receipt);
 
     let mut body = commit::empty_body(txn, &room);
-    // Counts are kept for the room as a whole, so a receipt within a thread leaves them.
-    let in_main = receipt.thread.as_deref().is_none_or(|thread| thread == "main");
-    if let Some(target) = target.filter(|_| is_local && in_main) {
-        let mut marks = Marks::new(&room);
-        marks.read_upto(txn, &receipt.user, target.tally);
-        body.read_marks = marks.save(txn);
+    if let Some(Stored { tally, .. }) = target.filter(|_| is_local) {
+        let (mut marks, user) = (Marks::new(&room), &receipt.user);
+        match receipt.thread.as_deref().map(<&EventId>::try_from) {
+            None => marks.read_all(txn, user, tally),
+            Some(Ok(root)) => marks.read_thread(txn, user, Some(root), tally.notifying),
+            Some(Err(_main)) => marks.read_main(txn, user, tally),
+        }
+        marks.save(txn, &mut body);
     }
     if is_local && !receipt.private {
         tell_other_servers(txn, server_name, &room, &receipt)?;

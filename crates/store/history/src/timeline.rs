@@ -35,10 +35,10 @@ struct Child {
     kind: String,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 pub struct Relation {
     pub rel_type: String,
-    event_id: OwnedEventId,
+    pub event_id: OwnedEventId,
 }
 
 pub fn relation(event: &Event) -> Option<Relation> {
@@ -108,6 +108,23 @@ pub fn of_commit(rows: &Rows, room: &RoomId, commit: CommitNo) -> Vec<TimelineEv
 pub fn tally_at(rows: &Rows, room: &RoomId, at: CommitNo) -> Tally {
     let last = TIMELINE.range(rows, (room, CommitNo(0))..=(room, at)).next_back();
     last.map(|row| row.value.tally).unwrap_or_default()
+}
+
+/// The room's tally just before the event at `place`, which is not in a gap.
+pub fn tally_before(rows: &Rows, room: &RoomId, Place { commit, index }: Place) -> Tally {
+    let Some(previous) = (index as usize).checked_sub(1) else {
+        return tally_at(rows, room, CommitNo(commit.0 - 1));
+    };
+    let offset = previous % IDS_PER_ROW;
+    let run = TIMELINE.get(rows, (room, commit, (previous - offset) as i64));
+    events::indexed(rows, room, &run.expect("a commit's runs are unbroken").ids[offset]).tally
+}
+
+/// Every event up to the horizon.
+pub fn newest_first(rows: &Rows, room: &RoomId) -> impl Iterator<Item = Stored> {
+    let runs = TIMELINE.range(rows, (room, CommitNo(0))..=(room, rows.upto())).rev();
+    let ids = runs.flat_map(|run| run.value.ids.into_iter().rev());
+    ids.take_while(|_| rows.has_time()).map(move |id| events::indexed(rows, room, &id))
 }
 
 pub fn read_timeline(view: &View, query: ReadTimeline) -> Result<Page> {

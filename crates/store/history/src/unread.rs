@@ -1,91 +1,159 @@
-//! Local members' read marks.
-//!
-//! A member's unread counts are the room's tally less the tally at their mark. So an event writes
-//! a mark only for its sender and for those whom it mentions, however many members there are.
+//! Counts what a member has not read: the room's tally less the tally at their mark, corrected for
+//! the room's exceptions, their own mentions and those whom they ignore.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
-use halyard_model::{ReadMark, Tally};
-use halyard_partition::{Recent, Rows, Table, Txn};
-use ruma::{OwnedRoomId, OwnedUserId, RoomId, UserId};
+use halyard_model::{Backlog, Count, Ignored, ReadMark, Result, Tally, Unread, Urgency};
+use halyard_partition::View;
+use halyard_protocol::history::CountUnread;
+use itertools::Itertools;
+use ruma::{OwnedEventId, RoomId, UserId};
 
-const MARKS: Recent<(OwnedRoomId, OwnedUserId), ReadMark> = Recent::new(31);
-/// Unread mentions, by the room's count of notifying events at each.
-const MENTIONS: Table<(OwnedUserId, OwnedRoomId, u64), ()> = Table::new(32);
+use crate::{
+    alerts::{self, Exception},
+    events::Stored,
+    marks, members, timeline, totals,
+};
 
-fn mark(rows: &Rows, room: &RoomId, user: &UserId) -> ReadMark {
-    MARKS.get_or_later(rows, (room, user)).unwrap_or_default()
+/// Bounds each scan. What lies further back counts as plain messages of the main timeline.
+const MOST_SCANNED: usize = 5000;
+/// So few unread events are read without first asking whether that can find anything.
+const FEW_EVENTS: u64 = 32;
+
+pub fn read(view: &View, query: CountUnread) -> Result<Unread> {
+    let tally = totals::at(view, &query.room, view.upto()).tally;
+    Ok(count(view, &query.room, &query.user, &query.ignored, tally))
 }
 
-/// The mark at a horizon where the room's tally is `tally`. One busy sender must not get a whole
-/// batch of users refused, so a mark that has since moved many times reads as "all read".
-pub fn mark_within(rows: &Rows, room: &RoomId, user: &UserId, tally: Tally) -> ReadMark {
-    let mark = mark(rows, room, user);
-    match tally.notifying.checked_sub(mark.tally.notifying) {
-        Some(unread) if unread >= mark.mentions.into() => mark,
-        _ => ReadMark { tally, mentions: 0 },
-    }
+/// `tally` is the room's at the horizon.
+pub fn count(view: &View, room: &RoomId, user: &UserId, ignored: &Ignored, tally: Tally) -> Unread {
+    let mut unread = Unread { tally, ..Unread::default() };
+    let Some(mark) = marks::main(view, room, user).filter(|_| tally.notifying > 0) else {
+        return unread;
+    };
+    let is_ahead = mark.tally.notifying > tally.notifying;
+    let mark = if is_ahead { ReadMark { tally, mentions: 0 } } else { mark };
+    let reader = Reader { view, room, user, ignored, tally, mark };
+
+    let newest = alerts::newest(view, room);
+    let threads_read = match newest.in_thread {
+        0 => 0,
+        _ => marks::thread(view, room, user, None),
+    };
+    let main_read = mark.tally.notifying;
+    let after =
+        if newest.in_thread > threads_read { threads_read.min(main_read) } else { main_read };
+    let upto = newest.any.min(tally.notifying);
+    let exceptions = match after < upto {
+        true => alerts::between(view, room, after, upto).take(MOST_SCANNED).collect(),
+        false => Vec::new(),
+    };
+    unread.main = reader.main(&exceptions);
+    unread.threads = reader.threads(&exceptions, threads_read);
+    unread.unlist_oldest_threads();
+    unread
 }
 
-/// The marks that one commit moves.
-pub struct Marks<'a> {
+struct Reader<'a> {
+    view: &'a View,
     room: &'a RoomId,
-    moved: BTreeMap<OwnedUserId, ReadMark>,
+    user: &'a UserId,
+    ignored: &'a Ignored,
+    tally: Tally,
+    mark: ReadMark,
 }
 
-impl<'a> Marks<'a> {
-    pub fn new(room: &'a RoomId) -> Self {
-        Self { room, moved: BTreeMap::new() }
-    }
+/// An event that is not, to this member's main timeline, what it is to the tally.
+struct Correction {
+    tallied: Count,
+    right: Count,
+}
 
-    fn get(&self, rows: &Rows, user: &UserId) -> ReadMark {
-        self.moved.get(user).copied().unwrap_or_else(|| mark(rows, self.room, user))
-    }
-
-    /// Unlike other moves, a join is published even if the mark stays: workers start from it.
-    pub fn join(&mut self, txn: &mut Txn, user: &UserId, tally: Tally) {
-        self.moved.insert(user.to_owned(), self.get(txn, user));
-        self.read_upto(txn, user, tally);
-    }
-
-    /// A mark never moves back.
-    pub fn read_upto(&mut self, txn: &mut Txn, user: &UserId, tally: Tally) {
-        let ReadMark { tally: before, mut mentions } = self.get(txn, user);
-        if tally.notifying <= before.notifying {
-            return;
+impl Reader<'_> {
+    fn count_of(&self, exception: &Exception) -> Count {
+        match exception.withdrawn {
+            true => Count::default(),
+            false => exception.alert.count_for(self.user, self.ignored),
         }
-        if mentions > 0 {
-            let passed = (user, self.room, before.notifying)..=(user, self.room, tally.notifying);
-            for key in MENTIONS.range(txn, passed).map(|row| row.key).collect::<Vec<_>>() {
-                MENTIONS.delete(txn, key);
-                mentions -= 1;
+    }
+
+    fn correction(&self, exception: &Exception) -> Correction {
+        let alert = &exception.alert;
+        let highlights = alert.everyone.count().highlights;
+        Correction {
+            tallied: Count { notifications: 1, highlights },
+            right: if alert.thread.is_none() { self.count_of(exception) } else { Count::default() },
+        }
+    }
+
+    fn main(&self, exceptions: &[Exception]) -> Backlog {
+        let (read, newest) = (self.mark.tally.notifying, self.tally.notifying);
+        let mut corrections = HashMap::new();
+        if self.mark.mentions > 0 {
+            let mentions = marks::mentions(self.view, self.room, self.user, read, newest);
+            for number in mentions.take(MOST_SCANNED) {
+                let named = || Correction {
+                    tallied: Urgency::Notify.count(),
+                    right: Urgency::Highlight.count(),
+                };
+                let exception = alerts::get(self.view, self.room, number);
+                corrections.insert(number, exception.map_or_else(named, |it| self.correction(&it)));
             }
         }
-        self.moved.insert(user.to_owned(), ReadMark { tally, mentions });
-    }
+        corrections.extend(self.sent_by_ignored());
+        let unread = exceptions.iter().take_while(|it| it.alert.number > read);
+        corrections.extend(unread.map(|it| (it.alert.number, self.correction(it))));
 
-    /// `tally` includes the event that mentions `user`.
-    pub fn mention(&mut self, txn: &mut Txn, user: &UserId, tally: Tally) {
-        let mut mark = self.get(txn, user);
-        mark.mentions += 1;
-        MENTIONS.put(txn, (user, self.room, tally.notifying), &());
-        self.moved.insert(user.to_owned(), mark);
-    }
-
-    /// Undoes [`Self::mention`], unless the user has read that event or was never told of it.
-    pub fn withdraw_mention(&mut self, txn: &mut Txn, user: &UserId, tally: Tally) {
-        let key = (user, self.room, tally.notifying);
-        if MENTIONS.contains(txn, key) {
-            MENTIONS.delete(txn, key);
-            let mark = self.get(txn, user);
-            self.moved.insert(user.to_owned(), ReadMark { mentions: mark.mentions - 1, ..mark });
+        let highlights = self.tally.room_mentions - self.mark.tally.room_mentions;
+        let mut count = Count { notifications: newest - read, highlights };
+        for Correction { tallied, right } in corrections.into_values() {
+            count = count + right;
+            count.notifications -= tallied.notifications;
+            count.highlights -= tallied.highlights;
         }
+        Backlog { read, newest, count }
     }
 
-    pub fn save(self, txn: &mut Txn) -> Vec<(OwnedUserId, ReadMark)> {
-        for (user, mark) in &self.moved {
-            MARKS.put(txn, (self.room, user), *mark);
+    /// No row says who sent a plain message, so this reads the unread events themselves.
+    fn sent_by_ignored(&self) -> Vec<(u64, Correction)> {
+        let read = self.mark.tally.notifying;
+        let was_here = |user: &_| members::has_standing(self.view, self.room, user);
+        let unread = self.tally.notifying - read;
+        if self.ignored.is_empty()
+            || unread == 0
+            || unread > FEW_EVENTS && !self.ignored.iter().map(|user| &**user).any(was_here)
+        {
+            return Vec::new();
         }
-        self.moved.into_iter().collect()
+        let events =
+            timeline::newest_first(self.view, self.room).map(|Stored { shown, tally, .. }| {
+                (!shown.backfill).then(|| (tally, self.ignored.contains(&shown.event.sender)))
+            });
+        let events = events.chain([Some((Tally::default(), false))]).take(MOST_SCANNED).flatten();
+        // A pair is an event and the one before it.
+        let pairs = events.tuple_windows().take_while(|((tally, _), _)| tally.notifying > read);
+        let correct = |((tally, is_ignored), (before, _)): ((Tally, bool), (Tally, bool))| {
+            let tallied = before.urgency_of_step_to(tally).count();
+            (is_ignored && tallied.notifications > 0)
+                .then_some((tally.notifying, Correction { tallied, right: Count::default() }))
+        };
+        pairs.filter_map(correct).collect()
+    }
+
+    fn threads(&self, exceptions: &[Exception], all_read: u64) -> BTreeMap<OwnedEventId, Backlog> {
+        let mut threads = HashMap::new();
+        for exception in exceptions.iter().take_while(|it| it.alert.number > all_read) {
+            let (Some(root), number) = (&exception.alert.thread, exception.alert.number) else {
+                continue;
+            };
+            let (read, backlog) = threads.entry(root).or_insert_with(|| {
+                (marks::thread(self.view, self.room, self.user, Some(root)), Backlog::default())
+            });
+            if number > *read {
+                backlog.add(number, number, self.count_of(exception));
+            }
+        }
+        let unread = threads.into_iter().filter(|(_, (_, backlog))| !backlog.is_empty());
+        unread.map(|(root, (_, backlog))| (root.clone(), backlog)).collect()
     }
 }

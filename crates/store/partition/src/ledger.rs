@@ -144,6 +144,7 @@ fn outline(body: &Commit) -> Bytes {
         receipts: room.receipts.clone(),
         key_changes: room.key_changes.clone(),
         read_marks: room.read_marks.clone(),
+        unread: room.unread.clone(),
         forgotten_by: room.forgotten_by.clone(),
         ..**room
     })))

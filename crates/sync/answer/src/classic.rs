@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use halyard_model::{AccountData, Json, KeyCounts, Receipt};
+use halyard_model::{AccountData, Count, Json, KeyCounts, Receipt};
 use ruma::RoomId;
 use serde_json::{Value, value::RawValue};
 
@@ -202,10 +202,14 @@ fn joined(out: &mut Writer, joined: &Joined) {
             }
         });
     }
-    out.field("unread_notifications").object(|out| {
-        out.field("notification_count").value(&joined.unread.notifications);
-        out.field("highlight_count").value(&joined.unread.highlights);
-    });
+    count(out.field("unread_notifications"), joined.unread);
+    if !joined.unread_threads.is_empty() {
+        out.field("unread_thread_notifications").object(|out| {
+            for (root, unread) in &joined.unread_threads {
+                count(out.key(root.as_str()), *unread);
+            }
+        });
+    }
     if joined.has_news() {
         events(out, "ephemeral", |out| {
             if let Some(users) = &joined.typing {
@@ -216,6 +220,13 @@ fn joined(out: &mut Writer, joined: &Joined) {
             }
         });
     }
+}
+
+fn count(out: &mut Writer, count: Count) {
+    out.object(|out| {
+        out.field("notification_count").value(&count.notifications);
+        out.field("highlight_count").value(&count.highlights);
+    });
 }
 
 fn receipts(out: &mut Writer, receipts: &[Receipt]) {

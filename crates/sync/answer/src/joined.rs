@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use halyard_model::{Position, Receipt, Result, RoomTotals};
-use ruma::OwnedUserId;
+use halyard_model::{Count, Position, Receipt, Result, RoomTotals};
+use ruma::{OwnedEventId, OwnedUserId};
 use serde_json::Value;
 
 use crate::{
-    Merged, Question, RoomSource, Selection, Shown, Unread,
+    Merged, Question, RoomSource, Selection, SettingsChange, Shown,
     filter::{allows_sender, allows_type, limit_of},
     list::Item,
 };
@@ -18,7 +18,12 @@ const MOST_HEROES: usize = 5;
 pub struct Joined {
     /// Only when state changed.
     pub summary: Option<Summary>,
-    pub unread: Unread,
+    /// Of the main timeline if the filter asks for threads, and otherwise of the whole room.
+    pub unread: Count,
+    /// By root.
+    pub unread_threads: Vec<(OwnedEventId, Count)>,
+    /// A change of settings may have changed the counts.
+    pub(crate) is_recounted: bool,
     /// Everyone now typing, if that changed.
     pub typing: Option<Vec<OwnedUserId>>,
     /// Oldest first.
@@ -40,9 +45,17 @@ impl Joined {
         room: &impl RoomSource,
         since: Option<Position>,
         summary: Option<Summary>,
+        SettingsChange { ignored, rules }: SettingsChange,
     ) -> Result<Self> {
-        let totals = room.totals(question.upto).await?;
-        let unread = question.settings.unread(room.id(), totals.tally, room.read_mark().await?);
+        let all = room.unread(question.settings.ignored.as_ref()).await?;
+        let is_recounted =
+            (ignored && all.tally.notifying > 0) || (rules && all.total().notifications > 0);
+        let audible = |count| question.settings.audible(room.id(), count);
+        let by_thread = question.filter.definition.room.timeline.unread_thread_notifications;
+        let unread = audible(if by_thread { all.main.count } else { all.total() });
+        let threads = all.threads.into_iter().filter(|_| by_thread);
+        let threads = threads.map(|(root, thread)| (root, audible(thread.count)));
+        let unread_threads = threads.filter(|(_, count)| count.notifications > 0).collect();
 
         let filter = &question.filter.definition.room.ephemeral;
         let is_shown =
@@ -64,7 +77,7 @@ impl Joined {
                 is_shown(&receipt.user) && (!receipt.private || receipt.user == question.user)
             });
         }
-        Ok(Self { summary, unread, typing, receipts })
+        Ok(Self { summary, unread, unread_threads, is_recounted, typing, receipts })
     }
 
     pub(crate) fn has_news(&self) -> bool {

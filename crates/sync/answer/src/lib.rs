@@ -28,7 +28,7 @@ pub use filter::{Filter, allows_event};
 pub use joined::{Joined, Summary};
 pub use list::{LONG_LIST, List, Merged, StateList, UserList};
 pub use room::{Contents, Preview, RoomUpdate, Section};
-pub use settings::{Settings, Unread};
+pub use settings::{Settings, SettingsChange};
 pub use source::{Few, OUTLINE, RoomSource, Selection, Stretch};
 pub use step::{Placed, Prepared, Step, is_present};
 pub use timeline::Timeline;

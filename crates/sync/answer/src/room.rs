@@ -10,8 +10,8 @@ use halyard_model::{AccountData, Cursor, MEMBER, Membership, Position, Result};
 use ruma::RoomId;
 
 use crate::{
-    Few, Joined, Merged, Question, RoomSource, Selection, Shown, Since, Summary, Timeline,
-    allows_event,
+    Few, Joined, Merged, Question, RoomSource, Selection, SettingsChange, Shown, Since, Summary,
+    Timeline, allows_event,
     filter::{allows_all, allows_type, limit_of},
     list::Item,
 };
@@ -54,12 +54,13 @@ pub(crate) async fn room_update<'a>(
     question: &Question<'_>,
     room: &'a impl RoomSource,
     data: Vec<AccountData>,
+    change: SettingsChange,
 ) -> Result<Option<RoomUpdate<'a>>> {
     let own = question.viewer(room).memberships.last();
     let Some(own) = own.filter(|_| question.filter.allows_room(room.id())) else { return Ok(None) };
     let moved = question.since.position().is_none_or(|since| own.position > since);
     let section = match own.value {
-        Some(Membership::Join) => joined(question, room, data).await?,
+        Some(Membership::Join) => joined(question, room, data, change).await?,
         Some(Membership::Invite | Membership::Knock) if moved || question.full_state => {
             let section =
                 if own.value == Some(Membership::Knock) { Section::Knock } else { Section::Invite };
@@ -75,6 +76,7 @@ async fn joined(
     question: &Question<'_>,
     room: &impl RoomSource,
     data: Vec<AccountData>,
+    change: SettingsChange,
 ) -> Result<Option<Section>> {
     let stay = Stay::read(question, room, question.upto, question.upto).await?;
     let is_whole = stay.is_whole;
@@ -84,7 +86,7 @@ async fn joined(
             Some(Box::pin(Summary::read(question, room, is_whole.then_some(&stay.state))).await?)
         }
     };
-    let joined = Joined::read(question, room, stay.continues, summary).await?;
+    let joined = Joined::read(question, room, stay.continues, summary, change).await?;
     // Account data written while the room was not listed has never been sent.
     let was_unlisted = question.since.position().is_some()
         && stay.continues.is_none()
@@ -92,7 +94,7 @@ async fn joined(
     let data = if was_unlisted { room.account_data().await? } else { data };
     let heroes = joined.summary.iter().flat_map(|summary| summary.heroes.iter().flatten());
     let contents = stay.into_contents(question, room, heroes.cloned().collect(), data).await?;
-    let is_news = is_whole || !contents.is_empty() || joined.has_news();
+    let is_news = is_whole || !contents.is_empty() || joined.has_news() || joined.is_recounted;
     Ok(is_news.then_some(Section::Join(contents, joined)))
 }
 

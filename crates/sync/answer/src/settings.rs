@@ -1,8 +1,8 @@
 //! The account data that shapes every sync: who is ignored, and which rooms are muted.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{collections::BTreeMap, sync::Arc};
 
-use halyard_model::{AccountData, Json, ReadMark, Tally};
+use halyard_model::{AccountData, Count, Ignored, Json};
 use ruma::{RoomId, UserId, push::Ruleset};
 use serde_json::{Value, json};
 
@@ -11,7 +11,8 @@ pub(crate) const PUSH_RULES: &str = "m.push_rules";
 
 #[derive(Clone, Debug, Default)]
 pub struct Settings {
-    ignored: BTreeSet<String>,
+    /// `None` is nobody.
+    pub(crate) ignored: Option<Arc<Ignored>>,
     /// The master push rule is on.
     silent: bool,
     muted: BTreeMap<String, Mute>,
@@ -25,10 +26,23 @@ enum Mute {
     ButForMentions,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Unread {
-    pub notifications: u64,
-    pub highlights: u64,
+/// Which settings were written since a device's token. Each can change the counts of rooms in
+/// which nothing has happened.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SettingsChange {
+    pub(crate) ignored: bool,
+    pub(crate) rules: bool,
+}
+
+impl SettingsChange {
+    pub fn among(written: &[AccountData]) -> Self {
+        let has = |kind| written.iter().any(|data| data.room.is_none() && data.kind == kind);
+        Self { ignored: has(IGNORED_USERS), rules: has(PUSH_RULES) }
+    }
+
+    pub fn is_any(self) -> bool {
+        self.ignored || self.rules
+    }
 }
 
 impl Settings {
@@ -42,7 +56,9 @@ impl Settings {
         match data.kind.as_str() {
             IGNORED_USERS => {
                 let users = content["ignored_users"].as_object();
-                self.ignored = users.into_iter().flat_map(|users| users.keys().cloned()).collect();
+                let users = users.into_iter().flat_map(|users| users.keys());
+                let users = Ignored::from_iter(users.filter_map(|user| UserId::parse(user).ok()));
+                self.ignored = (!users.is_empty()).then(|| Arc::new(users));
             }
             PUSH_RULES => self.take_in_rules(&content["global"]),
             _ => {}
@@ -69,17 +85,15 @@ impl Settings {
     }
 
     pub(crate) fn ignores(&self, user: &UserId) -> bool {
-        self.ignored.contains(user.as_str())
+        self.ignored.as_ref().is_some_and(|ignored| ignored.contains(user))
     }
 
-    pub(crate) fn unread(&self, room: &RoomId, tally: Tally, mark: ReadMark) -> Unread {
-        let room_mentions = tally.room_mentions.saturating_sub(mark.tally.room_mentions);
-        let highlights = room_mentions + u64::from(mark.mentions);
-        let notifications = tally.notifying.saturating_sub(mark.tally.notifying).max(highlights);
+    /// What is left of `count` in a room that may be muted.
+    pub(crate) fn audible(&self, room: &RoomId, count: Count) -> Count {
         match (self.silent, self.muted.get(room.as_str())) {
-            (true, _) | (_, Some(Mute::Wholly)) => Unread::default(),
-            (_, Some(Mute::ButForMentions)) => Unread { notifications: highlights, highlights },
-            (_, None) => Unread { notifications, highlights },
+            (true, _) | (_, Some(Mute::Wholly)) => Count::default(),
+            (_, Some(Mute::ButForMentions)) => Count { notifications: count.highlights, ..count },
+            (_, None) => count,
         }
     }
 }

@@ -8,7 +8,7 @@ use std::{sync::Arc, task::Poll};
 
 use futures::{StreamExt, poll, stream::FuturesOrdered};
 use halyard_model::{
-    AccountData, Cursor, Membership, Position, ReadMark, Receipt, Result, RoomTotals,
+    AccountData, Cursor, Ignored, Membership, Position, Receipt, Result, RoomTotals, Unread,
 };
 use halyard_protocol::At;
 use ruma::{OwnedUserId, RoomId};
@@ -102,7 +102,9 @@ pub trait RoomSource: Sync {
     /// The member events of those whom the room may be named after.
     fn heroes(&self, at: Position) -> impl Future<Output = Result<Arc<Vec<Arc<Shown>>>>> + Send;
 
-    fn read_mark(&self) -> impl Future<Output = Result<ReadMark>> + Send;
+    /// As of the position that the answer is for.
+    fn unread(&self, ignored: Option<&Arc<Ignored>>)
+    -> impl Future<Output = Result<Unread>> + Send;
 
     fn is_forgotten(&self) -> impl Future<Output = Result<bool>> + Send;
 

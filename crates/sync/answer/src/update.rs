@@ -6,7 +6,7 @@ use halyard_model::{AccountData, Json, Position, Result};
 use ruma::{DeviceId, OwnedRoomId, UserId};
 
 use crate::{
-    DeviceLists, Filter, RoomSource, RoomUpdate, Settings, Viewer,
+    DeviceLists, Filter, RoomSource, RoomUpdate, Settings, SettingsChange, Viewer,
     filter::limit_of,
     room::room_update,
     settings::{PUSH_RULES, default_push_rules},
@@ -65,12 +65,14 @@ pub struct Update<'a> {
 
 impl<'a> Update<'a> {
     /// `rooms` must include every room in which anything changed in the range, account data too.
-    /// For an initial sync, a reset or `full_state`, that is every room the user was ever in.
+    /// For an initial sync, a reset, `full_state` or a change of settings, that is every room the
+    /// user was ever in.
     pub async fn work_out(
         question: &Question<'_>,
         rooms: &'a [impl RoomSource],
         account: AccountNews,
     ) -> Result<Self> {
+        let change = SettingsChange::among(&account.data);
         let mut room_data: BTreeMap<OwnedRoomId, Vec<AccountData>> = BTreeMap::new();
         let mut account_data = Vec::new();
         for mut data in account.data {
@@ -89,7 +91,7 @@ impl<'a> Update<'a> {
         let mut updates = Vec::with_capacity(rooms.len());
         let update = |room: &'a _| {
             let data = room_data.remove(RoomSource::id(room)).unwrap_or_default();
-            room_update(question, room, data)
+            room_update(question, room, data, change)
         };
         read_each(rooms, update, |update| updates.extend(update)).await?;
         let (user, since, upto) = (question.user, question.since, question.upto);

@@ -6,13 +6,14 @@
 use std::sync::Arc;
 
 use halyard_answer::Few;
-use halyard_model::{Frontier, Hint, Position, ReadMark, RoomTotals, TypingRecord};
+use halyard_model::{Frontier, Hint, Position, RoomTotals, TypingRecord, Unread};
 use halyard_protocol::At;
 use ruma::{RoomId, UserId};
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use crate::{
+    counting::Counted,
     recent::Recent,
     room::{Follower, Room},
     rosters::Rosters,
@@ -38,7 +39,7 @@ pub struct Directory {
 pub struct Known {
     pub as_of: Position,
     pub latest: At<RoomTotals>,
-    pub read_mark: Option<ReadMark>,
+    pub unread: Option<Unread>,
 }
 
 impl Directory {
@@ -95,12 +96,9 @@ impl Directory {
             self.rooms.insert(id.as_str(), room.clone());
             room
         });
-        let read_mark = known.read_mark.filter(|_| is_current);
-        let read_mark = read_mark.map(|value| At { position: known.as_of, value });
-        room.add_follower(
-            user.name.clone(),
-            Follower { user: Arc::downgrade(user), place, read_mark },
-        );
+        let unread = known.unread.filter(|_| is_current);
+        let counted = unread.map(|unread| Counted { position: known.as_of, unread, ignored: None });
+        room.add_follower(user.name.clone(), Follower::new(user, place, counted));
         (room, changed.max(typed))
     }
 

@@ -65,7 +65,7 @@ impl<B: Backend> Elsewhere<'_, B> {
         let read = || async move {
             let (mut found, mut places, mut weight) = (Whereabouts::new(), 0.., 0);
             for users in users.items().chunks(USERS_PER_READ) {
-                let query = RoomsOf { users: users.to_vec() };
+                let query = RoomsOf { users: users.to_vec(), counted: false };
                 let replies = self.shared.backend.read(self.frontier, partition, query).await?;
                 for ((user, rooms), place) in users.iter().zip(replies).zip(&mut places) {
                     for room in rooms.into_iter().filter(|room| room.latest.value.encrypted) {

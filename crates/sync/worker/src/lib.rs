@@ -12,6 +12,7 @@ mod attempt;
 mod backend;
 mod batches;
 mod catch_up;
+mod counting;
 mod crowd;
 mod directory;
 mod elsewhere;

@@ -39,7 +39,7 @@ impl Unserved {
     pub fn serve<B: Backend>(self, shared: &Arc<Shared<B>>) {
         let (Self(id, accounts, rooms), backend) = (self, &shared.backend);
         backend.run(accounts.serve(shared.clone(), id, |users| LoadAccounts { users }));
-        backend.run(rooms.serve(shared.clone(), id, |users| RoomsOf { users }));
+        backend.run(rooms.serve(shared.clone(), id, |users| RoomsOf { users, counted: true }));
     }
 }
 

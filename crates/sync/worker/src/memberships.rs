@@ -57,10 +57,10 @@ impl Memberships {
         rooms.sort_unstable_by(|a, b| a.value.room.cmp(&b.value.room));
         let mut all = Self { rooms: Vec::with_capacity(rooms.len()), ..Self::default() };
         for At { position: as_of, value } in rooms {
-            let MemberRoom { room, memberships, read_mark, latest, .. } = value;
+            let MemberRoom { room, memberships, unread, latest, .. } = value;
             let place =
                 all.add(all.by_id.len(), Standing { room, memberships: memberships.into() });
-            let known = Known { as_of, latest, read_mark: Some(read_mark) };
+            let known = Known { as_of, latest, unread };
             all.follow_if_joined(user, directory, place, known);
         }
         all
@@ -86,7 +86,7 @@ impl Memberships {
             let position = step.position;
             Arc::make_mut(standing).memberships.push(At { position, value });
             let latest = At { position, value: commit.totals };
-            let known = Known { as_of: position, latest, read_mark: None };
+            let known = Known { as_of: position, latest, unread: None };
             self.follow_if_joined(user, directory, place, known);
         }
     }

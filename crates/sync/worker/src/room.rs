@@ -8,13 +8,13 @@ use std::{
     },
 };
 
-use halyard_model::{Position, ReadMark};
-use halyard_protocol::At;
+use halyard_model::Position;
 use parking_lot::Mutex;
-use ruma::OwnedRoomId;
+use ruma::{OwnedRoomId, UserId};
 use tokio::{sync::Notify, time::Instant};
 
 use crate::{
+    counting::{Countable, Counted},
     pending::{Arrival, Pending},
     recent::Recent,
     typing::Typing,
@@ -35,6 +35,7 @@ pub struct Room {
 struct State {
     pending: Pending,
     recent: Arc<Recent>,
+    countable: Countable,
     typing: Typing,
     followers: HashMap<Arc<str>, Follower>,
     /// How many sweeps in a row have found no follower.
@@ -48,7 +49,9 @@ pub struct Follower {
     /// The room's place in the user's list.
     pub place: u32,
     /// `None` if a change may have been missed.
-    pub read_mark: Option<At<ReadMark>>,
+    counted: Option<Counted>,
+    /// The position of the last answer that read the room.
+    answered: Position,
 }
 
 /// What one answer needs of a room, taken under one lock.
@@ -56,7 +59,7 @@ pub struct Glance {
     pub room: Arc<Room>,
     pub recent: Arc<Recent>,
     pub typing: Typing,
-    pub read_mark: Option<ReadMark>,
+    pub counted: Option<Counted>,
 }
 
 impl Room {
@@ -68,6 +71,7 @@ impl Room {
             serial: FOLLOWED.fetch_add(1, Ordering::Relaxed),
             state: Mutex::new(State {
                 pending,
+                countable: Countable::new(recent.from),
                 recent,
                 typing,
                 followers,
@@ -146,8 +150,12 @@ impl Room {
         self.state.lock().typing = typing;
     }
 
-    pub fn note_read_mark(&self, user: &str, mark: At<ReadMark>) {
-        self.state.lock().note_read_mark(user, mark);
+    pub fn note_count(&self, user: &User, counted: Counted) {
+        if let Some(follower) = self.state.lock().followers.get_mut(&user.name)
+            && follower.counted.as_ref().is_none_or(|known| known.position <= counted.position)
+        {
+            follower.counted = Some(counted);
+        }
     }
 
     pub fn expect(&self, position: Position) {
@@ -161,13 +169,13 @@ impl Room {
             match arrival {
                 Arrival::Room(commit, prepared) if commit.room == self.id => {
                     Arc::make_mut(&mut state.recent).push(prepared, &commit.redacted);
-                    for (user, value) in &commit.read_marks {
-                        state.note_read_mark(user.as_str(), At { position, value: *value });
+                    if let Some(excess) = state.countable.push(position, commit) {
+                        state.count_upto(excess);
                     }
                 }
                 Arrival::Lost => {
                     state.recent = Arc::new(Recent::new(position, None));
-                    state.followers.values_mut().for_each(|follower| follower.read_mark = None);
+                    state.countable = Countable::new(position);
                 }
                 Arrival::Room(..) | Arrival::Account(_) | Arrival::Silent => {}
             }
@@ -177,23 +185,24 @@ impl Room {
     }
 
     /// Waits for the room's bodies up to `upto`.
-    pub async fn glance(self: Arc<Self>, user: &str, upto: Position) -> Glance {
-        let (recent, typing, read_mark) = loop {
+    pub async fn glance(self: Arc<Self>, user: &User, upto: Position) -> Glance {
+        let (recent, typing, counted) = loop {
             let settled = self.settled.notified();
-            if let state = self.state.lock()
+            if let mut state = self.state.lock()
                 && state.pending.is_settled(upto)
             {
-                let mark = state.followers.get(user).and_then(|one| one.read_mark.as_ref());
-                break (state.recent.clone(), state.typing.clone(), mark.map(|mark| mark.value));
+                break (state.recent.clone(), state.typing.clone(), state.counts(user, upto));
             }
             settled.await;
         };
-        Glance { room: self, recent, typing, read_mark }
+        Glance { room: self, recent, typing, counted }
     }
 
     /// Forgets commits up to `position`, and returns the weight of the rest.
     pub fn trim(&self, position: Position) -> usize {
-        let recent = &mut self.state.lock().recent;
+        let mut state = self.state.lock();
+        state.count_upto(position);
+        let recent = &mut state.recent;
         if recent.has_commits_upto(position) {
             Arc::make_mut(recent).drop_upto(position);
         }
@@ -202,11 +211,32 @@ impl Room {
 }
 
 impl State {
-    fn note_read_mark(&mut self, user: &str, mark: At<ReadMark>) {
-        if let Some(follower) = self.followers.get_mut(user)
-            && follower.read_mark.as_ref().is_none_or(|known| known.position < mark.position)
-        {
-            follower.read_mark = Some(mark);
+    /// Brings every follower's counts up to `position`, so that no commit before it is needed.
+    fn count_upto(&mut self, position: Position) {
+        if !self.countable.has_commits_upto(position) {
+            return;
         }
+        for (name, follower) in &mut self.followers {
+            if let Some(behind) = follower.counted.take_if(|counted| counted.position < position) {
+                let user = <&UserId>::try_from(&**name).expect("a follower is named by its id");
+                follower.counted = self.countable.advance(behind, user, position);
+            }
+        }
+        self.countable.drop_upto(position);
+    }
+
+    fn counts(&mut self, user: &User, upto: Position) -> Option<Counted> {
+        let follower = self.followers.get_mut(&user.name)?;
+        // What is kept lags one answer behind, since another device may be a step slower.
+        let kept_upto = std::mem::replace(&mut follower.answered, upto).min(upto);
+        follower.counted = self.countable.advance(follower.counted.take()?, &user.id, kept_upto);
+        let kept = follower.counted.clone().filter(|counted| counted.position <= upto)?;
+        self.countable.advance(kept, &user.id, upto)
+    }
+}
+
+impl Follower {
+    pub fn new(user: &Arc<User>, place: u32, counted: Option<Counted>) -> Self {
+        Self { user: Arc::downgrade(user), place, counted, answered: Position(0) }
     }
 }

@@ -7,17 +7,20 @@ use halyard_answer::{
     is_present,
 };
 use halyard_model::{
-    AccountData, Cursor, Error, Frontier, MEMBER, Membership, Position, ReadMark, Receipt, Result,
-    RoomTotals, StateKey,
+    AccountData, Cursor, Error, Frontier, Ignored, MEMBER, Membership, Position, Receipt, Result,
+    RoomTotals, StateKey, Unread,
 };
 use halyard_protocol::{
     At, Owned, Query,
-    history::{MemberRoom, ReadChanges, ReadHeroes, ReadReceipts, ReadState, ReadTimeline, RoomOf},
+    history::{
+        CountUnread, ReadChanges, ReadHeroes, ReadReceipts, ReadState, ReadTimeline, RoomOf,
+    },
 };
 use ruma::{OwnedRoomId, OwnedUserId, RoomId, UserId};
 
 use crate::{
     Backend,
+    counting::Counted,
     elsewhere::Elsewhere,
     gather::Gathering,
     memberships::{OwnRoom, Standing},
@@ -55,7 +58,7 @@ impl<'a, B: Backend> View<'a, B> {
                 directory.room(&standing.room).filter(|_| directory.routed.epoch == frontier.epoch)
             };
             let followed = match followed.or_else(as_others_follow_it) {
-                Some(room) => Some(room.glance(&user.name, frontier.position).await),
+                Some(room) => Some(room.glance(user, frontier.position).await),
                 None => None,
             };
             views.push(Self { shared, user, frontier, standing, followed });
@@ -170,11 +173,6 @@ impl<'a, B: Backend> View<'a, B> {
             users.iter().filter_map(|user| read.get((MEMBER, user)).cloned()).collect();
         let weight = members.iter().map(|member| member.weight()).sum();
         Ok((Arc::new(members), weight))
-    }
-
-    async fn read_standing(&self) -> Result<Option<MemberRoom>> {
-        let query = RoomOf { room: self.room(), user: self.user.id.clone() };
-        Box::pin(self.shared.read(self.frontier, query)).await
     }
 
     fn room(&self) -> OwnedRoomId {
@@ -328,21 +326,31 @@ impl<B: Backend> RoomSource for View<'_, B> {
         self.remembered(Fact::Heroes(at), read).await
     }
 
-    async fn read_mark(&self) -> Result<ReadMark> {
-        if let Some(mark) = self.followed.as_ref().and_then(|glance| glance.read_mark) {
-            return Ok(mark);
-        }
-        let value = self.read_standing().await?.map(|own| own.read_mark).unwrap_or_default();
+    async fn unread(&self, ignored: Option<&Arc<Ignored>>) -> Result<Unread> {
+        let unread = match self.followed.as_ref().and_then(|glance| glance.counted.as_ref()) {
+            Some(known) if known.ignored.as_ref() == ignored => return Ok(known.unread.clone()),
+            // Ignoring people cannot lower a count of zero.
+            Some(Counted { unread, ignored: None, .. }) if unread.total().notifications == 0 => {
+                unread.clone()
+            }
+            _ => {
+                let (user, ignored) = (self.user.id.clone(), ignored.cloned().unwrap_or_default());
+                let query = CountUnread { room: self.room(), user, ignored };
+                Box::pin(self.shared.read(self.frontier, query)).await?
+            }
+        };
         if let Some(glance) = &self.followed {
+            let (position, ignored) = (self.frontier.position, ignored.cloned());
             glance
                 .room
-                .note_read_mark(&self.user.name, At { position: self.frontier.position, value });
+                .note_count(self.user, Counted { position, unread: unread.clone(), ignored });
         }
-        Ok(value)
+        Ok(unread)
     }
 
     async fn is_forgotten(&self) -> Result<bool> {
-        Ok(self.read_standing().await?.is_some_and(|own| own.forgotten))
+        let query = RoomOf { room: self.room(), user: self.user.id.clone() };
+        Ok(Box::pin(self.shared.read(self.frontier, query)).await?.is_some_and(|own| own.forgotten))
     }
 
     async fn account_data(&self) -> Result<Vec<AccountData>> {

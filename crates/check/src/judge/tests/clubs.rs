@@ -186,16 +186,16 @@ fn a_timeline_is_what_the_filter_admits_up_to_its_limit() {
 }
 
 #[test]
-fn a_redaction_hides_the_content_and_ends_the_highlight() {
-    let part = json!({"timeline": listing(&[6, 7, 8, 9]), "unread_notifications": unread(3, 1)});
+fn a_redaction_hides_the_content_and_lowers_the_counts() {
+    let part = json!({"timeline": listing(&[6, 7, 8, 9]), "unread_notifications": unread(2, 1)});
     let case = Case::new(VIC, (JOINED, REDACTED), JOIN, part)
         .with("part/timeline/events/1/content", json!({}))
         .with("part/timeline/events/1/unsigned/redacted_because", event(9));
     case.assert(&[
         (Private, "part/timeline/events/1", event(7)),
         (Exact, "part/timeline/events/1/unsigned", Value::Null),
-        (Exact, "part/unread_notifications", unread(3, 2)),
-        (Exact, "part/unread_notifications", unread(2, 1)),
+        (Exact, "part/unread_notifications", unread(2, 2)),
+        (Exact, "part/unread_notifications", unread(3, 1)),
     ]);
 }
 
@@ -203,9 +203,9 @@ fn a_redaction_hides_the_content_and_ends_the_highlight() {
 fn a_private_receipt_lowers_the_counts_and_only_its_sender_sees_it() {
     let receipt =
         json!({"events": [{"type": "m.receipt", "content": {"$6": {PRIVATE_RECEIPT: {VIC: {}}}}}]});
-    let part = json!({"ephemeral": receipt, "account_data": listing(&[11]), "unread_notifications": unread(2, 0)});
+    let part = json!({"ephemeral": receipt, "account_data": listing(&[11]), "unread_notifications": unread(1, 0)});
     Case::new(VIC, (REDACTED, READ), JOIN, part).assert(&[
-        (Exact, "part/unread_notifications", unread(3, 1)),
+        (Exact, "part/unread_notifications", unread(2, 1)),
         (Fresh, "part/unread_notifications", Value::Null),
         (Fresh, "part/ephemeral", Value::Null),
         (Fresh, "part/account_data", Value::Null),

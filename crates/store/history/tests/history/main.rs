@@ -5,3 +5,4 @@ mod roster;
 mod state;
 mod timeline;
 mod unread;
+mod unread_model;

@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use halyard_history::{HistoryMemo, RoomChange};
 use halyard_model::{
-    Audience, Commit, Cursor, Delta, Event, Json, Position, Receipt, Result, RoomCommit,
-    TimelineEvent, Unsigned,
+    Audience, Commit, Cursor, Delta, Event, Ignored, Json, Position, Receipt, Result, RoomCommit,
+    TimelineEvent, Unread, Unsigned,
 };
 use halyard_partition::testing::MemoryPartition;
-use halyard_protocol::history::{MemberRoom, Page, ReadTimeline, RoomOf, SetReceipt};
+use halyard_protocol::history::{CountUnread, MemberRoom, Page, ReadTimeline, RoomOf, SetReceipt};
 use ruma::{EventId, OwnedEventId, OwnedRoomId, OwnedUserId, UserId, owned_room_id, server_name};
 use serde_json::{Value, json};
 
@@ -114,8 +114,11 @@ impl Room {
     }
 
     pub fn receipt(&mut self, name: &str, event: &str) -> Result<()> {
-        let receipt =
-            Receipt { user: user(name), private: false, thread: None, event: id(event), ts: 1 };
+        self.receipt_in(None, name, event)
+    }
+
+    pub fn receipt_in(&mut self, thread: Option<String>, name: &str, event: &str) -> Result<()> {
+        let receipt = Receipt { user: user(name), private: false, thread, event: id(event), ts: 1 };
         self.0.write(SetReceipt { room: room_id(), receipt })
     }
 
@@ -123,11 +126,14 @@ impl Room {
         self.0.read(RoomOf { room: room_id(), user: user(name) }).unwrap().unwrap()
     }
 
+    pub fn unread_at(&self, at: Position, name: &str, ignored: &Ignored) -> Unread {
+        let ignored = Arc::new(ignored.clone());
+        self.0.read_at(at, CountUnread { room: room_id(), user: user(name), ignored }).unwrap()
+    }
+
     /// Notifications and highlights.
     pub fn unread(&self, name: &str) -> (u64, u64) {
-        let MemberRoom { read_mark: mark, latest, .. } = self.standing(name);
-        let tally = latest.value.tally;
-        let room_mentions = tally.room_mentions - mark.tally.room_mentions;
-        (tally.notifying - mark.tally.notifying, room_mentions + u64::from(mark.mentions))
+        let count = self.unread_at(self.0.position(), name, &Ignored::new()).total();
+        (count.notifications, count.highlights)
     }
 }

@@ -58,7 +58,7 @@ proptest! {
             prop_assert_eq!(heroes.iter().filter(is_present).count(), (joined + invited).min(6));
             prop_assert!(heroes.iter().all(|hero| events.contains(hero)));
 
-            let rooms = room.0.read_at(*at, RoomsOf { users: USERS.map(user).to_vec() })?;
+            let rooms = room.0.read_at(*at, RoomsOf { users: USERS.map(user).to_vec(), counted: false })?;
             for (name, rooms) in USERS.iter().zip(rooms) {
                 let listed = rooms.first().and_then(|room| room.memberships.last()?.value);
                 let held = model.get(&StateKey::member(user(name)));

@@ -1,8 +1,8 @@
-use halyard_model::{Error, Position};
+use halyard_model::{Count, Error, Ignored, Position, THREADS_LISTED};
 use halyard_protocol::history::{Forget, ReadReceipts, RoomOf};
 use serde_json::json;
 
-use crate::room::{Room, event, member, message, room_id, state, user};
+use crate::room::{Room, event, id, member, message, room_id, state, user};
 
 #[test]
 fn counts_follow_the_default_push_rules() {
@@ -63,7 +63,7 @@ fn a_receipt_moves_forward_only_and_replaces_the_last() {
 }
 
 #[test]
-fn a_redaction_withdraws_an_unread_mention_once_and_leaves_the_notification() {
+fn a_redaction_withdraws_an_unread_message_once() {
     let mut room = Room::with(&["ann", "bob", "cara"]);
     let mention = json!({ "m.mentions": { "user_ids": ["@bob:here", "@cara:here"] } });
     let [first, second] = ["a", "b"].map(|name| message(name, "ann", mention.clone()));
@@ -71,7 +71,7 @@ fn a_redaction_withdraws_an_unread_mention_once_and_leaves_the_notification() {
     room.receipt("cara", "a").unwrap();
     for _ in 0..2 {
         room.redact(first.clone());
-        assert_eq!((room.unread("bob"), room.unread("cara")), ((2, 1), (1, 1)));
+        assert_eq!((room.unread("bob"), room.unread("cara")), ((1, 1), (1, 1)));
     }
     room.receipt("bob", "b").unwrap();
     assert_eq!(room.unread("bob"), (0, 0));
@@ -115,5 +115,33 @@ fn a_mark_or_a_forgetting_that_is_overwritten_after_the_horizon_stays_within_it(
         room.0.read_at(horizon, RoomOf { room: room_id(), user: user(name) }).unwrap().unwrap()
     };
     assert!(standing("bob").forgotten);
-    assert_eq!(standing("ann").read_mark.tally, standing("ann").latest.value.tally);
+    assert_eq!(room.unread_at(horizon, "ann", &Ignored::new()).total(), Count::default());
+}
+
+#[test]
+fn threads_beyond_those_listed_still_count_and_come_up_as_others_are_read() {
+    let mut room = Room::with(&["ann", "bob"]);
+    let roots = Vec::from_iter((0..THREADS_LISTED + 2).map(|number| format!("root{number}")));
+    room.send(roots.iter().map(|root| message(root, "bob", json!({}))));
+    let mut followed = room.unread_at(room.0.position(), "bob", &Ignored::new());
+    for root in &roots {
+        let relation = json!({ "rel_type": "m.thread", "event_id": format!("${root}") });
+        let at =
+            room.send([message(&format!("in{root}"), "ann", json!({ "m.relates_to": relation }))]);
+        followed = followed.after(&room.body(at), &user("bob"), &Ignored::new()).unwrap();
+    }
+    let listed = |room: &Room| room.unread_at(room.0.position(), "bob", &Ignored::new()).threads;
+    assert_eq!(followed.total().notifications, roots.len() as u64);
+    assert_eq!(room.unread("bob"), (roots.len() as u64, 0));
+    assert_eq!(followed.threads, listed(&room));
+    assert_eq!(
+        (listed(&room).len(), listed(&room).contains_key(&id("root1"))),
+        (THREADS_LISTED, false)
+    );
+
+    room.receipt_in(Some("$root50".into()), "bob", "inroot50").unwrap();
+    assert_eq!(
+        (listed(&room).len(), listed(&room).contains_key(&id("root1"))),
+        (THREADS_LISTED, true)
+    );
 }

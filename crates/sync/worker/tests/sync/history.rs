@@ -79,6 +79,7 @@ impl History {
                 Arc::new(roster)
             },
             RoomOf: |query| self.member_room(&query.room, &query.user, now),
+            CountUnread: |query| self.unread(&query.room, &query.user, &query.ignored, now),
             ReadState: |query| self.read_state(query, now),
             ReadChanges: |query| self.read_changes(query),
             ReadTimeline: |query| self.read_timeline(query, now),
@@ -108,7 +109,7 @@ impl History {
     }
 
     pub fn member_room(&self, room: &RoomId, user: &UserId, now: Position) -> Option<MemberRoom> {
-        let (mut memberships, mut read_mark) = (Vec::<At<_>>::new(), ReadMark::default());
+        let mut memberships = Vec::<At<_>>::new();
         for (position, commit) in self.of_room(room, now) {
             if let Some(own) = commit.deltas.iter().find(|delta| delta.key.key == user.as_str()) {
                 let value = own.new.as_ref().and_then(|event| event.membership);
@@ -116,13 +117,36 @@ impl History {
                     memberships.push(At { position, value });
                 }
             }
-            let moved = commit.read_marks.iter().find(|(reader, _)| reader == user);
-            read_mark = moved.map_or(read_mark, |(_, mark)| *mark);
         }
         memberships.first()?;
         let (position, last) = self.of_room(room, now).last()?;
         let latest = At { position, value: last.totals };
-        Some(MemberRoom { room: room.to_owned(), memberships, forgotten: false, read_mark, latest })
+        let unread = Some(self.unread(room, user, &Ignored::new(), now));
+        Some(MemberRoom { room: room.to_owned(), memberships, forgotten: false, unread, latest })
+    }
+
+    /// These histories have no threads, and their redactions withdraw nothing.
+    fn unread(&self, room: &RoomId, user: &UserId, ignored: &Ignored, now: Position) -> Unread {
+        let commits = || self.of_room(room, now).map(|(_, commit)| commit);
+        let mut marks = commits().flat_map(|commit| &commit.read_marks);
+        let mark = marks.rfind(|(reader, _)| reader == user);
+        let read = mark.map_or(0, |(_, mark)| mark.tally.notifying);
+        let mut unread = Unread::default();
+        for commit in commits() {
+            let mut plain = commit.timeline.iter().filter(|shown| shown.event.state_key.is_none());
+            for number in unread.tally.notifying + 1..=commit.totals.tally.notifying {
+                let count = match commit.unread.raised.iter().find(|alert| alert.number == number) {
+                    Some(alert) => alert.count_for(user, ignored),
+                    None if ignored.contains(&plain.next().unwrap().event.sender) => continue,
+                    None => Urgency::Notify.count(),
+                };
+                if number > read {
+                    unread.main.add(number, number, count);
+                }
+            }
+            unread.tally = commit.totals.tally;
+        }
+        unread
     }
 
     fn as_it_reads(&self, room: &RoomId, event: &Arc<Event>, now: Position) -> Arc<Event> {

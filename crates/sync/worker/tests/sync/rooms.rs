@@ -306,8 +306,18 @@ async fn unread_counts_follow_the_read_mark_and_push_rules() {
     };
     assert_eq!(counts().await, json!([1, 0]));
     assert_eq!(counts().await, json!([2, 0]));
-    let mark = ReadMark { tally: Tally { notifying: 1, room_mentions: 0 }, mentions: 1 };
-    world.commit("r", Change::default(), |commit| commit.read_marks.push((user("ann"), mark)));
+    let mark = ReadMark { tally: Tally { notifying: 2, room_mentions: 0 }, mentions: 1 };
+    world.commit("r", Change::default(), |commit| {
+        commit.totals.tally.notifying += 1;
+        commit.read_marks.push((user("ann"), mark));
+        commit.unread.raised.push(Alert {
+            number: 3,
+            sender: user("bob"),
+            thread: None,
+            everyone: Urgency::Notify,
+            named: [user("ann")].into(),
+        });
+    });
     assert_eq!(counts().await, json!([2, 1]));
     let condition = json!({"kind": "event_match", "key": "room_id", "pattern": room("r")});
     let rule =

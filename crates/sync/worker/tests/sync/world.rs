@@ -241,6 +241,7 @@ impl World {
             receipts: Vec::new(),
             key_changes: Vec::new(),
             read_marks: Vec::new(),
+            unread: Default::default(),
             forgotten_by: None,
             totals,
         };

@@ -1,0 +1,126 @@
+//! Follows a commit's timeline, moving the room's tally and its local members' marks.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+
+use halyard_model::{
+    Alert, Event, Membership, RoomCommit, StateKey, Tally, UnreadChanges, Urgency,
+};
+use halyard_partition::{Rows, THIS_COMMIT, Txn};
+use ruma::{EventId, OwnedEventId, OwnedUserId, RoomId, ServerName, UserId};
+
+use crate::{
+    alerts::{self, Exception},
+    events::{self, Stored},
+    marks::Marks,
+    notifying, state,
+    timeline::{self, Relation, relation},
+};
+
+pub struct Counter<'a> {
+    room: &'a RoomId,
+    server_name: &'a ServerName,
+    pub tally: Tally,
+    marks: Marks<'a>,
+    changes: UnreadChanges,
+    /// Local users whom this commit makes members.
+    joiners: HashSet<&'a UserId>,
+    /// Of this commit's events, which are stored only once all are counted.
+    relations: HashMap<OwnedEventId, Relation>,
+}
+
+impl<'a> Counter<'a> {
+    pub fn new(
+        txn: &mut Txn,
+        server_name: &'a ServerName,
+        room: &'a RoomId,
+        tally: Tally,
+        joiners: HashSet<&'a UserId>,
+    ) -> Self {
+        let mut marks = Marks::new(room);
+        joiners.iter().for_each(|user| marks.join(txn, user, tally));
+        let (changes, relations) = Default::default();
+        Self { room, server_name, tally, marks, changes, joiners, relations }
+    }
+
+    pub fn count(&mut self, txn: &mut Txn, event: &Event) {
+        let state =
+            |kind: &str| state::event_at(txn, self.room, &StateKey::new(kind, ""), THIS_COMMIT);
+        let (everyone, named) = notifying::judge(event, state);
+        let named = self.members_among(txn, named);
+        let notifies = everyone != Urgency::Silent || !named.is_empty();
+        let (sender, is_local) = (&event.sender, event.sender.server_name() == self.server_name);
+        let speaks = is_local && (notifies || event.state_key.is_none());
+        let link = relation(event);
+        self.relations.extend(link.clone().map(|link| (event.id.clone(), link)));
+        let thread = link
+            .filter(|_| notifies || speaks)
+            .and_then(|link| notifying::thread(link, |id| self.relation_of(txn, id)));
+
+        self.tally.notifying += u64::from(notifies);
+        self.tally.room_mentions += u64::from(everyone == Urgency::Highlight);
+        let number = self.tally.notifying;
+        let is_plain = everyone == Urgency::Notify && named.is_empty() && thread.is_none();
+        if notifies && !is_plain {
+            let alert =
+                Alert { number, sender: sender.clone(), thread: thread.clone(), everyone, named };
+            self.raise(txn, alert);
+        }
+        if event.membership == Some(Membership::Join) && self.joiners.contains(&**sender) {
+            self.marks.read_all(txn, sender, self.tally);
+        } else if speaks && thread.is_some() {
+            self.marks.read_thread(txn, sender, thread.as_deref(), number);
+        } else if speaks {
+            self.marks.read_main(txn, sender, self.tally);
+        }
+    }
+
+    fn relation_of(&self, rows: &Rows, id: &EventId) -> Option<Relation> {
+        let stored = || relation(&events::find(rows, self.room, id)?.shown.event);
+        self.relations.get(id).cloned().or_else(stored)
+    }
+
+    fn members_among(
+        &self,
+        rows: &Rows,
+        mut users: BTreeSet<OwnedUserId>,
+    ) -> BTreeSet<OwnedUserId> {
+        users.retain(|user| {
+            user.server_name() == self.server_name
+                && state::membership(rows, self.room, user) == Some(Membership::Join)
+        });
+        users
+    }
+
+    fn raise(&mut self, txn: &mut Txn, alert: Alert) {
+        if alert.thread.is_none() && alert.everyone != Urgency::Highlight {
+            alert.named.iter().for_each(|user| self.marks.mention(txn, user, alert.number));
+        }
+        alerts::raise(txn, self.room, &alert);
+        self.changes.raised.push(alert);
+    }
+
+    /// Call it before `redacted` is pruned.
+    pub fn withdraw(&mut self, txn: &mut Txn, redacted: &Stored) {
+        let (event, number) = (&redacted.shown.event, redacted.tally.notifying);
+        if redacted.shown.backfill || event.unsigned.redacted_because.is_some() {
+            return;
+        }
+        let before = timeline::tally_before(txn, self.room, redacted.place);
+        let everyone = before.urgency_of_step_to(redacted.tally);
+        let alert = match alerts::get(txn, self.room, number) {
+            _ if everyone == Urgency::Silent => return,
+            Some(Exception { alert, .. }) => alert,
+            None => {
+                let named = self.members_among(txn, notifying::judge(event, |_| None).1);
+                Alert { number, sender: event.sender.clone(), thread: None, everyone, named }
+            }
+        };
+        alerts::withdraw(txn, self.room, &alert);
+        self.changes.withdrawn.push(alert);
+    }
+
+    pub fn save(self, txn: &mut Txn, body: &mut RoomCommit) {
+        body.unread = self.changes;
+        self.marks.save(txn, body);
+    }
+}
