@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use axum::{http::StatusCode, routing::get};
 use halyard_account_api::import::Importer;
-use halyard_cluster::Cluster;
+use halyard_cluster::{Cluster, Feed};
 use halyard_http::{Ctx, admin_post};
 use halyard_model::Error;
 use halyard_replica::{GroupId, Host, Phase, Status};
@@ -18,6 +18,8 @@ pub struct Vitals {
     pub host: Option<Host>,
     /// Set once all of its roles run.
     pub cluster: Arc<OnceLock<Cluster>>,
+    /// Set on a node that follows the log.
+    pub feed: Arc<OnceLock<Feed>>,
     /// Set before `cluster`, on a node that serves clients.
     pub services: Arc<OnceLock<Ctx>>,
 }

@@ -79,8 +79,8 @@ impl Node {
         let host = storage.as_ref().map(|(_, host)| host.clone());
         let monitor =
             Monitor::start(&secret, network.clone(), config.log_addresses(), host.clone());
-        let (cluster, services) = Default::default();
-        let vitals = Vitals { name: config.node.name.clone(), host, cluster, services };
+        let (cluster, feed, services) = Default::default();
+        let vitals = Vitals { name: config.node.name.clone(), host, cluster, feed, services };
         admin::serve(&network, vitals.clone());
         if let Some(address) = config.node.admin_listen {
             let listener = listen(address, "operators").await?;
@@ -128,6 +128,7 @@ impl Node {
         if node.has(Role::Relay) || node.has(Role::Sync) {
             let feed = Feed::start(cluster.clone()).await;
             self.monitor.watch_feed(feed.clone());
+            self.vitals.feed.get_or_init(|| feed.clone());
             if node.has(Role::Relay) {
                 halyard_relay::start(&cluster, &feed);
             }

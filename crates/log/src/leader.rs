@@ -4,6 +4,7 @@
 //! a round trip to a quorum, never on a lease or a clock.
 
 use std::{
+    num::NonZeroU32,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -59,8 +60,14 @@ impl Leader {
         let gap = move |callers| {
             Gap::until(sleep_until(paced.keep_to_beat())).binding_if(callers > 1 && has_relays())
         };
+        let reign = Reign { tail: tail.clone(), drawn: Mutex::default() };
         let rounds = Batcher::paced(network, CALLS_PER_ROUND, gap, move |records| {
-            round(owned.clone(), Passenger::board(records)).map(Ok)
+            let (leadership, mut records) =
+                (*owned.leadership().borrow(), Passenger::board(records));
+            if let Some(opening) = leadership.and_then(|held| reign.opening(held)) {
+                records.insert(0, opening);
+            }
+            round(owned.clone(), leadership, records).map(Ok)
         });
         Self {
             group,
@@ -125,6 +132,9 @@ impl Leader {
     /// A frontier that includes everything that any leader ordered before this call.
     pub async fn fence(&self) -> Result<Arc<Frontier>, Declined> {
         self.leadership()?;
+        if self.is_suspended() {
+            return Err(Sealed.into());
+        }
         match timeout(QUORUM_WAIT, self.rounds.submit(Vec::new())).await {
             Ok(Ok(Ok(_))) => {}
             // Reads go on when the log takes no writes, as with a full disk.
@@ -162,13 +172,33 @@ impl Leader {
     }
 }
 
+/// Puts a record of each leadership before whatever else it orders.
+struct Reign {
+    tail: Tail,
+    drawn: Mutex<Option<(Leadership, NonZeroU32)>>,
+}
+
+impl Reign {
+    /// `None` once the log has the record.
+    fn opening(&self, leadership: Leadership) -> Option<Record> {
+        let mut drawn = self.drawn.lock();
+        drawn.take_if(|(held, _)| *held != leadership);
+        let record = Record::Reign(drawn.get_or_insert_with(|| (leadership, rand::random())).1);
+        self.tail.frontier().accepts(&record).then_some(record)
+    }
+}
+
 /// One exchange with a quorum. An entry that it commits proves leadership as a bare round trip
 /// does, so fences ride on it, and their answers reach readers together with its records.
-async fn round(group: Group<LogMachine>, records: Vec<Record>) -> Result<Arc<Appended>, Declined> {
+async fn round(
+    group: Group<LogMachine>,
+    leadership: Option<Leadership>,
+    records: Vec<Record>,
+) -> Result<Arc<Appended>, Declined> {
     if records.is_empty() {
         return confirm(&group).await.map(|()| Arc::default());
     }
-    let leadership = (*group.leadership().borrow()).ok_or_else(|| elsewhere(&group))?;
+    let leadership = leadership.ok_or_else(|| elsewhere(&group))?;
     propose(&group, leadership, Entry::Append(records)).await.map(Arc::new)
 }
 

@@ -5,6 +5,7 @@
 //!
 //! [`Frontier`]: halyard_model::Frontier
 
+mod founding;
 mod leader;
 mod machine;
 mod map;
@@ -52,7 +53,7 @@ pub async fn start(host: &Host, network: &Network, bootstrap: Bootstrap) -> io::
     members::follow(network, host.name(), group.clone(), maps, first_map.clone());
 
     let leader = Arc::new(Leader::start(network, group, tail, is_sealed));
-    let keeper = Arc::new(Keeper::new(leader.clone(), first_map));
+    let keeper = Arc::new(Keeper::new(network.clone(), leader.clone(), first_map));
     serve::register(network, &leader, &keeper);
     network.spawn(leader.keep_beating());
     network.spawn(keeper.run());

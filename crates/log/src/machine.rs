@@ -12,7 +12,7 @@ use std::{
 };
 
 use halyard_cluster::{Appended, Tail, calls::Run};
-use halyard_model::{ClusterMap, Epoch, Frontier, PartitionId, Record};
+use halyard_model::{ClusterMap, Epoch, Frontier, PartitionId, Record, WithoutReigns};
 use halyard_replica::{Batch, Machine, View};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -23,6 +23,7 @@ use crate::recovery::{Progress, renewed};
 /// The epoch and the position.
 const HEAD_KEY: &[u8] = b"h";
 const MAP_KEY: &[u8] = b"m";
+const REIGNS_KEY: &[u8] = b"r";
 /// Present from a seal until the renewal.
 const SEAL_KEY: &[u8] = b"s";
 
@@ -36,12 +37,14 @@ fn partitions_key(row: usize) -> Vec<u8> {
 #[derive(Serialize, Deserialize)]
 pub enum Entry {
     /// Starts the log. Only the first of these counts.
-    Found(Frontier),
+    Found(#[serde(with = "WithoutReigns")] Frontier),
     Append(Vec<Record>),
     /// Ends this epoch: nothing more is ordered in it.
     Seal(Epoch),
     /// Starts this epoch, if the log is sealed.
     Renew(Epoch, Vec<Progress>),
+    /// Starts a log that takes the place of a lost one, and must first be renewed.
+    FoundSealed(#[serde(with = "WithoutReigns")] Frontier),
 }
 
 /// An append was refused.
@@ -69,6 +72,11 @@ impl LogMachine {
         Ok(())
     }
 
+    fn seal(&self, batch: &mut Batch) {
+        batch.put(SEAL_KEY, []);
+        self.is_sealed.store(true, Ordering::SeqCst);
+    }
+
     fn restart_at(&mut self, frontier: Frontier) {
         self.unpublished.clear();
         self.tail.restart(Arc::new(frontier.clone()));
@@ -87,7 +95,8 @@ impl Machine for LogMachine {
         let rows = 0..map.partitions.len().div_ceil(PARTITIONS_PER_ROW);
         let rows = rows.map(|row| read_present::<Vec<_>>(view, &partitions_key(row)));
         let partitions = rows.flatten_ok().try_collect()?;
-        self.restart_at(Frontier { epoch, position, partitions, map });
+        let reigns = read(view, REIGNS_KEY)?.unwrap_or_default();
+        self.restart_at(Frontier { epoch, position, partitions, map, reigns });
         self.is_sealed.store(view.get(SEAL_KEY)?.is_some(), Ordering::SeqCst);
         Ok(())
     }
@@ -97,18 +106,20 @@ impl Machine for LogMachine {
         match (entry, &mut self.frontier) {
             (Entry::Append(_), _) if is_sealed => return Ok(Err(Sealed)),
             (Entry::Append(records), Some(frontier)) => {
-                let map_version = frontier.map.version;
+                let before = (frontier.map.version, frontier.era());
                 let (run, appended) = order(frontier, records);
                 let named = appended.partitions.keys().copied();
-                save(batch, rows(frontier, named, frontier.map.version != map_version)?);
+                let with_map_and_reigns = (frontier.map.version, frontier.era()) != before;
+                save(batch, rows(frontier, named, with_map_and_reigns)?);
                 self.unpublished.push(run);
                 return Ok(Ok(appended));
             }
             (Entry::Found(frontier), None) => self.begin_epoch(frontier, batch)?,
-            (Entry::Seal(epoch), Some(frontier)) if epoch == frontier.epoch => {
-                batch.put(SEAL_KEY, []);
-                self.is_sealed.store(true, Ordering::SeqCst);
+            (Entry::FoundSealed(frontier), None) => {
+                self.seal(batch);
+                self.begin_epoch(frontier, batch)?;
             }
+            (Entry::Seal(epoch), Some(frontier)) if epoch == frontier.epoch => self.seal(batch),
             (Entry::Renew(epoch, partitions), Some(frontier)) if is_sealed => {
                 let frontier = renewed(frontier, epoch, partitions);
                 self.begin_epoch(frontier, batch)?;
@@ -148,15 +159,16 @@ fn order(frontier: &mut Frontier, mut records: Vec<Record>) -> (Run, Appended) {
 pub fn rows(
     frontier: &Frontier,
     partitions: impl Iterator<Item = PartitionId>,
-    with_map: bool,
+    with_map_and_reigns: bool,
 ) -> io::Result<Vec<(Vec<u8>, Vec<u8>)>> {
     let mut rows = vec![(HEAD_KEY.into(), encode(&(frontier.epoch, frontier.position))?)];
     for row in partitions.map(|id| usize::from(id.0) / PARTITIONS_PER_ROW).dedup() {
         let held = frontier.partitions.chunks(PARTITIONS_PER_ROW).nth(row);
         rows.push((partitions_key(row), encode(&held.expect("the partition exists"))?));
     }
-    if with_map {
+    if with_map_and_reigns {
         rows.push((MAP_KEY.into(), encode(&frontier.map)?));
+        rows.push((REIGNS_KEY.into(), encode(&frontier.reigns)?));
     }
     Ok(rows)
 }

@@ -4,7 +4,7 @@
 //! without positions that partitions have recorded. So the log is first sealed: it orders nothing
 //! and passes no fence. It is then renewed from what the partitions hold, which is the truth.
 
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::SystemTime};
 
 use halyard_model::{ClusterMap, CommitNo, Epoch, Frontier, Ordered, Position};
 use halyard_protocol::Declined;
@@ -63,8 +63,17 @@ pub struct Progress {
 pub fn restore(disk: &Disk, backup: &Frontier, map: &ClusterMap) -> io::Result<()> {
     let map =
         Arc::new(ClusterMap { version: backup.map.version + MAP_VERSION_LEAP, ..map.clone() });
-    let frontier = Frontier { epoch: Epoch(rand::random()), map, ..backup.clone() };
+    let (epoch, reigns) = (Epoch(rand::random()), Arc::default());
+    let frontier = Frontier { epoch, map, reigns, ..backup.clone() };
     disk.import_rows(GroupId::LOG, rows(&frontier, frontier.map.partition_ids(), true)?)
+}
+
+/// The start of a log that takes the place of a lost one. Nothing says how far that one's map had
+/// leapt, so only the clock can put this one after it.
+pub(crate) fn replacement(map: &ClusterMap) -> Frontier {
+    let leaps = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    let map = ClusterMap { version: map.version + leaps * MAP_VERSION_LEAP, ..map.clone() };
+    Frontier::new(Epoch(rand::random()), Arc::new(map))
 }
 
 /// Orders exactly the commits that the partitions hold. Each keeps its position if either side
@@ -87,7 +96,7 @@ pub(crate) fn renewed(old: &Frontier, epoch: Epoch, partitions: Vec<Progress>) -
     };
     let partitions = partitions.into_iter().zip(&old.partitions).map(order).collect();
     let map = ClusterMap { version: old.map.version + MAP_VERSION_LEAP, ..(*old.map).clone() };
-    Frontier { epoch, position: newest, partitions, map: Arc::new(map) }
+    Frontier { epoch, position: newest, partitions, map: Arc::new(map), reigns: Arc::default() }
 }
 
 #[cfg(test)]
@@ -104,7 +113,7 @@ mod tests {
 
     fn assert_renews(at: u64, log: [Side; 2], held: [Side; 2], newest: u64, expected: [Side; 2]) {
         let (position, partitions) = (Position(at), log.map(ordered).into());
-        let old = Frontier { epoch: Epoch(1), position, partitions, map: Arc::default() };
+        let old = Frontier { position, partitions, ..Frontier::new(Epoch(1), Arc::default()) };
         let held = held
             .map(ordered)
             .map(|it| Progress { commit: it.commit, positions: it.unrecorded.clone() });

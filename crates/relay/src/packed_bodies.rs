@@ -1,10 +1,10 @@
 //! Large bodies that many workers want, fetched and compressed once.
 //!
-//! An ordered commit never changes within its epoch, so nothing here is ever invalidated.
+//! An ordered commit never changes within an era, so nothing here is ever invalidated.
 
 use bytes::Bytes;
 use halyard_cluster::Cluster;
-use halyard_model::{CommitNo, Epoch, PartitionId, Result};
+use halyard_model::{CommitNo, Era, PartitionId, Result};
 use quick_cache::{
     DefaultHashBuilder, OptionsBuilder, Weighter,
     sync::{Cache, DefaultLifecycle},
@@ -13,7 +13,7 @@ use quick_cache::{
 const CAPACITY_BYTES: u64 = 256 << 20;
 const EXPECTED_BODIES: usize = 1024;
 
-type Key = (Epoch, PartitionId, CommitNo);
+type Key = (Era, PartitionId, CommitNo);
 
 #[derive(Clone)]
 struct ByLength;
@@ -53,8 +53,8 @@ impl PackedBodies {
             metrics::counter!("halyard_relay_body_fetches_total").increment(1);
             cluster.packed_body(partition, commit).await
         };
-        // Not the feed's epoch: the worker may have seen a new one first.
-        let epoch = cluster.fence().await?.epoch;
-        self.0.get_or_insert_async(&(epoch, partition, commit), fetch).await
+        // Not the feed's era: the worker may have seen a new one first.
+        let era = cluster.fence().await?.era;
+        self.0.get_or_insert_async(&(era, partition, commit), fetch).await
     }
 }

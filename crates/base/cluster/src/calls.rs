@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use halyard_model::{
-    ClusterMap, CommitNo, Epoch, Frontier, MapChange, Node, Ordered, PartitionId, Position, Record,
+    ClusterMap, CommitNo, Era, Frontier, MapChange, Node, Ordered, PartitionId, Position, Record,
 };
 use halyard_protocol::Declined;
 use halyard_wire::{Lane, Message};
@@ -20,13 +20,19 @@ pub type Run = Arc<[Record]>;
 /// A position, and the history that it belongs to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
-    pub epoch: Epoch,
+    pub era: Era,
     pub position: Position,
 }
 
 impl From<&Frontier> for Mark {
     fn from(frontier: &Frontier) -> Self {
-        Self { epoch: frontier.epoch, position: frontier.position }
+        Self { era: frontier.era(), position: frontier.position }
+    }
+}
+
+impl Mark {
+    pub fn fits(self, frontier: &Frontier) -> bool {
+        frontier.admits(self.era, self.position)
     }
 }
 

@@ -2,7 +2,13 @@
 //!
 //! Subscribers see every record once and in order, or an explicit [`Update::Restart`].
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use halyard_model::{Error, Frontier, Position, Record, Result};
 use parking_lot::Mutex;
@@ -20,6 +26,8 @@ use crate::{
 const STALLED_AFTER: Duration = Duration::from_millis(1500);
 /// How long a request waits for a feed that is moving, but behind.
 const CATCH_UP_LIMIT: Duration = Duration::from_secs(5);
+const AHEAD: &str = "the log has lost history that this node has served, as when its disks are \
+                     rolled back. See \"History is lost\" in the runbook";
 
 #[derive(Clone)]
 pub struct Feed(Arc<Shared>);
@@ -29,6 +37,7 @@ struct Shared {
     /// When records or a beat last arrived.
     last_progress: Mutex<Instant>,
     stalled: watch::Sender<bool>,
+    is_ahead: Arc<AtomicBool>,
     fresh: Batcher<(), Arc<Frontier>>,
 }
 
@@ -87,14 +96,23 @@ impl Feed {
     pub async fn start(cluster: Cluster) -> Self {
         let tail = Tail::new(first_frontier(&cluster).await);
         let stalled = watch::Sender::new(false);
+        let is_ahead = Arc::<AtomicBool>::default();
         let paced = cluster.clone();
         let gap = move |callers| paced.links().gap_towards_log(callers);
         let fresh = Batcher::paced(cluster.network(), usize::MAX, gap, {
             let (cluster, tail, stalled) = (cluster.clone(), tail.clone(), stalled.clone());
-            move |_| fence_and_reach(cluster.clone(), tail.clone(), stalled.subscribe())
+            let is_ahead = is_ahead.clone();
+            move |_| {
+                fence_and_reach(
+                    cluster.clone(),
+                    tail.clone(),
+                    stalled.subscribe(),
+                    is_ahead.clone(),
+                )
+            }
         });
         let last_progress = Mutex::new(Instant::now());
-        let feed = Self(Arc::new(Shared { tail, last_progress, stalled, fresh }));
+        let feed = Self(Arc::new(Shared { tail, last_progress, stalled, is_ahead, fresh }));
         cluster.network().spawn(feed.clone().follow(cluster.clone()));
         feed
     }
@@ -118,6 +136,11 @@ impl Feed {
         self.0.last_progress.lock().elapsed() >= STALLED_AFTER
     }
 
+    /// Whether it is stalled because the log lacks records that it has already passed on.
+    pub fn is_ahead_of_log(&self) -> bool {
+        self.0.is_ahead.load(Relaxed)
+    }
+
     pub fn watch_stalled(&self) -> watch::Receiver<bool> {
         self.0.stalled.subscribe()
     }
@@ -137,6 +160,7 @@ impl Feed {
                 tracing::info!("in touch with the log again");
             }
             *self.0.last_progress.lock() = Instant::now();
+            self.0.is_ahead.store(false, Relaxed);
             self.0.stalled.send_if_modified(std::mem::take);
             cluster.links().after_feed().await;
         }
@@ -145,7 +169,7 @@ impl Feed {
     async fn step_until_progress(&self, cluster: &Cluster) {
         while let Err(error) = self.step(cluster).await {
             tracing::warn!(%error, "cannot follow the log");
-            tokio::time::sleep(STALLED_AFTER / 10).await;
+            tokio::time::sleep(STALLED_AFTER / if self.is_ahead_of_log() { 1 } else { 10 }).await;
         }
         let frontier = self.current();
         cluster.links().adopt(&frontier.map);
@@ -157,7 +181,13 @@ impl Feed {
         match cluster.follow(Mark::from(&*frontier)).await? {
             Followed::Runs(runs) => tail.take_reply(runs, asked),
             Followed::Trimmed => {
-                tail.restart(cluster.frontier().await?);
+                let newest = cluster.frontier().await?;
+                // Within an epoch, caches and the map rely on positions never being used again.
+                if newest.epoch == frontier.epoch && !Mark::from(&*frontier).fits(&newest) {
+                    self.0.is_ahead.store(true, Relaxed);
+                    return Err(Error::unavailable(AHEAD));
+                }
+                tail.restart(newest);
                 tracing::warn!(from = %frontier.position, "fell behind the log's tail; reloading");
                 metrics::counter!("halyard_feed_restarts_total").increment(1);
             }
@@ -180,6 +210,7 @@ async fn fence_and_reach(
     cluster: Cluster,
     tail: Tail,
     mut stalled: watch::Receiver<bool>,
+    is_ahead: Arc<AtomicBool>,
 ) -> Result<Arc<Frontier>> {
     let reach = async {
         let mark = cluster.fence().await?;
@@ -189,7 +220,8 @@ async fn fence_and_reach(
     tokio::select! {
         biased;
         _ = stalled.wait_for(|stalled| *stalled) => {
-            Err(Error::unavailable("this node is out of touch with the log"))
+            let out_of_touch = "this node is out of touch with the log";
+            Err(Error::unavailable(if is_ahead.load(Relaxed) { AHEAD } else { out_of_touch }))
         }
         reached = reach => reached,
     }

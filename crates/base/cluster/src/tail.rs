@@ -150,7 +150,7 @@ impl Tail {
     pub(crate) async fn reach(&self, mark: Mark) -> Arc<Frontier> {
         let mut watching = self.0.subscribe();
         let reached = watching.wait_for(|Stretch { frontier, .. }| {
-            frontier.epoch == mark.epoch && frontier.position >= mark.position
+            mark.fits(frontier) && frontier.position >= mark.position
         });
         reached.await.expect("this tail holds the sender").frontier.clone()
     }
@@ -172,14 +172,14 @@ impl Stretch {
     }
 
     fn is_past(&self, mark: Mark) -> bool {
-        self.frontier.epoch == mark.epoch && self.frontier.position > mark.position
+        mark.fits(&self.frontier) && self.frontier.position > mark.position
     }
 
     fn runs_after(&self, mark: Mark) -> Option<impl Iterator<Item = &Kept>> {
         let first = if self.is_past(mark) {
             self.runs.binary_search_by_key(&mark.position, |kept| kept.before).ok()?
         } else {
-            (self.frontier.epoch == mark.epoch).then_some(self.runs.len())?
+            mark.fits(&self.frontier).then_some(self.runs.len())?
         };
         Some(self.runs.range(first..))
     }
@@ -193,6 +193,7 @@ fn bytes_of(run: &Run) -> usize {
         }
         Record::Typing(typing) => typing.room.as_str().len() + typing.user.as_str().len(),
         Record::MapChange(change) => 256 * change.entries(),
+        Record::Reign(_) => 0,
     };
     size_of_val(&run[..]) + run.iter().map(owned).sum::<usize>()
 }
@@ -200,7 +201,7 @@ fn bytes_of(run: &Run) -> usize {
 #[cfg(test)]
 mod tests {
     use futures::{FutureExt, poll};
-    use halyard_model::{ClusterMap, CommitRecord, Epoch, Hint, PartitionId, Placement};
+    use halyard_model::{ClusterMap, CommitRecord, Epoch, Era, Hint, PartitionId, Placement};
 
     use super::*;
 
@@ -210,7 +211,7 @@ mod tests {
     }
 
     fn mark(position: u64) -> Mark {
-        Mark { epoch: Epoch(1), position: Position(position) }
+        Mark { era: Era(1), position: Position(position) }
     }
 
     fn push(tail: &Tail, users: usize) -> Run {
@@ -296,7 +297,7 @@ mod tests {
     async fn a_reader_from_another_epoch_must_start_again() {
         let tail = empty_tail();
         push(&tail, 0);
-        let mut following = tail.follow(Mark { epoch: Epoch(2), ..mark(0) }).boxed();
+        let mut following = tail.follow(Mark { era: Era(2), ..mark(0) }).boxed();
         assert!(poll!(&mut following).is_pending());
         tail.beat();
         assert_eq!(following.await, Some(Followed::Trimmed));

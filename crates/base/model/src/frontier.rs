@@ -3,12 +3,18 @@
 //! A partition records positions in later commits, so its newest commits have positions that
 //! only the log knows. A [`Horizon`] brings those along. Any one replica that has applied the
 //! horizon's commit can therefore answer, with no leader and no quorum.
+//!
+//! A log whose disks were all rolled back cannot tell, and gives out its lost positions again. But
+//! it does so under a new leader, so whoever kept a position together with its [`Era`] can tell.
 
-use std::sync::Arc;
+use std::{num::NonZeroU32, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMap, CommitNo, Epoch, PartitionId, Position, Record};
+use crate::{ClusterMap, CommitNo, Epoch, Era, PartitionId, Position, Record};
+
+/// Positions before the oldest of these are told apart only by their epoch.
+const REIGNS_KEPT: usize = 1024;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Frontier {
@@ -16,6 +22,20 @@ pub struct Frontier {
     pub position: Position,
     pub partitions: Vec<Arc<Ordered>>,
     pub map: Arc<ClusterMap>,
+    /// Where each of the epoch's latest reigns began, oldest first.
+    pub reigns: Arc<[(Position, NonZeroU32)]>,
+}
+
+/// How a frontier is stored when a new epoch is to start from it.
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Frontier")]
+pub struct WithoutReigns {
+    epoch: Epoch,
+    position: Position,
+    partitions: Vec<Arc<Ordered>>,
+    map: Arc<ClusterMap>,
+    #[serde(skip)]
+    reigns: Arc<[(Position, NonZeroU32)]>,
 }
 
 /// How far the log has ordered one partition.
@@ -36,7 +56,26 @@ pub struct Horizon {
 impl Frontier {
     pub fn new(epoch: Epoch, map: Arc<ClusterMap>) -> Self {
         let partitions = map.partitions.iter().map(|_| Arc::default()).collect();
-        Self { epoch, position: Position(0), partitions, map }
+        Self { epoch, position: Position(0), partitions, map, reigns: Arc::default() }
+    }
+
+    /// Before the first reign, this is the epoch's own number.
+    pub fn era_at(&self, position: Position) -> Era {
+        let reign = self.reigns.iter().rfind(|(began, _)| *began <= position);
+        Era(self.epoch.0 ^ reign.map_or(0, |(_, reign)| reign.get().into()))
+    }
+
+    pub fn era(&self) -> Era {
+        self.era_at(self.position)
+    }
+
+    /// Whether a position of that era is in this log's history, or could yet come to be.
+    pub fn admits(&self, era: Era, position: Position) -> bool {
+        let is_forgotten = self.reigns.len() == REIGNS_KEPT && position < self.reigns[0].0;
+        match is_forgotten {
+            true => (era.0 ^ self.epoch.0) >> u32::BITS == 0,
+            false => era == self.era_at(position),
+        }
     }
 
     /// Whether `record` may come next: the log takes only a partition's next commit, and only a
@@ -49,6 +88,7 @@ impl Frontier {
             }
             Record::MapChange(change) => change.follows(&self.map),
             Record::Typing(_) => true,
+            Record::Reign(reign) => self.reigns.last().is_none_or(|(_, last)| last != reign),
         }
     }
 
@@ -67,11 +107,51 @@ impl Frontier {
             }
             Record::MapChange(change) => change.apply_to(Arc::make_mut(&mut self.map)),
             Record::Typing(_) => {}
+            Record::Reign(reign) => {
+                let kept = &self.reigns[self.reigns.len().saturating_sub(REIGNS_KEPT - 1)..];
+                self.reigns = [kept, &[(self.position, *reign)]].concat().into();
+            }
         }
     }
 
     pub fn horizon(&self, partition: PartitionId) -> Horizon {
         let ordered = self.partitions[usize::from(partition.0)].clone();
         Horizon { position: self.position, ordered }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn after(frontier: &Frontier, reigns: impl IntoIterator<Item = u32>) -> Frontier {
+        let mut frontier = frontier.clone();
+        for reign in reigns {
+            frontier.advance(&Record::Reign(reign.try_into().unwrap()));
+        }
+        frontier
+    }
+
+    fn admits(log: &Frontier, seen: &Frontier) -> bool {
+        log.admits(seen.era(), seen.position)
+    }
+
+    #[test]
+    fn a_log_that_was_rolled_back_admits_only_what_came_before_its_copy() {
+        let first = Frontier::new(Epoch(7 << 32), Arc::default());
+        let copy = after(&first, [1]);
+        let lost = Frontier { position: Position(3), ..copy.clone() };
+        for log in [after(&copy, [2]), after(&copy, 2..9)] {
+            assert_eq!([&first, &copy, &lost].map(|seen| admits(&log, seen)), [true, true, false]);
+        }
+    }
+
+    #[test]
+    fn no_number_of_reigns_cuts_off_a_position_of_the_same_epoch() {
+        let [first, other] = [7, 8].map(|epoch| Frontier::new(Epoch(epoch << 32), Arc::default()));
+        let log = after(&first, 1..3000);
+        assert_eq!(log.reigns.len(), REIGNS_KEPT);
+        assert!((1..3000).step_by(97).all(|reigns| admits(&log, &after(&first, 1..reigns))));
+        assert!(!admits(&log, &other));
     }
 }

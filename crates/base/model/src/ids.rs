@@ -32,6 +32,10 @@ number! {
     Epoch(u64)
 }
 number! {
+    /// Names an epoch and one reign in it. Two logs with one era at a position agree up to there.
+    Era(u64)
+}
+number! {
     /// One of the fixed number of Raft groups that rooms and accounts hash onto.
     PartitionId(u16)
 }

@@ -1,6 +1,6 @@
 //! The thin records that the log orders and every worker reads.
 
-use std::sync::Arc;
+use std::{num::NonZeroU32, sync::Arc};
 
 use ruma::{OwnedRoomId, OwnedUserId};
 use serde::{Deserialize, Serialize};
@@ -12,6 +12,8 @@ pub enum Record {
     Commit(CommitRecord),
     Typing(TypingRecord),
     MapChange(Arc<MapChange>),
+    /// The first record of each leader of the log, with a number that it drew at random.
+    Reign(NonZeroU32),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -28,7 +28,7 @@ use crate::{
 pub struct Host(Arc<Replicas>);
 
 pub struct Replicas {
-    disk: Disk,
+    pub disk: Disk,
     network: Network,
     open: RwLock<BTreeMap<GroupId, Weak<Replica>>>,
     /// Keeps the opening and deleting of a replica apart from reports read from its disk.

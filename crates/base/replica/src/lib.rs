@@ -31,6 +31,7 @@ pub use fjall::Slice;
 pub use group::{Group, NotLeader};
 pub use host::Host;
 pub use machine::{Batch, Machine};
+pub use net::ListPartitions;
 pub use proposals::{Leadership, LeadershipLost, Pending, ProposeError};
 pub use replica::{Phase, Status};
 pub use storage::Pause;

@@ -1,5 +1,6 @@
 //! What every node answers to an operator, also while it waits for the log.
 
+use halyard_cluster::Feed;
 use halyard_log::recovery::Progress;
 use halyard_replica::{GroupId, Host, Status};
 use halyard_wire::{Message, Network};
@@ -22,7 +23,11 @@ pub struct Inspected {
     /// All of its roles run.
     pub is_started: bool,
     pub is_disk_full: bool,
+    /// It has passed on records that the log no longer has.
+    pub is_ahead_of_log: bool,
     pub replicas: Vec<Status>,
+    /// Those on its disk, whether or not they are open.
+    pub partitions: Vec<GroupId>,
 }
 
 /// Includes the node's replica of a group in a forced recovery.
@@ -61,7 +66,14 @@ pub fn serve(network: &Network, vitals: Vitals) {
             version: env!("CARGO_PKG_VERSION").into(),
             is_started: vitals.cluster.get().is_some(),
             is_disk_full: vitals.host.as_ref().is_some_and(|host| host.disk().is_full()),
+            is_ahead_of_log: vitals.feed.get().is_some_and(Feed::is_ahead_of_log),
             replicas: vitals.replicas(),
+            partitions: vitals
+                .host
+                .iter()
+                .flat_map(|it| it.disk().partitions())
+                .flatten()
+                .collect(),
         })
     });
 }

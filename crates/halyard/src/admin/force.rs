@@ -1,4 +1,4 @@
-//! The operator's way past the recovery wait.
+//! The operator's way past the recovery wait, and past lost history.
 //!
 //! The log is sealed, the waiting groups go on with the nodes that answer, and the log is renewed
 //! in a new epoch from what the partitions then hold. The seal is durable, so if this is cut short
@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     calls::{Force, TakeStock},
+    lost,
     remote::{Remote, Survey},
 };
 
@@ -33,11 +34,22 @@ pub async fn run(remote: &Remote, is_accepted: bool) -> Result<()> {
         survey = remote.survey().await?;
     }
     let stuck = stuck_groups(&survey);
+    let lost = lost::history(remote, &survey).await;
     ensure!(
-        !stuck.is_empty() || survey.is_sealed,
+        !stuck.is_empty() || !lost.is_empty() || survey.is_sealed,
         "no group is waiting; there is nothing to force"
     );
     ensure_majorities(&survey)?;
+    ensure_same_partitions(remote, &survey)?;
+    ensure!(
+        is_accepted || lost.is_empty(),
+        "history is lost: {}.\n\
+         If the newer disks still exist, start the nodes with those instead: it loses nothing.\n\
+         Forcing keeps what the stores hold now, and gives up the rest. A new epoch starts, and \
+         every client is reset.\n\
+         To go ahead, add --accept-lost-writes.",
+        lost.join("; ")
+    );
     if !is_accepted && !stuck.is_empty() {
         let awaited = stuck.iter().flat_map(|group| awaited(&survey, *group)).sorted().dedup();
         bail!(
@@ -100,6 +112,18 @@ fn ensure_majorities(survey: &Survey) -> Result<()> {
             placement.replicas.join(", ")
         );
     }
+    Ok(())
+}
+
+/// A log that replaces a lost one has only the configuration to tell it how owners were hashed.
+fn ensure_same_partitions(remote: &Remote, survey: &Survey) -> Result<()> {
+    let (held, configured) = (lost::orphans(survey), remote.config.cluster.partitions.get());
+    ensure!(
+        held.is_empty() || held.iter().copied().eq((0..configured.into()).map(GroupId)),
+        "the stores that answer hold {} partitions, and the configuration says {configured}. \
+         Start every store, list each in the plan, and set `partitions` as it was",
+        held.len()
+    );
     Ok(())
 }
 

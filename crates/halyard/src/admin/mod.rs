@@ -7,6 +7,7 @@ mod accounts;
 mod backup;
 mod calls;
 mod force;
+mod lost;
 mod remote;
 mod status;
 
@@ -62,7 +63,7 @@ enum Command {
     Verify { folder: PathBuf },
     /// Fill the empty data directories of a stopped cluster from a backup
     Restore { folder: PathBuf },
-    /// Stop waiting for nodes that are gone for good. Says what that risks
+    /// Go on without nodes or history that are gone for good. Says what that risks
     ForceRecovery {
         /// Go ahead, although acknowledged writes may be lost and every client is reset
         #[arg(long)]

@@ -14,7 +14,10 @@ use serde::Serialize;
 use tabwriter::TabWriter;
 use tokio::time::{Instant, sleep};
 
-use super::remote::{Remote, Survey};
+use super::{
+    lost,
+    remote::{Remote, Survey},
+};
 
 const WAIT_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -69,7 +72,10 @@ pub async fn show(
 ) -> Result<()> {
     let deadline = Instant::now() + wait.unwrap_or_default();
     let report = loop {
-        let report = remote.survey().await.map(|survey| Report::of(&survey, expected));
+        let report = match remote.survey().await {
+            Ok(survey) => Ok(Report::of(&survey, expected, lost::history(remote, &survey).await)),
+            Err(error) => Err(error),
+        };
         if report.as_ref().is_ok_and(|it| it.problems.is_empty()) || Instant::now() >= deadline {
             break report?;
         }
@@ -84,12 +90,13 @@ pub async fn show(
 }
 
 impl Report {
-    fn of(survey: &Survey, expected: &[String]) -> Self {
+    fn of(survey: &Survey, expected: &[String], lost: Vec<String>) -> Self {
         let groups: Vec<_> = survey.groups().map(|it| GroupReport::of(survey, it)).collect();
         let nodes: Vec<_> =
             survey.nodes.keys().map(|name| NodeReport::of(survey, name, &groups)).collect();
 
-        let mut problems = Vec::new();
+        let mut problems =
+            lost.iter().map(|cause| format!("history is lost: {cause}")).collect_vec();
         if survey.is_sealed {
             problems.push("a forced recovery has not finished; run it again".into());
         }

@@ -70,6 +70,11 @@ fn a_change_of_the_map() {
 }
 
 #[test]
+fn the_first_record_of_a_reign() {
+    assert_reads_as(b"\x03\x09", Record::Reign(9.try_into().unwrap()));
+}
+
+#[test]
 fn the_marks_on_an_ancestor_that_is_still_missing() {
     let marks: Marks = postcard::from_bytes(&[1, 1, 9, 0, 1, 8]).unwrap();
     let expected = "Marks { late: true, precedes: Some(9), superseded: false, redactions: [8] }";

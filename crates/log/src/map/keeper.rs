@@ -9,9 +9,10 @@ use halyard_cluster::{
     admin::{Request, Status},
     calls::{Heartbeat, MapNews},
 };
-use halyard_model::{ClusterMap, Epoch, Error, Frontier, MapChange, Record, Role};
+use halyard_model::{ClusterMap, Error, MapChange, Record, Role};
 use halyard_protocol::Declined;
 use halyard_replica::Leadership;
+use halyard_wire::Network;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -21,19 +22,19 @@ use super::{
     operator,
     placement::{self, Facts},
 };
-use crate::{leader::Leader, machine::Entry};
+use crate::{founding::Founder, leader::Leader, machine::Entry};
 
 const TICK: Duration = Duration::from_millis(250);
 
 pub struct Keeper {
     leader: Arc<Leader>,
-    first_map: Arc<ClusterMap>,
+    founder: Founder,
     liveness: Mutex<Liveness>,
 }
 
 impl Keeper {
-    pub fn new(leader: Arc<Leader>, first_map: Arc<ClusterMap>) -> Self {
-        Self { leader, first_map, liveness: Mutex::default() }
+    pub fn new(network: Network, leader: Arc<Leader>, first_map: Arc<ClusterMap>) -> Self {
+        Self { leader, founder: Founder::new(network, first_map), liveness: Mutex::default() }
     }
 
     pub fn hear(&self, heartbeat: Heartbeat) -> Result<MapNews, Declined> {
@@ -77,8 +78,9 @@ impl Keeper {
 
     async fn tend(&self, leadership: Leadership) -> Result<(), Declined> {
         if !self.leader.is_founded() {
-            let frontier = Frontier::new(Epoch(rand::random()), self.first_map.clone());
-            return self.leader.propose(leadership, Entry::Found(frontier)).await.map(drop);
+            let entry = self.founder.first_entry(self.leader.is_suspended()).await;
+            let entry = entry.map_err(Declined::Failed)?;
+            return self.leader.propose(leadership, entry).await.map(drop);
         }
         if self.leader.is_sealed() {
             return Ok(());

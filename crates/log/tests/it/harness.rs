@@ -14,7 +14,7 @@ use halyard_cluster::{
 };
 use halyard_log::Bootstrap;
 use halyard_model::{CommitNo, CommitRecord, Error, Node, PartitionId, Record, Result, Role};
-use halyard_replica::{Disk, DiskConfig, Host};
+use halyard_replica::{Disk, DiskConfig, Host, ListPartitions};
 use halyard_wire::Network;
 use tempfile::TempDir;
 use tokio::{
@@ -53,12 +53,24 @@ impl TestCluster {
         let mut cluster = Self { running: BTreeMap::new(), ports: BTreeMap::new(), bootstrap, dir };
         cluster.bootstrap.nodes =
             names.iter().map(|&name| (name.into(), cluster.describe(name))).collect();
+        // These stand in for the stores until the log has been founded.
+        let stores = cluster.bootstrap.nodes.values().filter(|node| node.serves(Role::Store));
+        let mut stand_ins = Vec::from_iter(stores.map(|node| {
+            let network = Network::new(&SECRET, &node.address);
+            network.on(async |ListPartitions| Ok(Vec::new()));
+            let serving = network.serve(shared_port(&node.address).listen(16).unwrap());
+            (network, tokio::spawn(serving))
+        }));
         // A node that found its relay not yet up would go to the log for a while.
         for role in ["log", "relay", "store", "sync"] {
             let names = names.iter().filter(|name| name.starts_with(role));
             names.clone().for_each(|name| cluster.launch(name));
             for name in names {
                 cluster.node(name).await;
+            }
+            for (network, serving) in stand_ins.drain(..) {
+                network.close();
+                serving.await.unwrap();
             }
         }
         cluster

@@ -123,7 +123,7 @@ fn route(directory: &mut Directory, batch: &Batch) -> Routed {
                 let room = directory.note_typing(record, position, batch.ordered_after);
                 typed.extend(room.map(|room| (position, room)));
             }
-            Record::MapChange(_) => {}
+            Record::MapChange(_) | Record::Reign(_) => {}
         }
     }
     directory.routed = batch.frontier_after.clone();

@@ -14,7 +14,7 @@ mod tree;
 mod view;
 mod writer;
 
-use std::{io, path::PathBuf, sync::Arc};
+use std::{collections::BTreeSet, io, path::PathBuf, sync::Arc};
 
 use fjall::{
     CompressionType, Database, Keyspace, KeyspaceCreateOptions, OwnedWriteBatch, PersistMode,
@@ -164,8 +164,18 @@ impl Disk {
 
     /// The groups that have a replica here.
     pub fn groups(&self) -> io::Result<Vec<GroupId>> {
+        self.groups_with(Kind::Rows)
+    }
+
+    /// The groups other than the log that have a replica here, or imported rows.
+    pub fn partitions(&self) -> io::Result<Vec<GroupId>> {
+        let all = self.groups()?.into_iter().chain(self.groups_with(Kind::Seed)?);
+        Ok(BTreeSet::from_iter(all.filter(|group| *group != GroupId::LOG)).into_iter().collect())
+    }
+
+    fn groups_with(&self, kind: Kind) -> io::Result<Vec<GroupId>> {
         let group = |key: &[u8]| GroupId(u32::from_be_bytes([key[1], key[2], key[3], key[4]]));
-        self.raft_view().prefix(&[Kind::Rows as u8]).map(|row| Ok(group(&row?.0))).collect()
+        self.raft_view().prefix(&[kind as u8]).map(|row| Ok(group(&row?.0))).collect()
     }
 
     /// A group's rows as they are on this disk, which may be behind the group. Until its replica

@@ -12,8 +12,8 @@ use openraft::{
 };
 
 use super::{
-    Append, Appended, AskVote, InstallSnapshot, LargeAppend, Probe, Refusal, SnapshotPiece,
-    TakeOver, To,
+    Append, Appended, AskVote, InstallSnapshot, LargeAppend, ListPartitions, Probe, Refusal,
+    SnapshotPiece, TakeOver, To,
 };
 use crate::{
     disk::{Space, Tree, blocking},
@@ -31,6 +31,7 @@ pub struct Incoming {
 
 pub fn register(network: &Network, host: &Weak<Replicas>) {
     on(network, host, |host, probe: Probe| async move { host.report(probe).await });
+    on(network, host, |host, ListPartitions| async move { Ok(host.disk.partitions()?) });
     on(network, host, append);
     on(network, host, |host, LargeAppend(large)| append(host, large));
     on(network, host, vote);

@@ -57,6 +57,10 @@ pub struct Probe {
     pub node: String,
 }
 
+/// Asks for [`Disk::partitions`](crate::Disk::partitions).
+#[derive(Serialize, Deserialize)]
+pub struct ListPartitions;
+
 #[derive(Serialize, Deserialize)]
 struct Append(To, AppendEntriesRequest<Types>);
 
@@ -134,6 +138,7 @@ macro_rules! messages {
 
 messages! {
     Probe: "replica.probe", Urgent -> Report;
+    ListPartitions: "replica.list_partitions", Urgent -> Vec<GroupId>;
     Append: "replica.append", Urgent -> Appended;
     LargeAppend: "replica.large_append", Bulk -> Appended;
     AskVote: "replica.vote", Urgent -> VoteResponse<Types>;

@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use halyard_model::{Frontier, PartitionId};
+use halyard_model::{Frontier, PartitionId, WithoutReigns};
 use halyard_replica::{FORMAT_VERSION, OLDEST_FORMAT_VERSION};
 use ruma::OwnedServerName;
 use serde::{Deserialize, Serialize};
@@ -41,6 +41,7 @@ struct Contents {
     server_name: OwnedServerName,
     /// The fingerprint of the cluster's secret, which is not itself in the backup.
     cluster: String,
+    #[serde(with = "WithoutReigns")]
     frontier: Frontier,
     /// Of each partition's file.
     hashes: Vec<String>,

@@ -1,0 +1,28 @@
+//! Finds where the cluster's disks and nodes disagree about its history.
+
+use std::collections::BTreeSet;
+
+use halyard_replica::GroupId;
+use itertools::Itertools;
+
+use super::remote::{Remote, Survey};
+
+/// One line for each cause.
+pub async fn history(_remote: &Remote, survey: &Survey) -> Vec<String> {
+    if survey.is_sealed || survey.leader(GroupId::LOG).is_none() {
+        return Vec::new();
+    }
+    if !orphans(survey).is_empty() {
+        return vec!["the log is empty, but the stores hold partitions".into()];
+    }
+    let ahead = survey.answering().filter(|(_, node)| node.is_ahead_of_log);
+    let causes = ahead.map(|(name, _)| ("the log lacks what was served by", name.to_owned()));
+    let by_cause = causes.into_group_map().into_iter().sorted();
+    by_cause.map(|(cause, names)| format!("{cause} {}", names.join(", "))).collect()
+}
+
+/// The partitions that the stores hold although no log has been founded.
+pub fn orphans(survey: &Survey) -> BTreeSet<GroupId> {
+    let nodes = survey.answering().filter(|_| survey.frontier.map.version == 0);
+    nodes.flat_map(|(_, node)| node.partitions.iter().copied()).collect()
+}
