@@ -1,6 +1,6 @@
 //! Sending messages, state and redactions.
 
-use halyard_http::{ApiResult, Client, Ctx, Routes, Sender};
+use halyard_http::{ApiResult, Client, Ctx, Extract, Incoming, Routes, Sender, Services};
 use halyard_model::{Error, Json, MEMBER, Membership, Result, StateKey, Transaction};
 use halyard_protocol::rooms::{Draft, SendEvent};
 use ruma::{
@@ -25,9 +25,25 @@ pub fn routes() -> Routes {
     paths_without_state_key().fold(routes, |routes, path| routes.ruma_at(&path, send_state))
 }
 
-async fn send_message(ctx: Ctx, request: Sender<message::Request>) -> ApiResult<message::Response> {
-    let Sender(Client { user, device, body }) = request;
-    let (kind, content) = (body.event_type.to_string(), (&body.body).into());
+/// A message with its type as the client wrote it. Ruma's request renames some unstable types.
+struct Message {
+    kind: String,
+    request: Sender<message::Request>,
+}
+
+impl Extract for Message {
+    type Request = message::Request;
+    const TAKES_TURNS: bool = Sender::<message::Request>::TAKES_TURNS;
+
+    async fn extract(services: &Services, incoming: Incoming) -> ApiResult<Self> {
+        let kind = incoming.path_args[1].clone();
+        Ok(Self { kind, request: Sender::extract(services, incoming).await? })
+    }
+}
+
+async fn send_message(ctx: Ctx, message: Message) -> ApiResult<message::Response> {
+    let Message { kind, request: Sender(Client { user, device, body }) } = message;
+    let content = (&body.body).into();
     let draft = Draft { sender: user, kind, state_key: None, content };
     let transaction = Some(Transaction { device, id: body.txn_id.to_string() });
     let event = SendEvent { transaction, ..plain_send(&body.room_id, draft) };

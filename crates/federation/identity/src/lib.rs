@@ -5,7 +5,7 @@ mod untrusted;
 use std::sync::Arc;
 
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair as _};
-use halyard_model::{Error, Json, Result, SignedEvent};
+use halyard_model::{Error, Json, MEMBER, Result, SignedEvent};
 use ruma::{
     AnyKeyName, CanonicalJsonObject, OwnedEventId, OwnedServerName, OwnedServerSigningKeyId,
     OwnedSigningKeyId, RoomVersionId, ServerName,
@@ -24,6 +24,9 @@ pub const ROOM_VERSIONS: [RoomVersionId; 3] =
 
 /// The spec's limit on an event's canonical JSON, signatures included.
 pub const MAX_EVENT_BYTES: usize = 65_536;
+
+/// Synapse counts what it adds to `unsigned` towards that limit, and ruma stops a byte short of it.
+const MAX_OWN_EVENT_BYTES: usize = MAX_EVENT_BYTES - 128;
 
 /// Clones share the key.
 #[derive(Clone, Debug)]
@@ -83,7 +86,12 @@ impl Identity {
         rules: &RoomVersionRules,
     ) -> Result<SignedEvent> {
         signatures::add_content_hash_to_event(&mut event).map_err(refusal)?;
-        self.countersign(event, rules)
+        let signed = self.countersign(event, rules)?;
+        if signed.pdu.as_str().len() > MAX_OWN_EVENT_BYTES {
+            let message = format!("an event may have at most {MAX_OWN_EVENT_BYTES} bytes");
+            return Err(Error::too_large(message));
+        }
+        Ok(signed)
     }
 
     /// Adds our signature to an event that is already hashed: an invite for one of our users, or a
@@ -93,7 +101,8 @@ impl Identity {
         mut event: CanonicalJsonObject,
         rules: &RoomVersionRules,
     ) -> Result<SignedEvent> {
-        signatures::sign_event(self.server_name.as_str(), &*self.key, &mut event, &rules.redaction)
+        let redaction = rules_for(&event, rules).redaction;
+        signatures::sign_event(self.server_name.as_str(), &*self.key, &mut event, &redaction)
             .map_err(refusal)?;
         named(&event, rules)
     }
@@ -107,8 +116,24 @@ pub fn rules_of(version: &RoomVersionId) -> Result<RoomVersionRules> {
     })
 }
 
+/// The rules under which ruma redacts, signs and verifies this event as Synapse does.
+pub fn rules_for(event: &CanonicalJsonObject, rules: &RoomVersionRules) -> RoomVersionRules {
+    let of_member = |name| {
+        event.get("type")?.as_str().filter(|kind| *kind == MEMBER)?;
+        event.get("content")?.as_object()?.get(name)
+    };
+    let mut rules = rules.clone();
+    // Only a join needs its authoriser's signature. Clients copy the key into bans, for one.
+    rules.signatures.check_join_authorised_via_users_server &=
+        of_member("membership").is_some_and(|membership| membership.as_str() == Some("join"));
+    // What is no object has no `signed` to keep.
+    rules.redaction.keep_room_member_third_party_invite_signed &=
+        of_member("third_party_invite").is_some_and(|proof| proof.is_object());
+    rules
+}
+
 pub fn event_id(event: &CanonicalJsonObject, rules: &RoomVersionRules) -> Result<OwnedEventId> {
-    let hash = signatures::reference_hash(event, rules).map_err(refusal)?;
+    let hash = signatures::reference_hash(event, &rules_for(event, rules)).map_err(refusal)?;
     Ok(format!("${hash}").try_into().expect("a reference hash makes an event id"))
 }
 
@@ -161,6 +186,28 @@ mod tests {
             json!(object)["signatures"]["domain"][identity.key_id().as_str()],
             "K8280/U9SSy9IVtjBuVeLr+HpOB4BQFWbg+UZaADMtTdGYI7Geitb76LTrr5QV/7Xg4ahLwYGYZzuHGZKM5ZAQ"
         );
+    }
+
+    #[test]
+    fn leaves_room_in_an_event_for_what_other_servers_add() {
+        let sign = |bytes: usize| {
+            let event = json!({"type": "m", "content": {"body": "x".repeat(bytes)}});
+            let event = serde_json::from_value(event).unwrap();
+            spec_identity().sign_event(event, &RoomVersionRules::V11)
+        };
+        let largest = 65_408 - sign(0).unwrap().pdu.as_str().len();
+        assert!(sign(largest).is_ok());
+        assert!(matches!(sign(largest + 1), Err(Error::Refused { status: 413, .. })));
+    }
+
+    #[test]
+    fn a_third_party_invite_that_is_no_object_is_no_part_of_an_id() {
+        let id = |content| {
+            let event = serde_json::from_value(json!({"type": MEMBER, "content": content}));
+            event_id(&event.unwrap(), &RoomVersionRules::V11).unwrap()
+        };
+        assert_eq!(id(json!({"third_party_invite": 7})), id(json!({})));
+        assert_ne!(id(json!({"third_party_invite": {"signed": 7}})), id(json!({})));
     }
 
     #[test]

@@ -10,7 +10,7 @@ use std::{
 };
 
 use futures::{StreamExt, future::join_all, stream};
-use halyard_identity::{named, nests_too_deeply};
+use halyard_identity::{named, nests_too_deeply, rules_for};
 use halyard_model::{Error, Json, MEMBER, Membership, Result, SignedEvent};
 use halyard_protocol::outgoing::ServerKey;
 use ruma::{
@@ -82,7 +82,7 @@ struct Fields {
     #[serde(rename = "type")]
     kind: String,
     state_key: Option<String>,
-    origin_server_ts: u64,
+    origin_server_ts: i64,
     prev_events: Vec<OwnedEventId>,
     auth_events: Vec<OwnedEventId>,
     signatures: BTreeMap<String, BTreeMap<String, serde::de::IgnoredAny>>,
@@ -203,6 +203,7 @@ fn parse(raw: &RawValue, room: &RoomId, rules: &RoomVersionRules) -> Result<Unve
     if !in_room {
         return Err(malformed(format!("the event is not in {room}")));
     }
+    let rules = rules_for(&object, rules);
     let signers =
         signatures::required_server_signatures_to_verify_event(&object, &rules.signatures)
             .map_err(|error| malformed(error.to_string()))?;
@@ -212,7 +213,8 @@ fn parse(raw: &RawValue, room: &RoomId, rules: &RoomVersionRules) -> Result<Unve
             let unsigned = Error::forbidden(format!("{server} has not signed the event"));
             return Err((Some(signed.id.clone()), unsigned));
         }
-        let need = Need::Event { keys: keys.into_keys().collect(), at_ms: fields.origin_server_ts };
+        let at_ms = fields.origin_server_ts.try_into().unwrap_or(0);
+        let need = Need::Event { keys: keys.into_keys().collect(), at_ms };
         Ok((server, need))
     });
     let needs = needs.collect::<Result<_, _>>()?;
@@ -229,6 +231,7 @@ fn verify(event: Unverified, keys: &Keys, rules: &RoomVersionRules) -> Result<Pd
     let valid_keys: PublicKeyMap = valid_keys.collect();
     // Parsed again, because 80,000 parsed events would take ten times the memory of their text.
     let mut object: CanonicalJsonObject = pdu.signed.pdu.parse().expect("we wrote it");
+    let rules = &rules_for(&object, rules);
     let dropped = |why: String| (Some(pdu.signed.id.clone()), Error::forbidden(why));
     let verified = signatures::verify_event(&valid_keys, &object, rules)
         .map_err(|error| dropped(format!("the event's signature does not hold: {error}")))?;
