@@ -205,7 +205,7 @@ impl Guest<'_> {
         let request = send_knock::Request::new(room.into(), event.id.clone(), event.pdu.to_raw());
         let shown = services.peers.send(&server, request).await?.knock_room_state;
         let shown = preview::check(services, room, &rules_of(&version)?, shown).await;
-        let stripped_state = Some(preview::strip(&shown));
+        let stripped_state = Some(shown);
         let record = RecordMembership { room: room.into(), version, event, stripped_state };
         services.cluster.write(record).await
     }

@@ -12,10 +12,13 @@ use halyard_protocol::{
 };
 use ruma::{
     OwnedEventId, OwnedUserId, RoomId, RoomVersionId,
-    api::federation::membership::create_invite::v2,
+    api::{
+        IncomingRequest, Metadata, error::DeserializationError,
+        federation::membership::create_invite::v2,
+    },
 };
 use serde::Deserialize;
-use serde_json::{Value, json};
+use serde_json::{Value, json, value::RawValue};
 
 use crate::{
     host::incompatible,
@@ -53,8 +56,36 @@ pub async fn invite(services: &Services, room: &RoomId, draft: Draft) -> Result<
     Ok(id)
 }
 
-pub async fn receive(ctx: Ctx, request: Signed<v2::Request>) -> ApiResult<v2::Response> {
-    let Signed { origin, body } = request;
+/// Ruma's request, except that `invite_room_state` may be left out, as the spec allows.
+pub struct Invitation(v2::Request);
+
+impl Metadata for Invitation {
+    const METHOD: http::Method = v2::Request::METHOD;
+    const RATE_LIMITED: bool = v2::Request::RATE_LIMITED;
+    const PATH_BUILDER: Self::PathBuilder = v2::Request::PATH_BUILDER;
+    type Authentication = <v2::Request as Metadata>::Authentication;
+    type PathBuilder = <v2::Request as Metadata>::PathBuilder;
+}
+
+impl IncomingRequest for Invitation {
+    type EndpointError = <v2::Request as IncomingRequest>::EndpointError;
+    type OutgoingResponse = v2::Response;
+
+    fn try_from_http_request_inner(
+        request: http::Request<&[u8]>,
+        path_args: &[&str],
+    ) -> Result<Self, DeserializationError> {
+        let (parts, body) = request.into_parts();
+        let mut fields: BTreeMap<String, &RawValue> = serde_json::from_slice(body)?;
+        fields.entry("invite_room_state".into()).or_insert(serde_json::from_str("[]")?);
+        let body = serde_json::to_vec(&fields)?;
+        let request = http::Request::from_parts(parts, &body[..]);
+        v2::Request::try_from_http_request_inner(request, path_args).map(Self)
+    }
+}
+
+pub async fn receive(ctx: Ctx, request: Signed<Invitation>) -> ApiResult<v2::Response> {
+    let Signed { origin, body: Invitation(body) } = request;
     let (room, version) = (body.room_id, body.room_version);
     let rules = rules_of(&version).map_err(|_| incompatible(&version))?;
     let known = ctx.read(AdmitServer { room: room.clone(), server: origin.clone() }).await?;
@@ -81,11 +112,8 @@ pub async fn receive(ctx: Ctx, request: Signed<v2::Request>) -> ApiResult<v2::Re
     let event = invite.signed.pdu.parse().map_err(Error::bad_json)?;
     let event = ctx.peers.identity().countersign(event, &rules)?;
     let response = v2::Response::new(event.pdu.to_raw());
-    // In a room that we are in, the invite comes by transaction and faces the auth rules.
-    if !is_resident(&ctx, &room).await? {
-        let stripped_state = Some(preview::strip(&preview));
-        ctx.cluster.write(RecordMembership { room, version, event, stripped_state }).await?;
-    }
+    let stripped_state = Some(preview);
+    ctx.cluster.write(RecordMembership { room, version, event, stripped_state }).await?;
     Ok(response)
 }
 

@@ -3,11 +3,11 @@
 use futures::future::try_join_all;
 use halyard_answer::OUTLINE;
 use halyard_http::Services;
+use halyard_identity::{MAX_EVENT_BYTES, nests_too_deeply};
 use halyard_model::{Json, Result, StateKey};
-use halyard_peers::Pdu;
 use halyard_protocol::rooms::Walk;
 use ruma::{
-    RoomId, UserId, api::federation::membership::RawStrippedState,
+    OwnedUserId, RoomId, UserId, api::federation::membership::RawStrippedState,
     room_version_rules::RoomVersionRules,
 };
 use serde::{Deserialize, Serialize};
@@ -31,33 +31,35 @@ pub async fn of_room(
     Ok(found.into_iter().flat_map(|found| raw(found.events)).map(RawStrippedState::Pdu).collect())
 }
 
-/// The entries that are signed state events of this room. Nothing vouches for the others.
+/// A state event in the form that clients get.
+#[derive(Serialize, Deserialize)]
+struct Stripped {
+    content: Box<RawValue>,
+    sender: OwnedUserId,
+    state_key: String,
+    r#type: String,
+}
+
+/// The entries that clients can use. A whole event must be a signed one of this room. Servers from
+/// before spec v1.16 send them stripped, which leaves only their form to check.
 pub async fn check(
     services: &Services,
     room: &RoomId,
     rules: &RoomVersionRules,
     entries: Vec<RawStrippedState>,
-) -> Vec<Pdu> {
-    let signed = entries.into_iter().take(MAX_EVENTS).filter_map(|entry| match entry {
-        RawStrippedState::Pdu(event) => Some(event),
-        _ => None,
-    });
-    let mut passed = services.peers.check_events(room, rules, signed.collect()).await.passed;
-    passed.retain(|event| event.state_key.is_some());
-    passed
-}
-
-/// In the form that clients get.
-pub fn strip(events: &[Pdu]) -> Json {
-    #[derive(Serialize, Deserialize)]
-    struct Stripped<'a> {
-        #[serde(borrow)]
-        content: &'a RawValue,
-        sender: String,
-        state_key: String,
-        r#type: String,
+) -> Json {
+    let (mut signed, mut shown) = (Vec::new(), Vec::new());
+    for entry in entries.into_iter().take(MAX_EVENTS) {
+        match entry {
+            RawStrippedState::Pdu(event) => signed.push(event),
+            stripped => shown.push(Json::of(&stripped)),
+        }
     }
-
-    let stripped = events.iter().filter_map(|event| event.signed.pdu.parse::<Stripped>().ok());
-    Json::of(&stripped.collect::<Vec<_>>())
+    let passed = services.peers.check_events(room, rules, signed).await.passed;
+    shown.extend(passed.into_iter().map(|event| event.signed.pdu));
+    let events = shown.iter().filter(|event| event.as_str().len() <= MAX_EVENT_BYTES);
+    let is_usable = |event: &Stripped| {
+        event.content.get().starts_with('{') && !nests_too_deeply(event.content.get().as_bytes())
+    };
+    Json::of(&Vec::from_iter(events.filter_map(|event| event.parse().ok()).filter(is_usable)))
 }

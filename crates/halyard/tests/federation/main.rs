@@ -2,6 +2,7 @@
 //! servers are in `interop/`.
 
 mod backfill;
+mod converging;
 mod receiving;
 mod sending;
 mod serving;

@@ -17,6 +17,7 @@ mod cross_signing;
 mod device_keys;
 mod devices;
 mod inbox;
+mod introductions;
 mod pre_keys;
 mod registration_tokens;
 mod signed;
@@ -26,6 +27,7 @@ mod whereabouts;
 pub use announcements::{AnnounceKeys, AnnounceProfile, LeaveRooms};
 use halyard_model::{Error, Result};
 use halyard_partition::Builder;
+pub use introductions::IntroduceDevices;
 use ruma::ServerName;
 
 pub fn register(builder: &mut Builder, server_name: &ServerName) {
@@ -38,6 +40,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
     device_keys::register(builder);
     devices::register(builder);
     inbox::register(builder);
+    introductions::register(builder, server_name);
     pre_keys::register(builder);
     registration_tokens::register(builder);
 }

@@ -91,3 +91,9 @@ impl Graph<'_> {
         }
     }
 }
+
+impl crate::Head {
+    pub fn has_local_members(&self) -> bool {
+        self.joined_local > 0
+    }
+}

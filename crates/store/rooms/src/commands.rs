@@ -11,6 +11,7 @@ use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, RoomVersionId};
 use serde_json::Value;
 
 use crate::{
+    invites,
     tables::TRANSACTIONS,
     turn::{Turn, unknown_room},
 };
@@ -103,9 +104,13 @@ pub fn receive_events(server: &Server, txn: &mut Txn, command: ReceiveEvents) ->
 }
 
 pub fn record_membership(server: &Server, txn: &mut Txn, command: RecordMembership) -> Result<()> {
-    let RecordMembership { room, version, event, stripped_state } = command;
+    let RecordMembership { room, version, event, stripped_state } = command.clone();
     let mut turn = Turn::new(server, txn, &room).with_version(&version)?;
-    turn.run(|graph| graph.record_membership(&event, stripped_state))
+    turn.run(|graph| graph.record_membership(&event, stripped_state))?;
+    if turn.head().is_some_and(Head::has_local_members) {
+        invites::hold(turn.txn, command);
+    }
+    Ok(())
 }
 
 /// `is_long` holds for a restricted join too: it may search all our members for one to vouch for it.

@@ -5,6 +5,7 @@
 
 mod cache;
 mod commands;
+mod invites;
 mod queries;
 mod tables;
 mod turn;
@@ -18,6 +19,7 @@ use halyard_partition::{Builder, Txn, View};
 /// `Server::new(identity)` resolves state as the spec says.
 pub fn register(builder: &mut Builder, server: Server) {
     let server = Arc::new(server);
+    invites::register(builder);
     builder
         .command(command(&server, commands::create_room))
         .command(command(&server, commands::send_event))

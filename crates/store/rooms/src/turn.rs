@@ -1,13 +1,15 @@
 //! One command's turn at a room: opens its graph, and commits what was added to it.
 
+use halyard_accounts::IntroduceDevices;
 use halyard_graph::{Change, Graph, Head, Server};
 use halyard_history::{HistoryMemo, RoomChange};
-use halyard_model::{Error, Result};
+use halyard_model::{Delta, Error, Membership, Result};
 use halyard_partition::Txn;
-use ruma::{EventId, RoomId, RoomVersionId};
+use ruma::{EventId, RoomId, RoomVersionId, UserId};
 
 use crate::{
     cache::{CachedRows, RoomCache},
+    invites,
     tables::{self, HEADS, RoomRows},
 };
 
@@ -56,6 +58,7 @@ impl<'a> Turn<'a> {
     pub fn run<R>(&mut self, work: impl FnOnce(&mut Graph) -> Result<R>) -> Result<R> {
         let head = self.head().cloned().ok_or_else(unknown_room)?;
         let had_remote_members = head.has_remote_members();
+        let had_local_members = head.has_local_members();
         let unkept = RoomCache::new(Head::new(head.version.clone()));
         let cache = self.cache.as_deref().unwrap_or(&unkept);
         let storage = CachedRows { cache, rows: RoomRows { rows: self.txn, room: self.room } };
@@ -69,6 +72,9 @@ impl<'a> Turn<'a> {
             let mut cache = self.cache.take().unwrap_or_else(|| Box::new(unkept));
             let is_federated = had_remote_members || writes.head.has_remote_members();
             self.publish(change, is_federated, &mut cache.history);
+            if had_local_members && !writes.head.has_local_members() {
+                invites::release(self.txn, self.room);
+            }
             self.cache.insert(cache).absorb(writes);
             self.new_head = None;
         }
@@ -87,6 +93,10 @@ impl<'a> Turn<'a> {
             departing,
             welcome,
         } = change;
+        if is_federated {
+            invites::forget_arrived(self.txn, self.room, &deltas);
+            self.introduce_joiners(&deltas);
+        }
         let ours = &self.server.identity.server_name;
         metrics::counter!("halyard_room_events_total").increment(timeline.len() as u64);
         let earlier = self.gap_before.map(|event| (event.to_owned(), earlier));
@@ -103,6 +113,20 @@ impl<'a> Turn<'a> {
         halyard_outgoing::send_pdus(self.txn, destinations, outgoing);
         if let Some((newcomer, tips)) = welcome {
             halyard_outgoing::send_pdus(self.txn, vec![newcomer], tips);
+        }
+    }
+
+    fn introduce_joiners(&mut self, deltas: &[Delta]) {
+        const JOINED: Option<Membership> = Some(Membership::Join);
+        let joins = deltas.iter().filter(|Delta { old, new, .. }| {
+            new.as_ref().and_then(|new| new.membership) == JOINED
+                && old.as_ref().and_then(|old| old.membership) != JOINED
+        });
+        let users = joins.filter_map(|join| UserId::parse(&join.key.key).ok());
+        let users =
+            Vec::from_iter(users.filter(|user| self.server.identity.is_ours(user.server_name())));
+        if !users.is_empty() {
+            self.txn.enqueue(&IntroduceDevices { room: self.room.to_owned(), users });
         }
     }
 }

@@ -1,0 +1,92 @@
+//! Tells a room's servers of the devices of local users who have joined it.
+//!
+//! A server hears of a user's changes of keys only while they share a room, so whatever it cached in
+//! an earlier one may be stale.
+
+use std::collections::BTreeSet;
+
+use halyard_model::{Frontier, Json, Membership, Result};
+use halyard_partition::{Builder, Job};
+use halyard_protocol::{
+    accounts::ReadKeys,
+    history::{MemberRoom, ReadServers},
+    outgoing::QueueEdu,
+};
+use ruma::{
+    OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, ServerName, UInt, UserId,
+    api::federation::transactions::edu::{DeviceListUpdateContent, Edu},
+    serde::Raw,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::whereabouts::Whereabouts;
+
+/// How many of a user's earlier rooms are searched for servers that need not be told.
+const ROOMS_SEARCHED: usize = 32;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IntroduceDevices {
+    pub room: OwnedRoomId,
+    pub users: Vec<OwnedUserId>,
+}
+
+impl Job for IntroduceDevices {
+    const NAME: &'static str = "IntroduceDevices";
+}
+
+pub fn register(builder: &mut Builder, us: &ServerName) {
+    let us = us.to_owned();
+    builder.job(move |cluster, job| introduce(Whereabouts { cluster, us: us.clone() }, job));
+}
+
+async fn introduce(finder: Whereabouts, job: IntroduceDevices) -> Result<()> {
+    let cluster = &finder.cluster;
+    let frontier = cluster.frontier().await?;
+    for user in job.users {
+        let partition = frontier.map.partition_of(user.as_str());
+        let read = ReadKeys { users: vec![user.clone()], with_names: false };
+        let keys = cluster.read_partition(&frontier, partition, read).await?.pop();
+        let Some(keys) = keys.filter(|keys| !keys.devices.is_empty()) else { continue };
+        let destinations = new_servers(&finder, &frontier, &job.room, &user).await?;
+        if destinations.is_empty() {
+            continue;
+        }
+        for (device, identity) in keys.devices {
+            // With no `prev_id`, a server that has cached the list fetches all of it again.
+            let stream_id = UInt::new_saturating(keys.stream_id);
+            let mut update = DeviceListUpdateContent::new(user.clone(), device, stream_id);
+            update.keys = Some(Raw::from(&identity));
+            let edu = Json::of(&Edu::DeviceListUpdate(update));
+            let (owner, destinations) = (user.to_string(), destinations.clone());
+            cluster.write(QueueEdu { owner, destinations, edu }).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Only rooms joined earlier count as shared, or two joins at once would each leave it to the other.
+async fn new_servers(
+    finder: &Whereabouts,
+    frontier: &Frontier,
+    room: &RoomId,
+    user: &UserId,
+) -> Result<Vec<OwnedServerName>> {
+    let servers_of =
+        |room: &RoomId| finder.cluster.read(frontier, ReadServers { room: room.into() });
+    let mut rooms = finder.rooms_of(frontier, user, &[Membership::Join]).await?;
+    rooms.sort_by_key(|room: &MemberRoom| room.memberships.last().map(|joined| joined.position));
+    let Some(earlier) = rooms.iter().position(|joined| joined.room == room) else {
+        return Ok(Vec::new());
+    };
+    let mut servers = BTreeSet::from_iter(servers_of(room).await?);
+    servers.remove(&finder.us);
+    for shared in rooms[..earlier].iter().rev().take(ROOMS_SEARCHED) {
+        if servers.is_empty() {
+            break;
+        }
+        for server in servers_of(&shared.room).await? {
+            servers.remove(&server);
+        }
+    }
+    Ok(servers.into_iter().collect())
+}

@@ -1,0 +1,71 @@
+//! Keeps the invites that other servers hand us while we are in their room.
+//!
+//! Such an invite should come again by transaction, and face the auth rules. But it may have
+//! overtaken the event that takes our last member out, and then nothing more is sent to us. So it is
+//! held until it arrives, or until we leave and it becomes an invite from outside like any other.
+
+use halyard_model::{Delta, Json, Membership, SignedEvent};
+use halyard_partition::{Builder, Job, Table, Txn};
+use halyard_protocol::rooms::RecordMembership;
+use ruma::{OwnedRoomId, RoomId, RoomVersionId};
+use serde::{Deserialize, Serialize};
+
+/// By invitee, so a later invite replaces an earlier one.
+const HELD: Table<(OwnedRoomId, String), HeldInvite> = Table::new(79);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct HeldInvite {
+    room: OwnedRoomId,
+    version: RoomVersionId,
+    event: SignedEvent,
+    stripped_state: Option<Json>,
+}
+
+impl Job for HeldInvite {
+    const NAME: &'static str = "HeldInvite";
+}
+
+pub fn register(builder: &mut Builder) {
+    builder.job(|cluster, HeldInvite { room, version, event, stripped_state }| async move {
+        match cluster.write(RecordMembership { room, version, event, stripped_state }).await {
+            Err(error) if error.is_refusal() => Ok(()),
+            outcome => outcome,
+        }
+    });
+}
+
+/// Does nothing for a knock or a leave.
+pub fn hold(txn: &mut Txn, record: RecordMembership) {
+    #[derive(Deserialize)]
+    struct Member {
+        state_key: String,
+        content: serde_json::Value,
+    }
+
+    let RecordMembership { room, version, event, stripped_state } = record;
+    if let Ok(Member { state_key, content }) = event.pdu.parse()
+        && content["membership"] == "invite"
+    {
+        let invite = HeldInvite { room, version, event, stripped_state };
+        HELD.put(txn, (&invite.room, &state_key), &invite);
+    }
+}
+
+pub fn forget_arrived(txn: &mut Txn, room: &RoomId, deltas: &[Delta]) {
+    for Delta { key, new, .. } in deltas {
+        if let Some(new) = new.as_ref().filter(|new| new.membership == Some(Membership::Invite))
+            && HELD.get(txn, (room, &key.key)).is_some_and(|held| held.event.id == new.id)
+        {
+            HELD.delete(txn, (room, &key.key));
+        }
+    }
+}
+
+/// The graph passes over any that it has judged meanwhile. The jobs are awaited, so that an invite
+/// is in place before the next transaction can withdraw it.
+pub fn release(txn: &mut Txn, room: &RoomId) {
+    for row in Vec::from_iter(HELD.scan(txn, (room,))) {
+        HELD.delete(txn, (room, &row.key.1));
+        txn.enqueue_awaited(&row.value);
+    }
+}
