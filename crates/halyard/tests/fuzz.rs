@@ -3,7 +3,9 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use halyard_answer::{DeviceTag, Filter, PageToken, SyncToken, Tokens};
-use halyard_model::{AccessToken, Commit, Cursor, Epoch, Frontier, Position, Record, TypingRecord};
+use halyard_model::{
+    AccessToken, Commit, Cursor, Epoch, Era, Frontier, Position, Record, TypingRecord,
+};
 use halyard_partition::{Table, testing::MemoryPartition};
 use halyard_protocol::{Read, Write, history::ReadState, rooms::ReceiveEvents};
 use proptest::{collection::vec, prelude::*, sample::Index};
@@ -62,9 +64,9 @@ proptest! {
     #[test]
     fn a_sync_token_reads_back_and_no_other_text_does(fields: [u64; 3], edits in edits()) {
         let tokens = Tokens::new(&[1; 32]);
-        let [epoch, position, to_device] = fields;
+        let [era, position, to_device] = fields;
         let device = DeviceTag::of(user_id!("@ann:here"), "PHONE".into());
-        let token = SyncToken { epoch: Epoch(epoch), position: Position(position), to_device, device };
+        let token = SyncToken { era: Era(era), position: Position(position), to_device, device };
         let text = tokens.print_sync(token);
         prop_assert_eq!(tokens.parse_sync(&text), Ok(token));
         let other = edited(&text, edits);
@@ -75,10 +77,11 @@ proptest! {
     fn a_page_token_reads_back_and_no_other_text_does(position: u64, index: i64, edits in edits()) {
         let tokens = Tokens::new(&[1; 32]);
         let token = PageToken::before(Cursor { position: Position(position), index });
-        let text = tokens.print_page(token, Epoch(7));
-        prop_assert_eq!(tokens.parse_page(&text, Epoch(7)), Ok(token));
+        let log = Frontier::new(Epoch(7), Default::default());
+        let text = tokens.print_page(token, &log);
+        prop_assert_eq!(tokens.parse_page(&text, &log), Ok(token));
         let other = edited(&text, edits);
-        prop_assert_eq!(tokens.parse_page(&other, Epoch(7)).is_ok(), other == text);
+        prop_assert_eq!(tokens.parse_page(&other, &log).is_ok(), other == text);
     }
 
     #[test]

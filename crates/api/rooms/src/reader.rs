@@ -136,11 +136,11 @@ impl Reader {
     pub fn parse_token(&self, text: Option<&str>) -> Result<Option<PageToken>> {
         let tokens = self.ctx.worker.tokens();
         let text = text.filter(|text| !text.is_empty());
-        text.map(|text| tokens.parse_page(text, self.frontier.epoch)).transpose()
+        text.map(|text| tokens.parse_page(text, &self.frontier)).transpose()
     }
 
     pub fn print_token(&self, token: PageToken) -> String {
-        self.ctx.worker.tokens().print_page(token, self.frontier.epoch)
+        self.ctx.worker.tokens().print_page(token, &self.frontier)
     }
 
     async fn visibility_at(&self, at: Position) -> Result<Visibility> {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use halyard_model::{AccountData, Count, Json, KeyCounts, Receipt};
+use halyard_model::{AccountData, Count, Frontier, Json, KeyCounts, Receipt};
 use ruma::RoomId;
 use serde_json::{Value, value::RawValue};
 
@@ -31,6 +31,7 @@ pub struct Response<'a> {
     pub question: &'a Question<'a>,
     pub dialect: Dialect,
     pub tokens: &'a Tokens,
+    pub frontier: &'a Frontier,
     pub next_batch: SyncToken,
     pub key_counts: &'a KeyCounts,
 }
@@ -115,7 +116,7 @@ impl Response<'_> {
             out.field("limited").value(&timeline.limited);
             let first = shown.clone().next();
             let start = first.map_or(timeline.end, |first| PageToken::before(first.entry.cursor));
-            out.field("prev_batch").plain(&self.tokens.print_page(start, self.next_batch.epoch));
+            out.field("prev_batch").plain(&self.tokens.print_page(start, self.frontier));
         });
         if trusts_timeline && !timeline.limited {
             for event in shown.map(|placed| &placed.shown.event) {

@@ -2,10 +2,11 @@
 //!
 //! A token is a letter for its kind, a digit for its format version, and base64url fields that end
 //! in a checksum keyed with the cluster's secret. So any worker can read any other's tokens, and
-//! one that this server never issued is refused instead of being mistaken for a position.
+//! one that this server never issued is refused instead of being mistaken for a position. Each
+//! carries the era of its position, which shows whether the history that it points into was lost.
 
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
-use halyard_model::{Cursor, Epoch, Error, Position, Result};
+use halyard_model::{Cursor, Era, Error, Frontier, Position, Result};
 use ruma::{DeviceId, UserId};
 
 const VERSION: char = '1';
@@ -16,7 +17,7 @@ const CHECKSUM_BYTES: usize = 8;
 /// What a device has been given so far.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SyncToken {
-    pub epoch: Epoch,
+    pub era: Era,
     pub position: Position,
     /// The number of the last to-device message that `device` was sent.
     pub to_device: u64,
@@ -78,31 +79,32 @@ impl Tokens {
     }
 
     pub fn print_sync(&self, token: SyncToken) -> String {
-        self.print(SYNC, [token.epoch.0, token.position.0, token.to_device, token.device.0])
+        self.print(SYNC, [token.era.0, token.position.0, token.to_device, token.device.0])
     }
 
     pub fn parse_sync(&self, text: &str) -> Result<SyncToken> {
-        let [epoch, position, to_device, device] = self.parse(SYNC, text)?;
-        let (epoch, position, device) = (Epoch(epoch), Position(position), DeviceTag(device));
-        Ok(SyncToken { epoch, position, to_device, device })
+        let [era, position, to_device, device] = self.parse(SYNC, text)?;
+        let (era, position, device) = (Era(era), Position(position), DeviceTag(device));
+        Ok(SyncToken { era, position, to_device, device })
     }
 
-    pub fn print_page(&self, token: PageToken, epoch: Epoch) -> String {
-        self.print(PAGE, [epoch.0, token.0.position.0, token.0.index.cast_unsigned(), 0])
+    pub fn print_page(&self, token: PageToken, frontier: &Frontier) -> String {
+        let Cursor { position, index } = token.0;
+        self.print(PAGE, [frontier.era_at(position).0, position.0, index.cast_unsigned(), 0])
     }
 
     /// Reads a pagination token, or a sync token as the point after all that it covers.
-    pub fn parse_page(&self, text: &str, epoch: Epoch) -> Result<PageToken> {
-        let (issued_in, cursor) = if text.starts_with(SYNC) {
+    pub fn parse_page(&self, text: &str, frontier: &Frontier) -> Result<PageToken> {
+        let (era, cursor) = if text.starts_with(SYNC) {
             let token = self.parse_sync(text)?;
-            (token.epoch, Cursor::end_of(token.position))
+            (token.era, Cursor::end_of(token.position))
         } else {
-            let [epoch, position, index, _] = self.parse(PAGE, text)?;
-            (Epoch(epoch), Cursor { position: Position(position), index: index.cast_signed() })
+            let [era, position, index, _] = self.parse(PAGE, text)?;
+            (Era(era), Cursor { position: Position(position), index: index.cast_signed() })
         };
-        if issued_in != epoch {
+        if !frontier.admits(era, cursor.position) {
             return Err(Error::invalid_param(
-                "The token is from before this server was restored from a backup; sync for a new one",
+                "The token is from before this server was restored or rolled back; sync for a new one",
             ));
         }
         Ok(PageToken(cursor))
@@ -155,13 +157,18 @@ fn number(bytes: &[u8], index: usize) -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use halyard_model::Epoch;
     use ruma::user_id;
 
     use super::*;
 
+    fn log(epoch: u64) -> Frontier {
+        Frontier::new(Epoch(epoch), Default::default())
+    }
+
     fn token() -> SyncToken {
         let device = DeviceTag::of(user_id!("@ann:here"), "PHONE".into());
-        SyncToken { epoch: Epoch(7), position: Position(41), to_device: 3, device }
+        SyncToken { era: Era(7), position: Position(41), to_device: 3, device }
     }
 
     #[test]
@@ -169,7 +176,7 @@ mod tests {
         let tokens = Tokens::new(&[1; 32]);
         let text = tokens.print_sync(token());
         assert_eq!(tokens.parse_sync(&text), Ok(token()));
-        let page = tokens.parse_page(&text, Epoch(7)).unwrap();
+        let page = tokens.parse_page(&text, &log(7)).unwrap();
         assert_eq!(page.lower_bound(), Cursor::end_of(Position(41)));
         assert_eq!(page.position(), Position(41));
     }
@@ -178,8 +185,8 @@ mod tests {
     fn a_page_token_lies_between_two_events() {
         let tokens = Tokens::new(&[1; 32]);
         let event = Cursor { position: Position(9), index: 0 };
-        let text = tokens.print_page(PageToken::before(event), Epoch(7));
-        let page = tokens.parse_page(&text, Epoch(7)).unwrap();
+        let text = tokens.print_page(PageToken::before(event), &log(7));
+        let page = tokens.parse_page(&text, &log(7)).unwrap();
         assert_eq!(page.upper_bound(), event);
         assert!(page.lower_bound() < event);
         assert_eq!(page.position(), Position(8));
@@ -195,6 +202,6 @@ mod tests {
         }
         assert!(cause(&ours.replacen('1', "2", 1)).contains("format version 2"));
         assert!(cause(&Tokens::new(&[2; 32]).print_sync(token())).contains("another server's"));
-        assert!(tokens.parse_page(&ours, Epoch(8)).unwrap_err().to_string().contains("restored"));
+        assert!(tokens.parse_page(&ours, &log(8)).unwrap_err().to_string().contains("restored"));
     }
 }

@@ -62,7 +62,7 @@ pub struct Own {
 /// ahead of it cannot have come from a faster worker.
 pub fn since(token: &SyncToken, frontier: &Frontier) -> Result<Since> {
     match token.position {
-        _ if token.epoch != frontier.epoch => Ok(Since::LostEpoch),
+        position if !frontier.admits(token.era, position) => Ok(Since::LostEpoch),
         position if position <= frontier.position => Ok(Since::Position(position)),
         _ => Err(Error::invalid_param(
             "The token was never issued: it is ahead of this server's log",
@@ -144,8 +144,9 @@ impl<B: Backend> Poll<'_, B> {
             question,
             dialect: self.params.dialect,
             tokens: shared.tokens(),
+            frontier: &frontier,
             next_batch: SyncToken {
-                epoch: frontier.epoch,
+                era: frontier.era(),
                 position: upto,
                 to_device,
                 device: own.tag,

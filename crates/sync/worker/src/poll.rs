@@ -118,7 +118,7 @@ impl<'a, B: Backend> Poll<'a, B> {
             return false;
         };
         let filter = self.params.filter();
-        token.epoch == now.epoch
+        now.admits(token.era, token.position)
             && token.position <= now.position
             && !self.shared.is_stalled.load(Relaxed)
             && user.is_unchanged_since(token.position.max(quiet_upto), |account| {

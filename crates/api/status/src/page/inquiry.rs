@@ -58,7 +58,7 @@ pub async fn answer(monitor: &Shared, question: &Question) -> Result<Findings> {
     let cluster = monitor.cluster.get().ok_or_else(|| Error::unavailable("waiting for the log"))?;
     let frontier = cluster.frontier().await?;
     let since = Some(question.since.trim()).filter(|token| !token.is_empty());
-    let since = since.map(|token| monitor.tokens.parse_page(token, frontier.epoch)).transpose()?;
+    let since = since.map(|token| monitor.tokens.parse_page(token, &frontier)).transpose()?;
 
     let outline = cluster.read(&frontier, ReadOutline { room: room.clone(), around }).await?;
     let outline = outline.ok_or_else(|| Error::not_found("This server does not know the room."))?;

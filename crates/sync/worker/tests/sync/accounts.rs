@@ -156,7 +156,8 @@ async fn a_token_of_another_epoch_gets_a_reset_that_acknowledges_nothing() {
     world.commit("r", Change::resolving(StateKey::member(user("bob")), None), |_| {});
     send_to_device(&world, "ann", 1);
     let token = worker.tokens().parse_sync(ann.params.since.as_ref().unwrap()).unwrap();
-    let lost = SyncToken { epoch: Epoch(9), position: Position(500), to_device: 7, ..token };
+    let lost =
+        SyncToken { era: halyard_model::Era(9), position: Position(500), to_device: 7, ..token };
     ann.params.since = Some(worker.tokens().print_sync(lost));
     let response = ann.sync(&worker).await;
     assert_eq!(response["org.halyard.reset"], true);

@@ -96,8 +96,10 @@ async fn a_gap_or_the_limit_makes_the_timeline_limited_just_before_prev_batch() 
     let response = ann.sync(&worker).await;
     let timeline = &joined(&response, "r")["timeline"];
     assert_eq!((bodies(&response, "r"), &timeline["limited"]), (vec!["2", "3"], &json!(true)));
-    let page =
-        worker.tokens().parse_page(timeline["prev_batch"].as_str().unwrap(), Epoch(1)).unwrap();
+    let page = worker
+        .tokens()
+        .parse_page(timeline["prev_batch"].as_str().unwrap(), &world.lock().frontier)
+        .unwrap();
     assert_eq!(page.upper_bound(), Cursor { position: world.position(), index: 1 });
 
     world.send("r", [message("bob", "before the gap")]);
