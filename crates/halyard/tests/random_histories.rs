@@ -92,8 +92,11 @@ async fn check_history(seed: u64, cluster: &Cluster, devices: &[Device]) -> Resu
     let kinds = saved[0].len();
 
     let mut exact_pairs = 0;
-    for (step, delivery) in history.deliveries(seed, seed % 2 == 1).into_iter().enumerate() {
-        cluster.write(delivery).await?;
+    for (step, mut delivery) in history.deliveries(seed, seed % 2 == 1).into_iter().enumerate() {
+        let answer = cluster.write(delivery.clone()).await?;
+        if history.bridge_missing(&mut delivery, &answer) {
+            cluster.write(delivery).await?;
+        }
         for (device, saved) in devices.iter().zip(&mut saved) {
             let state = state_if_joined(device, room).await?;
             let moved = saved.iter().map(|client| client.advance(room, state.as_ref(), &ancestors));

@@ -22,7 +22,11 @@ use ruma::{
 use serde_json::value::RawValue;
 use tokio::time::{Instant, timeout};
 
-use crate::{branch::Branch, history::MAX_MISSING_EVENTS, room::current_state};
+use crate::{
+    branch::Branch,
+    history::MAX_MISSING_EVENTS,
+    room::{current_state, servers},
+};
 
 const MAX_WALK_EVENTS: usize = 50_000;
 const MAX_WALK_BYTES: usize = 48 << 20;
@@ -181,6 +185,14 @@ impl Fetch<'_> {
 
     async fn bridge_gaps(&self, branch: &mut Branch) -> Result<()> {
         let mut gaps = branch.gaps();
+        if !gaps.is_empty() && !servers(self.services, &self.room).await?.contains(&self.server) {
+            // Its own user may have joined in the gap. About others' events it has no say.
+            let is_foreign = |id: &mut OwnedEventId| {
+                branch.event(id).is_some_and(|event| event.sender.server_name() != self.server)
+            };
+            let foreign = gaps.extract_if(.., is_foreign).collect();
+            branch.abandon(foreign);
+        }
         branch.abandon(gaps.split_off(gaps.len().min(MAX_GAPS)));
         for event in gaps {
             metrics::counter!("halyard_federation_gaps_total").increment(1);

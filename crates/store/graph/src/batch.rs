@@ -9,7 +9,7 @@ use std::{
 use halyard_protocol::rooms::{ReceiveEvents, Received};
 use ruma::{EventId, OwnedEventId};
 
-use crate::{Graph, local::MAX_PARENTS, pdu::Pdu};
+use crate::{Graph, local::MAX_PARENTS, pdu::Pdu, storage::Verdict};
 
 pub(crate) struct Arrival<'r> {
     pub pdu: Arc<Pdu>,
@@ -22,8 +22,8 @@ pub(crate) struct Arrival<'r> {
 pub(crate) struct Batch<'r> {
     pub arrivals: Vec<Arrival<'r>>,
     index: HashMap<&'r EventId, usize>,
-    /// Events that are left out, each with the reason.
-    pub malformed: HashMap<OwnedEventId, String>,
+    /// Events that are malformed or were rejected before, each with the reason.
+    pub refused: HashMap<OwnedEventId, String>,
 }
 
 impl<'r> Batch<'r> {
@@ -31,7 +31,7 @@ impl<'r> Batch<'r> {
         let given: HashMap<_, _> =
             request.state_before.iter().map(|(event, state)| (event, state.as_slice())).collect();
         let mut batch =
-            Self { arrivals: Vec::new(), index: HashMap::new(), malformed: HashMap::new() };
+            Self { arrivals: Vec::new(), index: HashMap::new(), refused: HashMap::new() };
         let events = request.events.iter().map(|event| (event, false));
         for (event, is_outlier) in events.chain(request.outliers.iter().map(|event| (event, true)))
         {
@@ -39,6 +39,11 @@ impl<'r> Batch<'r> {
             if batch.get(&event.id).is_some()
                 || held.as_ref().is_some_and(|held| is_outlier || held.states.is_some())
             {
+                if !is_outlier
+                    && let Some(Verdict::Rejected(why)) = held.as_ref().map(|it| &it.verdict)
+                {
+                    batch.refused.insert(event.id.clone(), why.clone());
+                }
                 continue;
             }
             let pdu = match held {
@@ -51,7 +56,7 @@ impl<'r> Batch<'r> {
                     let given_state = given.get(&event.id).copied().filter(|_| !is_outlier);
                     batch.arrivals.push(Arrival { pdu, is_outlier, given_state });
                 }
-                Err(reason) => drop(batch.malformed.insert(event.id.clone(), reason)),
+                Err(reason) => drop(batch.refused.insert(event.id.clone(), reason)),
             }
         }
         batch

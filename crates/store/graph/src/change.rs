@@ -99,6 +99,7 @@ impl Graph<'_> {
             let (old, new) = (self.node_if(slot.old), self.node_if(slot.new));
             self.count_joined(old.as_deref(), -1);
             self.count_joined(new.as_deref(), 1);
+            self.note_departure(old.as_deref(), new.as_deref());
             // An out-of-band event gets a new number when it arrives in the graph.
             if old.as_ref().map(|old| old.id()) == new.as_ref().map(|new| new.id()) {
                 continue;

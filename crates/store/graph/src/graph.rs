@@ -2,20 +2,22 @@
 
 use std::{
     cell::RefCell,
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     sync::Arc,
 };
 
 use halyard_identity::{Identity, rules_of};
 use halyard_model::{Json, Membership, Result, StateKey, Visibility};
-use ruma::{EventId, OwnedEventId, RoomId, UserId, room_version_rules::RoomVersionRules};
+use ruma::{
+    EventId, OwnedEventId, OwnedServerName, RoomId, UserId, room_version_rules::RoomVersionRules,
+};
 use rustc_hash::FxHashMap;
 
 use crate::{
     Change, Resolver, StandardResolver,
     change::Placement,
     pdu::Pdu,
-    storage::{EventNo, Head, Marks, Node, SlotNo, State, Storage, Verdict, Writes},
+    storage::{Caveats, EventNo, Head, Marks, Node, SlotNo, State, Storage, Verdict, Writes},
     tips::Resolutions,
     trie::Forest,
 };
@@ -64,10 +66,14 @@ pub struct Graph<'a> {
     pub(crate) stripped_state: Option<Json>,
     pub(crate) current_at_start: State,
     pub(crate) published_at_start: State,
+    pub(crate) last_event_at_start: EventNo,
+    /// As in [`Storage::departure`].
+    pub(crate) departures: BTreeMap<OwnedServerName, EventNo>,
     nodes: RefCell<FxHashMap<EventNo, Arc<Node>>>,
     numbers: RefCell<HashMap<OwnedEventId, EventNo>>,
     written_nodes: BTreeSet<EventNo>,
     written_marks: HashMap<OwnedEventId, Marks>,
+    written_caveats: HashMap<OwnedEventId, Caveats>,
     written_slots: HashMap<StateKey, SlotNo>,
 }
 
@@ -90,11 +96,14 @@ impl<'a> Graph<'a> {
             stripped_state: None,
             current_at_start: head.current,
             published_at_start: head.published,
+            last_event_at_start: head.last_event,
+            departures: BTreeMap::new(),
             head,
             nodes: RefCell::default(),
             numbers: RefCell::default(),
             written_nodes: BTreeSet::new(),
             written_marks: HashMap::new(),
+            written_caveats: HashMap::new(),
             written_slots: HashMap::new(),
         })
     }
@@ -112,7 +121,9 @@ impl<'a> Graph<'a> {
         self.head.pages += pages.len() as u32;
         let marks = self.written_marks.into_iter().collect();
         let slots = self.written_slots.into_iter().collect();
-        Ok(Some((Writes { head: self.head, nodes, pages, marks, slots }, change)))
+        let caveats = self.written_caveats.into_iter().collect();
+        let Self { head, departures, .. } = self;
+        Ok(Some((Writes { head, nodes, pages, marks, caveats, departures, slots }, change)))
     }
 
     pub(crate) fn node(&self, no: EventNo) -> Arc<Node> {
@@ -174,18 +185,15 @@ impl<'a> Graph<'a> {
 
     /// Returns whether `change` changed anything.
     pub(crate) fn mark(&mut self, id: &EventId, change: impl FnOnce(&mut Marks)) -> bool {
-        // No event has so long an id, and a row under it would fail the whole commit.
-        if id.as_str().len() > ruma::ID_MAX_BYTES {
-            return false;
-        }
-        let old = self.marks(id);
-        let mut new = old.clone();
-        change(&mut new);
-        let changed = new != old;
-        if changed {
-            self.written_marks.insert(id.to_owned(), new);
-        }
-        changed
+        amend(id, self.marks(id), change, &mut self.written_marks)
+    }
+
+    pub(crate) fn caveats(&self, id: &EventId) -> Caveats {
+        self.written_caveats.get(id).cloned().unwrap_or_else(|| self.storage.caveats(id))
+    }
+
+    pub(crate) fn add_caveat(&mut self, id: &EventId, change: impl FnOnce(&mut Caveats)) {
+        amend(id, self.caveats(id), change, &mut self.written_caveats);
     }
 
     pub(crate) fn slot(&self, key: &StateKey) -> Option<SlotNo> {
@@ -226,4 +234,21 @@ impl<'a> Graph<'a> {
     pub(crate) fn is_local(&self, user: &UserId) -> bool {
         self.server.identity.is_ours(user.server_name())
     }
+}
+
+/// Writes an event's row if `change` changes it, and returns whether it did.
+fn amend<Row: Clone + PartialEq>(
+    id: &EventId,
+    old: Row,
+    change: impl FnOnce(&mut Row),
+    written: &mut HashMap<OwnedEventId, Row>,
+) -> bool {
+    let mut new = old.clone();
+    change(&mut new);
+    // No event has a longer id, and a row under one would fail the whole commit.
+    let changed = new != old && id.as_str().len() <= ruma::ID_MAX_BYTES;
+    if changed {
+        written.insert(id.to_owned(), new);
+    }
+    changed
 }

@@ -114,9 +114,9 @@ impl Graph<'_> {
         transaction: Option<Transaction>,
     ) -> Result<OwnedEventId> {
         let node = self.place(node, Some(before));
-        self.advance_tips(&node, &parents, true);
+        self.advance_tips(&parents, Some(&node));
         self.settle()?;
-        self.apply_redaction(&node);
+        self.apply_redaction(&node, self.head.current);
         let shown = Shown::Live;
         self.placed.push(Placement { event: node.no, shown, gap: false, ours: true, transaction });
         Ok(node.id().clone())

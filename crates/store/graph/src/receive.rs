@@ -1,20 +1,19 @@
 //! Judges other servers' events: by their auth events, by the state before them, and by current
 //! state. Failing one of the first two rejects an event, and failing the last soft-fails it.
+//! What a server claims or replays is held back further: see `claims` and `past`.
 
-use std::sync::Arc;
+use std::{cell::OnceCell, sync::Arc};
 
 use halyard_model::{Error, Json, Membership, Result, SignedEvent};
 use halyard_protocol::rooms::{ReceiveEvents, Received, Source};
 use ruma::{EventId, OwnedEventId};
-use ruma_state_res::Event;
 
 use crate::{
     Graph, Node,
     batch::{Arrival, Batch},
     change::{Placement, Shown},
-    graph::CREATE,
     pdu::Pdu,
-    storage::{EventNo, Marks, State, Verdict},
+    storage::{EventNo, Marks, State, States, Verdict},
 };
 
 /// Resolving the tips after each event of a long branch would take quadratic time. Once a turn has
@@ -28,6 +27,24 @@ struct Intake<'b, 'r> {
     source: &'r Source,
     /// Current state, or the estimate of it.
     present: State,
+    joined_at: OnceCell<u64>,
+}
+
+/// Where an event goes, and how far that is known.
+#[derive(Clone, Copy)]
+struct Footing {
+    before: State,
+    basis: Basis,
+    is_past: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Basis {
+    Parents,
+    /// A parent is missing.
+    Claim,
+    /// The parents' state came from a claim, and did not allow the event.
+    Correction,
 }
 
 impl Graph<'_> {
@@ -37,11 +54,15 @@ impl Graph<'_> {
         else {
             return false;
         };
+        let closes_gap = || !self.caveats(&event.id).orphans.is_empty();
         let Ok(Pdu { fields, .. }) = Pdu::parse(event.clone()) else { return true };
         let follows_current =
             fields.prev_events.iter().all(|id| self.state_after(id) == Some(self.head.current));
         let forks_state = fields.state_key.is_some() && fields.prev_events != self.tip_ids(2);
-        follows_current && !forks_state && !self.head.is_forked()
+        follows_current
+            && !forks_state
+            && !self.head.is_forked()
+            && (self.head.tips.len() == 1 || !closes_gap())
     }
 
     /// If the answer is [`Received::Missing`], nothing has changed.
@@ -59,14 +80,15 @@ impl Graph<'_> {
         let order = batch.in_order().ok_or_else(|| {
             Error::invalid_param("the state given for an event holds one of its descendants")
         })?;
-        if is_join && self.head.joined_local == 0 && order.iter().any(|next| !next.is_outlier) {
-            // We heard nothing while we were away, so our old tips say nothing about the present.
-            self.head.tips.clear();
-        }
         self.mark_late_arrivals(&batch);
 
-        let mut rejected = Vec::from_iter(batch.malformed.clone());
-        let mut intake = Intake { batch: &batch, source, present: self.head.current };
+        let mut rejected = Vec::from_iter(batch.refused.clone());
+        let mut intake = Intake {
+            batch: &batch,
+            source,
+            present: self.head.current,
+            joined_at: OnceCell::new(),
+        };
         for arrival in order {
             if let Verdict::Rejected(reason) = self.take(arrival, &mut intake)? {
                 rejected.push((arrival.pdu.id().clone(), reason));
@@ -74,6 +96,10 @@ impl Graph<'_> {
         }
         if is_join || matches!(source, Source::Handshake) {
             request.events.iter().try_for_each(|event| self.require_accepted(event, &rejected))?;
+        }
+        if matches!(source, Source::Handshake) {
+            let mut repeats = request.events.iter().filter(|event| batch.get(&event.id).is_none());
+            repeats.try_for_each(|event| self.require_standing(&event.id))?;
         }
         Ok(Received::Done { rejected })
     }
@@ -119,114 +145,161 @@ impl Graph<'_> {
             node.verdict = rejection(&reason);
         }
         if *is_outlier {
-            let node = self.place(node, None);
-            self.apply_earlier_redactions(&node);
-            return Ok(node.verdict.clone());
+            return Ok(self.keep_as_outlier(node));
         }
 
-        let parents: Option<Vec<_>> =
-            pdu.fields.prev_events.iter().map(|id| self.state_after(id)).collect();
-        let gap = parents.is_none();
-        let before = match (parents, given_state) {
-            (Some(parents), _) => self.resolve(parents)?,
-            (None, Some(state)) => self.given_state(state, pdu)?,
+        let (before, basis) = match (self.state_from_parents(pdu)?, given_state) {
+            (Some(state), _) => (state, Basis::Parents),
+            (None, Some(claim)) => (self.state_from_claim(pdu, claim)?, Basis::Claim),
             (None, None) => return unjudged(),
         };
+        let is_past = match intake.source {
+            Source::Backfill(_) => true,
+            Source::Transaction => self.is_replay(&node, &intake.joined_at),
+            Source::Handshake | Source::RemoteJoin(_) => false,
+        };
+        let mut footing = Footing { before, basis, is_past };
+        let mut failure = None;
         if node.verdict == Verdict::Accepted {
-            if let Err(reason) = self.check_against(&node, before) {
-                node.verdict = rejection(&reason);
-            } else if self.soft_fails(&node, before, gap, intake)? {
+            failure = self.judge_at_place(&node, &mut footing, intake.source)?;
+            if failure.is_none() && self.soft_fails(&node, footing, intake)? {
                 node.verdict = Verdict::SoftFailed;
             }
         }
-        let node = self.place(node, Some(before));
+        let node = match failure {
+            None => self.place(node, Some(footing.before)),
+            // It gets no place, so it is judged afresh when an honest server brings it.
+            Some(reason) if basis == Basis::Claim => {
+                self.keep_as_outlier(node);
+                return Ok(rejection(&reason));
+            }
+            // Others may rest on an accepted outlier, so it stays a valid auth event.
+            Some(_) if held.is_some() => {
+                let states = Some(States { before, after: before });
+                self.store(Node { verdict: Verdict::SoftFailed, states, ..node })
+            }
+            Some(reason) => self.place(Node { verdict: rejection(&reason), ..node }, Some(before)),
+        };
         self.apply_earlier_redactions(&node);
-        self.link(&node, gap, intake);
+        self.link(&node, footing, intake)?;
+        self.show(&node, footing, intake);
         Ok(node.verdict.clone())
     }
 
-    fn given_state(&mut self, ids: &[OwnedEventId], before: &Pdu) -> Result<State> {
-        let events = ids.iter().filter(|id| *id != before.id()).filter_map(|id| self.find(id));
-        let entries = events
-            .filter(|event| !event.rejected())
-            .filter_map(|event| Some((event.slot?, event.no)));
-        let entries = Vec::from_iter(entries);
-        // Built over current state, to share its branches.
-        let current = self.head.current;
-        let cleared = self.forest.diff(State::EMPTY, current).into_iter().map(|slot| (slot.key, 0));
-        let state = self.forest.with(current, cleared.chain(entries));
-        match self.at_slot(state, CREATE) {
-            Some(_) => Ok(state),
-            None => Err(Error::invalid_param("the state given for an event has no create event")),
-        }
+    fn keep_as_outlier(&mut self, event: Node) -> Verdict {
+        let event = self.place(event, None);
+        self.apply_earlier_redactions(&event);
+        event.verdict.clone()
     }
 
-    fn soft_fails(
+    /// Why the state before an event forbids it, if it does even once corrected.
+    fn judge_at_place(
         &mut self,
         event: &Node,
-        before: State,
-        gap: bool,
-        intake: &mut Intake,
-    ) -> Result<bool> {
+        footing: &mut Footing,
+        source: &Source,
+    ) -> Result<Option<String>> {
+        let Err(reason) = self.check_against(event, footing.before) else { return Ok(None) };
+        let is_news = matches!(source, Source::Transaction) && !footing.is_past;
+        if is_news
+            && footing.basis == Basis::Parents
+            && let Some(before) = self.state_despite_claim(event, footing.before)?
+        {
+            *footing = Footing { before, basis: Basis::Correction, ..*footing };
+            return Ok(None);
+        }
+        Ok(Some(reason))
+    }
+
+    fn soft_fails(&mut self, event: &Node, footing: Footing, intake: &mut Intake) -> Result<bool> {
         if matches!(intake.source, Source::Backfill(_) | Source::RemoteJoin(_)) {
             return Ok(false);
         }
         let parents = &event.pdu.fields.prev_events;
         let cites = |tip: &u32| parents.contains(self.node(*tip).id());
-        if self.head.tips.len() == parents.len() && self.head.tips.keys().all(cites) {
-            intake.present = before;
+        if footing.basis == Basis::Parents
+            && self.head.tips.len() == parents.len()
+            && self.head.tips.keys().all(cites)
+        {
+            intake.present = footing.before;
             return Ok(false);
         }
-        if gap {
-            // Current state knows nothing of what happened in the gap, such as the sender's join.
-            let states = Vec::from_iter(self.head.tips.values().copied().chain([before]));
-            let with_gap = self.resolve(states)?;
-            let fails = self.check_against(event, with_gap).is_err();
-            if !fails {
-                intake.present = with_gap;
-            }
-            return Ok(fails);
-        }
-        if self.resolutions.work < EXACT_SOFT_FAILURE_WORK {
+        let is_exact = self.resolutions.work < EXACT_SOFT_FAILURE_WORK;
+        if is_exact {
             self.settle()?;
             intake.present = self.head.current;
         }
-        Ok(self.check_against(event, intake.present).is_err())
+        let fails = self.check_against(event, intake.present).is_err();
+        // Current state knows nothing of a gap, nor of a branch of the past.
+        let follows_past =
+            || parents.iter().filter_map(|id| self.find(id)).any(|it| self.is_past(&it));
+        if footing.basis != Basis::Parents
+            || fails && is_exact && matches!(intake.source, Source::Transaction) && follows_past()
+        {
+            let beyond = self.state_beyond_gap(event, footing.before)?;
+            intake.present = beyond.filter(|_| !footing.is_past).unwrap_or(intake.present);
+            return Ok(beyond.is_none());
+        }
+        Ok(fails)
     }
 
-    /// Works a placed event into the tips and the timeline.
-    fn link(&mut self, event: &Arc<Node>, gap: bool, intake: &mut Intake) {
-        let marks = self.marks(event.id());
-        let is_accepted = event.verdict == Verdict::Accepted;
-        let is_history = matches!(intake.source, Source::Backfill(_));
-        if (is_accepted || marks.superseded) && !is_history {
-            let replaced = self.supersede(&event.pdu.fields.prev_events);
-            self.advance_tips(event, &replaced, !marks.superseded);
+    /// Works a placed event into the tips.
+    fn link(&mut self, event: &Node, footing: Footing, intake: &Intake) -> Result<()> {
+        let mut orphans = Vec::new();
+        let is_join = matches!(intake.source, Source::RemoteJoin(_));
+        if is_join && self.head.joined_local == 0 && !self.takes_back_known_state(footing.before) {
+            self.forget_tips();
         }
+        self.add_caveat(event.id(), |caveats| {
+            orphans = std::mem::take(&mut caveats.orphans);
+            // A join's state is the ground for all that follows, so nothing could correct it.
+            caveats.is_on_claim = footing.basis == Basis::Claim && !is_join;
+            caveats.is_past = footing.is_past;
+        });
+        if footing.basis == Basis::Claim {
+            self.await_parents(event);
+        }
+        if event.verdict == Verdict::Accepted && !footing.is_past {
+            let replaced = self.supersede(&event.pdu.fields.prev_events);
+            self.advance_tips(&replaced, Some(event));
+        } else {
+            self.mark(event.id(), |marks| marks.superseded = false);
+        }
+        self.confirm_claims(&orphans)
+    }
+
+    /// Works a placed event into the timeline, and into the estimate of current state.
+    fn show(&mut self, event: &Arc<Node>, footing: Footing, intake: &mut Intake) {
         let mut shown = Shown::Never;
-        if is_accepted {
+        if event.verdict == Verdict::Accepted {
+            let Footing { before, is_past, .. } = footing;
+            // The past may tell the estimate of a sender, but replaces nothing in it.
+            let slot =
+                event.slot.filter(|it| !is_past || self.forest.get(intake.present, *it) == 0);
             intake.present = match event.states {
-                Some(states) if states.before == intake.present => states.after,
-                _ => self.forest.with(intake.present, event.slot.map(|slot| (slot, event.no))),
+                Some(states) if before == intake.present && !is_past => states.after,
+                _ => self.forest.with(intake.present, slot.map(|slot| (slot, event.no))),
             };
+            let marks = self.marks(event.id());
             self.mark_references_late(&event.pdu, marks.precedes.or(Some(event.no)), intake.batch);
-            if self.apply_redaction(event) {
-                shown = match (is_history, marks.late) {
-                    (true, _) => Shown::InGap,
-                    (false, true) => Shown::Late(marks.precedes),
-                    (false, false) => Shown::Live,
+            if self.apply_redaction(event, intake.present) {
+                shown = match (intake.source, marks.late) {
+                    (Source::Backfill(_), _) => Shown::InGap,
+                    (_, true) => Shown::Late(marks.precedes),
+                    (_, false) => Shown::Live,
                 };
             }
         }
+        let gap = footing.basis == Basis::Claim;
         let ours = matches!(intake.source, Source::Handshake);
         self.placed.push(Placement { event: event.no, shown, gap, ours, transaction: None });
     }
 
-    /// Finds the arrivals that come after something that references them has been shown. An
+    /// Finds the arrivals that come after something that references them has been shown. A state
     /// outlier that now gets its place is one, since it was fetched for the sake of a later event.
     fn mark_late_arrivals(&mut self, batch: &Batch) {
         for Arrival { pdu, .. } in &batch.arrivals {
-            if self.find(pdu.id()).is_some() {
+            if self.find(pdu.id()).is_some_and(|outlier| outlier.is_state()) {
                 self.mark(pdu.id(), |marks| marks.late = true);
             }
             if let Marks { late: true, precedes, .. } = self.marks(pdu.id()) {
@@ -251,6 +324,18 @@ impl Graph<'_> {
                 }
             }
         }
+    }
+
+    /// A repeated handshake is answered like the first, so its event must still hold, and a knock
+    /// must still be allowed.
+    fn require_standing(&self, id: &EventId) -> Result<()> {
+        let current = self.head.current;
+        let stands = self.find(id).is_some_and(|event| {
+            event.slot.is_some_and(|slot| self.forest.get(current, slot) == event.no)
+                && (event.pdu.membership != Some(Membership::Knock)
+                    || self.check_against(&event, current).is_ok())
+        });
+        stands.then_some(()).ok_or_else(|| Error::forbidden("the event is no longer in force"))
     }
 
     fn require_accepted(

@@ -1,8 +1,8 @@
 //! Decides which redactions take effect, whichever of redaction and target comes first.
 //!
-//! The auth rules let any member send one. It counts only if its sender has the power to redact or
-//! shares a server with the target's sender. Clients obey every redaction that they see, so the
-//! others are withheld.
+//! The auth rules let any member send one. It counts only if its sender shares a server with the
+//! target's sender, or has the power to redact both at its own place and in current state when it
+//! comes. Clients obey every redaction that they see, so the others are withheld.
 
 use std::sync::Arc;
 
@@ -25,7 +25,9 @@ impl Graph<'_> {
         if target.slot == Some(CREATE) {
             Err(Error::forbidden("the create event cannot be redacted"))
         } else if target.sender() == redaction.sender()
-            || self.has_power(before, redaction.sender(), Redact)
+            || [before, self.head.current]
+                .iter()
+                .all(|it| self.has_power(*it, redaction.sender(), Redact))
         {
             Ok(())
         } else {
@@ -34,11 +36,14 @@ impl Graph<'_> {
     }
 
     /// Acts on an accepted event if it is a redaction. Returns whether clients may see the event.
-    pub(crate) fn apply_redaction(&mut self, event: &Node) -> bool {
+    pub(crate) fn apply_redaction(&mut self, event: &Node, current: State) -> bool {
         let Some(id) = event.pdu.redacts(&self.rules) else {
             // Clients would take a target from where this room version has none.
             return event.pdu.fields.kind != ruma::events::TimelineEventType::RoomRedaction;
         };
+        if self.redacts_with_power(event) && !self.has_power(current, event.sender(), Redact) {
+            self.add_caveat(event.id(), |caveats| caveats.is_powerless = true);
+        }
         if let Some(target) = self.find(&id) {
             return self.redact(&target, event);
         }
@@ -73,6 +78,7 @@ impl Graph<'_> {
         redaction
             .states
             .is_some_and(|states| self.has_power(states.before, redaction.sender(), Redact))
+            && !self.caveats(redaction.id()).is_powerless
     }
 
     /// Returns whether the redaction is authorised.

@@ -43,12 +43,11 @@ impl Graph<'_> {
     pub fn serve(&self, server: &ServerName, walk: &Walk) -> Result<GraphEvents> {
         self.admit(server)?;
         let members = self.storage.member_slots(server);
-        if !self.server.identity.is_ours(server) && !self.is_entitled(&members, walk) {
-            return Err(Error::forbidden(format!("{server} is not in the room")));
-        }
+        let last_readable = self.last_readable(server, &members, walk)?;
         let whole = |events: Vec<EventNo>| {
             events
                 .into_iter()
+                .filter(|event| *event <= last_readable)
                 .map(|event| self.readable(&self.node(event)).signed.clone())
                 .collect()
         };
@@ -79,7 +78,8 @@ impl Graph<'_> {
                 });
             }
         };
-        let events = events.iter().map(|event| self.as_seen_by(event, &members)).collect();
+        let events = events.iter().filter(|event| event.no <= last_readable);
+        let events = events.map(|event| self.as_seen_by(event, &members)).collect();
         Ok(GraphEvents { events, auth_chain: Vec::new() })
     }
 
@@ -99,19 +99,46 @@ impl Graph<'_> {
         Some((user.server_name().to_owned(), tips))
     }
 
-    /// A server that has left may still ask about the time up to its leave, or it could not check
-    /// the event that removed it.
-    fn is_entitled(&self, members: &[SlotNo], walk: &Walk) -> bool {
+    /// Notes the end of a remote user's stay in current state. The rest of the turn's events may be
+    /// newer than the one that ends it.
+    pub(crate) fn note_departure(&mut self, old: Option<&Node>, new: Option<&Node>) {
+        let is_join = |event: &&Node| event.pdu.membership == Some(Membership::Join);
+        if let Some(user) = old.filter(is_join).and_then(|join| join.pdu.member())
+            && new.filter(is_join).is_none()
+            && !self.is_local(user)
+        {
+            let last = self.departures.entry(user.server_name().to_owned());
+            let last = last.or_insert(self.last_event_at_start);
+            *last = new.map_or(0, |new| new.no).max(*last);
+        }
+    }
+
+    /// A server that has left may still ask about what we held when it left our current state, or
+    /// it could not check the event that removed it. An event's own state gives no such right,
+    /// since its sender chooses that state.
+    fn last_readable(
+        &self,
+        server: &ServerName,
+        members: &[SlotNo],
+        walk: &Walk,
+    ) -> Result<EventNo> {
+        let is_in = |state| self.has_member(state, members, Visibility::Joined);
+        if self.server.identity.is_ours(server) || is_in(self.head.current) {
+            return Ok(EventNo::MAX);
+        }
         let anchors = match walk {
             Walk::Event(id) | Walk::StateBefore(id) | Walk::AuthChain(id) => slice::from_ref(id),
             Walk::Missing { latest: ids, .. } | Walk::Backfill { from: ids, .. } => ids,
         };
-        let is_in = |state| self.has_member(state, members, Visibility::Joined);
+        let departure = self.storage.departure(server);
         let was_in_at = |id: &OwnedEventId| {
-            self.find(id).and_then(|event| event.states).is_some_and(|states| is_in(states.before))
+            let event = self.find(id).filter(|event| event.no <= departure);
+            event.and_then(|event| event.states).is_some_and(|states| is_in(states.before))
         };
-        is_in(self.head.current)
-            || (1..=MAX_PARENTS).contains(&anchors.len()) && anchors.iter().all(was_in_at)
+        match (1..=MAX_PARENTS).contains(&anchors.len()) && anchors.iter().all(was_in_at) {
+            true => Ok(departure),
+            false => Err(Error::forbidden(format!("{server} is not in the room"))),
+        }
     }
 
     fn served(&self, id: &EventId) -> Result<Arc<Node>> {

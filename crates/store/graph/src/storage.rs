@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use halyard_model::StateKey;
 use ruma::{
-    EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, RoomId, RoomVersionId, ServerName, UserId,
-    events::TimelineEventType,
+    EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedServerName, RoomId, RoomVersionId,
+    ServerName, UserId, events::TimelineEventType,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -33,6 +33,10 @@ pub trait Storage {
     fn page(&self, no: u32) -> Arc<Page>;
     fn find(&self, id: &EventId) -> Option<EventNo>;
     fn marks(&self, id: &EventId) -> Marks;
+    fn caveats(&self, id: &EventId) -> Caveats;
+    /// The last event that a server could read when a user of its last ceased to be joined in
+    /// current state, or 0 if none ever has.
+    fn departure(&self, server: &ServerName) -> EventNo;
     fn slot(&self, key: &StateKey) -> Option<SlotNo>;
     /// The member slot of each of a server's users who ever had one.
     fn member_slots(&self, server: &ServerName) -> Vec<SlotNo>;
@@ -44,6 +48,8 @@ pub struct Writes {
     pub nodes: Vec<Arc<Node>>,
     pub pages: Vec<(u32, Arc<Page>)>,
     pub marks: Vec<(OwnedEventId, Marks)>,
+    pub caveats: Vec<(OwnedEventId, Caveats)>,
+    pub departures: BTreeMap<OwnedServerName, EventNo>,
     pub slots: Vec<(StateKey, SlotNo)>,
 }
 
@@ -55,7 +61,7 @@ pub struct Head {
     pub(crate) last_event: EventNo,
     pub(crate) slots: u32,
     pub(crate) pages: u32,
-    /// The accepted events that have no accepted descendant, each with the state after it.
+    /// The accepted events whose state no later one has taken in, each with the state after it.
     pub(crate) tips: BTreeMap<EventNo, State>,
     /// The resolution of the tips' states.
     pub(crate) current: State,
@@ -148,6 +154,10 @@ impl Node {
         256 + 2 * self.pdu.signed.pdu.as_str().len()
     }
 
+    pub(crate) fn is_rejected(&self) -> bool {
+        matches!(self.verdict, Verdict::Rejected(_))
+    }
+
     /// Accepted at its own place in the graph, as opposed to an outlier or a failed event.
     pub(crate) fn is_established(&self) -> bool {
         self.verdict == Verdict::Accepted && self.states.is_some()
@@ -161,10 +171,23 @@ pub struct Marks {
     pub(crate) late: bool,
     /// The earliest of those events, if one is known.
     pub(crate) precedes: Option<EventNo>,
-    /// It has an accepted descendant, so it can never be a tip.
+    /// It was never a tip, but a tip has taken in its state. This means nothing until it has a place.
     pub(crate) superseded: bool,
     /// Redactions that came before it.
     pub(crate) redactions: Vec<EventNo>,
+}
+
+/// Why an event, which may not have arrived yet, is not taken at face value. Most have none.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Caveats {
+    /// Its children that were placed on a claimed state for want of it.
+    pub(crate) orphans: Vec<EventNo>,
+    /// The state before it is another server's claim, which its parents have not borne out.
+    pub(crate) is_on_claim: bool,
+    /// It is backfill or a replay, or was a tip when we left the room.
+    pub(crate) is_past: bool,
+    /// It is a redaction whose sender lacked the power in current state when it came.
+    pub(crate) is_powerless: bool,
 }
 
 impl ruma_state_res::Event for Node {
@@ -212,6 +235,6 @@ impl ruma_state_res::Event for Node {
     }
 
     fn rejected(&self) -> bool {
-        matches!(self.verdict, Verdict::Rejected(_))
+        self.is_rejected()
     }
 }

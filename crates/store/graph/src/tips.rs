@@ -1,8 +1,9 @@
 //! Gives events their place, keeps the tips, and keeps current state the resolution of them all.
 //!
-//! A tip is an accepted event with no accepted descendant. A rejected or soft-failed event is never
-//! one, and its parents stay tips until an accepted event cites it. No tip is dropped for any other
-//! reason, except by a rejoin.
+//! A tip is an accepted event whose state no accepted descendant has taken in. A rejected or
+//! soft-failed event is never one, nor is one of the `past`, and their parents stay tips until an
+//! accepted event cites them. A descendant whose state is only claimed has taken in nothing: see
+//! `claims`. No tip is dropped for any other reason, except by a rejoin.
 
 use std::{collections::HashMap, sync::Arc};
 
@@ -88,40 +89,38 @@ impl Graph<'_> {
         self.store(node)
     }
 
-    /// Replaces the tips that an event descends from. `is_tip` is false for an event that already
-    /// has an accepted descendant.
-    pub(crate) fn advance_tips(&mut self, event: &Node, replaced: &[Arc<Node>], is_tip: bool) {
+    /// Ends the tips among `replaced`, whose states `tip` has taken in, or an existing tip if none.
+    pub(crate) fn advance_tips(&mut self, replaced: &[Arc<Node>], tip: Option<&Node>) {
         self.note_stored_resolution();
-        let after = event.states.expect("only a placed event moves the tips").after;
         let removed = distinct(replaced.iter().filter_map(|tip| self.head.tips.remove(&tip.no)));
-        let added = is_tip.then_some(after);
-        if is_tip {
-            self.head.tips.insert(event.no, after);
-        }
+        let added = tip.map(|tip| tip.states.expect("only a placed event is a tip").after);
+        self.head.tips.extend(tip.map(|tip| tip.no).zip(added));
         if !self.resolutions.unsettled && removed != added.as_slice() {
-            let is_merge = is_tip && removed.len() > 1;
-            self.resolutions.unsettled = !(is_merge && self.keeps_conflict(&removed, after));
+            let merge = added.filter(|_| removed.len() > 1);
+            self.resolutions.unsettled = !merge.is_some_and(|it| self.keeps_conflict(&removed, it));
         }
     }
 
-    /// The nearest accepted ancestors, looking through failed events. Those on the way, and those
-    /// that have no place yet, are marked, so that none is walked twice or ever becomes a tip.
+    /// The nearest ancestors that have been tips, as far as state flows from them: through other
+    /// events, but not through a claim. Those on the way are marked, so that none is walked twice.
     pub(crate) fn supersede(&mut self, parents: &[OwnedEventId]) -> Vec<Arc<Node>> {
-        let mut accepted = Vec::new();
+        let mut nearest = Vec::new();
         let mut pending = parents.to_vec();
         while let Some(id) = pending.pop() {
-            match self.find(&id).filter(|node| node.states.is_some()) {
-                Some(node) if node.is_established() => accepted.push(node),
-                node => {
-                    if self.mark(&id, |marks| marks.superseded = true) {
-                        pending.extend(
-                            node.iter().flat_map(|node| node.pdu.fields.prev_events.clone()),
-                        );
-                    }
-                }
+            let Some(node) = self.find(&id).filter(|node| node.states.is_some()) else { continue };
+            if self.was_tip(&node) {
+                nearest.push(node);
+            } else if self.mark(&id, |marks| marks.superseded = true)
+                && !self.caveats(&id).is_on_claim
+            {
+                pending.extend(node.pdu.fields.prev_events.iter().cloned());
             }
         }
-        accepted
+        nearest
+    }
+
+    pub(crate) fn was_tip(&self, event: &Node) -> bool {
+        event.is_established() && !self.is_past(event)
     }
 
     pub(crate) fn tip_ids(&self, newest: usize) -> Vec<OwnedEventId> {

@@ -4,7 +4,7 @@
 
 use std::{cell::RefCell, collections::HashMap, sync::Arc};
 
-use halyard_graph::{EventNo, Head, Marks, Node, Page, SlotNo, Storage, Writes};
+use halyard_graph::{Caveats, EventNo, Head, Marks, Node, Page, SlotNo, Storage, Writes};
 use halyard_history::HistoryMemo;
 use halyard_model::StateKey;
 use ruma::{EventId, ServerName};
@@ -109,6 +109,14 @@ impl Storage for CachedRows<'_> {
 
     fn marks(&self, id: &EventId) -> Marks {
         self.rows.marks(id)
+    }
+
+    fn caveats(&self, id: &EventId) -> Caveats {
+        self.rows.caveats(id)
+    }
+
+    fn departure(&self, server: &ServerName) -> EventNo {
+        self.rows.departure(server)
     }
 
     fn slot(&self, key: &StateKey) -> Option<SlotNo> {

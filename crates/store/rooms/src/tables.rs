@@ -2,10 +2,13 @@
 
 use std::sync::Arc;
 
-use halyard_graph::{EventNo, Head, Marks, Node, Page, SlotNo, Storage, Writes};
+use halyard_graph::{Caveats, EventNo, Head, Marks, Node, Page, SlotNo, Storage, Writes};
 use halyard_model::{MEMBER, StateKey};
 use halyard_partition::{Rows, Table, Txn};
-use ruma::{EventId, OwnedDeviceId, OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, ServerName};
+use ruma::{
+    EventId, OwnedDeviceId, OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId, RoomId,
+    ServerName,
+};
 
 pub const HEADS: Table<(OwnedRoomId,), Head> = Table::new(64);
 const NODES: Table<(OwnedRoomId, EventNo), Arc<Node>> = Table::new(65);
@@ -20,6 +23,8 @@ pub const TRANSACTIONS: Table<
     (OwnedRoomId, OwnedUserId, OwnedDeviceId, String, String),
     OwnedEventId,
 > = Table::new(70);
+const CAVEATS: Table<(OwnedRoomId, OwnedEventId), Caveats> = Table::new(75);
+const DEPARTURES: Table<(OwnedRoomId, OwnedServerName), EventNo> = Table::new(76);
 
 pub struct RoomRows<'a> {
     pub rows: &'a Rows,
@@ -43,6 +48,14 @@ impl Storage for RoomRows<'_> {
         MARKS.get(self.rows, (self.room, id)).unwrap_or_default()
     }
 
+    fn caveats(&self, id: &EventId) -> Caveats {
+        CAVEATS.get(self.rows, (self.room, id)).unwrap_or_default()
+    }
+
+    fn departure(&self, server: &ServerName) -> EventNo {
+        DEPARTURES.get(self.rows, (self.room, server)).unwrap_or_default()
+    }
+
     fn slot(&self, key: &StateKey) -> Option<SlotNo> {
         SLOTS.get(self.rows, slot_key(self.room, key))
     }
@@ -60,6 +73,8 @@ pub fn write(txn: &mut Txn, room: &RoomId, writes: &Writes) {
     }
     writes.pages.iter().for_each(|(no, page)| PAGES.put(txn, (room, *no), page));
     writes.marks.iter().for_each(|(id, marks)| MARKS.put(txn, (room, id), marks));
+    writes.caveats.iter().for_each(|(id, caveats)| CAVEATS.put(txn, (room, id), caveats));
+    writes.departures.iter().for_each(|(server, last)| DEPARTURES.put(txn, (room, server), last));
     writes.slots.iter().for_each(|(key, slot)| SLOTS.put(txn, slot_key(room, key), slot));
 }
 

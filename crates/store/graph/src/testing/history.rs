@@ -4,7 +4,7 @@ use std::{collections::HashMap, sync::Arc};
 
 use halyard_identity::{named, rules_of};
 use halyard_model::{Json, MEMBER, SignedEvent, StateKey};
-use halyard_protocol::rooms::{Draft, ReceiveEvents, Source};
+use halyard_protocol::rooms::{Draft, ReceiveEvents, Received, Source};
 use ruma::{
     CanonicalJsonObject, EventId, OwnedEventId, OwnedRoomId, RoomId, RoomVersionId,
     room_version_rules::RoomVersionRules,
@@ -125,7 +125,16 @@ impl History {
     }
 
     pub fn add(&mut self, parents: &[&OwnedEventId], draft: Draft) -> OwnedEventId {
-        let before = self.resolve(parents.iter().copied());
+        self.add_claiming(parents, draft, self.resolve(parents.iter().copied()))
+    }
+
+    /// Adds an event as if this were the state before it, whatever its parents say.
+    pub fn add_claiming(
+        &mut self,
+        parents: &[&OwnedEventId],
+        draft: Draft,
+        before: WholeState,
+    ) -> OwnedEventId {
         let auth = self.auth_events(&draft, &before);
         let parents = Vec::from_iter(parents.iter().copied().cloned());
         let event = self.make(&draft, &parents, &auth, self.events.len() as u64);
@@ -184,6 +193,17 @@ impl History {
         let cited = state.values().chain(&self.entry(event).node.pdu.fields.auth_events);
         request.outliers.extend(self.with_auth_chain(cited).iter().map(|id| self.signed(id)));
         request.state_before.push((event.clone(), state.values().cloned().collect()));
+    }
+
+    /// Bridges the gaps that a room's answer names, as a fetch would. Returns whether it names any.
+    pub fn bridge_missing(&self, request: &mut ReceiveEvents, answer: &Received) -> bool {
+        let Received::Missing { parents, .. } = answer else { return false };
+        for event in request.events.clone() {
+            if self.parents(&event.id).iter().any(|parent| parents.contains(parent)) {
+                self.bridge_gap(request, &event.id);
+            }
+        }
+        true
     }
 
     /// A local user's join, as the handshake brings it.

@@ -3,11 +3,12 @@
 use std::{cell::Cell, collections::HashMap, sync::Arc};
 
 use halyard_model::{Result, StateKey};
-use ruma::{EventId, OwnedEventId, OwnedRoomId, RoomVersionId, ServerName};
+use ruma::{EventId, OwnedEventId, OwnedRoomId, OwnedServerName, RoomVersionId, ServerName};
 
 use super::WholeState;
 use crate::{
-    Change, EventNo, Graph, Head, Marks, Node, Page, Server, SlotNo, Storage, storage::State,
+    Caveats, Change, EventNo, Graph, Head, Marks, Node, Page, Server, SlotNo, Storage,
+    storage::State,
 };
 
 #[derive(Clone)]
@@ -19,6 +20,8 @@ pub struct MemoryRoom {
     pages: HashMap<u32, Arc<Page>>,
     numbers: HashMap<OwnedEventId, EventNo>,
     marks: HashMap<OwnedEventId, Marks>,
+    caveats: HashMap<OwnedEventId, Caveats>,
+    departures: HashMap<OwnedServerName, EventNo>,
     slots: HashMap<StateKey, SlotNo>,
     /// How many events and pages have been read.
     pub reads: Cell<usize>,
@@ -34,6 +37,8 @@ impl MemoryRoom {
             pages: HashMap::new(),
             numbers: HashMap::new(),
             marks: HashMap::new(),
+            caveats: HashMap::new(),
+            departures: HashMap::new(),
             slots: HashMap::new(),
             reads: Cell::new(0),
         }
@@ -49,6 +54,8 @@ impl MemoryRoom {
         self.nodes.extend(writes.nodes.into_iter().map(|node| (node.no, node)));
         self.pages.extend(writes.pages);
         self.marks.extend(writes.marks);
+        self.caveats.extend(writes.caveats);
+        self.departures.extend(writes.departures);
         self.slots.extend(writes.slots);
         Ok((reply, change))
     }
@@ -92,6 +99,14 @@ impl Storage for MemoryRoom {
 
     fn marks(&self, id: &EventId) -> Marks {
         self.marks.get(id).cloned().unwrap_or_default()
+    }
+
+    fn caveats(&self, id: &EventId) -> Caveats {
+        self.caveats.get(id).cloned().unwrap_or_default()
+    }
+
+    fn departure(&self, server: &ServerName) -> EventNo {
+        self.departures.get(server).copied().unwrap_or_default()
     }
 
     fn slot(&self, key: &StateKey) -> Option<SlotNo> {

@@ -26,7 +26,9 @@ fn for_each_run(check: impl Fn(u64, &History, &MemoryRoom, &[Commit])) {
         {
             let mut held = HashSet::new();
             let mut commits = Vec::new();
-            for request in history.deliveries(seed, true) {
+            for mut request in history.deliveries(seed, true) {
+                let (answer, _) = room.clone().turn(|graph| graph.receive(&request)).unwrap();
+                history.bridge_missing(&mut request, &answer);
                 let (_, change) = receive(&mut room, &request);
                 held.extend(
                     request.events.into_iter().chain(request.outliers).map(|event| event.id),

@@ -1,5 +1,6 @@
 //! Room commands on a partition in memory, judged by the commits that sync would see.
 
+mod dishonest;
 mod local;
 mod remote;
 mod serving;

@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use crate::*;
 
 impl Scene {
-    fn ask(&self, server: &str, walk: Walk) -> Result<GraphEvents> {
+    pub fn ask(&self, server: &str, walk: Walk) -> Result<GraphEvents> {
         let (room, server) = (self.history.room.clone(), server.try_into().unwrap());
         self.partition.read(ReadGraph { room, server, walk })
     }

@@ -1,0 +1,166 @@
+//! Keeps what another server claims about state from doing more than its events could.
+//!
+//! An event whose parents cannot be had is placed on the state that a server claims for it. That
+//! state may be a lie, so it reaches current state only by resolution against the tips. It ends no
+//! tip until the missing parents bear it out, and it is no ground for rejecting an event.
+
+use std::{
+    collections::{BTreeSet, HashSet, VecDeque},
+    sync::Arc,
+};
+
+use halyard_model::{Error, Result};
+use ruma::OwnedEventId;
+
+use crate::{EventNo, Graph, Node, chain::Counts, graph::CREATE, pdu::Pdu, storage::State};
+
+/// The claims of any further children are never confirmed, which only leaves a tip standing.
+const MAX_ORPHANS: usize = 32;
+/// How many ancestors are searched for a claim before an event is rejected.
+const MAX_ANCESTORS_SEARCHED: usize = 256;
+
+impl Graph<'_> {
+    /// The resolution of the states after an event's parents, unless one of them has no place.
+    pub(crate) fn state_from_parents(&mut self, event: &Pdu) -> Result<Option<State>> {
+        let states = event.fields.prev_events.iter().map(|id| self.state_after(id));
+        let states: Option<Vec<_>> = states.collect();
+        states.map(|states| self.resolve(states)).transpose()
+    }
+
+    /// A claim stands in for the missing parents only, and is resolved against the others.
+    pub(crate) fn state_from_claim(
+        &mut self,
+        event: &Pdu,
+        claim: &[OwnedEventId],
+    ) -> Result<State> {
+        let events = claim.iter().filter(|id| *id != event.id()).filter_map(|id| self.find(id));
+        let entries = Vec::from_iter(events.filter_map(|event| entry(&event)));
+        // Built over current state, to share its branches.
+        let current = self.head.current;
+        let cleared = self.forest.diff(State::EMPTY, current).into_iter().map(|slot| (slot.key, 0));
+        let claimed = self.forest.with(current, cleared.chain(entries));
+        if self.at_slot(claimed, CREATE).is_none() {
+            return Err(Error::invalid_param("the state given for an event has no create event"));
+        }
+        let known = event.fields.prev_events.iter().filter_map(|id| self.state_after(id));
+        self.resolve(Vec::from_iter(known.chain([claimed])))
+    }
+
+    /// Leaves word with each missing parent of an event that was placed on a claim.
+    pub(crate) fn await_parents(&mut self, orphan: &Node) {
+        for parent in &orphan.pdu.fields.prev_events {
+            if self.state_after(parent).is_none() {
+                self.add_caveat(parent, |caveats| {
+                    if caveats.orphans.len() < MAX_ORPHANS {
+                        caveats.orphans.push(orphan.no);
+                    }
+                });
+            }
+        }
+    }
+
+    /// Tests the claims that stood in for an event which now has its place. Where the parents give
+    /// the very state that was claimed, the gap is closed, and the tips before it end.
+    pub(crate) fn confirm_claims(&mut self, orphans: &[EventNo]) -> Result<()> {
+        for orphan in orphans {
+            let orphan = self.node(*orphan);
+            let derived = self.state_from_parents(&orphan.pdu)?;
+            let states = derived.zip(orphan.states);
+            if states.is_some_and(|(derived, it)| self.forest.diff(derived, it.before).is_empty()) {
+                self.add_caveat(orphan.id(), |caveats| caveats.is_on_claim = false);
+                if self.was_tip(&orphan) || self.marks(orphan.id()).superseded {
+                    let replaced = self.supersede(&orphan.pdu.fields.prev_events);
+                    self.advance_tips(&replaced, None);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// For an event that fails a state which it inherits from a claim: a state that allows it, if
+    /// its own auth events and our tips give one. Otherwise a lie would silence honest servers.
+    pub(crate) fn state_despite_claim(
+        &mut self,
+        event: &Node,
+        inherited: State,
+    ) -> Result<Option<State>> {
+        if !self.descends_from_claim(event) {
+            return Ok(None);
+        }
+        let cited = Vec::from_iter(event.auth.iter().filter_map(|no| entry(&self.node(*no))));
+        let corrected = self.forest.with(inherited, cited);
+        let state = self.resolve_with_tips(corrected)?;
+        Ok(self.check_against(event, state).is_ok().then_some(state))
+    }
+
+    /// The search ends at our own events, which were resolved against our tips.
+    fn descends_from_claim(&self, event: &Node) -> bool {
+        let mut seen = HashSet::new();
+        let mut pending = VecDeque::from(event.pdu.fields.prev_events.clone());
+        while seen.len() < MAX_ANCESTORS_SEARCHED
+            && let Some(id) = pending.pop_front()
+        {
+            if !seen.insert(id.clone()) {
+                continue;
+            }
+            if self.caveats(&id).is_on_claim {
+                return true;
+            }
+            let ancestor = self.find(&id).filter(|it| !self.is_local(&it.pdu.fields.sender));
+            pending.extend(ancestor.iter().flat_map(|it| it.pdu.fields.prev_events.clone()));
+        }
+        false
+    }
+
+    /// What current state becomes if it allows an event whose ancestors it knows nothing of, such as
+    /// the sender's join. Resolution alone would admit a join on the strength of an invite that a
+    /// banned user backdated, so each new auth event must also pass as if it had come by itself.
+    pub(crate) fn state_beyond_gap(
+        &mut self,
+        event: &Node,
+        before: State,
+    ) -> Result<Option<State>> {
+        let resolved = self.resolve_with_tips(before)?;
+        if self.check_against(event, resolved).is_err() {
+            return Ok(None);
+        }
+        self.settle()?;
+        let mut state = self.head.current;
+        for cited in self.new_auth_events(event) {
+            let wins = |slot| self.forest.get(resolved, slot) == cited.no;
+            let counts = cited.pdu.membership.is_some() || cited.slot.is_some_and(wins);
+            if counts && self.check_against(&cited, state).is_ok() {
+                state = self.forest.with(state, entry(&cited));
+            }
+        }
+        Ok(self.check_against(event, state).is_ok().then_some(resolved))
+    }
+
+    /// An event's auth chain without that of current state, oldest first.
+    fn new_auth_events(&mut self, event: &Node) -> Vec<Arc<Node>> {
+        self.move_chain_to(self.head.current);
+        let known = Counts::new(self);
+        let mut pending = BTreeSet::from_iter(event.auth.iter().copied());
+        let mut new = Vec::new();
+        while let Some(cited) = pending.pop_last() {
+            if !known.contains(cited) {
+                let cited = self.node(cited);
+                pending.extend(&cited.auth);
+                new.push(cited);
+            }
+        }
+        self.resolutions.work += new.len();
+        new.reverse();
+        new
+    }
+
+    fn resolve_with_tips(&mut self, state: State) -> Result<State> {
+        self.resolutions.work += self.head.tips.len();
+        self.resolve(Vec::from_iter(self.head.tips.values().copied().chain([state])))
+    }
+}
+
+/// What an event puts into a state.
+fn entry(event: &Node) -> Option<(u32, EventNo)> {
+    Some((event.slot.filter(|_| !event.is_rejected())?, event.no))
+}

@@ -1,0 +1,66 @@
+//! Tells news from the past, which any server can replay.
+//!
+//! A tip with an old state would undo newer changes when resolved against them, on our server
+//! alone. So an event of the past gets its place and may be shown, but is never a tip. Its state
+//! counts once news cites it.
+
+use std::{cell::OnceCell, sync::Arc};
+
+use halyard_model::Membership;
+
+use crate::{Graph, Node, storage::State};
+
+impl Graph<'_> {
+    /// Whether an event that is about to be placed is of the past. `joined_at` keeps a costly depth
+    /// for the rest of the request.
+    pub(crate) fn is_replay(&self, event: &Node, joined_at: &OnceCell<u64>) -> bool {
+        let is_outlier = event.no != 0;
+        let is_current = |slot| self.forest.get(self.head.current, slot) == event.no;
+        if is_outlier && event.slot.is_some_and(is_current) {
+            return true;
+        }
+        let mut parents = event.pdu.fields.prev_events.iter().filter_map(|id| self.find(id));
+        !parents.any(|parent| parent.states.is_some() && !self.is_past(&parent))
+            && (is_outlier || event.pdu.fields.depth < *joined_at.get_or_init(|| self.joined_at()))
+    }
+
+    pub(crate) fn is_past(&self, event: &Node) -> bool {
+        !self.head.tips.contains_key(&event.no) && self.caveats(event.id()).is_past
+    }
+
+    /// Whether the state that a rejoin brings lacks a change that we knew of when we left.
+    pub(crate) fn takes_back_known_state(&self, state: State) -> bool {
+        let changes = self.forest.diff(self.head.current, state).into_iter();
+        changes.filter(|slot| slot.old != 0).any(|slot| match self.node_if(slot.new) {
+            Some(new) if new.pdu.membership.is_some() => {
+                self.memberships_up_to(new).all(|earlier| earlier.no != slot.old)
+            }
+            _ => slot.new <= self.last_event_at_start,
+        })
+    }
+
+    /// We heard nothing while we were away, so our old tips say nothing about the present.
+    pub(crate) fn forget_tips(&mut self) {
+        for tip in std::mem::take(&mut self.head.tips).into_keys() {
+            self.add_caveat(self.node(tip).id(), |caveats| caveats.is_past = true);
+        }
+    }
+
+    /// The depth at which the longest stay of a local user began, or 0 if none is joined. Only an
+    /// event's own server can choose its depth.
+    fn joined_at(&self) -> u64 {
+        let is_join = |event: &Node| event.pdu.membership == Some(Membership::Join);
+        let slots = self.storage.member_slots(&self.server.identity.server_name).into_iter();
+        let members = slots.filter_map(|slot| self.at_slot(self.head.current, slot));
+        // A change of profile is a join too.
+        let joins = members.flat_map(|it| self.memberships_up_to(it).take_while(|it| is_join(it)));
+        joins.map(|join| join.pdu.fields.depth).min().unwrap_or(0)
+    }
+
+    /// A member event, then the one that it replaced, and so on.
+    fn memberships_up_to(&self, last: Arc<Node>) -> impl Iterator<Item = Arc<Node>> {
+        std::iter::successors(Some(last), |later| {
+            later.auth.iter().map(|no| self.node(*no)).find(|cited| cited.slot == later.slot)
+        })
+    }
+}
