@@ -167,3 +167,19 @@ async fn history_fetched_into_a_gap_is_shown_by_each_users_membership_at_the_tim
     }
     Ok(())
 }
+
+/// `base <- first <- second <- hello`, where `hello` comes across a gap.
+#[tokio::test]
+async fn our_next_event_does_not_cite_the_tip_before_a_filled_gap() -> Result<()> {
+    let s = Stage::start(Topology::Cluster { log: 1, store: 1, relay: 0, sync: 1 }).await?;
+    let first = s.withheld(Draft::message(FAY, "first"), &s.base).await?;
+    let second = s.withheld(Draft::message(FAY, "second"), &first).await?;
+    s.far.set_hidden(&s.room, &second, true)?;
+    let hello = s.far.send(&s.room, Draft::message(FAY, "hello").after([&second])).await?;
+    s.far.set_hidden(&s.room, &second, false)?;
+    assert_eq!(history(&s.alice, &s.room, 10).await?, ["first", "second", "hello"]);
+
+    let next = s.alice.say(&s.room, "next").await?;
+    assert_eq!(s.json(&next).await?["prev_events"], json!([hello]));
+    Ok(())
+}

@@ -161,3 +161,21 @@ async fn a_kick_reaches_our_user_though_its_server_answers_us_no_more() -> Resul
     assert_eq!(s.alice.get("/joined_rooms").await?["joined_rooms"], json!([s.room]));
     Ok(())
 }
+
+/// `base <- lost <- {Fay's message, a newcomer's join}`, both brought by the newcomer's server.
+#[tokio::test]
+async fn a_server_outside_the_room_gives_the_state_only_at_its_own_events() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let lost = s.withheld(Draft::message(FAY, "lost"), &s.base).await?;
+    let relayed = s.withheld(Draft::message(FAY, "relayed"), &lost).await?;
+    let join =
+        s.stranger.build(&s.room, Draft::join(&s.stranger.user("new")).after([&lost])).await?;
+    s.far.set_hidden(&s.room, &lost, true)?;
+
+    assert!(s.stranger.deliver(&s.room, &[&relayed]).await.is_err());
+    assert!(s.shown(&relayed).await.is_err());
+    s.stranger.deliver(&s.room, &[&join]).await?;
+    s.far.deliver(&s.room, &[&relayed]).await?;
+    assert!(s.shown(&join).await.is_ok() && s.shown(&relayed).await.is_ok());
+    Ok(())
+}

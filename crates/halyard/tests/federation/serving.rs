@@ -64,3 +64,18 @@ async fn we_do_not_vouch_for_a_join_that_meets_no_condition() -> Result<()> {
     assert!(s.far.deliver(&s.room, &[&id]).await.is_err() && s.shown(&id).await.is_err());
     Ok(())
 }
+
+#[tokio::test]
+async fn an_old_knock_tells_a_banned_user_nothing() -> Result<()> {
+    let s = Stage::start(Topology::Cluster { log: 1, store: 1, relay: 0, sync: 1 }).await?;
+    s.alice.set_state(&s.room, "m.room.join_rules", "", json!({ "join_rule": "knock" })).await?;
+    let user = s.stranger.user("kim");
+    let knock = s.stranger.knock(&s.room, &user).await?;
+    let path = format!("/v1/send_knock/{}/{}", escape(&s.room), escape(&knock));
+    let event = s.json(&knock).await?;
+    assert_eq!(s.stranger.request(Method::PUT, &path, Some(&event)).await?.status, 200);
+
+    s.alice.set_state(&s.room, "m.room.member", &user, json!({ "membership": "ban" })).await?;
+    assert_eq!(s.stranger.request(Method::PUT, &path, Some(&event)).await?.status, 403);
+    Ok(())
+}

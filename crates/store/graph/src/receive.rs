@@ -98,8 +98,9 @@ impl Graph<'_> {
             request.events.iter().try_for_each(|event| self.require_accepted(event, &rejected))?;
         }
         if matches!(source, Source::Handshake) {
-            let mut repeats = request.events.iter().filter(|event| batch.get(&event.id).is_none());
-            repeats.try_for_each(|event| self.require_standing(&event.id))?;
+            let is_old = |id| batch.get(id).is_none() || self.caveats(id).is_past;
+            let mut old = request.events.iter().map(|event| &*event.id).filter(|id| is_old(id));
+            old.try_for_each(|id| self.require_standing(id))?;
         }
         Ok(Received::Done { rejected })
     }
@@ -155,8 +156,8 @@ impl Graph<'_> {
         };
         let is_past = match intake.source {
             Source::Backfill(_) => true,
-            Source::Transaction => self.is_replay(&node, &intake.joined_at),
-            Source::Handshake | Source::RemoteJoin(_) => false,
+            Source::Transaction | Source::Handshake => self.is_replay(&node, &intake.joined_at),
+            Source::RemoteJoin(_) => false,
         };
         let mut footing = Footing { before, basis, is_past };
         let mut failure = None;

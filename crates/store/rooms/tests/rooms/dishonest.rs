@@ -421,6 +421,17 @@ fn a_handshake_can_be_repeated_only_while_it_stands() {
 }
 
 #[test]
+fn a_handshake_brings_back_no_join_from_before_ours() {
+    let (mut scene, _) = Scene::closed_since_we_joined(V11);
+    let before = (scene.state(), scene.tips());
+    let past = scene.history.events.clone();
+    scene.push(&Vec::from_iter(&past[..4]));
+    let bobs_join = scene.history.push(&[&past[4]]);
+    scene.receive(ReceiveEvents { source: Source::Handshake, ..bobs_join });
+    assert_eq!((scene.state(), scene.tips()), before);
+}
+
+#[test]
 fn a_rejected_event_is_refused_each_time_that_it_comes() {
     let (mut scene, _) = Scene::joined(V11);
     let event = scene.history.append(message(CARA, "no member"));
