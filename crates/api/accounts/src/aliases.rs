@@ -1,11 +1,14 @@
 //! Room aliases: making, listing, deleting and resolving them, here or on their own server.
+//!
+//! A new room's alias is claimed before the room is made, on another partition. It counts only once
+//! the room exists, so a creation that fails halfway leaves the name free.
 
 use halyard_http::{ApiResult, Client, Ctx, Open, Routes, Services, Signed};
 use halyard_model::{Error, Json, Result};
 use halyard_protocol::{
     accounts::{CreateAlias, DeleteAlias, ListAliases, ResolveAlias},
-    history::ReadServers,
-    rooms::{Draft, PrepareEvent},
+    history::{ReadServers, RoomOf},
+    rooms::{AbandonRoom, Draft, PrepareEvent},
 };
 use ruma::{
     OwnedRoomId, OwnedServerName, RoomAliasId, RoomId, UserId,
@@ -42,11 +45,38 @@ async fn resolve_local(
     services: &Services,
     alias: &RoomAliasId,
 ) -> Result<(OwnedRoomId, Vec<OwnedServerName>)> {
-    let room = services.read(ResolveAlias { alias: alias.to_owned() }).await?;
-    let room = room.ok_or_else(|| Error::not_found("There is no such alias"))?;
+    let Some((room, true)) = look_up(services, alias).await? else {
+        return Err(Error::not_found("There is no such alias"));
+    };
     let mut servers = services.read(ReadServers { room: room.clone() }).await?;
     servers.sort_by_key(|server| *server != services.server_name);
     Ok((room, servers))
+}
+
+/// The room that an alias is stored with, and whether it exists.
+async fn look_up(services: &Services, alias: &RoomAliasId) -> Result<Option<(OwnedRoomId, bool)>> {
+    let frontier = services.feed.fresh().await?;
+    let stored = services.cluster.read(&frontier, ResolveAlias { alias: alias.to_owned() }).await?;
+    let Some((room, user)) = stored else { return Ok(None) };
+    // Whoever makes an alias is in its room, or makes the room.
+    let standing = services.cluster.read(&frontier, RoomOf { room: room.clone(), user }).await?;
+    Ok(Some((room, standing.is_some())))
+}
+
+/// Refused with 409 if the alias names a room that exists.
+pub async fn claim_alias(
+    services: &Services,
+    alias: &RoomAliasId,
+    room: &RoomId,
+    creator: &UserId,
+) -> Result<()> {
+    let mut replaces = None;
+    if let Some((unmade, false)) = look_up(services, alias).await? {
+        let is_abandoned = services.cluster.write(AbandonRoom { room: unmade.clone() }).await?;
+        replaces = is_abandoned.then_some(unmade);
+    }
+    let (alias, room, creator) = (alias.to_owned(), room.to_owned(), creator.to_owned());
+    services.cluster.write(CreateAlias { alias, room, creator, replaces }).await
 }
 
 /// Whoever may set a room's canonical alias may delete any of its aliases.
@@ -74,7 +104,7 @@ async fn create(
         return Err(Error::invalid_param(message).into());
     }
     ctx.require_joined(&room, &user).await?;
-    ctx.cluster.write(CreateAlias { alias, room, creator: user }).await?;
+    claim_alias(&ctx, &alias, &room, &user).await?;
     Ok(create_alias::v3::Response::new())
 }
 
@@ -101,8 +131,8 @@ async fn delete(
 ) -> ApiResult<delete_alias::v3::Response> {
     let alias = body.room_alias;
     let (room, _) = resolve_local(&ctx, &alias).await?;
-    let moderates = moderates(&ctx, &user, &room).await?.then_some(room);
-    ctx.cluster.write(DeleteAlias { alias, user, moderates }).await?;
+    let moderates = moderates(&ctx, &user, &room).await?;
+    ctx.cluster.write(DeleteAlias { alias, user, room, moderates }).await?;
     Ok(delete_alias::v3::Response::new())
 }
 

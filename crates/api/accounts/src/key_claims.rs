@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use futures::future::join;
+use futures::{FutureExt, StreamExt, future::join, stream};
 use halyard_http::{ApiResult, Client, Ctx, Routes, Services, Signed, SpeltOut};
-use halyard_model::{Json, Result};
+use halyard_model::{Error, Json, Result};
 use halyard_protocol::accounts::{ClaimKeys, PreKey, UploadKeys};
 use ruma::{
     OwnedOneTimeKeyId,
@@ -15,8 +15,9 @@ use ruma::{
     encryption::OneTimeKey,
     serde::Raw,
 };
+use serde_json::json;
 
-use crate::{remote, write_all};
+use crate::{FAN_OUT, remote};
 
 pub fn routes() -> Routes {
     Routes::new().ruma(upload).ruma(claim).ruma(answer_server)
@@ -49,20 +50,35 @@ async fn upload(
     Ok(upload_keys::v3::Response::new(counts.collect()))
 }
 
-async fn claim_local(services: &Services, claims: OneTimeKeyClaims) -> Result<OneTimeKeys> {
-    let users: Vec<_> = claims.keys().cloned().collect();
-    let commands = claims.into_iter().map(|(user, devices)| {
+/// The keys that were claimed, and why any user's could not be.
+async fn claim_local(
+    services: &Services,
+    claims: OneTimeKeyClaims,
+) -> (OneTimeKeys, Option<Error>) {
+    let claiming = stream::iter(claims).map(|(user, devices)| {
         let algorithms = devices.into_iter().map(|(id, kind)| (id, kind.to_string())).collect();
-        ClaimKeys { user, algorithms }
+        services.cluster.write(ClaimKeys { user: user.clone(), algorithms }).map(|it| (user, it))
     });
-    let mut keys = OneTimeKeys::new();
-    for (user, claimed) in users.into_iter().zip(write_all(services, commands.collect()).await?) {
+    let mut outcomes = claiming.buffer_unordered(FAN_OUT);
+    let (mut keys, mut failure) = (OneTimeKeys::new(), None);
+    while let Some((user, outcome)) = outcomes.next().await {
+        let claimed = outcome.unwrap_or_else(|error| {
+            // One claim in doubt puts the request in doubt.
+            failure =
+                failure.take().filter(|it| matches!(it, Error::Unavailable(_))).or(Some(error));
+            Vec::new()
+        });
         for (device, PreKey { algorithm, name, key }) in claimed {
             let id = format!("{algorithm}:{name}").try_into().expect("it was uploaded as an id");
             keys.entry(user.clone()).or_default().insert(device, [(id, Raw::from(&key))].into());
         }
     }
-    Ok(keys)
+    (keys, failure)
+}
+
+/// A claimed key is used up, so a request fails only if it has none to hand over.
+fn unless_empty(keys: OneTimeKeys, failure: Option<Error>) -> Result<OneTimeKeys> {
+    failure.filter(|_| keys.is_empty()).map_or(Ok(keys), Err)
 }
 
 async fn claim(
@@ -72,12 +88,16 @@ async fn claim(
     let (local, remote) = remote::split_by_server(&ctx, body.one_time_keys);
     let requests = remote.into_iter().map(|(to, claims)| (to, server_claim::Request::new(claims)));
     let asking = remote::ask_each(&ctx, requests.collect(), body.timeout);
-    let (local, (answers, failures)) = join(claim_local(&ctx, local), asking).await;
-    let mut response = claim_keys::v3::Response::new(local?);
-    response.failures = failures;
+    let ((mut keys, failure), (answers, mut failures)) =
+        join(claim_local(&ctx, local), asking).await;
     for (server, answer) in answers {
-        response.one_time_keys.extend(remote::own_users(&server, answer.one_time_keys));
+        keys.extend(remote::own_users(&server, answer.one_time_keys));
     }
+    if let Some(error) = &failure {
+        failures.insert(ctx.server_name.to_string(), json!({ "message": error.to_string() }));
+    }
+    let mut response = claim_keys::v3::Response::new(unless_empty(keys, failure)?);
+    response.failures = failures;
     Ok(SpeltOut(response, r#"{"failures":{}}"#))
 }
 
@@ -86,5 +106,6 @@ async fn answer_server(
     Signed { body, .. }: Signed<server_claim::Request>,
 ) -> ApiResult<server_claim::Response> {
     let (local, _) = remote::split_by_server(&ctx, body.one_time_keys);
-    Ok(server_claim::Response::new(claim_local(&ctx, local).await?))
+    let (keys, failure) = claim_local(&ctx, local).await;
+    Ok(server_claim::Response::new(unless_empty(keys, failure)?))
 }

@@ -24,7 +24,7 @@ mod sessions;
 mod switched_off;
 mod to_device;
 
-pub use aliases::resolve_alias;
+pub use aliases::{claim_alias, resolve_alias};
 pub use edus::receive_edus;
 use futures::{StreamExt, TryStreamExt, stream};
 use halyard_http::{Routes, Services};

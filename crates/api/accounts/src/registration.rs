@@ -4,7 +4,7 @@ use futures::future::OptionFuture;
 use halyard_http::{ApiResult, Ctx, Open, Routes, Services};
 use halyard_model::{Error, Result};
 use halyard_protocol::accounts::{
-    CreateAccount, FindRegistrationToken, ReadCredentials, RequireFreeName, SpendRegistrationToken,
+    CreateAccount, FindRegistrationToken, ReadCredentials, SpendRegistrationToken, name_in_use,
 };
 use ruma::{
     OwnedUserId, ServerName, UserId,
@@ -112,9 +112,8 @@ async fn find_token(services: &Services, token_hash: Option<String>) -> Result<b
 
 async fn free_user_id(services: &Services, name: &str) -> Result<OwnedUserId> {
     let user = new_user_id(name, &services.server_name)?;
-    // A replica may be ahead of the log, and a client that is told "taken" may go on to log in.
     if services.read(ReadCredentials { user: user.clone() }).await?.is_some() {
-        services.cluster.write(RequireFreeName { user: user.clone() }).await?;
+        return Err(name_in_use(&user));
     }
     Ok(user)
 }

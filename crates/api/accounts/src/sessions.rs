@@ -3,8 +3,7 @@
 use halyard_http::{ApiResult, Client, Ctx, Open, Routes, Services};
 use halyard_model::{AccessToken, Error, Result, Session};
 use halyard_protocol::accounts::{
-    CheckedPassword, DeleteDevices, Devices, Login, ReadCredentials, SetPassword, SettleAccount,
-    StartSession,
+    CheckedPassword, DeleteDevices, Devices, Login, ReadCredentials, SetPassword, StartSession,
 };
 use ruma::{
     OwnedDeviceId, OwnedUserId, UserId,
@@ -75,19 +74,13 @@ pub async fn check_password(
 ) -> Result<Option<CheckedPassword>> {
     services.login_limiter.check(user.as_str())?;
     let credentials = services.read(ReadCredentials { user: user.to_owned() }).await?;
-    // The replica may be ahead of the log, and a refusal tells that the account has changed.
-    let settle = || services.cluster.write(SettleAccount { user: user.to_owned() });
     if credentials.as_ref().is_some_and(|credentials| credentials.deactivated) {
-        settle().await?;
         return Err(Error::refused(403, "M_USER_DEACTIVATED", "This account was deactivated"));
     }
     let hash = credentials.and_then(|credentials| credentials.password_hash);
     let matches = passwords::verify(password.to_owned(), hash.clone()).await?;
     let outcome = if matches { "right" } else { "wrong" };
     metrics::counter!("halyard_password_checks_total", "outcome" => outcome).increment(1);
-    if !matches {
-        settle().await?;
-    }
     Ok(hash.filter(|_| matches).map(CheckedPassword))
 }
 

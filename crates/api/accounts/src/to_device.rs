@@ -2,7 +2,8 @@
 //!
 //! Each recipient's inbox, and each other server's queue, is written by its own command, and the
 //! sender is answered when all have committed. Every part carries the same delivery id, so after a
-//! failure halfway a retry fills in the rest and repeats nothing.
+//! failure halfway a retry fills in the rest and repeats nothing. Such a failure is a 503, since a
+//! 429 says that nothing happened.
 
 use std::collections::BTreeMap;
 
@@ -71,10 +72,15 @@ pub async fn deliver(services: &Services, batches: Vec<DirectDeviceContent>) -> 
     }
     let recipients = stream::iter(by_recipient).map(Ok);
     let delivering = recipients.try_for_each_concurrent(FAN_OUT, |(user, mut left)| async move {
+        let mut has_begun = false;
         while !left.is_empty() {
             let command =
                 DeliverToDevice { user: user.clone(), deliveries: left.clone(), now_ts: now_ts() };
-            left.drain(..services.cluster.write(command).await?);
+            let finished = services.cluster.write(command).await;
+            left.drain(
+                ..finished.map_err(|error| if has_begun { error.in_doubt() } else { error })?,
+            );
+            has_begun = true;
         }
         Ok(())
     });
@@ -149,6 +155,8 @@ async fn send(
             edu: Json::of(&Edu::DirectToDevice(batch(part, messages))),
         }));
     }
-    try_join(deliver(&ctx, vec![batch(0, local)]), write_all(&ctx, queued)).await?;
+    let has_parts = local.len() + queued.len() > 1;
+    let sent = try_join(deliver(&ctx, vec![batch(0, local)]), write_all(&ctx, queued)).await;
+    sent.map_err(|error| if has_parts { error.in_doubt() } else { error })?;
     Ok(send::v3::Response::new())
 }

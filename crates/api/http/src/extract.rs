@@ -19,15 +19,20 @@ use ruma::{
 use crate::{ApiResult, PeerAddress, Services};
 
 /// A request whose body has been read.
+#[derive(Clone)]
 pub struct Incoming {
     pub request: http::Request<Bytes>,
     pub path_args: Vec<String>,
+    /// It is being handled again, and has counted against its sender's rate already.
+    pub(crate) is_repeat: bool,
 }
 
 pub trait Extract: Sized + Send + 'static {
     type Request: IncomingRequest;
     const BODY_LIMIT: usize = 4 << 20;
     const TAKES_TURNS: bool = false;
+    /// Whether its writes get a [`Stamp`](halyard_protocol::Stamp). `extract` must then pass the fence.
+    const IS_ORDERED: bool = false;
 
     fn extract(
         services: &Services,
@@ -109,8 +114,12 @@ pub struct Open<R> {
 impl<R: IncomingRequest + Send + 'static> Extract for Open<R> {
     type Request = R;
     const BODY_LIMIT: usize = 64 << 10;
+    const IS_ORDERED: bool = true;
 
     async fn extract(services: &Services, incoming: Incoming) -> ApiResult<Self> {
+        if R::METHOD != Method::GET {
+            services.feed.fresh().await?;
+        }
         let address = incoming.client_address(&services.settings.trusted_proxies);
         Ok(Self { address, body: incoming.decode_from_client()? })
     }
@@ -125,6 +134,7 @@ pub struct Client<R> {
 
 impl<R: IncomingRequest + Send + 'static> Extract for Client<R> {
     type Request = R;
+    const IS_ORDERED: bool = true;
 
     async fn extract(services: &Services, incoming: Incoming) -> ApiResult<Self> {
         let device = services.worker.authenticate(incoming.access_token()?).await?;
@@ -135,7 +145,7 @@ impl<R: IncomingRequest + Send + 'static> Extract for Client<R> {
 impl<R: IncomingRequest> Client<R> {
     fn admit(services: &Services, device: Device, incoming: Incoming) -> Result<Self> {
         let Device { user, device } = device;
-        if R::METHOD != Method::GET {
+        if R::METHOD != Method::GET && !incoming.is_repeat {
             services.write_limiter.check(user.as_str())?;
         }
         Ok(Self { user, device, body: incoming.decode_from_client()? })
@@ -160,6 +170,7 @@ pub struct Frequent<R>(pub Client<R>);
 
 impl<R: IncomingRequest + Send + 'static> Extract for Frequent<R> {
     type Request = R;
+    const IS_ORDERED: bool = true;
     const TAKES_TURNS: bool = true;
 
     async fn extract(services: &Services, incoming: Incoming) -> ApiResult<Self> {

@@ -19,6 +19,7 @@ use tokio::time::Instant;
 use crate::{
     ApiError, ApiResult, Ctx, Extract, Incoming,
     body::{self, Charge},
+    ordering::handle_in_order,
 };
 
 /// The other end of a request's connection. The server puts it in the request's extensions.
@@ -97,8 +98,12 @@ impl Routes {
             let answer = async {
                 let (incoming, _charge) = read(request, X::BODY_LIMIT).await?;
                 let handle = async {
-                    let extracted = X::extract(&ctx, incoming).await?;
-                    handler(ctx.clone(), extracted).await?.into_reply()
+                    let handle =
+                        |extracted| async { handler(ctx.clone(), extracted).await?.into_reply() };
+                    match X::IS_ORDERED && X::Request::METHOD != http::Method::GET {
+                        true => handle_in_order(&ctx, incoming, handle).await,
+                        false => handle(X::extract(&ctx, incoming).await?).await,
+                    }
                 };
                 match X::TAKES_TURNS {
                     true => ctx.write_turns.run(&ctx.cluster.map(), handle).await,
@@ -137,5 +142,6 @@ async fn read(request: Request, limit: usize) -> ApiResult<(Incoming, Charge)> {
         .await
         .map_err(|error| Error::invalid_param(error.body_text()))?;
     let (body, charge) = body::read(body, limit).await?;
-    Ok((Incoming { request: http::Request::from_parts(parts, body), path_args }, charge))
+    let request = http::Request::from_parts(parts, body);
+    Ok((Incoming { request, path_args, is_repeat: false }, charge))
 }

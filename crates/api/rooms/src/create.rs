@@ -1,11 +1,9 @@
 //! `createRoom`.
 
+use halyard_account_api::claim_alias;
 use halyard_http::{ApiResult, Client, Ctx, Services};
 use halyard_model::{Error, Membership, Result, SignedEvent};
-use halyard_protocol::{
-    accounts::{CreateAlias, DeleteAlias},
-    rooms::CreateRoom,
-};
+use halyard_protocol::{accounts::DeleteAlias, rooms::CreateRoom};
 use ruma::{
     MilliSecondsSinceUnixEpoch, OwnedRoomAliasId, OwnedRoomId, RoomId, TransactionId,
     api::client::room::create_room::v3::{Request, Response},
@@ -39,8 +37,7 @@ pub async fn create_room(ctx: Ctx, request: Client<Request>) -> ApiResult<Respon
 
     // The alias goes first: if it is taken, no room may be left behind.
     if let Some(alias) = &alias {
-        let claim = CreateAlias { alias: alias.clone(), room: room.clone(), creator: user.clone() };
-        ctx.cluster.write(claim).await.map_err(|error| match error {
+        claim_alias(&ctx, alias, &room, &user).await.map_err(|error| match error {
             Error::Refused { status: 409, message, .. } => {
                 Error::refused(400, "M_ROOM_IN_USE", message)
             }
@@ -52,7 +49,9 @@ pub async fn create_room(ctx: Ctx, request: Client<Request>) -> ApiResult<Respon
         ctx.cluster.write(CreateRoom { room: room.clone(), version, create, drafts }).await;
     if let (Err(Error::Refused { .. } | Error::Overloaded { .. }), Some(alias)) = (&created, alias)
     {
-        ctx.cluster.write(DeleteAlias { alias, user: user.clone(), moderates: None }).await?;
+        // This only saves space, so its failure does not matter.
+        let (user, room) = (user.clone(), room.clone());
+        _ = ctx.cluster.write(DeleteAlias { alias, user, room, moderates: false }).await;
     }
     created?;
 

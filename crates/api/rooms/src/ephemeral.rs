@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use halyard_http::{ApiResult, Client, Ctx, Extract, Frequent, Incoming, Routes, Services};
 use halyard_model::{AccountData, Error, Json, Receipt, Record, Result, TypingRecord};
 use halyard_protocol::{
     accounts::SetAccountData,
-    history::{ReadServers, SetReceipt},
+    history::{ReadEvent, ReadServers, SetReceipt},
 };
 use ruma::{
-    MilliSecondsSinceUnixEpoch, OwnedEventId, RoomId, UserId,
+    EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, RoomId, UserId,
     api::client::{
         read_marker::set_read_marker::v3 as marker,
         receipt::create_receipt::v3::{self as receipt, ReceiptType},
@@ -73,6 +74,14 @@ async fn receipt(ctx: Ctx, request: Frequent<receipt::Request>) -> ApiResult<rec
 
 async fn read_markers(ctx: Ctx, request: Frequent<marker::Request>) -> ApiResult<marker::Response> {
     let Client { user, body, .. } = request.0;
+    let receipts = body.read_receipt.iter().chain(&body.private_read_receipt);
+    let has_parts = receipts.clone().chain(&body.fully_read).count() > 1;
+    if has_parts {
+        // Each mark is a write of its own, so whatever would refuse one must be found first.
+        let known = try_join_all(receipts.map(|event| find_event(&ctx, &body.room_id, event)));
+        let (joined, known) = futures::join!(ctx.require_joined(&body.room_id, &user), known);
+        joined.and(known)?;
+    }
     let marks = [
         (ReceiptType::FullyRead, body.fully_read),
         (ReceiptType::Read, body.read_receipt),
@@ -81,8 +90,14 @@ async fn read_markers(ctx: Ctx, request: Frequent<marker::Request>) -> ApiResult
     let marks = marks
         .into_iter()
         .filter_map(|(kind, event)| Some(mark(&ctx, &body.room_id, &user, kind, event?, None)));
-    futures::future::try_join_all(marks).await?;
+    try_join_all(marks).await.map_err(|error| if has_parts { error.in_doubt() } else { error })?;
     Ok(marker::Response::new())
+}
+
+async fn find_event(services: &Services, room: &RoomId, event: &EventId) -> Result<()> {
+    let query = ReadEvent { room: room.to_owned(), event: event.to_owned() };
+    let found = services.cluster.read(&services.feed.current(), query).await?;
+    found.map(drop).ok_or_else(|| Error::not_found("The room has no such event"))
 }
 
 async fn mark(

@@ -28,8 +28,10 @@ pub async fn serve(
     length: Option<u64>,
 ) -> io::Result<bool> {
     let answered = Notify::new();
+    let connection = socket.connection();
     let service = service_fn(|mut request: Request<Incoming>| {
         request.extensions_mut().insert(peer);
+        request.extensions_mut().insert(connection);
         server.router.clone().oneshot(request).inspect(|_| answered.notify_one())
     });
     let mut lent = Lent { socket, unsent: length.unwrap_or(u64::MAX), wants_next: false };

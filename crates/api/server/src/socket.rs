@@ -3,13 +3,14 @@
 use std::{
     future::poll_fn,
     io::{self, IoSlice},
+    os::fd::AsRawFd,
     pin::{Pin, pin},
     task::{Context, Poll, ready},
     time::Duration,
 };
 
 use bytes::{Buf, BytesMut};
-use halyard_http::Refusal;
+use halyard_http::{Connection, Refusal};
 use smallvec::SmallVec;
 use tokio::{
     io::{AsyncReadExt, AsyncWrite, AsyncWriteExt},
@@ -37,6 +38,10 @@ impl Socket {
         // It fails only on a connection that has already ended.
         let _ = stream.set_nodelay(true);
         Self { stream, unread: BytesMut::new(), stalled: None }
+    }
+
+    pub fn connection(&self) -> Connection {
+        Connection(self.stream.as_raw_fd())
     }
 
     /// What has been received and not yet consumed.

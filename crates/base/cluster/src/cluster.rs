@@ -19,6 +19,7 @@ use crate::{
     presence::Presence,
     reads,
     route::Answer,
+    stamps,
 };
 
 const APPENDS_PER_BATCH: usize = 1024;
@@ -97,12 +98,12 @@ impl Cluster {
 
     /// Has the owner's partition decide `command`. Every attempt carries one request id, so the
     /// command takes effect at most once, and never after it was answered. After `Unavailable` it
-    /// may have, or may yet.
+    /// may have, or may yet, but not over a write with a later [stamp](crate::stamped).
     pub async fn write<C: Command>(&self, command: C) -> Result<C::Reply> {
         let partition = self.0.links.map.borrow().partition_of(command.owner());
-        let request = halyard_protocol::new_request_id();
+        let (request, stamp) = (halyard_protocol::new_request_id(), stamps::current());
         let attempt = |settles| {
-            let write = Write { partition, request, settles, command: command.clone() };
+            let write = Write { partition, request, settles, stamp, command: command.clone() };
             self.0.links.ask_leader(partition, write)
         };
         let Answer { reply, has_strays } = attempt(false).await?;
@@ -114,10 +115,7 @@ impl Cluster {
         if !(has_strays && may_be_overturned) {
             return reply;
         }
-        attempt(true).await?.reply.map_err(|error| match error {
-            Error::Overloaded { .. } => Error::unavailable(error),
-            error => error,
-        })
+        attempt(true).await?.reply.map_err(Error::in_doubt)
     }
 
     /// Asks any replica of the owner's partition, as of `frontier`.

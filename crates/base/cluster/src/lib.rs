@@ -16,6 +16,7 @@ mod presence;
 mod reads;
 mod rounds;
 mod route;
+mod stamps;
 mod tail;
 mod topology;
 
@@ -25,4 +26,5 @@ pub use calls::Appended;
 pub use cluster::Cluster;
 pub use feed::{Batch, Feed, Subscription, Update};
 pub use links::Seeds;
+pub use stamps::stamped;
 pub use tail::Tail;

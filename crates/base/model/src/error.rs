@@ -46,6 +46,14 @@ impl Error {
         Self::Unavailable(cause.to_string())
     }
 
+    /// For a request that may have taken effect in part, and so must not be called `Overloaded`.
+    pub fn in_doubt(self) -> Self {
+        match self {
+            Self::Overloaded { .. } => Self::unavailable(self),
+            error => error,
+        }
+    }
+
     pub fn is_refusal(&self) -> bool {
         matches!(self, Self::Refused { .. })
     }

@@ -9,5 +9,7 @@ pub mod history;
 pub mod outgoing;
 mod request;
 pub mod rooms;
+mod stamp;
 
 pub use request::*;
+pub use stamp::{Disorder, Stamp};

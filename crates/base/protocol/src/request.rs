@@ -5,6 +5,8 @@ use halyard_model::{Commit, CommitNo, Error, Horizon, PartitionId, Position};
 use halyard_wire::{Lane, Message};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
+use crate::Stamp;
+
 /// A type that can travel between nodes.
 pub trait Portable: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {}
 impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Portable for T {}
@@ -85,6 +87,8 @@ pub struct Write<C> {
     pub request: u128,
     /// Keep the reply even if nothing changes, because another attempt may still arrive.
     pub settles: bool,
+    /// Without one, the command takes its turn whenever it arrives.
+    pub stamp: Option<Stamp>,
     pub command: C,
 }
 

@@ -27,6 +27,13 @@ pub struct CreateRoom {
 }
 request!(Command CreateRoom by room -> ());
 
+/// Makes sure that a room will never be created, and replies false if it has been.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AbandonRoom {
+    pub room: OwnedRoomId,
+}
+request!(Command AbandonRoom by room -> bool);
+
 /// Adds a local user's event. State equal to the current, from the same sender, is a no-op.
 /// Refused with `M_NOT_FOUND` if we have never held the room's state, and for a user's own join,
 /// knock or leave if only other servers are in the room, since our state is then stale.

@@ -1,12 +1,15 @@
 //! Short stories, one after another, for the promises that polls cannot show.
 //!
 //! Each has new accounts and goes to another worker for every request, so it knows what each look
-//! must find. One whose write may still land late ends before that could matter.
+//! must find.
+
+mod late;
 
 use std::{slice::from_ref, time::Duration};
 
 use halyard_sim::{Device, Draft, Method, RemoteServer, Reply, escape};
 use itertools::Itertools;
+pub use late::late_writes;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
@@ -331,11 +334,8 @@ impl Errand {
         Some(body["room_id"].as_str()?.into())
     }
 
-    /// Gives nothing if a copy of the join may still land.
     async fn join(&mut self, device: &Device) -> Option<()> {
-        let request = self.request(device, Method::POST, "/rooms/<room>/join", json!({}));
-        let written = self.caller.demand(&request, &[200]).await;
-        (written.doubtful == 0 && written.span.end != NEVER).then_some(())
+        self.write(device, Method::POST, "/rooms/<room>/join", json!({})).await.map(drop)
     }
 
     /// The inner option is empty if the password was refused.

@@ -155,7 +155,9 @@ impl Workload {
             let mut rooms = plain.to_vec();
             rooms.rotate_left(turn);
             load.write(visitor, |caller| looks::looks(caller, tokens, rooms[..2].to_vec()));
-            load.write(visitor, |caller| writers::visits(caller, members[0].clone(), rooms));
+            load.write(visitor, |caller| {
+                writers::visits(caller, members[0].clone(), rooms[0].clone())
+            });
         }
         for (turn, pawn) in (seed as usize..).zip(&pawns) {
             load.read(pawn, DIALECTS[turn % DIALECTS.len()], false, &[]).await;
@@ -180,6 +182,7 @@ impl Workload {
         load.write(&members[0], |caller| clubs::clubs(caller, admin.clone(), seed));
         load.write(&members[0], |caller| settings::settings(caller, admin.clone(), seed).map(drop));
         load.write(&members[0], |caller| errands::run(caller, admin.clone(), remote.clone(), seed));
+        load.write(&members[0], |caller| errands::late_writes(caller, admin.clone(), seed));
         load.write(&members[0], |caller| errands::lapses(caller, admin.clone(), seed));
         load.write(&members[0], |caller| imports::imports(caller, admin, lobby, seed));
         load.write(&members[0], |caller| exports::collect(caller, remotes.servers().to_vec()));
@@ -248,8 +251,7 @@ impl Workload {
         for room in rooms.iter().step_by(2) {
             self.write(&members[0], |caller| writers::state(caller, room.clone(), 150));
         }
-        let places = iproduct!(members.iter().cloned(), rooms.iter().cloned()).collect_vec();
-        self.write(&members[0], |caller| writers::receipts(caller, places));
+        self.write(&members[0], |caller| writers::receipts(caller, rooms[0].clone()));
     }
 
     fn write_to_accounts(&mut self, members: &[Device], remote: &RemoteServer) {

@@ -15,30 +15,20 @@ use crate::record::{Key, Version};
 
 const BACKUP: &str = "m.megolm_backup.v1.curve25519-aes-sha2";
 
-/// After an attempt that may land late, it goes on with a new account.
 pub async fn settings(mut caller: Caller, admin: Admin, seed: u64) -> Option<()> {
     caller.restlessness = 1.0;
-    while caller.run.is_writing() {
-        caller.device = admin.newcomer(&mut caller, seed).await?;
-        let backup = json!({"algorithm": BACKUP, "auth_data": {}});
-        let made = caller.write(Method::POST, "/room_keys/version", &backup).await;
-        let mut settings = paths(&caller.device, made.replies.last()?.body["version"].as_str()?);
-        // A late attempt would make a newer backup.
-        settings.truncate(settings.len() - usize::from(made.doubtful > 0));
-        let mut is_settled = true;
-        while is_settled && caller.pause(200).await {
-            let ((path, pointer, mut body), value) =
-                (settings.choose(&mut caller.rng)?.clone(), caller.run.label());
-            *body.pointer_mut(pointer)? = json!(value);
-            let key = Key::new(
-                Key::SETTINGS,
-                &path,
-                &format!("{pointer} {}", caller.device.access_token),
-            );
-            is_settled =
-                set(&mut caller, (key.clone(), Some(&value)), (Method::PUT, path, body)).await;
-            read(&mut caller, key).await?;
-        }
+    caller.device = admin.newcomer(&mut caller, seed).await?;
+    let backup = json!({"algorithm": BACKUP, "auth_data": {}});
+    let made = caller.write(Method::POST, "/room_keys/version", &backup).await;
+    let settings = paths(&caller.device, made.replies.last()?.body["version"].as_str()?);
+    while caller.pause(200).await {
+        let ((path, pointer, mut body), value) =
+            (settings.choose(&mut caller.rng)?.clone(), caller.run.label());
+        *body.pointer_mut(pointer)? = json!(value);
+        let key =
+            Key::new(Key::SETTINGS, &path, &format!("{pointer} {}", caller.device.access_token));
+        set(&mut caller, (key.clone(), Some(&value)), (Method::PUT, path, body)).await;
+        read(&mut caller, key).await?;
     }
     Some(())
 }

@@ -1,8 +1,7 @@
 //! Local writers. Each makes one write at a time, so that its own are in a known order.
 //!
-//! State, memberships, receipts and account data have no transaction id, so an attempt that got
-//! no answer may land after a later write. A writer therefore gives a key up after such an
-//! attempt, which keeps the judges exact.
+//! A writer keeps to its key after an attempt that got no answer, so the judges see it if that
+//! attempt lands over a later write.
 
 use std::sync::Arc;
 
@@ -70,12 +69,11 @@ pub async fn announcements(mut caller: Caller, room: String, acknowledged: Arc<N
     }
 }
 
-/// Returns whether the key can be written again.
 pub async fn set(
     caller: &mut Caller,
     (key, value): (Key, Option<&str>),
     (method, path, body): (Method, String, Value),
-) -> bool {
+) {
     let written = caller.write(method, &path, &body).await;
     let version = Version { key, value: value.map(str::to_owned), span: written.span };
     let mut record = caller.run.record();
@@ -87,54 +85,41 @@ pub async fn set(
         record.federation.export(&stream, label, written.span);
     }
     record.versions.push(version);
-    written.doubtful == 0
 }
 
 pub async fn state(mut caller: Caller, room: String, pause_ms: u64) {
-    let mut name = caller.run.label();
+    let name = caller.run.label();
     while caller.pause(pause_ms).await {
         let value = caller.run.label();
         let path = format!("/rooms/{}/state/{}/{name}", escape(&room), Key::STATE);
         let entry = (Key::new(&room, Key::STATE, &name), Some(&*value));
-        if !set(&mut caller, entry, (Method::PUT, path, json!({"value": value}))).await {
-            name = caller.run.label();
-        }
+        set(&mut caller, entry, (Method::PUT, path, json!({"value": value}))).await;
     }
 }
 
 pub async fn account_data(mut caller: Caller) {
-    let (user, mut name) = (caller.device.user_id.clone(), caller.run.label());
+    let (user, name) = (caller.device.user_id.clone(), caller.run.label());
     while caller.pause(200).await {
         let value = caller.run.label();
         let path = format!("/user/{}/account_data/{name}", escape(&user));
         let entry = (Key::new(&user, Key::ACCOUNT_DATA, &name), Some(&*value));
-        if !set(&mut caller, entry, (Method::PUT, path, json!({"value": value}))).await {
-            name = caller.run.label();
-        }
+        set(&mut caller, entry, (Method::PUT, path, json!({"value": value}))).await;
     }
 }
 
-pub async fn receipts(mut caller: Caller, members: Vec<(Device, String)>) {
-    for (device, room) in members {
-        caller.device = device;
-        while caller.pause(150).await {
-            let message = say(&mut caller, &room).await;
-            if !mark_read(&mut caller, message).await {
-                break;
-            }
-        }
-        if !caller.run.is_writing() {
-            return;
-        }
+pub async fn receipts(mut caller: Caller, room: String) {
+    while caller.pause(150).await {
+        let message = say(&mut caller, &room).await;
+        mark_read(&mut caller, message).await;
     }
 }
 
-async fn mark_read(caller: &mut Caller, message: usize) -> bool {
+async fn mark_read(caller: &mut Caller, message: usize) {
     let Message { room, mut event_ids, .. } = caller.run.record().messages[message].clone();
-    let Some(event) = event_ids.pop_first() else { return false };
+    let Some(event) = event_ids.pop_first() else { return };
     let key = Key::new(&room, Key::RECEIPT, &caller.device.user_id);
     let path = format!("/rooms/{}/receipt/m.read/{}", escape(&room), escape(&event));
-    set(caller, (key, Some(&event)), (Method::POST, path, json!({}))).await
+    set(caller, (key, Some(&event)), (Method::POST, path, json!({}))).await;
 }
 
 /// Each of a crowd in turn speaks, sends a receipt and types, with silence after the last two.
@@ -159,23 +144,19 @@ pub async fn murmurs(mut caller: Caller, crowd: Vec<Device>, room: String) {
     }
 }
 
-/// Joins and leaves, every second time by invitation, in one room after another.
-pub async fn visits(mut caller: Caller, host: Device, rooms: Vec<String>) {
+/// Joins and leaves, every second time by invitation.
+pub async fn visits(mut caller: Caller, host: Device, room: String) {
     let visitor = caller.device.clone();
-    for room in rooms {
-        let key = Key::new(&room, MEMBER, &visitor.user_id);
-        for action in [JOIN, "leave", "invite", JOIN, "leave"].into_iter().cycle() {
-            if !caller.pause(1000).await {
-                return;
-            }
-            caller.device = if action == "invite" { &host } else { &visitor }.clone();
-            let body = json!({"user_id": visitor.user_id, "reason": caller.run.label()});
-            let request = (Method::POST, format!("/rooms/{}/{action}", escape(&room)), body);
-            let value = Some(action).filter(|&action| action != "leave");
-            if !set(&mut caller, (key.clone(), value), request).await {
-                break;
-            }
+    let key = Key::new(&room, MEMBER, &visitor.user_id);
+    for action in [JOIN, "leave", "invite", JOIN, "leave"].into_iter().cycle() {
+        if !caller.pause(1000).await {
+            return;
         }
+        caller.device = if action == "invite" { &host } else { &visitor }.clone();
+        let body = json!({"user_id": visitor.user_id, "reason": caller.run.label()});
+        let request = (Method::POST, format!("/rooms/{}/{action}", escape(&room)), body);
+        let value = Some(action).filter(|&action| action != "leave");
+        set(&mut caller, (key.clone(), value), request).await;
     }
 }
 

@@ -3,6 +3,7 @@
 mod defaults;
 mod federation;
 mod keys;
+mod late_writes;
 mod private_data;
 mod profiles_and_aliases;
 mod sessions;

@@ -4,6 +4,8 @@
 //! with [`STORE_CONFIG`] set. A file arms a failpoint. The first store to reach it crashes, or
 //! every store stalls there until the file is gone.
 
+mod held_back;
+
 use std::{
     env, fs,
     path::{Path, PathBuf},

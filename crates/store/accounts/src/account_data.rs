@@ -28,8 +28,12 @@ const SETTINGS: [&str; 2] = ["m.ignored_user_list", "m.push_rules"];
 
 pub fn register(builder: &mut Builder) {
     builder
-        .command(|txn, SetAccountData { user, data }| set(txn, &user, data))
+        .command(|txn, SetAccountData { user, data }| {
+            in_order(txn, &data)?;
+            set(txn, &user, data)
+        })
         .command(|txn, SwapAccountData { user, data, expected }| {
+            in_order(txn, &data)?;
             let current = get(txn, &user, &data.room, &data.kind).map(|(_, content)| content);
             if current == expected { set(txn, &user, data).map(Ok) } else { Ok(Err(current)) }
         })
@@ -43,6 +47,10 @@ pub fn register(builder: &mut Builder) {
 
 fn room_key(room: &Option<OwnedRoomId>) -> &str {
     room.as_ref().map_or("", |room| room.as_str())
+}
+
+fn in_order(txn: &mut Txn, data: &AccountData) -> Result<()> {
+    txn.in_order(&["data", room_key(&data.room), &data.kind])
 }
 
 fn get(

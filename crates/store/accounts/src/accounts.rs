@@ -6,25 +6,22 @@ use halyard_protocol::{
     At,
     accounts::{
         Account, CheckedPassword, CreateAccount, Credentials, Deactivate, DeviceStatus, Devices,
-        ImportAccount, LoadAccounts, Profile, ProfileField, ReadCredentials, ReadProfile,
-        RequireFreeName, SetPassword, SetProfile, SettleAccount, StartSession,
+        ImportAccount, Likeness, LoadAccounts, Profile, ProfileField, ReadCredentials,
+        ReadLikenesses, ReadProfile, SetPassword, SetProfile, StartSession, name_in_use,
     },
 };
 use ruma::UserId;
 
 use crate::{
     AnnounceProfile, LeaveRooms, account_data, devices, inbox,
-    tables::{ACCOUNTS, AccountRow, KEY_COUNTS, KEY_STREAMS, SESSIONS, SIGNING_KEYS},
+    tables::{
+        ACCOUNTS, AccountRow, KEY_COUNTS, KEY_STREAMS, PROFILE_CHANGES, SESSIONS, SIGNING_KEYS,
+    },
 };
 
 pub fn register(builder: &mut Builder) {
     builder
         .command(create)
-        .command(|txn, RequireFreeName { user }| require_free(txn, &user))
-        .command(|txn, SettleAccount { user }| {
-            ACCOUNTS.contains(txn, &user);
-            Ok(())
-        })
         .command(import)
         .command(start_session)
         .command(set_password)
@@ -35,6 +32,10 @@ pub fn register(builder: &mut Builder) {
         })
         .quick_query(|view, ReadProfile { user }| {
             Ok(ACCOUNTS.get(view, user).map(|account| account.profile))
+        })
+        .quick_query(|view, ReadLikenesses { users }| {
+            let users = users.iter().take_while(|_| view.has_time());
+            Ok(users.map(|user| likeness(view, user)).collect())
         })
         .quick_query(|view, LoadAccounts { users }| {
             Ok(users
@@ -62,18 +63,13 @@ pub fn require_unchanged(
     Ok(())
 }
 
-fn require_free(rows: &Rows, user: &UserId) -> Result<()> {
-    if ACCOUNTS.contains(rows, user) {
-        return Err(Error::refused(400, "M_USER_IN_USE", format!("{user} is taken")));
-    }
-    Ok(())
-}
-
 fn create(
     txn: &mut Txn,
     CreateAccount { user, password_hash, login }: CreateAccount,
 ) -> Result<()> {
-    require_free(txn, &user)?;
+    if ACCOUNTS.contains(txn, &user) {
+        return Err(name_in_use(&user));
+    }
     let credentials = Credentials { password_hash, deactivated: false };
     let profile = Profile { displayname: Some(user.localpart().to_owned()), avatar_url: None };
     ACCOUNTS.put(txn, &user, &AccountRow { credentials, profile });
@@ -101,6 +97,7 @@ fn import(txn: &mut Txn, command: ImportAccount) -> Result<()> {
 
 fn start_session(txn: &mut Txn, command: StartSession) -> Result<()> {
     require_unchanged(txn, &command.user, Some(command.checked))?;
+    devices::in_order(txn, &command.login.session.device)?;
     let mut others = devices::all(txn, &command.user);
     others.retain(|device| *device != command.login.session.device);
     devices::check_count(others.len() + 1)?;
@@ -119,13 +116,15 @@ fn set_password(txn: &mut Txn, command: SetPassword) -> Result<()> {
 fn set_profile(txn: &mut Txn, SetProfile { user, field }: SetProfile) -> Result<()> {
     let mut account = active(txn, &user)?;
     let before = account.profile.clone();
+    txn.in_order(&["profile"])?;
     match field {
         ProfileField::DisplayName(name) => account.profile.displayname = name,
         ProfileField::AvatarUrl(url) => account.profile.avatar_url = url,
     }
     if account.profile != before {
         ACCOUNTS.put(txn, &user, &account);
-        txn.enqueue(&AnnounceProfile { user, profile: account.profile });
+        PROFILE_CHANGES.put(txn, &user, &());
+        txn.enqueue(&AnnounceProfile { user });
     }
     Ok(())
 }
@@ -138,6 +137,16 @@ fn deactivate(txn: &mut Txn, Deactivate { user, checked }: Deactivate) -> Result
     SIGNING_KEYS.delete(txn, &user);
     txn.enqueue(&LeaveRooms { user });
     Ok(())
+}
+
+fn likeness(view: &View, user: &UserId) -> Option<Likeness> {
+    let (written, account) = ACCOUNTS.stamped(view, user)?;
+    if account.credentials.deactivated {
+        return Some(Likeness::Deactivated);
+    }
+    let changed = PROFILE_CHANGES.stamped(view, user).map_or(written, |(commit, ())| commit);
+    // A change after the horizon has a job of its own still to come, which finds every room.
+    view.at((changed, account.profile)).map(Likeness::Profile)
 }
 
 fn summarise(view: &View, user: &UserId) -> Option<Account> {

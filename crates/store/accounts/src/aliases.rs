@@ -10,27 +10,31 @@ pub fn register(builder: &mut Builder) {
     builder
         .command(create)
         .command(delete)
-        .quick_query(|view, ResolveAlias { alias }| {
-            Ok(ALIASES.get(view, alias).map(|(room, _)| room))
-        })
+        .quick_query(|view, ResolveAlias { alias }| Ok(ALIASES.get(view, alias)))
         .query(|view, ListAliases { room }| {
             Ok(ALIASES_BY_ROOM.scan(view, (room,)).map(|row| row.key.1).collect())
         });
 }
 
-fn create(txn: &mut Txn, CreateAlias { alias, room, creator }: CreateAlias) -> Result<()> {
-    if ALIASES.contains(txn, &alias) {
-        return Err(Error::refused(409, "M_UNKNOWN", format!("{alias} is taken")));
+fn create(txn: &mut Txn, command: CreateAlias) -> Result<()> {
+    let CreateAlias { alias, room, creator, replaces } = command;
+    txn.in_order(&[creator.as_str()])?;
+    if let Some((named, _)) = ALIASES.get(txn, &alias) {
+        if Some(&named) != replaces.as_ref() {
+            return Err(Error::refused(409, "M_UNKNOWN", format!("{alias} is taken")));
+        }
+        ALIASES_BY_ROOM.delete(txn, (&named, &alias));
     }
     ALIASES_BY_ROOM.put(txn, (&room, &alias), &());
     ALIASES.put(txn, &alias, &(room, creator));
     Ok(())
 }
 
-fn delete(txn: &mut Txn, DeleteAlias { alias, user, moderates }: DeleteAlias) -> Result<()> {
-    let (room, creator) =
-        ALIASES.get(txn, &alias).ok_or_else(|| Error::not_found("There is no such alias"))?;
-    if creator != user && moderates.as_ref() != Some(&room) {
+fn delete(txn: &mut Txn, DeleteAlias { alias, user, room, moderates }: DeleteAlias) -> Result<()> {
+    txn.in_order(&[user.as_str()])?;
+    let found = ALIASES.get(txn, &alias).filter(|(named, _)| *named == room);
+    let (_, creator) = found.ok_or_else(|| Error::not_found("There is no such alias"))?;
+    if creator != user && !moderates {
         return Err(Error::forbidden("Only its maker or a moderator of its room may delete it"));
     }
     ALIASES_BY_ROOM.delete(txn, (&room, &alias));

@@ -1,27 +1,23 @@
 //! Carries a change of an account into its rooms, which other partitions keep.
 //!
 //! Each is a job, stored in the commit that made the change and run until it succeeds, so a crash
-//! halfway loses nothing. Running one twice is harmless. A room that refuses is skipped: the user
-//! has left it meanwhile, and asking again would hold up the account's later jobs for good.
+//! halfway loses nothing. A room that refuses is skipped: the user has left it meanwhile, or has
+//! set a later name there, and asking again would hold up the account's later jobs for good.
 
 use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use halyard_cluster::Cluster;
-use halyard_model::{Json, MEMBER, Membership, Result};
+use halyard_model::{Json, Membership, Result};
 use halyard_partition::{Builder, Job};
 use halyard_protocol::{
-    Command,
-    accounts::Profile,
     history::{NoteKeyChange, ReadServers},
     outgoing::QueueEdu,
-    rooms::{Draft, SendEvent},
 };
 use ruma::{OwnedServerName, OwnedUserId, ServerName};
 use serde::{Deserialize, Serialize};
-use serde_json::{Value, json};
 
-use crate::whereabouts::Whereabouts;
+use crate::{likeness, whereabouts::Whereabouts};
 
 const ROOMS_AT_ONCE: usize = 128;
 
@@ -39,10 +35,10 @@ pub struct AnnounceSignature {
     pub signed: OwnedUserId,
 }
 
+/// The profile is read when the job runs. Older rows have one after the user, which is ignored.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AnnounceProfile {
     pub user: OwnedUserId,
-    pub profile: Profile,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -70,11 +66,8 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
     builder
         .job(job(server_name, announce_keys))
         .job(job(server_name, announce_signature))
-        .job(job(server_name, announce_profile))
-        .job(job(server_name, |finder, LeaveRooms { user }| {
-            let from = &[Membership::Join, Membership::Invite, Membership::Knock];
-            replace_member_events(finder, user, from, json!({ "membership": "leave" }))
-        }));
+        .job(job(server_name, |finder, AnnounceProfile { user }| announce_likeness(finder, user)))
+        .job(job(server_name, |finder, LeaveRooms { user }| announce_likeness(finder, user)));
 }
 
 fn job<J, F>(
@@ -93,7 +86,7 @@ async fn announce_keys(finder: Whereabouts, job: AnnounceKeys) -> Result<()> {
     let rooms = finder.rooms_of(&frontier, &user, &[Membership::Join, Membership::Invite]).await?;
     let encrypted = rooms.iter().filter(|room| room.latest.value.encrypted);
     let notes = encrypted.map(|room| NoteKeyChange { room: room.room.clone(), user: user.clone() });
-    write_each(cluster, notes.collect()).await?;
+    write_each(notes.map(|note| cluster.write(note)).collect()).await?;
     if edus.is_empty() {
         return Ok(());
     }
@@ -133,50 +126,23 @@ async fn announce_signature(finder: Whereabouts, job: AnnounceSignature) -> Resu
     }
 }
 
-async fn announce_profile(finder: Whereabouts, job: AnnounceProfile) -> Result<()> {
-    let mut content = json!({ "membership": "join" });
-    let Profile { displayname, avatar_url } = job.profile;
-    for (field, value) in [("displayname", displayname), ("avatar_url", avatar_url)] {
-        if let Some(value) = value {
-            content[field] = value.into();
-        }
-    }
-    replace_member_events(finder, job.user, &[Membership::Join], content).await
-}
-
-/// The room checks the membership again, so that this never undoes a leave that raced with it.
-async fn replace_member_events(
-    finder: Whereabouts,
-    user: OwnedUserId,
-    from: &'static [Membership],
-    content: Value,
-) -> Result<()> {
+async fn announce_likeness(finder: Whereabouts, user: OwnedUserId) -> Result<()> {
     let cluster = &finder.cluster;
     let frontier = cluster.frontier().await?;
-    let draft = Draft {
-        sender: user.clone(),
-        kind: MEMBER.into(),
-        state_key: Some(user.to_string()),
-        content: Json::of(&content),
+    let Some((user, likeness)) = likeness::read(cluster, &frontier, vec![user]).await?.pop() else {
+        return Ok(());
     };
-    let sends = finder.rooms_of(&frontier, &user, from).await?.into_iter().map(|room| SendEvent {
-        room: room.room,
-        draft: draft.clone(),
-        transaction: None,
-        target_is: from.to_vec(),
-        member_of: Vec::new(),
-    });
-    write_each(cluster, sends.collect()).await
+    let rooms = finder.rooms_of(&frontier, &user, likeness::replaces(&likeness)).await?;
+    let shows = rooms.into_iter().map(|room| likeness::show(cluster, room.room, &user, &likeness));
+    write_each(shows.collect()).await
 }
 
-async fn write_each<C: Command>(cluster: &Cluster, commands: Vec<C>) -> Result<()> {
-    let mut outcomes = stream::iter(commands)
-        .map(|command| cluster.write(command))
-        .buffer_unordered(ROOMS_AT_ONCE);
+pub async fn write_each(writes: Vec<impl Future<Output = Result<()>>>) -> Result<()> {
+    let mut outcomes = stream::iter(writes).buffer_unordered(ROOMS_AT_ONCE);
     while let Some(outcome) = outcomes.next().await {
         match outcome {
             Err(error) if error.is_refusal() => tracing::debug!(%error, "skipped a room"),
-            outcome => drop(outcome?),
+            outcome => outcome?,
         }
     }
     Ok(())

@@ -20,16 +20,24 @@ const MAX_BYTES: usize = 65_536;
 
 pub fn register(builder: &mut Builder) {
     builder
-        .command(create)
-        .command(update)
-        .slow_command(delete)
-        .slow_command(add_keys)
-        .slow_command(delete_keys)
+        .command(in_order(create))
+        .command(in_order(update))
+        .slow_command(in_order(delete))
+        .slow_command(in_order(add_keys))
+        .slow_command(in_order(delete_keys))
         .query(|view, ReadBackup { user, version }| find(view, &user, version))
         .query(|view, ReadBackupKeys { user, version, scope }| {
             find(view, &user, Some(version))?;
             Ok(keys_in(view, &user, version, scope))
         });
+}
+
+/// An account's backups count as one key, since a new version ends writes to the older ones.
+fn in_order<C, R>(decide: fn(&mut Txn, C) -> Result<R>) -> impl Fn(&mut Txn, C) -> Result<R> {
+    move |txn, command| {
+        txn.in_order(&["backups"])?;
+        decide(txn, command)
+    }
 }
 
 fn no_backup() -> Error {

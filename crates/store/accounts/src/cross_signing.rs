@@ -42,6 +42,7 @@ fn upload_keys(txn: &mut Txn, command: UploadSigningKeys) -> Result<bool> {
     txn.await_jobs();
     let reauthenticated = checked.is_some();
     require_unchanged(txn, &user, checked)?;
+    txn.in_order(&["signing keys"])?;
     let stored = SIGNING_KEYS.get(txn, &user).unwrap_or_default();
     let if_new = |uploaded: Option<Json>, stored: &Option<Json>, usage| -> Result<_> {
         let Some(uploaded) = uploaded else { return Ok(None) };

@@ -34,6 +34,9 @@ fn upload(txn: &mut Txn, command: UploadKeys) -> Result<KeyCounts> {
         txn.need_time()?;
     }
     let row = devices::find(txn, &user, &device)?;
+    if device_keys.is_some() || !fallback.is_empty() {
+        devices::in_order(txn, &device)?;
+    }
     let mut counts = KEY_COUNTS.get(txn, (&user, &device)).unwrap_or_default();
     if let Some(keys) = device_keys {
         set_identity(txn, (&user, &device), row, &keys, &mut counts)?;

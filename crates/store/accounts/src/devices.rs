@@ -39,6 +39,11 @@ pub fn find(rows: &Rows, user: &UserId, device: &DeviceId) -> Result<DeviceRow> 
     DEVICES.get(rows, (user, device)).ok_or_else(|| Error::not_found("There is no such device"))
 }
 
+/// For whatever replaces or ends a device's session, name or keys.
+pub fn in_order(txn: &mut Txn, device: &DeviceId) -> Result<()> {
+    txn.in_order(&["device", device.as_str()])
+}
+
 pub fn all(rows: &Rows, user: &UserId) -> Vec<OwnedDeviceId> {
     SESSIONS.scan(rows, (user,)).map(|row| row.key.1).collect()
 }
@@ -76,6 +81,7 @@ pub fn delete(txn: &mut Txn, user: &UserId, which: Devices) -> Result<()> {
     });
     let mut had_keys = Vec::new();
     for device in devices {
+        in_order(txn, &device)?;
         if find(txn, user, &device)?.keys.is_some() {
             had_keys.push(device.clone());
         }
@@ -95,6 +101,7 @@ pub fn delete(txn: &mut Txn, user: &UserId, which: Devices) -> Result<()> {
 fn rename(txn: &mut Txn, RenameDevice { user, device, display_name }: RenameDevice) -> Result<()> {
     txn.await_jobs();
     let mut row = find(txn, &user, &device)?;
+    in_order(txn, &device)?;
     if display_name.is_none() || display_name == row.display_name {
         return Ok(());
     }

@@ -78,7 +78,7 @@ fn deliver(txn: &mut Txn, command: DeliverToDevice) -> Result<usize> {
             for event in events {
                 counts.messages += 1;
                 bytes += event.as_str().len();
-                INBOXES.put(txn, (&user, &device, counts.messages), &event);
+                INBOXES.without_undo().put(txn, (&user, &device, counts.messages), &event);
                 let message = ToDeviceMessage { number: counts.messages, event };
                 txn.publish_account(&user, AccountChange::ToDevice(device.clone(), message));
             }
@@ -137,7 +137,7 @@ fn acknowledge(txn: &mut Txn, command: AcknowledgeToDevice) -> Result<()> {
     let held = stored(txn, &user, &device, 0, upto);
     let numbers: Vec<u64> = held.map(|message| message.number).collect();
     for number in &numbers {
-        INBOXES.delete(txn, (&user, &device, number));
+        INBOXES.without_undo().delete(txn, (&user, &device, number));
     }
     // Not `upto` itself, or a cursor from the future would hide messages yet to come.
     if let Some(last) = numbers.last() {

@@ -5,8 +5,7 @@
 //! key goes out once and to-device messages keep their order. What must also reach the account's
 //! rooms, which other partitions keep, goes through the durable jobs in `announcements`.
 //!
-//! What a worker loads is read as of its horizon. Other queries read the replica's newest rows,
-//! which are replicated and certain to be ordered, and which no token refers to.
+//! Every query is answered as of its horizon.
 
 mod account_data;
 mod accounts;
@@ -18,6 +17,7 @@ mod device_keys;
 mod devices;
 mod inbox;
 mod introductions;
+mod likeness;
 mod pre_keys;
 mod registration_tokens;
 mod signed;
@@ -28,6 +28,7 @@ pub use announcements::{AnnounceKeys, AnnounceProfile, LeaveRooms};
 use halyard_model::{Error, Result};
 use halyard_partition::Builder;
 pub use introductions::IntroduceDevices;
+pub use likeness::note_newcomers;
 use ruma::ServerName;
 
 pub fn register(builder: &mut Builder, server_name: &ServerName) {
@@ -41,6 +42,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
     devices::register(builder);
     inbox::register(builder);
     introductions::register(builder, server_name);
+    likeness::register(builder);
     pre_keys::register(builder);
     registration_tokens::register(builder);
 }

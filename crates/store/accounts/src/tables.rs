@@ -1,4 +1,6 @@
 //! Every table of this crate, in one place so that no id is used twice.
+//!
+//! Each that a query reads is `Recent` or undoable, or its reader looks at the rows' commits.
 
 use halyard_model::{CommitNo, Json, KeyCounts};
 use halyard_partition::{Recent, Table};
@@ -15,25 +17,27 @@ type DataKind = String;
 type DataRoom = String;
 type BackupVersion = u64;
 
-pub const ACCOUNTS: Table<User, AccountRow> = Table::new(112);
+pub const ACCOUNTS: Table<User, AccountRow> = Table::new(112).undoable();
 /// The hash of each device's access token.
-pub const SESSIONS: Recent<(User, Device), [u8; 32]> = Recent::new(113);
-pub const DEVICES: Table<(User, Device), DeviceRow> = Table::new(114);
+pub const SESSIONS: Recent<(User, Device), [u8; 32]> = Recent::new(113).undoable();
+pub const DEVICES: Table<(User, Device), DeviceRow> = Table::new(114).undoable();
+/// Written by each change of profile, for the sake of the row's commit.
+pub const PROFILE_CHANGES: Table<User, ()> = Table::new(115).undoable();
 
 /// The stream id that other servers know. It is written at each change of the user's keys.
 pub const KEY_STREAMS: Recent<User, u64> = Recent::new(120);
-pub const KEY_COUNTS: Recent<(User, Device), KeyCounts> = Recent::new(121);
+pub const KEY_COUNTS: Recent<(User, Device), KeyCounts> = Recent::new(121).undoable();
 /// Unclaimed one-time keys, oldest upload first.
 pub const ONE_TIME_KEYS: Table<(User, Device, Algorithm, CommitNo, KeyName), Json> =
     Table::new(122);
 /// Every one-time key that the device uploaded, claimed or not.
 pub const ONE_TIME_KEYS_SEEN: Table<(User, Device, Algorithm, KeyName), SeenKey> = Table::new(123);
 pub const FALLBACK_KEYS: Table<(User, Device, Algorithm), PreKey> = Table::new(124);
-pub const SIGNING_KEYS: Table<User, SigningKeys> = Table::new(125);
+pub const SIGNING_KEYS: Table<User, SigningKeys> = Table::new(125).undoable();
 /// The second user's master key, as the first one signed it.
-pub const SIGNED_USERS: Table<(User, User), Json> = Table::new(126);
+pub const SIGNED_USERS: Table<(User, User), Json> = Table::new(126).undoable();
 
-pub const INBOXES: Table<(User, Device, u64), Json> = Table::new(130);
+pub const INBOXES: Table<(User, Device, u64), Json> = Table::new(130).undoable();
 /// The inbox is empty up to this number.
 pub const ACKNOWLEDGED: Table<(User, Device), u64> = Table::new(131);
 pub const MAIL_COUNTS: Table<User, MailCounts> = Table::new(132);
@@ -49,16 +53,17 @@ pub const DATA_REVISIONS: Recent<(User, DataRoom, DataKind), u64> = Recent::new(
 pub const DATA_CONTENTS: Table<(User, DataRoom, DataKind, u64), Json> = Table::new(141);
 /// Each piece of account data, under the commit that last wrote it.
 pub const DATA_BY_COMMIT: Table<(User, CommitNo, DataRoom, DataKind), ()> = Table::new(142);
-pub const FILTERS: Table<(User, String), Json> = Table::new(143);
+pub const FILTERS: Table<(User, String), Json> = Table::new(143).undoable();
 
 /// `None` once deleted, so that a version is never used again.
-pub const BACKUPS: Table<(User, BackupVersion), Option<Backup>> = Table::new(150);
-pub const BACKUP_KEYS: Table<(User, BackupVersion, Room, String), Json> = Table::new(151);
+pub const BACKUPS: Table<(User, BackupVersion), Option<Backup>> = Table::new(150).undoable();
+pub const BACKUP_KEYS: Table<(User, BackupVersion, Room, String), Json> =
+    Table::new(151).undoable();
 
 /// Each alias's room and creator.
-pub const ALIASES: Table<Alias, (Room, User)> = Table::new(160);
-pub const ALIASES_BY_ROOM: Table<(Room, Alias), ()> = Table::new(161);
-pub const REGISTRATION_TOKENS: Table<String, TokenRow> = Table::new(162);
+pub const ALIASES: Table<Alias, (Room, User)> = Table::new(160).undoable();
+pub const ALIASES_BY_ROOM: Table<(Room, Alias), ()> = Table::new(161).undoable();
+pub const REGISTRATION_TOKENS: Table<String, TokenRow> = Table::new(162).undoable();
 pub const ADMITTED: Table<(String, User), ()> = Table::new(163);
 
 #[derive(Serialize, Deserialize)]

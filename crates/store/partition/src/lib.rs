@@ -11,11 +11,13 @@ mod builder;
 mod engine;
 mod ledger;
 mod memo;
+mod order;
 mod positions;
 mod rows;
 mod staging;
 pub mod testing;
 mod txn;
+mod undo;
 mod view;
 
 pub use builder::{Builder, Job};

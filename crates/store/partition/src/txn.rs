@@ -14,6 +14,7 @@ use crate::{
     Job, Rows, THIS_COMMIT,
     ledger::{JOBS, Notice, QueuedJob, REPLIES, Reply},
     memo::Memo,
+    order::Stamping,
     rows::{Change, KEY_BYTES_MAX, encode},
 };
 
@@ -24,7 +25,9 @@ pub struct Txn {
     rows: Rows,
     /// What the rows that it writes are cut from.
     pub(crate) arena: BytesMut,
-    owner: Arc<str>,
+    pub(crate) owner: Arc<str>,
+    pub(crate) stamping: Option<Stamping>,
+    pub(crate) keeps_undo: bool,
     pace: Pace,
     memo: Memo,
     body: Commit,
@@ -47,11 +50,13 @@ pub(crate) struct Draft {
     pub body: Commit,
     pub notice: Notice,
     pub has_jobs: bool,
+    pub keeps_undo: bool,
 }
 
 impl Draft {
     pub fn silent(changes: Vec<Change>) -> Self {
-        Self { changes, body: Commit::Silent, notice: Notice::default(), has_jobs: false }
+        let (body, notice) = (Commit::Silent, Notice::default());
+        Self { changes, body, notice, has_jobs: false, keeps_undo: false }
     }
 }
 
@@ -84,6 +89,8 @@ impl Txn {
             rows,
             arena: BytesMut::with_capacity(ARENA_BYTES),
             owner,
+            stamping: None,
+            keeps_undo: false,
             pace,
             memo,
             body: Commit::Silent,
@@ -93,7 +100,7 @@ impl Txn {
         };
         let mut reply = decide(&mut txn);
         let wrote = txn.wrote();
-        let Self { rows, pace, memo, body, notice, jobs, .. } = txn;
+        let Self { rows, pace, memo, body, notice, jobs, keeps_undo, .. } = txn;
         if rows.own.keys().any(|key| key.len() > KEY_BYTES_MAX) {
             reply = Err(Error::too_large("An identifier in the request is too long"));
         }
@@ -101,7 +108,7 @@ impl Txn {
             _ if pace == Pace::Abandoned => Verdict::NeedsTime,
             Ok(reply) if wrote => {
                 let changes = rows.own.into_values().collect();
-                let draft = Draft { changes, body, notice, has_jobs: jobs > 0 };
+                let draft = Draft { changes, body, notice, has_jobs: jobs > 0, keeps_undo };
                 return (Verdict::Commit(draft, reply), memo);
             }
             reply => Verdict::Reply(reply),

@@ -5,6 +5,7 @@
 
 mod cache;
 mod commands;
+mod creation;
 mod invites;
 mod queries;
 mod tables;
@@ -22,6 +23,7 @@ pub fn register(builder: &mut Builder, server: Server) {
     invites::register(builder);
     builder
         .command(command(&server, commands::create_room))
+        .command(creation::abandon)
         .command(command(&server, commands::send_event))
         .command(command(&server, commands::send_events))
         .command(command(&server, commands::prepare_event))

@@ -98,6 +98,7 @@ impl<'a> Turn<'a> {
             self.introduce_joiners(&deltas);
         }
         let ours = &self.server.identity.server_name;
+        halyard_accounts::note_newcomers(self.txn, ours, self.room, &timeline, &deltas);
         metrics::counter!("halyard_room_events_total").increment(timeline.len() as u64);
         let earlier = self.gap_before.map(|event| (event.to_owned(), earlier));
         let change = RoomChange { timeline, precedes, gap, deltas, redacted, earlier };

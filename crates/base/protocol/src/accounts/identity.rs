@@ -1,10 +1,10 @@
 //! Accounts, their passwords, profiles and devices, and the tokens that allow registration.
 
-use halyard_model::Session;
-use ruma::{OwnedDeviceId, OwnedUserId};
+use halyard_model::{Error, Session};
+use ruma::{OwnedDeviceId, OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};
 
-use crate::request;
+use crate::{At, request};
 
 /// Refused with `M_USER_IN_USE` if the name was ever taken.
 #[derive(Clone, Serialize, Deserialize)]
@@ -15,20 +15,9 @@ pub struct CreateAccount {
 }
 request!(Command CreateAccount by user -> ());
 
-/// Changes nothing, and is refused as [`CreateAccount`] would be. Unlike a query, it cannot tell of
-/// an account that has no position yet.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RequireFreeName {
-    pub user: OwnedUserId,
+pub fn name_in_use(user: &UserId) -> Error {
+    Error::refused(400, "M_USER_IN_USE", format!("{user} is taken"))
 }
-request!(Command RequireFreeName by user -> ());
-
-/// Changes nothing. Its reply waits until whatever a query has shown of the account has a position.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SettleAccount {
-    pub user: OwnedUserId,
-}
-request!(Command SettleAccount by user -> ());
 
 /// As [`CreateAccount`], but succeeds without a change if the account already has this password
 /// hash and these sessions.
@@ -150,6 +139,19 @@ request!(Query ReadProfile by user -> Option<Profile>);
 pub struct Profile {
     pub displayname: Option<String>,
     pub avatar_url: Option<String>,
+}
+
+/// For each user in turn, what their rooms should show. All must be on one partition.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadLikenesses {
+    pub users: Vec<OwnedUserId>,
+}
+request!(Query ReadLikenesses -> Vec<Option<Likeness>>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Likeness {
+    Profile(At<Profile>),
+    Deactivated,
 }
 
 /// The change reaches each joined room afterwards, as a new member event.

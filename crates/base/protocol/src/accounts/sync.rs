@@ -1,5 +1,4 @@
-//! What a worker asks about an account. Each query is answered as of its horizon, except that a
-//! device is gone as soon as the replica has deleted it.
+//! What a worker asks about an account. Each query is answered as of its horizon.
 
 use halyard_model::{AccountData, Json, KeyCounts, Position, Session, ToDeviceMessage};
 use ruma::{OwnedDeviceId, OwnedUserId};

@@ -64,8 +64,13 @@ fn only_a_real_change_of_profile_goes_to_the_rooms() {
         let field = ProfileField::DisplayName(Some(name.into()));
         store.write(SetProfile { user: ann(), field }).unwrap();
     }
-    let names = store.jobs::<AnnounceProfile>().into_iter().map(|job| job.profile.displayname);
-    assert_eq!(names.collect::<Vec<_>>(), [Some("Ann".into())]);
+    assert_eq!(store.jobs::<AnnounceProfile>().len(), 1);
+    let profile = Profile { displayname: Some("Ann".into()), avatar_url: None };
+    let changed = halyard_protocol::At { position: store.position(), value: profile };
+    let (password_hash, log_out) = ("another".into(), Devices::All);
+    store.write(SetPassword { user: ann(), checked: None, password_hash, log_out }).unwrap();
+    let read = store.read(ReadLikenesses { users: vec![ann()] });
+    assert_eq!(read, Ok(vec![Some(Likeness::Profile(changed))]));
 }
 
 #[test]
@@ -89,13 +94,17 @@ fn a_registration_token_admits_as_many_as_it_says_until_it_expires() {
 fn an_alias_is_deleted_only_by_its_maker_or_its_own_rooms_moderator() {
     let mut store = with_devices(&[]);
     let (alias, room) = (ruma::owned_room_alias_id!("#a:hs.test"), ruma::owned_room_id!("!a"));
-    let create = CreateAlias { alias: alias.clone(), room: room.clone(), creator: ann() };
+    let create =
+        CreateAlias { alias: alias.clone(), room: room.clone(), creator: ann(), replaces: None };
     store.write(create.clone()).unwrap();
     assert_eq!(refusal(store.write(create)), "M_UNKNOWN");
 
     let user = owned_user_id!("@bob:hs.test");
-    let elsewhere = DeleteAlias { alias, user, moderates: Some(ruma::owned_room_id!("!b")) };
-    assert_eq!(refusal(store.write(elsewhere.clone())), "M_FORBIDDEN");
-    store.write(DeleteAlias { moderates: Some(room.clone()), ..elsewhere }).unwrap();
+    let delete = DeleteAlias { alias, user, room: room.clone(), moderates: true };
+    let elsewhere = DeleteAlias { room: ruma::owned_room_id!("!b"), ..delete.clone() };
+    assert_eq!(refusal(store.write(elsewhere)), "M_NOT_FOUND");
+    let powerless = DeleteAlias { moderates: false, ..delete.clone() };
+    assert_eq!(refusal(store.write(powerless)), "M_FORBIDDEN");
+    store.write(delete).unwrap();
     assert_eq!(store.read(ListAliases { room }), Ok(vec![]));
 }

@@ -33,6 +33,7 @@ use crate::{
     rows::Change,
     staging::DEFERRED,
     txn::{Draft, Pace, Verdict},
+    undo::Sweeper,
 };
 
 /// With one, a commit would wait for the rest of the previous round before starting its own.
@@ -73,6 +74,7 @@ pub(super) struct Leader<'a> {
     outbox: Outbox,
     awaiting_position: VecDeque<(CommitNo, Owed)>,
     jobs: Jobs,
+    sweeper: Sweeper,
 }
 
 impl<'a> Leader<'a> {
@@ -116,6 +118,7 @@ impl<'a> Leader<'a> {
             outbox,
             awaiting_position: owed.map(|owed| (head.commit, owed)).collect(),
             jobs: Jobs::default(),
+            sweeper: Sweeper::default(),
         }
     }
 
@@ -180,7 +183,12 @@ impl<'a> Leader<'a> {
         }
         let owed = Owed { owner: task.owner, starts_jobs, reply: Some((task.caller, reply)) };
         match commit {
-            Some(commit) => self.pipeline.commit(commit, owed),
+            Some(mut commit) => {
+                if commit.keeps_undo {
+                    commit.carry(self.sweeper.sweep(&self.hosted.rows(THIS_COMMIT)));
+                }
+                self.pipeline.commit(commit, owed);
+            }
             None => self.pipeline.owe(owed),
         }
     }

@@ -40,13 +40,19 @@ pub struct Prepared {
     changes: Vec<Change>,
     unsent: VecDeque<Piece>,
     adopts: Option<Staged>,
+    pub keeps_undo: bool,
 }
 
 impl Prepared {
     pub fn whole(draft: Draft, request: Option<u128>) -> Self {
         let summary = Summary::new(&draft, request, CommitNo(0));
         let body = Body { commit: draft.body, bytes: summary.body_bytes };
-        Self { summary, body, changes: draft.changes, unsent: VecDeque::new(), adopts: None }
+        let Draft { changes, keeps_undo, .. } = draft;
+        Self { summary, body, changes, unsent: VecDeque::new(), adopts: None, keeps_undo }
+    }
+
+    pub fn carry(&mut self, changes: Vec<Change>) {
+        self.changes.extend(changes);
     }
 
     pub fn cut_if_large(mut self) -> Self {

@@ -38,14 +38,16 @@ pub(crate) fn serve_command<C: Command>(store: &Store) {
             let (hosted, started) = (hosted?, Instant::now());
             let _admitted =
                 hosted.unanswered.try_acquire().map_err(|_| Declined::Failed(overloaded()))?;
-            let Write { request, settles, command, .. } = write;
+            let Write { request, settles, stamp, command, .. } = write;
             let (caller, reply) = oneshot::channel();
             let task = Task {
                 owner: command.owner().into(),
                 request,
                 tells_repeats: command.tells_repeats(),
                 settles,
-                decide: Box::new(move |txn| Ok(encode(&decide(txn, command.clone())?))),
+                decide: Box::new(move |txn| {
+                    txn.stamped(stamp, |txn| Ok(encode(&decide(txn, command.clone())?)))
+                }),
                 caller,
             };
             let taken = hosted.inbox.read().as_ref().is_some_and(|inbox| inbox.send(task).is_ok());

@@ -142,6 +142,20 @@ impl<const N: usize> Key for [u8; N] {
     }
 }
 
+/// Another table's encoded key. It has no end mark, so it can only be a key's last part.
+impl AsKey for bytes::Bytes {
+    type Key = Self;
+    fn encode(&self, out: &mut Encoded) {
+        out.bytes.extend_from_slice(self);
+    }
+}
+
+impl Key for bytes::Bytes {
+    fn decode(bytes: &mut &[u8]) -> Self {
+        Self::copy_from_slice(std::mem::take(bytes))
+    }
+}
+
 impl AsKey for CommitNo {
     type Key = Self;
     fn encode(&self, out: &mut Encoded) {

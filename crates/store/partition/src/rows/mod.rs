@@ -9,7 +9,13 @@ mod merge;
 mod table;
 mod versioned;
 
-use std::{cell::Cell, collections::BTreeMap, ops::Bound, sync::Arc, time::Instant};
+use std::{
+    cell::{Cell, OnceCell},
+    collections::BTreeMap,
+    ops::Bound,
+    sync::Arc,
+    time::Instant,
+};
 
 use bytes::Bytes;
 pub(crate) use change::{Change, Packed, Written, unstamp};
@@ -82,6 +88,8 @@ pub struct Rows {
     bytes_read: Cell<usize>,
     /// The deadline or the allowance has ended a scan early, so the answer is worthless.
     pub(crate) is_cut_short: Cell<bool>,
+    /// The commits that [`undo`](crate::undo) takes back, once a table has asked.
+    pub(crate) ahead: OnceCell<Vec<CommitNo>>,
 }
 
 impl Rows {
@@ -98,6 +106,7 @@ impl Rows {
             allowance,
             bytes_read,
             is_cut_short,
+            ahead: OnceCell::new(),
         }
     }
 

@@ -11,10 +11,10 @@ use ruma::OwnedUserId;
 use serde::{Serialize, de::DeserializeOwned};
 
 use super::{
-    AsKey, Change, Key, Rows, Stamped, StartsWith, decode,
+    AsKey, Change, Key, Merge, Rows, Scan, Stamped, StartsWith, decode,
     key::{Encoded, KeyBytes, OF_USERS, TableName, decode_key, owner_prefix},
 };
-use crate::Txn;
+use crate::{Txn, undo};
 
 /// Stepping over more rows than this costs more than starting a new scan.
 const ROWS_STEPPED_OVER_MAX: usize = 32;
@@ -23,10 +23,11 @@ const ROWS_STEPPED_OVER_MAX: usize = 32;
 /// `untagged` and `skip_serializing_if` cannot be used.
 ///
 /// A query reads a table as its replica has it, which may be later than its horizon. Where that
-/// matters, compare [`Row::commit`] with [`Rows::upto`], or use [`Versioned`](super::Versioned)
-/// or [`Recent`](super::Recent).
+/// matters, make it [`undoable`](Self::undoable), compare [`Row::commit`] with [`Rows::upto`], or
+/// use [`Versioned`](super::Versioned) or [`Recent`](super::Recent).
 pub struct Table<K, V> {
     name: TableName,
+    is_undoable: bool,
     types: PhantomData<fn(K) -> V>,
 }
 
@@ -44,7 +45,34 @@ impl<K, V> Table<K, V> {
     }
 
     pub(super) const fn part(id: u8, part: u8) -> Self {
-        Self { name: [id, part], types: PhantomData }
+        Self { name: [id, part], is_undoable: false, types: PhantomData }
+    }
+
+    /// Has queries read it as of their horizon, deletions included. Each write costs a second row
+    /// for a while, so it suits what changes seldom. The stored rows are a plain table's.
+    pub const fn undoable(self) -> Self {
+        Self { is_undoable: true, ..self }
+    }
+
+    /// For a frequent write that the table's readers need not take back.
+    pub const fn without_undo(&self) -> Self {
+        Self { is_undoable: false, ..*self }
+    }
+
+    fn stored(&self, rows: &Rows, key: &[u8]) -> Option<Stamped> {
+        let row = rows.get(key);
+        if !self.is_undoable || row.as_ref().is_some_and(|(commit, _)| *commit <= rows.upto()) {
+            return row;
+        }
+        undo::row(rows, key).unwrap_or(row)
+    }
+
+    fn stored_between<'a>(&self, rows: &'a Rows, start: &[u8], end: &[u8]) -> Scan<'a, Stamped> {
+        let stored = rows.range(start, end);
+        if !self.is_undoable {
+            return stored;
+        }
+        Box::new(Merge::new(undo::range(rows, start, end).into_iter(), stored))
     }
 }
 
@@ -55,11 +83,11 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
 
     /// The value, with the commit that wrote it.
     pub fn stamped(&self, rows: &Rows, key: impl AsKey<Key = K>) -> Option<(CommitNo, V)> {
-        self.stamped_with(key, |key| rows.get(key))
+        self.stamped_with(key, |key| self.stored(rows, key))
     }
 
     pub fn contains(&self, rows: &Rows, key: impl AsKey<Key = K>) -> bool {
-        rows.get(&self.encode(&key).bytes).is_some()
+        self.stored(rows, &self.encode(&key).bytes).is_some()
     }
 
     /// The rows whose keys start with `prefix`, such as `(room,)`, in order. It is lazy, and
@@ -73,7 +101,7 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
         K: StartsWith<P::Key>,
     {
         let prefix = self.encode(&prefix);
-        Self::between(rows, prefix.bytes.clone(), prefix.successor())
+        self.between(rows, prefix.bytes.clone(), prefix.successor())
     }
 
     /// The rows whose keys' first parts lie in `range`, such as `(room, from)..=(room, to)`.
@@ -96,15 +124,16 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
             Bound::Excluded(key) => self.encode(key).bytes,
             Bound::Unbounded => self.encode(&()).successor(),
         };
-        Self::between(rows, start, end)
+        self.between(rows, start, end)
     }
 
-    fn between(
-        rows: &Rows,
+    fn between<'a>(
+        &self,
+        rows: &'a Rows,
         start: KeyBytes,
         end: KeyBytes,
-    ) -> impl DoubleEndedIterator<Item = Row<K, V>> + use<'_, K, V> {
-        rows.range(&start, &end).map(|(key, (commit, value))| Row {
+    ) -> impl DoubleEndedIterator<Item = Row<K, V>> + use<'a, K, V> {
+        self.stored_between(rows, &start, &end).map(|(key, (commit, value))| Row {
             key: decode_key(&key),
             value: decode(&value),
             commit,
@@ -121,6 +150,9 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
 
     fn write(&self, txn: &mut Txn, key: impl AsKey<Key = K>, value: Option<&V>) {
         let change = Change::new(&mut txn.arena, self.encode(&key), value);
+        if self.is_undoable && !txn.own.contains_key(&change.key) {
+            undo::keep(txn, &change.key, txn.get(&change.key));
+        }
         txn.write(change);
     }
 

@@ -101,6 +101,11 @@ impl<K, V> Recent<K, V> {
     pub const fn new(id: u8) -> Self {
         Self(Table::part(id, 3))
     }
+
+    /// Has a deletion, too, show only to queries whose horizon includes it.
+    pub const fn undoable(self) -> Self {
+        Self(self.0.undoable())
+    }
 }
 
 impl<K: Key, V: Serialize + DeserializeOwned> Recent<K, V> {
@@ -154,10 +159,10 @@ impl<K: Key, V: Serialize + DeserializeOwned> Recent<K, V> {
                 superseded
             }
         };
-        self.0.put(txn, &key, &Versions { newest: value, superseded });
+        self.0.without_undo().put(txn, &key, &Versions { newest: value, superseded });
     }
 
-    /// Removes the key with its past, so that queries of any horizon stop seeing it.
+    /// Removes the key with its past.
     pub fn delete(&self, txn: &mut Txn, key: impl AsKey<Key = K>) {
         self.0.delete(txn, key);
     }

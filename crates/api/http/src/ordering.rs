@@ -1,0 +1,56 @@
+//! Stamps a client's writes, so that none that it gave up on lands over a later one.
+
+use std::{os::fd::RawFd, time::Duration};
+
+use halyard_cluster::stamped;
+use halyard_model::Error;
+use halyard_protocol::{Disorder, Stamp};
+use nix::{
+    errno::Errno,
+    sys::socket::{MsgFlags, recv},
+};
+use tokio::time::Instant;
+
+use crate::{ApiError, ApiResult, Extract, Incoming, Services};
+
+/// In each round one of the competing writes wins.
+const MAX_ROUNDS: usize = 64;
+/// After this long a client may have given up over a connection whose end never reached us.
+const SURELY_WAITING: Duration = Duration::from_secs(2);
+
+/// The socket that a request came by. The server puts it in the request's extensions, and keeps it
+/// open for as long as the handler runs.
+#[derive(Clone, Copy)]
+pub struct Connection(pub RawFd);
+
+impl Connection {
+    /// Asks the kernel, since after a pause the runtime may not have heard yet.
+    fn has_ended(self) -> bool {
+        let peeked = recv(self.0, &mut [0], MsgFlags::MSG_PEEK | MsgFlags::MSG_DONTWAIT);
+        !matches!(peeked, Ok(1..) | Err(Errno::EAGAIN | Errno::EINTR))
+    }
+}
+
+/// A write that raced with another to the same key is handled again from the start, with a new
+/// stamp, if its client is still waiting.
+pub(crate) async fn handle_in_order<X: Extract, R, Handling: Future<Output = ApiResult<R>>>(
+    services: &Services,
+    mut incoming: Incoming,
+    handle: impl Fn(X) -> Handling,
+) -> ApiResult<R> {
+    let connection = incoming.request.extensions().get::<Connection>().copied();
+    for _ in 0..MAX_ROUNDS {
+        let extracted = X::extract(services, incoming.clone()).await?;
+        let (stamp, began) = (Stamp::of_request(&services.feed.current()), Instant::now());
+        let has_hung_up = connection.is_some_and(Connection::has_ended);
+        let stamp = if has_hung_up { Stamp::ABANDONED } else { stamp };
+        let outcome = stamped(Some(stamp), handle(extracted)).await;
+        let Err(ApiError::Standard(error)) = &outcome else { return outcome };
+        match Disorder::of(error) {
+            None => return outcome,
+            Some(Disorder::Overtaken) if has_hung_up || began.elapsed() > SURELY_WAITING => break,
+            Some(_) => incoming.is_repeat = true,
+        }
+    }
+    Err(Error::unavailable("a later request has written the same thing").into())
+}

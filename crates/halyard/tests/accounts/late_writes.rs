@@ -1,0 +1,209 @@
+//! Neither a write that was given up on, nor a job that runs again, lands over a later write.
+
+use anyhow::Context;
+use futures::future::try_join_all;
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    time::sleep,
+};
+
+use super::*;
+
+const BACKUP: &str = "m.megolm_backup.v1.curve25519-aes-sha2";
+
+async fn cluster() -> Result<Stage> {
+    Stage::launch(Launch::new(env!("CARGO_BIN_EXE_halyard"), Topology::CLUSTER)).await
+}
+
+/// Processes that stand still until this is dropped.
+struct Paused(Vec<Pid>);
+
+impl Paused {
+    fn new(s: &Stage, role: &str, which: std::ops::Range<usize>) -> Result<Self> {
+        let mut nodes = s.server.nodes()?;
+        nodes.retain(|node| node.roles == [role]);
+        let pids = nodes[which].iter().map(|node| Pid::from_raw(node.pid.cast_signed()));
+        let paused = Self(pids.collect());
+        paused.0.iter().try_for_each(|pid| kill(*pid, Signal::SIGSTOP))?;
+        Ok(paused)
+    }
+}
+
+impl Drop for Paused {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|pid| _ = kill(*pid, Signal::SIGCONT));
+    }
+}
+
+/// A path that takes a value by `PUT` and gives it back by `GET`.
+struct Setting {
+    path: String,
+    pointer: &'static str,
+    body: Value,
+}
+
+impl Setting {
+    async fn of_each_kind(s: &Stage) -> Result<Vec<Self>> {
+        let (user, room) = (&s.ann.user_id, s.room().await?);
+        let backup = json!({ "algorithm": BACKUP, "auth_data": { "v": "" } });
+        s.ann.post("/room_keys/version", backup.clone()).await?;
+        let mut all = vec![
+            (format!("/profile/{user}/displayname"), "/displayname", json!({ "displayname": "" })),
+            (
+                format!("/devices/{}", s.ann.device_id),
+                "/display_name",
+                json!({ "display_name": "" }),
+            ),
+            (
+                "/pushrules/global/content/a".into(),
+                "/pattern",
+                json!({ "pattern": "", "actions": [] }),
+            ),
+            ("/room_keys/version/1".into(), "/auth_data/v", backup),
+        ];
+        for n in 0..4 {
+            let paths =
+                [format!("/user/{user}/account_data/{n}"), format!("/rooms/{room}/state/a/{n}")];
+            all.extend(paths.map(|path| (path, "/v", json!({ "v": "" }))));
+        }
+        Ok(all.into_iter().map(|(path, pointer, body)| Self { path, pointer, body }).collect())
+    }
+
+    fn with(&self, value: &str) -> Value {
+        let mut body = self.body.clone();
+        *body.pointer_mut(self.pointer).expect("the body has a place for it") = value.into();
+        body
+    }
+
+    /// Sends it to the first worker, and leaves the connection for the caller to end.
+    async fn begin(&self, s: &Stage, value: &str) -> Result<TcpStream> {
+        let (url, body) = (s.server.homeserver.urls().remove(0), self.with(value).to_string());
+        let mut stream = TcpStream::connect(url.strip_prefix("http://").context("a URL")?).await?;
+        let request = format!(
+            "PUT /_matrix/client/v3{} HTTP/1.1\r\nHost: test\r\nConnection: close\r\n\
+             Authorization: Bearer {}\r\nContent-Length: {}\r\n\r\n{body}",
+            self.path,
+            s.ann.access_token,
+            body.len(),
+        );
+        stream.write_all(request.as_bytes()).await?;
+        Ok(stream)
+    }
+}
+
+async fn set_all(s: &Stage, settings: &[Setting], value: &str) -> Result<()> {
+    let ann = s.ann.via(1);
+    try_join_all(settings.iter().map(|it| ann.put(&it.path, it.with(value)))).await.map(drop)
+}
+
+/// Waits until the first worker is done with the early writes.
+async fn expect_all(
+    s: &Stage,
+    settings: &[Setting],
+    early: Vec<TcpStream>,
+    due: &str,
+) -> Result<()> {
+    for mut stream in early {
+        stream.read_to_end(&mut Vec::new()).await?;
+    }
+    for Setting { path, pointer, .. } in settings {
+        assert_eq!(s.ann.get(path).await?.pointer(pointer), Some(&json!(due)), "{path}");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_that_was_given_up_on_never_lands_over_a_later_one() -> Result<()> {
+    let s = cluster().await?;
+    let settings = Setting::of_each_kind(&s).await?;
+    let begin_all = || try_join_all(settings.iter().map(|it| it.begin(&s, "given up on")));
+
+    // The stores come back as the client gives up, once by hanging up and once without a sign.
+    for hangs_up in [true, false] {
+        let paused = Paused::new(&s, "store", 0..2)?;
+        let mut early = begin_all().await?;
+        sleep(Duration::from_secs(3)).await;
+        try_join_all(early.iter_mut().filter(|_| hangs_up).map(TcpStream::shutdown)).await?;
+        let value = format!("later, {hangs_up}");
+        let resume = async {
+            sleep(Duration::from_millis(300)).await;
+            drop(paused);
+            Ok(())
+        };
+        futures::try_join!(set_all(&s, &settings, &value), resume)?;
+        expect_all(&s, &settings, early, &value).await?;
+    }
+
+    // The worker reads the early writes only afterwards, and the later ones changed nothing.
+    let paused = Paused::new(&s, "sync", 0..1)?;
+    let mut early = begin_all().await?;
+    try_join_all(early.iter_mut().map(TcpStream::shutdown)).await?;
+    set_all(&s, &settings, "later, false").await?;
+    drop(paused);
+    expect_all(&s, &settings, early, "later, false").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn writes_that_race_for_one_key_are_all_taken() -> Result<()> {
+    let s = cluster().await?;
+    for setting in Setting::of_each_kind(&s).await?.iter().take(6) {
+        let write =
+            async |n: usize| s.ann.via(n).put(&setting.path, setting.with(&n.to_string())).await;
+        try_join_all((0..8).map(write)).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_name_never_returns_to_a_room() -> Result<()> {
+    let s = cluster().await?;
+    let (ann, user) = (&s.ann, &s.ann.user_id);
+    let rooms = try_join_all((0..40).map(|_| ann.create_room(json!({})))).await?;
+    let path = |room| format!("/rooms/{room}/state/m.room.member/{user}");
+    let profile = format!("/profile/{user}/displayname");
+    let rename = |name: &str| ann.put(&profile, json!({ "displayname": name }));
+    let expect = async |rooms: &[String], due: &str| {
+        // This is answered once the account's jobs are done.
+        ann.put(&format!("/devices/{}", ann.device_id), json!({})).await?;
+        for room in rooms {
+            assert_eq!(ann.get(&path(room.clone())).await?["displayname"], due, "in {room}");
+        }
+        anyhow::Ok(())
+    };
+
+    // One of the stores leads the account, and is paused with its job under way.
+    for store in 0..3 {
+        let (nicknamed, others) = rooms.split_at(10);
+        let [first, second] = ["first", "second"].map(|name| format!("{name} {store}"));
+        rename(&first).await?;
+        let paused = Paused::new(&s, "store", store..store + 1)?;
+        rename(&second).await?;
+        let nickname = json!({ "membership": "join", "displayname": "nickname" });
+        let name = async |room: &String| ann.put(&path(room.clone()), nickname.clone()).await;
+        try_join_all(nicknamed.iter().map(name)).await?;
+        expect(others, &second).await?;
+        drop(paused);
+        s.server.settle().await?;
+        expect(others, &second).await?;
+        expect(nicknamed, "nickname").await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn read_markers_that_are_refused_set_none_of_them() -> Result<()> {
+    let s = Stage::new().await?;
+    let room = s.room().await?;
+    let (said, before) = (s.bob.say(&room, "hello").await?, sync(&s.ann, &Value::Null).await?);
+    let marks = json!({ "m.fully_read": said, "m.read": said, "m.read.private": "$unknown" });
+    let path = format!("/rooms/{room}/read_markers");
+    assert_eq!(attempt(&s.ann, Method::POST, &path, marks).await?, "404 M_NOT_FOUND");
+    let after = sync(&s.ann, &before).await?;
+    assert_eq!(after["rooms"]["join"][&room], Value::Null);
+    Ok(())
+}

@@ -1,0 +1,123 @@
+//! Makes a user's member event in a room agree with their account.
+//!
+//! A change of the account does so in the rooms that it finds, and a join does so for its own room.
+//! Each looks only once it has a position, so whichever comes second sees the other.
+
+use std::{
+    cell::LazyCell,
+    collections::{HashMap, HashSet},
+};
+
+use halyard_cluster::{Cluster, stamped};
+use halyard_model::{Delta, Frontier, Json, MEMBER, Membership, Result, TimelineEvent};
+use halyard_partition::{Builder, Job, Txn};
+use halyard_protocol::{
+    Stamp,
+    accounts::{Likeness, Profile, ReadLikenesses},
+    rooms::{Draft, SendEvent},
+};
+use ruma::{OwnedRoomId, OwnedUserId, RoomId, ServerName, UserId};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use crate::announcements::write_each;
+
+/// Local users have joined or knocked, showing these profiles.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct CheckNewcomers {
+    room: OwnedRoomId,
+    shown: HashMap<OwnedUserId, Profile>,
+}
+
+impl Job for CheckNewcomers {
+    const NAME: &'static str = "CheckNewcomers";
+}
+
+pub fn register(builder: &mut Builder) {
+    builder.job(check_newcomers);
+}
+
+/// For each of a room's commits. An old event that resolution brings back is left as it is.
+pub fn note_newcomers(
+    txn: &mut Txn,
+    us: &ServerName,
+    room: &RoomId,
+    timeline: &[TimelineEvent],
+    deltas: &[Delta],
+) {
+    let new = LazyCell::new(|| HashSet::<_>::from_iter(timeline.iter().map(|it| &it.event.id)));
+    let shown = deltas.iter().filter_map(|delta| {
+        let event = delta.new.as_ref().filter(|event| event.sender.server_name() == us)?;
+        let arrives = matches!(event.membership, Some(Membership::Join | Membership::Knock))
+            && event.membership != delta.old.as_ref().and_then(|old| old.membership)
+            && new.contains(&event.id);
+        arrives.then(|| (event.sender.clone(), event.content.parse().unwrap_or_default()))
+    });
+    let shown: HashMap<_, _> = shown.collect();
+    if !shown.is_empty() {
+        txn.enqueue(&CheckNewcomers { room: room.to_owned(), shown });
+    }
+}
+
+async fn check_newcomers(cluster: Cluster, job: CheckNewcomers) -> Result<()> {
+    let frontier = cluster.frontier().await?;
+    let mut due = read(&cluster, &frontier, job.shown.keys().cloned().collect()).await?;
+    due.retain(
+        |(user, now)| !matches!(now, Likeness::Profile(now) if now.value == job.shown[user]),
+    );
+    let shows = due.iter().map(|(user, likeness)| show(&cluster, job.room.clone(), user, likeness));
+    write_each(shows.collect()).await
+}
+
+pub async fn read(
+    cluster: &Cluster,
+    frontier: &Frontier,
+    users: Vec<OwnedUserId>,
+) -> Result<Vec<(OwnedUserId, Likeness)>> {
+    let mut by_partition = HashMap::<_, Vec<_>>::new();
+    for user in users {
+        by_partition.entry(frontier.map.partition_of(user.as_str())).or_default().push(user);
+    }
+    let reads = by_partition.into_iter().map(async |(partition, users)| -> Result<_> {
+        let query = ReadLikenesses { users: users.clone() };
+        Ok(users.into_iter().zip(cluster.read_partition(frontier, partition, query).await?))
+    });
+    let found = futures::future::try_join_all(reads).await?.into_iter().flatten();
+    Ok(found.filter_map(|(user, likeness)| Some((user, likeness?))).collect())
+}
+
+/// The room checks these again, so that a new name never undoes a leave that raced with it.
+pub fn replaces(likeness: &Likeness) -> &'static [Membership] {
+    match likeness {
+        Likeness::Profile(_) => &[Membership::Join],
+        Likeness::Deactivated => &[Membership::Join, Membership::Invite, Membership::Knock],
+    }
+}
+
+/// A profile is stamped with the position of its change. So however late or often this runs, it
+/// replaces neither a newer profile nor a name that the user has since set for this room.
+pub async fn show(
+    cluster: &Cluster,
+    room: OwnedRoomId,
+    user: &UserId,
+    likeness: &Likeness,
+) -> Result<()> {
+    let (content, stamp) = match likeness {
+        Likeness::Deactivated => (json!({ "membership": "leave" }), None),
+        Likeness::Profile(profile) => {
+            let mut content = json!(profile.value);
+            content.as_object_mut().expect("it is a struct").retain(|_, value| !value.is_null());
+            content["membership"] = "join".into();
+            (content, Some(Stamp::of_job(profile.position)))
+        }
+    };
+    let draft = Draft {
+        sender: user.to_owned(),
+        kind: MEMBER.into(),
+        state_key: Some(user.to_string()),
+        content: Json::of(&content),
+    };
+    let target_is = replaces(likeness).to_vec();
+    let send = SendEvent { room, draft, transaction: None, target_is, member_of: Vec::new() };
+    stamped(stamp, cluster.write(send)).await.map(drop)
+}

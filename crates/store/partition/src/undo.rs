@@ -1,0 +1,133 @@
+//! Lets a query take back the commits after its horizon, in [tables that ask for it](Table::undoable).
+//!
+//! A write to such a table also stores the row as it was, under the commit's number. A replica is
+//! seldom far ahead of a reader, so these copies are few, and later commits sweep them away.
+
+use std::{collections::BTreeMap, ops::Bound};
+
+use bytes::Bytes;
+use halyard_model::CommitNo;
+
+use crate::{
+    Rows, THIS_COMMIT, Table, Txn,
+    ledger::HEAD,
+    rows::{Change, Stamped},
+};
+
+/// What each row was before the commit, with `None` for one that did not exist.
+const UNDO: Table<(CommitNo, Bytes), Option<Stamped>> = Table::new(8);
+
+/// How many commits can still be taken back once they have positions. A reader further behind
+/// reads as of the position of the last one that cannot.
+const UNDOABLE_COMMITS: u64 = 1024;
+const SWEPT_A_COMMIT: usize = 1024;
+
+/// The newest commit whose copies may be gone.
+fn settled(rows: &Rows) -> CommitNo {
+    CommitNo(HEAD.get(rows, ()).unwrap_or_default().recorded.0.saturating_sub(UNDOABLE_COMMITS))
+}
+
+pub(crate) fn keep(txn: &mut Txn, key: &[u8], row: Option<Stamped>) {
+    UNDO.put(txn, (THIS_COMMIT, Bytes::copy_from_slice(key)), &row);
+    txn.keeps_undo = true;
+}
+
+/// The commits that the reader must take back, oldest first.
+fn ahead(rows: &Rows) -> &[CommitNo] {
+    rows.ahead.get_or_init(|| {
+        if rows.upto() == THIS_COMMIT {
+            return Vec::new();
+        }
+        let after = |commit: &CommitNo| Some(UNDO.range(rows, (commit.next(),)..).next()?.key.0);
+        std::iter::successors(after(&rows.upto().max(settled(rows))), after).collect()
+    })
+}
+
+/// What the row was for the reader, if it has changed since.
+pub(crate) fn row(rows: &Rows, key: &[u8]) -> Option<Option<Stamped>> {
+    ahead(rows).iter().find_map(|commit| UNDO.get(rows, (commit, Bytes::copy_from_slice(key))))
+}
+
+/// The same for every row from `start` to just before `end`.
+pub(crate) fn range(rows: &Rows, start: &[u8], end: &[u8]) -> BTreeMap<Bytes, Option<Stamped>> {
+    let copies = ahead(rows).iter().rev().flat_map(|&commit| {
+        let at = |key| (commit, Bytes::copy_from_slice(key));
+        UNDO.range(rows, at(start)..at(end))
+    });
+    // The oldest copy of a row comes last, and stays.
+    let mut earlier = BTreeMap::new();
+    earlier.extend(copies.map(|copy| (copy.key.1, copy.value)));
+    earlier
+}
+
+/// A leader's way through the copies that nobody reads any more.
+#[derive(Default)]
+pub(crate) struct Sweeper {
+    /// The last key deleted. Starting after it spares each scan the engine's tombstones.
+    last: (CommitNo, Bytes),
+}
+
+impl Sweeper {
+    /// Deletions for some commit to carry.
+    pub fn sweep(&mut self, rows: &Rows) -> Vec<Change> {
+        let end = (settled(rows).next(), Bytes::new());
+        let due = UNDO.range(rows, (Bound::Excluded(self.last.clone()), Bound::Excluded(end)));
+        let deletions = due.take(SWEPT_A_COMMIT).map(|copy| {
+            self.last = copy.key;
+            UNDO.change(&self.last, None)
+        });
+        deletions.collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use halyard_model::Position;
+
+    use super::*;
+    use crate::{ledger::Target, rows::Overlay, testing::MemoryPartition};
+
+    const TABLE: Table<(u8,), u64> = Table::new(250).undoable();
+
+    #[test]
+    fn every_position_reads_as_it_was_through_puts_and_deletions() {
+        let (mut store, mut model) = (MemoryPartition::new(|_| {}), BTreeMap::new());
+        let mut history = vec![(Position(0), model.clone())];
+        for step in 0..60_u64 {
+            let (key, deletes) = ((step * 7 % 5) as u8, step % 3 == 0);
+            let change = |txn: &mut Txn| {
+                TABLE.put(txn, (key,), &u64::MAX);
+                if deletes {
+                    TABLE.delete(txn, (key,))
+                } else {
+                    TABLE.put(txn, (key,), &step)
+                }
+                Ok(())
+            };
+            store.transact("owner", change).unwrap();
+            _ = if deletes { model.remove(&key) } else { model.insert(key, step) };
+            history.push((store.position(), model.clone()));
+        }
+        for (position, model) in history {
+            let view = store.view_at(position);
+            let scanned = TABLE.scan(&view, ()).rev().map(|row| (row.key.0, row.value));
+            assert!(scanned.eq(model.clone().into_iter().rev()), "at {position}");
+            assert!((0..5).all(|key| TABLE.get(&view, (key,)) == model.get(&key).copied()));
+        }
+    }
+
+    #[test]
+    fn only_copies_that_no_reader_uses_are_swept_and_each_once() {
+        let mut applied = Overlay::new();
+        for commit in (1..=4).map(CommitNo) {
+            applied.write(UNDO.change((commit, Bytes::from("key")), Some(&None)), commit);
+        }
+        let head =
+            crate::ledger::Head { recorded: CommitNo(UNDOABLE_COMMITS + 2), ..<_>::default() };
+        applied.write(HEAD.change((), Some(&head)), head.recorded);
+        let rows = Rows::new(std::sync::Arc::new(applied), Overlay::new(), CommitNo(0));
+        assert_eq!(ahead(&rows), [CommitNo(3), CommitNo(4)]);
+        let mut sweeper = Sweeper::default();
+        assert_eq!([(); 2].map(|()| sweeper.sweep(&rows).len()), [2, 0]);
+    }
+}
