@@ -43,7 +43,7 @@ pub async fn backfill(services: &Services, room: &RoomId, gap: Position) -> Resu
         // A full page, however few the client wants, since each page costs a fetch of state.
         let request = get_backfill::v1::Request::new(room.into(), from, MAX_BACKFILL_EVENTS.into());
         let page = services.peers.send(&server, request).await?.pdus;
-        let fetch = Fetch { services, server, room: room.into(), rules };
+        let fetch = Fetch { services, server, room: room.into(), rules, is_news: false };
         let mut branch = Branch::behind(open.clone());
         fetch.extend(&mut branch, page).await?;
         fetch.commit(&mut branch, Source::Backfill(child.clone())).await?;

@@ -25,6 +25,7 @@ use tokio::time::{Instant, timeout};
 use crate::{
     branch::Branch,
     history::MAX_MISSING_EVENTS,
+    originals::restore_originals,
     room::{current_state, servers},
 };
 
@@ -55,6 +56,8 @@ pub struct Fetch<'a> {
     pub server: OwnedServerName,
     pub room: OwnedRoomId,
     pub rules: RoomVersionRules,
+    /// Backfill is often redacted with good reason, and by events that we may never get.
+    pub is_news: bool,
 }
 
 /// `None` for a refusal.
@@ -158,7 +161,12 @@ impl Fetch<'_> {
     async fn check(&self, events: Vec<Box<RawValue>>) -> Result<Vec<Pdu>> {
         metrics::counter!("halyard_federation_events_fetched_total").increment(events.len() as u64);
         let checked = self.services.peers.check_events(&self.room, &self.rules, events).await;
-        Ok(checked.settled()?.passed)
+        let mut passed = checked.settled()?.passed;
+        if self.is_news {
+            restore_originals(self.services, &self.room, &self.rules, &self.server, &mut passed)
+                .await?;
+        }
+        Ok(passed)
     }
 
     async fn unknown(

@@ -13,6 +13,7 @@ mod host;
 mod invites;
 mod joining;
 mod keys;
+mod originals;
 mod preview;
 mod room;
 mod transaction;

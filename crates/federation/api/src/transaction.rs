@@ -24,6 +24,7 @@ use crate::{
     fetch::{Fetch, Rejected, unless_refused},
     invites::receive_withdrawal,
     joining::await_joins,
+    originals::restore_originals,
     room::is_resident,
 };
 
@@ -84,7 +85,9 @@ async fn into_room(
         Err(denial) if denial.is_refusal() => return deny(ctx, room, &events, &denial).await,
         Err(error) => return Err(error),
     };
-    let checked = ctx.peers.check_events(&room, &rules_of(&version)?, events).await.settled()?;
+    let rules = rules_of(&version)?;
+    let mut checked = ctx.peers.check_events(&room, &rules, events).await.settled()?;
+    restore_originals(ctx, &room, &rules, origin, &mut checked.passed).await?;
     let mut verdicts: Verdicts =
         checked.passed.iter().map(|event| (event.signed.id.clone(), Ok(()))).collect();
     let rejected = match commit(ctx, origin, room, version, checked.passed).await {
@@ -154,7 +157,7 @@ async fn commit(
     // A long fetch outlives the sender's patience. Its next try then finds the work done.
     let fetching = tokio::spawn(async move {
         let _turn = turn;
-        let fetch = Fetch { services: &ctx, server, room, rules };
+        let fetch = Fetch { services: &ctx, server, room, rules, is_news: true };
         let mut rejected = fetch.commit(&mut branch, Source::Transaction).await?;
         let given_up =
             events.into_iter().map(|event| event.signed.id).filter(|id| !branch.holds(id));

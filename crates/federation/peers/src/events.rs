@@ -42,6 +42,8 @@ pub struct Pdu {
     pub state_key: Option<String>,
     pub prev_events: Vec<OwnedEventId>,
     pub auth_events: Vec<OwnedEventId>,
+    /// Its content is not what was signed, so it is redacted.
+    pub fails_hash: bool,
 }
 
 impl Pdu {
@@ -219,7 +221,8 @@ fn parse(raw: &RawValue, room: &RoomId, rules: &RoomVersionRules) -> Result<Unve
     });
     let needs = needs.collect::<Result<_, _>>()?;
     let Fields { sender, kind, state_key, prev_events, auth_events, .. } = fields;
-    Ok(Unverified { pdu: Pdu { signed, sender, kind, state_key, prev_events, auth_events }, needs })
+    let pdu = Pdu { signed, sender, kind, state_key, prev_events, auth_events, fails_hash: false };
+    Ok(Unverified { pdu, needs })
 }
 
 fn verify(event: Unverified, keys: &Keys, rules: &RoomVersionRules) -> Result<Pdu, Dropped> {
@@ -240,7 +243,8 @@ fn verify(event: Unverified, keys: &Keys, rules: &RoomVersionRules) -> Result<Pd
         let Content { content } = pdu.parse().map_err(|error| dropped(error.to_string()))?;
         Ok(nests_too_deeply(content.get().as_bytes()))
     };
-    if verified == Verified::Signatures || too_deep(&pdu.signed.pdu)? {
+    pdu.fails_hash = verified == Verified::Signatures;
+    if pdu.fails_hash || too_deep(&pdu.signed.pdu)? {
         redact_in_place(&mut object, &rules.redaction, None)
             .map_err(|error| dropped(error.to_string()))?;
         // A third-party invite needs no signature, but redaction can make an ordinary one of it.

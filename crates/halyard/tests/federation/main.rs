@@ -3,6 +3,7 @@
 
 mod backfill;
 mod converging;
+mod dishonest;
 mod receiving;
 mod sending;
 mod serving;

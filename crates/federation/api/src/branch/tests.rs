@@ -10,6 +10,7 @@ fn ids(letters: &str) -> Vec<OwnedEventId> {
 
 fn event(id: &str, parents: &str, auth: &str) -> Pdu {
     Pdu {
+        fails_hash: false,
         signed: SignedEvent { id: ids(id).remove(0), pdu: Json::empty_object() },
         sender: owned_user_id!("@ann:far.test"),
         kind: "m.room.message".into(),

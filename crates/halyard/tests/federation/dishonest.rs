@@ -1,0 +1,84 @@
+//! A server that meddles with other servers' events, or with where ours are placed. The simulator's
+//! liar plays such moves at random, in `simulator.rs`.
+
+use anyhow::Result;
+use halyard_sim::{Draft, Method, Topology, escape};
+use serde_json::{Value, json};
+
+use crate::{FAY, NED, Stage};
+
+impl Stage {
+    /// A message of [`NED`]'s that his server has yet to send, and a copy without its content.
+    async fn stripped(&self, body: &str) -> Result<(String, Value)> {
+        let id = self.withheld(Draft::message(NED, body), &self.base).await?;
+        let mut copy = self.json(&id).await?;
+        copy["content"] = json!({});
+        Ok((id, copy))
+    }
+}
+
+#[tokio::test]
+async fn a_third_server_cannot_erase_an_event_by_passing_it_on_first() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let (sent, copy) = s.stripped("sent").await?;
+    s.stranger.transaction(vec![copy], Vec::new()).await?;
+
+    let (fetched, copy) = s.stripped("fetched").await?;
+    s.far.answer(&format!("/v1/get_missing_events/{}", s.room), json!({ "events": [copy] }));
+    s.far.send(&s.room, Draft::message(FAY, "child").after([&fetched])).await?;
+
+    s.near.deliver(&s.room, &[&sent, &fetched]).await?;
+    assert_eq!(s.shown(&sent).await?["content"]["body"], "sent");
+    assert_eq!(s.shown(&fetched).await?["content"]["body"], "fetched");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_redacted_copy_is_taken_if_its_author_cannot_be_asked() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let (id, copy) = s.stripped("redacted elsewhere").await?;
+    s.near.set_offline(true);
+    s.far.transaction(vec![copy], Vec::new()).await?;
+    assert_eq!(s.shown(&id).await?["content"], json!({}));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_message_that_was_cited_as_an_auth_event_still_reaches_sync() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let since = s.alice.get("/sync").await?["next_batch"].as_str().map(escape).expect("a token");
+    let message = s.withheld(Draft::message(NED, "hello"), &s.base).await?;
+    let carrier = s.withheld(Draft::message(FAY, "carrier"), &s.base).await?;
+    let mut carrier = s.json(&carrier).await?;
+    carrier["auth_events"] = json!([message]);
+    s.far.transaction(vec![s.far.sign_again(&s.room, carrier)?], Vec::new()).await?;
+
+    s.near.deliver(&s.room, &[&message]).await?;
+    let synced = s.alice.get(&format!("/sync?since={since}")).await?;
+    assert_eq!(synced["rooms"]["join"][&s.room]["timeline"]["events"][0]["event_id"], message);
+    Ok(())
+}
+
+/// We have left the room. Fay's server, which was banned before, brings Bob in with the state from
+/// before its ban.
+#[tokio::test]
+async fn a_banned_server_cannot_lift_its_ban_by_hosting_our_rejoin() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let bob = s.server.homeserver.register("bob").await?;
+    let join = s.json(&s.withheld(Draft::join(&bob.user_id), &s.base).await?).await?;
+    let create = format!("/rooms/{}/state/m.room.create/", escape(&s.room));
+    let version = s.alice.get(&create).await?["room_version"].take();
+    let offer = json!({ "room_version": version, "event": join });
+    s.far.answer(&format!("/v1/make_join/{}/{}", s.room, bob.user_id), offer);
+    s.alice.moderate(&s.room, "ban", FAY).await?;
+    let secret = s.alice.say(&s.room, "secret").await?;
+    s.alice.leave(&s.room).await?;
+
+    // It may be refused or not.
+    let path = format!("/join/{}?via={}", escape(&s.room), s.far.name());
+    bob.request(Method::POST, &path, Some(&json!({}))).await?;
+    let served =
+        s.far.request(Method::GET, &format!("/v1/event/{}", escape(&secret)), None).await?;
+    assert_eq!(served.status, 403, "{}", served.body);
+    Ok(())
+}
