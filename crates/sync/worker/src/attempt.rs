@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use halyard_answer::{
-    AccountNews, Body, DeviceTag, Question, Response, Settings, Since, SyncToken, Update,
+    AccountNews, Body, DeviceTag, Question, Response, Settings, SettingsChange, Since, SyncToken,
+    Update,
 };
 use halyard_budget as budget;
 use halyard_model::{
@@ -104,7 +105,8 @@ impl<B: Backend> Poll<'_, B> {
                     .await?
             }
         };
-        let changed_after = if self.params.full_state { Position(0) } else { after };
+        let reads_every_room = self.params.full_state || SettingsChange::among(&data).is_any();
+        let changed_after = if reads_every_room { Position(0) } else { after };
         let rooms = user.with_rooms(upto, |rooms| {
             let with_data = data.iter().filter_map(|data| data.room.as_deref());
             (rooms.changed_since(changed_after, with_data), rooms.followed_upto)
