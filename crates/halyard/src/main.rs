@@ -6,7 +6,7 @@ use anyhow::Result;
 use clap::{Parser, Subcommand};
 use halyard::{
     admin,
-    config::{Config, plan::Plan},
+    config::{Config, plan::Plan, secrets},
     demo, local, node, process,
 };
 
@@ -60,7 +60,7 @@ enum ClusterCommand {
 #[tokio::main]
 async fn main() -> ExitCode {
     run(Cli::parse()).await.unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        eprintln!("error: {}", secrets::hidden(&format!("{error:#}")));
         ExitCode::FAILURE
     })
 }

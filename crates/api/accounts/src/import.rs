@@ -22,9 +22,10 @@ use crate::{FAN_OUT, passwords, registration::new_user_id, sessions::login_with_
 pub const MAX_BATCH: usize = 1000;
 
 #[derive(Deserialize)]
-#[serde(deny_unknown_fields, expecting = "an object such as {\"user\": \"ann\"}")]
+#[serde(deny_unknown_fields)]
 pub struct Entry {
     /// A bare name, or a whole id on this server.
+    #[serde(alias = "name")]
     pub user: String,
     pub password_hash: Option<String>,
     /// Each is logged in.
@@ -34,7 +35,13 @@ pub struct Entry {
 
 impl Entry {
     pub fn parse(json: &str) -> Result<Self> {
-        serde_json::from_str(json).map_err(Error::bad_json)
+        serde_json::from_str(json).map_err(|error| match error.to_string() {
+            // These quote the value, which may be a password.
+            message if message.starts_with("invalid type") => Error::bad_json(
+                r#"A value has the wrong type. An entry is as {"user": "ann", "password_hash": "…", "devices": ["PHONE"]}"#,
+            ),
+            message => Error::bad_json(message),
+        })
     }
 }
 
@@ -103,7 +110,7 @@ impl Importer {
         match name.strip_prefix('@').and_then(|id| id.split_once(':')) {
             None => new_user_id(name, server),
             Some((localpart, named)) if named == server => new_user_id(localpart, server),
-            Some(_) => Err(Error::invalid_param(format!("{name} is not a user of {server}"))),
+            Some(_) => Err(Error::invalid_param(format!("The id does not end in :{server}"))),
         }
     }
 

@@ -10,6 +10,7 @@ use argon2::{
     password_hash::{PasswordHasher, PasswordVerifier, phc::PasswordHash},
 };
 use halyard_model::{Error, Result};
+use icu_normalizer::ComposingNormalizerBorrowed;
 use tokio::sync::Semaphore;
 
 const MAX_PASSWORD_BYTES: usize = 512;
@@ -30,21 +31,29 @@ pub async fn hash(password: String) -> Result<String> {
     in_turn(move || hash_now(&password)).await
 }
 
-/// Takes as long when there is no hash to check against, so timing doesn't tell the two apart.
+/// Synapse hashes a password's NFKC form, in which `²` is `2`, and other servers hash it as typed.
+/// An imported hash does not say which, so both are tried.
 pub async fn verify(password: String, hash: Option<String>) -> Result<bool> {
     in_turn(move || {
-        let Some(hash) = hash else {
-            std::hint::black_box(hash_now(&password));
-            return false;
-        };
-        match PasswordHash::new(&hash) {
-            Ok(hash) if hash.algorithm == ARGON2ID_IDENT => {
-                Argon2::default().verify_password(password.as_bytes(), &hash).is_ok()
-            }
-            _ => bcrypt::verify(password, &hash).unwrap_or(false),
-        }
+        let normal = ComposingNormalizerBorrowed::new_nfkc().normalize(&password);
+        let matches = |password| verify_now(password, hash.as_deref());
+        matches(&password) || (normal != password && matches(&normal))
     })
     .await
+}
+
+/// Takes as long when there is no hash to check against, so timing doesn't tell the two apart.
+fn verify_now(password: &str, hash: Option<&str>) -> bool {
+    let Some(hash) = hash else {
+        std::hint::black_box(hash_now(password));
+        return false;
+    };
+    match PasswordHash::new(hash) {
+        Ok(hash) if hash.algorithm == ARGON2ID_IDENT => {
+            Argon2::default().verify_password(password.as_bytes(), &hash).is_ok()
+        }
+        _ => bcrypt::verify(password, hash).unwrap_or(false),
+    }
 }
 
 /// Refuses a hash made elsewhere that [`verify`] could not check, or not in reasonable time.
@@ -94,6 +103,14 @@ mod tests {
         assert_eq!(verify("open sesame".into(), Some(stored.clone())).await, Ok(true));
         assert_eq!(verify("open barley".into(), Some(stored)).await, Ok(false));
         assert_eq!(verify(String::new(), None).await, Ok(false));
+    }
+
+    #[tokio::test]
+    async fn an_imported_hash_matches_whether_or_not_its_server_normalised_the_password() {
+        for (hashed, matches) in [("E=mc2...", true), ("E=mc²…", true), ("E=mc3...", false)] {
+            let stored = bcrypt::hash(hashed, 4).unwrap();
+            assert_eq!(verify("E=mc²…".into(), Some(stored)).await, Ok(matches), "{hashed}");
+        }
     }
 
     #[tokio::test]

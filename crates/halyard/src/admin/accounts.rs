@@ -3,7 +3,6 @@
 //! A password is asked for, or read from standard input: other users can see a command line.
 
 use std::{
-    fs::File,
     io::{self, BufRead, BufReader, IsTerminal, Write},
     path::{Path, PathBuf},
     time::Duration,
@@ -12,16 +11,15 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use halyard_account_api::{
     admin,
-    import::{Entry, Imported, ImportedDevice, Importer, MAX_BATCH},
+    import::{Imported, ImportedDevice, Importer, MAX_BATCH},
 };
 use halyard_cluster::Cluster;
 use itertools::Itertools;
 
-use super::remote::Remote;
-use crate::config::secrets;
+use super::{account_list::AccountList, remote::Remote};
+use crate::config::{decoded, read_text, secrets};
 
-/// The device that a line with only a name gets.
-const DEFAULT_DEVICE: &str = "IMPORTED";
+const SHORTEST_PASSWORD: usize = 8;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -29,8 +27,8 @@ pub enum Command {
     Create { name: String },
     /// Create many accounts, and print their devices and access tokens. Safe to run again
     Import {
-        /// On each line a name, or a JSON object with `user`, `password_hash` and `devices`.
-        /// - is standard input
+        /// A name on each line, or JSON or a table (CSV, TSV) with `user`, `password_hash` and
+        /// `devices`. - is standard input
         file: PathBuf,
     },
     /// Set a password, asked for or read from standard input, and log out the user's devices
@@ -76,28 +74,32 @@ fn password() -> Result<String> {
         ensure!(password == rpassword::prompt_password("Again: ")?, "the passwords differ");
         password
     } else {
-        io::stdin().lines().next().transpose()?.unwrap_or_default()
+        BufReader::new(decoded(io::stdin())).lines().next().transpose()?.unwrap_or_default()
     };
     ensure!(!password.is_empty(), "the password is empty");
+    ensure!(
+        password.chars().count() >= SHORTEST_PASSWORD,
+        "the password is too short: it needs at least {SHORTEST_PASSWORD} characters"
+    );
     Ok(password)
 }
 
 /// Goes on past a line that is refused.
 async fn import(cluster: &Cluster, importer: &Importer, file: &Path) -> Result<()> {
-    let unreadable = || format!("cannot read {}", file.display());
-    let input: Box<dyn io::Read> = match file == Path::new("-") {
-        true => Box::new(io::stdin()),
-        false => Box::new(File::open(file).with_context(unreadable)?),
+    let text = match file == Path::new("-") {
+        true => io::read_to_string(decoded(io::stdin())).context("cannot read standard input")?,
+        false => read_text(file)?,
     };
-    let lines = BufReader::new(crate::config::decoded(input)).lines().zip(1..);
-    let lines = lines.filter(|(line, _)| !line.as_ref().is_ok_and(|line| line.trim().is_empty()));
-    let mut lines = lines.peekable();
-    ensure!(lines.peek().is_some(), "{} lists no account", file.display());
+    let AccountList { header, entries } =
+        AccountList::parse(&text).with_context(|| format!("cannot import {}", file.display()))?;
+    if let Some(number) = header {
+        eprintln!("Line {number} is taken for a header, and accounts are read from the next.");
+    }
+    ensure!(!entries.is_empty(), "{} lists no account", file.display());
     let mut refused = 0;
-    for batch in &lines.chunks(MAX_BATCH) {
-        let (lines, numbers): (Vec<_>, Vec<usize>) = batch.unzip();
-        let entries = lines.into_iter().map_ok(|line| entry(line.trim())).try_collect();
-        let outcomes = importer.import(cluster, entries.with_context(unreadable)?).await;
+    for batch in &entries.into_iter().chunks(MAX_BATCH) {
+        let (numbers, entries): (Vec<_>, _) = batch.unzip();
+        let outcomes = importer.import(cluster, entries).await;
         let outcomes = outcomes.context("the import was cut short; run it again")?;
         for (number, outcome) in numbers.into_iter().zip(outcomes) {
             match outcome {
@@ -111,13 +113,6 @@ async fn import(cluster: &Cluster, importer: &Importer, file: &Path) -> Result<(
     }
     ensure!(refused == 0, "{refused} of the lines got no account");
     Ok(())
-}
-
-fn entry(line: &str) -> halyard_model::Result<Entry> {
-    if line.starts_with('{') {
-        return Entry::parse(line);
-    }
-    Ok(Entry { user: line.into(), password_hash: None, devices: vec![DEFAULT_DEVICE.into()] })
 }
 
 fn print(Imported { user_id, devices }: Imported) -> io::Result<()> {

@@ -3,6 +3,7 @@
 //! It talks to the nodes as another node would, so whoever can read the cluster's secret is an
 //! operator, and nobody else.
 
+mod account_list;
 mod accounts;
 mod backup;
 mod calls;
@@ -111,7 +112,13 @@ pub async fn run(Args { config, dir, command }: Args) -> Result<()> {
         Command::Accounts(command) => accounts::run(&remote()?, command).await?,
         Command::Backup { folder } => backup::create(&remote()?, &folder).await?,
         Command::Verify { folder } => println!("{} is whole.", backup::Backup::open(&folder)?),
-        Command::Restore { folder } => backup::restore(&configs()?, &folder)?,
+        Command::Restore { folder } => {
+            let backup = backup::Backup::open(&folder)?;
+            if let Some(dir) = &dir {
+                local::prepare_for_restore(dir, backup.plan()?)?;
+            }
+            backup::restore(&configs()?, &backup)?;
+        }
         Command::ForceRecovery { accept_lost_writes } => {
             force::run(&remote()?, accept_lost_writes).await?;
         }

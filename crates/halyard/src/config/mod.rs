@@ -19,7 +19,10 @@ use halyard_model::Role;
 use halyard_wire::Network;
 use ipnetwork::IpNetwork;
 use ruma::OwnedServerName;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{
+    Deserialize, Deserializer, Serialize,
+    de::{self, DeserializeOwned},
+};
 
 /// `HALYARD__CLIENTS__OPEN_REGISTRATION=true` overrides `open_registration` under `[clients]`.
 const ENVIRONMENT_PREFIX: &str = "HALYARD";
@@ -45,7 +48,7 @@ pub struct Node {
     pub listen: Option<SocketAddr>,
     pub client_listen: Option<SocketAddr>,
     pub admin_listen: Option<SocketAddr>,
-    #[serde(default = "default_data_dir")]
+    #[serde(default = "default_data_dir", deserialize_with = "literal_path")]
     pub data_dir: PathBuf,
     pub disk_quota_mib: Option<u64>,
 }
@@ -53,7 +56,9 @@ pub struct Node {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Cluster {
+    #[serde(deserialize_with = "literal_path")]
     pub secret_file: PathBuf,
+    #[serde(deserialize_with = "literal_path")]
     pub signing_key_file: PathBuf,
     #[serde(default = "default_partitions")]
     pub partitions: std::num::NonZeroU16,
@@ -134,6 +139,18 @@ impl Default for Clients {
     }
 }
 
+/// Refuses what would quietly become a path that was not meant.
+fn literal_path<'de, D: Deserializer<'de>>(deserializer: D) -> Result<PathBuf, D::Error> {
+    match String::deserialize(deserializer)? {
+        path if path.trim().is_empty() => Err(de::Error::custom("the path is empty")),
+        path if path.trim() != path => Err(de::Error::custom("the path has a space at one end")),
+        path if path.starts_with(['~', '$']) => {
+            Err(de::Error::custom("`~` and variables are not expanded here: write the path out"))
+        }
+        path => Ok(path.into()),
+    }
+}
+
 fn default_data_dir() -> PathBuf {
     "/var/lib/halyard".into()
 }
@@ -147,7 +164,7 @@ pub(crate) fn decoded(input: impl Read) -> impl Read {
     encoding_rs_io::DecodeReaderBytesBuilder::new().strip_bom(true).build(input)
 }
 
-fn read_text(path: &Path) -> Result<String> {
+pub(crate) fn read_text(path: &Path) -> Result<String> {
     let text = File::open(path).and_then(|file| io::read_to_string(decoded(file)));
     text.with_context(|| format!("cannot read {}", path.display()))
 }
@@ -173,6 +190,12 @@ impl Config {
             *path = folder.join(&*path);
         }
         Ok(config)
+    }
+
+    /// The file's contents, if version 0.1.0 wrote it.
+    pub fn of_first_release(path: &Path) -> Option<Self> {
+        read_text(path).ok().filter(|text| !text.contains(template::ORIGIN))?;
+        read_toml(path).ok()
     }
 
     fn overridden(self) -> Result<Self, config::ConfigError> {

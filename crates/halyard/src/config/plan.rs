@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Address, Clients, Cluster, Config, Federation, Node, read_toml, secrets};
 
-const SECRET_FILE: &str = "cluster.key";
-const SIGNING_KEY_FILE: &str = "signing.key";
+pub const SECRET_FILE: &str = "cluster.key";
+pub const SIGNING_KEY_FILE: &str = "signing.key";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -20,6 +20,19 @@ pub fn read(path: &Path) -> Result<[u8; 32]> {
     })
 }
 
+/// Blanks whatever has the form of a secret. A parser quotes the line that it fails on, and that
+/// may be a key which was pasted into a file, or given in place of one.
+pub fn hidden(message: &str) -> String {
+    const ENCODED_BYTES: usize = 44;
+    let hide = |part: &str| match part.split_at_checked(part.len().saturating_sub(ENCODED_BYTES)) {
+        Some((before, last)) if STANDARD.decode(last).is_ok_and(|bytes| bytes.len() == 32) => {
+            format!("{before}(a secret, which belongs in a file of its own)")
+        }
+        _ => part.to_owned(),
+    };
+    message.split_inclusive('=').map(hide).collect()
+}
+
 /// Leaves an existing secret alone: replacing it would orphan the data.
 pub fn create_if_missing(path: &Path) -> Result<()> {
     if path.exists() {

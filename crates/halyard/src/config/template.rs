@@ -6,6 +6,8 @@ use serde::Serialize;
 
 use super::Config;
 
+pub(super) const ORIGIN: &str = "# Written from a plan, and written anew whenever that is applied.";
+
 impl Config {
     pub fn to_toml(&self) -> String {
         let Self { server_name, node, cluster, clients, federation } = self;
@@ -13,6 +15,7 @@ impl Config {
             "\
 # One Halyard node. A variable such as HALYARD__CLIENTS__OPEN_REGISTRATION=true overrides a key.
 # Relative paths start from this file's folder.
+{ORIGIN}
 
 # The part of a user's id after the colon. It cannot change once there is data.
 server_name = {server_name}

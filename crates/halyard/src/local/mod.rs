@@ -3,6 +3,7 @@
 //! The folder holds `plan.toml`, `config/` with the secrets and a file for each node, and `data/`.
 //! Both commands use this layout, so `cluster up` can grow what `serve` began.
 
+mod plan_file;
 mod supervisor;
 
 use std::{
@@ -16,11 +17,16 @@ use anyhow::{Context, Result, ensure};
 use halyard_model::Role;
 use ruma::OwnedServerName;
 
-use crate::config::{Config, Node, plan::Plan, secrets};
+use self::plan_file::PlanFile;
+use crate::config::{
+    Config, Node,
+    plan::{Plan, SECRET_FILE, SIGNING_KEY_FILE},
+};
 
 /// Below the ports that the kernel gives to outgoing connections, so that none of those takes a
 /// node's port while the node is down.
 const NODE_PORTS: std::ops::Range<u16> = 10_000..32_000;
+const CONFIG_FOLDER: &str = "config";
 
 #[derive(clap::Args)]
 pub struct ServerArgs {
@@ -86,23 +92,22 @@ fn parse_peer(text: &str) -> Result<(OwnedServerName, String)> {
 }
 
 pub async fn serve(args: ServeArgs) -> Result<()> {
-    let mut folder = Folder::open(&args.data, &args.server)?;
-    if folder.plan.nodes.is_empty() {
-        folder.add_node("node-1".into(), [Role::Log, Role::Store, Role::Sync].into())?;
-    }
+    let mut folder = Folder::with_flags(&args.data, &args.server)?;
+    folder.add_only_node()?;
     ensure!(
         folder.plan.nodes.len() == 1,
         "{} holds a cluster of several nodes; start it with `halyard cluster up`",
         args.data.display()
     );
-    if args.admin_listen.is_some() {
-        folder.plan.nodes[0].admin_listen = args.admin_listen;
+    if let Some(address) = args.admin_listen {
+        folder.plan.nodes[0].admin_listen = Some(address);
+        folder.file.set_first_admin_listen(address);
     }
     crate::node::run(Config::load(&folder.write()?[0])?).await
 }
 
 pub async fn cluster_up(args: UpArgs) -> Result<()> {
-    let mut folder = Folder::open(&args.dir, &args.server)?;
+    let mut folder = Folder::with_flags(&args.dir, &args.server)?;
     let is_new = folder.plan.nodes.len() <= 1;
     let counts = [
         (Role::Log, args.log, 3),
@@ -132,15 +137,38 @@ pub async fn cluster_up(args: UpArgs) -> Result<()> {
 
 /// The configuration of each node in the folder, of which there is at least one.
 pub fn configs(folder: &Path) -> Result<Vec<Config>> {
-    let plan = Plan::load(&folder.join("plan.toml"))?;
-    let file = |node: &Node| folder.join("config").join(format!("{}.toml", node.name));
-    plan.nodes.iter().map(|node| Config::load(&file(node))).collect()
+    let plan = Plan::load(&PlanFile::path_in(folder))?;
+    plan.nodes.iter().map(|node| Config::load(&config_file(folder, node))).collect()
+}
+
+/// Lays out a folder that holds only the secrets, and perhaps a plan. `new` has no nodes.
+pub fn prepare_for_restore(path: &Path, new: Plan) -> Result<()> {
+    let secrets = path.join(CONFIG_FOLDER);
+    ensure!(
+        [SECRET_FILE, SIGNING_KEY_FILE].iter().all(|file| secrets.join(file).exists()),
+        "a backup holds no secrets. Copy the old server's {SECRET_FILE} and {SIGNING_KEY_FILE} \
+         into {} first",
+        secrets.display()
+    );
+    if configs(path).is_err() {
+        let mut folder = Folder::open(path, new)?;
+        folder.add_only_node()?;
+        folder.write()?;
+    }
+    Ok(())
+}
+
+fn config_file(folder: &Path, node: &Node) -> PathBuf {
+    folder.join(CONFIG_FOLDER).join(format!("{}.toml", node.name))
 }
 
 struct Folder {
     path: PathBuf,
+    file: PlanFile,
+    /// The file's plan, with this run's flags.
     plan: Plan,
-    listen: SocketAddr,
+    /// For the first sync node.
+    listen: Option<SocketAddr>,
     /// Keeps a second command from rewriting the folder under a running one.
     _lock: File,
     /// The ports just picked, held so that none is picked twice.
@@ -148,36 +176,55 @@ struct Folder {
 }
 
 impl Folder {
-    fn open(path: &Path, args: &ServerArgs) -> Result<Self> {
-        ensure!(args.listen.port() != 0, "--listen needs a port other than 0");
+    fn open(path: &Path, new: Plan) -> Result<Self> {
         fs::create_dir_all(path).with_context(|| format!("cannot create {}", path.display()))?;
         let path = path.canonicalize()?;
         let lock = File::open(&path)?;
         lock.try_lock().with_context(|| format!("another halyard is using {}", path.display()))?;
 
-        let plan_file = path.join("plan.toml");
-        let mut plan = match plan_file.exists() {
-            true => Plan::load(&plan_file)?,
-            false => Plan::new(args.server_name.clone()),
-        };
+        let server_name = new.server_name.clone();
+        let (file, plan) = PlanFile::open(&path, new)?;
         ensure!(
-            plan.server_name == args.server_name,
+            plan.server_name == server_name,
             "{} holds the data of {}, and a server's name cannot change",
             path.display(),
             plan.server_name
         );
-        plan.clients.open_registration = args.open_registration;
-        plan.clients.rate_limits = !args.no_rate_limits;
-        plan.federation.peers = args.peer.iter().cloned().collect();
-        plan.federation.ca_file =
-            args.federation_ca.as_ref().map(std::path::absolute).transpose()?;
-        Ok(Self { path, plan, listen: args.listen, _lock: lock, reserved: Vec::new() })
+        Ok(Self { path, file, plan, listen: None, _lock: lock, reserved: Vec::new() })
+    }
+
+    fn with_flags(path: &Path, args: &ServerArgs) -> Result<Self> {
+        ensure!(args.listen.port() != 0, "--listen needs a port other than 0");
+        let mut folder = Self::open(path, Plan::new(args.server_name.clone()))?;
+        folder.listen = Some(args.listen);
+        let Plan { clients, federation, .. } = &mut folder.plan;
+        clients.open_registration |= args.open_registration;
+        clients.rate_limits &= !args.no_rate_limits;
+        federation.peers.extend(args.peer.iter().cloned());
+        if let Some(file) = &args.federation_ca {
+            federation.ca_file = Some(std::path::absolute(file)?);
+        }
+        if let Some(first) = folder.plan.nodes.iter_mut().find(|node| node.has(Role::Sync)) {
+            first.client_listen = folder.listen;
+        }
+        Ok(folder)
+    }
+
+    /// Gives a plan that has no node one with every role.
+    fn add_only_node(&mut self) -> Result<()> {
+        match self.plan.nodes.is_empty() {
+            true => self.add_node("node-1".into(), [Role::Log, Role::Store, Role::Sync].into()),
+            false => Ok(()),
+        }
     }
 
     fn add_node(&mut self, name: String, roles: BTreeSet<Role>) -> Result<()> {
-        let client_listen =
-            roles.contains(&Role::Sync).then(|| self.reserve(self.listen.ip())).transpose()?;
         let private = own_loopback();
+        let client_listen = match self.listen {
+            _ if !roles.contains(&Role::Sync) => None,
+            Some(listen) if self.plan.with_role(Role::Sync).next().is_none() => Some(listen),
+            listen => Some(self.reserve(listen.map_or(private, |listen| listen.ip()))?),
+        };
         let node = Node {
             address: self.reserve(private)?.into(),
             listen: None,
@@ -188,6 +235,7 @@ impl Folder {
             name,
             roles,
         };
+        self.file.add_node(&node)?;
         self.plan.nodes.push(node);
         Ok(())
     }
@@ -203,13 +251,10 @@ impl Folder {
 
     /// Returns each node's configuration file.
     fn write(&mut self) -> Result<Vec<PathBuf>> {
-        if let Some(first) = self.plan.nodes.iter_mut().find(|node| node.has(Role::Sync)) {
-            first.client_listen = Some(self.listen);
-        }
         self.plan.check()?;
         self.reserved.clear();
-        secrets::write_private(&self.path.join("plan.toml"), &toml::to_string(&self.plan)?)?;
-        self.plan.write_configs(&self.path.join("config"))
+        self.file.save()?;
+        self.plan.write_configs(&self.path.join(CONFIG_FOLDER))
     }
 }
 

@@ -25,14 +25,15 @@ async fn closed_site() -> Result<Site> {
 async fn a_password_comes_from_standard_input_and_resetting_it_logs_devices_out() -> Result<()> {
     let site = closed_site().await?;
     assert_refused(site.admin("accounts create ann").await, "the password is empty");
-    let line = format!("{}\r\n", Device::PASSWORD);
+    assert_refused(site.admin_with_input("accounts create ann", "a").await, "at least 8");
+    let line = format!("\u{feff}{}\r\n", Device::PASSWORD);
     assert_eq!(site.admin_with_input("accounts create Ann", &line).await?, "@ann:halyard.test\n");
     let ann = site.homeserver.login("ann").await?;
 
-    site.admin_with_input("accounts reset-password @ann:halyard.test", "another").await?;
+    site.admin_with_input("accounts reset-password @ann:halyard.test", "another one").await?;
     assert_eq!(ann.request(Method::GET, "/account/whoami", None).await?.status, 401);
     assert!(site.homeserver.login("ann").await.is_err());
-    assert!(site.admin_with_input("accounts reset-password nobody", "another").await.is_err());
+    assert!(site.admin_with_input("accounts reset-password nobody", "another one").await.is_err());
     Ok(())
 }
 
@@ -55,6 +56,27 @@ async fn a_list_of_names_gives_working_tokens_and_names_the_lines_that_were_refu
     let again = site.admin_with_input("accounts import -", lines).await;
     assert!(again.as_ref().is_err_and(|error| error.to_string().starts_with("@cara:")));
     assert_refused(again, "line 3: M_USER_IN_USE");
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_exported_table_imports_without_its_header_and_no_error_shows_a_hash() -> Result<()> {
+    let site = closed_site().await?;
+    let import = async |text: &str| site.admin_with_input("accounts import -", text).await;
+    assert!(import("name\nann\n").await?.starts_with("@ann:halyard.test\tIMPORTED"));
+    for (name, text) in [
+        ("bob", format!("name,password_hash\n@bob:{SERVER},{BCRYPT_HASH}\n")),
+        ("cara", format!("@cara:{SERVER}\t{BCRYPT_HASH}\n")),
+        ("dan", json!([{ "user": "dan", "password_hash": BCRYPT_HASH }]).to_string()),
+    ] {
+        assert_eq!(import(&text).await?, format!("@{name}:{SERVER}\n"));
+        site.homeserver.login(name).await?;
+    }
+    for between in ["\t", " ", ":"] {
+        let refusal = import(&format!("@eve:elsewhere.test{between}{BCRYPT_HASH}")).await;
+        assert!(!format!("{refusal:?}").contains(&BCRYPT_HASH[7..]));
+        assert_refused(refusal, "does not end in :halyard.test");
+    }
     Ok(())
 }
 

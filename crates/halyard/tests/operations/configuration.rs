@@ -22,6 +22,8 @@ async fn a_mistake_names_its_key_and_its_line() -> Result<()> {
         ("address", "address = \"db1\"", "needs a port"),
         ("address", "address = \"0.0.0.0:7400\"", "put this in `listen`"),
         ("partitions", "partitions = 0", "nonzero"),
+        ("data_dir", "data_dir = \"\"", "the path is empty"),
+        ("data_dir", "data_dir = \"~/halyard\"", "not expanded"),
         ("name", "name = web-1", "must be quoted"),
     ];
     for (key, wrong, complaint) in mistakes {
@@ -32,6 +34,20 @@ async fn a_mistake_names_its_key_and_its_line() -> Result<()> {
         for words in ["node-1.toml", &format!("line {}", index + 1), wrong, complaint] {
             assert_refused(start(&site).await, words);
         }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_secret_in_the_wrong_place_is_not_repeated() -> Result<()> {
+    let site = Site::planned(&["node-1"]).await?;
+    let good = fs::read_to_string(site.config("node-1"))?;
+    let secret = fs::read_to_string(site.path("config/cluster.key"))?;
+    for wrong in [secret.clone(), good.replace("cluster.key", secret.trim())] {
+        fs::write(site.config("node-1"), wrong)?;
+        let refusal = start(&site).await;
+        assert!(!format!("{refusal:?}").contains(secret.trim()));
+        assert_refused(refusal, "a file of its own");
     }
     Ok(())
 }

@@ -23,7 +23,7 @@ pub use self::{
     restore::{ensure_not_half_restored, restore},
     source::serve,
 };
-use crate::config::secrets;
+use crate::config::{plan::Plan, secrets};
 
 const MANIFEST_FILE: &str = "manifest.json";
 
@@ -90,6 +90,12 @@ impl Backup {
             ensure!(hasher.finalize().to_string() == *hash, damaged(&path));
         }
         Ok(Self { folder: folder.into(), contents })
+    }
+
+    /// That of the server which was backed up, with no nodes.
+    pub fn plan(&self) -> Result<Plan> {
+        let partitions = u16::try_from(self.contents.hashes.len())?.try_into()?;
+        Ok(Plan { partitions, ..Plan::new(self.contents.server_name.clone()) })
     }
 
     fn finish(folder: &Path, contents: Contents) -> Result<Self> {

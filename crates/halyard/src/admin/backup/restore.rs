@@ -22,8 +22,7 @@ use crate::{
 /// In a data directory until all of its groups are in place.
 const UNFINISHED_FILE: &str = "restoring";
 
-pub fn restore(configs: &[Config], folder: &Path) -> Result<()> {
-    let backup = Backup::open(folder)?;
+pub fn restore(configs: &[Config], backup: &Backup) -> Result<()> {
     let configs: Vec<_> = configs.iter().filter(|config| config.node.keeps_data()).collect();
     ensure!(!configs.is_empty(), "this node keeps no data; restore on the log and store nodes");
     configs.iter().try_for_each(|config| check(config, &backup.contents))?;
@@ -31,7 +30,7 @@ pub fn restore(configs: &[Config], folder: &Path) -> Result<()> {
     configs.iter().try_for_each(|config| secrets::write_private(&marker(config), ""))?;
     for config in &configs {
         let name = &config.node.name;
-        let groups = fill(config, &backup).with_context(|| format!("cannot restore {name}"))?;
+        let groups = fill(config, backup).with_context(|| format!("cannot restore {name}"))?;
         println!("{name} has {groups} of the groups.");
     }
     configs.iter().try_for_each(|config| fs::remove_file(marker(config)))?;

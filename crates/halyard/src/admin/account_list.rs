@@ -1,0 +1,275 @@
+//! Reads a list of accounts as people write and export it: names, JSON, or a table.
+//!
+//! No message repeats a line, because it may hold a password or a hash.
+
+use anyhow::{Result, bail, ensure};
+use halyard_account_api::import::Entry;
+use halyard_model::Error;
+use itertools::Itertools;
+use serde::Deserialize;
+use serde_json::value::RawValue;
+
+/// The device that a bare name gets.
+const DEFAULT_DEVICE: &str = "IMPORTED";
+const DELIMITERS: [char; 4] = ['\t', ';', '|', ','];
+/// How far down a title may have pushed the header.
+const LINES_SEARCHED_FOR_HEADER: usize = 10;
+
+/// An entry or its refusal, by the number of its line.
+pub type Numbered = (usize, halyard_model::Result<Entry>);
+
+pub struct AccountList {
+    /// The line that names the columns. Neither it nor any above it is an account.
+    pub header: Option<usize>,
+    pub entries: Vec<Numbered>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Column {
+    User,
+    PasswordHash,
+    Devices,
+    /// It has no heading, and must stay empty.
+    Blank,
+}
+
+impl Column {
+    fn named(heading: &str) -> Option<Self> {
+        match &*heading.to_lowercase().replace([' ', '_', '-'], "") {
+            "name" | "names" | "user" | "users" | "username" | "usernames" | "userid" | "mxid"
+            | "localpart" | "account" | "accounts" => Some(Self::User),
+            "passwordhash" | "hash" => Some(Self::PasswordHash),
+            "device" | "devices" | "deviceid" => Some(Self::Devices),
+            "" => Some(Self::Blank),
+            _ => None,
+        }
+    }
+}
+
+impl AccountList {
+    pub fn parse(text: &str) -> Result<Self> {
+        if text.trim_start().starts_with(['[', '{']) {
+            match json_entries(text) {
+                Ok(entries) => return Ok(Self { header: None, entries }),
+                // With an object on each line, a mistake costs only its own line.
+                Err(_)
+                    if text.lines().any(|line| Entry::parse(line).is_ok())
+                        && !text.trim_start().starts_with('[') => {}
+                Err(error) => bail!("it is not valid JSON: {error}"),
+            }
+        }
+        let text = text.replace("\r\n", "\n");
+        let lines = (1..).zip(text.split(['\n', '\r']));
+        let lines = lines.filter(|(_, line)| !is_decoration(line.trim())).collect_vec();
+        let header = find_header(&lines);
+        let (columns, delimiter, rows) = match header {
+            Some((index, delimiter)) => {
+                (Some(columns(lines[index], delimiter)?), delimiter, &lines[index + 1..])
+            }
+            None => {
+                (None, lines.iter().find_map(|(_, it)| delimiter(it)).unwrap_or(','), &lines[..])
+            }
+        };
+        let mut splitter = Splitter::new(delimiter);
+        let entry = |&(number, line): &(usize, &str)| match is_json(line) {
+            true => (number, Entry::parse(line)),
+            false => (number, row_entry(splitter.cells(line), columns.as_deref())),
+        };
+        Ok(Self {
+            header: header.map(|(index, _)| lines[index].0),
+            entries: rows.iter().map(entry).collect(),
+        })
+    }
+}
+
+fn is_json(line: &str) -> bool {
+    line.trim_start().starts_with('{')
+}
+
+/// An empty row, a rule, a comment, Excel's `sep=;` or psql's `(3 rows)`.
+fn is_decoration(line: &str) -> bool {
+    let is_count = line.starts_with('(') && (line.ends_with(" rows)") || line == "(1 row)");
+    let is_hint = line.len() == 5 && line.starts_with("sep=");
+    is_count || is_hint || line.starts_with('#') || !line.contains(char::is_alphanumeric)
+}
+
+fn delimiter(line: &str) -> Option<char> {
+    DELIMITERS.into_iter().find(|mark| !is_json(line) && line.contains(*mark))
+}
+
+/// Its index among `lines`, and its delimiter.
+fn find_header(lines: &[(usize, &str)]) -> Option<(usize, char)> {
+    let (mut header, mut has_passed_an_account) = (None, false);
+    for (index, (_, line)) in lines.iter().enumerate().take(LINES_SEARCHED_FOR_HEADER) {
+        let delimiter = delimiter(line).unwrap_or(',');
+        let mut cells = Splitter::new(delimiter).cells(line);
+        cells.retain(|cell| !cell.is_empty());
+        let is = |wanted| cells.iter().any(|cell| Column::named(cell) == Some(wanted));
+        if is(Column::User) && (is(Column::PasswordHash) || is(Column::Devices)) {
+            return Some((index, delimiter));
+        }
+        // Further down a list of names, `user` is somebody's name. So it is beside a hash.
+        if is(Column::User) && !has_passed_an_account && !cells.iter().any(|it| is_hash(it)) {
+            header = Some((index, delimiter));
+        } else {
+            has_passed_an_account |=
+                is_json(line) || cells.first().is_some_and(|it| !it.contains(' '));
+        }
+    }
+    header
+}
+
+/// An unknown column is not passed over, since it may say that an account is closed.
+fn columns((number, header): (usize, &str), delimiter: char) -> Result<Vec<Column>> {
+    let headings = Splitter::new(delimiter).cells(header);
+    let Some(columns) = headings.iter().map(|it| Column::named(it)).collect::<Option<Vec<_>>>()
+    else {
+        let unknown = headings.iter().take_while(|it| Column::named(it).is_some()).count() + 1;
+        bail!(
+            "line {number} is a header, and its column {unknown} is not `name`, `password_hash` \
+             or `devices`. Remove that column"
+        );
+    };
+    let mut named = columns.iter().filter(|column| **column != Column::Blank);
+    ensure!(named.all_unique(), "line {number} is a header, and has one column twice");
+    Ok(columns)
+}
+
+fn is_hash(cell: &str) -> bool {
+    cell.starts_with('$')
+}
+
+fn row_entry(cells: Vec<String>, header: Option<&[Column]>) -> halyard_model::Result<Entry> {
+    let columns = header.unwrap_or(&[Column::User, Column::PasswordHash]);
+    let is_bare = match header {
+        Some(columns) => columns.iter().all(|it| matches!(it, Column::User | Column::Blank)),
+        None => cells.len() == 1,
+    };
+    let mut entry = named(String::new());
+    entry.devices.retain(|_| is_bare);
+    // PostgreSQL writes a missing value as \N.
+    let filled = cells.into_iter().enumerate().filter(|(_, cell)| !["", "\\N"].contains(&&**cell));
+    for (index, cell) in filled {
+        match columns.get(index) {
+            Some(Column::User) => entry.user = cell,
+            Some(Column::PasswordHash) => entry.password_hash = Some(cell),
+            Some(Column::Devices) => {
+                entry.devices =
+                    cell.split([' ', ',']).filter(|id| !id.is_empty()).map_into().collect();
+            }
+            Some(Column::Blank) | None => {
+                return Err(Error::invalid_param(format!(
+                    "Column {} is not empty, and no header names it. A value with a comma needs quotes",
+                    index + 1
+                )));
+            }
+        }
+    }
+    Ok(entry)
+}
+
+fn named(user: String) -> Entry {
+    Entry { user, password_hash: None, devices: vec![DEFAULT_DEVICE.into()] }
+}
+
+struct Splitter(csv_core::Reader);
+
+impl Splitter {
+    fn new(delimiter: char) -> Self {
+        Self(csv_core::ReaderBuilder::new().delimiter(delimiter as u8).build())
+    }
+
+    /// Takes one line at a time, so that a stray quote cannot swallow the lines after it.
+    fn cells(&mut self, line: &str) -> Vec<String> {
+        let (mut bytes, mut ends) = (vec![0; line.len() + 1], vec![0; line.len() + 2]);
+        self.0.reset();
+        let (_, _, written, ended) =
+            self.0.read_record(line.as_bytes(), &mut bytes, &mut ends[1..]);
+        let (.., last) = self.0.read_record(&[], &mut bytes[written..], &mut ends[1 + ended..]);
+        let cell = |(&start, &end)| {
+            String::from_utf8_lossy(&bytes[start..end]).trim().trim_matches('"').to_owned()
+        };
+        ends[..=ended + last].iter().tuple_windows().map(cell).collect()
+    }
+}
+
+/// Objects or names: one after another, in an array, or in the body of `POST /accounts`.
+fn json_entries(text: &str) -> serde_json::Result<Vec<Numbered>> {
+    #[derive(Deserialize)]
+    struct Batch<'a> {
+        #[serde(borrow)]
+        accounts: Vec<&'a RawValue>,
+    }
+    let mut values = Vec::new();
+    for value in serde_json::Deserializer::from_str(text).into_iter::<&RawValue>() {
+        let value = value?;
+        let batch = || serde_json::from_str(value.get()).map(|Batch { accounts }| accounts);
+        values
+            .extend(serde_json::from_str(value.get()).or_else(|_| batch()).unwrap_or(vec![value]));
+    }
+    let (mut line, mut counted) = (1, 0);
+    let entry = |value: &RawValue| {
+        let offset = value.get().as_ptr().addr() - text.as_ptr().addr();
+        line += text[std::mem::replace(&mut counted, offset)..offset].matches('\n').count();
+        (line, serde_json::from_str(value.get()).map(named).or_else(|_| Entry::parse(value.get())))
+    };
+    Ok(values.into_iter().map(entry).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each entry as `line user hash devices`, or as `line` and its refusal.
+    fn read(text: &str) -> Vec<String> {
+        let describe = |(line, entry): Numbered| match entry {
+            Ok(Entry { user, password_hash, devices }) => {
+                format!(
+                    "{line} {user} {} {}",
+                    password_hash.unwrap_or_default(),
+                    devices.iter().join("+")
+                )
+            }
+            Err(error) => format!("{line} {error}"),
+        };
+        AccountList::parse(text).unwrap().entries.into_iter().map(describe).collect()
+    }
+
+    #[test]
+    fn tables_and_json_give_the_same_accounts() {
+        for (text, [ann, bob]) in [
+            ("name,password_hash\nann,\"$a,b\"\nbob,\n", [2, 3]),
+            ("Export\n;;\nPassword hash;User ID;\r\n$a,b;ann;\r\n;bob;\r\n", [4, 5]),
+            ("ann\t$a,b\rbob\t\\N", [1, 2]),
+            (" name | password_hash\n------+---\n ann | $a,b\n bob |\n(2 rows)\n", [3, 4]),
+            ("[\n{\"name\": \"ann\", \"password_hash\": \"$a,b\"},\n{\"user\": \"bob\"}]", [2, 3]),
+            (
+                "{\"accounts\": [{\"user\": \"ann\",\n\"password_hash\": \"$a,b\"}, {\"user\": \"bob\"}]}",
+                [1, 2],
+            ),
+        ] {
+            assert_eq!(read(text), [format!("{ann} ann $a,b "), format!("{bob} bob  ")], "{text}");
+        }
+        assert_eq!(read("user,devices\nbot,A B"), ["2 bot  A+B"]);
+        assert_eq!(read("[\"ann\"]"), ["1 ann  IMPORTED"]);
+    }
+
+    #[test]
+    fn a_heading_is_an_account_only_below_another_or_beside_a_hash() {
+        assert_eq!(read("# staff\nOur staff\nName\nann"), ["4 ann  IMPORTED"]);
+        assert_eq!(read("ann\nuser"), ["1 ann  IMPORTED", "2 user  IMPORTED"]);
+        assert_eq!(read("user\t$a"), ["1 user $a "]);
+    }
+
+    #[test]
+    fn a_mistake_is_named_and_the_line_is_not_repeated() {
+        let refusal = |text| AccountList::parse(text).err().unwrap().to_string();
+        assert!(refusal("name,password_hash,deactivated\n").contains("its column 3"));
+        assert!(refusal("name,password\nann,hunter2").contains("its column 2"));
+        assert!(refusal("[{\"user\": \"ann\"},]").contains("not valid JSON"));
+        for text in ["ann,$a,hunter2", "{\"user\": \"ann\", \"devices\": \"hunter2\"}"] {
+            assert!(read(text)[0].starts_with("1 M_") && !read(text)[0].contains("hunter2"));
+        }
+        assert!(read("{\"user\": \"ann\"\n{\"user\": \"bob\"}")[1] == "2 bob  ");
+    }
+}
