@@ -6,6 +6,8 @@ use serde_json::{Value, json};
 
 use crate::{FAY, NED, Stage, eventually};
 
+const UNSTABLE: &str = "org.matrix.call.sdp_stream_metadata_changed";
+
 #[tokio::test]
 async fn only_a_join_needs_its_authorisers_signature() -> Result<()> {
     let s = Stage::start(Topology::Serve).await?;
@@ -19,6 +21,28 @@ async fn only_a_join_needs_its_authorisers_signature() -> Result<()> {
     s.shown(&send("org.example.note", "", "join").await?).await?;
     s.shown(&send("m.room.member", NED, "ban").await?).await?;
     assert!(send("m.room.member", FAY, "join").await.is_err());
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_unstable_event_type_keeps_its_name() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let theirs = s.far.send(&s.room, Draft::new(FAY, UNSTABLE, json!({})).after([&s.base])).await?;
+    assert_eq!(s.shown(&theirs).await?["type"], UNSTABLE);
+    let ours = s.alice.send(&s.room, UNSTABLE, json!({})).await?;
+    assert_eq!(s.shown(&ours).await?["type"], UNSTABLE);
+    assert_eq!(s.json(&ours).await?["type"], UNSTABLE);
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_event_of_exactly_the_largest_size_is_taken() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let empty = s.json(&s.withheld(Draft::message(FAY, ""), &s.base).await?).await?;
+    let body = "x".repeat(65_536 - empty.to_string().len());
+    let id = s.far.send(&s.room, Draft::message(FAY, &body).after([&s.base])).await?;
+    assert_eq!(s.json(&id).await?.to_string().len(), 65_536);
+    assert_eq!(s.shown(&id).await?["content"]["body"], body);
     Ok(())
 }
 

@@ -1,24 +1,20 @@
-//! Applies ruma's auth rules to the graph's events and states.
+//! Applies the auth rules to the graph's events and states.
 
 use std::sync::Arc;
 
 use halyard_model::StateKey;
-use ruma::{Int, UserId, events::TimelineEventType};
+use ruma::{UserId, events::TimelineEventType};
 use ruma_state_res::{
-    Event, auth_types_for_event, check_state_dependent_auth_rules,
-    check_state_independent_auth_rules,
-    events::{RoomCreateEvent, RoomPowerLevelsEvent, RoomPowerLevelsIntField},
+    Event, auth_types_for_event, check_state_independent_auth_rules,
+    events::{RoomCreateEvent, RoomPowerLevelsIntField},
 };
 use serde_json::value::RawValue;
 
 use crate::{
     Graph, Node,
-    graph::{CREATE, POWER_LEVELS},
+    rules::{self, Check, Room},
     storage::State,
 };
-
-/// The error is the reason for refusing.
-pub(crate) type Check = Result<(), String>;
 
 impl Graph<'_> {
     /// The keys from which an event takes its auth events.
@@ -45,16 +41,33 @@ impl Graph<'_> {
         check_state_independent_auth_rules(rules, event, |id| {
             cited().find(|node| node.id() == id)
         })?;
-        check_state_dependent_auth_rules(rules, event, |kind, key| {
-            let kind = TimelineEventType::from(kind.clone());
-            cited().find(|node| *node.event_type() == kind && node.state_key() == Some(key))
+        rules::check(rules, event, &|kind, key| {
+            cited()
+                .find(|node| node.pdu.has_key(kind, key))
+                .cloned()
+                .map(|node| self.in_force(node))
         })
     }
 
     pub(crate) fn check_against(&self, event: &Node, state: State) -> Check {
-        check_state_dependent_auth_rules(&self.rules.authorization, event, |kind, key| {
-            self.at_key(state, &StateKey::new(kind.to_string(), key))
-        })
+        rules::check(&self.rules.authorization, event, &self.lookup(state))
+    }
+
+    fn lookup(&self, state: State) -> impl Fn(&str, &str) -> Option<Arc<Node>> {
+        move |kind, key| Some(self.in_force(self.at_key(state, &StateKey::new(kind, key))?))
+    }
+
+    /// New events are judged by what a redaction has left of the state. Only these two types can
+    /// lose anything that the rules read.
+    fn in_force(&self, event: Arc<Node>) -> Arc<Node> {
+        use TimelineEventType::{RoomPowerLevels, RoomThirdPartyInvite};
+
+        match event.event_type() {
+            RoomPowerLevels | RoomThirdPartyInvite if event.redacted_by.is_some() => {
+                Arc::new(Node { pdu: self.readable(&event), ..Node::clone(&event) })
+            }
+            _ => event,
+        }
     }
 
     /// The auth rules pass any well-formed create event, but a room has one, of its own version.
@@ -77,23 +90,7 @@ impl Graph<'_> {
         user: &UserId,
         action: RoomPowerLevelsIntField,
     ) -> bool {
-        let rules = &self.rules.authorization;
-        let creators =
-            self.at_slot(state, CREATE).map(|event| RoomCreateEvent::new(event).creators(rules));
-        let is_creator = matches!(creators, Some(Ok(creators)) if creators.contains(user));
-        match self.at_slot(state, POWER_LEVELS).map(RoomPowerLevelsEvent::new) {
-            None => is_creator || action.default_value() <= Int::from(0),
-            Some(_) if is_creator && rules.explicitly_privilege_room_creators => true,
-            Some(levels) => matches!(
-                (levels.user_power_level(user, rules), levels.get_as_int_or_default(action, rules)),
-                (Ok(held), Ok(needed)) if held >= needed
-            ),
-        }
-    }
-}
-
-impl crate::Head {
-    pub fn has_local_members(&self) -> bool {
-        self.joined_local > 0
+        Room::new(&self.rules.authorization, &self.lookup(state))
+            .is_ok_and(|room| room.may(user.as_str(), action))
     }
 }

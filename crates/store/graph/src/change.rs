@@ -166,7 +166,7 @@ impl Graph<'_> {
             kind: pdu.fields.kind.to_string(),
             state_key: pdu.fields.state_key.clone(),
             origin_server_ts: pdu.fields.origin_server_ts.get().into(),
-            content: Json::from(&*pdu.fields.content),
+            content: pdu.content_for_clients(&self.rules),
             membership: pdu.membership,
             redacts: pdu.redacts(&self.rules),
             unsigned: Unsigned {

@@ -15,6 +15,7 @@ mod change;
 mod claims;
 mod conflict;
 mod graph;
+mod levels;
 mod local;
 mod outline;
 mod past;
@@ -22,6 +23,7 @@ mod pdu;
 mod receive;
 mod redaction;
 mod resolver;
+mod rules;
 mod serve;
 mod storage;
 #[cfg(feature = "testing")]

@@ -17,13 +17,12 @@ use crate::{
     Graph, Node,
     change::{Placement, Shown},
     graph::JOIN_RULES,
-    pdu::Pdu,
+    pdu::{AUTHORISED_VIA, Pdu},
     storage::State,
 };
 
 /// The spec's limit on `prev_events`.
 pub(crate) const MAX_PARENTS: usize = 20;
-const AUTHORISED_VIA: &str = "join_authorised_via_users_server";
 
 /// A draft that has passed the auth rules at its place.
 struct Composed {
@@ -36,7 +35,7 @@ struct Composed {
 /// only the sender and the type.
 fn vouches_for(earlier: &Node, next: &Node, state: State) -> bool {
     let (one, other) = (&earlier.pdu.fields, &next.pdu.fields);
-    matches!(one.kind, TimelineEventType::RoomMessage | TimelineEventType::RoomEncrypted)
+    matches!(*one.kind, TimelineEventType::RoomMessage | TimelineEventType::RoomEncrypted)
         && (&one.kind, &one.sender, &one.state_key)
             == (&other.kind, &other.sender, &other.state_key)
         && earlier.is_established()
@@ -246,6 +245,13 @@ impl Graph<'_> {
         }
         if kind == TimelineEventType::RoomRedaction {
             self.check_local_redaction(&node, before)?;
+        }
+        // Other servers' events may have such keys, but not every server would take ours.
+        if kind == TimelineEventType::RoomPowerLevels {
+            let levels = node.pdu.levels().map_err(Error::bad_json)?;
+            if levels.users.keys().any(|user| UserId::parse(user).is_err()) {
+                return Err(Error::forbidden("`users` has a key that is not a valid user id"));
+            }
         }
         Ok(Composed { node, parents, before })
     }

@@ -1,6 +1,13 @@
 //! A signed event, with the fields that the graph needs parsed once.
 
-use halyard_model::{Json, MEMBER, Membership, SignedEvent, StateKey};
+use std::{
+    fmt,
+    ops::Deref,
+    sync::{Arc, OnceLock},
+};
+
+use halyard_identity::{MAX_EVENT_BYTES, rules_for};
+use halyard_model::{Json, Membership, SignedEvent, StateKey};
 use ruma::{
     CanonicalJsonObject, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, OwnedUserId,
     RoomId, UserId, events::TimelineEventType, room_version_rules::RoomVersionRules,
@@ -8,12 +15,63 @@ use ruma::{
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use serde_json::value::RawValue;
 
+use crate::levels::Levels;
+
+pub(crate) const AUTHORISED_VIA: &str = "join_authorised_via_users_server";
+
 /// It is stored as its signed form alone.
 #[derive(Clone, Debug)]
 pub struct Pdu {
     pub signed: SignedEvent,
     pub fields: Fields,
     pub membership: Option<Membership>,
+    levels: OnceLock<Result<Arc<Levels>, String>>,
+}
+
+/// An event's type. It prints as it was written, while ruma's enum renames some unstable types.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(from = "String", into = "String")]
+pub struct Kind {
+    written: String,
+    known: TimelineEventType,
+}
+
+impl Kind {
+    pub fn as_str(&self) -> &str {
+        &self.written
+    }
+}
+
+impl From<String> for Kind {
+    fn from(written: String) -> Self {
+        Self { known: written.as_str().into(), written }
+    }
+}
+
+impl From<Kind> for String {
+    fn from(kind: Kind) -> Self {
+        kind.written
+    }
+}
+
+impl fmt::Display for Kind {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(&self.written)
+    }
+}
+
+impl Deref for Kind {
+    type Target = TimelineEventType;
+
+    fn deref(&self) -> &TimelineEventType {
+        &self.known
+    }
+}
+
+impl PartialEq<TimelineEventType> for Kind {
+    fn eq(&self, other: &TimelineEventType) -> bool {
+        self.known == *other
+    }
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -22,9 +80,10 @@ pub struct Fields {
     pub room_id: Option<OwnedRoomId>,
     pub sender: OwnedUserId,
     #[serde(rename = "type")]
-    pub kind: TimelineEventType,
+    pub kind: Kind,
     pub state_key: Option<String>,
     pub content: Box<RawValue>,
+    #[serde(deserialize_with = "not_before_1970")]
     pub origin_server_ts: MilliSecondsSinceUnixEpoch,
     pub depth: u64,
     pub prev_events: Vec<OwnedEventId>,
@@ -34,7 +93,7 @@ pub struct Fields {
 impl Pdu {
     pub fn parse(signed: SignedEvent) -> serde_json::Result<Self> {
         let fields = signed.pdu.parse()?;
-        let mut pdu = Self { signed, fields, membership: None };
+        let mut pdu = Self { signed, fields, membership: None, levels: OnceLock::new() };
         if pdu.fields.kind == TimelineEventType::RoomMember && pdu.fields.state_key.is_some() {
             pdu.membership = pdu.content_field("membership");
         }
@@ -49,11 +108,16 @@ impl Pdu {
     ) -> Result<Self, String> {
         let mut object: CanonicalJsonObject = signed.pdu.parse().map_err(|e| e.to_string())?;
         object.remove("unsigned");
-        ruma_state_res::check_pdu_format(&object, &rules.event_format)?;
-        if !object.get("content").is_some_and(|content| content.is_object()) {
+        let json = Json::of(&object);
+        if json.as_str().len() > MAX_EVENT_BYTES {
+            return Err(format!("the event has over {MAX_EVENT_BYTES} bytes"));
+        }
+        // Without its content, because ruma's limit on the size is a byte short of the spec's.
+        if !object.remove("content").is_some_and(|content| content.is_object()) {
             return Err("the event's content is not an object".into());
         }
-        let pdu = Self::parse(SignedEvent { id: signed.id.clone(), pdu: Json::of(&object) })
+        ruma_state_res::check_pdu_format(&object, &rules.event_format)?;
+        let pdu = Self::parse(SignedEvent { id: signed.id.clone(), pdu: json })
             .map_err(|e| e.to_string())?;
         let in_room = match &pdu.fields.room_id {
             Some(claimed) => claimed == room,
@@ -71,11 +135,24 @@ impl Pdu {
     }
 
     pub fn key(&self) -> Option<StateKey> {
-        let key = self.fields.state_key.as_ref()?;
-        Some(match self.fields.kind {
-            TimelineEventType::RoomMember => StateKey::new(MEMBER, key),
-            ref kind => StateKey::new(kind.to_string(), key),
-        })
+        Some(StateKey::new(self.fields.kind.as_str(), self.fields.state_key.as_ref()?))
+    }
+
+    pub fn has_key(&self, kind: &str, key: &str) -> bool {
+        self.fields.kind.as_str() == kind && self.fields.state_key.as_deref() == Some(key)
+    }
+
+    /// The content read as power levels. It is parsed once, since every event's checks need them.
+    pub(crate) fn levels(&self) -> Result<Arc<Levels>, String> {
+        self.levels.get_or_init(|| Levels::parse(&self.fields.content).map(Arc::new)).clone()
+    }
+
+    /// The timestamp as it was signed, which resolution sorts by. It may be negative.
+    pub(crate) fn signed_ts(&self) -> i64 {
+        match self.fields.origin_server_ts.get().into() {
+            0 => field_of(self.signed.pdu.as_str(), "origin_server_ts").unwrap_or(0),
+            later => later,
+        }
     }
 
     /// The user whose membership this event sets.
@@ -99,6 +176,16 @@ impl Pdu {
         }
     }
 
+    /// Newer clients read a redaction's target from its content, even in a room version that has it
+    /// elsewhere. So it is copied there, over any other that the sender may have named.
+    pub(crate) fn content_for_clients(&self, rules: &RoomVersionRules) -> Json {
+        let content = Json::from(&*self.fields.content);
+        let Some(target) = self.redacts(rules) else { return content };
+        let mut content: CanonicalJsonObject = content.parse().expect("content is an object");
+        content.insert("redacts".into(), target.as_str().into());
+        Json::of(&content)
+    }
+
     /// Parents and auth events.
     pub fn references(&self) -> impl Iterator<Item = &OwnedEventId> {
         self.fields.prev_events.iter().chain(&self.fields.auth_events)
@@ -106,11 +193,21 @@ impl Pdu {
 
     /// What a redaction leaves of the event.
     pub fn pruned(&self, rules: &RoomVersionRules) -> Self {
-        let object = ruma::canonical_json::redact(self.object(), &rules.redaction, None)
+        let object = self.object();
+        let redaction = rules_for(&object, rules).redaction;
+        let object = ruma::canonical_json::redact(object, &redaction, None)
             .expect("an event in the graph has a type and a content object");
         Self::parse(SignedEvent { id: self.id().clone(), pdu: Json::of(&object) })
             .expect("redaction keeps every field that the graph needs")
     }
+}
+
+/// Synapse takes an event with a negative timestamp, but not every client can parse one.
+fn not_before_1970<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<MilliSecondsSinceUnixEpoch, D::Error> {
+    let ts = i64::deserialize(deserializer)?;
+    Ok(MilliSecondsSinceUnixEpoch(ts.try_into().unwrap_or_default()))
 }
 
 fn field_of<T: de::DeserializeOwned>(object: &str, name: &str) -> Option<T> {

@@ -89,8 +89,8 @@ impl Graph<'_> {
         }
         if target.redacted_by.is_none() {
             let mut redacted = Node { redacted_by: Some(redaction.no), ..target.clone() };
-            // A state event keeps its content for auth checks and resolution, whose results must
-            // not depend on when a redaction arrived. It is pruned whenever it is read out.
+            // A state event keeps its content for resolution, whose result must not depend on when
+            // a redaction arrived. It is pruned whenever it is read out.
             if target.state_key().is_none() {
                 redacted.pdu = self.readable(&redacted);
             }

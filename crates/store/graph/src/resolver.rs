@@ -2,13 +2,24 @@
 
 use std::sync::Arc;
 
+use halyard_model::Membership;
+use itertools::Itertools;
 use ruma::{
-    EventId, ID_MAX_BYTES, OwnedEventId, events::StateEventType,
+    EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, events::TimelineEventType,
     room_version_rules::RoomVersionRules,
 };
-use ruma_state_res::{Event, StateMap, utils::event_id_set::EventIdSet};
+use ruma_state_res::{
+    Event, reverse_topological_power_sort,
+    utils::{event_id_map::EventIdMap, event_id_set::EventIdSet},
+};
+use rustc_hash::FxHashMap;
 
-use crate::Node;
+use crate::{
+    Node,
+    rules::{self, Room},
+};
+
+const POWER_LEVELS: &str = "m.room.power_levels";
 
 /// What several states disagree about.
 pub struct Conflict<'a> {
@@ -27,33 +38,121 @@ pub trait Resolver: Send + Sync {
     fn resolve(&self, conflict: &Conflict) -> Result<Vec<Arc<Node>>, String>;
 }
 
-/// The spec's algorithm, by ruma.
+/// The spec's algorithm. Ruma's own call cannot be given our auth rules.
 pub struct StandardResolver;
 
+type Partial<'a> = FxHashMap<(&'a str, &'a str), &'a Arc<Node>>;
+
 impl Resolver for StandardResolver {
-    /// ruma wants whole states, so it gets two that differ in one candidate, and auth chains whose
-    /// difference is all the candidates. That makes its full conflicted set equal to ours.
     fn resolve(&self, conflict: &Conflict) -> Result<Vec<Arc<Node>>, String> {
-        let agreed: StateMap<OwnedEventId> = conflict.agreed.iter().map(entry).collect();
-        let mut disagreeing = agreed.clone();
-        // No event has so long a state key.
-        let unused_key = (StateEventType::RoomTopic, "-".repeat(ID_MAX_BYTES + 1));
-        disagreeing.insert(unused_key, conflict.candidates[0].id().clone());
-        let candidates = conflict.candidates.iter().map(|event| event.id().clone()).collect();
-        let resolved = ruma_state_res::resolve(
-            &conflict.rules.authorization,
-            conflict.rules.state_res.v2_rules().expect("room versions from 2 have them"),
-            [&agreed, &disagreeing],
-            vec![candidates, EventIdSet::new()],
-            conflict.fetch,
-            |_| Some(EventIdSet::new()),
-        );
-        let resolved = resolved.map_err(|error| error.to_string())?;
-        Ok(resolved.values().filter_map(|id| (conflict.fetch)(id)).collect())
+        let v2_rules = conflict.rules.state_res.v2_rules().expect("room versions from 2 have them");
+        let mut state = Partial::default();
+        if !v2_rules.begin_iterative_auth_checks_with_empty_state_map {
+            state.extend(conflict.agreed.iter().map(|event| (key_of(event), event)));
+        }
+        let mut waiting = conflict.candidates.iter().map(|event| (&**event.id(), event)).collect();
+        let power_events = conflict.in_power_order(&waiting)?;
+        conflict.admit(power_events.iter().filter_map(|id| waiting.remove(&**id)), &mut state);
+        let levels = state.get(&(POWER_LEVELS, "")).copied().cloned();
+        conflict.admit(conflict.in_mainline_order(waiting.into_values(), levels), &mut state);
+        Ok(state.into_values().cloned().collect())
     }
 }
 
-fn entry(event: &Arc<Node>) -> ((StateEventType, String), OwnedEventId) {
-    let key = event.state_key().expect("only state events are in a state");
-    ((event.event_type().to_string().into(), key.to_owned()), event.id().clone())
+impl<'a> Conflict<'a> {
+    /// The events that can take power away, and the candidates that authorise them.
+    fn in_power_order(
+        &self,
+        candidates: &FxHashMap<&EventId, &Arc<Node>>,
+    ) -> Result<Vec<OwnedEventId>, String> {
+        let mut graph = EventIdMap::<OwnedEventId, EventIdSet<OwnedEventId>>::new();
+        let mut pending = Vec::from_iter(self.candidates.iter().filter(|event| takes_power(event)));
+        let mut ranks = FxHashMap::default();
+        while let Some(event) = pending.pop() {
+            if ranks.contains_key(&**event.id()) {
+                continue;
+            }
+            let cited = |kind: &str, key: &str| self.cited(event, kind, key);
+            let room = Room::new(&self.rules.authorization, &cited)?;
+            let power = room.power(event.sender().as_str());
+            ranks.insert(&**event.id(), (power, event.pdu.signed_ts()));
+            let earlier = || event.auth_events().filter_map(|id| candidates.get(&**id).copied());
+            graph.insert(event.id().clone(), earlier().map(|event| event.id().clone()).collect());
+            pending.extend(earlier());
+        }
+        // Ruma takes no negative timestamp, so each is replaced by its place among them all.
+        let times = ranks.values().map(|(_, ts)| *ts).sorted_unstable().collect_vec();
+        let rank = |id: &EventId| {
+            let (power, ts) = ranks[id];
+            let place = times.partition_point(|earlier| *earlier < ts) as u32;
+            Ok((power, MilliSecondsSinceUnixEpoch(place.into())))
+        };
+        reverse_topological_power_sort(&graph, rank).map_err(|e| e.to_string())
+    }
+
+    /// By where each event's power levels meet the ancestry of `levels`, oldest first.
+    fn in_mainline_order(
+        &self,
+        events: impl Iterator<Item = &'a Arc<Node>>,
+        levels: Option<Arc<Node>>,
+    ) -> Vec<&'a Arc<Node>> {
+        let mut events = Vec::from_iter(events);
+        if events.len() < 2 {
+            return events;
+        }
+        let ancestry =
+            |levels| std::iter::successors(levels, |event| self.cited(event, POWER_LEVELS, ""));
+        let mainline = Vec::from_iter(ancestry(levels).map(|event| event.id().clone()));
+        let places: FxHashMap<_, usize> = mainline.into_iter().rev().zip(1..).collect();
+        events.sort_by_cached_key(|&event| {
+            let place = ancestry(Some(event.clone())).find_map(|met| places.get(met.id()));
+            (place, event.pdu.signed_ts(), event.id())
+        });
+        events
+    }
+
+    /// Adds each event that the rules allow. Its own auth events stand in for what `state` lacks.
+    fn admit(&self, events: impl IntoIterator<Item = &'a Arc<Node>>, state: &mut Partial<'a>) {
+        for event in events {
+            let lookup = |kind: &str, key: &str| {
+                state.get(&(kind, key)).copied().cloned().or_else(|| self.cited(event, kind, key))
+            };
+            if !event.rejected() && rules::check(&self.rules.authorization, event, &lookup).is_ok()
+            {
+                state.insert(key_of(event), event);
+            }
+        }
+    }
+
+    /// One of an event's auth events. From version 12, its room id stands for the create event.
+    fn cited(&self, event: &Arc<Node>, kind: &str, key: &str) -> Option<Arc<Node>> {
+        if kind == "m.room.create" && event.pdu.has_key(kind, key) {
+            Some(event.clone())
+        } else if kind == "m.room.create"
+            && self.rules.authorization.room_create_event_id_as_room_id
+        {
+            (self.fetch)(&EventId::parse(format!("${}", event.room_id()?.strip_sigil())).ok()?)
+        } else {
+            let mut cited = event.auth_events().filter_map(|id| (self.fetch)(id));
+            cited.find(|cited| cited.pdu.has_key(kind, key) && !cited.rejected())
+        }
+    }
+}
+
+fn takes_power(event: &Node) -> bool {
+    use TimelineEventType::{RoomCreate, RoomJoinRules, RoomPowerLevels};
+
+    match event.pdu.membership {
+        Some(Membership::Leave | Membership::Ban) => {
+            event.state_key() != Some(event.sender().as_str())
+        }
+        _ => {
+            matches!(event.event_type(), RoomCreate | RoomJoinRules | RoomPowerLevels)
+                && event.state_key() == Some("")
+        }
+    }
+}
+
+fn key_of(event: &Node) -> (&str, &str) {
+    (event.pdu.fields.kind.as_str(), event.state_key().expect("only state events are in a state"))
 }

@@ -97,6 +97,10 @@ impl Head {
         !self.tips.is_empty()
     }
 
+    pub fn has_local_members(&self) -> bool {
+        self.joined_local > 0
+    }
+
     pub fn has_remote_members(&self) -> bool {
         self.joined_remote > 0
     }

@@ -1,13 +1,16 @@
 //! A room's whole graph as other servers would make it, with a whole state for each event.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::HashMap,
+    sync::{Arc, LazyLock},
+};
 
 use halyard_identity::{named, rules_of};
 use halyard_model::{Json, MEMBER, SignedEvent, StateKey};
 use halyard_protocol::rooms::{Draft, ReceiveEvents, Received, Source};
 use ruma::{
     CanonicalJsonObject, EventId, OwnedEventId, OwnedRoomId, RoomId, RoomVersionId,
-    room_version_rules::RoomVersionRules,
+    events::StateEventType, room_version_rules::RoomVersionRules,
 };
 use ruma_state_res::{
     Event, auth_types_for_event, check_state_dependent_auth_rules,
@@ -276,8 +279,19 @@ impl History {
     }
 
     fn check(&self, event: &Node, state: &WholeState) -> Result<(), String> {
-        check_state_dependent_auth_rules(&self.rules.authorization, event, |kind, key| {
-            self.node(state.get(&StateKey::new(kind.to_string(), key))?)
+        // Ruma lets nobody join where there are no join rules, and Synapse goes by invites.
+        static BY_INVITE: LazyLock<Node> = LazyLock::new(|| {
+            let rule = json!({"join_rule": "invite"});
+            let rule = draft("@nobody:a.test", "m.room.join_rules", Some(""), rule);
+            let place = Place { parents: &[], auth: &[], depth: 1, ts: 0 };
+            let event = unsigned_event(&RoomVersionRules::V11, None, &rule, place);
+            Graph::unstored(Arc::new(Pdu::parse(event).expect("a well-formed event")), &[])
+        });
+        check_state_dependent_auth_rules(&self.rules.authorization, event, |kind, key| match state
+            .get(&StateKey::new(kind.to_string(), key))
+        {
+            Some(id) => self.node(id),
+            None => (*kind == StateEventType::RoomJoinRules).then(|| &*BY_INVITE),
         })
     }
 }

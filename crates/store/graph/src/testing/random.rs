@@ -6,6 +6,7 @@ use std::{
     sync::Arc,
 };
 
+use halyard_model::StateKey;
 use halyard_protocol::rooms::{Draft, ReceiveEvents};
 use rand::{prelude::*, rngs::StdRng};
 use ruma::{OwnedEventId, RoomVersionId};
@@ -121,6 +122,11 @@ impl History {
                 let other = self.entry(self.recent().choose(rng).expect("not empty"));
                 cited = other.after.clone();
                 cited.extend(other.node.pdu.key().map(|key| (key, other.node.id().clone())));
+            }
+            // Ruma's resolution, which is the reference, would drop a join that cites no join rules.
+            let has_rules = cited.contains_key(&StateKey::new("m.room.join_rules", ""));
+            if !has_rules && draft.content.as_str().contains(r#""join""#) {
+                continue;
             }
             let event = self.make(&draft, &parents, &self.auth_events(&draft, &cited), ts);
             if may_fail || rng.random_bool(0.01) || !self.judge(event.clone(), &before).rejected() {

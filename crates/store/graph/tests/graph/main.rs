@@ -3,6 +3,7 @@
 mod changes;
 mod cost;
 mod resolution;
+mod rules;
 
 use halyard_graph::{
     Change, Resolver,

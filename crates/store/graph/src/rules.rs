@@ -1,0 +1,224 @@
+//! The auth rules that read a room's state, for room versions 10 to 12.
+//!
+//! Where the spec can be read in two ways, these read it as Synapse does. Ruma's read it otherwise,
+//! and one event that we alone reject takes with it all that it authorises.
+
+use std::{collections::HashSet, sync::Arc};
+
+use halyard_model::{MEMBER, Membership};
+use ruma::{
+    Int, OwnedUserId,
+    events::{TimelineEventType, room::power_levels::UserPowerLevel},
+    room_version_rules::AuthorizationRules,
+};
+use ruma_state_res::{
+    Event, check_state_dependent_auth_rules,
+    events::{RoomCreateEvent, RoomPowerLevelsIntField as Level},
+};
+use serde_json::Value;
+
+use crate::{Node, levels::Levels, pdu::AUTHORISED_VIA};
+
+/// The error is the reason for refusing.
+pub(crate) type Check = Result<(), String>;
+
+/// Finds the event of a type and a state key.
+pub(crate) type Lookup<'a> = &'a dyn Fn(&str, &str) -> Option<Arc<Node>>;
+
+pub(crate) fn require(holds: bool, otherwise: &str) -> Check {
+    if holds { Ok(()) } else { Err(otherwise.to_owned()) }
+}
+
+pub(crate) fn check(rules: &AuthorizationRules, event: &Node, state: Lookup) -> Check {
+    if *event.event_type() == TimelineEventType::RoomCreate {
+        return Ok(());
+    }
+    let room = Room::new(rules, state)?;
+    room.check_federation(event.sender().server_name().as_str())?;
+    match event.event_type() {
+        TimelineEventType::RoomMember => room.check_member(event),
+        _ => room.check_other(event),
+    }
+}
+
+/// A room in one state, as the rules see it.
+pub(crate) struct Room<'a> {
+    rules: &'a AuthorizationRules,
+    state: Lookup<'a>,
+    create: Arc<Node>,
+    creators: HashSet<OwnedUserId>,
+    levels: Option<Arc<Levels>>,
+}
+
+impl<'a> Room<'a> {
+    pub fn new(rules: &'a AuthorizationRules, state: Lookup<'a>) -> Result<Self, String> {
+        let create = state("m.room.create", "").ok_or("the state has no create event")?;
+        let creators = RoomCreateEvent::new(&create).creators(rules)?;
+        let levels =
+            state("m.room.power_levels", "").map(|event| event.pdu.levels()).transpose()?;
+        Ok(Self { rules, state, create, creators, levels })
+    }
+
+    pub fn power(&self, user: &str) -> UserPowerLevel {
+        let is_creator = self.creators.iter().any(|creator| creator == user);
+        match &self.levels {
+            _ if is_creator && self.rules.explicitly_privilege_room_creators => {
+                UserPowerLevel::Infinite
+            }
+            Some(levels) => levels.of_user(user).into(),
+            None => Int::from(if is_creator { 100 } else { 0 }).into(),
+        }
+    }
+
+    pub fn may(&self, user: &str, action: Level) -> bool {
+        let needed = self.levels.as_ref().map(|levels| levels.named(action));
+        self.power(user) >= needed.unwrap_or_else(|| action.default_value())
+    }
+
+    fn membership(&self, user: &str) -> Membership {
+        let event = (self.state)(MEMBER, user);
+        event.and_then(|event| event.pdu.membership).unwrap_or(Membership::Leave)
+    }
+
+    fn require_joined(&self, user: &str) -> Check {
+        require(self.membership(user) == Membership::Join, "the sender is not in the room")
+    }
+
+    /// A room that names no join rule is joined by invite.
+    fn join_rule(&self) -> Value {
+        let event = (self.state)("m.room.join_rules", "");
+        event.and_then(|event| event.pdu.content_field("join_rule")).unwrap_or("invite".into())
+    }
+
+    fn check_federation(&self, server: &str) -> Check {
+        let federates =
+            || self.create.pdu.content_field::<Value>("m.federate").is_none_or(|said| said == true);
+        require(
+            self.create.sender().server_name() == server || federates(),
+            "the room is closed to other servers",
+        )
+    }
+
+    fn check_other(&self, event: &Node) -> Check {
+        let sender = event.sender().as_str();
+        self.require_joined(sender)?;
+        if *event.event_type() == TimelineEventType::RoomThirdPartyInvite {
+            return require(
+                self.may(sender, Level::Invite),
+                "the sender lacks the power to invite",
+            );
+        }
+        let levels = self.levels.clone().unwrap_or_default();
+        require(
+            self.power(sender) >= levels.to_send(event.pdu.fields.kind.as_str(), event.is_state()),
+            "the sender lacks the power to send this type of event",
+        )?;
+        require(
+            event.state_key().is_none_or(|key| !key.starts_with('@') || key == sender),
+            "the state key names another user",
+        )?;
+        match event.event_type() {
+            TimelineEventType::RoomPowerLevels => self.check_levels(event),
+            _ => Ok(()),
+        }
+    }
+
+    fn check_levels(&self, event: &Node) -> Check {
+        let key = event.state_key().ok_or("power levels need a state key")?;
+        let new = event.pdu.levels()?;
+        // Looser than the grammar of user ids, since Synapse's users can write such keys.
+        require(
+            new.users.keys().all(|user| user.starts_with('@') && user.contains(':')),
+            "`users` in the power levels has a key that is no user id",
+        )?;
+        require(
+            !self.rules.explicitly_privilege_room_creators
+                || self.creators.iter().all(|creator| !new.users.contains_key(creator.as_str())),
+            "the power levels list a creator of the room",
+        )?;
+        // Under another state key, the event sets nobody's power.
+        match self.levels.as_ref().filter(|_| key.is_empty()) {
+            Some(old) => {
+                old.check_change(&new, event.sender(), self.power(event.sender().as_str()))
+            }
+            None => Ok(()),
+        }
+    }
+
+    fn check_member(&self, event: &Node) -> Check {
+        use Membership::*;
+
+        let sender = event.sender().as_str();
+        let target = event.state_key().ok_or("a member event needs a state key")?;
+        let (_, server) = target.split_once(':').ok_or("the state key is no user id")?;
+        self.check_federation(server)?;
+        let was = self.membership(target);
+        let overrules = |action, lacking| {
+            self.require_joined(sender)?;
+            require(self.may(sender, action) && self.power(sender) > self.power(target), lacking)
+        };
+        match event.pdu.membership.ok_or("the membership is unknown")? {
+            Join if self.is_founding_join(event) => Ok(()),
+            Join | Knock if sender != target => Err("users join and knock for themselves".into()),
+            Join | Knock | Invite if was == Ban => Err("the user is banned".into()),
+            Join => self.check_join(event, was),
+            Knock => {
+                require(
+                    matches!(self.join_rule().as_str(), Some("knock" | "knock_restricted")),
+                    "the room's join rule does not allow knocking",
+                )?;
+                require(!matches!(was, Join | Invite), "the user is already joined or invited")
+            }
+            Invite => match event.pdu.content_field::<Value>("third_party_invite") {
+                Some(proof) => self.check_third_party_invite(event, &proof),
+                None => {
+                    self.require_joined(sender)?;
+                    require(was != Join, "the user is already in the room")?;
+                    require(self.may(sender, Level::Invite), "the sender lacks the power to invite")
+                }
+            },
+            Leave if sender == target => {
+                require(matches!(was, Join | Invite | Knock), "the user has nothing to leave")
+            }
+            Leave => {
+                overrules(Level::Kick, "the sender lacks the power to kick this user")?;
+                let may_unban = was != Ban || self.may(sender, Level::Ban);
+                require(may_unban, "the sender lacks the power to unban")
+            }
+            Ban => overrules(Level::Ban, "the sender lacks the power to ban this user"),
+        }
+    }
+
+    fn is_founding_join(&self, event: &Node) -> bool {
+        let creator = || match self.rules.use_room_create_sender {
+            true => Some(self.create.sender().to_string()),
+            false => self.create.pdu.content_field("creator"),
+        };
+        event.prev_events().eq([self.create.id()]) && creator().as_deref() == event.state_key()
+    }
+
+    fn check_join(&self, event: &Node, was: Membership) -> Check {
+        let is_admitted = matches!(was, Membership::Join | Membership::Invite);
+        match self.join_rule().as_str() {
+            Some("public") => Ok(()),
+            Some("invite" | "knock") => require(is_admitted, "the room needs an invite"),
+            Some("restricted" | "knock_restricted") => {
+                let vouches = |user: String| {
+                    self.membership(&user) == Membership::Join && self.may(&user, Level::Invite)
+                };
+                require(
+                    is_admitted || event.pdu.content_field(AUTHORISED_VIA).is_some_and(vouches),
+                    "no member who may invite vouches for the join",
+                )
+            }
+            _ => Err("the room's join rule lets nobody join".into()),
+        }
+    }
+
+    fn check_third_party_invite(&self, event: &Node, proof: &Value) -> Check {
+        require(proof.is_object(), "the third-party invite is malformed")?;
+        check_state_dependent_auth_rules(self.rules, event, |kind, key| {
+            (self.state)(&kind.to_string(), key)
+        })
+    }
+}
