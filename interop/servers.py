@@ -8,9 +8,11 @@ import json
 import os
 import shutil
 import socket
+import sqlite3
 import subprocess
 import sys
 import tempfile
+from collections.abc import Sequence
 from ipaddress import ip_network
 from pathlib import Path
 from typing import Self
@@ -18,7 +20,7 @@ from typing import Self
 import aiohttp
 
 from links import Authority, Link
-from users import eventually
+from users import PATIENCE_S, eventually
 
 HALYARD = Path(os.environ["HALYARD"])
 ALL_BUT_LOOPBACK = list(ip_network("0.0.0.0/0").address_exclude(ip_network("127.0.0.1")))
@@ -78,11 +80,16 @@ class Halyard(Server):
 
 class Synapse(Server):
     async def start(self, peers: dict[str, str], authority: Authority) -> None:
+        database = str(self.directory / "synapse.db") if self.world.in_memory else ":memory:"
+        self.database = self.world.cleanup.enter_context(
+            contextlib.closing(sqlite3.connect(database))
+        )
+        self.database.execute("PRAGMA journal_mode = WAL")
         listener = {"port": self.port, "bind_addresses": ["127.0.0.1"], "type": "http"}
         settings = {
             "server_name": self.name,
             "listeners": [{**listener, "resources": [{"names": ["client", "federation"]}]}],
-            "database": {"name": "sqlite3", "args": {"database": ":memory:"}},
+            "database": {"name": "sqlite3", "args": {"database": database}},
             "signing_key_path": str(self.directory / "signing.key"),
             "media_store_path": str(self.directory / "media"),
             "macaroon_secret_key": "for tests only",
@@ -101,6 +108,7 @@ class Synapse(Server):
             },
             "enable_registration": True,
             "enable_registration_without_verification": True,
+            "cleanup_extremities_with_dummy_events": False,
             "bcrypt_rounds": 4,
             "presence": {"enabled": False},
             "caches": {"sync_response_cache_duration": 0},
@@ -119,12 +127,30 @@ class Synapse(Server):
         await asyncio.to_thread(self.spawn([*command, "--generate-keys"]).wait)
         await self.run(command)
 
+    async def verdict(self, event: str) -> str:
+        """Waits for it, since Synapse answers a transaction before it has judged the events."""
+        query = "SELECT 1 FROM federation_inbound_events_staging WHERE event_id = ?"
+        async with asyncio.timeout(PATIENCE_S):
+            while self.database.execute(query, [event]).fetchall():
+                await asyncio.sleep(0.005)
+        query = """SELECT rejection_reason, json_extract(internal_metadata, '$.soft_failed')
+            FROM events JOIN event_json USING (event_id) WHERE event_id = ?"""
+        for is_rejected, is_soft_failed in self.database.execute(query, [event]).fetchall():
+            return "rejected" if is_rejected else "soft-failed" if is_soft_failed else "accepted"
+        return "dropped"
+
 
 class World:
     """Owns a test's processes and files. The files are kept if the test fails."""
 
+    def __init__(self, in_memory: bool = False) -> None:
+        """With files `in_memory`, Synapse's database can be one, for the test to read."""
+        self.in_memory = in_memory
+
     async def __aenter__(self) -> Self:
-        self.directory = Path(tempfile.mkdtemp(prefix="halyard-interop-"))
+        parent = "/dev/shm" if self.in_memory and Path("/dev/shm").is_dir() else None
+        self.directory = Path(tempfile.mkdtemp(prefix="halyard-interop-", dir=parent))
+        self.authority = Authority(self.directory)
         self.cleanup, self.links = contextlib.ExitStack(), []
         self.http = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0))
         return self
@@ -138,14 +164,14 @@ class World:
         else:
             shutil.rmtree(self.directory)
 
-    async def halyard_and_synapse(self) -> tuple[Halyard, Synapse]:
+    async def halyard_and_synapse(self, others: Sequence[str] = ()) -> tuple[Halyard, Synapse]:
         """Each is named after the TLS proxy in front of it, so that no name needs DNS."""
-        authority, halyard, synapse = Authority(self.directory), Halyard(self), Synapse(self)
+        authority, halyard, synapse = self.authority, Halyard(self), Synapse(self)
         self.links = [await Link.to(server.port, authority.tls) for server in (halyard, synapse)]
         halyard.name, synapse.name = (link.address for link in self.links)
-        peers = {synapse.name: self.links[1].url}
+        peers = {name: f"https://{name}" for name in [synapse.name, *others]}
         await halyard.start("cluster", peers, "--federation-ca", authority.file)
-        await synapse.start([halyard.name], authority)
+        await synapse.start([halyard.name, *others], authority)
         return halyard, synapse
 
     def set_cut(self, is_cut: bool) -> None:
