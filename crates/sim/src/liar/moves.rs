@@ -26,6 +26,8 @@ pub enum Move {
     Replay,
     /// Relays an honest event ahead of its parent and of its own server, with a false state.
     Forestall,
+    /// Tells the honest server the truth about an event, so that it builds on it, and lies to ours.
+    Lure,
     /// Passes on an honest event ahead of its own server, without its content.
     Strip,
     /// Cites an honest event as an auth event, ahead of its own server.
@@ -36,10 +38,10 @@ pub enum Move {
     Wait,
 }
 
-const MOVES: [Move; 14] = {
+const MOVES: [Move; 15] = {
     use Move::*;
     [
-        Withhold, Withhold, Release, Backfill, Backdate, Backdate, Replay, Replay, Forestall,
+        Withhold, Withhold, Release, Backfill, Backdate, Backdate, Replay, Replay, Forestall, Lure,
         Strip, Smuggle, Read, Wait, Wait,
     ]
 };
@@ -84,6 +86,7 @@ impl Liar {
             Move::Backdate => self.backdate().await,
             Move::Replay => self.replay().await,
             Move::Forestall => self.forestall().await,
+            Move::Lure => self.lure().await,
             Move::Strip => self.strip().await,
             Move::Smuggle => self.smuggle().await,
             Move::Read => self.read().await,
@@ -186,6 +189,21 @@ impl Liar {
         self.claim(&state, &[])?;
         self.send(&honest[1..]).await?;
         self.room.publish(&honest).await
+    }
+
+    async fn lure(&mut self) -> Result<()> {
+        let head = self.room.head();
+        let mut tip = head.clone();
+        for _ in 0..2 {
+            let draft = self.harmless(&head)?;
+            tip = self.forge(draft, &head, &[tip])?;
+        }
+        let state = self.false_state(std::slice::from_ref(&tip))?;
+        self.claim(&state, &[])?;
+        self.send(std::slice::from_ref(&tip)).await?;
+        let draft = self.room.any_draft(HANA, &mut self.rng);
+        let honest = self.room.prepare(draft.after([tip])).await?;
+        self.room.publish(&[honest]).await
     }
 
     async fn strip(&mut self) -> Result<()> {

@@ -231,10 +231,14 @@ impl Room {
         self.note(sent.context("Wary: a local admin's event is refused")?).await
     }
 
-    /// [`HANA`] makes an event, which her server has yet to [`Self::publish`].
-    pub async fn prepare(&mut self, draft: Draft) -> Result<String> {
+    /// [`HANA`] makes an event, which her server has yet to [`Self::publish`]. Any parents that the
+    /// draft names must descend from the head.
+    pub async fn prepare(&mut self, mut draft: Draft) -> Result<String> {
         tick().await;
-        let draft = Draft { timestamp: Some(now()), ..draft.after([self.head()]) };
+        draft.timestamp = Some(now());
+        if draft.parents.is_empty() {
+            draft.parents.push(self.head());
+        }
         let id = self.honest.build(&self.id, draft).await?;
         self.note(id.clone()).await?;
         Ok(id)
