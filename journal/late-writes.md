@@ -41,6 +41,9 @@ A rename's job reads the profile when it runs, and stamps its writes with the po
 request's own stamp was the first idea. It fails for a join that arrives after the rename's request and before its commit:
 that join has the higher stamp and the older name.
 
+A change of keys is queued for other servers by a job too. Only that account's jobs write there, so the commit's number
+serves as the stamp, and an update that runs again cannot follow a newer one.
+
 A job lists the user's rooms once, and so missed a join in flight.
 
 | Option | Verdict |
@@ -58,3 +61,12 @@ room whose id it never learnt. The chosen way also frees the dead aliases that a
 
 A to-device request is one write for each recipient. Making it atomic would take two rounds on the path that key sharing
 waits for, so its 429 became a 503, whose retry fills in the rest. A claim hands over the keys that it did get.
+
+A registration that loses the race for its name has still spent a use of its token. Giving the use back was turned down:
+two requests with one token and one name share a use, so the loser's refund would make the winner's account free.
+
+## What the fault check sees
+
+Its writers used to give a key up after an attempt that got no answer, which hid all of this. They now keep to it, and an
+errand renames, sets a name for one room and hangs up on a write all the time. Seed 4 against `7bac71a` fails, with the
+global name over the room's. Seeds 1 and 8 and flickering seed 3 pass with stamps (debug build, one run each).

@@ -75,7 +75,8 @@ async fn register(
         response.device_id = Some(login.session.device.clone());
         response.access_token = Some(token);
     }
-    ctx.cluster.write(CreateAccount { user, password_hash, login }).await?;
+    let created = ctx.cluster.write(CreateAccount { user, password_hash, login }).await;
+    created.map_err(|error| if registration_token.is_some() { error.in_doubt() } else { error })?;
     Ok(response)
 }
 

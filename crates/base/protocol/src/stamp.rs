@@ -9,7 +9,7 @@ use std::sync::{
     atomic::{AtomicU64, Ordering::SeqCst},
 };
 
-use halyard_model::{Epoch, Error, Frontier, Position, Result};
+use halyard_model::{CommitNo, Epoch, Error, Frontier, Position, Result};
 use ruma::MilliSecondsSinceUnixEpoch;
 use serde::{Deserialize, Serialize};
 
@@ -58,6 +58,12 @@ impl Stamp {
     /// For the writes that carry a commit at `position` to other partitions.
     pub fn of_job(position: Position) -> Self {
         Self { position, origin: Origin::Job }
+    }
+
+    /// For a key that only one partition's jobs write, whose commits' numbers order them as well
+    /// as their positions would.
+    pub fn of_commit(commit: CommitNo) -> Self {
+        Self::of_job(Position(commit.0))
     }
 
     /// `fenced` must have passed the fence since the request arrived.

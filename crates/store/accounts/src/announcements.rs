@@ -48,6 +48,7 @@ pub struct LeaveRooms {
 
 impl Job for AnnounceKeys {
     const NAME: &'static str = "AnnounceKeys";
+    const IS_STAMPED: bool = true;
 }
 
 impl Job for AnnounceSignature {
@@ -146,4 +147,31 @@ pub async fn write_each(writes: Vec<impl Future<Output = Result<()>>>) -> Result
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use halyard_partition::testing::MemoryPartition;
+    use halyard_protocol::accounts::Profile;
+
+    use super::*;
+
+    #[test]
+    fn a_stored_job_that_holds_a_profile_still_names_its_user() {
+        #[derive(Clone, Serialize, Deserialize)]
+        struct WithProfile(OwnedUserId, Profile);
+        impl Job for WithProfile {
+            const NAME: &'static str = AnnounceProfile::NAME;
+        }
+
+        let (mut store, ann) = (MemoryPartition::new(|_| {}), ruma::owned_user_id!("@ann:hs.test"));
+        let job =
+            WithProfile(ann.clone(), Profile { displayname: Some("Ann".into()), avatar_url: None });
+        let enqueue = |txn: &mut halyard_partition::Txn| {
+            txn.enqueue(&job);
+            Ok(())
+        };
+        store.transact(ann.as_str(), enqueue).unwrap();
+        assert_eq!(store.jobs::<AnnounceProfile>()[0].user, ann);
+    }
 }

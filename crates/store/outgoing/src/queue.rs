@@ -47,6 +47,8 @@ fn push(txn: &mut Txn, destinations: Vec<OwnedServerName>, payloads: Vec<Payload
 }
 
 pub fn queue_edu(txn: &mut Txn, queue: QueueEdu) -> Result<()> {
+    // Only changes of keys come with a stamp. An old one must not follow a newer one.
+    txn.in_order(&["announced keys"])?;
     send_edu(txn, queue.destinations, &queue.edu)
 }
 
@@ -114,4 +116,27 @@ pub fn save_progress(txn: &mut Txn, save: SaveProgress) -> Result<()> {
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use halyard_partition::testing::MemoryPartition;
+    use halyard_protocol::Stamp;
+
+    use super::*;
+
+    #[test]
+    fn a_job_that_runs_again_queues_no_old_keys_behind_newer_ones() {
+        let mut store = MemoryPartition::new(|_| {});
+        let (owner, destinations) = ("@ann:hs.test", vec![ruma::owned_server_name!("far.test")]);
+        let queue = QueueEdu { owner: owner.into(), destinations, edu: Json::empty_object() };
+        let is_queued = |job: Option<u64>| {
+            let stamp = job.map(|commit| Stamp::of_commit(CommitNo(commit)));
+            store
+                .transact(owner, |txn| txn.stamped(stamp, |txn| queue_edu(txn, queue.clone())))
+                .is_ok()
+        };
+        let jobs = [Some(1), Some(2), Some(2), Some(1), None];
+        assert_eq!(jobs.map(is_queued), [true, true, true, false, true]);
+    }
 }

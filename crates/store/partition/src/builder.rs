@@ -3,9 +3,9 @@
 use std::{any::Any, collections::HashMap, sync::Arc};
 
 use futures::{FutureExt, future::BoxFuture};
-use halyard_cluster::Cluster;
+use halyard_cluster::{Cluster, stamped};
 use halyard_model::{Commit, CommitNo, Error, Result, RoomCommit};
-use halyard_protocol::{Command, Portable, Query};
+use halyard_protocol::{Command, Portable, Query, Stamp};
 
 use crate::{
     Rows, Txn, View,
@@ -19,12 +19,15 @@ use crate::{
 pub trait Job: Portable {
     /// Unique among jobs, and part of the disk format.
     const NAME: &'static str;
+    /// Stamps its writes with [its commit](Stamp::of_commit), so that no earlier job of this kind
+    /// lands over them.
+    const IS_STAMPED: bool = false;
 }
 
 pub(crate) type Decide<C> = Arc<dyn Fn(&mut Txn, C) -> Result<<C as Command>::Reply> + Send + Sync>;
 pub(crate) type Answer<Q> = Arc<dyn Fn(&View, Q) -> Result<<Q as Query>::Reply> + Send + Sync>;
 pub(crate) type Glance<Q> = fn(&Rows, Q) -> <Q as Query>::Reply;
-type RunJob = Box<dyn Fn(Cluster, &[u8]) -> BoxFuture<'static, Result<()>> + Send + Sync>;
+type RunJob = Box<dyn Fn(Cluster, CommitNo, &[u8]) -> BoxFuture<'static, Result<()>> + Send + Sync>;
 type FillRoom = fn(&Rows, CommitNo, &mut RoomCommit);
 
 #[derive(Default)]
@@ -104,7 +107,11 @@ impl Builder {
         &mut self,
         run: impl Fn(Cluster, J) -> F + Send + Sync + 'static,
     ) -> &mut Self {
-        self.jobs.insert(J::NAME, Box::new(move |cluster, job| run(cluster, decode(job)).boxed()));
+        let run = move |cluster, commit, job: &[u8]| {
+            let stamp = J::IS_STAMPED.then(|| Stamp::of_commit(commit));
+            stamped(stamp, run(cluster, decode(job))).boxed()
+        };
+        self.jobs.insert(J::NAME, Box::new(run));
         self
     }
 

@@ -25,8 +25,9 @@ impl Txn {
         Ok(())
     }
 
-    /// Stamps are written last, so that a refusal has written nothing and keeps its owner's memo.
-    pub(crate) fn stamped<R>(
+    /// Runs a command under its stamp. That is written last, so that a refusal has written nothing
+    /// and keeps its owner's memo.
+    pub fn stamped<R>(
         &mut self,
         stamp: Option<Stamp>,
         decide: impl FnOnce(&mut Self) -> Result<R>,

@@ -79,7 +79,7 @@ impl Jobs {
 async fn run(store: &Store, jobs: Vec<Row<(String, CommitNo, u32), QueuedJob>>) -> Vec<Change> {
     let mut deletions = Vec::new();
     for Row { key, value: QueuedJob { name, job }, .. } in jobs {
-        match store.0.builder.jobs[name.as_str()](store.0.cluster.clone(), &job).await {
+        match store.0.builder.jobs[name.as_str()](store.0.cluster.clone(), key.1, &job).await {
             Ok(()) => {}
             Err(error) if error.is_refusal() => tracing::warn!(name, %error, "a job was refused"),
             Err(error) => {
