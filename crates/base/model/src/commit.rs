@@ -86,7 +86,7 @@ pub struct TimelineEvent {
     pub backfill: bool,
 }
 
-/// One key of current state changing. `old` and `new` never name the same event.
+/// One key of current state changing. If `old` and `new` name the same event, it was redacted.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Delta {
     pub key: StateKey,

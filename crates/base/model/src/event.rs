@@ -38,6 +38,14 @@ pub enum Membership {
     Ban,
 }
 
+impl Membership {
+    /// Whether a member delta changes a user's standing. A further invite or knock does, since it
+    /// is all that they are shown of the room.
+    pub fn is_change(from: Option<Self>, to: Option<Self>) -> bool {
+        from != to || matches!(to, Some(Self::Invite | Self::Knock))
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Event {
     pub id: OwnedEventId,

@@ -68,7 +68,7 @@ request!(Query RoomOf by room -> Option<MemberRoom>);
 pub struct MemberRoom {
     pub room: OwnedRoomId,
     /// Each change of the user's membership in current state, oldest first. `None` is a deleted
-    /// key. A new member event with the same membership is not a change.
+    /// key. A new member event is a change if [`Membership::is_change`].
     pub memberships: Vec<At<Option<Membership>>>,
     /// The user forgot the room since their membership last changed.
     pub forgotten: bool,

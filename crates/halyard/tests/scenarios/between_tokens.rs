@@ -1,7 +1,7 @@
 //! Whatever happened between a device's two tokens reaches it, and not only changes of state.
 
 use anyhow::Result;
-use halyard_sim::{Dialect, Draft};
+use halyard_sim::{Device, Dialect, Draft, Section, escape};
 use serde_json::json;
 
 use crate::{
@@ -13,6 +13,11 @@ async fn announce_new_device(s: &Story, user: &str) -> Result<()> {
     let content = json!({ "user_id": user, "device_id": "NEW", "stream_id": 1 });
     let update = json!({ "edu_type": "m.device_list_update", "content": content });
     s.far.transaction(Vec::new(), vec![update]).await.map(drop)
+}
+
+async fn ignore(device: &Device, user: &str) -> Result<()> {
+    let path = format!("/user/{}/account_data/m.ignored_user_list", escape(&device.user_id));
+    device.put(&path, json!({ "ignored_users": { user: {} } })).await.map(drop)
 }
 
 /// While she is out, her server hears nothing of Bob's devices.
@@ -62,6 +67,46 @@ async fn a_member_who_changes_keys_and_then_leaves_every_room_has_left() -> Resu
     Ok(())
 }
 
+#[tokio::test]
+async fn a_friends_invite_shows_before_or_after_an_ignored_users() -> Result<()> {
+    let s = Story::once().await?;
+    let pest = s.server.homeserver.register("pest").await?;
+    ignore(&s.alice, &pest.user_id).await?;
+    for senders in [[&pest, &s.olive], [&s.olive, &pest]] {
+        let room = s.olive.create_room(json!({ "preset": "private_chat" })).await?;
+        s.olive.moderate(&room, "invite", &pest.user_id).await?;
+        pest.join(&room).await?;
+        let mut alice = Watchers::start(&s.alice, 10).await?;
+
+        for sender in senders {
+            sender.moderate(&room, "invite", &s.alice.user_id).await?;
+        }
+
+        for mut device in [Watchers::new(&s.alice, 10), Watchers(std::mem::take(&mut alice.0))] {
+            each(device.sync().await?, |seen| {
+                let invite = list(&seen.room(&room)["invite_state"]["events"]).last();
+                invite.is_some_and(|invite| invite["sender"] == s.olive.user_id)
+            });
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_ignored_users_invite_does_not_hide_the_kick_before_it() -> Result<()> {
+    let s = Story::once().await?;
+    ignore(&s.alice, &s.olive.user_id).await?;
+    let mut alice = Watchers::start(&s.alice, 10).await?;
+
+    for action in ["kick", "invite"] {
+        s.olive.moderate(&s.room, action, &s.alice.user_id).await?;
+    }
+
+    alice.sync().await?;
+    alice.check_section(&s.room, Section::Leave)?;
+    alice.check_member(&s.room, &s.alice.user_id, Some("leave"))
+}
+
 /// Clients keep a member whom the list merely omits.
 #[tokio::test]
 async fn the_list_of_members_has_a_tombstone_for_one_whom_resolution_deleted() -> Result<()> {
@@ -81,5 +126,40 @@ async fn the_list_of_members_has_a_tombstone_for_one_whom_resolution_deleted() -
         assert_eq!(bob, is_listed.then_some(&tombstone), "{query}");
     }
     assert!(s.alice.state(&s.room).await?.iter().all(|event| event["state_key"] != BOB));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_state_event_that_is_redacted_in_a_gap_comes_again_without_its_content() -> Result<()> {
+    let mut s = Story::once().await?;
+    let topic = s.olive.set_state(&s.room, "m.room.topic", "", json!({ "topic": "rude" })).await?;
+    let devices = [Watchers::start(&s.alice, 2).await?, Watchers::start(&s.alice, 2).await?];
+
+    s.olive.put(&s.path(&format!("redact/{}/1", escape(&topic))), json!({})).await?;
+    s.chatter(5).await?;
+
+    // The second time, the answer comes from the store.
+    for mut alice in devices {
+        each(alice.sync().await?, |seen| seen.is_limited(&s.room) && seen.applies(&s.room, &topic));
+        for device in &alice.0 {
+            assert_eq!(device.view.get(&s.room, "m.room.topic", "").unwrap().content(), json!({}));
+        }
+        s.server.restart().await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_tag_from_before_the_join_comes_with_the_room() -> Result<()> {
+    let s = Story::once().await?;
+    let room = s.olive.create_room(json!({ "preset": "public_chat" })).await?;
+    let path = format!("/user/{}/rooms/{}/tags/u.work", escape(&s.alice.user_id), escape(&room));
+    s.alice.put(&path, json!({})).await?;
+    let mut alice = Watchers::start(&s.alice, 10).await?;
+
+    s.alice.join(&room).await?;
+
+    let tag = json!([{ "type": "m.tag", "content": { "tags": { "u.work": {} } } }]);
+    each(alice.sync().await?, |seen| seen.room(&room)["account_data"]["events"] == tag);
     Ok(())
 }

@@ -86,6 +86,10 @@ pub fn commit(
         }
     }
     counter.save(txn, &mut body);
+    let restated = state::note_redacted(txn, room, &mut body.deltas, &body.redacted);
+    let restated: Vec<_> = restated.iter().filter_map(Move::of).collect();
+    members::apply(txn, room, &restated, &mut body.totals);
+    moves.extend(restated.into_iter().filter(|change| is_local(&change.user)));
     memo.follow(&body);
     body.sender = lone_sender(&body)
         .and_then(|user| memo.member_event(user, || member_event(txn, room, user, THIS_COMMIT)));

@@ -73,7 +73,7 @@ pub fn is_present(membership: Option<Membership>) -> bool {
 pub fn apply(txn: &mut Txn, room: &RoomId, moves: &[Move], totals: &mut RoomTotals) {
     let mut gains = BTreeMap::<_, i64>::new();
     let mut arrivals = None;
-    for change in moves.iter().filter(|change| change.from != change.to) {
+    for change in moves.iter().filter(|change| Membership::is_change(change.from, change.to)) {
         let user = &change.user;
         let arrivals = arrivals.get_or_insert_with(|| ARRIVALS.get(txn, room).unwrap_or(0));
         let mut standing =

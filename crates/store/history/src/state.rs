@@ -85,7 +85,36 @@ pub fn apply(txn: &mut Txn, room: &RoomId, deltas: Vec<Delta>) -> Vec<Delta> {
             new: new.map(|new| events::keep_for_state(txn, room, new)),
         });
     }
-    for (run, deltas) in (0_u32..).zip(applied.chunks(DELTAS_PER_ROW)) {
+    record(txn, room, &applied);
+    applied
+}
+
+/// Adds to this commit's `deltas` one for each key whose event it has redacted: a device that
+/// misses the redaction would otherwise keep the content. Returns those that it added.
+pub fn note_redacted<'a>(
+    txn: &mut Txn,
+    room: &RoomId,
+    deltas: &'a mut Vec<Delta>,
+    redacted: &[Arc<Event>],
+) -> &'a [Delta] {
+    let count = deltas.len();
+    for event in redacted.iter().filter(|event| event.unsigned.redacted_because.is_some()) {
+        let Some(key) = event.slot() else { continue };
+        let old = holder(txn, room, &key, THIS_COMMIT).filter(|held| held.id == event.id);
+        match deltas.iter_mut().find(|delta| delta.key == key) {
+            _ if old.is_none() => {}
+            Some(delta) => delta.new = Some(event.clone()),
+            None => deltas.push(Delta { key, old, new: Some(event.clone()) }),
+        }
+    }
+    if deltas.len() > count {
+        record(txn, room, deltas);
+    }
+    &deltas[count..]
+}
+
+fn record(txn: &mut Txn, room: &RoomId, deltas: &[Delta]) {
+    for (run, deltas) in (0_u32..).zip(deltas.chunks(DELTAS_PER_ROW)) {
         let stored = deltas.iter().map(|Delta { key, old, new }| StoredDelta {
             key: key.clone(),
             old: old.clone(),
@@ -93,7 +122,6 @@ pub fn apply(txn: &mut Txn, room: &RoomId, deltas: Vec<Delta>) -> Vec<Delta> {
         });
         DELTAS.put(txn, (room, THIS_COMMIT, run), &stored.collect());
     }
-    applied
 }
 
 pub fn note_key_change(txn: &mut Txn, room: &RoomId, user: &OwnedUserId) {

@@ -7,6 +7,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use halyard_model::{AccountData, Cursor, MEMBER, Membership, Position, Result};
+use halyard_protocol::At;
 use ruma::RoomId;
 
 use crate::{
@@ -15,6 +16,9 @@ use crate::{
     filter::{allows_all, allows_type, limit_of},
     list::Item,
 };
+
+/// Each takes a read, and an ignored user can send any number.
+const MOST_INVITES_SEARCHED: usize = 16;
 
 #[derive(Debug)]
 pub struct RoomUpdate<'a> {
@@ -58,18 +62,60 @@ pub(crate) async fn room_update<'a>(
 ) -> Result<Option<RoomUpdate<'a>>> {
     let own = question.viewer(room).memberships.last();
     let Some(own) = own.filter(|_| question.filter.allows_room(room.id())) else { return Ok(None) };
-    let moved = question.since.position().is_none_or(|since| own.position > since);
     let section = match own.value {
         Some(Membership::Join) => joined(question, room, data, change).await?,
-        Some(Membership::Invite | Membership::Knock) if moved || question.full_state => {
-            let section =
-                if own.value == Some(Membership::Knock) { Section::Knock } else { Section::Invite };
-            Box::pin(preview(question, room, own.position)).await?.map(section)
+        _ if question.is_news(own.position) || question.full_state => {
+            Box::pin(outside(question, room, data)).await?
         }
-        _ if moved => Box::pin(left(question, room, own.position, data)).await?,
         _ => None,
     };
     Ok(section.map(|section| RoomUpdate { id: room.id(), section }))
+}
+
+/// The section of a user who is not joined. An ignored user's invite counts as not having happened,
+/// so that it hides nothing that came before it.
+async fn outside(
+    question: &Question<'_>,
+    room: &impl RoomSource,
+    data: Vec<AccountData>,
+) -> Result<Option<Section>> {
+    let changes = question.viewer(room).memberships;
+    // The last position at which a change was still the newest.
+    let end_of = |place: usize| changes.get(place + 1).map(|next| next.position.previous());
+    let end_of = |place| end_of(place).unwrap_or(question.upto);
+    let other = changes.iter().rposition(|change| change.value != Some(Membership::Invite));
+    let invites = other.map_or(0, |place| place + 1)..changes.len();
+    for place in invites.rev().take(MOST_INVITES_SEARCHED) {
+        let moved_at = changes[place].position;
+        if !question.is_news(moved_at) && !question.full_state {
+            return Ok(None);
+        }
+        let own = own_member(question, room, end_of(place)).await?;
+        if let Some(own) = own.filter(|own| !question.settings.ignores(&own.event.sender)) {
+            return Ok(Some(Section::Invite(preview(question, room, own, moved_at).await?)));
+        }
+    }
+    let Some(place) = other else { return Ok(None) };
+    // A join that an invite replaces ends all the same.
+    let place = place + usize::from(changes[place].value == Some(Membership::Join));
+    let At { position: moved_at, value } = changes[place];
+    let is_knock = value == Some(Membership::Knock);
+    if !(question.is_news(moved_at) || (is_knock && question.full_state)) {
+        return Ok(None);
+    }
+    if !is_knock {
+        return left(question, room, moved_at, end_of(place), data).await;
+    }
+    let Some(own) = own_member(question, room, end_of(place)).await? else { return Ok(None) };
+    Ok(Some(Section::Knock(preview(question, room, own, moved_at).await?)))
+}
+
+async fn own_member(
+    question: &Question<'_>,
+    room: &impl RoomSource,
+    at: Position,
+) -> Result<Option<Arc<Shown>>> {
+    Ok(room.members(at, &[question.user.as_str()]).await?.pop())
 }
 
 async fn joined(
@@ -87,21 +133,18 @@ async fn joined(
         }
     };
     let joined = Joined::read(question, room, stay.continues, summary, change).await?;
-    // Account data written while the room was not listed has never been sent.
-    let was_unlisted = question.since.position().is_some()
-        && stay.continues.is_none()
-        && question.viewer(room).memberships.len() > 1;
-    let data = if was_unlisted { room.account_data().await? } else { data };
     let heroes = joined.summary.iter().flat_map(|summary| summary.heroes.iter().flatten());
     let contents = stay.into_contents(question, room, heroes.cloned().collect(), data).await?;
     let is_news = is_whole || !contents.is_empty() || joined.has_news() || joined.is_recounted;
     Ok(is_news.then_some(Section::Join(contents, joined)))
 }
 
+/// The user's own event is the one at `own_at`.
 async fn left(
     question: &Question<'_>,
     room: &impl RoomSource,
     moved_at: Position,
+    own_at: Position,
     data: Vec<AccountData>,
 ) -> Result<Option<Section>> {
     if question.since == Since::Nothing
@@ -109,8 +152,8 @@ async fn left(
     {
         return Ok(None);
     }
-    let unseen = |end: &Position| question.since.position().is_none_or(|since| *end > since);
-    let mut stay = match question.viewer(room).last_stay_end().filter(unseen) {
+    let mut stay = match question.viewer(room).last_stay_end().filter(|end| question.is_news(*end))
+    {
         // The deltas of the commit that removes the user are not theirs to see.
         Some(end) => Stay::read(question, room, end.previous(), end).await?,
         None => {
@@ -119,18 +162,16 @@ async fn left(
             Stay { timeline, state: Merged::default(), at: None, continues: None, is_whole: false }
         }
     };
-    stay.state.extend(room.members(question.upto, &[question.user.as_str()]).await?);
+    stay.state.extend(own_member(question, room, own_at).await?);
     Ok(Some(Section::Leave(stay.into_contents(question, room, Vec::new(), data).await?)))
 }
 
 async fn preview(
     question: &Question<'_>,
     room: &impl RoomSource,
+    own_member: Arc<Shown>,
     moved_at: Position,
-) -> Result<Option<Preview>> {
-    let own_member = room.members(moved_at, &[question.user.as_str()]).await?.pop();
-    let wanted = |own: &Arc<Shown>| !question.settings.ignores(&own.event.sender);
-    let Some(own_member) = own_member.filter(wanted) else { return Ok(None) };
+) -> Result<Preview> {
     let mut state = Vec::new();
     if own_member.event.unsigned.stripped_state.is_none() {
         state.extend_from_slice(room.state(moved_at, Selection::Outline).await?.items());
@@ -138,7 +179,7 @@ async fn preview(
             state.extend(room.members(moved_at, &[own_member.event.sender.as_str()]).await?);
         }
     }
-    Ok(Some(Preview { own_member, state }))
+    Ok(Preview { own_member, state })
 }
 
 /// What the device is owed of the user's time as a joined member.
@@ -208,9 +249,14 @@ impl Stay {
         if !allows_all(&filter.state, room.id()) {
             self.state.retain(|shown| allows_event(&filter.state, room.id(), &shown.event));
         }
+        // Account data is sent only with a room that is listed, so earlier writes may be unsent.
+        if question.since.position().is_some() && self.continues.is_none() {
+            account_data = room.account_data().await?;
+        }
         account_data.retain(|data| allows_type(&filter.account_data, room.id(), &data.kind));
         account_data.truncate(limit_of(filter.account_data.limit));
-        Ok(Contents { timeline: self.timeline, state: self.state, superseded, account_data })
+        let Self { timeline, state, .. } = self;
+        Ok(Contents { timeline, state, superseded, account_data })
     }
 
     fn add_members(&mut self, members: impl IntoIterator<Item = Arc<Shown>>) {

@@ -42,6 +42,11 @@ pub struct Question<'a> {
 }
 
 impl Question<'_> {
+    /// Whether the device has yet to learn of what happened at `position`.
+    pub(crate) fn is_news(&self, position: Position) -> bool {
+        self.since.position().is_none_or(|since| position > since)
+    }
+
     pub(crate) fn viewer<'a>(&'a self, room: &'a impl RoomSource) -> Viewer<'a> {
         Viewer { user: self.user, memberships: room.memberships() }.upto(self.upto)
     }

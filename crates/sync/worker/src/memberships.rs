@@ -82,7 +82,7 @@ impl Memberships {
             self.add(rank, Standing { room: room.to_owned(), memberships: Few::new() })
         });
         let standing = &mut self.rooms[place as usize].standing;
-        if standing.memberships.last().map(|last| last.value) != Some(value) {
+        if standing.memberships.last().is_none_or(|last| Membership::is_change(last.value, value)) {
             let position = step.position;
             Arc::make_mut(standing).memberships.push(At { position, value });
             let latest = At { position, value: commit.totals };

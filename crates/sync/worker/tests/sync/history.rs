@@ -113,7 +113,7 @@ impl History {
         for (position, commit) in self.of_room(room, now) {
             if let Some(own) = commit.deltas.iter().find(|delta| delta.key.key == user.as_str()) {
                 let value = own.new.as_ref().and_then(|event| event.membership);
-                if memberships.last().map(|last| last.value) != Some(value) {
+                if memberships.last().is_none_or(|last| Membership::is_change(last.value, value)) {
                     memberships.push(At { position, value });
                 }
             }
