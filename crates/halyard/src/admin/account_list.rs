@@ -48,6 +48,7 @@ impl Column {
 
 impl AccountList {
     pub fn parse(text: &str) -> Result<Self> {
+        let text = &without_comments(text);
         if text.trim_start().starts_with(['[', '{']) {
             match json_entries(text) {
                 Ok(entries) => return Ok(Self { header: None, entries }),
@@ -58,8 +59,7 @@ impl AccountList {
                 Err(error) => bail!("it is not valid JSON: {error}"),
             }
         }
-        let text = text.replace("\r\n", "\n");
-        let lines = (1..).zip(text.split(['\n', '\r']));
+        let lines = (1..).zip(text.lines());
         let lines = lines.filter(|(_, line)| !is_decoration(line.trim())).collect_vec();
         let header = find_header(&lines);
         let (columns, delimiter, rows) = match header {
@@ -82,15 +82,22 @@ impl AccountList {
     }
 }
 
+/// Every line keeps its number. A Markdown fence is taken for a comment.
+fn without_comments(text: &str) -> String {
+    let is_comment = |line: &str| ["#", "//", "```"].iter().any(|it| line.trim().starts_with(it));
+    let lines = text.lines().flat_map(|line| line.split('\r'));
+    lines.map(|line| if is_comment(line) { "" } else { line }).join("\n")
+}
+
 fn is_json(line: &str) -> bool {
     line.trim_start().starts_with('{')
 }
 
-/// An empty row, a rule, a comment, Excel's `sep=;` or psql's `(3 rows)`.
+/// An empty row, a rule, Excel's `sep=;` or psql's `(3 rows)`.
 fn is_decoration(line: &str) -> bool {
     let is_count = line.starts_with('(') && (line.ends_with(" rows)") || line == "(1 row)");
     let is_hint = line.len() == 5 && line.starts_with("sep=");
-    is_count || is_hint || line.starts_with('#') || !line.contains(char::is_alphanumeric)
+    is_count || is_hint || !line.contains(char::is_alphanumeric)
 }
 
 fn delimiter(line: &str) -> Option<char> {
@@ -105,7 +112,7 @@ fn find_header(lines: &[(usize, &str)]) -> Option<(usize, char)> {
         let mut cells = Splitter::new(delimiter).cells(line);
         cells.retain(|cell| !cell.is_empty());
         let is = |wanted| cells.iter().any(|cell| Column::named(cell) == Some(wanted));
-        if is(Column::User) && (is(Column::PasswordHash) || is(Column::Devices)) {
+        if cells.iter().filter_map(|cell| Column::named(cell)).unique().count() > 1 {
             return Some((index, delimiter));
         }
         // Further down a list of names, `user` is somebody's name. So it is beside a hash.
@@ -130,6 +137,7 @@ fn columns((number, header): (usize, &str), delimiter: char) -> Result<Vec<Colum
              or `devices`. Remove that column"
         );
     };
+    ensure!(columns.contains(&Column::User), "line {number} is a header, and has no column `name`");
     let mut named = columns.iter().filter(|column| **column != Column::Blank);
     ensure!(named.all_unique(), "line {number} is a header, and has one column twice");
     Ok(columns)
@@ -165,7 +173,7 @@ fn row_entry(cells: Vec<String>, header: Option<&[Column]>) -> halyard_model::Re
             }
         }
     }
-    Ok(entry)
+    if entry.user.is_empty() { Err(Error::invalid_param("The name is missing")) } else { Ok(entry) }
 }
 
 fn named(user: String) -> Entry {
@@ -251,7 +259,7 @@ mod tests {
             assert_eq!(read(text), [format!("{ann} ann $a,b "), format!("{bob} bob  ")], "{text}");
         }
         assert_eq!(read("user,devices\nbot,A B"), ["2 bot  A+B"]);
-        assert_eq!(read("[\"ann\"]"), ["1 ann  IMPORTED"]);
+        assert_eq!(read("```json\n// staff\n[\"ann\"]\n```"), ["3 ann  IMPORTED"]);
     }
 
     #[test]
@@ -266,6 +274,8 @@ mod tests {
         let refusal = |text| AccountList::parse(text).err().unwrap().to_string();
         assert!(refusal("name,password_hash,deactivated\n").contains("its column 3"));
         assert!(refusal("name,password\nann,hunter2").contains("its column 2"));
+        assert!(refusal("password_hash,devices\n$a,A").contains("no column `name`"));
+        assert!(read("name,devices\n,A")[0].contains("The name is missing"));
         assert!(refusal("[{\"user\": \"ann\"},]").contains("not valid JSON"));
         for text in ["ann,$a,hunter2", "{\"user\": \"ann\", \"devices\": \"hunter2\"}"] {
             assert!(read(text)[0].starts_with("1 M_") && !read(text)[0].contains("hunter2"));

@@ -8,6 +8,7 @@ mod private_data;
 mod profiles_and_aliases;
 mod sessions;
 mod stock_clients;
+mod unread;
 
 use std::time::{Duration, Instant};
 

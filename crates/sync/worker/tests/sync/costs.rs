@@ -369,3 +369,19 @@ async fn old_commits_and_idle_users_are_dropped_and_tokens_still_work() {
     assert_eq!(bodies(&ann.sync(&worker).await, "r"), ["1", "2", "3"]);
     assert_eq!(world.lock().bodies_fetched, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_device_that_sleeps_through_a_busy_room_is_counted_without_a_read() {
+    let (world, worker, mut ann) = ann_and_bob().await;
+    reads_since_last_asked(&world);
+    let mut sent = 0;
+    // More commits than a room keeps, and then a wait that outlasts all of them.
+    for (messages, wait_s) in [(400, 0), (3, 90)] {
+        (0..messages).for_each(|_| world.send("r", [message("bob", "hi")]));
+        sleep(Duration::from_secs(wait_s)).await;
+        sent += messages;
+        let answer = ann.sync(&worker).await;
+        assert_eq!(joined(&answer, "r")["unread_notifications"]["notification_count"], sent);
+    }
+    assert!(!reads_since_last_asked(&world).contains(&"Query.CountUnread"));
+}

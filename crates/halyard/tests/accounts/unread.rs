@@ -1,0 +1,165 @@
+//! Unread counts, as a device that keeps syncing and a new one both see them.
+
+use halyard_sim::escape;
+
+use super::*;
+
+const BY_THREAD: &str = r#"{"room":{"timeline":{"unread_thread_notifications":true}}}"#;
+
+/// Ann talks, and Bob reads.
+struct Chat {
+    stage: Stage,
+    room: String,
+    /// The last answer to Bob's syncing device, and the last counts that it was given.
+    synced: Value,
+    held: Value,
+}
+
+fn pair(counts: &Value) -> Value {
+    json!([counts["notification_count"], counts["highlight_count"]])
+}
+
+impl Chat {
+    async fn new() -> Result<Self> {
+        Self::on(Stage::new().await?).await
+    }
+
+    async fn on(stage: Stage) -> Result<Self> {
+        let room = stage.room().await?;
+        let mut chat = Self { stage, room, synced: Value::Null, held: Value::Null };
+        chat.expect([0, 0]).await?;
+        Ok(chat)
+    }
+
+    async fn expect(&mut self, counts: [u64; 2]) -> Result<()> {
+        let of =
+            |answer: &Value| answer["rooms"]["join"][&self.room]["unread_notifications"].clone();
+        self.synced = sync(&self.stage.bob, &self.synced).await?;
+        if !of(&self.synced).is_null() {
+            self.held = pair(&of(&self.synced));
+        }
+        let new = pair(&of(&sync(&self.stage.bob.via(1), &Value::Null).await?));
+        ensure!(self.held == json!(counts), "a syncing device has {}, not {counts:?}", self.held);
+        ensure!(new == json!(counts), "a new device has {new}, not {counts:?}");
+        Ok(())
+    }
+
+    /// The main timeline's counts, and each thread's.
+    async fn by_thread(&self) -> Result<Value> {
+        let answer = self.stage.bob.get(&format!("/sync?filter={}", escape(BY_THREAD))).await?;
+        let room = &answer["rooms"]["join"][&self.room];
+        let mut counts = json!({ "main": pair(&room["unread_notifications"]) });
+        for (root, thread) in room["unread_thread_notifications"].as_object().into_iter().flatten()
+        {
+            counts[root] = pair(thread);
+        }
+        Ok(counts)
+    }
+
+    async fn say(&self, mentions_bob: bool, relation: Option<(&str, &str)>) -> Result<String> {
+        let mut content = json!({ "msgtype": "m.text", "body": "hello" });
+        if mentions_bob {
+            content["m.mentions"] = json!({ "user_ids": [self.stage.bob.user_id] });
+        }
+        if let Some((rel_type, event)) = relation {
+            content["m.relates_to"] = json!({ "rel_type": rel_type, "event_id": event });
+        }
+        self.stage.ann.send(&self.room, "m.room.message", content).await
+    }
+
+    async fn read(&self, event: &str, thread: Option<&str>) -> Result<Value> {
+        let body = thread.map_or(json!({}), |thread| json!({ "thread_id": thread }));
+        let path = format!("/rooms/{}/receipt/m.read/{}", self.room, escape(event));
+        self.stage.bob.post(&path, body).await
+    }
+
+    async fn ignore(&self, users: Value) -> Result<Value> {
+        let path = format!("/user/{}/account_data/m.ignored_user_list", self.stage.bob.user_id);
+        self.stage.bob.put(&path, json!({ "ignored_users": users })).await
+    }
+}
+
+#[tokio::test]
+async fn an_ignored_users_messages_do_not_count() -> Result<()> {
+    let mut chat = Chat::new().await?;
+    chat.say(false, None).await?;
+    chat.expect([1, 0]).await?;
+    chat.ignore(json!({ &chat.stage.ann.user_id: {} })).await?;
+    chat.expect([0, 0]).await?;
+    chat.say(false, None).await?;
+    chat.say(true, None).await?;
+    let cara = chat.stage.server.homeserver.register("cara").await?;
+    cara.say(&cara.join(&chat.room).await?, "hello").await?;
+    chat.expect([1, 0]).await?;
+    chat.ignore(json!({})).await?;
+    chat.expect([4, 1]).await
+}
+
+#[tokio::test]
+async fn an_edit_counts_only_for_whom_it_mentions() -> Result<()> {
+    let mut chat = Chat::new().await?;
+    let message = chat.say(false, None).await?;
+    chat.read(&message, None).await?;
+    chat.say(false, Some(("m.replace", &message))).await?;
+    chat.expect([0, 0]).await?;
+    let edit = chat.say(true, Some(("m.replace", &message))).await?;
+    chat.expect([1, 1]).await?;
+    chat.read(&edit, None).await?;
+    chat.expect([0, 0]).await
+}
+
+#[tokio::test]
+async fn a_threaded_receipt_reads_only_its_own_thread() -> Result<()> {
+    let launch = Launch::new(env!("CARGO_BIN_EXE_halyard"), Topology::CLUSTER);
+    let mut chat = Chat::on(Stage::launch(launch).await?).await?;
+    let root = chat.say(false, None).await?;
+    let reply = chat.say(true, Some(("m.thread", &root))).await?;
+    let last = chat.say(false, None).await?;
+    chat.expect([3, 1]).await?;
+    chat.read(&last, Some("main")).await?;
+    chat.expect([1, 1]).await?;
+    assert_eq!(chat.by_thread().await?, json!({ "main": [0, 0], &root: [1, 1] }));
+    chat.read(&reply, Some(&root)).await?;
+    chat.expect([0, 0]).await?;
+
+    chat.say(false, Some(("m.thread", &root))).await?;
+    let last = chat.say(false, None).await?;
+    let reply = chat.say(true, Some(("m.thread", &root))).await?;
+    assert_eq!(chat.by_thread().await?, json!({ "main": [1, 0], &root: [2, 1] }));
+    chat.read(&last, None).await?;
+    chat.expect([1, 1]).await?;
+    chat.read(&reply, Some(&root)).await?;
+    chat.expect([0, 0]).await?;
+    assert_eq!(chat.by_thread().await?, json!({ "main": [0, 0] }));
+    Ok(())
+}
+
+#[tokio::test]
+async fn redacted_messages_stop_counting() -> Result<()> {
+    let mut chat = Chat::new().await?;
+    let mut messages = Vec::new();
+    for number in 0..5 {
+        messages.push(chat.say(number == 0, None).await?);
+    }
+    chat.expect([5, 1]).await?;
+    for (left, message) in (0..5).rev().zip(messages) {
+        let path = format!("/rooms/{}/redact/{}/{left}", chat.room, escape(&message));
+        chat.stage.ann.put(&path, json!({})).await?;
+        chat.expect([left, 0]).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn muting_a_room_reaches_a_device_that_is_already_syncing() -> Result<()> {
+    let mut chat = Chat::new().await?;
+    for _ in 0..3 {
+        chat.say(false, None).await?;
+    }
+    chat.expect([3, 0]).await?;
+    let rule = format!("/pushrules/global/room/{}", escape(&chat.room));
+    chat.stage.bob.put(&rule, json!({ "actions": [] })).await?;
+    chat.expect([0, 0]).await?;
+    chat.stage.bob.call(Method::DELETE, &rule, None).await?;
+    chat.expect([3, 0]).await
+}
