@@ -158,8 +158,11 @@ impl Graph<'_> {
 
     fn render(&self, node: &Node) -> Event {
         let pdu = self.readable(node);
-        let previous =
-            node.states.zip(node.slot).and_then(|(states, slot)| self.at_slot(states.before, slot));
+        // An out-of-band event has no state of its own, and replaces what clients were last shown.
+        let out_of_band = (node.verdict == Verdict::OutOfBand).then_some(self.published_at_start);
+        let before = node.states.map(|states| states.before).or(out_of_band);
+        let previous = before.zip(node.slot).and_then(|(state, slot)| self.at_slot(state, slot));
+        let previous = previous.filter(|previous| previous.id() != node.id());
         Event {
             id: pdu.id().clone(),
             sender: pdu.fields.sender.clone(),

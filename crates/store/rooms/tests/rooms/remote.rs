@@ -166,6 +166,22 @@ fn a_rejoin_replaces_stale_state_and_the_invite_that_led_to_it() {
     assert_eq!(scene.commit(), None);
 }
 
+/// Clients tell a refused knock from a kick by `prev_content`.
+#[test]
+fn a_refusal_from_a_room_that_we_are_not_in_says_that_it_replaces_the_knock() {
+    let mut scene = Scene::outside(V11);
+    scene.history.append(setting(ADMIN, "join_rules", json!({"join_rule": "knock"})));
+    let [_, refusal] = [member(ANN, ANN, "knock"), member(ADMIN, ANN, "leave")].map(|draft| {
+        let id = scene.history.append(draft);
+        let (room, event) = (scene.history.room.clone(), scene.history.signed(&id));
+        let record = RecordMembership { room, version: V11, event, stripped_state: None };
+        scene.partition.write(record).unwrap();
+        scene.commit().unwrap().deltas[0].new.clone().unwrap()
+    });
+    let before = refusal.unsigned.prev_content.as_ref().map(Json::as_str);
+    assert_eq!(before, Some(r#"{"membership":"knock"}"#));
+}
+
 #[test]
 fn history_from_before_our_join_goes_before_the_timeline_and_changes_nothing_else() {
     let mut scene = Scene::outside(V11);
