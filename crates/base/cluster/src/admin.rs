@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use halyard_model::{Frontier, Result};
+use halyard_model::{Frontier, PartitionId, Result};
 use halyard_protocol::Declined;
 use halyard_wire::{Message, Network};
 use serde::{Deserialize, Serialize};
@@ -35,6 +35,32 @@ pub struct Status {
     pub log_leader: String,
     /// For each partition, the node that last reported leading it.
     pub partition_leaders: Vec<Option<String>>,
+}
+
+/// Has a store compare the partitions that it leads with the log.
+#[derive(Serialize, Deserialize)]
+pub struct Audit;
+
+impl Message for Audit {
+    const NAME: &'static str = "store.Audit";
+    type Reply = Vec<(PartitionId, Loss)>;
+}
+
+/// Which of a partition and the log lacks history that the other has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Loss {
+    InPartition,
+    InLog,
+}
+
+impl Loss {
+    /// The start of a sentence that ends with the partition's name.
+    pub fn words(self) -> &'static str {
+        match self {
+            Self::InPartition => "the log has ordered commits that are missing from",
+            Self::InLog => "the log lacks positions that it gave to",
+        }
+    }
 }
 
 /// Puts `request` to the log's leader, and returns the status after it. The caller need not be a

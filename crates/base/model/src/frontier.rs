@@ -49,6 +49,7 @@ pub struct Ordered {
 /// One partition's part of a frontier.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Horizon {
+    pub era: Era,
     pub position: Position,
     pub ordered: Arc<Ordered>,
 }
@@ -116,7 +117,7 @@ impl Frontier {
 
     pub fn horizon(&self, partition: PartitionId) -> Horizon {
         let ordered = self.partitions[usize::from(partition.0)].clone();
-        Horizon { position: self.position, ordered }
+        Horizon { era: self.era(), position: self.position, ordered }
     }
 }
 

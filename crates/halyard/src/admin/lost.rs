@@ -2,13 +2,15 @@
 
 use std::collections::BTreeSet;
 
+use futures::future::join_all;
+use halyard_cluster::admin::Audit;
 use halyard_replica::GroupId;
 use itertools::Itertools;
 
 use super::remote::{Remote, Survey};
 
 /// One line for each cause.
-pub async fn history(_remote: &Remote, survey: &Survey) -> Vec<String> {
+pub async fn history(remote: &Remote, survey: &Survey) -> Vec<String> {
     if survey.is_sealed || survey.leader(GroupId::LOG).is_none() {
         return Vec::new();
     }
@@ -17,6 +19,12 @@ pub async fn history(_remote: &Remote, survey: &Survey) -> Vec<String> {
     }
     let ahead = survey.answering().filter(|(_, node)| node.is_ahead_of_log);
     let causes = ahead.map(|(name, _)| ("the log lacks what was served by", name.to_owned()));
+    // A store that does not answer is reported as down.
+    let stores = survey.answering().filter(|(_, node)| !node.partitions.is_empty());
+    let audits = join_all(stores.map(|(name, _)| remote.call(survey.address(name), Audit))).await;
+    let losses = audits.into_iter().flatten().flatten().sorted_by_key(|(id, _)| *id);
+    let causes =
+        causes.chain(losses.map(|(id, loss)| (loss.words(), GroupId(id.0.into()).to_string())));
     let by_cause = causes.into_group_map().into_iter().sorted();
     by_cause.map(|(cause, names)| format!("{cause} {}", names.join(", "))).collect()
 }

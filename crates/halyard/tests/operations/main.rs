@@ -5,6 +5,7 @@ mod backups;
 mod configuration;
 mod forcing;
 mod load;
+mod lost_history;
 mod moving;
 mod nodes;
 mod site;

@@ -121,7 +121,10 @@ impl MemoryPartition {
         let commit = CommitNo(position.0 / POSITIONS_APART).min(self.head.commit);
         let unrecorded = vec![(commit, Position(commit.0 * POSITIONS_APART))];
         let ordered = Arc::new(Ordered { commit, unrecorded });
-        View { rows: self.rows(commit), horizon: Horizon { position, ordered } }
+        View {
+            rows: self.rows(commit),
+            horizon: Horizon { era: Default::default(), position, ordered },
+        }
     }
 
     /// Each commit after `after`, as a worker would learn of it now.

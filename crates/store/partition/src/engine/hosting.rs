@@ -1,7 +1,15 @@
 //! Keeps a copy of a partition on this node for exactly as long as the map says so, and leads it
 //! whenever Raft does.
 
-use std::{convert::Infallible, io, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 
 use halyard_cluster::{Batcher, Cluster};
 use halyard_model::{ClusterMap, CommitNo, PartitionId, Role};
@@ -12,6 +20,7 @@ use tokio::sync::{Semaphore, mpsc, watch};
 
 use super::{
     Store,
+    audit::Findings,
     leader::Leader,
     machine::{self, Ledger},
     turns::Task,
@@ -34,6 +43,9 @@ pub(super) struct Hosted {
     pub unanswered: Semaphore,
     /// Gives whether a quorum has confirmed that this node leads.
     barriers: Batcher<(), bool>,
+    pub findings: Findings,
+    /// It leads, and its rows have been found to agree with the log.
+    decides: AtomicBool,
 }
 
 impl Hosted {
@@ -56,7 +68,11 @@ impl Hosted {
     /// Rows with every commit that was replicated before this call, if this node leads.
     pub async fn replicated_rows(&self) -> Result<Rows, Declined> {
         let leads = self.barriers.submit(()).await.map_err(Declined::Failed)?;
-        if leads { Ok(self.rows(CommitNo(u64::MAX))) } else { Err(self.elsewhere()) }
+        if leads && self.decides.load(SeqCst) {
+            Ok(self.rows(CommitNo(u64::MAX)))
+        } else {
+            Err(self.elsewhere())
+        }
     }
 
     /// How many commands are waiting for their reply.
@@ -118,8 +134,9 @@ async fn hold(store: &Store, id: PartitionId, first: Members) -> io::Result<()> 
         let group = asked.clone();
         async move { Ok(group.read_barrier().await.is_ok()) }
     });
-    let inbox = RwLock::default();
-    let hosted = Arc::new(Hosted { id, group, applied, inbox, unanswered, barriers });
+    let (inbox, findings, decides) = Default::default();
+    let hosted =
+        Arc::new(Hosted { id, group, applied, inbox, unanswered, barriers, findings, decides });
     let slot = &store.0.hosted[usize::from(id.0)];
     *slot.write() = Some(hosted.clone());
 
@@ -165,13 +182,19 @@ async fn lead_when_elected(store: &Store, hosted: &Arc<Hosted>) {
             // The node is stopping, which is no reason to delete its copy.
             return std::future::pending().await;
         };
-        let (inbox, tasks) = mpsc::unbounded_channel();
+        let (inbox, mut tasks) = mpsc::unbounded_channel();
         *hosted.inbox.write() = Some(inbox);
         let deposed = async { drop(leaderships.wait_for(|held| *held != Some(leadership)).await) };
+        let lead = async {
+            hosted.agree_with_log(store, &mut tasks).await;
+            hosted.decides.store(true, SeqCst);
+            Leader::run(store, hosted, leadership, tasks).await
+        };
         let stumbled = tokio::select! {
             () = deposed => None,
-            stopped = Leader::run(store, hosted, leadership, tasks) => Some(stopped),
+            stopped = lead => Some(stopped),
         };
+        hosted.decides.store(false, SeqCst);
         *hosted.inbox.write() = None;
         if let Some(why) = stumbled {
             tracing::debug!(partition = %hosted.id, why, "dropping unapplied decisions");

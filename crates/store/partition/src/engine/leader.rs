@@ -139,7 +139,11 @@ impl<'a> Leader<'a> {
             Some(applied) = self.replicating.next() => {
                 self.applied(applied.ok_or("an entry was lost or refused")?);
             }
-            Some(ordered) = self.outbox.advance() => self.pipeline.record(&ordered.unrecorded),
+            Some(ordered) = self.outbox.advance() => {
+                let ordered = ordered.or(Err("the log has lost commits"))?;
+                self.hosted.findings.note_ordered(ordered.commit);
+                self.pipeline.record(&ordered.unrecorded);
+            }
             Some(decided) = self.deciding_slowly.next() => self.conclude(decided),
             Some((owner, deletions)) = self.jobs.finished() => self.forget_jobs(owner, deletions),
             Some(task) = tasks.recv() => self.turns.push(task),

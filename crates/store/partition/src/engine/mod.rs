@@ -8,6 +8,7 @@
 //! commit before it has a position. That holds for refusals and repeats too, so none of them can
 //! come from a deposed leader, or reveal a commit that is not yet in the log.
 
+mod audit;
 mod bodies;
 mod hosting;
 mod in_place;
@@ -67,6 +68,7 @@ impl Builder {
             threads: Threads::default(),
         }));
         store.0.builder.mounts.iter().for_each(|mount| mount(&store));
+        audit::serve(&store);
         bodies::serve(&store);
         for partition in map.partition_ids() {
             cluster.network().spawn(hosting::follow_map(store.clone(), partition));

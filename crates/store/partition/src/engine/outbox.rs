@@ -22,8 +22,11 @@ pub struct Outbox {
     /// The newest commit that an append has carried.
     sent: CommitNo,
     /// Each starts from the first unordered commit, so they may overtake each other.
-    appending: JoinSet<Arc<Ordered>>,
+    appending: JoinSet<Result<Arc<Ordered>, LogLostCommits>>,
 }
+
+/// The log ends before a commit that it had ordered, and so takes none that follows.
+pub struct LogLostCommits;
 
 impl Outbox {
     pub fn new(cluster: Cluster, partition: PartitionId, ordered: CommitNo) -> Self {
@@ -54,17 +57,19 @@ impl Outbox {
     }
 
     /// Waits for the log to order more. `None` if nothing is waiting for it.
-    pub async fn advance(&mut self) -> Option<Arc<Ordered>> {
-        let mut ordered = self.appending.join_next().await?.ok()?;
-        while ordered.commit <= self.ordered {
-            self.send([]);
-            ordered = self.appending.join_next().await?.ok()?;
-        }
+    pub async fn advance(&mut self) -> Option<Result<Arc<Ordered>, LogLostCommits>> {
+        let ordered = loop {
+            match self.appending.join_next().await?.ok()? {
+                Ok(ordered) if ordered.commit <= self.ordered => self.send([]),
+                Ok(ordered) => break ordered,
+                Err(lost) => return Some(Err(lost)),
+            }
+        };
         fail::fail_point!("partition.ordered_not_recorded");
         self.ordered = ordered.commit;
         while self.unordered.pop_front_if(|record| record.commit <= ordered.commit).is_some() {}
         self.send([]);
-        Some(ordered)
+        Some(Ok(ordered))
     }
 }
 
@@ -72,20 +77,13 @@ async fn append(
     cluster: Cluster,
     partition: PartitionId,
     records: Vec<CommitRecord>,
-) -> Arc<Ordered> {
+) -> Result<Arc<Ordered>, LogLostCommits> {
     let newest = records[records.len() - 1].commit;
     loop {
         match cluster.append(records.iter().cloned().map(Record::Commit).collect()).await {
             Ok(appended) => {
                 let ordered = appended.partitions[&partition].clone();
-                assert!(
-                    ordered.commit >= newest,
-                    "the log has lost commits of partition {partition}: it ends at {}, and the \
-                     partition knows the positions of all before {}",
-                    ordered.commit,
-                    records[0].commit,
-                );
-                return ordered;
+                return if ordered.commit >= newest { Ok(ordered) } else { Err(LogLostCommits) };
             }
             Err(error) => tracing::warn!(%partition, %error, "commits are waiting for the log"),
         }

@@ -71,7 +71,7 @@ pub(crate) fn serve_query<Q: Query>(store: &Store, pace: Pace) {
         async move {
             let (hosted, started) = (store.hosted(partition)?, Instant::now());
             let upto = horizon.ordered.commit;
-            hosted.reach(upto).await?;
+            hosted.reach_horizon(&store, &horizon).await?;
             let threads = &store.0.threads;
             let readers = match (query.is_long(), query.is_batch()) {
                 (true, _) => &threads.long_queries,

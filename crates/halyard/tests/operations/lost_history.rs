@@ -1,0 +1,163 @@
+//! Disks that go back in time, or come back empty, with no newer copy to correct them.
+
+use std::{fs, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use halyard_sim::{Method, escape};
+
+use crate::{
+    load::{Load, RESET},
+    site::{LOGS, STORES, Site, assert_refused, copy_dir},
+};
+
+const FORCE: &str = "force-recovery --accept-lost-writes";
+const SYNC: [&str; 1] = ["sync-1"];
+
+/// Restarts the nodes, and copies their disks in between.
+async fn copy_disks(site: &mut Site, nodes: &[&str]) -> Result<()> {
+    site.kill(nodes).await?;
+    for node in nodes {
+        copy_dir(&site.data(node), &site.path(node)).await?;
+    }
+    site.start(nodes)?;
+    site.settle().await.map(drop)
+}
+
+/// Restarts the nodes, each with its disk and its copy exchanged.
+async fn swap_disks(site: &mut Site, nodes: &[&str]) -> Result<()> {
+    site.kill(nodes).await?;
+    for node in nodes {
+        fs::rename(site.data(node), site.path("swapping"))?;
+        fs::rename(site.path(node), site.data(node))?;
+        fs::rename(site.path("swapping"), site.path(node))?;
+    }
+    site.start(nodes)
+}
+
+async fn count(load: &mut Load, steps: usize) -> Result<()> {
+    for _ in 0..steps {
+        load.step().await?;
+    }
+    Ok(())
+}
+
+/// A write gets a 503 that has these words.
+async fn ensure_refused(load: &Load, words: &str) -> Result<()> {
+    let counter = &load.0[0];
+    let path = format!("/rooms/{}/state/refused/", escape(&counter.room));
+    let body = serde_json::json!({});
+    let reply = counter.syncer.device.request_once(Method::PUT, &path, Some(&body)).await?;
+    let (status, error) = (reply.status, reply.body.to_string());
+    ensure!(status == 503 && error.contains(words), "a write got {status} {error}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn stores_that_were_all_rolled_back_refuse_until_they_are_put_right_or_forced() -> Result<()>
+{
+    let mut site = Site::of(&[&LOGS[..1], &STORES, &SYNC].concat()).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    copy_disks(&mut site, &STORES).await?;
+    let early = load.said();
+    count(&mut load, 5).await?;
+    let lost = "history is lost: the log has ordered commits that are missing from partition-";
+
+    swap_disks(&mut site, &STORES).await?;
+    site.until("status", lost).await?;
+    ensure_refused(&load, "missing from partition-").await?;
+    assert_refused(site.admin("force-recovery").await, "start the nodes with those instead");
+    swap_disks(&mut site, &STORES).await?;
+    site.settle().await?;
+    load.step().await?;
+
+    swap_disks(&mut site, &STORES).await?;
+    site.until("status", lost).await?;
+    site.admin(FORCE).await?;
+    load.take_reset().await?;
+    assert_eq!(load.said(), early);
+    load.during(site.settle()).await.map(drop)
+}
+
+#[tokio::test]
+async fn a_log_that_was_rolled_back_whole_logs_nobody_out_and_forcing_loses_nothing() -> Result<()>
+{
+    let mut site = Site::of(&[&LOGS[..], &STORES[..1], &SYNC].concat()).await?;
+    copy_disks(&mut site, &LOGS).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    count(&mut load, 2).await?;
+    let said = load.said();
+
+    swap_disks(&mut site, &LOGS).await?;
+    site.until("status", "history is lost: the log lacks what was served by sync-1").await?;
+    site.kill(&SYNC).await?;
+    site.start(&SYNC)?;
+    site.until("status", "history is lost: the log lacks positions that it gave to partition-")
+        .await?;
+    while !site.is_healthy("sync-1").await.unwrap_or(false) {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    ensure_refused(&load, "the log lacks positions").await?;
+    site.admin(FORCE).await?;
+    load.take_reset().await?;
+    assert_eq!(load.said(), said);
+    load.during(site.settle()).await.map(drop)
+}
+
+#[tokio::test]
+async fn an_empty_log_is_not_founded_over_stores_with_data_and_forcing_loses_nothing() -> Result<()>
+{
+    let mut site = Site::of(&[&LOGS[..], &STORES, &SYNC].concat()).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    // First under running stores, then with stores that restart too.
+    for restarted in [LOGS.to_vec(), [LOGS, STORES].concat()] {
+        let said = load.said();
+        site.kill(&restarted).await?;
+        LOGS.iter().try_for_each(|node| fs::remove_dir_all(site.data(node)))?;
+        site.start(&restarted)?;
+        site.until("status", "history is lost: the log is empty, but the stores hold").await?;
+        ensure_refused(&load, "the log").await?;
+        site.admin(FORCE).await?;
+        load.take_reset().await?;
+        assert_eq!(load.said(), said);
+        load.during(site.settle()).await?;
+    }
+    Ok(())
+}
+
+async fn roll_back_every_disk(keepers: &[&str], workers: &[&str]) -> Result<()> {
+    let mut site = Site::of(&[keepers, workers].concat()).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    copy_disks(&mut site, keepers).await?;
+    let mut kept = load.clone();
+    count(&mut load, 3).await?;
+    let (device, room) = (load.0[0].syncer.device.clone(), escape(&load.0[0].room));
+    let newest = device.get(&format!("/rooms/{room}/messages?dir=b&limit=1")).await?;
+    let lost_page = newest["end"].as_str().context("no pagination token")?;
+
+    site.kill(workers).await?;
+    swap_disks(&mut site, keepers).await?;
+    site.start(workers)?;
+    site.settle().await?;
+    // Both before and after the lost positions have been given out again.
+    for steps in [0, 8] {
+        count(&mut kept, steps).await?;
+        let mut cut_off = load.clone();
+        cut_off.take_reset().await?;
+        assert_eq!(cut_off.said(), kept.said());
+        assert!(cut_off.0[0].syncer.sync().await?[RESET].is_null());
+        let page = format!("/rooms/{room}/messages?dir=f&from={lost_page}");
+        assert_eq!(device.request(Method::GET, &page, None).await?.status, 400);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_single_disk_that_was_rolled_back_resets_exactly_the_tokens_that_it_cut_off() -> Result<()>
+{
+    roll_back_every_disk(&["node-1"], &[]).await
+}
+
+#[tokio::test]
+async fn so_does_a_cluster_whose_disks_were_all_rolled_back_together() -> Result<()> {
+    roll_back_every_disk(&[LOGS, STORES].concat(), &SYNC).await
+}

@@ -1,0 +1,151 @@
+//! Compares a partition's rows with the log, since either may have lost history on all its disks.
+//!
+//! The log orders only what the partition has replicated, and the partition records only positions
+//! that the log has given. A leader checks both before it decides anything. Every replica checks
+//! the second before it answers for an era that it has not seen. Nothing is written, so a refusal
+//! ends when the newer disks are back.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use futures::future::join_all;
+use halyard_cluster::{
+    Cluster,
+    admin::{Audit, Loss},
+};
+use halyard_model::{CommitNo, Error, Frontier, Horizon, Result};
+use halyard_protocol::Declined;
+use parking_lot::RwLock;
+use tokio::{
+    sync::mpsc,
+    time::{sleep, timeout},
+};
+
+use super::{Store, hosting::Hosted, turns::Task};
+use crate::{THIS_COMMIT, ledger::HEAD, positions};
+
+/// For a reader or an operator, who can then ask another node.
+const LOG_WAIT: Duration = Duration::from_secs(2);
+const PAUSE_IN_DOUBT: Duration = Duration::from_millis(20);
+const PAUSE_AFTER_LOSS: Duration = Duration::from_millis(500);
+
+/// What a replica remembers of the log.
+#[derive(Default)]
+pub(super) struct Findings {
+    /// The newest commit that this node, when it led, was told has a position.
+    ordered: AtomicU64,
+    latest: RwLock<Option<Result<Arc<Frontier>, Loss>>>,
+}
+
+impl Findings {
+    pub fn note_ordered(&self, commit: CommitNo) {
+        self.ordered.fetch_max(commit.0, Relaxed);
+    }
+}
+
+enum Finding {
+    Agrees,
+    /// The log is further, and this replica does not lead, so it may only be lagging.
+    Behind,
+    Lost(Loss),
+}
+
+async fn audit(cluster: &Cluster, hosted: &Hosted) -> Result<Finding> {
+    let rows = || hosted.rows(THIS_COMMIT);
+    let head = || HEAD.get(&rows(), ()).unwrap_or_default();
+    // Each side is read before the one that must have caught up with it.
+    let ordered = head().recorded.max(CommitNo(hosted.findings.ordered.load(Relaxed)));
+    let frontier = cluster.frontier().await?;
+    let logged = frontier.horizon(hosted.id).ordered;
+    let differs =
+        |(commit, given): &_| positions::of(&rows(), *commit).is_some_and(|it| it != *given);
+    let is_behind = || head().commit < logged.commit;
+    let finding = if logged.commit < ordered || logged.unrecorded.iter().any(differs) {
+        Finding::Lost(Loss::InLog)
+    } else if is_behind() && hosted.group.read_barrier().await.is_err() {
+        Finding::Behind
+    } else if is_behind() {
+        Finding::Lost(Loss::InPartition)
+    } else {
+        Finding::Agrees
+    };
+    let now = if let Finding::Lost(loss) = finding { Err(loss) } else { Ok(frontier) };
+    let before = hosted.findings.latest.write().replace(now);
+    if let Finding::Lost(loss) = finding
+        && !matches!(before, Some(Err(_)))
+    {
+        tracing::error!("{}", hosted.refusal(loss));
+    }
+    Ok(finding)
+}
+
+impl Hosted {
+    fn refusal(&self, loss: Loss) -> Error {
+        Error::unavailable(format!(
+            "history is lost: {} partition-{}. See \"History is lost\" in the runbook",
+            loss.words(),
+            self.id
+        ))
+    }
+
+    /// Waits until this replica can answer as of `horizon`.
+    pub async fn reach_horizon(&self, store: &Store, horizon: &Horizon) -> Result<(), Declined> {
+        let is_audited = matches!(
+            &*self.findings.latest.read(),
+            Some(Ok(frontier)) if frontier.admits(horizon.era, horizon.position)
+        );
+        if !is_audited {
+            self.reach(CommitNo(0)).await?;
+            match Box::pin(timeout(LOG_WAIT, audit(&store.0.cluster, self))).await {
+                Ok(Ok(Finding::Agrees | Finding::Behind)) => {}
+                Ok(Ok(Finding::Lost(loss))) => return Err(Declined::Failed(self.refusal(loss))),
+                Ok(Err(_)) | Err(_) => return Err(self.elsewhere()),
+            }
+        }
+        self.reach(horizon.ordered.commit).await
+    }
+
+    /// Returns once a new leader may decide. While it knows that it may not, it refuses `tasks`.
+    pub async fn agree_with_log(&self, store: &Store, tasks: &mut mpsc::UnboundedReceiver<Task>) {
+        loop {
+            let (refusal, pause) = match audit(&store.0.cluster, self).await {
+                Ok(Finding::Agrees) => return,
+                Ok(Finding::Behind) => (Error::unavailable("the leader changed"), PAUSE_IN_DOUBT),
+                Ok(Finding::Lost(loss)) => (self.refusal(loss), PAUSE_AFTER_LOSS),
+                Err(error) => (Error::unavailable(error), PAUSE_IN_DOUBT),
+            };
+            let refusing = async {
+                while let Some(task) = tasks.recv().await {
+                    drop(task.caller.send(Err(refusal.clone())));
+                }
+            };
+            tokio::select! {
+                () = sleep(pause) => {}
+                () = refusing => {}
+            }
+        }
+    }
+}
+
+pub(super) fn serve(store: &Store) {
+    let serving = store.clone();
+    store.0.cluster.network().on(move |Audit| {
+        let store = serving.clone();
+        async move {
+            let hosted = Vec::from_iter(store.0.hosted.iter().filter_map(|it| it.read().clone()));
+            let led = hosted.iter().filter(|hosted| hosted.inbox.read().is_some());
+            let losses = led.map(async |hosted| {
+                match timeout(LOG_WAIT, audit(&store.0.cluster, hosted)).await {
+                    Ok(Ok(Finding::Lost(loss))) => Some((hosted.id, loss)),
+                    _ => None,
+                }
+            });
+            join_all(Vec::from_iter(losses)).await.into_iter().flatten().collect()
+        }
+    });
+}
