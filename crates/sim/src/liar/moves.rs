@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 
 use super::{
-    Counters,
+    Counters, Role,
     room::{HANA, MALLORY, Room},
 };
 use crate::{Draft, RemoteServer, escape, remote::graph::State};
@@ -192,6 +192,10 @@ impl Liar {
     }
 
     async fn lure(&mut self) -> Result<()> {
+        // The honest server cites only events that it accepts.
+        if matches!(self.room.setting.role, Role::Banned | Role::Stranger) {
+            return self.withhold().await;
+        }
         let head = self.room.head();
         let mut tip = head.clone();
         for _ in 0..2 {
