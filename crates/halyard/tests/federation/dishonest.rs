@@ -59,6 +59,24 @@ async fn a_message_that_was_cited_as_an_auth_event_still_reaches_sync() -> Resul
     Ok(())
 }
 
+/// An event has at most 20 parents, and takes its history visibility from them.
+#[tokio::test]
+async fn a_flood_of_old_branches_does_not_give_our_message_an_old_visibility() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let closed = json!({ "history_visibility": "joined" });
+    s.alice.set_state(&s.room, "m.room.history_visibility", "", closed).await?;
+    for number in 0..20 {
+        s.far.send(&s.room, Draft::message(FAY, &number.to_string()).after([&s.base])).await?;
+    }
+    let secret = s.alice.say(&s.room, "secret").await?;
+
+    s.stranger.join(&s.room, &s.stranger.user("sam")).await?;
+    let served =
+        s.stranger.request(Method::GET, &format!("/v1/event/{}", escape(&secret)), None).await?;
+    assert_eq!(served.ok()?["pdus"][0]["content"], json!({}));
+    Ok(())
+}
+
 /// We have left the room. Fay's server, which was banned before, brings Bob in with the state from
 /// before its ban.
 #[tokio::test]

@@ -33,7 +33,7 @@ const FIXED_SLOTS: [&str; 5] = [
 pub(crate) const CREATE: SlotNo = 0;
 pub(crate) const POWER_LEVELS: SlotNo = 1;
 pub(crate) const JOIN_RULES: SlotNo = 2;
-const HISTORY_VISIBILITY: SlotNo = 3;
+pub(crate) const HISTORY_VISIBILITY: SlotNo = 3;
 pub(crate) const SERVER_ACL: SlotNo = 4;
 
 /// What is the same for all of a homeserver's rooms.

@@ -16,7 +16,7 @@ use ruma_state_res::events::RoomPowerLevelsIntField;
 use crate::{
     Graph, Node,
     change::{Placement, Shown},
-    graph::JOIN_RULES,
+    graph::{HISTORY_VISIBILITY, JOIN_RULES},
     pdu::{AUTHORISED_VIA, Pdu},
     storage::State,
 };
@@ -256,13 +256,16 @@ impl Graph<'_> {
         Ok(Composed { node, parents, before })
     }
 
-    /// All tips if they fit. Otherwise first those that hold the current auth events, without which
-    /// the event could be refused at its own place, and then the newest.
+    /// All tips if they fit. Otherwise first those that hold the current auth events and history
+    /// visibility, without which the event could be refused at its own place or shown too widely,
+    /// and then the newest.
     fn choose_parents(&self, auth_keys: &[StateKey]) -> Vec<Arc<Node>> {
         let tips = || self.head.tips.iter().rev();
         let mut chosen = BTreeSet::new();
         if self.head.tips.len() > MAX_PARENTS {
-            for slot in auth_keys.iter().filter_map(|key| self.slot(key)) {
+            for slot in
+                auth_keys.iter().filter_map(|key| self.slot(key)).chain([HISTORY_VISIBILITY])
+            {
                 let current = self.forest.get(self.head.current, slot);
                 let holder = tips().find(|(_, state)| self.forest.get(**state, slot) == current);
                 chosen.extend(holder.map(|(tip, _)| *tip));
