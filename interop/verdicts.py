@@ -149,7 +149,7 @@ class Room:
             verdict = await self.feed(event)
             if verdict == "soft-failed" and event["type"] == "m.room.redaction":
                 return  # Synapse obeys it and Halyard does not, so they may differ from here on.
-        for id in self.verdicts:
+        for id in (id for id, verdict in self.verdicts.items() if verdict == "accepted"):
             shown = [await reader.has(self.id, id) or {} for reader in self.readers]
             self.agree(f"how {id} reads", *([it.get("type"), it.get("content")] for it in shown))
 

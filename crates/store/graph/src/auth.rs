@@ -41,12 +41,7 @@ impl Graph<'_> {
         check_state_independent_auth_rules(rules, event, |id| {
             cited().find(|node| node.id() == id)
         })?;
-        rules::check(rules, event, &|kind, key| {
-            cited()
-                .find(|node| node.pdu.has_key(kind, key))
-                .cloned()
-                .map(|node| self.in_force(node))
-        })
+        rules::check(rules, event, &self.lookup_among(auth))
     }
 
     pub(crate) fn check_against(&self, event: &Node, state: State) -> Check {
@@ -55,6 +50,15 @@ impl Graph<'_> {
 
     fn lookup(&self, state: State) -> impl Fn(&str, &str) -> Option<Arc<Node>> {
         move |kind, key| Some(self.in_force(self.at_key(state, &StateKey::new(kind, key))?))
+    }
+
+    /// From version 12, an event does not cite the create event.
+    fn lookup_among(&self, auth: &[Arc<Node>]) -> impl Fn(&str, &str) -> Option<Arc<Node>> {
+        let create = self.head.create.map(|no| self.node(no));
+        move |kind, key| {
+            let found = auth.iter().chain(&create).find(|node| node.pdu.has_key(kind, key));
+            Some(self.in_force(found?.clone()))
+        }
     }
 
     /// New events are judged by what a redaction has left of the state. Only these two types can
@@ -81,6 +85,13 @@ impl Graph<'_> {
         } else {
             Ok(())
         }
+    }
+
+    /// Whether the auth events that an event cites give its sender the power for `action`.
+    pub(crate) fn cites_power(&self, event: &Node, action: RoomPowerLevelsIntField) -> bool {
+        let auth = Vec::from_iter(event.auth.iter().map(|no| self.node(*no)));
+        Room::new(&self.rules.authorization, &self.lookup_among(&auth))
+            .is_ok_and(|room| room.may(event.sender().as_str(), action))
     }
 
     /// Whether a user's power level reaches the one that `action` needs.

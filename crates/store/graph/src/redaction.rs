@@ -1,8 +1,8 @@
 //! Decides which redactions take effect, whichever of redaction and target comes first.
 //!
 //! The auth rules let any member send one. It counts only if its sender shares a server with the
-//! target's sender, or has the power to redact both at its own place and in current state when it
-//! comes. Clients obey every redaction that they see, so the others are withheld.
+//! target's sender, or has the power to redact by its auth events, at its own place, and in current
+//! state when it comes. Clients obey every redaction that they see, so the others are withheld.
 
 use std::sync::Arc;
 
@@ -78,6 +78,7 @@ impl Graph<'_> {
         redaction
             .states
             .is_some_and(|states| self.has_power(states.before, redaction.sender(), Redact))
+            && self.cites_power(redaction, Redact)
             && !self.caveats(redaction.id()).is_powerless
     }
 

@@ -121,6 +121,25 @@ fn a_redaction_of_version_10_shows_its_true_target_in_its_content() {
 }
 
 #[test]
+fn a_redaction_needs_its_power_in_the_levels_that_it_cites() {
+    for cites_levels in [true, false] {
+        let mut scene = Scene::new(RoomVersionId::V12);
+        assert!(scene.takes(scene.levels(ADMIN, json!({ "redact": 10 }))));
+        let levels = scene.history.last();
+        let redaction = draft(BOB, "m.room.redaction", None, json!({ "redacts": levels }));
+        let redaction = scene.history.append(redaction);
+        let mut event: Value = scene.history.signed(&redaction).pdu.parse().unwrap();
+        let auth = event["auth_events"].as_array_mut().unwrap();
+        auth.retain(|id| cites_levels || id != levels.as_str());
+        let mut request = scene.history.push(&[]);
+        let event = serde_json::from_value(event).unwrap();
+        request.events.push(named(&event, &RoomVersionRules::V12).unwrap());
+        let (rejected, change) = receive(&mut scene.room, &request);
+        assert_eq!((rejected.len(), change.redacted.len()), (0, usize::from(cites_levels)));
+    }
+}
+
+#[test]
 fn a_user_id_outside_the_grammar_spoils_neither_power_levels_nor_a_ban() {
     let mut scene = Scene::new(RoomVersionId::V12);
     let users = |user: &str| json!({ "users": { user: 1 } });
