@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use halyard_answer::{PageToken, allows_event};
+use halyard_answer::{EventFilter, MOST_TIMELINE_BYTES, PageToken};
 use halyard_model::{Cursor, Event, Position, Result};
 use halyard_protocol::{
     accounts::LoadAccounts,
@@ -19,6 +19,7 @@ pub const LARGEST_PAGE: u32 = 1000;
 /// A strict filter may match nothing for a long way. Past this, the client gets a short page and
 /// a token to go on from.
 const MOST_EVENTS_SCANNED: usize = 5000;
+const MOST_BYTES_SCANNED: usize = 32 << 20;
 
 pub struct Walk<'a> {
     pub from: PageToken,
@@ -48,15 +49,21 @@ pub struct Walked {
 impl Walk<'_> {
     pub async fn run(&self, reader: &Reader) -> Result<Walked> {
         let (reach, ignored) = futures::try_join!(reader.reach(), ignored_users(reader))?;
-        let wanted = |event: &Event| {
-            allows_event(self.filter, &reader.room, event)
-                && (event.state_key.is_some() || !ignored.contains(&event.sender))
-        };
+        let wanted = |event: &Event| event.state_key.is_some() || !ignored.contains(&event.sender);
+        let filter = EventFilter::from(self.filter.clone());
+        let mut sieve = filter.sieve();
         let limit = self.limit.min(LARGEST_PAGE) as usize;
         let mut walked =
             Walked { entries: Vec::new(), end: self.from, more: true, gaps: Vec::new() };
         let (mut scanned, mut gap) = (0, None);
-        while walked.more && walked.entries.len() < limit && scanned < MOST_EVENTS_SCANNED {
+        let (mut bytes_kept, mut bytes_scanned) = (0, 0);
+        let is_full =
+            |walked: &Walked, bytes| walked.entries.len() == limit || bytes >= MOST_TIMELINE_BYTES;
+        while walked.more
+            && !is_full(&walked, bytes_kept)
+            && scanned < MOST_EVENTS_SCANNED
+            && bytes_scanned < MOST_BYTES_SCANNED
+        {
             let size = limit.max(scanned).min(LARGEST_PAGE as usize) as u32;
             // Going back, the event that we start from is read again, since it marks a gap.
             let start = walked.end.upper_bound();
@@ -72,7 +79,7 @@ impl Walk<'_> {
                     gap = gap_before(&entry);
                     continue;
                 }
-                if walked.entries.len() == limit {
+                if is_full(&walked, bytes_kept) {
                     walked.more = true;
                     break;
                 }
@@ -81,7 +88,13 @@ impl Walk<'_> {
                 gap = gap_before(&entry).filter(|_| self.backwards);
                 let past = if self.backwards { PageToken::before } else { PageToken::after };
                 walked.end = past(entry.cursor);
-                if reader.viewer().can_see(&entry) && wanted(&entry.event.event) {
+                let event = &entry.event.event;
+                bytes_scanned += event.bytes();
+                if reader.viewer().can_see(&entry)
+                    && wanted(event)
+                    && sieve.allows(&reader.room, event).await
+                {
+                    bytes_kept += event.bytes();
                     walked.entries.push(entry);
                 }
             }

@@ -62,6 +62,13 @@ pub struct Event {
 }
 
 impl Event {
+    /// Roughly its length as JSON.
+    pub fn bytes(&self) -> usize {
+        let Unsigned { prev_content, redacted_because, stripped_state, .. } = &self.unsigned;
+        let parts = [prev_content, redacted_because, stripped_state].into_iter().flatten();
+        300 + parts.chain([&self.content]).map(|json| json.as_str().len()).sum::<usize>()
+    }
+
     /// The slot that this event fills, if it is a state event.
     pub fn slot(&self) -> Option<StateKey> {
         self.state_key.as_ref().map(|key| StateKey::new(&self.kind, key))

@@ -141,13 +141,23 @@ request!(Query ReadChanges by room -> Changes);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Changes {
-    /// Every delta in the range, oldest first and not folded.
+    /// Oldest first. Of those that take one key from the same membership to the same membership,
+    /// only the last is here. So any tail of the list has the right values, arrivals and departures.
     pub deltas: Vec<At<Delta>>,
     /// Each user's last in the range, oldest first.
     pub key_changes: Vec<At<OwnedUserId>>,
     /// The totals at `upto`.
     pub totals: RoomTotals,
 }
+
+/// Every delta in a range, oldest first and not folded, for an operator to look at.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadDeltas {
+    pub room: OwnedRoomId,
+    pub after: Position,
+    pub upto: Position,
+}
+request!(Query ReadDeltas by room -> Vec<At<Delta>>);
 
 /// The receipts written in a range, as they stood at its end. One that has been overwritten many
 /// times since comes with a later value, though never one from after the horizon.
@@ -159,7 +169,8 @@ pub struct ReadReceipts {
 }
 request!(Query ReadReceipts by room -> Vec<At<Receipt>>);
 
-/// Up to `limit` events strictly between two cursors, from the newest if `backwards`.
+/// Up to `limit` events strictly between two cursors, from the newest if `backwards`. A page of
+/// large events has fewer, though at least two.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadTimeline {
     pub room: OwnedRoomId,

@@ -86,6 +86,7 @@ fn set(txn: &mut Txn, user: &UserId, data: AccountData) -> Result<()> {
 fn read_changes(view: &View, query: ReadAccountData) -> Result<Vec<At<AccountData>>> {
     let (user, after) = (&query.user, view.commit_at(query.after));
     let index = DATA_BY_COMMIT.range(view, (user, after.next())..=(user, THIS_COMMIT));
+    let index = index.filter(|row| query.room.as_ref().is_none_or(|room| *room == row.key.2));
     let changes = index.filter_map(|row| {
         let (_, _, room, kind) = row.key;
         let room = room.try_into().ok();

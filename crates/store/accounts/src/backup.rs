@@ -26,7 +26,7 @@ pub fn register(builder: &mut Builder) {
         .slow_command(in_order(add_keys))
         .slow_command(in_order(delete_keys))
         .query(|view, ReadBackup { user, version }| find(view, &user, version))
-        .query(|view, ReadBackupKeys { user, version, scope }| {
+        .quick_query(|view, ReadBackupKeys { user, version, scope }| {
             find(view, &user, Some(version))?;
             Ok(keys_in(view, &user, version, scope))
         });

@@ -23,8 +23,12 @@ pub fn register(builder: &mut Builder) {
             txn.enqueue_awaited(&AnnounceKeys { user, edus: Vec::new() });
             Ok(())
         })
-        .query(|view, ReadKeys { users, with_names }| {
-            Ok(users.iter().map(|user| read(view, user, with_names)).collect())
+        .quick_query(|view, ReadKeys { users, with_names }| {
+            Ok(users
+                .iter()
+                .take_while(|_| view.has_time())
+                .map(|user| read(view, user, with_names))
+                .collect())
         });
 }
 

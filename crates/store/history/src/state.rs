@@ -1,10 +1,13 @@
 //! A room's current state at any position, and the deltas between two.
 
-use std::{ops::Bound, sync::Arc};
+use std::{collections::HashMap, ops::Bound, sync::Arc};
 
 use halyard_model::{CommitNo, Delta, Event, MEMBER, Membership, Replaced, Result, StateKey};
 use halyard_partition::{Rows, THIS_COMMIT, Table, Txn, Versioned, View};
-use halyard_protocol::history::{Changes, ReadChanges, ReadState, State};
+use halyard_protocol::{
+    At,
+    history::{Changes, ReadChanges, ReadDeltas, ReadState, State},
+};
 use itertools::Itertools;
 use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, UserId};
 use serde::{Deserialize, Serialize};
@@ -140,10 +143,44 @@ fn deltas<'a>(
     room: &'a RoomId,
     after: CommitNo,
     upto: CommitNo,
-) -> impl Iterator<Item = (CommitNo, Delta)> {
-    DELTAS.range(rows, between(room, after, upto)).flat_map(move |row| {
-        row.value.into_iter().map(move |stored| (row.commit, stored.with_event(rows, room)))
-    })
+) -> impl DoubleEndedIterator<Item = (CommitNo, StoredDelta)> {
+    let runs = DELTAS.range(rows, between(room, after, upto));
+    runs.flat_map(|row| row.value.into_iter().map(move |stored| (row.commit, stored)))
+}
+
+/// Leaves out each delta that a later one repeats in key and memberships, without reading its event.
+fn folded(view: &View, room: &RoomId, after: CommitNo, upto: CommitNo) -> Vec<At<Delta>> {
+    /// Of the deltas of one key that have been passed, going back.
+    struct Later {
+        /// What the oldest of them replaced, which is what the delta before it brought.
+        replaced: Option<Membership>,
+        moves: Vec<[Option<Membership>; 2]>,
+    }
+    let (mut by_key, mut kept) = (HashMap::<StateKey, Later>::new(), Vec::new());
+    for (commit, stored) in deltas(view, room, after, upto).rev().take_while(|_| view.has_time()) {
+        let old = stored.old.as_ref().and_then(|old| old.membership);
+        let Some(later) = by_key.get_mut(&stored.key) else {
+            let last = stored.with_event(view, room);
+            let moves = vec![[old, last.new.as_ref().and_then(|new| new.membership)]];
+            by_key.insert(last.key.clone(), Later { replaced: old, moves });
+            kept.extend(view.at((commit, last)));
+            continue;
+        };
+        let moved = [old, std::mem::replace(&mut later.replaced, old)];
+        if !later.moves.contains(&moved) {
+            later.moves.push(moved);
+            kept.extend(view.at((commit, stored.with_event(view, room))));
+        }
+    }
+    kept.reverse();
+    kept
+}
+
+pub fn read_deltas(view: &View, query: ReadDeltas) -> Result<Vec<At<Delta>>> {
+    let ReadDeltas { room, after, upto } = query;
+    let deltas = deltas(view, &room, view.commit_at(after), view.commit_at(upto));
+    let deltas = deltas.take_while(|_| view.has_time());
+    Ok(deltas.filter_map(|(commit, it)| view.at((commit, it.with_event(view, &room)))).collect())
 }
 
 /// Each member delta after commit `after`, oldest first, as its user and the membership that it
@@ -178,7 +215,7 @@ pub fn read_changes(view: &View, query: ReadChanges) -> Result<Changes> {
         last_of_each.filter_map(|row| view.at((row.commit, row.value))).collect_vec();
     key_changes.reverse();
     Ok(Changes {
-        deltas: deltas(view, room, after, upto).filter_map(|delta| view.at(delta)).collect(),
+        deltas: folded(view, room, after, upto),
         key_changes,
         totals: totals::at(view, room, upto),
     })

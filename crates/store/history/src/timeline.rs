@@ -18,6 +18,7 @@ const TIMELINE: Table<(OwnedRoomId, CommitNo, i64), Run> = Table::new(18);
 const RELATIONS: Table<(OwnedRoomId, OwnedEventId, String, CommitNo, i64), Child> = Table::new(19);
 
 const IDS_PER_ROW: usize = 64;
+const PAGE_BYTES: usize = 2 << 20;
 const ANY_RELATION: &str = "";
 /// Longer names come only from nonsense, and would not fit in a key.
 const RELATION_BYTES_MAX: usize = 255;
@@ -181,7 +182,14 @@ fn page(
     limit: u32,
 ) -> Page {
     let mut ids = std::iter::from_fn(|| if backwards { ids.next_back() } else { ids.next() });
-    let listed = ids.by_ref().take(limit as usize);
-    let entries = listed.filter_map(|id| entry(view, events::indexed(view, room, &id))).collect();
+    let (mut entries, mut bytes) = (Vec::new(), 0);
+    for id in ids.by_ref().take(limit as usize) {
+        let stored = events::indexed(view, room, &id);
+        bytes += stored.shown.event.bytes();
+        entries.extend(entry(view, stored));
+        if (bytes >= PAGE_BYTES && entries.len() >= 2) || !view.has_time() {
+            break;
+        }
+    }
     Page { entries, more: ids.next().is_some() }
 }

@@ -80,9 +80,9 @@ impl Writer {
         self.spliced.push((std::mem::take(&mut self.text), Some(block.clone())));
     }
 
-    /// Starts a new piece if this one is long. It must not follow an opening bracket.
+    /// Starts a new piece if this one is long.
     pub fn break_if_long(&mut self) {
-        if self.text.len() >= PIECE_BYTES {
+        if self.text.len() >= PIECE_BYTES && !self.is_at_start() {
             let next = Vec::with_capacity(PIECE_CAPACITY);
             self.spliced.push((std::mem::replace(&mut self.text, next), None));
         }

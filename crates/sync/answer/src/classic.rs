@@ -175,8 +175,10 @@ fn typed(out: &mut Writer, kind: &str, content: impl FnOnce(&mut Writer)) {
 fn account_data(out: &mut Writer, data: &[AccountData]) {
     if !data.is_empty() {
         events(out, "account_data", |out| {
-            data.iter()
-                .for_each(|data| typed(out, &data.kind, |out| out.raw(data.content.as_str())));
+            for data in data {
+                typed(out, &data.kind, |out| out.raw(data.content.as_str()));
+                out.break_if_long();
+            }
         });
     }
 }

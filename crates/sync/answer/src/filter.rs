@@ -1,127 +1,109 @@
 //! What a client's filter lets through.
 
-use halyard_model::{Error, Event, Result};
+use halyard_model::{Error, Result};
 use ruma::{
-    OwnedRoomId, OwnedUserId, RoomId, UInt,
-    api::client::filter::{EventFormat, FilterDefinition, RoomEventFilter, UrlFilter},
+    OwnedRoomId, RoomId,
+    api::client::filter::{EventFormat, FilterDefinition},
 };
-use serde::de::IgnoredAny;
 use serde_json::{Map, Value};
-use wildmatch::WildMatchPattern;
+
+use crate::{EventFilter, sieve::Lists};
 
 const DEFAULT_TIMELINE_LIMIT: usize = 10;
 const MAX_TIMELINE_LIMIT: usize = 1000;
 
 /// A whole sync filter.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Filter {
-    pub(crate) definition: FilterDefinition,
-    /// `event_fields`, each split into its path.
+    rooms: Lists<OwnedRoomId>,
+    pub(crate) timeline: EventFilter,
+    pub(crate) state: EventFilter,
+    pub(crate) ephemeral: EventFilter,
+    pub(crate) room_data: EventFilter,
+    pub(crate) global_data: EventFilter,
+    pub(crate) wants_typing: bool,
+    pub(crate) wants_receipts: bool,
+    pub(crate) wants_left_rooms: bool,
+    pub(crate) counts_by_thread: bool,
+    is_lazy: bool,
+    wants_room_ids: bool,
+    /// `event_fields`, each split into its path, and sorted.
     fields: Option<Vec<Vec<String>>>,
 }
 
 impl Filter {
     pub fn parse(json: &str) -> Result<Self> {
-        let definition: FilterDefinition = serde_json::from_str(json)
-            .map_err(|error| Error::bad_json(format!("The filter is not valid: {error}")))?;
-        let fields = definition.event_fields.as_ref().filter(|fields| !fields.is_empty());
-        let fields = fields.map(|fields| fields.iter().map(|field| split_path(field)).collect());
-        Ok(Self { definition, fields })
+        let FilterDefinition { event_fields, event_format, account_data, room, .. } =
+            serde_json::from_str(json)
+                .map_err(|error| Error::bad_json(format!("The filter is not valid: {error}")))?;
+        let mut fields =
+            Vec::from_iter(event_fields.iter().flatten().map(|field| split_path(field)));
+        fields.sort_unstable();
+        let ephemeral = EventFilter::from(room.ephemeral);
+        Ok(Self {
+            wants_typing: ephemeral.allows_type("m.typing"),
+            wants_receipts: ephemeral.allows_type("m.receipt"),
+            wants_left_rooms: room.include_leave,
+            counts_by_thread: room.timeline.unread_thread_notifications,
+            is_lazy: !room.state.lazy_load_options.is_disabled(),
+            wants_room_ids: event_format == EventFormat::Federation,
+            fields: Some(fields).filter(|fields| !fields.is_empty()),
+            rooms: Lists::new(room.rooms, room.not_rooms),
+            timeline: room.timeline.into(),
+            state: room.state.into(),
+            ephemeral,
+            room_data: room.account_data.into(),
+            global_data: account_data.into(),
+        })
     }
 
     pub(crate) fn allows_room(&self, room: &RoomId) -> bool {
-        lists_room(&self.definition.room.rooms, &self.definition.room.not_rooms, room)
-    }
-
-    pub(crate) fn allows_global_data(&self, kind: &str) -> bool {
-        let filter = &self.definition.account_data;
-        lists_type(&filter.types, &filter.not_types, kind)
+        self.rooms.allow(room.as_str())
     }
 
     pub(crate) fn is_lazy(&self) -> bool {
-        !self.definition.room.state.lazy_load_options.is_disabled()
+        self.is_lazy
     }
 
     pub(crate) fn timeline_limit(&self) -> usize {
-        let limit = self.definition.room.timeline.limit;
-        limit.map_or(DEFAULT_TIMELINE_LIMIT, |_| limit_of(limit).min(MAX_TIMELINE_LIMIT))
+        match self.timeline.limit {
+            usize::MAX => DEFAULT_TIMELINE_LIMIT,
+            limit => limit.min(MAX_TIMELINE_LIMIT),
+        }
     }
 
     /// Whether events can be sent just as they were rendered for everyone.
     pub(crate) fn keeps_events_whole(&self) -> bool {
-        self.fields.is_none() && !self.wants_room_ids()
+        self.fields.is_none() && !self.wants_room_ids
     }
 
     pub(crate) fn wants_room_ids(&self) -> bool {
-        self.definition.event_format == EventFormat::Federation
+        self.wants_room_ids
     }
 
     /// The part of `event` that `event_fields` asks for.
-    pub(crate) fn project(&self, event: Value) -> Value {
-        let Some(paths) = &self.fields else { return event };
-        let mut kept = Value::Object(Map::new());
-        for path in paths {
-            if let Some(value) = path.iter().try_fold(&event, |value, name| value.get(name)) {
-                *path.iter().fold(&mut kept, |place, name| &mut place[name]) = value.clone();
-            }
+    pub(crate) fn project(&self, mut event: Value) -> Value {
+        if let (Some(paths), Some(event)) = (&self.fields, event.as_object_mut()) {
+            keep(event, paths, 0);
         }
-        kept
+        event
     }
 }
 
-/// Whether `filter` lets `event` of `room` through. Its `limit` is the caller's to apply.
-pub fn allows_event(filter: &RoomEventFilter, room: &RoomId, event: &Event) -> bool {
-    allows_type(filter, room, &event.kind)
-        && allows_sender(filter, &event.sender)
-        && filter
-            .url_filter
-            .is_none_or(|wanted| has_url(event) == (wanted == UrlFilter::EventsWithUrl))
-}
-
-pub(crate) fn allows_sender(filter: &RoomEventFilter, sender: &OwnedUserId) -> bool {
-    !filter.not_senders.contains(sender)
-        && filter.senders.as_ref().is_none_or(|senders| senders.contains(sender))
-}
-
-/// For account data, typing and receipts, which have a type but no sender.
-pub(crate) fn allows_type(filter: &RoomEventFilter, room: &RoomId, kind: &str) -> bool {
-    lists_room(&filter.rooms, &filter.not_rooms, room)
-        && lists_type(&filter.types, &filter.not_types, kind)
-}
-
-/// Whether `filter` lets every event of `room` through, so that none need be looked at.
-pub(crate) fn allows_all(filter: &RoomEventFilter, room: &RoomId) -> bool {
-    lists_room(&filter.rooms, &filter.not_rooms, room)
-        && filter.types.is_none()
-        && filter.not_types.is_empty()
-        && filter.senders.is_none()
-        && filter.not_senders.is_empty()
-        && filter.url_filter.is_none()
-}
-
-pub(crate) fn limit_of(limit: Option<UInt>) -> usize {
-    limit.and_then(|limit| usize::try_from(limit).ok()).unwrap_or(usize::MAX)
-}
-
-fn lists_room(only: &Option<Vec<OwnedRoomId>>, never: &[OwnedRoomId], room: &RoomId) -> bool {
-    let names = |rooms: &[OwnedRoomId]| rooms.iter().any(|listed| listed == room);
-    !names(never) && only.as_deref().is_none_or(names)
-}
-
-fn lists_type(only: &Option<Vec<String>>, never: &[String], kind: &str) -> bool {
-    let matches = |pattern: &String| {
-        pattern == kind
-            || pattern.contains('*') && WildMatchPattern::<'*', '\0'>::new(pattern).matches(kind)
-    };
-    !never.iter().any(matches) && only.as_ref().is_none_or(|only| only.iter().any(matches))
-}
-
-fn has_url(event: &Event) -> bool {
-    #[derive(serde::Deserialize)]
-    struct Content {
-        url: Option<IgnoredAny>,
-    }
-    event.content.parse::<Content>().is_ok_and(|content| content.url.is_some())
+/// Goes through the object, not the paths, which all lead to it in `depth` names and go further.
+fn keep(object: &mut Map<String, Value>, paths: &[Vec<String>], depth: usize) {
+    object.retain(|name, value| {
+        let paths = &paths[paths.partition_point(|path| path[depth] < *name)..];
+        let paths = &paths[..paths.partition_point(|path| path[depth] == *name)];
+        match (paths.first(), value) {
+            (Some(shortest), _) if shortest.len() == depth + 1 => true,
+            (Some(_), Value::Object(inner)) => {
+                keep(inner, paths, depth + 1);
+                !inner.is_empty()
+            }
+            _ => false,
+        }
+    });
 }
 
 /// Splits at each dot that no backslash escapes.
@@ -144,15 +126,6 @@ mod tests {
     use serde_json::json;
 
     use super::*;
-
-    #[test]
-    fn a_star_matches_any_run_and_exclusion_wins() {
-        let only = Some(vec!["m.room.*".to_owned(), "a?".to_owned()]);
-        let never = ["*.topic".to_owned()];
-        assert!(lists_type(&only, &never, "m.room.name"));
-        assert!(!lists_type(&only, &never, "m.room.topic"));
-        assert!(!lists_type(&only, &never, "ab"));
-    }
 
     #[test]
     fn event_fields_pick_nested_and_escaped_names() {

@@ -6,11 +6,7 @@ use halyard_model::{Count, Position, Receipt, Result, RoomTotals};
 use ruma::{OwnedEventId, OwnedUserId};
 use serde_json::Value;
 
-use crate::{
-    Merged, Question, RoomSource, Selection, SettingsChange, Shown,
-    filter::{allows_sender, allows_type, limit_of},
-    list::Item,
-};
+use crate::{Merged, Question, RoomSource, Selection, SettingsChange, Shown, list::Item};
 
 const MOST_HEROES: usize = 5;
 
@@ -51,27 +47,26 @@ impl Joined {
         let is_recounted =
             (ignored && all.tally.notifying > 0) || (rules && all.total().notifications > 0);
         let audible = |count| question.settings.audible(room.id(), count);
-        let by_thread = question.filter.definition.room.timeline.unread_thread_notifications;
+        let by_thread = question.filter.counts_by_thread;
         let unread = audible(if by_thread { all.main.count } else { all.total() });
         let threads = all.threads.into_iter().filter(|_| by_thread);
         let threads = threads.map(|(root, thread)| (root, audible(thread.count)));
         let unread_threads = threads.filter(|(_, count)| count.notifications > 0).collect();
 
-        let filter = &question.filter.definition.room.ephemeral;
+        let filter = &question.filter.ephemeral;
+        let limit = if filter.allows_room(room.id()) { filter.limit } else { 0 };
         let is_shown =
-            |user: &OwnedUserId| !question.settings.ignores(user) && allows_sender(filter, user);
+            |user: &OwnedUserId| !question.settings.ignores(user) && filter.allows_sender(user);
         let typing = room
             .typing()
             .filter(|typing| {
                 let is_anyone_typing = || typing.value.clone().next().is_some();
                 since.map_or_else(is_anyone_typing, |since| typing.position > since)
             })
-            .filter(|_| limit_of(filter.limit) > 0 && allows_type(filter, room.id(), "m.typing"))
+            .filter(|_| limit > 0 && question.filter.wants_typing)
             .map(|typing| typing.value.filter(|user| is_shown(user)).cloned().collect());
         let mut receipts = Vec::new();
-        if limit_of(filter.limit) > usize::from(typing.is_some())
-            && allows_type(filter, room.id(), "m.receipt")
-        {
+        if limit > usize::from(typing.is_some()) && question.filter.wants_receipts {
             receipts = room.receipts(since.unwrap_or_default(), question.upto).await?;
             receipts.retain(|receipt| {
                 is_shown(&receipt.user) && (!receipt.private || receipt.user == question.user)

@@ -7,6 +7,7 @@
 use std::{
     collections::BTreeSet,
     hash::{BuildHasher, RandomState},
+    ops::Range,
     sync::{
         Arc, LazyLock,
         atomic::{AtomicU64, Ordering},
@@ -118,6 +119,10 @@ fn hash((kind, key): (&str, &str)) -> u32 {
     xxh3_64_with_seed(key.as_bytes(), xxh3_64_with_seed(kind.as_bytes(), *SEED)) as u32
 }
 
+fn places_of(block: usize) -> Range<usize> {
+    block * ITEMS_PER_BLOCK..(block + 1) * ITEMS_PER_BLOCK
+}
+
 fn find<T: Item>(items: &[T], key: (&str, &str)) -> Option<usize> {
     items.binary_search_by(|item| item.key().cmp(&key)).ok()
 }
@@ -212,10 +217,28 @@ impl<T: Item> Merged<T> {
         other.iter().for_each(|item| self.remove(item.key()));
     }
 
-    pub(crate) fn retain(&mut self, keep: impl Fn(&T) -> bool) {
-        let shared = self.shared.iter().flat_map(|list| list.items.iter().enumerate());
-        self.left_out.extend(shared.filter(|(_, item)| !keep(item)).map(|(index, _)| index));
+    /// Asks about the items in the order of [`Self::iter`].
+    pub(crate) fn retain(&mut self, mut keep: impl FnMut(&T) -> bool) {
+        for (place, item) in self.shared.iter().flat_map(|list| list.items.iter().enumerate()) {
+            if !self.left_out.contains(&place) && !keep(item) {
+                self.left_out.insert(place);
+            }
+        }
         self.added.retain(|item| keep(item));
+    }
+
+    /// The items that a response must render for itself.
+    pub(crate) fn unshared(&self, splices: bool) -> impl Iterator<Item = &T> {
+        let splices = splices && self.shared.as_ref().is_some_and(|list| !list.blocks.is_empty());
+        let chunks = self.shared_items().chunks(ITEMS_PER_BLOCK).enumerate();
+        let broken = chunks.filter(move |(number, _)| !(splices && self.is_whole(*number)));
+        let places = broken.flat_map(|(number, chunk)| places_of(number).zip(chunk));
+        let kept = places.filter(|(place, _)| !self.left_out.contains(place));
+        kept.map(|(_, item)| item).chain(&self.added)
+    }
+
+    fn is_whole(&self, block: usize) -> bool {
+        self.left_out.range(places_of(block)).next().is_none()
     }
 
     /// Writes the array, splicing each block that is whole and giving other items to `write`.
@@ -223,8 +246,8 @@ impl<T: Item> Merged<T> {
         out.array(|out| {
             let blocks = self.shared.as_ref().map_or(&[][..], |list| &list.blocks);
             for (number, chunk) in self.shared_items().chunks(ITEMS_PER_BLOCK).enumerate() {
-                let places = number * ITEMS_PER_BLOCK..(number + 1) * ITEMS_PER_BLOCK;
-                let whole = self.left_out.range(places.clone()).next().is_none();
+                let (places, whole) = (places_of(number), self.is_whole(number));
+                out.break_if_long();
                 match blocks.get(number) {
                     Some(block) if whole && out.is_at_start() == (number == 0) => out.splice(block),
                     _ => (places.zip(chunk))

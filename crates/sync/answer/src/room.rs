@@ -11,10 +11,8 @@ use halyard_protocol::At;
 use ruma::RoomId;
 
 use crate::{
-    Few, Joined, Merged, Question, RoomSource, Selection, SettingsChange, Shown, Since, Summary,
-    Timeline, allows_event,
-    filter::{allows_all, allows_type, limit_of},
-    list::Item,
+    Few, Filter, Joined, Merged, Question, RoomSource, Selection, SettingsChange, Shown, Since,
+    Summary, Timeline, list::Item,
 };
 
 /// Each takes a read, and an ignored user can send any number.
@@ -148,7 +146,7 @@ async fn left(
     data: Vec<AccountData>,
 ) -> Result<Option<Section>> {
     if question.since == Since::Nothing
-        && (!question.filter.definition.room.include_leave || room.is_forgotten().await?)
+        && (!question.filter.wants_left_rooms || room.is_forgotten().await?)
     {
         return Ok(None);
     }
@@ -245,16 +243,14 @@ impl Stay {
             self.add_members(members);
         }
         let superseded = self.superseded();
-        let filter = &question.filter.definition.room;
-        if !allows_all(&filter.state, room.id()) {
-            self.state.retain(|shown| allows_event(&filter.state, room.id(), &shown.event));
-        }
+        let Filter { state: state_filter, room_data, .. } = question.filter;
+        state_filter.sift_state(room.id(), &mut self.state).await;
         // Account data is sent only with a room that is listed, so earlier writes may be unsent.
         if question.since.position().is_some() && self.continues.is_none() {
             account_data = room.account_data().await?;
         }
-        account_data.retain(|data| allows_type(&filter.account_data, room.id(), &data.kind));
-        account_data.truncate(limit_of(filter.account_data.limit));
+        account_data.retain(|_| room_data.allows_room(room.id()));
+        let account_data = room_data.sift(account_data).await;
         let Self { timeline, state, .. } = self;
         Ok(Contents { timeline, state, superseded, account_data })
     }

@@ -4,11 +4,17 @@ use std::sync::Arc;
 
 use halyard_model::{Cursor, Position, Result};
 
-use crate::{Few, PageToken, Placed, Question, RoomSource, allows_event};
+use crate::{Few, PageToken, Placed, Question, RoomSource};
 
 /// A filter that matches next to nothing must not make one answer read a room's whole history.
 const MOST_EVENTS_SCANNED: usize = 10_000;
 const EVENTS_PER_FURTHER_READ: usize = 256;
+/// Shared out evenly among an answer's rooms, within the bounds below.
+const ALL_ROOMS_BYTES: usize = 128 << 20;
+const FEWEST_BYTES: usize = 256 << 10;
+const MOST_BYTES_SCANNED: usize = 32 << 20;
+/// In a timeline, or a page of history. A thousand ordinary events fit.
+pub const MOST_TIMELINE_BYTES: usize = 4 << 20;
 
 #[derive(Debug)]
 pub struct Timeline {
@@ -32,10 +38,13 @@ impl Timeline {
             let (entry, event) = (&placed.entry, &placed.shown.event);
             !entry.event.backfill
                 && (event.state_key.is_some() || !question.settings.ignores(&event.sender))
-                && allows_event(&question.filter.definition.room.timeline, room.id(), event)
                 && viewer.can_see(entry)
         };
+        let share =
+            (ALL_ROOMS_BYTES / question.rooms.max(1)).clamp(FEWEST_BYTES, MOST_BYTES_SCANNED);
+        let mut sieve = question.filter.timeline.sieve();
         let (mut events, mut scanned) = (Few::new(), 0);
+        let (mut bytes_kept, mut bytes_scanned) = (0, 0);
         let mut before = Cursor::end_of(upto);
         let limited = 'scan: loop {
             // One more than the limit shows whether the limit cuts anything off.
@@ -43,11 +52,13 @@ impl Timeline {
             let stretch = room.timeline(after, before, count).await?;
             scanned += stretch.events.len();
             for placed in stretch.events {
-                let gap = placed.entry.gap;
-                if wanted(&placed) {
-                    if events.len() == limit {
+                let (gap, event) = (placed.entry.gap, &placed.shown.event);
+                bytes_scanned += event.bytes();
+                if wanted(&placed) && sieve.allows(room.id(), event).await {
+                    if events.len() == limit || bytes_kept >= share.min(MOST_TIMELINE_BYTES) {
                         break 'scan true;
                     }
+                    bytes_kept += event.bytes();
                     events.push(placed);
                 }
                 if gap {
@@ -55,7 +66,9 @@ impl Timeline {
                 }
             }
             match stretch.older {
-                Some(older) if scanned < MOST_EVENTS_SCANNED => before = older,
+                Some(older) if scanned < MOST_EVENTS_SCANNED && bytes_scanned < share => {
+                    before = older
+                }
                 older => break older.is_some(),
             }
         };

@@ -7,7 +7,6 @@ use ruma::{DeviceId, OwnedRoomId, UserId};
 
 use crate::{
     DeviceLists, Filter, RoomSource, RoomUpdate, Settings, SettingsChange, Viewer,
-    filter::limit_of,
     room::room_update,
     settings::{PUSH_RULES, default_push_rules},
     source::read_each,
@@ -37,6 +36,8 @@ pub struct Question<'a> {
     pub since: Since,
     pub upto: Position,
     pub full_state: bool,
+    /// How many rooms are looked at.
+    pub rooms: usize,
     pub filter: &'a Filter,
     pub settings: &'a Settings,
 }
@@ -90,8 +91,7 @@ impl<'a> Update<'a> {
         if question.since.position().is_none() && !has_rules {
             account_data.push(default_push_rules(question.user));
         }
-        account_data.retain(|data| question.filter.allows_global_data(&data.kind));
-        account_data.truncate(limit_of(question.filter.definition.account_data.limit));
+        let account_data = question.filter.global_data.sift(account_data).await;
 
         let mut updates = Vec::with_capacity(rooms.len());
         let update = |room: &'a _| {

@@ -15,7 +15,6 @@ use halyard_protocol::{
     accounts::{AcknowledgeToDevice, ReadToDevice},
 };
 use ruma::{DeviceId, OwnedDeviceId};
-use tokio::task::block_in_place;
 
 use crate::{
     Backend,
@@ -27,8 +26,6 @@ use crate::{
     worker::Shared,
 };
 
-/// Rendering this many takes long enough that other deliveries must move to another thread.
-const LONG_ANSWER_ROOMS: usize = 1000;
 const TO_DEVICE_PER_ANSWER: u32 = 100;
 
 pub enum Outcome {
@@ -96,7 +93,7 @@ impl<B: Backend> Poll<'_, B> {
         };
         let data = match own.data {
             Some(data) => data,
-            None => Box::pin(shared.account_data(&frontier, user, after)).await?,
+            None => Box::pin(shared.account_data(&frontier, user, after, None)).await?,
         };
         let messages = match own.owed {
             Owed::Here(messages) => messages,
@@ -126,6 +123,7 @@ impl<B: Backend> Poll<'_, B> {
             since,
             upto,
             full_state: self.params.full_state,
+            rooms: views.len(),
             filter: &filter.filter,
             settings: &own.settings,
         };
@@ -155,10 +153,10 @@ impl<B: Backend> Poll<'_, B> {
             },
             key_counts: &own.key_counts.value,
         };
+        // What was read from the store has been charged for its rendering already.
+        budget::charge(update.weight(&filter.filter).saturating_sub(budget::charged())).await?;
         shared.counters.answers.increment(1);
-        let is_long = update.rooms.len() >= LONG_ANSWER_ROOMS;
-        let render = || response.render(update, self.params.gzip);
-        Ok(Outcome::Answer(if is_long { block_in_place(render) } else { render() }))
+        Ok(Outcome::Answer(response.render(update, self.params.gzip)))
     }
 
     /// Fails if the device is not logged in, even if it was when its poll parked.

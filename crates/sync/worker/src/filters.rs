@@ -8,6 +8,9 @@ use halyard_protocol::accounts::ReadFilter;
 
 use crate::{Backend, memo::Key, user::User, worker::Shared};
 
+/// For each listed name, wildcard and step of a path.
+const NAME_WEIGHT: usize = 48;
+
 pub struct NamedFilter {
     /// A stored filter's id, or a filter's JSON.
     pub name: Option<Box<str>>,
@@ -25,7 +28,9 @@ impl NamedFilter {
     ) -> Result<Arc<Self>> {
         let id = name.filter(|name| !name.starts_with('{'));
         let parse = |json: &str| {
-            let (filter, weight) = (Filter::parse(json)?, size_of::<Self>() + 4 * json.len());
+            let names = json.matches([',', '.', '*']).count();
+            let weight = size_of::<Self>() + 4 * json.len() + NAME_WEIGHT * names;
+            let filter = Filter::parse(json)?;
             Ok((Arc::new(Self { name: name.map(Box::from), filter, weight }), weight))
         };
         let read = || async {

@@ -7,8 +7,8 @@ use halyard_answer::{Few, LONG_LIST, Step};
 use halyard_model::{Position, RoomTotals};
 use halyard_protocol::{At, history::Changes};
 
-/// Roughly the memory that a delta takes, besides its event's content.
-const DELTA_WEIGHT: usize = 700;
+/// Roughly the memory that a delta takes, besides its event.
+const DELTA_WEIGHT: usize = 400;
 
 /// The start of a range that ends at `upto` and is less than twice as long as the one given.
 pub fn widen(after: Position, upto: Position) -> Position {
@@ -27,6 +27,8 @@ pub struct Past {
 pub struct Span {
     first: Position,
     last: Position,
+    /// A read that ends later has folded away more of the same commits, and so makes another step.
+    changes: usize,
 }
 
 impl Past {
@@ -45,7 +47,7 @@ impl Past {
     pub fn weight(&self) -> usize {
         let Changes { deltas, key_changes, .. } = &self.changes;
         let events = deltas.iter().filter_map(|delta| delta.value.new.as_ref());
-        let contents: usize = events.map(|event| event.content.as_str().len()).sum();
+        let contents: usize = events.map(|event| event.bytes()).sum();
         contents + DELTA_WEIGHT * (deltas.len() + key_changes.len())
     }
 
@@ -61,7 +63,7 @@ impl Past {
         within(&self.changes.deltas, span.first.previous(), span.last).len()
     }
 
-    pub fn step(&self, Span { first, last }: Span) -> Step {
+    pub fn step(&self, Span { first, last, .. }: Span) -> Step {
         let deltas = within(&self.changes.deltas, first.previous(), last);
         let rekeyed = within(&self.changes.key_changes, first.previous(), last);
         let deltas = deltas.iter().map(|delta| &delta.value);
@@ -70,8 +72,9 @@ impl Past {
 
     fn span(&self, after: Position, upto: Position) -> Option<Span> {
         let Changes { deltas, key_changes, .. } = &self.changes;
-        let ends = ends(within(deltas, after, upto)).chain(ends(within(key_changes, after, upto)));
-        Some(Span { first: ends.clone().min()?, last: ends.max()? })
+        let (deltas, rekeyed) = (within(deltas, after, upto), within(key_changes, after, upto));
+        let (ends, changes) = (ends(deltas).chain(ends(rekeyed)), deltas.len() + rekeyed.len());
+        Some(Span { first: ends.clone().min()?, last: ends.max()?, changes })
     }
 }
 

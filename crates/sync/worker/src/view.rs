@@ -354,10 +354,8 @@ impl<B: Backend> RoomSource for View<'_, B> {
     }
 
     async fn account_data(&self) -> Result<Vec<AccountData>> {
-        let all = self.shared.account_data(self.frontier, self.user, Position(0));
-        let mut data = Box::pin(all).await?;
-        data.retain(|data| data.room.as_deref() == Some(self.id()));
-        Ok(data)
+        let room = Some(self.room());
+        Box::pin(self.shared.account_data(self.frontier, self.user, Position(0), room)).await
     }
 
     async fn still_shared(

@@ -19,7 +19,7 @@ use halyard_protocol::{
 };
 use metrics::{Counter, Gauge, Histogram, counter, gauge, histogram};
 use parking_lot::RwLock;
-use ruma::{OwnedDeviceId, OwnedUserId, UserId};
+use ruma::{OwnedDeviceId, OwnedRoomId, OwnedUserId, UserId};
 use tokio::sync::{Notify, Semaphore};
 
 use crate::{
@@ -304,8 +304,10 @@ impl<B: Backend> Shared<B> {
         frontier: &Frontier,
         user: &User,
         after: Position,
+        room: Option<OwnedRoomId>,
     ) -> Result<Vec<AccountData>> {
-        let data = self.read(frontier, ReadAccountData { user: user.id.clone(), after }).await?;
+        let data =
+            self.read(frontier, ReadAccountData { user: user.id.clone(), after, room }).await?;
         Ok(data.into_iter().map(|data| data.value).collect())
     }
 }

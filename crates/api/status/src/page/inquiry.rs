@@ -8,7 +8,7 @@ use halyard_model::{Delta, Error, Frontier, Membership, Position, Result, StateK
 use halyard_protocol::{
     At,
     forks::{Outline, ReadOutline},
-    history::{ReadChanges, ReadEvent, RoomOf},
+    history::{ReadDeltas, ReadEvent, RoomOf},
 };
 use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId};
 use serde::Deserialize;
@@ -105,8 +105,8 @@ impl Reader<'_> {
 
     /// Both ends are included.
     async fn deltas(&self, first: Position, last: Position) -> Result<Vec<At<Delta>>> {
-        let query = ReadChanges { room: self.room.clone(), after: first.previous(), upto: last };
-        Ok(self.cluster.read(self.frontier, query).await?.deltas)
+        let query = ReadDeltas { room: self.room.clone(), after: first.previous(), upto: last };
+        self.cluster.read(self.frontier, query).await
     }
 
     async fn member(&self, user: OwnedUserId) -> Result<Member> {

@@ -1,7 +1,7 @@
 //! What a worker asks about an account. Each query is answered as of its horizon.
 
 use halyard_model::{AccountData, Json, KeyCounts, Position, Session, ToDeviceMessage};
-use ruma::{OwnedDeviceId, OwnedUserId};
+use ruma::{OwnedDeviceId, OwnedRoomId, OwnedUserId};
 use serde::{Deserialize, Serialize};
 
 use crate::{At, request};
@@ -36,11 +36,12 @@ pub struct DeviceStatus {
     pub last_to_device: u64,
 }
 
-/// Account data last written after `after`, global and for every room.
+/// Account data last written after `after`, for one room, or else global and for every room.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadAccountData {
     pub user: OwnedUserId,
     pub after: Position,
+    pub room: Option<OwnedRoomId>,
 }
 request!(Query ReadAccountData by user -> Vec<At<AccountData>>);
 

@@ -24,7 +24,7 @@ fn every_range_has_the_last_write_of_each_piece_that_changed_in_it() {
                 expected.retain(|(_, earlier)| earlier.kind != written.kind);
                 expected.push((*position, written.clone()));
             }
-            let query = ReadAccountData { user: ann(), after: history[after].0 };
+            let query = ReadAccountData { user: ann(), after: history[after].0, room: None };
             let found = store.read_at(history[upto].0, query).unwrap();
             let mut found: Vec<_> = found.into_iter().map(|at| (at.position, at.value)).collect();
             found.sort_by_key(|(position, _)| *position);

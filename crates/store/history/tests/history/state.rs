@@ -2,8 +2,9 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use halyard_history::RoomChange;
 use halyard_model::{Delta, Hint, Membership, Position, StateKey};
+use halyard_protocol::At;
 use halyard_protocol::history::{
-    Forget, NoteKeyChange, ReadChanges, ReadHeroes, ReadServers, ReadState, RoomsOf,
+    Forget, NoteKeyChange, ReadChanges, ReadDeltas, ReadHeroes, ReadServers, ReadState, RoomsOf,
 };
 use proptest::prelude::*;
 use serde_json::json;
@@ -13,6 +14,10 @@ use crate::room::{Room, member, room_id, state, user};
 fn members_at(at: Position) -> ReadState {
     let (room, keys) = (room_id(), Vec::new());
     ReadState { room, at, non_members: false, members: true, keys, deleted: true }
+}
+
+fn move_of(Delta { key, old, new }: &Delta) -> (&StateKey, [Option<Membership>; 2]) {
+    (key, [old.as_ref().and_then(|it| it.membership), new.as_ref().and_then(|it| it.membership)])
 }
 
 const USERS: [&str; 9] = ["a", "b", "c", "d", "e", "f:far", "g:far", "h:away", "i:away"];
@@ -67,8 +72,15 @@ proptest! {
 
             for (after, earlier) in &past[..=place] {
                 let changes = room.0.read(ReadChanges { room: room_id(), after: *after, upto: *at })?;
+                let deltas = room.0.read(ReadDeltas { room: room_id(), after: *after, upto: *at })?;
+                let mut last_of_each = deltas.clone();
+                last_of_each.retain(|delta| {
+                    let alike = |other: &&At<Delta>| move_of(&other.value) == move_of(&delta.value);
+                    deltas.iter().rfind(alike) == Some(delta)
+                });
+                prop_assert_eq!(changes.deltas, last_of_each);
                 let mut folded = earlier.clone();
-                for Delta { key, old, new } in changes.deltas.into_iter().map(|delta| delta.value) {
+                for Delta { key, old, new } in deltas.into_iter().map(|delta| delta.value) {
                     let replaced = match new {
                         Some(event) => folded.insert(key, event),
                         None => folded.remove(&key),
@@ -95,6 +107,18 @@ fn a_deleted_member_is_listed_named_in_the_record_and_takes_their_server_along()
     assert!(deleted.iter().map(|(_, last)| last.id.as_str()).eq(["$join1", "$join2"]));
     assert_eq!(room.0.commits(at.previous())[0].1.users, [Hint::of("@bob:here")]);
     assert_eq!(room.0.read(ReadServers { room: room_id() }).unwrap(), ["here"]);
+}
+
+#[test]
+fn however_often_a_member_event_is_rewritten_its_changes_are_the_join_and_the_last() {
+    let mut room = Room::with(&["ann"]);
+    let after = room.0.position();
+    for n in 0..300 {
+        room.send([member(&format!("mal{n}"), "mal", "join")]);
+    }
+    let changes = room.0.read(ReadChanges { room: room_id(), after, upto: room.0.position() });
+    let brought = changes.unwrap().deltas.into_iter().filter_map(|delta| delta.value.new);
+    assert!(brought.map(|event| event.id.to_string()).eq(["$mal0", "$mal299"]));
 }
 
 #[test]

@@ -93,7 +93,8 @@ impl History {
             },
             LoadAccounts: |query| query.users.iter().map(|user| Some(self.account(user, now))).collect(),
             ReadAccountData: |query| {
-                self.data(&query.user, now).filter(|data| data.position > query.after).collect()
+                let data = self.data(&query.user, now).filter(|data| data.position > query.after);
+                data.filter(|data| query.room.is_none() || data.value.room == query.room).collect()
             },
             ReadToDevice: |query| {
                 let after = query.after.max(self.acknowledged.get(&query.device).copied().unwrap_or(0));
@@ -179,6 +180,13 @@ impl History {
                 changes.key_changes.extend(all_at(position, &commit.key_changes));
             }
         }
+        let mut seen = std::collections::HashSet::new();
+        changes.deltas.reverse();
+        changes.deltas.retain(|At { value, .. }| {
+            let old = value.old.as_ref().and_then(|old| old.membership);
+            seen.insert((value.key.clone(), old, value.new.as_ref().and_then(|new| new.membership)))
+        });
+        changes.deltas.reverse();
         changes
     }
 
