@@ -3,6 +3,7 @@
 mod accounts;
 mod backups;
 mod configuration;
+mod folders;
 mod forcing;
 mod load;
 mod lost_history;
