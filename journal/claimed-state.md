@@ -55,9 +55,16 @@ outlier and so suppress it. We ask instead whether the event continues a branch 
 when it is an outlier or less deep than our join. Depth is signed by the author, so a replayer cannot change it. The depth
 of our join is read from current state, so rooms already stored need no new row.
 
-A wrong guess: we narrowed "an outlier that gets its place is late" to those that current state had caught up with, so that
-a planted state event would still reach the timeline. The random histories then broke Ordered at seed 1. So every state
-outlier is late, and only its delta is synced. Messages no longer are.
+## Planted outliers
+
+An outlier that got its place was always late, and so were its parents. Whoever saw an honest event first could cite it
+and keep it out of every sync.
+
+| Option | Result |
+|---|---|
+| Late only if current state has caught up with it | The random histories broke Ordered at seed 1 |
+| Late only if it is a state event | The dishonest simulator hid a message behind one, in 3 of 96 seeds |
+| **Late if a shown event references it or has it in its claimed state, or if it came with our join** | Chosen |
 
 ## Rejoins
 

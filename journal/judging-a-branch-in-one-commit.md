@@ -28,8 +28,8 @@ event enters the timeline, we mark whatever it references that is not there yet,
 those. A marked event that arrives later is backfill. Each id is marked once, and a linear history writes no marks.
 Tips use a second mark in the same way, so a chain of soft-failed events is walked once.
 
-An outlier that later gets its place is always backfill, since it was fetched for a later event. If that later event
-was itself rejected, this keeps the outlier out of sync's timeline without need. Its deltas still arrive.
+An outlier that later gets its place was at first always backfill. [claimed-state.md](claimed-state.md) says why it no
+longer is.
 
 One case cannot be solved: with `A <- B <- C`, if C is shown across a gap and then A comes alone, nothing that we hold
 links them. A is shown live.

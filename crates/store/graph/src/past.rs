@@ -15,13 +15,20 @@ impl Graph<'_> {
     /// for the rest of the request.
     pub(crate) fn is_replay(&self, event: &Node, joined_at: &OnceCell<u64>) -> bool {
         let is_outlier = event.no != 0;
-        let is_current = |slot| self.forest.get(self.head.current, slot) == event.no;
-        if is_outlier && event.slot.is_some_and(is_current) {
+        if is_outlier && self.is_current(event) {
             return true;
         }
         let mut parents = event.pdu.fields.prev_events.iter().filter_map(|id| self.find(id));
         !parents.any(|parent| parent.states.is_some() && !self.is_past(&parent))
-            && (is_outlier || event.pdu.fields.depth < *joined_at.get_or_init(|| self.joined_at()))
+            && (is_outlier || self.precedes_our_join(event, joined_at))
+    }
+
+    pub(crate) fn is_current(&self, event: &Node) -> bool {
+        event.slot.is_some_and(|slot| self.forest.get(self.head.current, slot) == event.no)
+    }
+
+    pub(crate) fn precedes_our_join(&self, event: &Node, joined_at: &OnceCell<u64>) -> bool {
+        event.pdu.fields.depth < *joined_at.get_or_init(|| self.joined_at())
     }
 
     pub(crate) fn is_past(&self, event: &Node) -> bool {

@@ -2,6 +2,8 @@
 //! state. Failing one of the first two rejects an event, and failing the last soft-fails it.
 //! What a server claims or replays is held back further: see `claims` and `past`.
 
+mod late;
+
 use std::{cell::OnceCell, sync::Arc};
 
 use halyard_model::{Error, Json, Membership, Result, SignedEvent};
@@ -13,7 +15,7 @@ use crate::{
     batch::{Arrival, Batch},
     change::{Placement, Shown},
     pdu::Pdu,
-    storage::{EventNo, Marks, State, States, Verdict},
+    storage::{State, States, Verdict},
 };
 
 /// Resolving the tips after each event of a long branch would take quadratic time. Once a turn has
@@ -80,15 +82,11 @@ impl Graph<'_> {
         let order = batch.in_order().ok_or_else(|| {
             Error::invalid_param("the state given for an event holds one of its descendants")
         })?;
-        self.mark_late_arrivals(&batch);
+        let joined_at = OnceCell::new();
+        self.mark_late_arrivals(&batch, &joined_at);
 
         let mut rejected = Vec::from_iter(batch.refused.clone());
-        let mut intake = Intake {
-            batch: &batch,
-            source,
-            present: self.head.current,
-            joined_at: OnceCell::new(),
-        };
+        let mut intake = Intake { batch: &batch, source, present: self.head.current, joined_at };
         for arrival in order {
             if let Verdict::Rejected(reason) = self.take(arrival, &mut intake)? {
                 rejected.push((arrival.pdu.id().clone(), reason));
@@ -273,7 +271,7 @@ impl Graph<'_> {
     fn show(&mut self, event: &Arc<Node>, footing: Footing, intake: &mut Intake) {
         let mut shown = Shown::Never;
         if event.verdict == Verdict::Accepted {
-            let Footing { before, is_past, .. } = footing;
+            let Footing { before, basis, is_past } = footing;
             // The past may tell the estimate of a sender, but replaces nothing in it.
             let slot =
                 event.slot.filter(|it| !is_past || self.forest.get(intake.present, *it) == 0);
@@ -282,7 +280,11 @@ impl Graph<'_> {
                 _ => self.forest.with(intake.present, slot.map(|slot| (slot, event.no))),
             };
             let marks = self.marks(event.id());
-            self.mark_references_late(&event.pdu, marks.precedes.or(Some(event.no)), intake.batch);
+            let mut ancestors = Vec::from_iter(event.pdu.references().cloned());
+            if basis == Basis::Claim && !is_past && matches!(intake.source, Source::Transaction) {
+                ancestors.extend(self.news_in(before));
+            }
+            self.mark_late(ancestors, marks.precedes.or(Some(event.no)), intake.batch);
             if self.apply_redaction(event, intake.present) {
                 shown = match (intake.source, marks.late) {
                     (Source::Backfill(_), _) => Shown::InGap,
@@ -296,43 +298,12 @@ impl Graph<'_> {
         self.placed.push(Placement { event: event.no, shown, gap, ours, transaction: None });
     }
 
-    /// Finds the arrivals that come after something that references them has been shown. A state
-    /// outlier that now gets its place is one, since it was fetched for the sake of a later event.
-    fn mark_late_arrivals(&mut self, batch: &Batch) {
-        for Arrival { pdu, .. } in &batch.arrivals {
-            if self.find(pdu.id()).is_some_and(|outlier| outlier.is_state()) {
-                self.mark(pdu.id(), |marks| marks.late = true);
-            }
-            if let Marks { late: true, precedes, .. } = self.marks(pdu.id()) {
-                self.mark_references_late(pdu, precedes, batch);
-            }
-        }
-    }
-
-    /// Marks all that an event references, through every event that is not in the timeline.
-    fn mark_references_late(&mut self, event: &Arc<Pdu>, precedes: Option<EventNo>, batch: &Batch) {
-        let note = |marks: &mut Marks| {
-            marks.late = true;
-            marks.precedes = marks.precedes.into_iter().chain(precedes).min();
-        };
-        let mut pending = vec![event.clone()];
-        while let Some(event) = pending.pop() {
-            for id in event.references() {
-                let held = self.find(id);
-                if !held.as_ref().is_some_and(|held| held.is_established()) && self.mark(id, note) {
-                    let arriving = || batch.get(id).map(|arrival| arrival.pdu.clone());
-                    pending.extend(held.map(|held| held.pdu.clone()).or_else(arriving));
-                }
-            }
-        }
-    }
-
     /// A repeated handshake is answered like the first, so its event must still hold, and a knock
     /// must still be allowed.
     fn require_standing(&self, id: &EventId) -> Result<()> {
         let current = self.head.current;
         let stands = self.find(id).is_some_and(|event| {
-            event.slot.is_some_and(|slot| self.forest.get(current, slot) == event.no)
+            self.is_current(&event)
                 && (event.pdu.membership != Some(Membership::Knock)
                     || self.check_against(&event, current).is_ok())
         });

@@ -294,12 +294,15 @@ fn a_rejoin_through_a_banned_server_does_not_lift_its_ban() {
 }
 
 #[test]
-fn a_message_that_first_came_as_an_outlier_is_still_shown() {
+fn events_that_first_came_as_outliers_are_still_shown_with_their_parents() {
     let (mut scene, _) = Scene::joined(V11);
+    let parent = scene.history.append(message(ADMIN, "parent"));
+    let topic = scene.history.append(setting(ADMIN, "topic", json!({"topic": "new"})));
     let said = scene.history.append(message(ADMIN, "hello"));
-    let outliers = vec![scene.history.signed(&said)];
+    let outliers = vec![scene.history.signed(&topic), scene.history.signed(&said)];
     scene.receive(ReceiveEvents { outliers, ..scene.history.push(&[]) });
-    assert_eq!(timeline(&scene.push(&[&said]).unwrap()), [&said]);
+    let all = [&parent, &topic, &said];
+    assert_eq!(timeline(&scene.push(&all).unwrap()), all);
 }
 
 /// `old <- Cara joins <- 1 <- 2 <- 3`, beside `old <- Ann joins`.
