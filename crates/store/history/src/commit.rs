@@ -44,15 +44,15 @@ pub fn commit(
     memo: &mut HistoryMemo,
 ) {
     let RoomChange { mut timeline, precedes, gap, deltas, redacted, earlier } = change;
-    if let Some((before, events)) = earlier {
-        gaps::fill(txn, server_name, room, &before, events);
-    }
     let before = memo.totals.unwrap_or_else(|| totals::at(txn, room, THIS_COMMIT));
     let mut body = RoomCommit { gap, ..body_with(room, before) };
     let is_local = |user: &UserId| user.server_name() == server_name;
 
     body.deltas = state::apply(txn, room, deltas);
     // Their audiences are differences from the state that the deltas lead to.
+    if let Some((before, events)) = earlier {
+        gaps::fill(txn, server_name, room, &before, events);
+    }
     gaps::file_late(txn, server_name, room, &mut timeline, &precedes);
     let encryption = StateKey::new("m.room.encryption", "");
     if let Some(delta) = body.deltas.iter().find(|delta| delta.key == encryption) {
