@@ -56,7 +56,10 @@ async fn check_on_a_new_node(seed: u64, adapt: fn(Server) -> Server) -> Result<u
     let cluster = node.start(adapt(Server::new(node.identity.clone()))).await?;
     let mut devices = Vec::new();
     for user in LOCAL_USERS {
-        devices.push(homeserver.register(<&UserId>::try_from(user)?.localpart()).await?);
+        let device = homeserver.register(<&UserId>::try_from(user)?.localpart()).await?;
+        // The history's joins show no name, and the server would add an event to correct them.
+        device.put(&format!("/profile/{user}/displayname"), json!({ "displayname": null })).await?;
+        devices.push(device);
     }
     let checked = check_history(seed, &cluster, &devices).await;
     node.stop().await;
