@@ -64,7 +64,8 @@ and keep it out of every sync.
 |---|---|
 | Late only if current state has caught up with it | The random histories broke Ordered at seed 1 |
 | Late only if it is a state event | The dishonest simulator hid a message behind one, in 3 of 96 seeds |
-| **Late if a shown event references it or has it in its claimed state, or if it came with our join** | Chosen |
+| Late if a shown event references it or has it in its claimed state, or if it came with our join | Ordered broke at seed 1 again: the claim was for a soft-failed event, which a shown one then cited |
+| **The same, also through the claims of hidden ancestors** | Chosen |
 
 ## Rejoins
 

@@ -269,9 +269,19 @@ impl Graph<'_> {
 
     /// Works a placed event into the timeline, and into the estimate of current state.
     fn show(&mut self, event: &Arc<Node>, footing: Footing, intake: &mut Intake) {
+        let marks = self.marks(event.id());
+        if event.verdict == Verdict::Accepted {
+            self.mark_late(
+                self.ancestors_of(event),
+                marks.precedes.or(Some(event.no)),
+                intake.batch,
+            );
+        } else if marks.late {
+            self.mark_late(self.ancestors_of(event), marks.precedes, intake.batch);
+        }
         let mut shown = Shown::Never;
         if event.verdict == Verdict::Accepted {
-            let Footing { before, basis, is_past } = footing;
+            let Footing { before, is_past, .. } = footing;
             // The past may tell the estimate of a sender, but replaces nothing in it.
             let slot =
                 event.slot.filter(|it| !is_past || self.forest.get(intake.present, *it) == 0);
@@ -279,12 +289,6 @@ impl Graph<'_> {
                 Some(states) if before == intake.present && !is_past => states.after,
                 _ => self.forest.with(intake.present, slot.map(|slot| (slot, event.no))),
             };
-            let marks = self.marks(event.id());
-            let mut ancestors = Vec::from_iter(event.pdu.references().cloned());
-            if basis == Basis::Claim && !is_past && matches!(intake.source, Source::Transaction) {
-                ancestors.extend(self.news_in(before));
-            }
-            self.mark_late(ancestors, marks.precedes.or(Some(event.no)), intake.batch);
             if self.apply_redaction(event, intake.present) {
                 shown = match (intake.source, marks.late) {
                     (Source::Backfill(_), _) => Shown::InGap,

@@ -9,7 +9,6 @@ use ruma::OwnedEventId;
 use crate::{
     EventNo, Graph, Marks, Node,
     batch::{Arrival, Batch},
-    storage::State,
 };
 
 impl Graph<'_> {
@@ -29,10 +28,21 @@ impl Graph<'_> {
         }
     }
 
-    /// The events of a state that current state lacks.
-    pub(super) fn news_in(&self, state: State) -> Vec<OwnedEventId> {
-        let changes = self.forest.diff(self.head.current, state).into_iter();
-        changes.filter_map(|slot| Some(self.node_if(slot.new)?.id().clone())).collect()
+    /// What an event references, and what a state claimed for it adds to current state. A state of
+    /// the past is left out, since it may differ in every key.
+    pub(super) fn ancestors_of(&self, event: &Node) -> Vec<OwnedEventId> {
+        let mut ancestors = Vec::from_iter(event.pdu.references().cloned());
+        let is_news_on_claim = || {
+            let caveats = self.caveats(event.id());
+            caveats.is_on_claim && !caveats.is_past
+        };
+        if let Some(states) = event.states.filter(|it| it.before != self.head.current)
+            && is_news_on_claim()
+        {
+            let changes = self.forest.diff(self.head.current, states.before).into_iter();
+            ancestors.extend(changes.filter_map(|slot| Some(self.node_if(slot.new)?.id().clone())));
+        }
+        ancestors
     }
 
     /// Marks these and all that they reference, through every event that is not in the timeline.
@@ -49,9 +59,11 @@ impl Graph<'_> {
         while let Some(id) = pending.pop() {
             let held = self.find(&id);
             if !held.as_ref().is_some_and(|held| held.is_established()) && self.mark(&id, note) {
-                let arriving = || batch.get(&id).map(|arrival| &arrival.pdu);
-                let event = held.as_ref().map(|held| &held.pdu).or_else(arriving);
-                pending.extend(event.iter().flat_map(|event| event.references().cloned()));
+                match (held, batch.get(&id)) {
+                    (Some(held), _) => pending.extend(self.ancestors_of(&held)),
+                    (None, Some(arrival)) => pending.extend(arrival.pdu.references().cloned()),
+                    (None, None) => {}
+                }
             }
         }
     }
