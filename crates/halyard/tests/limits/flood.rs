@@ -10,6 +10,7 @@ use halyard_sim::{Dialect, Launched, escape};
 use serde_json::json;
 
 use crate::{
+    answers::store_account_data,
     raw::{Connection, TRANSACTION, bearer, length},
     serve_under,
 };
@@ -80,5 +81,40 @@ async fn a_flood_of_bodies_is_refused_within_the_cap_while_a_chat_goes_on() -> R
     // The budget is whole again.
     let (line, credentials, body) = &kinds[2];
     assert_eq!(send(line, credentials, body, 0).await?.outcome().await?, "401 M_UNAUTHORIZED");
+    Ok(())
+}
+
+#[tokio::test]
+async fn many_large_answers_at_once_are_built_in_turn_within_the_cap() -> Result<()> {
+    let (server, _remotes) = serve_under(&CAP).await?;
+    let mal = server.homeserver.register("mal").await?;
+    store_account_data(&mal, 50).await?;
+    let headers = [bearer(&mal.access_token)];
+    let sync = async |_| {
+        let mut connection =
+            Connection::begin(&server, "GET /_matrix/client/v3/sync", &headers).await?;
+        connection.skim().await
+    };
+    let answers = try_join_all((0..OF_EACH_KIND).map(sync)).await?;
+    let is_whole = |(status, bytes): &(u16, u64)| *status == 200 && *bytes > 50_000_000;
+    assert!(answers.iter().any(is_whole), "{answers:?}");
+    assert!(answers.iter().all(|answer| is_whole(answer) || answer.0 == 429), "{answers:?}");
+    assert!(peak_mib(&server)? < 2048);
+    Ok(())
+}
+
+#[tokio::test]
+async fn many_large_answers_of_another_server_are_parsed_in_turn_within_the_cap() -> Result<()> {
+    let (server, remotes) = serve_under(&CAP).await?;
+    let mal = server.homeserver.register("mal").await?;
+    // About others than were asked for, so it is parsed and then dropped.
+    let users = (0..60_000).map(|n| (format!("@{n}:b"), json!({"a": {}})));
+    let keys = json!({"device_keys": users.collect::<serde_json::Map<_, _>>()});
+    remotes.get("far.test")?.answer("/v1/user/keys/query", keys);
+    let wanted = json!({"device_keys": {"@bob:far.test": []}, "timeout": 60_000});
+    let query = async |_| mal.post("/keys/query", wanted.clone()).await;
+    let answers = try_join_all((0..OF_EACH_KIND).map(query)).await?;
+    assert!(answers.iter().any(|answer| answer["failures"] == json!({})), "{answers:?}");
+    assert!(peak_mib(&server)? < 1024, "{}", peak_mib(&server)?);
     Ok(())
 }

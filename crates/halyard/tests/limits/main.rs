@@ -1,5 +1,6 @@
 //! Every limit in `docs/limits.md`, met from outside.
 
+mod answers;
 mod flood;
 mod raw;
 mod sizes;

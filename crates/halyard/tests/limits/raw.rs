@@ -40,13 +40,26 @@ impl Connection {
         Ok(crate::outcome(&timeout(PATIENCE, self.reply()).await??))
     }
 
-    async fn reply(&mut self) -> Result<Reply> {
+    /// The status and length of the next response, which is not kept.
+    pub async fn skim(&mut self) -> Result<(u16, u64)> {
+        let (status, length) = timeout(PATIENCE, self.head()).await??;
+        Ok((
+            status,
+            tokio::io::copy(&mut (&mut self.0).take(length), &mut tokio::io::sink()).await?,
+        ))
+    }
+
+    async fn head(&mut self) -> Result<(u16, u64)> {
         let mut head = String::new();
         while self.0.read_line(&mut head).await? > "\r\n".len() {}
         let status = head.split(' ').nth(1).context("closed without an answer")?.parse()?;
         let length = head.lines().find_map(|line| line.strip_prefix("content-length: "));
-        let mut body = Vec::new();
-        (&mut self.0).take(length.map_or(Ok(u64::MAX), str::parse)?).read_to_end(&mut body).await?;
+        Ok((status, length.map_or(Ok(u64::MAX), str::parse)?))
+    }
+
+    async fn reply(&mut self) -> Result<Reply> {
+        let ((status, length), mut body) = (self.head().await?, Vec::new());
+        (&mut self.0).take(length).read_to_end(&mut body).await?;
         Ok(Reply { status, body: serde_json::from_slice(&body).unwrap_or_default() })
     }
 }

@@ -1,0 +1,97 @@
+//! Large answers, and requests that are much work.
+
+use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+use halyard_sim::{Device, Dialect, Launch, Launched, Remotes, Topology, escape};
+use serde_json::{Value, json};
+
+use crate::serve_under;
+
+/// Workers and the store in processes of their own.
+const APART: Topology = Topology::Cluster { log: 1, store: 1, relay: 0, sync: 2 };
+const EVENT_BYTES: usize = 60_000;
+
+async fn cluster() -> Result<Launched> {
+    let remotes = Remotes::start(&["far.test"]).await?;
+    Launch::new(env!("CARGO_BIN_EXE_halyard"), APART).start(&remotes).await
+}
+
+async fn repeat<T>(times: usize, write: impl AsyncFn(usize) -> Result<T>) -> Result<()> {
+    stream::iter(0..times)
+        .map(|n| write(n))
+        .buffer_unordered(8)
+        .try_for_each(async |_| Ok(()))
+        .await
+}
+
+fn list(events: &Value) -> Result<&Vec<Value>> {
+    events.as_array().context("no list")
+}
+
+/// In pieces of a million bytes.
+pub async fn store_account_data(owner: &Device, pieces: usize) -> Result<()> {
+    let filler = "x".repeat(1_000_000);
+    let path = |n| format!("/user/{}/account_data/piece.{n}", escape(&owner.user_id));
+    repeat(pieces, async |n| owner.put(&path(n), json!({"filler": filler})).await).await
+}
+
+#[tokio::test]
+async fn account_data_of_140_mb_reaches_an_initial_sync_on_a_cluster() -> Result<()> {
+    let server = cluster().await?;
+    let ann = server.homeserver.register("ann").await?;
+    store_account_data(&ann, 140).await?;
+    let synced = ann.get("/sync").await?;
+    let data = list(&synced["account_data"]["events"])?.iter();
+    let lengths = data.filter_map(|data| data["content"]["filler"].as_str()).map(str::len);
+    assert_eq!(lengths.sum::<usize>(), 140_000_000);
+    Ok(())
+}
+
+#[tokio::test]
+async fn state_and_backups_that_need_a_larger_allowance_come_whole() -> Result<()> {
+    let server = cluster().await?;
+    let ann = server.homeserver.register("ann").await?;
+    let (room, filler) = (ann.create_room(json!({})).await?, "x".repeat(EVENT_BYTES));
+    let set =
+        async |n: usize| ann.set_state(&room, "big", &n.to_string(), json!({"a": filler})).await;
+    repeat(80, set).await?;
+    let mut syncer = ann.via(1).syncer(Dialect::StateAfter, false);
+    syncer.sync().await?;
+    syncer.check_state(&room).await?;
+    assert_eq!(ann.state(&room).await?.iter().filter(|event| event["type"] == "big").count(), 80);
+
+    let algorithm = json!({"algorithm": "m.megolm_backup.v1.curve25519-aes-sha2", "auth_data": {}});
+    ann.post("/room_keys/version", algorithm).await?;
+    let key = json!({
+        "first_message_index": 0, "forwarded_count": 0, "is_verified": true,
+        "session_data": {"ciphertext": filler},
+    });
+    let path = |n| format!("/room_keys/keys/{}/{n}?version=1", escape(&room));
+    repeat(80, async |n| ann.put(&path(n), key.clone()).await).await?;
+    let restored = ann.get("/room_keys/keys?version=1").await?;
+    let sessions = restored["rooms"][&room]["sessions"].as_object().context("no sessions")?;
+    assert!(sessions.len() == 80 && sessions.values().all(|restored| *restored == key));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_timeline_and_a_page_stop_at_4_mib_and_paging_gets_the_rest() -> Result<()> {
+    let (server, _remotes) = serve_under(&[]).await?;
+    let ann = server.homeserver.register("ann").await?;
+    let (room, filler) = (ann.create_room(json!({})).await?, "x".repeat(EVENT_BYTES));
+    repeat(160, async |_| ann.say(&room, &filler).await).await?;
+    let synced = ann.syncer(Dialect::StateAfter, false).with_limit(1000).sync().await?;
+    let timeline = &synced["rooms"]["join"][&room]["timeline"];
+    assert_eq!((list(&timeline["events"])?.len(), &timeline["limited"]), (70, &json!(true)));
+
+    let (mut from, mut messages) = (timeline["prev_batch"].clone(), Vec::new());
+    while let Some(token) = from.as_str() {
+        let path = format!("/rooms/{}/messages?dir=b&limit=1000&from={token}", escape(&room));
+        let page = ann.get(&path).await?;
+        let is_message = |event: &&Value| event["type"] == "m.room.message";
+        messages.push(list(&page["chunk"])?.iter().filter(is_message).count());
+        from = page["end"].clone();
+    }
+    assert_eq!(messages, [70, 20]);
+    Ok(())
+}
