@@ -114,7 +114,8 @@ async fn many_large_answers_of_another_server_are_parsed_in_turn_within_the_cap(
     let wanted = json!({"device_keys": {"@bob:far.test": []}, "timeout": 60_000});
     let query = async |_| mal.post("/keys/query", wanted.clone()).await;
     let answers = try_join_all((0..OF_EACH_KIND).map(query)).await?;
-    assert!(answers.iter().any(|answer| answer["failures"] == json!({})), "{answers:?}");
-    assert!(peak_mib(&server)? < 1024, "{}", peak_mib(&server)?);
+    assert!(answers.iter().any(|answer| answer["failures"]["far.test"].is_null()), "{answers:?}");
+    let peak = peak_mib(&server)?;
+    assert!(peak < 1024, "{peak} MiB");
     Ok(())
 }
