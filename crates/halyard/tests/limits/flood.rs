@@ -2,12 +2,16 @@
 
 #![cfg(target_os = "linux")]
 
-use std::{collections::BTreeSet, fs};
+use std::{collections::BTreeSet, fs, sync::Arc};
 
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
-use halyard_sim::{Dialect, Launched, escape};
+use halyard_sim::{Dialect, Launch, Launched, Method, Remotes, Topology, escape};
 use serde_json::json;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpListener,
+};
 
 use crate::{
     answers::store_account_data,
@@ -103,19 +107,39 @@ async fn many_large_answers_at_once_are_built_in_turn_within_the_cap() -> Result
     Ok(())
 }
 
+/// Gives every request the same answer, far quicker than a simulated server could.
+async fn answer_with(listener: TcpListener, body: String) -> Result<()> {
+    let head = format!("HTTP/1.1 200 OK\r\nconnection: close\r\n{}\r\n\r\n", length(body.len()));
+    let response = Arc::new(head + &body);
+    loop {
+        let ((mut socket, _), response) = (listener.accept().await?, response.clone());
+        tokio::spawn(async move {
+            socket.read_u8().await?;
+            socket.write_all(response.as_bytes()).await?;
+            tokio::io::copy(&mut socket, &mut tokio::io::sink()).await
+        });
+    }
+}
+
 #[tokio::test]
 async fn many_large_answers_of_another_server_are_parsed_in_turn_within_the_cap() -> Result<()> {
-    let (server, remotes) = serve_under(&CAP).await?;
+    let listener = TcpListener::bind("127.0.0.1:0").await?;
+    let mut launch = Launch::new(env!("CARGO_BIN_EXE_halyard"), Topology::Serve);
+    launch.wrapper = CAP.map(Into::into).into();
+    launch.flags = vec!["--peer".into(), format!("big.test=http://{}", listener.local_addr()?)];
+    let server = launch.start(&Remotes::start(&["far.test"]).await?).await?;
+    // About other users than were asked for, so it is parsed and then dropped.
+    let users: String = (0..200_000).map(|n| format!(r#""@{n}:b":{{"a":{{}}}},"#)).collect();
+    tokio::spawn(answer_with(listener, format!(r#"{{"device_keys":{{{users}"@b:b":{{}}}}}}"#)));
+
     let mal = server.homeserver.register("mal").await?;
-    // About others than were asked for, so it is parsed and then dropped.
-    let users = (0..60_000).map(|n| (format!("@{n}:b"), json!({"a": {}})));
-    let keys = json!({"device_keys": users.collect::<serde_json::Map<_, _>>()});
-    remotes.get("far.test")?.answer("/v1/user/keys/query", keys);
-    let wanted = json!({"device_keys": {"@bob:far.test": []}, "timeout": 60_000});
-    let query = async |_| mal.post("/keys/query", wanted.clone()).await;
-    let answers = try_join_all((0..OF_EACH_KIND).map(query)).await?;
-    assert!(answers.iter().any(|answer| answer["failures"]["far.test"].is_null()), "{answers:?}");
+    let query = async |timeout_ms: u32| {
+        let wanted = json!({"device_keys": {"@bob:big.test": []}, "timeout": timeout_ms});
+        mal.request_once(Method::POST, "/keys/query", Some(&wanted)).await?.ok()
+    };
+    try_join_all((0..OF_EACH_KIND).map(|_| query(4000))).await?;
+    assert_eq!(query(60_000).await?["failures"]["big.test"], json!(null));
     let peak = peak_mib(&server)?;
-    assert!(peak < 1024, "{peak} MiB");
+    assert!(peak < 1536, "{peak} MiB");
     Ok(())
 }
