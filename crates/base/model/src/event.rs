@@ -64,8 +64,11 @@ pub struct Event {
 impl Event {
     /// Roughly its length as JSON.
     pub fn bytes(&self) -> usize {
-        let Unsigned { prev_content, redacted_because, stripped_state, .. } = &self.unsigned;
-        let parts = [prev_content, redacted_because, stripped_state].into_iter().flatten();
+        let Unsigned { prev_content, redacted_because, .. } = &self.unsigned;
+        let parts =
+            [prev_content.as_ref(), redacted_because.as_ref(), self.unsigned.stripped_state()]
+                .into_iter()
+                .flatten();
         300 + parts.chain([&self.content]).map(|json| json.as_str().len()).sum::<usize>()
     }
 
@@ -84,8 +87,25 @@ pub struct Unsigned {
     pub redacted_because: Option<Json>,
     /// Shown only to the device that sent the event.
     pub transaction: Option<Transaction>,
+    pub member: MemberExtra,
+}
+
+/// What a member event may bring besides. The first two variants are stored as an `Option` is.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MemberExtra {
+    #[default]
+    None,
     /// On an invite or knock in a room whose state we lack: the stripped events that came with it.
-    pub stripped_state: Option<Json>,
+    StrippedState(Json),
+    /// The sender of the event that it replaces.
+    PrevSender(OwnedUserId),
+}
+
+impl Unsigned {
+    pub fn stripped_state(&self) -> Option<&Json> {
+        let MemberExtra::StrippedState(events) = &self.member else { return None };
+        Some(events)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -91,6 +91,7 @@ async fn open(kind: Kind, archive: &Path) -> Result<()> {
             continue;
         }
         let now = ann.call(Method::GET, &path, None).await?;
+        let [then, now] = [then, now].map(without_overridden_state);
         ensure!(covers(&now, &then), "GET {path} gave\n{then}\nand now gives\n{now}");
     }
     for (path, body, then) in kept.queries {
@@ -101,6 +102,21 @@ async fn open(kind: Kind, archive: &Path) -> Result<()> {
         writers.carry_on(&server.homeserver).await?;
     }
     story::carry_on(&ann, &kept.room).await
+}
+
+/// Leaves out of a sync's `state` the keys that its timeline goes on to set. Version 0.1.0 gave
+/// them their values at the timeline's end, where the spec wants those at its start.
+fn without_overridden_state(mut answer: Value) -> Value {
+    let key = |event: &Value| (event["type"].clone(), event["state_key"].clone());
+    let rooms = answer.pointer_mut("/rooms/join").and_then(Value::as_object_mut);
+    for room in rooms.into_iter().flat_map(|rooms| rooms.values_mut()) {
+        let set: Vec<_> =
+            room["timeline"]["events"].as_array().into_iter().flatten().map(key).collect();
+        if let Some(state) = room.pointer_mut("/state/events").and_then(Value::as_array_mut) {
+            state.retain(|event| !set.contains(&key(event)));
+        }
+    }
+    answer
 }
 
 async fn ensure_cut_off(ann: &Device, path: &str) -> Result<()> {

@@ -2,11 +2,11 @@
 
 use anyhow::Result;
 use halyard_sim::{Device, Dialect, Draft, Section, escape};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::{
-    story::{BOB, MEMBER, Story, list},
-    watchers::{LONG_POLL, Watchers, each},
+    story::{BOB, MEMBER, Story, ids, list},
+    watchers::{LONG_POLL, Seen, Watchers, each},
 };
 
 async fn announce_new_device(s: &Story, user: &str) -> Result<()> {
@@ -18,6 +18,12 @@ async fn announce_new_device(s: &Story, user: &str) -> Result<()> {
 async fn ignore(device: &Device, user: &str) -> Result<()> {
     let path = format!("/user/{}/account_data/m.ignored_user_list", escape(&device.user_id));
     device.put(&path, json!({ "ignored_users": { user: {} } })).await.map(drop)
+}
+
+/// The user's last member event in a response.
+fn own_event<'a>(seen: &'a Seen, room: &str, user: &str) -> &'a Value {
+    let mut events = seen.state(room).iter().chain(seen.timeline(room));
+    events.rfind(|event| event["state_key"] == user).unwrap_or(&Value::Null)
 }
 
 /// While she is out, her server hears nothing of Bob's devices.
@@ -161,5 +167,85 @@ async fn a_tag_from_before_the_join_comes_with_the_room() -> Result<()> {
 
     let tag = json!([{ "type": "m.tag", "content": { "tags": { "u.work": {} } } }]);
     each(alice.sync().await?, |seen| seen.room(&room)["account_data"]["events"] == tag);
+    Ok(())
+}
+
+#[tokio::test]
+async fn typing_that_a_restart_forgot_is_ended_once() -> Result<()> {
+    let mut s = Story::once().await?;
+    let mut alice = Watchers::start(&s.alice, 10).await?;
+    let typists = |seen: &Seen| seen.room(&s.room)["ephemeral"]["events"][0]["content"].clone();
+    let typing = s.path(&format!("typing/{}", escape(&s.olive.user_id)));
+    s.olive.put(&typing, json!({ "typing": true, "timeout": 60_000 })).await?;
+    each(alice.sync().await?, |seen| typists(seen) == json!({ "user_ids": [s.olive.user_id] }));
+
+    s.server.restart().await?;
+
+    each(alice.sync().await?, |seen| typists(seen) == json!({ "user_ids": [] }));
+    each(alice.sync().await?, |seen| seen.room(&s.room).is_null());
+    Ok(())
+}
+
+#[tokio::test]
+async fn classic_state_is_the_state_at_the_timelines_start() -> Result<()> {
+    let s = Story::once().await?;
+    let named =
+        |name| Draft::state(BOB, MEMBER, BOB, json!({ "membership": "join", "displayname": name }));
+    let behind = Watchers::start(&s.alice, 3).await?;
+    let old = s.remote(named("Old"), &[&s.base]).await?;
+    let mut up_to_date = Watchers::start(&s.alice, 3).await?;
+
+    let first = s.remote(Draft::message(BOB, "before"), &[&old]).await?;
+    let new = s.remote(named("New"), &[&first]).await?;
+    let last = s.remote(Draft::message(BOB, "after"), &[&new]).await?;
+
+    let holds = |seen: &Seen, start: Option<&String>| {
+        let bob = seen.state(&s.room).iter().filter(|event| event["state_key"] == BOB);
+        let wanted = if seen.dialect == Dialect::Classic { start } else { Some(&new) };
+        ids(seen.timeline(&s.room)) == [&first, &new, &last]
+            && bob.map(|event| event["event_id"].as_str()).eq(wanted.map(|id| Some(&**id)))
+    };
+    for mut alice in [Watchers::new(&s.alice, 3), behind] {
+        each(alice.sync().await?, |seen| holds(seen, Some(&old)));
+        alice.check_state(&s.room).await?;
+    }
+    // Only a lazy client may lack the old event.
+    each(up_to_date.sync().await?, |seen| holds(seen, seen.lazy.then_some(&old)));
+    Ok(())
+}
+
+/// matrix-js-sdk files an accepted direct chat under `prev_sender`.
+#[tokio::test]
+async fn a_join_names_who_sent_the_invite() -> Result<()> {
+    let s = Story::once().await?;
+    let direct = json!({ "is_direct": true, "invite": [s.alice.user_id] });
+    let (near, far) = (s.olive.create_room(direct).await?, s.far.create_room(BOB, "12", "invite")?);
+    s.far.invite(&far, BOB, &s.alice.user_id).await?;
+    let mut alice = Watchers::start(&s.alice, 10).await?;
+
+    for (room, inviter) in [(&near, &*s.olive.user_id), (&far, BOB)] {
+        s.alice.join(room).await?;
+        each(alice.sync().await?, |seen| {
+            let unsigned = &own_event(seen, room, &s.alice.user_id)["unsigned"];
+            unsigned["prev_sender"] == inviter && unsigned["prev_content"]["membership"] == "invite"
+        });
+    }
+    Ok(())
+}
+
+/// Clients tell a refusal from a kick by `prev_content`.
+#[tokio::test]
+async fn a_leave_from_a_room_that_we_are_not_in_says_what_it_replaces() -> Result<()> {
+    let s = Story::once().await?;
+    let room = s.far.create_room(BOB, "12", "invite")?;
+    let invite = s.far.invite(&room, BOB, &s.alice.user_id).await?;
+    let mut alice = Watchers::start(&s.alice, 10).await?;
+
+    s.far.send(&room, Draft::member(BOB, &s.alice.user_id, "leave")).await?;
+
+    each(alice.poll(LONG_POLL).await?, |seen| {
+        let unsigned = &own_event(seen, &room, &s.alice.user_id)["unsigned"];
+        unsigned["replaces_state"] == invite && unsigned["prev_content"]["membership"] == "invite"
+    });
     Ok(())
 }

@@ -3,7 +3,7 @@
 use std::{collections::HashMap, sync::Arc};
 
 use halyard_model::{
-    Delta, Event, Json, Membership, Replaced, TimelineEvent, Transaction, Unsigned,
+    Delta, Event, Json, MemberExtra, Membership, Replaced, TimelineEvent, Transaction, Unsigned,
 };
 use itertools::Itertools;
 use ruma::{OwnedEventId, OwnedServerName};
@@ -163,6 +163,15 @@ impl Graph<'_> {
         let before = node.states.map(|states| states.before).or(out_of_band);
         let previous = before.zip(node.slot).and_then(|(state, slot)| self.at_slot(state, slot));
         let previous = previous.filter(|previous| previous.id() != node.id());
+        let member = match (&self.stripped_state, &previous) {
+            (Some(events), _) if node.verdict == Verdict::OutOfBand => {
+                MemberExtra::StrippedState(events.clone())
+            }
+            (_, Some(previous)) if pdu.membership.is_some() => {
+                MemberExtra::PrevSender(previous.pdu.fields.sender.clone())
+            }
+            _ => MemberExtra::None,
+        };
         Event {
             id: pdu.id().clone(),
             sender: pdu.fields.sender.clone(),
@@ -180,10 +189,7 @@ impl Graph<'_> {
                     .redacted_by
                     .map(|redaction| self.as_cause(&self.node(redaction), node)),
                 transaction: None,
-                stripped_state: self
-                    .stripped_state
-                    .clone()
-                    .filter(|_| node.verdict == Verdict::OutOfBand),
+                member,
             },
         }
     }

@@ -27,6 +27,13 @@ pub struct Dialect {
     pub unstable: bool,
 }
 
+impl Dialect {
+    /// The client applies `state` and then the timeline's state events.
+    pub fn trusts_timeline(self) -> bool {
+        self == Self::default()
+    }
+}
+
 pub struct Response<'a> {
     pub question: &'a Question<'a>,
     pub dialect: Dialect,
@@ -40,7 +47,7 @@ impl Response<'_> {
     pub fn render(&self, mut update: Update, accepts_gzip: bool) -> Body {
         let mut out = Writer::with_capacity(256 + ROOM_BYTES * update.rooms.len());
         out.object(|out| {
-            out.field("next_batch").plain(&self.tokens.print_sync(self.next_batch));
+            out.field("next_batch").plain(&self.tokens.print_sync(&self.next_batch));
             if self.question.since == Since::LostEpoch {
                 out.field("org.halyard.reset").raw("true");
             }
@@ -102,8 +109,8 @@ impl Response<'_> {
     /// A client without `state_after` applies `state` and then the timeline's state events, so
     /// those that would leave it with a wrong value are kept out of its timeline.
     fn contents(&self, out: &mut Writer, room: &RoomId, contents: &mut Contents) {
-        let Contents { timeline, state, superseded, account_data: data } = contents;
-        let trusts_timeline = self.dialect == Dialect::default();
+        let Contents { timeline, state, superseded, state_at_start, account_data: data } = contents;
+        let trusts_timeline = self.dialect.trusts_timeline();
         let shown = (timeline.events.iter().zip(superseded.iter()))
             .filter(|(_, superseded)| !(trusts_timeline && **superseded))
             .map(|(placed, _)| placed);
@@ -118,10 +125,11 @@ impl Response<'_> {
             let start = first.map_or(timeline.end, |first| PageToken::before(first.entry.cursor));
             out.field("prev_batch").plain(&self.tokens.print_page(start, self.frontier));
         });
-        if trusts_timeline && !timeline.limited {
+        if trusts_timeline {
             for event in shown.map(|placed| &placed.shown.event) {
                 event.state_key.iter().for_each(|key| state.remove((&event.kind, key)));
             }
+            state.extend(state_at_start.iter().cloned());
         }
         let names = [
             ("state", trusts_timeline),
@@ -185,7 +193,7 @@ fn account_data(out: &mut Writer, data: &[AccountData]) {
 
 fn stripped(out: &mut Writer, name: &'static str, preview: &Preview) {
     events(out, name, |out| {
-        let brought = preview.own_member.event.unsigned.stripped_state.as_ref();
+        let brought = preview.own_member.event.unsigned.stripped_state();
         let brought: Option<Vec<&RawValue>> = brought.map(Json::parse).and_then(Result::ok);
         brought.iter().flatten().for_each(|event| out.element().raw(event.get()));
         preview.state.iter().for_each(|shown| write_stripped(out.element().text(), &shown.event));

@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
-use halyard_model::{Event, Json, Membership, Replaced, StateKey, Unsigned};
+use halyard_model::{Event, Json, MemberExtra, Membership, Replaced, StateKey, Unsigned};
 use ruma::{DeviceId, RoomId, UserId};
 use serde_json::value::RawValue;
 
@@ -160,6 +160,9 @@ fn write_event(
             }
             if let Some(content) = &unsigned.prev_content {
                 out.field("prev_content").raw(content.as_str());
+            }
+            if let MemberExtra::PrevSender(sender) = &unsigned.member {
+                out.field("prev_sender").value(sender);
             }
             if let Some(redaction) = &unsigned.redacted_because {
                 out.field("redacted_because").raw(redaction.as_str());

@@ -6,7 +6,9 @@ use halyard_model::{Count, Position, Receipt, Result, RoomTotals};
 use ruma::{OwnedEventId, OwnedUserId};
 use serde_json::Value;
 
-use crate::{Merged, Question, RoomSource, Selection, SettingsChange, Shown, list::Item};
+use crate::{
+    Merged, Question, RoomSource, Selection, SettingsChange, Shown, list::Item, typing::typists,
+};
 
 const MOST_HEROES: usize = 5;
 
@@ -57,14 +59,8 @@ impl Joined {
         let limit = if filter.allows_room(room.id()) { filter.limit } else { 0 };
         let is_shown =
             |user: &OwnedUserId| !question.settings.ignores(user) && filter.allows_sender(user);
-        let typing = room
-            .typing()
-            .filter(|typing| {
-                let is_anyone_typing = || typing.value.clone().next().is_some();
-                since.map_or_else(is_anyone_typing, |since| typing.position > since)
-            })
-            .filter(|_| limit > 0 && question.filter.wants_typing)
-            .map(|typing| typing.value.filter(|user| is_shown(user)).cloned().collect());
+        let typing = typists(question, room, since, is_shown)
+            .filter(|_| limit > 0 && question.filter.wants_typing);
         let mut receipts = Vec::new();
         if limit > usize::from(typing.is_some()) && question.filter.wants_receipts {
             receipts = room.receipts(since.unwrap_or_default(), question.upto).await?;

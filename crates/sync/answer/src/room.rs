@@ -12,7 +12,7 @@ use ruma::RoomId;
 
 use crate::{
     Few, Filter, Joined, Merged, Question, RoomSource, Selection, SettingsChange, Shown, Since,
-    Summary, Timeline, list::Item,
+    Summary, Timeline, list::Item, start::state_at_start,
 };
 
 /// Each takes a read, and an ignored user can send any number.
@@ -48,6 +48,9 @@ pub struct Contents {
     /// For each timeline event: it is a state event, and the current value of its key is neither
     /// it nor a later one of them. Applying it would corrupt a client's state.
     pub superseded: Few<bool>,
+    /// If the question asks: for the keys that the other timeline events change, their values at
+    /// the first of those events, unless the device holds them.
+    pub state_at_start: Merged<Arc<Shown>>,
     pub account_data: Vec<AccountData>,
 }
 
@@ -171,7 +174,7 @@ async fn preview(
     moved_at: Position,
 ) -> Result<Preview> {
     let mut state = Vec::new();
-    if own_member.event.unsigned.stripped_state.is_none() {
+    if own_member.event.unsigned.stripped_state().is_none() {
         state.extend_from_slice(room.state(moved_at, Selection::Outline).await?.items());
         if own_member.event.sender != question.user {
             state.extend(room.members(moved_at, &[own_member.event.sender.as_str()]).await?);
@@ -243,8 +246,10 @@ impl Stay {
             self.add_members(members);
         }
         let superseded = self.superseded();
+        let mut state_at_start = self.state_at_start(question, room, &superseded).await?;
         let Filter { state: state_filter, room_data, .. } = question.filter;
         state_filter.sift_state(room.id(), &mut self.state).await;
+        state_filter.sift_state(room.id(), &mut state_at_start).await;
         // Account data is sent only with a room that is listed, so earlier writes may be unsent.
         if question.since.position().is_some() && self.continues.is_none() {
             account_data = room.account_data().await?;
@@ -252,7 +257,23 @@ impl Stay {
         account_data.retain(|_| room_data.allows_room(room.id()));
         let account_data = room_data.sift(account_data).await;
         let Self { timeline, state, .. } = self;
-        Ok(Contents { timeline, state, superseded, account_data })
+        Ok(Contents { timeline, state, superseded, state_at_start, account_data })
+    }
+
+    async fn state_at_start(
+        &self,
+        question: &Question<'_>,
+        room: &impl RoomSource,
+        superseded: &[bool],
+    ) -> Result<Merged<Arc<Shown>>> {
+        let events = self.timeline.events.iter().zip(superseded);
+        let applied = events.filter(|(_, superseded)| !**superseded).map(|(placed, _)| &**placed);
+        let changes_state = applied.clone().any(|placed| placed.shown.event.state_key.is_some());
+        if !(question.wants_state_at_start && changes_state && self.at.is_some()) {
+            return Ok(Merged::default());
+        }
+        let (applied, held): (Few<_>, _) = (applied.collect(), self.continues);
+        Box::pin(state_at_start(question, room, &applied, held.filter(|_| !self.is_whole))).await
     }
 
     fn add_members(&mut self, members: impl IntoIterator<Item = Arc<Shown>>) {

@@ -6,8 +6,11 @@
 //! carries the era of its position, which shows whether the history that it points into was lost.
 
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
-use halyard_model::{Cursor, Era, Error, Frontier, Position, Result};
+use halyard_model::{Cursor, Era, Error, Frontier, Hint, Position, Result};
 use ruma::{DeviceId, UserId};
+use smallvec::SmallVec;
+
+use crate::{TypingRooms, typing::MOST_TYPING_ROOMS};
 
 const VERSION: char = '1';
 const SYNC: char = 's';
@@ -15,13 +18,14 @@ const PAGE: char = 't';
 const CHECKSUM_BYTES: usize = 8;
 
 /// What a device has been given so far.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SyncToken {
     pub era: Era,
     pub position: Position,
     /// The number of the last to-device message that `device` was sent.
     pub to_device: u64,
     pub device: DeviceTag,
+    pub typing_rooms: TypingRooms,
 }
 
 /// A hash of a user and a device, so that a borrowed token acknowledges no to-device message.
@@ -71,26 +75,29 @@ pub struct Tokens {
     key: [u8; 32],
 }
 
+/// In a sync token, any number of hints follow these.
 type Fields = [u64; 4];
+type Bytes = SmallVec<[u8; 64]>;
 
 impl Tokens {
     pub fn new(cluster_secret: &[u8; 32]) -> Self {
         Self { key: blake3::derive_key("halyard token checksum 1", cluster_secret) }
     }
 
-    pub fn print_sync(&self, token: SyncToken) -> String {
-        self.print(SYNC, [token.era.0, token.position.0, token.to_device, token.device.0])
+    pub fn print_sync(&self, token: &SyncToken) -> String {
+        let fields = [token.era.0, token.position.0, token.to_device, token.device.0];
+        self.print(SYNC, fields, token.typing_rooms.hints())
     }
 
     pub fn parse_sync(&self, text: &str) -> Result<SyncToken> {
-        let [era, position, to_device, device] = self.parse(SYNC, text)?;
+        let ([era, position, to_device, device], typing_rooms) = self.parse(SYNC, text)?;
         let (era, position, device) = (Era(era), Position(position), DeviceTag(device));
-        Ok(SyncToken { era, position, to_device, device })
+        Ok(SyncToken { era, position, to_device, device, typing_rooms })
     }
 
     pub fn print_page(&self, token: PageToken, frontier: &Frontier) -> String {
         let Cursor { position, index } = token.0;
-        self.print(PAGE, [frontier.era_at(position).0, position.0, index.cast_unsigned(), 0])
+        self.print(PAGE, [frontier.era_at(position).0, position.0, index.cast_unsigned(), 0], &[])
     }
 
     /// Reads a pagination token, or a sync token as the point after all that it covers.
@@ -99,7 +106,7 @@ impl Tokens {
             let token = self.parse_sync(text)?;
             (token.era, Cursor::end_of(token.position))
         } else {
-            let [era, position, index, _] = self.parse(PAGE, text)?;
+            let ([era, position, index, _], _) = self.parse(PAGE, text)?;
             (Era(era), Cursor { position: Position(position), index: index.cast_signed() })
         };
         if !frontier.admits(era, cursor.position) {
@@ -110,44 +117,45 @@ impl Tokens {
         Ok(PageToken(cursor))
     }
 
-    fn print(&self, kind: char, fields: Fields) -> String {
-        let mut bytes = [0; size_of::<Fields>() + CHECKSUM_BYTES];
-        let numbers = fields.into_iter().chain([self.checksum(kind, fields)]);
-        for (place, value) in bytes.chunks_exact_mut(8).zip(numbers) {
-            place.copy_from_slice(&value.to_be_bytes());
-        }
+    fn print(&self, kind: char, fields: Fields, hints: &[Hint]) -> String {
+        let mut bytes = Bytes::from_slice(fields.map(u64::to_be_bytes).as_flattened());
+        bytes.extend(hints.iter().flat_map(|hint| hint.0.to_be_bytes()));
+        bytes.extend_from_slice(&self.checksum(kind, &bytes));
         let mut text = String::with_capacity(64);
         text.extend([kind, VERSION]);
         URL_SAFE_NO_PAD.encode_string(bytes, &mut text);
         text
     }
 
-    fn parse(&self, kind: char, text: &str) -> Result<Fields> {
+    fn parse(&self, kind: char, text: &str) -> Result<(Fields, TypingRooms)> {
         let malformed = || Error::invalid_param("The token is malformed, or not a Halyard token");
         let (version, encoded) = text
             .strip_prefix(kind)
             .and_then(|rest| rest.split_at_checked(1))
             .ok_or_else(malformed)?;
-        let mut bytes = [0; size_of::<Fields>() + CHECKSUM_BYTES];
-        if URL_SAFE_NO_PAD.decode_slice(encoded, &mut bytes) != Ok(bytes.len()) {
+        let mut bytes =
+            [0; size_of::<Fields>() + size_of::<[Hint; MOST_TYPING_ROOMS]>() + CHECKSUM_BYTES];
+        let length = URL_SAFE_NO_PAD.decode_slice(encoded, &mut bytes).map_err(|_| malformed())?;
+        let (signed, checksum) = bytes[..length].split_last_chunk().ok_or_else(malformed)?;
+        let Some((hints, [])) = signed.get(size_of::<Fields>()..).map(<[u8]>::as_chunks) else {
             return Err(malformed());
-        }
+        };
         if !version.starts_with(VERSION) {
             return Err(Error::invalid_param(format!(
                 "The token has format version {version}, and this server reads only {VERSION}"
             )));
         }
-        let fields = [0, 1, 2, 3].map(|index| number(&bytes, index));
-        if number(&bytes, fields.len()) != self.checksum(kind, fields) {
+        if *checksum != self.checksum(kind, signed) {
             return Err(Error::invalid_param("The token is another server's, or was altered"));
         }
-        Ok(fields)
+        let hints = hints.iter().map(|hint| Hint(u32::from_be_bytes(*hint)));
+        Ok(([0, 1, 2, 3].map(|index| number(signed, index)), hints.collect()))
     }
 
-    fn checksum(&self, kind: char, fields: Fields) -> u64 {
-        let numbers = [kind.into(), fields[0], fields[1], fields[2], fields[3]];
-        let hash = blake3::keyed_hash(&self.key, numbers.map(u64::to_be_bytes).as_flattened());
-        number(hash.as_bytes(), 0)
+    fn checksum(&self, kind: char, signed: &[u8]) -> [u8; CHECKSUM_BYTES] {
+        let mut all = Bytes::from_slice(&u64::from(kind).to_be_bytes());
+        all.extend_from_slice(signed);
+        blake3::keyed_hash(&self.key, &all).as_bytes().as_chunks().0[0]
     }
 }
 
@@ -168,17 +176,31 @@ mod tests {
 
     fn token() -> SyncToken {
         let device = DeviceTag::of(user_id!("@ann:here"), "PHONE".into());
-        SyncToken { era: Era(7), position: Position(41), to_device: 3, device }
+        SyncToken {
+            era: Era(7),
+            position: Position(41),
+            to_device: 3,
+            device,
+            typing_rooms: TypingRooms::default(),
+        }
     }
 
     #[test]
     fn a_sync_token_reads_back_and_bounds_a_page() {
         let tokens = Tokens::new(&[1; 32]);
-        let text = tokens.print_sync(token());
+        let text = tokens.print_sync(&token());
         assert_eq!(tokens.parse_sync(&text), Ok(token()));
         let page = tokens.parse_page(&text, &log(7)).unwrap();
         assert_eq!(page.lower_bound(), Cursor::end_of(Position(41)));
         assert_eq!(page.position(), Position(41));
+    }
+
+    #[test]
+    fn a_sync_token_keeps_the_rooms_in_which_typing_is_shown() {
+        let tokens = Tokens::new(&[1; 32]);
+        let typing_rooms = (0..MOST_TYPING_ROOMS as u32).map(Hint).collect();
+        let token = SyncToken { typing_rooms, ..token() };
+        assert_eq!(tokens.parse_sync(&tokens.print_sync(&token)), Ok(token));
     }
 
     #[test]
@@ -195,13 +217,13 @@ mod tests {
     #[test]
     fn each_refusal_names_its_cause() {
         let tokens = Tokens::new(&[1; 32]);
-        let ours = tokens.print_sync(token());
+        let ours = tokens.print_sync(&token());
         let cause = |text: &str| tokens.parse_sync(text).unwrap_err().to_string();
         for text in ["", "s", "sé", "s72594_4483_1934", &ours[..20], &format!("{ours}AAAA")] {
             assert!(cause(text).contains("malformed"), "{text}");
         }
         assert!(cause(&ours.replacen('1', "2", 1)).contains("format version 2"));
-        assert!(cause(&Tokens::new(&[2; 32]).print_sync(token())).contains("another server's"));
+        assert!(cause(&Tokens::new(&[2; 32]).print_sync(&token())).contains("another server's"));
         assert!(tokens.parse_page(&ours, &log(8)).unwrap_err().to_string().contains("restored"));
     }
 }

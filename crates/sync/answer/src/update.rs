@@ -6,7 +6,7 @@ use halyard_model::{AccountData, Json, Position, Result};
 use ruma::{DeviceId, OwnedRoomId, UserId};
 
 use crate::{
-    DeviceLists, Filter, RoomSource, RoomUpdate, Settings, SettingsChange, Viewer,
+    DeviceLists, Filter, RoomSource, RoomUpdate, Settings, SettingsChange, TypingRooms, Viewer,
     room::room_update,
     settings::{PUSH_RULES, default_push_rules},
     source::read_each,
@@ -38,6 +38,9 @@ pub struct Question<'a> {
     pub full_state: bool,
     /// How many rooms are looked at.
     pub rooms: usize,
+    /// The device applies the state events of a timeline.
+    pub wants_state_at_start: bool,
+    pub typing_rooms: &'a TypingRooms,
     pub filter: &'a Filter,
     pub settings: &'a Settings,
 }
@@ -70,7 +73,8 @@ pub struct Update<'a> {
 }
 
 impl<'a> Update<'a> {
-    /// `rooms` must include every room in which anything changed in the range, account data too.
+    /// `rooms` must include every room in which anything changed in the range, account data too,
+    /// and every one in which the device shows typing that has ended.
     /// For an initial sync, a reset, `full_state` or a change of settings, that is every room the
     /// user was ever in.
     pub async fn work_out(

@@ -19,11 +19,15 @@ impl Update<'_> {
     pub fn weight(&self, filter: &Filter) -> usize {
         let is_whole = filter.keeps_events_whole();
         let of_event = |shown: &Shown| shown.event.bytes();
-        let of_contents = |Contents { timeline, state, account_data, .. }: &Contents| {
-            let timeline = timeline.events.iter().map(|placed| of_event(&placed.shown));
-            let state = state.unshared(is_whole).map(|shown| of_event(shown));
-            timeline.chain(state).sum::<usize>() + of_data(account_data)
-        };
+        let of_contents =
+            |Contents { timeline, state, state_at_start, account_data, .. }: &Contents| {
+                let timeline = timeline.events.iter().map(|placed| of_event(&placed.shown));
+                let state = state
+                    .unshared(is_whole)
+                    .chain(state_at_start.iter())
+                    .map(|shown| of_event(shown));
+                timeline.chain(state).sum::<usize>() + of_data(account_data)
+            };
         let rooms = self.rooms.iter().map(|room| match &room.section {
             Section::Join(contents, joined) => {
                 of_contents(contents) + RECEIPT_BYTES * joined.receipts.len()

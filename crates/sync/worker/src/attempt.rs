@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use halyard_answer::{
     AccountNews, Body, DeviceTag, Question, Response, Settings, SettingsChange, Since, SyncToken,
-    Update,
+    TypingRooms, Update,
 };
 use halyard_budget as budget;
 use halyard_model::{
@@ -40,6 +40,7 @@ pub enum Outcome {
 /// What an attempt takes from the account under its lock.
 pub struct Own {
     since: Since,
+    typing_rooms: TypingRooms,
     device: Arc<OwnedDeviceId>,
     tag: DeviceTag,
     /// The last to-device message that this request's token covers.
@@ -106,9 +107,11 @@ impl<B: Backend> Poll<'_, B> {
         let changed_after = if reads_every_room { Position(0) } else { after };
         let rooms = user.with_rooms(upto, |rooms| {
             let with_data = data.iter().filter_map(|data| data.room.as_deref());
-            (rooms.changed_since(changed_after, with_data), rooms.followed_upto)
+            let (going_on, ended) = rooms.review_typing(&own.typing_rooms);
+            let changed = rooms.changed_since(changed_after, with_data.chain(ended));
+            (changed, going_on, rooms.followed_upto)
         });
-        let (rooms, followed_upto) = rooms.await?;
+        let (rooms, mut typing_rooms, followed_upto) = rooms.await?;
         let views = View::open_all(shared, user, &frontier, rooms).await;
 
         let to_device = messages.last().map_or(own.cursor, |last| last.number);
@@ -123,11 +126,14 @@ impl<B: Backend> Poll<'_, B> {
             since,
             upto,
             full_state: self.params.full_state,
+            wants_state_at_start: self.params.dialect.trusts_timeline(),
             rooms: views.len(),
+            typing_rooms: &own.typing_rooms,
             filter: &filter.filter,
             settings: &own.settings,
         };
-        let update = Update::work_out(question, &views, news).await?;
+        let mut update = Update::work_out(question, &views, news).await?;
+        typing_rooms.take_in(&mut update.rooms);
         if update.is_empty() && own.key_counts.position <= after {
             if shared.backend.is_stalled() {
                 return Err(Error::unavailable("this worker is out of touch with the log").into());
@@ -150,6 +156,7 @@ impl<B: Backend> Poll<'_, B> {
                 position: upto,
                 to_device,
                 device: own.tag,
+                typing_rooms,
             },
             key_counts: &own.key_counts.value,
         };
@@ -167,8 +174,8 @@ impl<B: Backend> Poll<'_, B> {
         quiet_upto: Position,
     ) -> Result<Own> {
         let device = account.session(&self.access.hash).ok_or_else(AccessToken::unknown)?;
-        let token = self.token.clone()?;
-        let since = match token.as_ref().map(|token| since(token, frontier)).transpose()? {
+        let token = self.token.as_ref().map_err(Error::clone)?.as_ref();
+        let since = match token.map(|token| since(token, frontier)).transpose()? {
             Some(Since::Position(position)) => Since::Position(position.max(quiet_upto)),
             other => other.unwrap_or(Since::Nothing),
         };
@@ -180,6 +187,7 @@ impl<B: Backend> Poll<'_, B> {
         }
         Ok(Own {
             since,
+            typing_rooms: token.map(|token| token.typing_rooms.clone()).unwrap_or_default(),
             device: device.id.clone(),
             tag: device.tag,
             cursor,

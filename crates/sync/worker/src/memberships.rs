@@ -5,8 +5,8 @@
 
 use std::sync::Arc;
 
-use halyard_answer::{Few, Prepared};
-use halyard_model::{MEMBER, Membership, Position};
+use halyard_answer::{Few, Prepared, TypingRooms};
+use halyard_model::{Hint, MEMBER, Membership, Position};
 use halyard_protocol::{At, history::MemberRoom};
 use parking_lot::RwLock;
 use ruma::{OwnedRoomId, RoomId};
@@ -39,7 +39,7 @@ pub struct OwnRoom {
 pub struct Memberships {
     /// Only ever grows, so that a place names a room.
     rooms: Vec<OwnRoom>,
-    /// Places, in the order of room ids.
+    /// Places, in the order of [`sort_key`].
     by_id: Vec<u32>,
     /// The places of all rooms that changed after `recent_from`.
     recent: SmallVec<[u32; 4]>,
@@ -54,7 +54,7 @@ impl Memberships {
         directory: &RwLock<Directory>,
         mut rooms: Vec<At<MemberRoom>>,
     ) -> Self {
-        rooms.sort_unstable_by(|a, b| a.value.room.cmp(&b.value.room));
+        rooms.sort_unstable_by(|a, b| sort_key(&a.value.room).cmp(&sort_key(&b.value.room)));
         let mut all = Self { rooms: Vec::with_capacity(rooms.len()), ..Self::default() };
         for At { position: as_of, value } in rooms {
             let MemberRoom { room, memberships, unread, latest, .. } = value;
@@ -121,13 +121,30 @@ impl Memberships {
         places.iter().map(|place| self.rooms[*place as usize].clone()).collect()
     }
 
+    /// Of the rooms in which a device shows typing: those in which it goes on, and those in which
+    /// this worker knows of none. A room that the user has left is in neither.
+    pub fn review_typing(&self, shown: &TypingRooms) -> (TypingRooms, Few<&RoomId>) {
+        let hint = |place: &u32| sort_key(&self.rooms[*place as usize].standing.room).0;
+        let (mut going_on, mut ended) = (Few::new(), Few::new());
+        for wanted in shown.hints() {
+            let from = &self.by_id[self.by_id.partition_point(|place| hint(place) < *wanted)..];
+            let alike = from.iter().take_while(|place| hint(place) == *wanted);
+            let rooms = alike.filter_map(|place| self.rooms[*place as usize].followed.as_ref());
+            match rooms.clone().any(|room| room.has_typists()) {
+                true => going_on.push(*wanted),
+                false => ended.extend(rooms.map(|room| &*room.id)),
+            }
+        }
+        (going_on.into_iter().collect(), ended)
+    }
+
     pub fn all(&self) -> &[OwnRoom] {
         &self.rooms
     }
 
     fn find(&self, room: &RoomId) -> Result<u32, usize> {
-        let id = |place: &u32| &*self.rooms[*place as usize].standing.room;
-        self.by_id.binary_search_by_key(&room, id).map(|rank| self.by_id[rank])
+        let key = |place: &u32| sort_key(&self.rooms[*place as usize].standing.room);
+        self.by_id.binary_search_by_key(&sort_key(room), key).map(|rank| self.by_id[rank])
     }
 
     fn add(&mut self, rank: usize, standing: Standing) -> u32 {
@@ -160,4 +177,9 @@ impl Memberships {
         }
         self.note_change(place, position);
     }
+}
+
+/// Lets a room be found by its hint as well as by its id.
+fn sort_key(room: &RoomId) -> (Hint, &RoomId) {
+    (Hint::of(room.as_str()), room)
 }

@@ -121,6 +121,7 @@ impl<'a, B: Backend> Poll<'a, B> {
         now.admits(token.era, token.position)
             && token.position <= now.position
             && !self.shared.is_stalled.load(Relaxed)
+            && !user.has_typing_ended(&token.typing_rooms)
             && user.is_unchanged_since(token.position.max(quiet_upto), |account| {
                 account
                     .session(&self.access.hash)

@@ -146,6 +146,11 @@ impl Room {
         all
     }
 
+    pub fn has_typists(&self) -> bool {
+        let typing = &self.state.lock().typing;
+        typing.iter().flat_map(|list| &*list.value).any(|one| one.if_still_typing().is_some())
+    }
+
     pub fn set_typing(&self, typing: Typing) {
         self.state.lock().typing = typing;
     }

@@ -9,7 +9,6 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 use halyard_answer::Few;
 use halyard_model::{Position, TypingRecord};
 use halyard_protocol::At;
-use quick_cache::unsync::Cache;
 use ruma::{OwnedRoomId, OwnedUserId, RoomId};
 use tokio::time::Instant;
 
@@ -17,7 +16,6 @@ const LONGEST_TIMEOUT: Duration = Duration::from_secs(120);
 /// A quiet feed beats every 100 ms, so a new record may seem two beats old.
 const ORDINARY_AGE: Duration = Duration::from_millis(250);
 const MOST_TYPISTS_IN_A_ROOM: usize = 100;
-const QUIET_ROOMS_KEPT: usize = 100_000;
 /// How long the workers that follow a room have to end overdue typing in it.
 const PATIENCE: Duration = Duration::from_secs(3);
 
@@ -26,8 +24,6 @@ pub type Typing = Option<At<Arc<[Typist]>>>;
 pub struct Typists {
     /// Searched whole for overdue typists, so they are held in the map's own memory.
     active: HashMap<OwnedRoomId, At<Few<Typist>>>,
-    /// When the last typist stopped, for devices that were told of them and then went away.
-    quiet: Cache<OwnedRoomId, Position>,
 }
 
 #[derive(Clone)]
@@ -41,13 +37,11 @@ pub struct Typist {
 
 impl Typists {
     pub fn new() -> Self {
-        Self { active: HashMap::new(), quiet: Cache::new(QUIET_ROOMS_KEPT) }
+        Self { active: HashMap::new() }
     }
 
     pub fn of(&self, room: &RoomId) -> Typing {
-        let Some(At { position, value }) = self.active.get(room) else {
-            return self.quiet.peek(room).map(|&position| At { position, value: [].into() });
-        };
+        let At { position, value } = self.active.get(room)?;
         Some(At { position: *position, value: value[..].into() })
     }
 
@@ -81,23 +75,16 @@ impl Typists {
     }
 
     fn stop(&mut self, room: &OwnedRoomId, user: &OwnedUserId, position: Position) -> bool {
-        let changed = match self.active.get_mut(room) {
-            Some(list) => {
-                let place = list.value.iter().position(|typist| typist.user == *user);
-                let stopped = place.map(|place| list.value.remove(place)).is_some();
-                if !list.value.is_empty() {
-                    list.position = if stopped { position } else { list.position };
-                    return stopped;
-                }
-                self.active.remove(room).is_some()
-            }
-            // The typing may have begun before this worker did.
-            None => self.quiet.peek(room).is_none(),
+        let Some(list) = self.active.get_mut(room) else { return false };
+        let Some(place) = list.value.iter().position(|typist| typist.user == *user) else {
+            return false;
         };
-        if changed {
-            self.quiet.insert(room.clone(), position);
+        list.value.remove(place);
+        list.position = position;
+        if list.value.is_empty() {
+            self.active.remove(room);
         }
-        changed
+        true
     }
 
     /// The records that would end the typing of those whose time ran out. For a room that this

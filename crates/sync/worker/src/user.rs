@@ -9,6 +9,7 @@ use std::sync::{
     atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
 };
 
+use halyard_answer::TypingRooms;
 use halyard_model::{Error, Position};
 use halyard_protocol::{At, accounts, history::MemberRoom};
 use parking_lot::{Mutex, RwLock};
@@ -230,6 +231,12 @@ impl User {
         state.retired.is_none()
             && state.loaded_at().is_some_and(|loaded| loaded.max(changed) <= position)
             && state.account.loaded.as_mut().is_some_and(|account| also(&mut account.value))
+    }
+
+    /// Whether a device shows typing in a room in which this worker knows of none.
+    pub fn has_typing_ended(&self, shown: &TypingRooms) -> bool {
+        let has_ended = |rooms: &At<Memberships>| !rooms.value.review_typing(shown).1.is_empty();
+        !shown.hints().is_empty() && self.state.lock().rooms.loaded.as_ref().is_some_and(has_ended)
     }
 
     /// Calls `read` once the account includes everything up to `upto`. It may include more.

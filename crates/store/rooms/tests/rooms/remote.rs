@@ -154,8 +154,8 @@ fn a_rejoin_replaces_stale_state_and_the_invite_that_led_to_it() {
     let commit = scene.commit().unwrap();
     assert_eq!(deltas(&commit), [(ANN, Some(&invite))]);
     assert_eq!(
-        commit.deltas[0].new.as_ref().unwrap().unsigned.stripped_state,
-        record.stripped_state
+        commit.deltas[0].new.as_ref().unwrap().unsigned.stripped_state(),
+        record.stripped_state.as_ref()
     );
 
     let join = scene.history.append(member(ANN, ANN, "join"));

@@ -130,8 +130,9 @@ async fn a_logout_ends_a_parked_poll() {
 async fn bad_tokens_and_filters_are_refused_without_logging_the_client_out() {
     let (_, worker, ann) = ann_and_bob().await;
     let token = worker.tokens().parse_sync(ann.params.since.as_ref().unwrap()).unwrap();
-    let future = worker.tokens().print_sync(SyncToken { position: token.position.next(), ..token });
-    let foreign = Tokens::new(&[0; 32]).print_sync(token);
+    let future =
+        worker.tokens().print_sync(&SyncToken { position: token.position.next(), ..token.clone() });
+    let foreign = Tokens::new(&[0; 32]).print_sync(&token);
     for (since, filter, cause) in [
         ("s72594_4483", "", "malformed"),
         (&foreign, "", "another server's"),
@@ -158,7 +159,7 @@ async fn a_token_of_another_epoch_gets_a_reset_that_acknowledges_nothing() {
     let token = worker.tokens().parse_sync(ann.params.since.as_ref().unwrap()).unwrap();
     let lost =
         SyncToken { era: halyard_model::Era(9), position: Position(500), to_device: 7, ..token };
-    ann.params.since = Some(worker.tokens().print_sync(lost));
+    ann.params.since = Some(worker.tokens().print_sync(&lost));
     let response = ann.sync(&worker).await;
     assert_eq!(response["org.halyard.reset"], true);
     assert_eq!(joined(&response, "r")["timeline"]["limited"], true);

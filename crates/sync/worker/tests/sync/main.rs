@@ -8,5 +8,6 @@ mod exact;
 mod faults;
 mod history;
 mod loads;
+mod model;
 mod rooms;
 mod world;
