@@ -54,6 +54,17 @@ fn a_broken_promise_fails_the_run() {
     assert!(report["violations"]["Prompt"]["count"].as_u64() > Some(0), "{report}");
 }
 
+/// These seeds give each role both kinds of room.
+#[test]
+fn a_liar_changes_no_state_and_reads_no_secret() {
+    let output = halyard(&["sim", "lie", "--seeds", "8", "--json"]);
+    assert!(output.status.success(), "{}", printed(&output));
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    for counter in ["events taken", "events refused", "reads answered", "reads refused"] {
+        assert!(report["counters"][counter].as_u64() > Some(0), "no {counter} in {report}");
+    }
+}
+
 #[test]
 fn the_demo_shows_a_side_branch_join_and_a_deletion() {
     let output = halyard(&["demo", "--once"]);
