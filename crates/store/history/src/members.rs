@@ -23,7 +23,7 @@ const HAS_STANDINGS: Table<OwnedUserId, ()> = Table::new(36);
 const FORGOTTEN: Versioned<(OwnedUserId, OwnedRoomId), ()> = Versioned::new(26);
 const JOINED_BY_SERVER: Table<(OwnedRoomId, OwnedServerName), i64> = Table::new(27);
 /// The keys of `JOINED_BY_SERVER` in one row, because every local event reads them.
-const SERVERS: Table<OwnedRoomId, Vec<OwnedServerName>> = Table::new(28);
+const SERVERS: Table<OwnedRoomId, Vec<OwnedServerName>> = Table::new(28).undoable();
 /// Joined and invited members, in the order in which they became one or the other.
 const PRESENT: Table<(OwnedRoomId, u64), OwnedUserId> = Table::new(29);
 const ARRIVALS: Table<OwnedRoomId, u64> = Table::new(35);

@@ -90,9 +90,9 @@ async fn a_join_in_flight_follows_a_new_name_and_a_deactivation() -> Result<()> 
 
     let otto = account(&s, "@otto", |it| it != held).await?;
     let other = loop {
-        let room = otto.create_room(json!({ "preset": "public_chat" })).await?;
+        let room = s.olive.create_room(json!({ "preset": "public_chat" })).await?;
         if partition(&room) != held {
-            break s.olive.join(&room).await?;
+            break otto.join(&room).await?;
         }
     };
     let deactivate = async {
