@@ -155,6 +155,7 @@ pub fn forget(txn: &mut Txn, Forget { room, user }: Forget) -> Result<()> {
     if members::is_present(membership) || membership == Some(Membership::Knock) {
         return Err(Error::refused(400, "M_UNKNOWN", "Leave the room before forgetting it"));
     }
+    txn.in_order(&[user.as_str(), halyard_model::MEMBER, user.as_str()])?;
     if members::forget(txn, &room, &user) {
         let (body, users) = (empty_body(txn, &room), vec![Hint::of(user.as_str())]);
         publish(txn, body.totals, RoomCommit { forgotten_by: Some(user), ..body }, users);
