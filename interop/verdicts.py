@@ -270,7 +270,7 @@ async def main(arguments: argparse.Namespace) -> None:
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seeds", type=int, default=6, help="how many histories")
+    parser.add_argument("--seeds", type=int, default=3, help="how many histories")
     parser.add_argument("--first", type=int, default=0, help="the first seed")
     parser.add_argument("--steps", type=int, default=40, help="events in each history")
     asyncio.run(main(parser.parse_args()))

@@ -46,6 +46,9 @@ After these fixes, 132 histories showed no difference from Synapse 1.167.1. Of t
 soft-failed 114, rejected 1,932 and dropped 338. They have no gaps, batches or server ACLs. Ports and keys are new in each
 run, so a seed repeats its choices but not its event ids, and a failing history is kept as JSON.
 
+Then 24 more histories found one: a third-party invite with a wrong content hash, in version 10. Redaction makes it an
+ordinary invite, and we had not fetched its sender's key, so we dropped it. That is fixed, and more seeds may find more.
+
 ## Wrong guesses
 
 - We took "Synapse reads redacted power levels" to hold everywhere. Its checks of new events do, and its resolution reads

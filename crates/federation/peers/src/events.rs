@@ -206,9 +206,17 @@ fn parse(raw: &RawValue, room: &RoomId, rules: &RoomVersionRules) -> Result<Unve
         return Err(malformed(format!("the event is not in {room}")));
     }
     let rules = rules_for(&object, rules);
-    let signers =
-        signatures::required_server_signatures_to_verify_event(&object, &rules.signatures)
+    let signers_of = |event: &CanonicalJsonObject| {
+        signatures::required_server_signatures_to_verify_event(event, &rules.signatures)
+            .map_err(|error| malformed(error.to_string()))
+    };
+    let mut signers = signers_of(&object)?;
+    // A third-party invite that will be redacted may then need its sender's key after all.
+    if signers.is_empty() && !has_its_hash(&object) {
+        redact_in_place(&mut object, &rules.redaction, None)
             .map_err(|error| malformed(error.to_string()))?;
+        signers = signers_of(&object)?;
+    }
     let needs = signers.into_iter().map(|server| {
         let keys = fields.signatures.remove(server.as_str()).unwrap_or_default();
         if keys.is_empty() {
@@ -223,6 +231,11 @@ fn parse(raw: &RawValue, room: &RoomId, rules: &RoomVersionRules) -> Result<Unve
     let Fields { sender, kind, state_key, prev_events, auth_events, .. } = fields;
     let pdu = Pdu { signed, sender, kind, state_key, prev_events, auth_events, fails_hash: false };
     Ok(Unverified { pdu, needs })
+}
+
+fn has_its_hash(event: &CanonicalJsonObject) -> bool {
+    let claimed = || event.get("hashes")?.as_object()?.get("sha256")?.as_str();
+    signatures::content_hash(event).is_ok_and(|hash| claimed() == Some(&hash.encode()))
 }
 
 fn verify(event: Unverified, keys: &Keys, rules: &RoomVersionRules) -> Result<Pdu, Dropped> {

@@ -46,6 +46,19 @@ async fn an_event_of_exactly_the_largest_size_is_taken() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test]
+async fn a_signed_third_party_invite_with_a_wrong_hash_is_kept_redacted() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let room = s.far.create_room(FAY, "10", "public")?;
+    s.alice.join_via(&room, s.far.name()).await?;
+    let id = s.far.build(&room, Draft::member(FAY, NED, "invite")).await?;
+    let mut event = json!(s.far.pdu(&room, &id).await?.json);
+    event["content"]["third_party_invite"] = json!({ "signed": {} });
+    s.far.transaction(vec![event], Vec::new()).await?;
+    assert_eq!(s.alice.state_id(&room, "m.room.member", NED).await?, id);
+    Ok(())
+}
+
 /// Invites Alice to a new room, and returns what her sync shows of it besides the invite.
 async fn shown_of_invite(s: &Stage, preview: Option<Value>) -> Result<Vec<Value>> {
     let room = s.far.create_room(FAY, "11", "invite")?;
