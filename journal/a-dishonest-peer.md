@@ -1,0 +1,77 @@
+# A dishonest peer, and a review of what peers are trusted with
+
+## The problem
+
+Every simulated remote server was honest. A member with no power could replace a room's state, and a banned server could
+read on, and no check saw either. The fixes needed a judge that did not share their reasoning.
+
+## What the judge compares with
+
+| Option | Outcome |
+|---|---|
+| The fork oracle, fed the liar's events | Not built. It would have to say which lies are taken, and a server may rightly take or refuse most of them |
+| A second, honest Halyard | Not built. Both would share any fault |
+| Honest members who make only changes that no branch can undo | Chosen. The right value of a key is the last one written, and the check needs no resolver |
+
+The price is that the liar never plays what resolution itself allows. Members join by invitation, only the founder makes
+power events, timestamps differ, and a knocker's room was never public.
+
+Reads are judged by marking every text that the liar has no right to, and searching all that it receives for the mark.
+That needs no model of which endpoint may answer what.
+
+One move was wrong at first. `Lure` had the honest server cite events that it rejects, which failed 3 of 48 seeds. It
+now plays only for members and knockers.
+
+## Results
+
+| Server | Seeds | Moves each | Failed |
+|---|---|---|---|
+| `7bac71a` | 24 | 0, with the final reads | 0 |
+| `7bac71a` | 96 | 20 | 91 |
+| With the first rules for claims, and findings 1 to 5 mostly fixed; before `Lure` | 360 | 30 | 10 |
+| With findings 1 to 6 fixed, in one process | 576 | 20 | 6 |
+| The same, on a cluster | 24 | 20 | 0 |
+
+The six are finding 7. Each passes when its room's history visibility is changed to `shared`. None has a wrong state or a
+leaked secret.
+
+## The review
+
+It covered `crates/federation`'s receiving and serving paths, the room graph and its commands, and the handlers for EDUs,
+keys, profiles and aliases, against the server-server spec at `d0ba2aae`. It did not cover discovery, the transport or
+the sender's queues. The reviewer is a model, and wrote none of the rules for claims.
+
+| | Finding | Outcome |
+|---|---|---|
+| 1 | A server passes on an honest event before its parent, with a false state. The parent, such as a ban, is lost, or the event is rejected for good | Fixed: [claimed state](claimed-state.md) |
+| 2 | A banned user backdates an accomplice's invite and join, and claims them across a gap | Fixed there too |
+| 3 | We rejoin through a banned server, whose old state replaces ours | Fixed: the old tips stay if the new state takes anything back |
+| 4 | An honest event is cited as an auth event or as state, and stored early. When it arrives it counts as late, and no sync shows it | Fixed |
+| 5 | A server passes on an honest event first, without its content. The empty copy stands for good, which erases a message or empties a setting | Fixed: the author is asked |
+| 6 | Twenty backdated tips crowd the newest history visibility out of our next event's parents, so later joiners can read it | Fixed: that tip is always cited |
+| 7 | A claimed state decides who may see an honest event and its descendants | Open |
+| 8 | A rejoin's host keeps its ban in the state, but adds an accomplice's backdated join. By reading | Open |
+| 9 | A claim holds our present join rules and a join from when the room was public. Resolution applies the old rules last, and admits it | The spec's resolution |
+
+Nothing was found in the checks on senders of EDUs, in other servers' answers about keys, in ACLs, in what we
+countersign, or in the validity of keys.
+
+### Finding 5
+
+Replacing the stored copy when the whole one arrives needs no request. But clients would already hold the empty event,
+and in version 10 the power levels lose `invite` by redaction, so verdicts could change afterwards. Asking the author
+before anything is stored avoids both. It is not done for joins and backfill, where a redacted copy is common and the
+redaction may never reach us. An author that is out of reach is not waited for, since it may be gone.
+
+### Finding 7
+
+Two fixes were weighed, and neither was built. Resolving such a claim against our tips would show a user an honest side
+branch from before she joined. Asking the event's author for the state would not help an honest event that builds on the
+liar's own, and would give a dishonest author a say in a batch that an honest server relays.
+
+### Finding 9, a wrong guess
+
+This looked like something only a lie could do, since no branch holds both. It was reproduced, and a filter on claims was
+planned. Then true events did the same: a backdated join, a change of name, and a knock that cites both that and our tip.
+The join fails, but the change of name passes on its own auth events. Refusing it would part us from any server that
+follows the spec, so it is listed among [Wary's limits](../docs/promises.md#wary).
