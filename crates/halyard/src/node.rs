@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use anyhow::{Context, Result};
 use halyard_account_api::import::Importer;
 use halyard_cluster::{Cluster, Feed};
-use halyard_http::{LeaderChecks, Limiter, Services, Settings};
+use halyard_http::{Limiter, Services, Settings};
 use halyard_identity::Identity;
 use halyard_model::Role;
 use halyard_peers::{PeerSettings, Peers};
@@ -167,7 +167,6 @@ impl Node {
             cluster,
             feed,
             peers,
-            leader_checks: LeaderChecks::default(),
             write_limiter: limiter(500, 20),
             write_turns: Default::default(),
             login_limiter: limiter(30, 5000),

@@ -152,7 +152,7 @@ impl<R: IncomingRequest> Client<R> {
     }
 }
 
-/// A [`Client`] whose request only writes, and so may not have passed the fence.
+/// A [`Client`] whose request only adds to what is there, and so needs no stamp.
 pub struct Sender<R>(pub Client<R>);
 
 impl<R: IncomingRequest + Send + 'static> Extract for Sender<R> {
@@ -160,8 +160,7 @@ impl<R: IncomingRequest + Send + 'static> Extract for Sender<R> {
     const TAKES_TURNS: bool = true;
 
     async fn extract(services: &Services, incoming: Incoming) -> ApiResult<Self> {
-        let device = services.authenticate_sender(incoming.access_token()?).await?;
-        Ok(Self(Client::admit(services, device, incoming)?))
+        Client::extract(services, incoming).await.map(Self)
     }
 }
 

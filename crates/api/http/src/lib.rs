@@ -20,6 +20,6 @@ pub use extract::{Client, Extract, Frequent, Incoming, Open, Sender, access_toke
 pub use limiter::Limiter;
 pub use ordering::Connection;
 pub use routes::{JsonReply, PeerAddress, Reply, Routes, SpeltOut};
-pub use services::{Ctx, LeaderChecks, Services, Settings, not_in};
+pub use services::{Ctx, Services, Settings, not_in};
 pub use signed::Signed;
 pub use write_turns::WriteTurns;

@@ -1,22 +1,17 @@
 //! Everything that a handler may use.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use halyard_cluster::{Cluster, Feed};
 use halyard_identity::Identity;
-use halyard_model::{AccessToken, Error, Membership, Result};
+use halyard_model::{Error, Result};
 use halyard_peers::Peers;
-use halyard_protocol::{Owned, Query, accounts::FindSession, history::RoomOf};
-use halyard_worker::{Device, Worker};
+use halyard_protocol::{Owned, Query};
+use halyard_worker::Worker;
 use ipnetwork::IpNetwork;
 use ruma::{OwnedServerName, RoomId, UserId};
-use tokio::{sync::Semaphore, time::timeout};
 
 use crate::{Limiter, WriteTurns};
-
-/// After this long the fence is the quicker way, and works while the account's partition is down.
-const LEADER_PATIENCE: Duration = Duration::from_millis(50);
-const LEADER_CHECKS_AT_ONCE: usize = 4;
 
 pub type Ctx = Arc<Services>;
 
@@ -29,7 +24,6 @@ pub struct Services {
     pub worker: Worker,
     pub peers: Peers,
     pub settings: Settings,
-    pub leader_checks: LeaderChecks,
     /// Paces each user's writes.
     pub write_limiter: Limiter,
     pub write_turns: WriteTurns,
@@ -37,16 +31,6 @@ pub struct Services {
     pub login_limiter: Limiter,
     /// Paces each other homeserver's requests.
     pub server_limiter: Limiter,
-}
-
-/// Few tokens are with leaders at a time. A crowd of senders shares one fence instead, which costs
-/// the stores nothing just when they may be busy.
-pub struct LeaderChecks(Semaphore);
-
-impl Default for LeaderChecks {
-    fn default() -> Self {
-        Self(Semaphore::new(LEADER_CHECKS_AT_ONCE))
-    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -61,29 +45,9 @@ impl Services {
         user.server_name() == self.server_name
     }
 
-    /// Sees every logout that was acknowledged before the call. Behind relays, the leader of the
-    /// account's partition is nearer than the log. Only the fence may refuse a token.
-    pub(crate) async fn authenticate_sender(&self, token: AccessToken) -> Result<Device> {
-        if self.cluster.has_relays()
-            && let Ok(_place) = self.leader_checks.0.try_acquire()
-        {
-            let find = FindSession { user: token.user.clone(), token_hash: token.hash };
-            let found = timeout(LEADER_PATIENCE, self.cluster.read_at_leader(find)).await;
-            if let Ok(Ok(Some(device))) = found {
-                return Ok(Device { user: token.user, device });
-            }
-        }
-        self.worker.authenticate(token).await
-    }
-
     /// For a [`crate::Client`]'s request, which has already passed the fence.
     pub async fn require_joined(&self, room: &RoomId, user: &UserId) -> Result<()> {
-        let query = RoomOf { room: room.to_owned(), user: user.to_owned() };
-        let standing = self.cluster.read(&self.feed.current(), query).await?;
-        match standing.and_then(|standing| standing.membership()) {
-            Some(Membership::Join) => Ok(()),
-            _ => Err(not_in(room)),
-        }
+        self.worker.is_joined(user, room).await?.then_some(()).ok_or_else(|| not_in(room))
     }
 
     /// Answers `query` as of everything committed before this call.

@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use halyard_model::{
     ClusterMap, Commit, CommitNo, Error, Frontier, Node, PartitionId, Passenger, Record, Result,
 };
-use halyard_protocol::{Command, Owned, Query, ReadAtLeader, Write};
+use halyard_protocol::{Command, Owned, Query, Write};
 use halyard_wire::Network;
 use tokio::sync::watch;
 
@@ -121,12 +121,6 @@ impl Cluster {
     /// Asks any replica of the owner's partition, as of `frontier`.
     pub async fn read<Q: Query + Owned>(&self, frontier: &Frontier, query: Q) -> Result<Q::Reply> {
         self.read_partition(frontier, frontier.map.partition_of(query.owner()), query).await
-    }
-
-    /// Asks the owner's leader, as of all that its partition has replicated.
-    pub async fn read_at_leader<Q: Query + Owned>(&self, query: Q) -> Result<Q::Reply> {
-        let partition = self.0.links.map.borrow().partition_of(query.owner());
-        self.0.links.ask_leader(partition, ReadAtLeader { partition, query }).await?.reply
     }
 
     pub async fn read_partition<Q: Query>(

@@ -75,6 +75,8 @@ pub struct MemberRoom {
     pub unread: Option<Unread>,
     /// The room's totals, with a position since which the room has not changed.
     pub latest: At<RoomTotals>,
+    /// Users of another server than this user's are joined.
+    pub is_federated: bool,
 }
 
 impl MemberRoom {

@@ -148,19 +148,6 @@ impl<Q: Query> Message for Read<Q> {
     }
 }
 
-/// Asks a partition's leader about every commit that was replicated before the call, without
-/// waiting for the log. Some may have no position yet, so the answer is not for showing.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct ReadAtLeader<Q> {
-    pub partition: PartitionId,
-    pub query: Q,
-}
-
-impl<Q: Query> Message for ReadAtLeader<Q> {
-    const NAME: &'static str = Q::NAME;
-    type Reply = Result<Q::Reply, Declined>;
-}
-
 /// Fetches the bodies of commits that the log has ordered. The replica waits briefly for those
 /// that it has not yet applied.
 #[derive(Clone, Debug, Serialize, Deserialize)]

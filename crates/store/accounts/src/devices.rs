@@ -3,7 +3,7 @@
 use halyard_model::{AccountChange, Error, Result};
 use halyard_partition::{Builder, Rows, Txn};
 use halyard_protocol::accounts::{
-    DeleteDevices, DeviceInfo, Devices, FindSession, ListDevices, Login, RenameDevice,
+    DeleteDevices, DeviceInfo, Devices, ListDevices, Login, RenameDevice,
 };
 use ruma::{DeviceId, OwnedDeviceId, UserId};
 
@@ -22,9 +22,6 @@ pub fn register(builder: &mut Builder) {
             delete(txn, &user, devices)
         })
         .command(rename)
-        .leader_query(|rows, FindSession { user, token_hash }| {
-            SESSIONS.scan(rows, (user,)).find(|row| row.value == token_hash).map(|row| row.key.1)
-        })
         .query(|view, ListDevices { user }| {
             let devices = DEVICES.scan(view, (user,)).map(|row| DeviceInfo {
                 device: row.key.1,

@@ -222,5 +222,6 @@ fn member_room(
             .and_then(|forgot| view.at(forgot))
             .is_some_and(|forgot| forgot.position > last.position);
     let latest = view.at(totals::stamped_at(view, &room, view.upto()))?;
-    Some(MemberRoom { room, memberships, forgotten, unread: None, latest })
+    let is_federated = servers(view, &room).iter().any(|server| server != user.server_name());
+    Some(MemberRoom { room, memberships, forgotten, unread: None, latest, is_federated })
 }

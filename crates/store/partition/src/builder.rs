@@ -9,7 +9,7 @@ use halyard_protocol::{Command, Portable, Query, Stamp};
 
 use crate::{
     Rows, Txn, View,
-    engine::{Store, serve_command, serve_leader_query, serve_query},
+    engine::{Store, serve_command, serve_query},
     ledger::Summary,
     rows::decode,
     txn::Pace,
@@ -26,7 +26,6 @@ pub trait Job: Portable {
 
 pub(crate) type Decide<C> = Arc<dyn Fn(&mut Txn, C) -> Result<<C as Command>::Reply> + Send + Sync>;
 pub(crate) type Answer<Q> = Arc<dyn Fn(&View, Q) -> Result<<Q as Query>::Reply> + Send + Sync>;
-pub(crate) type Glance<Q> = fn(&Rows, Q) -> <Q as Query>::Reply;
 type RunJob = Box<dyn Fn(Cluster, CommitNo, &[u8]) -> BoxFuture<'static, Result<()>> + Send + Sync>;
 type FillRoom = fn(&Rows, CommitNo, &mut RoomCommit);
 
@@ -78,12 +77,6 @@ impl Builder {
     ) -> &mut Self {
         self.mounts.push(|store| serve_query::<Q>(store, Pace::Quick));
         self.register_answer(answer)
-    }
-
-    /// For a query of a few rows that is put to the leader, as of all that it has replicated.
-    pub fn leader_query<Q: Query>(&mut self, answer: Glance<Q>) -> &mut Self {
-        self.mounts.push(serve_leader_query::<Q>);
-        self.register(Q::NAME, answer)
     }
 
     fn register_answer<Q: Query>(

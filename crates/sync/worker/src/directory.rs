@@ -40,6 +40,7 @@ pub struct Known {
     pub as_of: Position,
     pub latest: At<RoomTotals>,
     pub unread: Option<Unread>,
+    pub is_federated: Option<bool>,
 }
 
 impl Directory {
@@ -96,6 +97,9 @@ impl Directory {
             self.rooms.insert(id.as_str(), room.clone());
             room
         });
+        if let Some(value) = known.is_federated {
+            room.note_federated(At { position: known.as_of, value });
+        }
         let unread = known.unread.filter(|_| is_current);
         let counted = unread.map(|unread| Counted { position: known.as_of, unread, ignored: None });
         room.add_follower(user.name.clone(), Follower::new(user, place, counted));

@@ -18,6 +18,7 @@ mod directory;
 mod elsewhere;
 mod filters;
 mod follow;
+mod for_writes;
 mod gather;
 mod load;
 mod memberships;

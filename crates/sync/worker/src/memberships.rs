@@ -57,10 +57,10 @@ impl Memberships {
         rooms.sort_unstable_by(|a, b| sort_key(&a.value.room).cmp(&sort_key(&b.value.room)));
         let mut all = Self { rooms: Vec::with_capacity(rooms.len()), ..Self::default() };
         for At { position: as_of, value } in rooms {
-            let MemberRoom { room, memberships, unread, latest, .. } = value;
+            let MemberRoom { room, memberships, unread, latest, is_federated, .. } = value;
             let place =
                 all.add(all.by_id.len(), Standing { room, memberships: memberships.into() });
-            let known = Known { as_of, latest, unread };
+            let known = Known { as_of, latest, unread, is_federated: Some(is_federated) };
             all.follow_if_joined(user, directory, place, known);
         }
         all
@@ -86,7 +86,7 @@ impl Memberships {
             let position = step.position;
             Arc::make_mut(standing).memberships.push(At { position, value });
             let latest = At { position, value: commit.totals };
-            let known = Known { as_of: position, latest, unread: None };
+            let known = Known { as_of: position, latest, unread: None, is_federated: None };
             self.follow_if_joined(user, directory, place, known);
         }
     }
@@ -140,6 +140,10 @@ impl Memberships {
 
     pub fn all(&self) -> &[OwnRoom] {
         &self.rooms
+    }
+
+    pub fn is_joined(&self, room: &RoomId) -> bool {
+        self.find(room).is_ok_and(|place| self.rooms[place as usize].followed.is_some())
     }
 
     fn find(&self, room: &RoomId) -> Result<u32, usize> {

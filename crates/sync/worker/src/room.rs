@@ -9,6 +9,7 @@ use std::{
 };
 
 use halyard_model::Position;
+use halyard_protocol::At;
 use parking_lot::Mutex;
 use ruma::{OwnedRoomId, UserId};
 use tokio::{sync::Notify, time::Instant};
@@ -37,6 +38,8 @@ struct State {
     recent: Arc<Recent>,
     countable: Countable,
     typing: Typing,
+    /// Whether other servers were in the room when that was last read.
+    federated: Option<At<bool>>,
     followers: HashMap<Arc<str>, Follower>,
     /// How many sweeps in a row have found no follower.
     deserted: usize,
@@ -74,6 +77,7 @@ impl Room {
                 countable: Countable::new(recent.from),
                 recent,
                 typing,
+                federated: None,
                 followers,
                 deserted: 0,
                 wake_owed_since: None,
@@ -125,6 +129,25 @@ impl Room {
 
     fn joined(&self) -> Option<u32> {
         Some(self.state.lock().recent.totals(Position(u64::MAX))?.joined)
+    }
+
+    pub fn note_federated(&self, read: At<bool>) {
+        let known = &mut self.state.lock().federated;
+        if known.as_ref().is_none_or(|known| known.position < read.position) {
+            *known = Some(read);
+        }
+    }
+
+    /// False only if no other server is in the room at `at`. `None` if that must be read.
+    pub fn may_be_federated(&self, at: Position) -> Option<bool> {
+        let State { federated, pending, recent, .. } = &*self.state.lock();
+        let known = federated.as_ref()?;
+        let still_holds = || pending.is_settled(at) && recent.versions(at).state <= known.position;
+        (known.value || still_holds()).then_some(known.value)
+    }
+
+    pub fn recent(&self) -> Arc<Recent> {
+        self.state.lock().recent.clone()
     }
 
     /// Notes that a wake-up is owed from `now`, unless one already is. Returns whether it is new.

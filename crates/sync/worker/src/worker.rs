@@ -66,7 +66,7 @@ pub struct Device {
     pub device: OwnedDeviceId,
 }
 
-pub struct Worker<B = Live>(Arc<Shared<B>>);
+pub struct Worker<B = Live>(pub(crate) Arc<Shared<B>>);
 
 impl<B> Clone for Worker<B> {
     fn clone(&self) -> Self {

@@ -1,17 +1,9 @@
 //! Keeps a copy of a partition on this node for exactly as long as the map says so, and leads it
 //! whenever Raft does.
 
-use std::{
-    convert::Infallible,
-    io,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::SeqCst},
-    },
-    time::Duration,
-};
+use std::{convert::Infallible, io, sync::Arc, time::Duration};
 
-use halyard_cluster::{Batcher, Cluster};
+use halyard_cluster::Cluster;
 use halyard_model::{ClusterMap, CommitNo, PartitionId, Role};
 use halyard_protocol::Declined;
 use halyard_replica::{Group, GroupId, Member, Members};
@@ -41,11 +33,7 @@ pub(super) struct Hosted {
     /// Present while this node leads. `unanswered` bounds it.
     pub inbox: RwLock<Option<mpsc::UnboundedSender<Task>>>,
     pub unanswered: Semaphore,
-    /// Gives whether a quorum has confirmed that this node leads.
-    barriers: Batcher<(), bool>,
     pub findings: Findings,
-    /// It leads, and its rows have been found to agree with the log.
-    decides: AtomicBool,
 }
 
 impl Hosted {
@@ -62,16 +50,6 @@ impl Hosted {
         match tokio::time::timeout(CATCH_UP_WAIT, reached).await {
             Ok(Ok(_)) => Ok(()),
             _ => Err(self.elsewhere()),
-        }
-    }
-
-    /// Rows with every commit that was replicated before this call, if this node leads.
-    pub async fn replicated_rows(&self) -> Result<Rows, Declined> {
-        let leads = self.barriers.submit(()).await.map_err(Declined::Failed)?;
-        if leads && self.decides.load(SeqCst) {
-            Ok(self.rows(CommitNo(u64::MAX)))
-        } else {
-            Err(self.elsewhere())
         }
     }
 
@@ -129,14 +107,8 @@ async fn hold(store: &Store, id: PartitionId, first: Members) -> io::Result<()> 
     let (publish, applied) = watch::channel(CommitNo(0));
     let group = store.0.host.open(GroupId(id.0.into()), Ledger::new(publish), first).await?;
     let unanswered = Semaphore::new(UNANSWERED_MAX);
-    let asked = group.clone();
-    let barriers = Batcher::start(store.0.cluster.network(), usize::MAX, move |_| {
-        let group = asked.clone();
-        async move { Ok(group.read_barrier().await.is_ok()) }
-    });
-    let (inbox, findings, decides) = Default::default();
-    let hosted =
-        Arc::new(Hosted { id, group, applied, inbox, unanswered, barriers, findings, decides });
+    let (inbox, findings) = Default::default();
+    let hosted = Arc::new(Hosted { id, group, applied, inbox, unanswered, findings });
     let slot = &store.0.hosted[usize::from(id.0)];
     *slot.write() = Some(hosted.clone());
 
@@ -187,14 +159,12 @@ async fn lead_when_elected(store: &Store, hosted: &Arc<Hosted>) {
         let deposed = async { drop(leaderships.wait_for(|held| *held != Some(leadership)).await) };
         let lead = async {
             hosted.agree_with_log(store, &mut tasks).await;
-            hosted.decides.store(true, SeqCst);
             Leader::run(store, hosted, leadership, tasks).await
         };
         let stumbled = tokio::select! {
             () = deposed => None,
             stopped = lead => Some(stopped),
         };
-        hosted.decides.store(false, SeqCst);
         *hosted.inbox.write() = None;
         if let Some(why) = stumbled {
             tracing::debug!(partition = %hosted.id, why, "dropping unapplied decisions");

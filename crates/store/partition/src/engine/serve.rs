@@ -4,14 +4,14 @@ use std::time::{Duration, Instant};
 
 use halyard_budget::{Budget, Share};
 use halyard_model::Error;
-use halyard_protocol::{Allowance, Command, Declined, Measured, Query, Read, ReadAtLeader, Write};
+use halyard_protocol::{Allowance, Command, Declined, Measured, Query, Read, Write};
 use serde::Serialize;
 use tokio::sync::oneshot;
 
 use super::{Store, turns::Task};
 use crate::{
     View,
-    builder::{Answer, Decide, Glance},
+    builder::{Answer, Decide},
     rows::{decode, encode},
     txn::Pace,
 };
@@ -130,18 +130,4 @@ fn measure<T: Serialize>(
     }
     share.iter_mut().for_each(|share| share.lower_to(REPLY_COPIES * bytes));
     Ok(Measured::Within { reply, bytes, share })
-}
-
-pub(crate) fn serve_leader_query<Q: Query>(store: &Store) {
-    let (serving, answer) = (store.clone(), store.0.builder.handler::<Glance<Q>>(Q::NAME));
-    let took = metrics::histogram!("halyard_partition_query_seconds", "query" => Q::NAME);
-    store.0.cluster.network().on(move |ReadAtLeader { partition, query }: ReadAtLeader<Q>| {
-        let (hosted, took) = (serving.hosted(partition), took.clone());
-        async move {
-            let (hosted, started) = (hosted?, Instant::now());
-            let reply = answer(&hosted.replicated_rows().await?, query);
-            took.record(started.elapsed());
-            Ok(reply)
-        }
-    });
 }

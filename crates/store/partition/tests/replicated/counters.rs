@@ -55,12 +55,6 @@ pub struct Count {
 request!(Query Count by counter -> (u64, u64));
 
 #[derive(Clone, Serialize, Deserialize)]
-pub struct LatestCount {
-    pub counter: OwnedUserId,
-}
-request!(Query LatestCount by counter -> u64);
-
-#[derive(Clone, Serialize, Deserialize)]
 struct AddLater(OwnedUserId);
 
 impl Job for AddLater {
@@ -68,7 +62,6 @@ impl Job for AddLater {
 }
 
 pub fn register(builder: &mut Builder) {
-    builder.leader_query(|rows, LatestCount { counter }| count_of(rows, &counter));
     builder.command(decide).query(count).job(|cluster: Cluster, AddLater(other)| async move {
         cluster.write(add(other.localpart())).await.map(drop)
     });

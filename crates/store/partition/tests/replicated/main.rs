@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::{sync::RwLock, time::timeout};
 
 use crate::{
-    counters::{Add, Count, GATE, LatestCount, add, counter},
+    counters::{Add, Count, GATE, add, counter},
     rig::{PARTITION, Rig, STORES, soon},
 };
 
@@ -104,20 +104,6 @@ async fn a_leader_without_followers_refuses_nothing() {
     let is_undecided =
         matches!(reply, Err(Declined::Elsewhere { .. } | Declined::Failed(Error::Unavailable(_))));
     assert!(is_undecided, "{reply:?}");
-}
-
-#[tokio::test]
-async fn a_read_at_the_leader_has_every_answered_write_and_needs_a_quorum() {
-    let (_shared, mut rig) = (PROCESS.read().await, Rig::start().await);
-    let latest = LatestCount { counter: counter("ann") };
-    for request in 1..=20 {
-        let (_, count) = rig.insist(request, add("ann")).await;
-        assert_eq!(rig.client.read_at_leader(latest.clone()).await, Ok(count));
-    }
-    let leader = rig.leader().await;
-    STORES.into_iter().filter(|name| *name != leader).for_each(|name| rig.kill(name));
-    let reply = timeout(Duration::from_secs(1), rig.client.read_at_leader(latest)).await;
-    assert!(!matches!(reply, Ok(Ok(_))), "{reply:?}");
 }
 
 #[tokio::test]

@@ -123,7 +123,8 @@ impl History {
         let (position, last) = self.of_room(room, now).last()?;
         let latest = At { position, value: last.totals };
         let unread = Some(self.unread(room, user, &Ignored::new(), now));
-        Some(MemberRoom { room: room.to_owned(), memberships, forgotten: false, unread, latest })
+        let (room, forgotten, is_federated) = (room.to_owned(), false, false);
+        Some(MemberRoom { room, memberships, forgotten, unread, latest, is_federated })
     }
 
     /// These histories have no threads, and their redactions withdraw nothing.
