@@ -12,7 +12,7 @@ use serde::Serialize;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
-    cases, liar, play,
+    cases, clock, liar, play,
     report::{Outcome, Report},
     workload::{Plan, Slice, Workload},
 };
@@ -33,6 +33,8 @@ pub struct Args {
 enum Command {
     /// Play a workload and check every promise; exits with 1 on a violation
     Run(Box<RunArgs>),
+    /// Only check that a workload file is valid
+    Check { file: PathBuf },
     /// Time a scripted case on a server of its own, and check its answers
     Time(cases::Args),
     /// Play a dishonest remote server against a server of its own; exits with 1 if a lie works
@@ -65,19 +67,22 @@ pub struct RunArgs {
     #[arg(long, value_name = "FACTOR", default_value_t = 1.0, value_parser = factor)]
     pub scale: f64,
     /// Play only this slice of the workload, such as 3/20
-    #[arg(long, value_name = "I/N", requires_all = ["urls", "name", "out"])]
+    #[arg(long, value_name = "I/N", requires_all = ["urls", "name", "kept"])]
     pub slice: Option<Slice>,
+    /// The first slice tells the time at this UDP address, and the others keep to it
+    #[arg(long, value_name = "HOST:PORT", requires = "slice")]
+    pub clock: Option<String>,
     /// What this run's accounts are named after: new for each run, the same for its slices
     #[arg(long)]
     pub name: Option<String>,
     /// Write the result here for `sim merge`, instead of printing a report
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", group = "kept")]
     pub out: Option<PathBuf>,
-    /// Only make the accounts and rooms on the running server, and note them here for `--world`
-    #[arg(long, value_name = "FILE", requires = "urls", conflicts_with_all = ["out", "world"])]
+    /// Only make the accounts and plain rooms on the running server, and note them here for `--world`
+    #[arg(long, value_name = "FILE", requires = "urls", group = "kept", conflicts_with = "world")]
     pub save_world: Option<PathBuf>,
     /// Skip set-up: the running server has an unused copy of the data that `--save-world` made
-    #[arg(long, value_name = "FILE", requires = "urls", conflicts_with = "name")]
+    #[arg(long, value_name = "FILE", requires = "urls")]
     pub world: Option<PathBuf>,
 }
 
@@ -89,6 +94,10 @@ pub fn factor(text: &str) -> Result<f64, &'static str> {
 pub async fn run(Args { command, json, plot }: Args) -> Result<ExitCode> {
     let outcome = match command {
         Command::Merge { results } => merge(&results)?,
+        Command::Check { file } => {
+            let check = || Workload::parse(&fs::read_to_string(&file)?);
+            return check().with_context(|| file.display().to_string()).map(|_| ExitCode::SUCCESS);
+        }
         Command::Time(args) => {
             ensure!(plot.is_none(), "a scripted case has nothing to plot");
             let figures = unless_stopped(cases::run(&args)).await?;
@@ -107,6 +116,14 @@ pub async fn run(Args { command, json, plot }: Args) -> Result<ExitCode> {
         }
         Command::Run(args) => {
             let plan = plan(&args).with_context(|| args.file.display().to_string())?;
+            match &args.clock {
+                Some(address) if plan.slice.is_first() => clock::lead(address)?,
+                Some(address) => {
+                    let error = clock::follow(address)?;
+                    eprintln!("Keeping the first slice's time, to within {error} µs");
+                }
+                None => {}
+            }
             if let Some(file) = &args.save_world {
                 return play::save_world(plan, &args, file).await.map(|()| ExitCode::SUCCESS);
             }

@@ -12,7 +12,12 @@ mod target;
 mod world;
 mod writer;
 
-use std::{collections::HashMap, path::Path, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use barrier::Barrier;
@@ -33,7 +38,7 @@ use tokio::{
 use world::{World, each};
 
 use crate::{
-    RemoteServer, Remotes,
+    Homeserver, RemoteServer, Remotes,
     checks::{Follower, Role},
     cli::{RunArgs, unless_stopped},
     clock::{self, Micros, micros, seconds},
@@ -62,23 +67,49 @@ impl Drop for SideRuntime {
     }
 }
 
-/// Makes the accounts and the rooms, and notes them in a file for later runs.
+/// Makes the accounts and the plain rooms, and notes them in a file for later runs.
 pub async fn save_world(plan: Plan, args: &RunArgs, file: &Path) -> Result<()> {
-    SavedWorld::check_possible(&plan)?;
+    SavedWorld::check_possible(&plan, args)?;
+    let (name, began) = (name_of_run(args), clock::now());
     let target = Target::open(plan.workload.target.get_ref(), &Remotes::default()).await?;
-    let world = World::register(plan, &name_of_run(args), target.homeserver.clone()).await?;
+    let homeserver = with_admin(&target, args)?;
+    let barrier = Barrier::new(&homeserver, &format!("{name}-world"), plan.slice).await?;
+    say(began, "Making accounts");
+    let world = World::register(plan, &name, homeserver).await?;
+    say(began, "Creating rooms");
     world.create_plain_rooms().await?;
+    barrier.meet("created").await?;
+    say(began, "Joining rooms");
     world.join_rooms(false).await?;
+    say(began, "Saving the world");
     world.saved().write(file)
+}
+
+fn with_admin(target: &Target, args: &RunArgs) -> Result<Homeserver> {
+    let mut homeserver = target.homeserver.clone();
+    if !args.admin_urls.is_empty() {
+        let password = std::env::var("HALYARD_ADMIN_PASSWORD");
+        let advice = "--admin needs HALYARD_ADMIN_PASSWORD, which `halyard admin page` prints";
+        homeserver.use_admin(&args.admin_urls, &password.context(advice)?)?;
+    }
+    Ok(homeserver)
+}
+
+fn say(began: Micros, progress: &str) {
+    eprintln!("{:>6.1} s  {progress}", seconds(clock::now() - began));
 }
 
 fn name_of_run(args: &RunArgs) -> String {
     args.name.clone().unwrap_or_else(|| format!("sim{:06x}", rand::random_range(0..1 << 24)))
 }
 
-pub async fn run(plan: Plan, args: &RunArgs) -> Result<Outcome> {
+pub async fn run(mut plan: Plan, args: &RunArgs) -> Result<Outcome> {
     let (slice, name) = (plan.slice, name_of_run(args));
-    let saved = args.world.as_ref().map(|file| SavedWorld::read(file, &plan)).transpose()?;
+    let read = |file: &PathBuf| {
+        SavedWorld::check_possible(&plan, args)?;
+        SavedWorld::read(file, &mut plan)
+    };
+    let saved = args.world.as_ref().map(read).transpose()?;
     check_open_files(plan.population().devices.div_ceil(slice.count))?;
 
     let runtime = Runtime::new()?;
@@ -89,12 +120,7 @@ pub async fn run(plan: Plan, args: &RunArgs) -> Result<Outcome> {
     let remotes = side.spawn(async move { target::start_remotes(&settings).await }).await??;
     let mut target = Target::open(plan.workload.target.get_ref(), &remotes).await?;
 
-    let mut homeserver = target.homeserver.clone();
-    if !args.admin_urls.is_empty() {
-        let password = std::env::var("HALYARD_ADMIN_PASSWORD");
-        let advice = "--admin needs HALYARD_ADMIN_PASSWORD, which `halyard admin page` prints";
-        homeserver.use_admin(&args.admin_urls, &password.context(advice)?)?;
-    }
+    let homeserver = with_admin(&target, args)?;
     let children = (1..slice.count).filter(|_| args.slice.is_none());
     let children = children
         .map(|index| slices::play_in_child(args, &name, &homeserver, Slice { index, ..slice }));
@@ -146,7 +172,7 @@ fn check_open_files(devices: usize) -> Result<()> {
 
 struct Conductor<'a> {
     world: Arc<World>,
-    /// The rooms are there already, with their members.
+    /// The plain rooms are there already, with their members.
     is_set_up: bool,
     barrier: Barrier,
     target: &'a mut Target,
@@ -157,7 +183,7 @@ struct Conductor<'a> {
 
 impl Conductor<'_> {
     fn say(&self, progress: &str) {
-        eprintln!("{:>6.1} s  {progress}", seconds(clock::now() - self.began));
+        say(self.began, progress);
     }
 
     async fn conduct(mut self) -> Result<Outcome> {
@@ -174,10 +200,10 @@ impl Conductor<'_> {
         let parked_bytes = server.sample(self.target.processes())?.saturating_sub(idle_bytes);
         let start = start.max(clock::now());
         world.stats.start_phases(&world.plan, start);
+        let (length, unix_s) = (world.plan.workload.duration_s.0, seconds(start));
+        self.say(&format!("Playing for {length} s from Unix time {unix_s:.3}"));
         sleep(clock::until(start)).await;
 
-        let (length, unix_s) = (world.plan.workload.duration_s.0, seconds(start));
-        self.say(&format!("Playing for {length} s from Unix time {unix_s:.1}"));
         let (mut own, own_pid) = (Meter::default(), || vec![(std::process::id(), None)]);
         own.sample(own_pid())?;
         server.sample(self.target.processes())?;
@@ -218,15 +244,14 @@ impl Conductor<'_> {
     /// Returns the forked rooms' actors, each with its room and its cast.
     async fn build_rooms(&self) -> Result<Vec<(usize, Cast, Actor)>> {
         let world = &self.world;
-        if self.is_set_up {
-            return world.record_plain_state().await.map(|()| Vec::new());
-        }
         self.say("Creating and joining rooms");
         let forked =
             if world.plan.slice.is_first() { world.plan.forked_rooms() } else { Vec::new() };
         let homeserver = world.homeserver.with_own_connections();
         let casts = forked.iter().map(|&room| Cast::open_room(world, &homeserver, room));
-        let (casts, ()) = tokio::try_join!(each(&world.plan, casts), world.create_plain_rooms())?;
+        let plain =
+            async { if self.is_set_up { Ok(()) } else { world.create_plain_rooms().await } };
+        let (casts, ()) = tokio::try_join!(each(&world.plan, casts), plain)?;
         self.barrier.meet("created").await?;
         world.join_rooms(true).await?;
         self.barrier.meet("forked").await?;
@@ -242,9 +267,11 @@ impl Conductor<'_> {
             actors
         };
         let plain = async {
-            world.join_rooms(false).await?;
-            self.barrier.meet("joined").await?;
-            self.say("Every slice has joined its rooms");
+            if !self.is_set_up {
+                world.join_rooms(false).await?;
+                self.barrier.meet("joined").await?;
+                self.say("Every slice has joined its rooms");
+            }
             peers::join(world, &self.servers).await?;
             world.record_plain_state().await
         };
@@ -310,10 +337,10 @@ impl Conductor<'_> {
             let next_fault = faults.last().map_or(0, |fault| start + micros(fault.at_s.0));
             tokio::select! {
                 () = sleep(clock::until(next_fault)), if !faults.is_empty() => {
-                    let victim = faults.pop().expect("there is a fault").kill;
+                    let fault = faults.pop().expect("there is a fault");
                     server.sample(self.target.processes())?;
-                    self.say(&format!("Killing: {victim:?}"));
-                    self.target.strike(victim).await?;
+                    self.say(&format!("Killing: {:?}", fault.kill));
+                    self.target.strike(fault).await?;
                     world.stats.local().count(Counter::Faults, 1);
                 }
                 done = async { while let Some(done) = writing.join_next().await { done??; } anyhow::Ok(()) } => {

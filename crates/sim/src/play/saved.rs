@@ -1,19 +1,22 @@
 //! The accounts and rooms of a finished set-up, so that a server that is slow to set up need be
 //! set up only once. Each run then plays on a fresh copy of that server's data.
+//! Forked rooms are made anew for each run, since the remote servers hold state of their own.
 
-use std::{fs, path::Path};
+use std::{fs, num::NonZeroUsize, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use crate::{Device, Homeserver, workload::Plan};
+use crate::{Device, Homeserver, cli::RunArgs, workload::Plan};
 
 #[derive(Serialize, Deserialize)]
 pub struct SavedWorld {
     pub name: String,
     /// By account.
     pub sessions: Vec<Vec<Session>>,
-    pub room_ids: Vec<String>,
+    /// `None` for a forked room, and for one in which this slice has no member.
+    pub room_ids: Vec<Option<String>>,
+    pub block: NonZeroUsize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -37,17 +40,17 @@ impl Session {
 }
 
 impl SavedWorld {
-    /// Remote servers and other slices hold state of their own, which the file would lack.
-    pub fn check_possible(plan: &Plan) -> Result<()> {
-        let is_simple = plan.slice.count == 1 && plan.workload.remotes.servers == 0;
-        ensure!(is_simple, "a saved world needs one simulator process and no remote servers");
+    pub fn check_possible(plan: &Plan, args: &RunArgs) -> Result<()> {
+        let is_alone = plan.slice.count == 1 || args.slice.is_some();
+        ensure!(is_alone, "each process has its own part of a saved world, so give `--slice`");
         Ok(())
     }
 
-    pub fn read(path: &Path, plan: &Plan) -> Result<Self> {
-        Self::check_possible(plan)?;
+    /// Also makes the plan deal the accounts as they were dealt then.
+    pub fn read(path: &Path, plan: &mut Plan) -> Result<Self> {
         let read = || anyhow::Ok(serde_json::from_slice::<Self>(&fs::read(path)?)?);
         let saved = read().with_context(|| format!("cannot read the world {}", path.display()))?;
+        plan.block = saved.block.get();
         let planned = plan.own_accounts().map(|account| plan.devices(account).len().max(1));
         let fits = saved.sessions.iter().map(Vec::len).eq(planned)
             && saved.room_ids.len() == plan.rooms.len();

@@ -169,7 +169,8 @@ impl Stats {
                 series,
                 label: plan.label(series),
                 to_end: buckets(&to_end),
-                to_first_byte: buckets(&to_head),
+                // Only the latest is reported, and results should be small.
+                to_first_byte: buckets(&to_head).pop().into_iter().collect(),
             }
         }));
         outcome

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
@@ -10,7 +10,7 @@ use nix::{
 
 use crate::{
     Homeserver, Launch, Launched, Remotes,
-    workload::{self, RemoteSettings, Victim},
+    workload::{self, Fault, RemoteSettings, Victim},
 };
 
 pub async fn start_remotes(settings: &RemoteSettings) -> Result<Remotes> {
@@ -75,15 +75,20 @@ impl Target {
         self.launched.as_ref().map(Launched::log_tail).filter(|tail| !tail.is_empty())
     }
 
-    /// Kills with SIGKILL. `cluster up` restarts a single node; after killing all, we restart it.
-    pub async fn strike(&mut self, victim: Victim) -> Result<()> {
+    /// Kills with SIGKILL. `cluster up` restarts single nodes; after killing all, we restart it.
+    pub async fn strike(&mut self, Fault { kill: victim, share, .. }: Fault) -> Result<()> {
         let launched = self.launched.as_mut().expect("faults are refused for a running server");
         if victim == Victim::All {
             return launched.restart().await;
         }
         let role = format!("{victim:?}").to_lowercase();
-        let node = launched.nodes()?.into_iter().find(|node| node.roles.contains(&role));
-        let pid = node.with_context(|| format!("the cluster has no {role} node to kill"))?.pid;
-        Ok(kill(Pid::from_raw(pid.cast_signed()), Signal::SIGKILL)?)
+        let mut nodes = launched.nodes()?;
+        nodes.retain(|node| node.roles.contains(&role));
+        ensure!(!nodes.is_empty(), "the cluster has no {role} node to kill");
+        let count = ((nodes.len() as f64 * share.0).ceil() as usize).max(1);
+        for node in &nodes[..count] {
+            kill(Pid::from_raw(node.pid.cast_signed()), Signal::SIGKILL)?;
+        }
+        Ok(())
     }
 }

@@ -120,7 +120,9 @@ impl World {
         let resume = |all: Vec<Session>| all.into_iter().map(|it| it.resume(&homeserver)).collect();
         let sessions = saved.sessions.into_iter().map(resume).collect();
         let mut world = Self::new(plan, &saved.name, homeserver, sessions);
-        world.rooms.iter_mut().zip(saved.room_ids).for_each(|(room, id)| room.id = id.into());
+        for (room, id) in world.rooms.iter_mut().zip(saved.room_ids) {
+            room.id = id.map(OnceLock::from).unwrap_or_default();
+        }
         world
     }
 
@@ -129,7 +131,8 @@ impl World {
         SavedWorld {
             name: self.name.clone(),
             sessions: self.accounts.iter().map(sessions).collect(),
-            room_ids: self.rooms.iter().map(|room| room.id().to_owned()).collect(),
+            room_ids: self.rooms.iter().map(|room| room.id.get().cloned()).collect(),
+            block: self.plan.block.try_into().expect("a block holds an account"),
         }
     }
 

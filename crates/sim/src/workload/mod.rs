@@ -307,6 +307,9 @@ pub enum BulkShape {
 pub struct Fault {
     pub at_s: Seconds,
     pub kill: Victim,
+    /// Of the role's nodes, rounded up. One is killed in any case.
+    #[serde(default)]
+    pub share: Share,
 }
 
 /// A stretch of the run with its own load and its own part of the report. It lasts until the next.
@@ -324,7 +327,7 @@ fn usual_load() -> UpTo<100> {
     UpTo(1.0)
 }
 
-/// Every process, or one node of a role.
+/// Every process, or nodes of one role.
 #[derive(Debug, Clone, Copy, PartialEq, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Victim {

@@ -78,7 +78,7 @@ pub struct Plan {
     pub rooms: Vec<RoomPlan>,
     pub slice: Slice,
     /// How many consecutive accounts are dealt to a slice at a time.
-    block: usize,
+    pub block: usize,
     /// The accounts that `online` rooms draw on. Empty if there is no such room.
     online: Vec<usize>,
 }

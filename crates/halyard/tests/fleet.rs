@@ -1,0 +1,46 @@
+//! `fleet`, with loopback addresses for its machines.
+
+use std::{fs, path::Path, process::Command};
+
+use serde_json::Value;
+
+const FLEET: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fleet");
+
+/// Returns what was printed, and the report.
+fn play(folder: &Path, hosts: &str, flags: &[&str]) -> (String, Value) {
+    fs::write(folder.join("hosts"), hosts).unwrap();
+    let output = Command::new("python3")
+        .args(["-B", FLEET, "run", "hosts", "workload.toml", "--folder=fleet"])
+        .args(["--halyard", env!("CARGO_BIN_EXE_halyard")])
+        .args(flags)
+        .current_dir(folder)
+        .output()
+        .unwrap();
+    let printed = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    assert!(output.status.success(), "{printed}");
+    let report = fs::read(folder.join("fleet/report/report.json")).unwrap();
+    (printed, serde_json::from_slice(&report).unwrap())
+}
+
+#[test]
+fn a_world_is_made_once_and_played_with_faults_and_then_with_fewer_workers() {
+    let folder = tempfile::tempdir().unwrap();
+    let smoke = include_str!("../../../workloads/smoke.toml");
+    let smoke = smoke.replace("duration_s = 10", "duration_s = 4");
+    let workload = format!("prompt_s = 25\nfaults = [{{ at_s = 1, kill = \"sync\" }}]\n{smoke}");
+    fs::write(folder.path().join("workload.toml"), workload).unwrap();
+    let [high, low] = (std::process::id() as u16).to_be_bytes();
+    let net = format!("127.{}.{low}", high | 1);
+    let hosts = format!("log+store {net}.1\nsim {net}.2 {net}.3\nsync {net}.4");
+
+    let (printed, report) = play(folder.path(), &format!("{hosts} {net}.5"), &[]);
+    assert!(printed.contains("Making accounts"), "{printed}");
+    assert!(report["notes"][0].as_str().unwrap().starts_with("sync-1 was killed"), "{report}");
+    assert_eq!(report["usage"][0]["roles"]["sync"]["machines"], 2.0);
+    assert!(report["usage"][0]["roles"]["log+store"]["process_cores"].as_f64() > Some(0.0));
+
+    let (printed, again) = play(folder.path(), &hosts, &["--steps=2x1"]);
+    assert!(!printed.contains("Making accounts"), "{printed}");
+    assert_eq!(again["counters"]["devices"], report["counters"]["devices"]);
+    assert!(again["counters"]["deliveries"].as_u64() > Some(0), "{again}");
+}

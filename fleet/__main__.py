@@ -1,0 +1,63 @@
+"""Plays a workload on many machines, from a list of hosts to one report: see docs/fleet.md."""
+
+import argparse
+import sys
+from pathlib import Path
+
+import merge
+import over_ssh
+import play
+import prepare
+from layout import FleetError
+
+
+def parse() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="fleet", description=__doc__)
+    commands = parser.add_subparsers(required=True)
+    binary = argparse.ArgumentParser(add_help=False)
+    binary.add_argument("--halyard", type=Path, default=Path("target/release/halyard"))
+    planning = argparse.ArgumentParser(add_help=False, parents=[binary])
+    planning.add_argument("hosts", type=Path, help="on each line a role, and then its hosts")
+    planning.add_argument("workload", type=Path)
+    planning.add_argument("--folder", type=Path, required=True, help="gets the plan and secrets")
+    planning.add_argument("--scale", type=float, default=1.0)
+    planning.add_argument("--partitions", type=int, help="by default, one for each store")
+    planning.add_argument("--first-port", type=int, default=7400, help="of about a hundred")
+    planning.add_argument(
+        "--steps",
+        type=prepare.steps,
+        metavar="LOADxSECONDS,...",
+        help="play only these loads, such as 0.5x30,1x120, with no faults and no large changes",
+    )
+
+    command = commands.add_parser("run", parents=[planning], help="do it all, over ssh")
+    command.add_argument("--remote", default="halyard-fleet", help="the folder on each host")
+    command.set_defaults(do=over_ssh.run)
+
+    command = commands.add_parser("prepare", parents=[planning], help="make the folder")
+    command.set_defaults(do=prepare.prepare)
+
+    command = commands.add_parser("play", parents=[binary], help="play one machine's part")
+    command.add_argument("--host", required=True, help="this machine, as the list names it")
+    command.add_argument("--folder", type=Path, default=Path(sys.argv[0]).parent)
+    command.add_argument("--data", type=Path, required=True, help="keeps the world between plays")
+    command.add_argument("--out", type=Path, required=True, help="gets what `merge` needs")
+    command.set_defaults(do=play.play)
+
+    command = commands.add_parser("stop", help="end the play on this machine, and so on all")
+    command.add_argument("--data", type=Path, required=True)
+    command.set_defaults(do=play.stop)
+
+    command = commands.add_parser("merge", parents=[binary], help="make the report")
+    command.add_argument("outputs", type=Path, nargs="+", help="hold the machines' --out folders")
+    command.add_argument("--report", type=Path, required=True, help="the folder to write")
+    command.set_defaults(do=merge.merge)
+    return parser.parse_args()
+
+
+if __name__ == "__main__":
+    arguments = parse()
+    try:
+        sys.exit(arguments.do(arguments))
+    except (FleetError, OSError) as error:
+        sys.exit(f"fleet: {error}")

@@ -1,0 +1,147 @@
+"""Keeps the machines in step. Each says how far it is, and the conductor answers how far all are.
+
+Nothing but these few figures is exchanged: what a machine does follows from its own folder.
+"""
+
+import json
+import socket
+import threading
+import time
+from collections import defaultdict
+from dataclasses import asdict, dataclass
+from enum import IntEnum, auto
+
+from layout import FleetError, Layout, Machine, Port
+
+INTERVAL_S = 0.5
+SILENCE_S = 120
+SUMMARY_INTERVAL_S = 10
+
+
+class Stage(IntEnum):
+    ABSENT = auto()
+    PRESENT = auto()
+    UP_EMPTY = auto()
+    SETTLED_EMPTY = auto()
+    WORLD_MADE = auto()
+    STOPPED = auto()
+    UP = auto()
+    SETTLED = auto()
+    PLAYED = auto()
+    GONE = auto()
+
+
+@dataclass
+class Progress:
+    """Of one machine, or of all together."""
+
+    stage: int = Stage.ABSENT
+    has_world: bool = False
+    failure: str | None = None
+    busy: float = 0.0
+    starts_in_s: float | None = None
+
+
+def say(text: str) -> None:
+    print(f"{time.strftime('%H:%M:%S')} {text}", flush=True)
+
+
+class Meeting:
+    def __init__(self, layout: Layout, machine: Machine, has_world: bool) -> None:
+        self.own, self.all = Progress(has_world=has_world), Progress()
+        self.start: float | None = None  # Of the run, by time.monotonic().
+        self._layout, self._machine = layout, machine
+        self._heard_at = time.monotonic()
+        self._tally = Tally(self, layout) if machine == layout.conductor else None
+        threading.Thread(target=self._report, daemon=True).start()
+
+    def check(self) -> None:
+        if time.monotonic() - self._heard_at > SILENCE_S:
+            self.fail(f"{self._layout.conductor.host} does not answer")
+        if failure := self.own.failure or self.all.failure:
+            raise FleetError(failure)
+
+    def fail(self, why: str) -> None:
+        if not (self.own.failure or self.all.failure):
+            self.own.failure = f"{self._machine.name} ({self._machine.host}): {why[:500]}"
+
+    def leave(self) -> None:
+        """Stays until the others can have heard how it ended."""
+        self.own.stage = Stage.GONE
+        time.sleep(2 * INTERVAL_S)
+        deadline = time.monotonic() + (15 if self._tally else 0)
+        while self.all.stage < Stage.GONE and time.monotonic() < deadline:
+            time.sleep(0.05)
+
+    def _report(self) -> None:
+        link = socket.socket(type=socket.SOCK_DGRAM)
+        link.settimeout(2 * INTERVAL_S)
+        while True:
+            try:
+                link.connect((self._layout.conductor.host, self._layout.first_port + Port.MEETING))
+                link.send(json.dumps([self._machine.host, asdict(self.own)]).encode())
+                self.all = Progress(**json.loads(link.recv(4096)))
+                self._heard_at = time.monotonic()
+                if self.all.starts_in_s is not None and not self._tally:
+                    # An answer that was held up makes the start seem later.
+                    start = self._heard_at + self.all.starts_in_s
+                    self.start = min(self.start or start, start)
+            except OSError:
+                pass
+            # Once the run has started, only its end is news.
+            is_playing = self.start is not None and self.own.stage < Stage.GONE
+            for _ in range(4 if is_playing else 1):
+                time.sleep(INTERVAL_S)
+                if self.own.stage == Stage.GONE:
+                    break
+
+
+class Tally:
+    """The conductor's side."""
+
+    def __init__(self, meeting: Meeting, layout: Layout) -> None:
+        self._meeting, self._layout = meeting, layout
+        self._each = {machine.host: Progress() for machine in layout.machines}
+        self._heard_at = dict.fromkeys(self._each, time.monotonic())
+        self._failure: str | None = None
+        self._socket = socket.socket(type=socket.SOCK_DGRAM)
+        self._socket.bind((layout.conductor.listens_on, layout.first_port + Port.MEETING))
+        threading.Thread(target=self._serve, daemon=True).start()
+        threading.Thread(target=self._watch, daemon=True).start()
+
+    def _serve(self) -> None:
+        while True:
+            try:
+                message, sender = self._socket.recvfrom(4096)
+                host, fields = json.loads(message)
+                if host in self._each:
+                    self._each[host], self._heard_at[host] = Progress(**fields), time.monotonic()
+                    self._failure = self._failure or self._each[host].failure
+                    self._socket.sendto(json.dumps(asdict(self._of_all())).encode(), sender)
+            except (OSError, ValueError, TypeError):
+                continue
+
+    def _of_all(self) -> Progress:
+        start = self._meeting.start
+        return Progress(
+            stage=min(each.stage for each in self._each.values()),
+            has_world=all(each.has_world for each in self._each.values()),
+            failure=self._failure,
+            starts_in_s=None if start is None else start - time.monotonic(),
+        )
+
+    def _watch(self) -> None:
+        while True:
+            time.sleep(SUMMARY_INTERVAL_S)
+            if silent := [
+                h for h, at in self._heard_at.items() if time.monotonic() - at > SILENCE_S
+            ]:
+                self._failure = self._failure or f"nothing is heard from {', '.join(silent[:5])}"
+            by_role = defaultdict(list)
+            for machine in self._layout.machines:
+                by_role[machine.role].append(self._each[machine.host].busy)
+            loads = [f"{role} {sum(b) / len(b):.0%}/{max(b):.0%}" for role, b in by_role.items()]
+            least = self._of_all().stage
+            last = [host for host, each in self._each.items() if each.stage == least]
+            waiting = f"waiting for {len(last)}, such as {last[0]}"
+            say(f"CPU, mean/most: {', '.join(loads)}; {waiting}")

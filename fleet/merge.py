@@ -1,0 +1,166 @@
+"""Turns the machines' output folders into one report, with what each role used in each phase."""
+
+import gzip
+import json
+import lzma
+import subprocess
+import tempfile
+from argparse import Namespace
+from collections import defaultdict
+from dataclasses import dataclass
+from itertools import pairwise
+from pathlib import Path
+from typing import Any
+
+from layout import FleetError
+from play import RESULT, SAMPLES, SUMMARY
+
+Figures = dict[str, float]
+
+COLUMNS = {
+    "machines": "machines",
+    "busy_cores": "busy cores",
+    "process_cores": "our cores",
+    "stolen_cores": "stolen",
+    "busiest_percent": "busiest %",
+    "largest_mib": "most MiB",
+    "received_mb_s": "MB/s in",
+    "sent_mb_s": "MB/s out",
+}
+
+
+@dataclass
+class Record:
+    """What one machine noted."""
+
+    summary: dict[str, Any]
+    samples: list[dict[str, Any]]
+
+    @staticmethod
+    def read(folder: Path) -> "Record":
+        with gzip.open(folder / SAMPLES, "rt") as lines:
+            samples = [json.loads(line) for line in lines]
+        metrics: Figures = {}
+        for sample in samples:
+            if sample.get("metrics") is not None:
+                sample["metrics"] = metrics = metrics | sample["metrics"]
+        return Record(json.loads((folder / SUMMARY).read_text()), samples)
+
+    def during(self, from_s: float, to_s: float) -> list[dict[str, Any]]:
+        start = self.summary["start"]
+        return [it for it in self.samples if start and from_s <= it["at"] - start <= to_s]
+
+    def usage(self, from_s: float, to_s: float) -> Figures | None:
+        samples = self.during(from_s, to_s)
+        if len(samples) < 2:
+            return None
+
+        def rate(key: str) -> float:
+            return (samples[-1][key] - samples[0][key]) / (samples[-1]["at"] - samples[0]["at"])
+
+        busy = max(self.summary["cores"] - rate("idle_s"), 0)
+        return {
+            "machines": 1,
+            "busy_cores": busy,
+            "process_cores": rate("process_s"),
+            "stolen_cores": rate("stolen_s"),
+            "busiest_percent": 100 * busy / self.summary["cores"],
+            "largest_mib": max(sample["process_mib"] for sample in samples),
+            "received_mb_s": rate("received") / 1e6,
+            "sent_mb_s": rate("sent") / 1e6,
+        }
+
+    def metrics(self, from_s: float, to_s: float) -> Figures:
+        """Counters by the second, and each gauge's last value."""
+        scrapes = [it for it in self.during(from_s, to_s) if it.get("metrics") is not None]
+        if len(scrapes) < 2:
+            return {}
+        figures = dict(scrapes[-1]["metrics"])
+        for name in filter(is_counter, figures):
+            values = [scrape["metrics"].get(name, 0) for scrape in scrapes]
+            # A counter that has fallen belongs to a node that restarted.
+            growth = sum(new - old if new >= old else new for old, new in pairwise(values))
+            figures[name] = growth / (scrapes[-1]["at"] - scrapes[0]["at"])
+        return figures
+
+
+def is_counter(name: str) -> bool:
+    return name.partition("{")[0].endswith(("_total", "_sum", "_count"))
+
+
+def merge(args: Namespace) -> int:
+    folders = {path.parent for output in args.outputs for path in output.rglob(SUMMARY)}
+    by_host = {}
+    for folder in sorted(folders):
+        record = Record.read(folder)
+        if by_host.setdefault(record.summary["host"], (folder, record))[1] != record:
+            raise FleetError(f"there are different outputs of {record.summary['host']}")
+    if not by_host:
+        raise FleetError("those folders hold no machine's output")
+    records = [record for _, record in by_host.values()]
+    args.report.mkdir(parents=True, exist_ok=True)
+    text, report = merge_slices(args, [folder / RESULT for folder, _ in by_host.values()])
+
+    notes = sorted(note for record in records for note in record.summary["notes"])
+    if missing := records[0].summary["machines"] - len(records):
+        notes.append(f"the output of {missing} machines is missing")
+    phases = [phase_of(records, *phase) for phase in records[0].summary["phases"]]
+    text = "\n".join([*map(usage_table, phases), *notes, "", text])
+    (args.report / "report.txt").write_text(text)
+    (args.report / "report.json").write_text(json.dumps(report | {"usage": phases, "notes": notes}))
+    (args.report / "metrics.txt").write_text("\n".join(map(metrics_table, phases)))
+    print(text, end="")
+    return 0 if report["passed"] else 1
+
+
+def merge_slices(args: Namespace, results: list[Path]) -> tuple[str, dict[str, Any]]:
+    with tempfile.TemporaryDirectory() as scratch:
+        command = [args.halyard.resolve(), "sim", "merge"]
+        for number, result in enumerate(filter(Path.exists, results)):
+            command.append(Path(scratch, f"{number}.json"))
+            Path(command[-1]).write_bytes(lzma.decompress(result.read_bytes()))
+        plot = ["--plot", args.report / "latency.svg"]
+        told = subprocess.run([*command, *plot], check=False, capture_output=True, text=True)
+        if not told.stdout:
+            return f"The slices cannot be merged: {told.stderr}", {"passed": False}
+        as_json = subprocess.run([*command, "--json"], check=False, capture_output=True).stdout
+        return told.stdout, json.loads(as_json)
+
+
+def phase_of(records: list[Record], name: str, from_s: float, to_s: float) -> dict[str, Any]:
+    roles: dict[str, Figures] = defaultdict(lambda: defaultdict(float))
+    metrics: dict[str, Figures] = defaultdict(lambda: defaultdict(float))
+    machines = {}
+    for record in sorted(records, key=lambda record: record.summary["role"]):
+        role, usage = record.summary["role"], record.usage(from_s, to_s)
+        machines[record.summary["name"]] = usage
+        for key, value in (usage or {}).items():
+            is_most = key in ("busiest_percent", "largest_mib")
+            roles[role][key] = max(roles[role][key], value) if is_most else roles[role][key] + value
+        for key, value in record.metrics(from_s, to_s).items():
+            metrics[role][key] += value
+    return {"name": name, "roles": roles, "machines": machines, "metrics": metrics}
+
+
+def usage_table(phase: dict[str, Any]) -> str:
+    lines = [f'Machines in "{phase["name"]}"']
+    lines.append(" " * 12 + "".join(f"{title:>12}" for title in COLUMNS.values()))
+    for role, figures in phase["roles"].items():
+        lines.append(f"{role:<12}" + "".join(f"{round(figures[key], 2):>12g}" for key in COLUMNS))
+    return "\n".join(lines) + "\n"
+
+
+def metrics_table(phase: dict[str, Any]) -> str:
+    lines = []
+    for role, figures in phase["metrics"].items():
+        lines.append(f'\n{role} in "{phase["name"]}", all nodes together')
+        for name, value in sorted(figures.items()):
+            kind = name.partition("{")[0]
+            if not value or kind.endswith("_sum"):
+                continue
+            line = f"{value:>14.1f}{'/s' if is_counter(name) else '  '} {name}"
+            if kind.endswith("_count"):
+                total = figures.get(name.replace(kind, kind.removesuffix("count") + "sum"), 0)
+                line += f", mean {total / value:.4g}"
+            lines.append(line)
+    return "\n".join(lines)

@@ -1,0 +1,86 @@
+"""One machine's Halyard node: started, kept running, and killed when the workload says so."""
+
+import math
+import os
+import subprocess
+import threading
+import time
+import urllib.request
+from http.client import HTTPException
+from pathlib import Path
+from typing import Any
+
+from layout import Layout, Machine, Port
+from meeting import say
+
+# Long enough for the others to take over. With everything down there is nobody to wait for.
+DOWN_S = 5
+ALL_DOWN_S = 1
+STOP_WAIT_S = 20
+
+
+class Node:
+    def __init__(self, layout: Layout, machine: Machine, command: list[Path | str], data: Path):
+        self.log, self.data = data / "node.log", data / "live"
+        self.crashes = 0
+        self._layout, self._machine, self._command = layout, machine, command
+        self._process: subprocess.Popen[bytes] | None = None
+        self._lock = threading.RLock()
+        self.log.write_bytes(b"")
+
+    @property
+    def pid(self) -> int | None:
+        process = self._process
+        return process and process.pid
+
+    def start(self) -> None:
+        environment = os.environ | {"HALYARD__NODE__DATA_DIR": str(self.data)}
+        with self._lock, self.log.open("ab") as log:
+            self._process = subprocess.Popen(self._command, env=environment, stdout=log, stderr=log)
+
+    def revive(self) -> None:
+        """Starts it again if it has ended by itself, as a service manager would."""
+        with self._lock:
+            if self._process and self._process.poll() is not None:
+                self.crashes += 1
+                said = self.log.read_bytes()[-500:].decode(errors="replace")
+                say(f"The node ended with {self._process.returncode}: {said}")
+                self.start()
+
+    def stop(self, wait_s: float = STOP_WAIT_S) -> None:
+        with self._lock:
+            process, self._process = self._process, None
+            if process and wait_s:
+                process.terminate()
+                try:
+                    process.wait(wait_s)
+                except subprocess.TimeoutExpired:
+                    say("The node does not stop, and is killed")
+            if process:
+                process.kill()
+                process.wait()
+
+    def get(self, path: str) -> str | None:
+        url = f"http://{self._layout.address(self._machine.host, Port.ADMIN)}{path}"
+        directly = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        try:
+            with directly.open(url, timeout=2) as answer:
+                return answer.read().decode()
+        except (OSError, HTTPException):
+            return None
+
+    def suffer(self, fault: dict[str, Any]) -> bool:
+        """Plays the fault, if it is for this node."""
+        if not self._is_victim(fault["kill"], fault.get("share", 0)):
+            return False
+        say(f"Killing the node at {fault['at_s']} s")
+        self.stop(wait_s=0)
+        time.sleep(ALL_DOWN_S if fault["kill"] == "all" else DOWN_S)
+        self.start()
+        return True
+
+    def _is_victim(self, role: str, share: float) -> bool:
+        if role == "log" and self._machine.has("log") and not share:
+            return "halyard_log_leader 1" in (self.get("/metrics") or "").splitlines()
+        nodes = self._layout.with_role(role)
+        return role == "all" or self._machine in nodes[: max(math.ceil(len(nodes) * share), 1)]

@@ -1,0 +1,289 @@
+"""One machine's part of a play. All machines go through the same stages together.
+
+A world is made once. The nodes are then stopped, and every play runs on a fresh copy of their data.
+"""
+
+import fcntl
+import gzip
+import json
+import lzma
+import os
+import re
+import shutil
+import signal
+import socket
+import subprocess
+import threading
+import time
+import tomllib
+from argparse import Namespace
+from collections.abc import Callable
+from pathlib import Path
+
+from layout import SERVER_NAME, SIMULATOR, FleetError, Layout, Machine, Port
+from meeting import Meeting, Stage, say
+from node import Node
+from prepare import any_config
+from sampler import Sampler
+
+START_WAIT_S = 180
+CRASHES_ALLOWED = 3
+LOG_END_BYTES = 200_000
+RESULT, SAMPLES, SUMMARY, LOG = "result.json.xz", "samples.jsonl.gz", "machine.json", "node.log.gz"
+
+
+def play(args: Namespace) -> int:
+    layout = Layout.load(args.folder)
+    machine = next((each for each in layout.machines if each.host == args.host), None)
+    if machine is None:
+        say(f"{args.host} has no part in this play")
+        return 0
+    for folder in (args.data, args.out):
+        folder.mkdir(parents=True, exist_ok=True)
+    with (args.data / "play.pid").open("a+") as lock:
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise FleetError(f"a play is using {args.data}; `stop` ends it") from None
+        lock.truncate(0)
+        print(os.getpid(), file=lock, flush=True)
+        for name in (RESULT, SAMPLES, SUMMARY, LOG):
+            (args.out / name).unlink(missing_ok=True)
+        part = SlicePart if machine.role == SIMULATOR else NodePart
+        part(layout, machine, args).play()
+    return 0
+
+
+def stop(args: Namespace) -> int:
+    with (args.data / "play.pid").open() as lock:
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            os.kill(int(lock.read()), signal.SIGTERM)
+            fcntl.flock(lock, fcntl.LOCK_EX)
+    return 0
+
+
+class Part:
+    """The stages. A subclass says what its kind of machine does in each."""
+
+    def __init__(self, layout: Layout, machine: Machine, args: Namespace) -> None:
+        self.layout, self.machine = layout, machine
+        self.halyard, self.folder = args.halyard.resolve(), args.folder.resolve()
+        self.data, self.out = args.data.resolve(), args.out
+        self.workload = tomllib.loads((self.folder / "workload.toml").read_text())
+        self.world = self.data / f"world-{layout.world}"
+        self.keeps_world = any(map(machine.has, ("log", "store", SIMULATOR)))
+        self.meeting = Meeting(layout, machine, self.world.exists() or not self.keeps_world)
+        self.notes: list[str] = []
+
+    def play(self) -> None:
+        for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+            signal.signal(number, lambda *_: self.meeting.fail("was stopped"))
+        sampler = Sampler(self.out / SAMPLES, self.meeting, self.pid, self.scrape)
+        try:
+            self.reach(Stage.PRESENT)
+            if not self.meeting.all.has_world:
+                self.make_world()
+            self.start_from_world()
+            self.reach(Stage.UP)
+            self.settle()
+            self.reach(Stage.SETTLED)
+            self.run()
+            self.reach(Stage.PLAYED)
+        except Exception as error:
+            self.meeting.fail(str(error))
+            self.notes += filter(None, [self.meeting.own.failure])
+            raise
+        finally:
+            self.end()
+            sampler.end()
+            self.summarise()
+            self.meeting.leave()
+        say("Done")
+
+    def make_world(self) -> None:
+        for old in [*self.data.glob("world-*"), self.data / "live"]:
+            shutil.rmtree(old, ignore_errors=True)
+        (self.data / "live").mkdir()
+        self.start_empty()
+        self.reach(Stage.UP_EMPTY)
+        self.settle()
+        self.reach(Stage.SETTLED_EMPTY)
+        self.populate()
+        self.reach(Stage.WORLD_MADE)
+        self.stop()
+        # No node starts again before the last has stopped, so the copies are of one history.
+        self.reach(Stage.STOPPED)
+        (self.data / "live").rename(self.world)
+
+    def reach(self, stage: Stage) -> None:
+        self.meeting.own.stage = stage
+        self.wait_until(lambda: self.meeting.all.stage >= stage)
+        say(f"All machines: {stage.name.lower().replace('_', ' ')}")
+
+    def wait_until(self, is_done: Callable[[], object]) -> None:
+        while not is_done():
+            self.meeting.check()
+            self.tend()
+            time.sleep(0.1)
+
+    def summarise(self) -> None:
+        starts = self.workload.get("phases") or [{"name": "the run", "at_s": 0}]
+        ends = [phase["at_s"] for phase in starts[1:]] + [self.workload["duration_s"]]
+        summary = {
+            "name": self.machine.name,
+            "host": self.machine.host,
+            "role": self.machine.role,
+            "cores": os.cpu_count(),
+            "machines": len(self.layout.machines),
+            "start": self.meeting.start,
+            "phases": [[it["name"], it["at_s"], end] for it, end in zip(starts, ends, strict=True)],
+            "notes": self.notes,
+        }
+        (self.out / SUMMARY).write_text(json.dumps(summary))
+
+    def pid(self) -> int | None: ...
+    def scrape(self) -> str | None: ...
+    def tend(self) -> None: ...
+    def start_empty(self) -> None: ...
+    def settle(self) -> None: ...
+    def populate(self) -> None: ...
+    def stop(self) -> None: ...
+    def start_from_world(self) -> None: ...
+    def run(self) -> None: ...
+    def end(self) -> None: ...
+
+
+class NodePart(Part):
+    def __init__(self, layout: Layout, machine: Machine, args: Namespace) -> None:
+        super().__init__(layout, machine, args)
+        command = [self.halyard, "node", "--config", self.folder / "nodes" / f"{machine.name}.toml"]
+        self.node = Node(layout, machine, command, self.data)
+        self.faults = sorted(self.workload.get("faults", []), key=lambda fault: fault["at_s"])
+
+    def pid(self) -> int | None:
+        return self.node.pid
+
+    def scrape(self) -> str | None:
+        return self.node.get("/metrics")
+
+    def tend(self) -> None:
+        self.node.revive()
+        if self.node.crashes > CRASHES_ALLOWED:
+            raise FleetError(f"the node keeps ending: {self.node.log.read_bytes()[-400:]!r}")
+        start = self.meeting.start
+        if self.faults and start and time.monotonic() >= start + self.faults[0]["at_s"]:
+            fault, at_s = self.faults.pop(0), time.monotonic() - start
+            if self.node.suffer(fault) and fault["kill"] != "all":
+                self.notes.append(f"{self.machine.name} was killed at {at_s:.1f} s")
+
+    def start_empty(self) -> None:
+        self.node.start()
+        deadline = time.monotonic() + START_WAIT_S
+        self.wait_until(lambda: time.monotonic() > deadline or self.node.get("/health") is not None)
+        if time.monotonic() > deadline:
+            raise FleetError(f"the node is not healthy after {START_WAIT_S} s")
+
+    def stop(self) -> None:
+        self.node.stop()
+
+    def start_from_world(self) -> None:
+        shutil.rmtree(self.node.data, ignore_errors=True)
+        if self.keeps_world:
+            subprocess.run(["cp", "-a", "--reflink=auto", self.world, self.node.data], check=True)
+            # Or the copy would be written out during the run.
+            subprocess.run(["sync", *self.node.data.rglob("*")], check=True)
+        self.start_empty()
+
+    def end(self) -> None:
+        if self.meeting.own.stage < Stage.PLAYED or self.meeting.all.stage < Stage.PLAYED:
+            time.sleep(3)  # The slices are stopped first, so that they blame nothing on this.
+        self.node.stop(wait_s=0)
+        if self.node.crashes:
+            self.notes.append(f"{self.machine.name} ENDED BY ITSELF {self.node.crashes} times")
+        log = self.node.log.read_bytes()
+        if len(log) > 2 * LOG_END_BYTES:
+            log = log[:LOG_END_BYTES] + b"\n...\n" + log[-LOG_END_BYTES:]
+        (self.out / LOG).write_bytes(gzip.compress(log))
+
+
+class SlicePart(Part):
+    def __init__(self, layout: Layout, machine: Machine, args: Namespace) -> None:
+        super().__init__(layout, machine, args)
+        self.process: subprocess.Popen[str] | None = None
+        self.result = self.data / "result.json"
+        self.result.unlink(missing_ok=True)
+
+    def pid(self) -> int | None:
+        return self.process and self.process.pid
+
+    def settle(self) -> None:
+        if self.machine != self.layout.conductor:
+            return
+        admin = [self.halyard, "admin", "--config", any_config(self.layout, self.folder)]
+        planned = {machine.name for machine in self.layout.machines}
+        deadline = time.monotonic() + START_WAIT_S
+
+        def is_in_order() -> bool:
+            told = subprocess.run(
+                [*admin, "status", "--json"], check=False, capture_output=True, text=True
+            )
+            status = json.loads(told.stdout or "null") or {"nodes": [], "problems": [told.stderr]}
+            # The world may have been made with more workers or relays.
+            for gone in {node["name"] for node in status["nodes"]} - planned:
+                subprocess.run([*admin, "remove", gone], check=False, capture_output=True)
+            if status["problems"] and time.monotonic() > deadline:
+                raise FleetError(f"the cluster is not in order: {status['problems']}")
+            return not status["problems"]
+
+        self.wait_until(is_in_order)
+
+    def populate(self) -> None:
+        if self.simulate("--save-world", self.data / "live" / "slice.json") != 0:
+            raise FleetError("could not make its part of the world")
+
+    def run(self) -> None:
+        self.simulate("--world", self.world / "slice.json", "--out", self.result)
+        if not self.result.exists():
+            raise FleetError("its slice gave no result")
+        if causes := json.loads(self.result.read_text())["unfinished"]["examples"]:
+            raise FleetError(causes[0])
+
+    def simulate(self, *flags: str | Path) -> int:
+        layout, slices = self.layout, self.layout.with_role(SIMULATOR)
+        is_first = self.machine == layout.conductor
+        clock = self.machine.listens_on if is_first else socket.gethostbyname(layout.conductor.host)
+        command = [self.halyard, "sim", "run", self.folder / "workload.toml", *flags]
+        command += [f"--slice={slices.index(self.machine) + 1}/{len(slices)}", "--name=sim"]
+        command += [f"--scale={layout.scale}", f"--server-name={SERVER_NAME}"]
+        command += [f"--clock={layout.address(clock, Port.CLOCK)}"]
+        for worker in layout.with_role("sync"):
+            address = socket.gethostbyname(worker.host)
+            command += [f"--url=http://{layout.address(address, Port.CLIENTS)}"]
+            command += [f"--admin=http://{layout.address(address, Port.ADMIN)}"]
+        environment = os.environ | {"HALYARD_ADMIN_PASSWORD": layout.admin_password}
+        process = subprocess.Popen(command, env=environment, stderr=subprocess.PIPE, text=True)
+        self.process = process
+        echo = threading.Thread(target=self.echo, args=[process], daemon=True)
+        echo.start()
+        self.wait_until(lambda: process.poll() is not None)
+        echo.join()
+        return process.returncode
+
+    def echo(self, process: subprocess.Popen[str]) -> None:
+        for line in process.stderr or ():
+            say(line.rstrip())
+            start = re.search(r"Playing for .* from Unix time ([\d.]+)", line)
+            if start and self.machine == self.layout.conductor:
+                self.meeting.start = time.monotonic() + float(start[1]) - time.time()
+
+    def end(self) -> None:
+        if self.process:
+            self.process.terminate()
+            try:
+                self.process.wait(30)
+            except subprocess.TimeoutExpired:
+                self.process.kill()
+        if self.result.exists():
+            (self.out / RESULT).write_bytes(lzma.compress(self.result.read_bytes()))

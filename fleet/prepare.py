@@ -1,0 +1,148 @@
+"""Makes the folder that every machine needs: the nodes' files, the workload and this program."""
+
+import hashlib
+import json
+import math
+import re
+import subprocess
+import sys
+import tomllib
+import zipapp
+from argparse import ArgumentTypeError, Namespace
+from dataclasses import replace
+from pathlib import Path
+from typing import Any
+
+from layout import SERVER_NAME, SIMULATOR, FleetError, Layout, Machine, Port, read_hosts
+
+Table = dict[str, Any]
+
+# What a saved world depends on. Rates, phases, faults and forks may change between plays.
+POPULATION_KEYS = ("accounts", "devices", "audited")
+ROOM_KEYS = [
+    "count",
+    "members",
+    "min_members",
+    "skew",
+    "regulars",
+    "online",
+    "versions",
+    "encrypted",
+]
+
+
+def steps(text: str) -> list[tuple[float, float]]:
+    found = [re.fullmatch(r"(\d*\.?\d+)x(\d*\.?\d+)", step) for step in text.split(",")]
+    if not all(found):
+        raise ArgumentTypeError("expected loads and their seconds, such as 0.5x30,1x120")
+    return [(float(step[1]), float(step[2])) for step in found if step]
+
+
+def prepare(args: Namespace) -> int:
+    layout = Layout(read_hosts(args.hosts), args.first_port, args.scale, "", "")
+    try:
+        workload = tomllib.loads(args.workload.read_text())
+    except tomllib.TOMLDecodeError as error:
+        raise FleetError(f"{args.workload}: {error}") from error
+    if args.steps:
+        keep_only_steps(workload, args.steps)
+    remotes = workload.setdefault("remotes", {})
+    remotes["listen"] = layout.address(layout.conductor.listens_on, Port.REMOTES)
+    partitions = args.partitions or max(len(layout.with_role("store")), 1)
+
+    folder: Path = args.folder
+    folder.mkdir(parents=True, exist_ok=True)
+    write_toml(folder / "workload.toml", workload)
+    write_toml(folder / "plan.toml", plan(layout, partitions, remotes.get("servers", 0)))
+    halyard(args, "sim", "check", folder / "workload.toml")
+    halyard(args, "cluster", "plan", folder / "plan.toml", "--out", folder / "nodes")
+    page = halyard(args, "admin", "--config", any_config(layout, folder), "page")
+    password = page.partition("password:")[2].strip()
+
+    keepers = [
+        machine for role in ("log", "store", SIMULATOR) for machine in layout.with_role(role)
+    ]
+    made_of = [keepers, args.first_port, partitions, args.scale, password, shape(workload)]
+    world = hashlib.sha256(repr(made_of).encode()).hexdigest()[:12]
+    replace(layout, world=world, admin_password=password).save(folder)
+    source = Path(sys.argv[0])
+    only_code = {"filter": lambda path: path.suffix == ".py"} if source.is_dir() else {}
+    zipapp.create_archive(source, folder / "fleet.pyz", **only_code)
+    print(f"{folder} is ready for {len(layout.machines)} machines, with world {world}")
+    return 0
+
+
+def any_config(layout: Layout, folder: Path) -> Path:
+    return folder / "nodes" / f"{layout.with_role('log')[0].name}.toml"
+
+
+def halyard(args: Namespace, *words: str | Path) -> str:
+    done = subprocess.run(
+        [args.halyard.resolve(), *words], check=False, capture_output=True, text=True
+    )
+    if done.returncode != 0:
+        raise FleetError(done.stderr.strip())
+    return done.stdout
+
+
+def keep_only_steps(workload: Table, loads: list[tuple[float, float]]) -> None:
+    workload.update(duration_s=0.0, phases=[], faults=[])
+    for load, seconds in loads:
+        at_s = workload["duration_s"]
+        workload["phases"].append({"name": f"{load:g} from {at_s:g} s", "at_s": at_s, "load": load})
+        workload["duration_s"] += seconds
+    for group in workload.get("rooms", []):
+        group.pop("messages_at_s", None)
+        if group.get("forks", {}).pop("bulk", None):
+            # The crowd is there for the large change, and takes long to join.
+            group["forks"].pop("remote_members", None)
+
+
+def shape(workload: Table) -> list[Any]:
+    population = workload["population"]
+    rooms = [[*map(group.get, ROOM_KEYS), "forks" in group] for group in workload["rooms"]]
+    return [*map(population.get, POPULATION_KEYS), len(population["clients"]), rooms]
+
+
+def plan(layout: Layout, partitions: int, remote_servers: int) -> Table:
+    def node(machine: Machine) -> Table:
+        settings = {
+            "name": machine.name,
+            "roles": machine.role.split("+"),
+            "address": layout.address(machine.host, Port.NODES),
+            "listen": layout.address(machine.listens_on, Port.NODES),
+            "admin_listen": layout.address(machine.listens_on, Port.ADMIN),
+        }
+        if machine.has("sync"):
+            settings["client_listen"] = layout.address(machine.listens_on, Port.CLIENTS)
+        return settings
+
+    def peer(nth: int) -> str:
+        return f"http://{layout.address(layout.conductor.host, Port.REMOTES + nth)}"
+
+    return {
+        "server_name": SERVER_NAME,
+        "partitions": partitions,
+        "clients": {"open_registration": True, "rate_limits": False},
+        "federation": {"peers": {f"remote{n + 1}.test": peer(n) for n in range(remote_servers)}},
+        "nodes": [node(machine) for machine in layout.machines if machine.role != SIMULATOR],
+    }
+
+
+def write_toml(path: Path, table: Table) -> None:
+    """The standard library only reads TOML, and the machines may have nothing else."""
+
+    def pairs(table: Table) -> list[str]:
+        return [f"{json.dumps(key)} = {text(value)}" for key, value in table.items()]
+
+    def text(value: Any) -> str:
+        if isinstance(value, dict):
+            return "{ " + ", ".join(pairs(value)) + " }"
+        if isinstance(value, list):
+            gap = ",\n  " if any(isinstance(each, dict) for each in value) else ", "
+            return "[" + gap.join(map(text, value)) + "]"
+        if isinstance(value, float) and not math.isfinite(value):
+            return str(value)
+        return json.dumps(value, ensure_ascii=False, default=str)
+
+    path.write_text("\n".join(pairs(table)) + "\n")

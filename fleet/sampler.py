@@ -1,0 +1,96 @@
+"""Notes a machine's CPU, memory and traffic, and its node's metrics, as the play goes on."""
+
+import gzip
+import json
+import os
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from meeting import Meeting
+
+TICKS_PER_S = os.sysconf("SC_CLK_TCK")
+SAMPLES_PER_SCRAPE = 5
+
+
+def machine_figures() -> dict[str, float]:
+    """Seconds of CPU, and bytes, since the machine started."""
+    ticks = [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
+    idle, stolen = ticks[3] + ticks[4], ticks[7]
+    links = [line.split(":")[1].split() for line in read_lines("/proc/net/dev")[2:]]
+    memory = {line.split(":")[0]: int(line.split()[1]) for line in read_lines("/proc/meminfo")}
+    return {
+        # Counted from idle time, which the kernel measures, where it only samples the rest.
+        "idle_s": idle / TICKS_PER_S,
+        "stolen_s": stolen / TICKS_PER_S,
+        # A tunnel's bytes cross two links, so the links are not added up.
+        "received": max(int(link[0]) for link in links),
+        "sent": max(int(link[8]) for link in links),
+        "used_mib": (memory["MemTotal"] - memory["MemAvailable"]) >> 10,
+    }
+
+
+def read_lines(path: str) -> list[str]:
+    return Path(path).read_text().splitlines()
+
+
+def parse_metrics(text: str) -> dict[str, float]:
+    """Leaves out histograms' buckets, which would be most of the output."""
+    lines = (line.rpartition(" ") for line in text.splitlines() if line.startswith("halyard_"))
+    return {name: float(value) for name, _, value in lines if "_bucket{" not in name}
+
+
+class Sampler:
+    def __init__(
+        self,
+        path: Path,
+        meeting: Meeting,
+        pid: Callable[[], int | None],
+        scrape: Callable[[], str | None],
+    ) -> None:
+        self._meeting, self._pid, self._scrape = meeting, pid, scrape
+        self._cpu_by_pid: dict[int, float] = {}
+        self._metrics: dict[str, float] = {}
+        self._ending = threading.Event()
+        self._thread = threading.Thread(target=self._run, args=[path])
+        self._thread.start()
+
+    def end(self) -> None:
+        self._ending.set()
+        self._thread.join()
+
+    def _run(self, path: Path) -> None:
+        with gzip.open(path, "wt") as file:
+            earlier, turn = self._sample(), 0
+            while not self._ending.wait(1):
+                sample, turn = self._sample(), turn + 1
+                if turn % SAMPLES_PER_SCRAPE == 0:
+                    idle = (sample["idle_s"] - earlier["idle_s"]) / (sample["at"] - earlier["at"])
+                    self._meeting.own.busy = max(1 - idle / (os.cpu_count() or 1), 0)
+                    sample["metrics"], earlier = self._changed_metrics(), sample
+                print(json.dumps(sample), file=file)
+
+    def _sample(self) -> dict[str, Any]:
+        resident = 0
+        try:
+            if pid := self._pid():
+                fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+                self._cpu_by_pid[pid] = (int(fields[11]) + int(fields[12])) / TICKS_PER_S
+                resident = int(fields[21]) * os.sysconf("SC_PAGE_SIZE") >> 20
+        except OSError:
+            pass  # It has just ended.
+        process = {"process_s": round(sum(self._cpu_by_pid.values()), 2), "process_mib": resident}
+        return {"at": round(time.monotonic(), 3)} | process | machine_figures()
+
+    def _changed_metrics(self) -> dict[str, float] | None:
+        text = self._scrape()
+        if text is None:
+            return None
+        # What a restarted node no longer lists is back at zero.
+        before, self._metrics = (
+            self._metrics,
+            dict.fromkeys(self._metrics, 0.0) | parse_metrics(text),
+        )
+        return {name: value for name, value in self._metrics.items() if before.get(name) != value}
