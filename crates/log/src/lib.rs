@@ -12,6 +12,7 @@ mod map;
 mod members;
 mod notices;
 pub mod recovery;
+mod rounds;
 mod serve;
 
 use std::{
@@ -20,8 +21,7 @@ use std::{
     sync::{Arc, atomic::AtomicBool},
 };
 
-use halyard_cluster::Tail;
-use halyard_model::{ClusterMap, Epoch, Frontier, Node};
+use halyard_model::{ClusterMap, Node};
 use halyard_replica::{GroupId, Host};
 use halyard_wire::Network;
 
@@ -46,16 +46,16 @@ impl Bootstrap {
 pub async fn start(host: &Host, network: &Network, bootstrap: Bootstrap) -> io::Result<()> {
     let first_map = Arc::new(bootstrap.first_map()?);
 
-    let tail = Tail::new(Arc::new(Frontier::new(Epoch::default(), Arc::default())));
+    let tail = halyard_cluster::empty_tail();
     let is_sealed = Arc::<AtomicBool>::default();
     let (machine, maps) = LogMachine::new(tail.clone(), is_sealed.clone());
     let group = host.open(GroupId::LOG, machine, members::of(&first_map)).await?;
     members::follow(network, host.name(), group.clone(), maps, first_map.clone());
 
-    let leader = Arc::new(Leader::start(network, group, tail, is_sealed));
+    let leader = Arc::new(Leader::new(group, tail, is_sealed));
     let keeper = Arc::new(Keeper::new(network.clone(), leader.clone(), first_map));
     serve::register(network, &leader, &keeper);
-    network.spawn(leader.keep_beating());
+    rounds::serve(network, leader);
     network.spawn(keeper.run());
     Ok(())
 }

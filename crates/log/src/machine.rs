@@ -11,7 +11,8 @@ use std::{
     },
 };
 
-use halyard_cluster::{Appended, Tail, calls::Run};
+use halyard_cluster::SharedTail;
+use halyard_exchange::{Partitions, Run, named_in};
 use halyard_model::{ClusterMap, Epoch, Frontier, PartitionId, Record, WithoutReigns};
 use halyard_replica::{Batch, Machine, View};
 use itertools::Itertools;
@@ -54,14 +55,17 @@ pub struct LogMachine {
     frontier: Option<Frontier>,
     /// Applied, but not yet readable.
     unpublished: Vec<Run>,
-    tail: Tail,
+    tail: SharedTail,
     is_sealed: Arc<AtomicBool>,
     maps: watch::Sender<Arc<ClusterMap>>,
 }
 
 impl LogMachine {
     /// The receiver is told of each map, starting with the one on disk.
-    pub fn new(tail: Tail, is_sealed: Arc<AtomicBool>) -> (Self, watch::Receiver<Arc<ClusterMap>>) {
+    pub fn new(
+        tail: SharedTail,
+        is_sealed: Arc<AtomicBool>,
+    ) -> (Self, watch::Receiver<Arc<ClusterMap>>) {
         let (maps, receiver) = watch::channel(Arc::default());
         (Self { frontier: None, unpublished: Vec::new(), tail, is_sealed, maps }, receiver)
     }
@@ -79,7 +83,7 @@ impl LogMachine {
 
     fn restart_at(&mut self, frontier: Frontier) {
         self.unpublished.clear();
-        self.tail.restart(Arc::new(frontier.clone()));
+        self.tail.send_modify(|tail| tail.restart(Arc::new(frontier.clone())));
         self.maps.send_replace(frontier.map.clone());
         self.frontier = Some(frontier);
     }
@@ -87,7 +91,7 @@ impl LogMachine {
 
 impl Machine for LogMachine {
     type Entry = Entry;
-    type Outcome = Result<Appended, Sealed>;
+    type Outcome = Result<Partitions, Sealed>;
 
     fn load(&mut self, view: &View) -> io::Result<()> {
         let Some((epoch, position)) = read(view, HEAD_KEY)? else { return Ok(()) };
@@ -108,7 +112,7 @@ impl Machine for LogMachine {
             (Entry::Append(records), Some(frontier)) => {
                 let before = (frontier.map.version, frontier.era());
                 let (run, appended) = order(frontier, records);
-                let named = appended.partitions.keys().copied();
+                let named = appended.keys().copied();
                 let with_map_and_reigns = (frontier.map.version, frontier.era()) != before;
                 save(batch, rows(frontier, named, with_map_and_reigns)?);
                 self.unpublished.push(run);
@@ -128,12 +132,13 @@ impl Machine for LogMachine {
             }
             _ => {}
         }
-        Ok(Ok(Appended::default()))
+        Ok(Ok(Partitions::default()))
     }
 
     fn applied(&mut self, _: &View) {
         let Some(frontier) = &self.frontier else { return };
-        self.tail.extend(self.unpublished.drain(..), Arc::new(frontier.clone()));
+        let runs = std::mem::take(&mut self.unpublished);
+        self.tail.send_modify(|tail| tail.extend(runs, Arc::new(frontier.clone())));
         if self.maps.borrow().version != frontier.map.version {
             self.maps.send_replace(frontier.map.clone());
         }
@@ -142,8 +147,8 @@ impl Machine for LogMachine {
 }
 
 /// Gives a position to each record that may come next, and drops the others.
-fn order(frontier: &mut Frontier, mut records: Vec<Record>) -> (Run, Appended) {
-    let named = Appended::named_in(&records);
+fn order(frontier: &mut Frontier, mut records: Vec<Record>) -> (Run, Partitions) {
+    let named = named_in(&records);
     records.retain(|record| {
         let accepted = frontier.accepts(record);
         if accepted {
@@ -153,7 +158,7 @@ fn order(frontier: &mut Frontier, mut records: Vec<Record>) -> (Run, Appended) {
     });
     let ordered = |id: PartitionId| Some((id, frontier.partitions.get(usize::from(id.0))?.clone()));
     let partitions = named.into_iter().filter_map(ordered).collect();
-    (records.into(), Appended { position: frontier.position, partitions })
+    (records.into(), partitions)
 }
 
 pub fn rows(
@@ -211,7 +216,7 @@ mod tests {
             room: None,
             users: Vec::new(),
             outgoing: false,
-            body: None,
+            parcel: None,
         })
     }
 
@@ -221,10 +226,11 @@ mod tests {
         let (after_a_hole, no_such_partition) = (commit(1, 2, 0), commit(9, 1, 0));
         let records =
             vec![first.clone(), first.clone(), after_a_hole, no_such_partition, second.clone()];
-        let (run, appended) = order(&mut frontier(), records);
+        let mut frontier = frontier();
+        let (run, appended) = order(&mut frontier, records);
         assert_eq!(*run, [first, second]);
-        assert_eq!(appended.position, Position(2));
-        assert_eq!(appended.partitions[&PartitionId(1)].commit, CommitNo(0));
+        assert_eq!(frontier.position, Position(2));
+        assert_eq!(appended[&PartitionId(1)].commit, CommitNo(0));
     }
 
     #[test]
@@ -232,9 +238,9 @@ mod tests {
         let mut frontier = frontier();
         order(&mut frontier, vec![commit(1, 1, 0), commit(0, 1, 0)]);
         let (_, resent) = order(&mut frontier, vec![commit(0, 1, 0)]);
-        assert_eq!(resent.partitions[&PartitionId(0)].unrecorded, [(CommitNo(1), Position(2))]);
+        assert_eq!(resent[&PartitionId(0)].unrecorded, [(CommitNo(1), Position(2))]);
         let (_, next) = order(&mut frontier, vec![commit(0, 2, 1)]);
-        assert_eq!(next.partitions[&PartitionId(0)].unrecorded, [(CommitNo(2), Position(3))]);
+        assert_eq!(next[&PartitionId(0)].unrecorded, [(CommitNo(2), Position(3))]);
     }
 
     #[test]

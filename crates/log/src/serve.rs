@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use halyard_cluster::{
     admin,
-    calls::{Append, Fence, Follow, GetFrontier, Heartbeat, Mark},
+    calls::{GetFrontier, Heartbeat},
 };
 use halyard_wire::{Message, Network};
 
@@ -15,15 +15,10 @@ use crate::{
 };
 
 pub fn register(network: &Network, leader: &Arc<Leader>, keeper: &Arc<Keeper>) {
-    serve(network, leader, async |leader, Append(records)| {
-        leader.append(records).await.map(Arc::new)
-    });
-    serve(network, leader, async |leader, Fence| Ok(Mark::from(&*leader.fence().await?)));
     serve(network, leader, async |leader, GetFrontier| leader.fence().await);
-    serve(network, leader, async |leader, Follow(mark)| leader.follow(mark).await);
     serve(network, leader, async |leader, Peek| Peeked {
         is_sealed: leader.is_sealed(),
-        frontier: leader.tail.frontier(),
+        frontier: leader.frontier(),
     });
     serve(network, leader, async |leader, Suspend| leader.suspend());
     serve(network, leader, async |leader, Renew(partitions)| leader.renew(partitions).await);

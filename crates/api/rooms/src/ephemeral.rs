@@ -61,7 +61,7 @@ async fn typing(ctx: Ctx, request: TypingNotice) -> ApiResult<typing::Response> 
         Typing::No => 0,
     };
     let record = TypingRecord { outgoing, ..TypingRecord::new(body.room_id, user, timeout_ms) };
-    ctx.cluster.append(vec![Record::Typing(record)]).await?;
+    ctx.cluster.append(vec![Record::Typing(record)], Vec::new()).await?;
     Ok(typing::Response::new())
 }
 

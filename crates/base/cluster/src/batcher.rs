@@ -2,11 +2,10 @@
 //!
 //! A lone request leaves at once. The next batch gathers until the earlier ones have returned, or
 //! for a few milliseconds if they take longer. It always starts after each of its requests was
-//! made, which fences rely on.
+//! made, which reads of the frontier rely on.
 
 use std::time::Duration;
 
-use futures::{FutureExt, future::BoxFuture};
 use halyard_model::{Error, Result};
 use halyard_wire::Network;
 use tokio::{
@@ -15,35 +14,13 @@ use tokio::{
         oneshot,
     },
     task::JoinSet,
-    time::sleep,
+    time::{sleep, timeout},
 };
 
-/// Room for every poll of a mass wake-up to come back at once.
 const MAX_WAITING: usize = 1 << 18;
 const MAX_UNDER_WAY: usize = 16;
 /// Along a chain of nodes, waiting for whole round trips would multiply them.
 const OVERLAP_AFTER: Duration = Duration::from_millis(8);
-
-/// The wait between one batch and the next.
-pub struct Gap {
-    ends: BoxFuture<'static, ()>,
-    /// It lasts even if all earlier batches have returned.
-    is_binding: bool,
-}
-
-impl Gap {
-    pub fn until(ends: impl Future + Send + 'static) -> Self {
-        Self { ends: ends.map(drop).boxed(), is_binding: false }
-    }
-
-    pub fn usual() -> Self {
-        Self::until(sleep(OVERLAP_AFTER))
-    }
-
-    pub fn binding_if(self, is_binding: bool) -> Self {
-        Self { is_binding, ..self }
-    }
-}
 
 /// Takes inputs `I`, and gives all callers in a batch the same output `O`.
 pub struct Batcher<I, O> {
@@ -57,14 +34,14 @@ impl<I: Send + 'static, O: Clone + Send + 'static> Batcher<I, O> {
         max_inputs: usize,
         send: impl Fn(Vec<I>) -> Sending + Send + 'static,
     ) -> Self {
-        Self::paced(network, max_inputs, |_| Gap::usual(), send)
+        Self::spaced(network, max_inputs, Duration::ZERO, send)
     }
 
-    /// `gap_after` is told how many callers share the batch that is leaving.
-    pub fn paced<Sending: Future<Output = Result<O>> + Send + 'static>(
+    /// Batches leave at least `gap` apart.
+    pub fn spaced<Sending: Future<Output = Result<O>> + Send + 'static>(
         network: &Network,
         max_inputs: usize,
-        gap_after: impl Fn(usize) -> Gap + Send + 'static,
+        gap: Duration,
         send: impl Fn(Vec<I>) -> Sending + Send + 'static,
     ) -> Self {
         let (queue, mut queued) = mpsc::channel::<(I, oneshot::Sender<_>)>(MAX_WAITING);
@@ -76,7 +53,6 @@ impl<I: Send + 'static, O: Clone + Send + 'static> Batcher<I, O> {
                 if inputs.is_empty() {
                     continue;
                 }
-                let gap = gap_after(inputs.len());
                 let sending = send(inputs);
                 under_way.spawn(async move {
                     let output = sending.await;
@@ -84,16 +60,11 @@ impl<I: Send + 'static, O: Clone + Send + 'static> Batcher<I, O> {
                         _ = caller.send(output.clone());
                     }
                 });
-                let all_ended = async {
-                    while under_way.join_next().await.is_some() {}
-                    if gap.is_binding {
-                        std::future::pending().await
-                    }
-                };
-                tokio::select! {
-                    () = all_ended => {}
-                    () = gap.ends => {}
+                if !gap.is_zero() {
+                    sleep(gap).await;
                 }
+                let all_ended = async { while under_way.join_next().await.is_some() {} };
+                _ = timeout(OVERLAP_AFTER, all_ended).await;
                 if under_way.len() >= MAX_UNDER_WAY {
                     under_way.join_next().await;
                 }

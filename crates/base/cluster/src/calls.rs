@@ -1,87 +1,16 @@
-//! The calls that the log serves. A relay serves the same ones, so a caller need not know which
+//! The calls that the log serves beside the exchange. A relay serves the same ones, so a caller need not know which
 //! of the two it has reached.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use halyard_model::{
-    ClusterMap, CommitNo, Era, Frontier, MapChange, Node, Ordered, PartitionId, Position, Record,
-};
+use halyard_exchange::Tail;
+use halyard_model::{ClusterMap, CommitNo, Frontier, MapChange, Node, PartitionId};
 use halyard_protocol::Declined;
 use halyard_wire::{Lane, Message};
 use serde::{Deserialize, Serialize};
 
-/// Records that the log ordered in one step. Readers only ever stand between runs.
-pub type Run = Arc<[Record]>;
-
-/// A position, and the history that it belongs to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mark {
-    pub era: Era,
-    pub position: Position,
-}
-
-impl From<&Frontier> for Mark {
-    fn from(frontier: &Frontier) -> Self {
-        Self { era: frontier.era(), position: frontier.position }
-    }
-}
-
-impl Mark {
-    pub fn fits(self, frontier: &Frontier) -> bool {
-        frontier.admits(self.era, self.position)
-    }
-}
-
-/// Orders the records. One that is not its partition's next commit is left out.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Append(pub Vec<Record>);
-
-impl Message for Append {
-    const NAME: &'static str = "log.Append";
-    const LANE: Lane = Lane::Urgent;
-    type Reply = Result<Arc<Appended>, Declined>;
-}
-
-/// The log just after an append.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Appended {
-    pub position: Position,
-    /// Every partition that the append named, whether or not its records were taken.
-    pub partitions: BTreeMap<PartitionId, Arc<Ordered>>,
-}
-
-impl Appended {
-    pub fn named_in(records: &[Record]) -> BTreeSet<PartitionId> {
-        let named = |record: &Record| match record {
-            Record::Commit(record) => Some(record.partition),
-            _ => None,
-        };
-        records.iter().filter_map(named).collect()
-    }
-
-    /// One caller's part of the reply to an append that many shared.
-    pub fn only(&self, named: &BTreeSet<PartitionId>) -> Self {
-        let partitions =
-            named.iter().filter_map(|id| Some((*id, self.partitions.get(id)?.clone())));
-        Self { position: self.position, partitions: partitions.collect() }
-    }
-}
-
-/// Asks for a position at or after everything that was ordered before the call.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Fence;
-
-impl Message for Fence {
-    const NAME: &'static str = "log.Fence";
-    const LANE: Lane = Lane::Urgent;
-    type Reply = Result<Mark, Declined>;
-}
-
-/// A [`Fence`] that brings the log's whole state.
+/// The log's whole state, with everything that was ordered before the call.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetFrontier;
 
@@ -89,24 +18,6 @@ impl Message for GetFrontier {
     const NAME: &'static str = "log.GetFrontier";
     const LANE: Lane = Lane::Urgent;
     type Reply = Result<Arc<Frontier>, Declined>;
-}
-
-/// Waits for records after a mark.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Follow(pub Mark);
-
-impl Message for Follow {
-    const NAME: &'static str = "log.Follow";
-    const LANE: Lane = Lane::Urgent;
-    type Reply = Result<Followed, Declined>;
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Followed {
-    /// No runs at all is a beat: a quorum has just confirmed that there is nothing new.
-    Runs(Vec<Run>),
-    /// The log no longer has what follows the mark.
-    Trimmed,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -127,6 +38,13 @@ pub enum MapNews {
     /// Oldest first, and none if the caller's map is as new as the source's.
     Changes(Vec<Arc<MapChange>>),
     Whole(Arc<ClusterMap>),
+}
+
+impl MapNews {
+    pub fn since(version: u64, tail: &Tail) -> Self {
+        let whole = || Self::Whole(tail.frontier.map.clone());
+        tail.map_changes_after(version).map_or_else(whole, Self::Changes)
+    }
 }
 
 /// What one node says about itself.

@@ -4,17 +4,18 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use halyard_exchange::{Mark, Partitions};
 use halyard_model::{
-    ClusterMap, Commit, CommitNo, Error, Frontier, Node, PartitionId, Passenger, Record, Result,
+    ClusterMap, Commit, CommitNo, Error, Frontier, Node, Parcel, PartitionId, Record, Result,
 };
 use halyard_protocol::{Command, Owned, Query, Write};
 use halyard_wire::Network;
 use tokio::sync::watch;
 
 use crate::{
-    Appended, Batcher,
+    Batcher,
     bodies::{Bodies, Source},
-    calls::{Append, Fence, Follow, Followed, GetFrontier, Mark, Report},
+    calls::{GetFrontier, Report},
     links::{Links, Seeds},
     presence::Presence,
     reads,
@@ -22,16 +23,12 @@ use crate::{
     stamps,
 };
 
-const APPENDS_PER_BATCH: usize = 1024;
-
 #[derive(Clone)]
 pub struct Cluster(Arc<Shared>);
 
 struct Shared {
     links: Arc<Links>,
     bodies: Bodies,
-    appends: Batcher<Vec<Record>, Arc<Appended>>,
-    fences: Batcher<(), Mark>,
     frontiers: Batcher<(), Arc<Frontier>>,
     presence: Arc<Presence>,
 }
@@ -55,16 +52,14 @@ impl Cluster {
 
     fn over(presence: Arc<Presence>) -> Self {
         let links = presence.links.clone();
-        let append = async |links: Arc<Links>, records| {
-            links.ask_log(Append(Passenger::board(records))).await
+        let asking = links.clone();
+        let get_frontier = move |_| {
+            let links = asking.clone();
+            async move { links.ask_log(GetFrontier).await }
         };
         Self(Arc::new(Shared {
             bodies: Bodies::start(links.clone()),
-            appends: batcher(&links, APPENDS_PER_BATCH, append),
-            fences: batcher(&links, usize::MAX, async |links, _| links.ask_log(Fence).await),
-            frontiers: batcher(&links, usize::MAX, async |links, _| {
-                links.ask_log(GetFrontier).await
-            }),
+            frontiers: Batcher::start(&links.network, usize::MAX, get_frontier),
             presence,
             links,
         }))
@@ -160,15 +155,14 @@ impl Cluster {
 
     /// Hands `records` to the log, in order. Repeats and records after a hole are left out, so a
     /// partition resends whatever follows the commit that the reply shows for it. Two concurrent
-    /// calls may reach the log in either order.
-    pub async fn append(&self, records: Vec<Record>) -> Result<Arc<Appended>> {
-        let named = Appended::named_in(&records);
-        Ok(Arc::new(self.0.appends.submit(records).await?.only(&named)))
+    /// calls may reach the log in either order. `parcels` go ahead to the workers that want them.
+    pub async fn append(&self, records: Vec<Record>, parcels: Vec<Parcel>) -> Result<Partitions> {
+        self.0.links.exchange.ask(records, parcels, |answer| answer.partitions.clone().ok()).await
     }
 
     /// A position at or after everything that was ordered before this call.
     pub async fn fence(&self) -> Result<Mark> {
-        self.0.fences.submit(()).await
+        self.0.links.exchange.ask(Vec::new(), Vec::new(), |answer| answer.mark).await
     }
 
     /// The log's state at a fence, for a node that does not follow the feed.
@@ -191,25 +185,7 @@ impl Cluster {
         self.0.presence.reports.submit(reports).await
     }
 
-    /// What follows `mark`, or a beat.
-    pub async fn follow(&self, mark: Mark) -> Result<Followed> {
-        self.0.links.ask_log(Follow(mark)).await
-    }
-
     pub(crate) fn links(&self) -> &Links {
         &self.0.links
     }
-}
-
-fn batcher<I: Send + 'static, O: Clone + Send + 'static, Sending>(
-    links: &Arc<Links>,
-    max_inputs: usize,
-    send: impl Fn(Arc<Links>, Vec<I>) -> Sending + Send + 'static,
-) -> Batcher<I, O>
-where
-    Sending: Future<Output = Result<O>> + Send + 'static,
-{
-    let (paced, sending) = (links.clone(), links.clone());
-    let gap = move |callers| paced.gap_towards_log(callers);
-    Batcher::paced(&links.network, max_inputs, gap, move |inputs| send(sending.clone(), inputs))
 }

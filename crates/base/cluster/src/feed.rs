@@ -2,43 +2,29 @@
 //!
 //! Subscribers see every record once and in order, or an explicit [`Update::Restart`].
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
-use halyard_model::{Error, Frontier, Position, Record, Result};
-use parking_lot::Mutex;
+use halyard_exchange::{Duty, Mark, Run, Tail};
+use halyard_model::{Error, Frontier, Hint, Parcel, ParcelId, Position, Record, Result, Role};
 use tokio::{
     sync::watch,
-    time::{Instant, timeout},
+    time::{Instant, sleep, timeout},
 };
 
-use crate::{
-    Batcher, Cluster, Tail,
-    calls::{Followed, Mark, Run},
-};
+use crate::{Cluster, Exchange, SharedTail};
 
-/// A feed that has had neither records nor a beat for this long is stalled.
+/// A feed that has had neither records nor an answer for this long is stalled.
 const STALLED_AFTER: Duration = Duration::from_millis(1500);
+const STALLED_CHECK: Duration = Duration::from_millis(20);
 /// How long a request waits for a feed that is moving, but behind.
 const CATCH_UP_LIMIT: Duration = Duration::from_secs(5);
 const AHEAD: &str = "the log has lost history that this node has served, as when its disks are \
                      rolled back. See \"History is lost\" in the runbook";
 
 #[derive(Clone)]
-pub struct Feed(Arc<Shared>);
-
-struct Shared {
-    tail: Tail,
-    /// When records or a beat last arrived.
-    last_progress: Mutex<Instant>,
+pub struct Feed {
+    cluster: Cluster,
     stalled: watch::Sender<bool>,
-    is_ahead: Arc<AtomicBool>,
-    fresh: Batcher<(), Arc<Frontier>>,
 }
 
 #[derive(Clone, Debug)]
@@ -71,7 +57,7 @@ impl Batch {
 
 /// A reader's place in the feed. It holds nothing back: a slow reader gets a restart.
 pub struct Subscription {
-    tail: Tail,
+    tail: SharedTail,
     frontier: Arc<Frontier>,
 }
 
@@ -83,146 +69,144 @@ impl Subscription {
 
     /// Everything since the last update. Safe to cancel.
     pub async fn next(&mut self) -> Update {
-        let update = self.tail.after(Mark::from(&*self.frontier)).await;
-        let (Update::Batch(Batch { frontier_after: frontier, .. }) | Update::Restart(frontier)) =
-            &update;
-        self.frontier = frontier.clone();
-        update
+        let (mut tail, mark) = (self.tail.subscribe(), Mark::from(&*self.frontier));
+        let moved = tail.wait_for(|tail| tail.mark() != Some(mark)).await;
+        let tail = moved.expect("this subscription holds the sender");
+        self.frontier = tail.frontier.clone();
+        let frontier_after = self.frontier.clone();
+        let mut kept = tail.after(mark).into_iter().flatten().peekable();
+        let Some(ordered_after) = kept.peek().map(|first| first.ordered_after.into()) else {
+            metrics::counter!("halyard_feed_restarts_total").increment(1);
+            tracing::warn!(from = %mark.position, "fell behind the log's tail; reloading");
+            return Update::Restart(frontier_after);
+        };
+        let runs = kept.map(|kept| kept.run.clone()).collect();
+        Update::Batch(Batch { runs, ordered_after, frontier_after })
     }
 }
 
 impl Feed {
     /// Waits for the log's present state, and follows it from there until the network closes.
     pub async fn start(cluster: Cluster) -> Self {
-        let tail = Tail::new(first_frontier(&cluster).await);
-        let stalled = watch::Sender::new(false);
-        let is_ahead = Arc::<AtomicBool>::default();
-        let paced = cluster.clone();
-        let gap = move |callers| paced.links().gap_towards_log(callers);
-        let fresh = Batcher::paced(cluster.network(), usize::MAX, gap, {
-            let (cluster, tail, stalled) = (cluster.clone(), tail.clone(), stalled.clone());
-            let is_ahead = is_ahead.clone();
-            move |_| {
-                fence_and_reach(
-                    cluster.clone(),
-                    tail.clone(),
-                    stalled.subscribe(),
-                    is_ahead.clone(),
-                )
-            }
-        });
-        let last_progress = Mutex::new(Instant::now());
-        let feed = Self(Arc::new(Shared { tail, last_progress, stalled, is_ahead, fresh }));
-        cluster.network().spawn(feed.clone().follow(cluster.clone()));
+        let duty =
+            if cluster.node().roles.contains(&Role::Relay) { Duty::Relay } else { Duty::Work };
+        let feed = Self { cluster, stalled: watch::Sender::new(false) };
+        feed.exchange().tell(|hub| hub.set_duty(duty));
+        let mut tail = feed.tail().subscribe();
+        while timeout(CATCH_UP_LIMIT, tail.wait_for(|tail| tail.mark().is_some())).await.is_err() {
+            tracing::warn!("waiting for the log");
+        }
+        feed.cluster.network().spawn(feed.clone().watch(tail));
         feed
     }
 
     pub fn current(&self) -> Arc<Frontier> {
-        self.0.tail.frontier()
+        self.tail().borrow().frontier.clone()
     }
 
     /// A frontier that includes everything ordered before this call. Concurrent calls share one
     /// fence. It waits out an election, and fails once the feed is stalled.
     pub async fn fresh(&self) -> Result<Arc<Frontier>> {
-        self.0.fresh.submit(()).await
+        let reach = async {
+            let (mark, frontier) = (self.cluster.fence().await?, self.current());
+            if mark.is_reached_by(&frontier) {
+                Ok(frontier)
+            } else {
+                Box::pin(self.reach(mark)).await
+            }
+        };
+        let mut stalled = self.watch_stalled();
+        tokio::select! {
+            biased;
+            () = async { drop(stalled.wait_for(|stalled| *stalled).await) } => {
+                let out_of_touch = "this node is out of touch with the log";
+                Err(Error::unavailable(if self.is_ahead_of_log() { AHEAD } else { out_of_touch }))
+            }
+            reached = reach => reached,
+        }
+    }
+
+    async fn reach(&self, mark: Mark) -> Result<Arc<Frontier>> {
+        let mut tail = self.tail().subscribe();
+        let reached = tail.wait_for(|tail| mark.is_reached_by(&tail.frontier));
+        match timeout(CATCH_UP_LIMIT, reached).await {
+            Ok(Ok(tail)) => Ok(tail.frontier.clone()),
+            _ => Err(Error::unavailable("this node is too far behind the log")),
+        }
     }
 
     pub fn subscribe(&self) -> Subscription {
-        Subscription { tail: self.0.tail.clone(), frontier: self.current() }
+        Subscription { tail: self.tail().clone(), frontier: self.current() }
+    }
+
+    /// Asks for the bodies of a room or a user to come with the feed. Each call with `true` is
+    /// undone by one with `false`.
+    pub fn want(&self, hint: Hint, is_wanted: bool) {
+        self.exchange().with_hub(|hub| hub.want(hint, is_wanted));
+    }
+
+    /// The body that a record names, if it has come.
+    pub fn parcel(&self, id: ParcelId) -> Option<Parcel> {
+        self.exchange().with_hub(|hub| hub.parcel(id).cloned())
     }
 
     /// Whether this node has lost touch with the log, and so must not say "nothing changed".
     pub fn is_stalled(&self) -> bool {
-        self.0.last_progress.lock().elapsed() >= STALLED_AFTER
+        self.stalls_at() <= Instant::now()
     }
 
     /// Whether it is stalled because the log lacks records that it has already passed on.
     pub fn is_ahead_of_log(&self) -> bool {
-        self.0.is_ahead.load(Relaxed)
+        self.tail().borrow().is_ahead_of_log
     }
 
     pub fn watch_stalled(&self) -> watch::Receiver<bool> {
-        self.0.stalled.subscribe()
+        self.stalled.subscribe()
     }
 
-    pub fn tail(&self) -> &Tail {
-        &self.0.tail
+    pub fn tail(&self) -> &SharedTail {
+        self.exchange().tail()
     }
 
-    async fn follow(self, cluster: Cluster) {
+    fn exchange(&self) -> &Exchange {
+        &self.cluster.links().exchange
+    }
+
+    fn stalls_at(&self) -> Instant {
+        Instant::from(self.tail().borrow().heard_at) + STALLED_AFTER
+    }
+
+    async fn watch(self, mut tail: watch::Receiver<Tail>) {
+        let take_in_maps = async {
+            let position = metrics::gauge!("halyard_feed_position");
+            loop {
+                let frontier = tail.borrow_and_update().frontier.clone();
+                self.cluster.links().adopt(&frontier.map);
+                position.set(frontier.position.0 as f64);
+                drop(tail.changed().await);
+            }
+        };
+        tokio::join!(take_in_maps, self.report_stalls());
+    }
+
+    async fn report_stalls(&self) {
         loop {
-            let mut step = std::pin::pin!(self.step_until_progress(&cluster));
-            if timeout(STALLED_AFTER, &mut step).await.is_err() {
-                tracing::warn!("out of touch with the log; refusing requests until it is back");
-                metrics::counter!("halyard_feed_stalls_total").increment(1);
-                self.0.stalled.send_replace(true);
-                step.await;
-                tracing::info!("in touch with the log again");
+            while !self.is_stalled() {
+                tokio::time::sleep_until(self.stalls_at()).await;
             }
-            *self.0.last_progress.lock() = Instant::now();
-            self.0.is_ahead.store(false, Relaxed);
-            self.0.stalled.send_if_modified(std::mem::take);
-            cluster.links().after_feed().await;
-        }
-    }
-
-    async fn step_until_progress(&self, cluster: &Cluster) {
-        while let Err(error) = self.step(cluster).await {
-            tracing::warn!(%error, "cannot follow the log");
-            tokio::time::sleep(STALLED_AFTER / if self.is_ahead_of_log() { 1 } else { 10 }).await;
-        }
-        let frontier = self.current();
-        cluster.links().adopt(&frontier.map);
-        metrics::gauge!("halyard_feed_position").set(frontier.position.0 as f64);
-    }
-
-    async fn step(&self, cluster: &Cluster) -> Result<()> {
-        let (tail, frontier, asked) = (&self.0.tail, self.current(), Instant::now());
-        match cluster.follow(Mark::from(&*frontier)).await? {
-            Followed::Runs(runs) => tail.take_reply(runs, asked),
-            Followed::Trimmed => {
-                let newest = cluster.frontier().await?;
-                // Within an epoch, caches and the map rely on positions never being used again.
-                if newest.epoch == frontier.epoch && !Mark::from(&*frontier).fits(&newest) {
-                    self.0.is_ahead.store(true, Relaxed);
-                    return Err(Error::unavailable(AHEAD));
+            match self.is_ahead_of_log() {
+                true => tracing::warn!("{AHEAD}"),
+                false => {
+                    tracing::warn!("out of touch with the log; refusing requests until it is back")
                 }
-                tail.restart(newest);
-                tracing::warn!(from = %frontier.position, "fell behind the log's tail; reloading");
-                metrics::counter!("halyard_feed_restarts_total").increment(1);
             }
+            metrics::counter!("halyard_feed_stalls_total").increment(1);
+            self.stalled.send_replace(true);
+            while self.is_stalled() {
+                sleep(STALLED_CHECK).await;
+            }
+            self.stalled.send_replace(false);
+            tracing::info!("in touch with the log again");
         }
-        Ok(())
-    }
-}
-
-async fn first_frontier(cluster: &Cluster) -> Arc<Frontier> {
-    loop {
-        match cluster.frontier().await {
-            Ok(frontier) => return frontier,
-            Err(error) => tracing::warn!(%error, "waiting for the log"),
-        }
-        tokio::time::sleep(STALLED_AFTER / 10).await;
-    }
-}
-
-async fn fence_and_reach(
-    cluster: Cluster,
-    tail: Tail,
-    mut stalled: watch::Receiver<bool>,
-    is_ahead: Arc<AtomicBool>,
-) -> Result<Arc<Frontier>> {
-    let reach = async {
-        let mark = cluster.fence().await?;
-        let reached = timeout(CATCH_UP_LIMIT, tail.reach(mark)).await;
-        reached.map_err(|_| Error::unavailable("this node is too far behind the log"))
-    };
-    tokio::select! {
-        biased;
-        _ = stalled.wait_for(|stalled| *stalled) => {
-            let out_of_touch = "this node is out of touch with the log";
-            Err(Error::unavailable(if is_ahead.load(Relaxed) { AHEAD } else { out_of_touch }))
-        }
-        reached = reach => reached,
     }
 }

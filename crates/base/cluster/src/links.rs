@@ -6,15 +6,15 @@ use std::{
     time::Duration,
 };
 
+use halyard_exchange::Duty;
 use halyard_model::{ClusterMap, Error, Node, PartitionId, Result, Role};
 use halyard_wire::Network;
 use itertools::Itertools;
 use parking_lot::RwLock;
-use tokio::{sync::watch, time::sleep};
+use tokio::sync::watch;
 
 use crate::{
-    Gap,
-    cadence::Cadence,
+    Exchange, empty_tail,
     rounds::Candidates,
     route::{Answer, Repeatable, Route, SILENCE, Search},
     topology::{self, LogUse, Upstream},
@@ -26,8 +26,6 @@ const ANY_REPLICA: Search =
 /// A relay rides out a failover above it, so its readers need not all try others meanwhile.
 const THROUGH_RELAYS: Search =
     Search { what: "the log", hedge_after: SILENCE.saturating_mul(2), leader_only: false };
-
-const STORE_GAP: Duration = Duration::from_millis(4);
 
 /// What a node knows of the cluster before it has a map.
 #[derive(Clone, Debug, Default)]
@@ -65,7 +63,7 @@ pub struct Links {
     upstream: RwLock<Upstream>,
     go_betweens: RwLock<Arc<[String]>>,
     to_log: Route,
-    cadence: Cadence,
+    pub exchange: Exchange,
     partitions: OnceLock<Vec<PartitionRoutes>>,
 }
 
@@ -93,7 +91,7 @@ impl PartitionRoutes {
 impl Links {
     pub fn new(network: Network, seeds: Seeds, name: String, node: Node) -> Self {
         Self {
-            cadence: Cadence::default(),
+            exchange: Exchange::start(&network, Duty::AskOnly, empty_tail()),
             upstream: RwLock::new(seeds.upstream_of(&name, &node)),
             network,
             name,
@@ -117,6 +115,10 @@ impl Links {
                     self.to_log.forget();
                 }
                 *self.go_betweens.write() = topology::go_betweens_for(map, &self.name, &self.node);
+                let sources =
+                    topology::sources(&new, &self.log_members(map), &self.go_betweens.read());
+                self.exchange.tell(|hub| hub.set_sources(sources));
+                self.exchange.share_with(topology::direct_readers(map));
                 *held = map.clone();
             }
             newer
@@ -132,37 +134,20 @@ impl Links {
         self.upstream.read().all_relays
     }
 
-    /// A cluster without relays is small, and has packets to spare. A store reads no feed, and its
-    /// partitions have their own beat.
-    pub fn gap_towards_log(&self, callers: usize) -> Gap {
-        let reads_feed = [Role::Relay, Role::Sync].iter().any(|it| self.node.roles.contains(it));
-        match self.relay_count() {
-            0 => Gap::usual(),
-            _ if reads_feed => self.cadence.gap_after(callers),
-            _ => Gap::until(sleep(STORE_GAP)),
-        }
-    }
-
-    pub async fn after_feed(&self) {
-        let depth = self.upstream.read().relay_depth;
-        self.cadence.after_feed(depth).await;
-    }
-
     fn candidates(&self, addresses: Vec<String>) -> Candidates {
         Candidates { go_betweens: self.go_betweens.read().clone(), ..Candidates::only(addresses) }
     }
 
-    fn log_members(&self) -> Vec<String> {
-        let map = self.map.borrow();
-        let listed = topology::leader_candidates(&map, &map.log);
+    fn log_members(&self, map: &ClusterMap) -> Vec<String> {
+        let listed = topology::leader_candidates(map, &map.log);
         listed.into_iter().chain(self.configured_log.iter().cloned()).unique().collect()
     }
 
     fn ways_to_log(&self) -> Candidates {
         let Upstream { mut relays, mut spare_relays, log, .. } = self.upstream.read().clone();
         match log {
-            LogUse::AfterRelays => relays.extend(self.log_members()),
-            LogUse::IfNoRelayIsReached => spare_relays.extend(self.log_members()),
+            LogUse::AfterRelays => relays.extend(self.log_members(&self.map.borrow())),
+            LogUse::IfNoRelayIsReached => spare_relays.extend(self.log_members(&self.map.borrow())),
             LogUse::Never => {}
         }
         Candidates { spares: spare_relays, ..self.candidates(relays) }
@@ -172,7 +157,10 @@ impl Links {
     pub fn standbys(&self) -> Vec<String> {
         let mut standbys = self.upstream.read().relays.clone();
         if standbys.is_empty() {
-            standbys = self.log_members();
+            standbys = self.log_members(&self.map.borrow());
+        }
+        if self.upstream.read().relays.is_empty() {
+            standbys.extend(topology::direct_readers(&self.map.borrow()));
         }
         standbys.extend(topology::fellow_replicas(&self.map.borrow(), &self.name));
         standbys
@@ -186,7 +174,8 @@ impl Links {
 
     /// Asks each of the log's own nodes in turn, and gives up after one round.
     pub async fn ask_log_directly<T>(&self, message: impl Repeatable<T>) -> Option<T> {
-        self.ask_each(self.log_members(), message).await
+        let members = self.log_members(&self.map.borrow());
+        self.ask_each(members, message).await
     }
 
     /// Asks each of this node's relays in turn, and gives up after one round.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use crate::{
-    Batcher, Gap,
+    Batcher,
     calls::{Heartbeat, MapNews, Report},
     links::Links,
 };
@@ -43,8 +43,7 @@ pub struct Presence {
 impl Presence {
     pub fn new(links: Arc<Links>) -> Arc<Self> {
         let owned = links.clone();
-        let gap = |_| Gap::until(sleep(REPORTS_GATHER)).binding_if(true);
-        let reports = Batcher::paced(&links.network, usize::MAX, gap, move |reports| {
+        let reports = Batcher::spaced(&links.network, usize::MAX, REPORTS_GATHER, move |reports| {
             let (links, reports) = (owned.clone(), itertools::concat(reports));
             async move {
                 let news = links.ask_log(heartbeat(&links, reports)).await?;

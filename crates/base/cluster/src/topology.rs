@@ -4,13 +4,14 @@
 //! with earlier names, so nodes that hold different maps still cannot form a loop. A dead relay
 //! keeps its place, so that only its own readers move.
 
-use std::{cmp::Reverse, iter::successors, ops::Range, sync::Arc};
+use std::{cmp::Reverse, ops::Range, sync::Arc};
 
+use halyard_exchange::{Source, SourceKind};
 use halyard_model::{ClusterMap, Node, Placement, Role, affinity};
 use itertools::Itertools;
 
 /// How many relays the log's leader feeds.
-const TOP_RELAYS: usize = 4;
+const TOP_RELAYS: usize = 12;
 /// How many relays one relay feeds. Each costs a small machine nearly a tenth of its time at peak.
 const RELAY_FAN_OUT: usize = 6;
 /// How many relays a node uses, and how many more it tries if it reaches none of those.
@@ -26,8 +27,6 @@ pub struct Upstream {
     pub log: LogUse,
     /// How many relays the cluster has, which tells how large it is.
     pub all_relays: usize,
-    /// If this node is a relay, how many others stand between it and the log.
-    pub relay_depth: Option<u32>,
 }
 
 /// When a node calls the log itself.
@@ -44,11 +43,7 @@ pub fn upstream_of(map: &ClusterMap, name: &str, own: &Node) -> Upstream {
     if own.roles.contains(&Role::Log) {
         return Upstream::default();
     }
-    // On a node of the log, the log itself serves the calls that a relay would.
-    let is_relay = |node: &Node| {
-        node.roles.contains(&Role::Relay) && !node.roles.contains(&Role::Log) && !node.draining
-    };
-    let tree = map.nodes.iter().filter(|(_, node)| is_relay(node)).collect_vec();
+    let tree = relay_tree(map);
     let own_place = (own.roles.contains(&Role::Relay))
         .then(|| tree.partition_point(|(relay, _)| relay.as_str() < name));
     let (places, shared_out, first_choice) = if let Some(parent) = own_place.map(parent_of) {
@@ -75,14 +70,39 @@ pub fn upstream_of(map: &ClusterMap, name: &str, own: &Node) -> Upstream {
         false => LogUse::Never,
     };
     let spare_relays = sources.take(RELAYS_TRIED).collect();
-    let depth = |place| successors(parent_of(place), |above| parent_of(*above)).count() as u32;
-    Upstream {
-        relays,
-        spare_relays,
-        log,
-        all_relays: tree.len(),
-        relay_depth: own_place.map(depth),
-    }
+    Upstream { relays, spare_relays, log, all_relays: tree.len() }
+}
+
+/// The relays by their places. On a node of the log, the log itself serves what a relay would.
+fn relay_tree(map: &ClusterMap) -> Vec<(&String, &Node)> {
+    let is_relay = |node: &Node| {
+        node.roles.contains(&Role::Relay) && !node.roles.contains(&Role::Log) && !node.draining
+    };
+    map.nodes.iter().filter(|(_, node)| is_relay(node)).collect()
+}
+
+/// Where a node may open its line, best first.
+pub fn sources(upstream: &Upstream, log: &[String], go_betweens: &[String]) -> Vec<Source> {
+    let log = if upstream.log == LogUse::Never { &[] } else { log };
+    let groups = [
+        (&upstream.relays[..], SourceKind::Node, false),
+        (&upstream.spare_relays, SourceKind::Node, true),
+        (log, SourceKind::Log, upstream.log != LogUse::AfterRelays),
+        (go_betweens, SourceKind::Node, true),
+    ];
+    let sources = groups.into_iter().flat_map(|(addresses, kind, is_spare)| {
+        addresses.iter().map(move |address| Source { address: address.clone(), kind, is_spare })
+    });
+    sources.unique_by(|source| source.address.clone()).collect()
+}
+
+/// The nodes that read the feed straight from the log, and so get no bodies with it.
+pub fn direct_readers(map: &ClusterMap) -> Vec<String> {
+    let top = relay_tree(map).into_iter().take(TOP_RELAYS).map(|(_, node)| node);
+    let top = top.filter(|node| node.live).collect_vec();
+    let workers = map.nodes.values().filter(|node| node.live && node.roles.contains(&Role::Sync));
+    let direct = workers.filter(|node| top.is_empty() || node.roles.contains(&Role::Log));
+    direct.chain(top.iter().copied()).map(|node| node.address.clone()).unique().collect()
 }
 
 fn parent_of(place: usize) -> Option<usize> {
@@ -192,7 +212,7 @@ mod tests {
     fn numbered_workers_are_shared_out_evenly() {
         let (map, worker) = (map_of(Role::Relay, 100), Node::new("worker", [Role::Sync]));
         let relay_of = |n| relays_for(&map, &format!("sync-{n}"), &worker).remove(0);
-        assert_eq!((1..=420).map(relay_of).counts().values().all_equal_value(), Ok(&5));
+        assert_eq!((1..=425).map(relay_of).counts().values().all_equal_value(), Ok(&5));
     }
 
     #[test]

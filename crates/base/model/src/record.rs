@@ -5,7 +5,7 @@ use std::{num::NonZeroU32, sync::Arc};
 use ruma::{OwnedRoomId, OwnedUserId};
 use serde::{Deserialize, Serialize};
 
-use crate::{CommitNo, Hint, MapChange, PartitionId, Passenger};
+use crate::{CommitNo, Hint, MapChange, ParcelId, PartitionId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Record {
@@ -27,8 +27,8 @@ pub struct CommitRecord {
     pub users: Vec<Hint>,
     /// The commit queued something for other homeservers.
     pub outgoing: bool,
-    /// Any node may drop this on the way, and workers then fetch the body.
-    pub body: Option<Passenger>,
+    /// The body was also sent ahead under this id. A worker that it has not reached fetches it.
+    pub parcel: Option<ParcelId>,
 }
 
 /// Typing has no body in any partition, so its record carries full ids.

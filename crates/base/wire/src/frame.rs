@@ -61,6 +61,17 @@ pub enum Header {
         id: u64,
         total: usize,
     },
+    /// Begins a line. It is answered like a call, so that a broken connection is noticed.
+    Open {
+        id: u64,
+        method: u64,
+    },
+    Say {
+        id: u64,
+    },
+    Close {
+        id: u64,
+    },
 }
 
 pub async fn agree_on_format(stream: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> io::Result<()> {
@@ -221,7 +232,7 @@ impl Outbox {
         self.queue.lock().congestion.gap()
     }
 
-    fn push_within(&self, frame: &[u8], bound: usize) -> Result<(), WireError> {
+    pub fn push_within(&self, frame: &[u8], bound: usize) -> Result<(), WireError> {
         let queued = &mut self.queue.lock().frames;
         if queued.len() > bound {
             return Err(WireError::Overloaded);

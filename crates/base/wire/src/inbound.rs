@@ -15,35 +15,45 @@ use crate::{
     WireError,
     frame::{Header, Inbox, Outbox},
     handlers::Handlers,
+    line::{Dialogues, Lines},
     outbound::{IDLE_LIMIT, MAX_CALLS, TICK},
     tls::Tls,
 };
 
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 
-pub async fn serve(socket: TcpStream, tls: &Tls, handlers: &Handlers) -> Result<(), WireError> {
+pub async fn serve(
+    socket: TcpStream,
+    tls: &Tls,
+    handlers: &Handlers,
+    dialogues: &Dialogues,
+) -> Result<(), WireError> {
     let stream = timeout(HANDSHAKE_LIMIT, tls.accept(socket)).await;
     let (reading, writing) = tokio::io::split(stream.map_err(|_| WireError::Silent)??);
-    let Closing(outbox) = &Closing(Arc::default());
+    let outbox = Arc::<Outbox>::default();
+    let Closing(outbox, lines) = &Closing(outbox.clone(), Lines::new(outbox));
     tokio::select! {
-        ended = dispatch(Inbox::new(reading), outbox, handlers) => ended,
+        ended = dispatch(Inbox::new(reading), outbox, lines, handlers, dialogues) => ended,
         ended = outbox.drain_into(writing) => ended,
     }
 }
 
 /// Calls outlive their connection, and must not wait for it to take their replies.
-struct Closing(Arc<Outbox>);
+struct Closing(Arc<Outbox>, Arc<Lines>);
 
 impl Drop for Closing {
     fn drop(&mut self) {
         self.0.close();
+        self.1.end_all();
     }
 }
 
 async fn dispatch(
     mut inbox: Inbox<impl AsyncRead + Unpin>,
     outbox: &Arc<Outbox>,
+    lines: &Arc<Lines>,
     handlers: &Handlers,
+    dialogues: &Dialogues,
 ) -> Result<(), WireError> {
     let (mut last_pong, mut questions) = (Instant::now(), Questions::default());
     loop {
@@ -60,6 +70,14 @@ async fn dispatch(
                         Err(error) => outbox.signal(&Header::Failure { id, error })?,
                     }
                 }
+                Header::Open { id, method } => {
+                    outbox.signal(&Header::Reply { id })?;
+                    if dialogues.accept(method, lines, id).is_err() {
+                        outbox.signal(&Header::Close { id })?;
+                    }
+                }
+                Header::Say { id } => lines.hear(id, &body)?,
+                Header::Close { id } => lines.end(id),
                 Header::Withdraw { id } => questions.withdraw(id),
                 Header::Stamp(stamp) => outbox.hear(stamp),
                 Header::Ping => outbox.signal(&Header::Pong)?,

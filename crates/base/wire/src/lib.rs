@@ -12,6 +12,7 @@ mod frame;
 mod fuzz;
 mod handlers;
 mod inbound;
+mod line;
 mod message;
 mod network;
 mod outbound;
@@ -20,5 +21,6 @@ mod tls;
 
 pub use error::WireError;
 pub use handlers::Handler;
+pub use line::{Dialogue, Line, Listener, Said};
 pub use message::{Lane, Message};
 pub use network::Network;

@@ -12,6 +12,7 @@ use crate::{
     forward::{Forward, Verbatim},
     handlers::{Handlers, method_of},
     inbound,
+    line::{Dialogue, Dialogues, Line, Listener, Said},
     outbound::{Connection, Pending, SILENCE_LIMIT},
     reply,
     tls::Tls,
@@ -24,6 +25,7 @@ struct Shared {
     address: String,
     tls: Tls,
     handlers: Handlers,
+    dialogues: Dialogues,
     urgent: Connections,
     quick: Connections,
     bulk: Connections,
@@ -44,6 +46,7 @@ impl Network {
             address: own_address.into(),
             tls: Tls::new(secret),
             handlers: Handlers::default(),
+            dialogues: Dialogues::default(),
             urgent: Connections::default(),
             quick: Connections::default(),
             bulk: Connections::default(),
@@ -61,6 +64,28 @@ impl Network {
     /// and must not block; the futures that it returns run side by side.
     pub fn on<M: Message>(&self, handler: impl Handler<M>) {
         self.0.handlers.insert(handler);
+    }
+
+    /// Takes part in each line of this kind that is opened to this node.
+    pub fn on_line<Up: Said, Down: Said>(
+        &self,
+        dialogue: &'static Dialogue<Up, Down>,
+        accept: impl Fn(Line<Down>) -> Listener<Up> + Send + Sync + 'static,
+    ) {
+        self.0.dialogues.insert(dialogue, Box::new(accept));
+    }
+
+    /// The line can be spoken on at once. Only its opening is watched for silence.
+    pub fn open_line<Up: Said, Down: Said>(
+        &self,
+        address: &str,
+        dialogue: &Dialogue<Up, Down>,
+        listener: Listener<Down>,
+    ) -> Result<Line<Up>, WireError> {
+        match address == self.0.address {
+            true => self.0.dialogues.accept_locally(dialogue, listener),
+            false => self.connection(address, Lane::Urgent).open_line(dialogue, listener),
+        }
     }
 
     /// Queues the call at once, and waits for as long as the peer shows signs of life.
@@ -135,7 +160,13 @@ impl Network {
                     Ok((socket, peer)) => {
                         let shared = network.0.clone();
                         network.spawn(async move {
-                            let ended = inbound::serve(socket, &shared.tls, &shared.handlers).await;
+                            let ended = inbound::serve(
+                                socket,
+                                &shared.tls,
+                                &shared.handlers,
+                                &shared.dialogues,
+                            )
+                            .await;
                             tracing::debug!(%peer, ?ended, "an inbound connection ended");
                         });
                     }
@@ -157,6 +188,7 @@ impl Network {
     pub fn close(&self) {
         self.0.closed.cancel();
         self.0.handlers.clear();
+        self.0.dialogues.clear();
     }
 
     fn connection(&self, address: &str, lane: Lane) -> Arc<Connection> {

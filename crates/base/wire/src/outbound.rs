@@ -14,7 +14,7 @@ use std::{
 };
 
 use bytes::BytesMut;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 use tokio::{
@@ -26,6 +26,7 @@ use tokio::{
 use crate::{
     Lane, Message, WireError,
     frame::{Header, Inbox, Outbox, encode},
+    line::{Dialogue, Line, Lines, Listener, Said},
     reply,
     tls::Tls,
 };
@@ -42,7 +43,8 @@ pub const MAX_CALLS: usize = 32_768;
 pub struct Connection {
     next_id: AtomicU64,
     state: Mutex<State>,
-    outbox: Outbox,
+    outbox: Arc<Outbox>,
+    lines: Arc<Lines>,
     in_use: Notify,
 }
 
@@ -72,12 +74,14 @@ struct Waiter {
     reply: oneshot::Sender<Result<BytesMut, WireError>>,
 }
 
+type Replying = oneshot::Receiver<Result<BytesMut, WireError>>;
+
 /// A call that has been queued. Dropping it forgets the call, and withdraws a question.
 pub struct Pending {
     connection: Arc<Connection>,
     id: u64,
     is_open_question: bool,
-    reply: oneshot::Receiver<Result<BytesMut, WireError>>,
+    reply: Replying,
 }
 
 impl Pending {
@@ -104,8 +108,9 @@ impl Drop for Pending {
 
 impl Connection {
     pub fn new(lane: Lane) -> Self {
-        let outbox = Outbox::new(lane == Lane::Urgent);
-        Self { next_id: AtomicU64::new(0), state: Mutex::default(), outbox, in_use: Notify::new() }
+        let outbox = Arc::new(Outbox::new(lane == Lane::Urgent));
+        let (lines, in_use) = (Lines::new(outbox.clone()), Notify::new());
+        Self { next_id: AtomicU64::new(0), state: Mutex::default(), outbox, lines, in_use }
     }
 
     pub fn is_heard(&self) -> bool {
@@ -124,24 +129,41 @@ impl Connection {
         let header =
             if is_question { Header::Question { id, method } } else { Header::Call { id, method } };
         let frame = encode(&header, message)?;
-        let (sender, reply) = oneshot::channel();
-        {
-            let mut state = self.state.lock();
-            if let Some(error) = &state.closed {
-                return Err(error.clone());
-            } else if !state.silence.is_zero() && state.silence >= patience + self.outbox.slack() {
-                return Err(WireError::Silent);
-            } else if state.waiting.len() >= MAX_CALLS {
-                return Err(WireError::Overloaded);
-            } else if state.waiting.is_empty() {
-                state.ping_backoff = Duration::ZERO;
-                self.in_use.notify_one();
-            }
-            state.waiting.insert(id, Waiter { patience, parts: BytesMut::new(), reply: sender });
-        }
+        let reply = self.expect_reply(id, patience)?;
         let pending = Pending { connection: self, id, is_open_question: is_question, reply };
         pending.connection.outbox.push(&frame)?;
         Ok(pending)
+    }
+
+    pub fn open_line<Up: Said, Down: Said>(
+        &self,
+        dialogue: &Dialogue<Up, Down>,
+        listener: Listener<Down>,
+    ) -> Result<Line<Up>, WireError> {
+        let id = self.next_id.fetch_add(1, Ordering::Relaxed);
+        // Listening first, so that a connection that closes meanwhile either tells it or refuses.
+        self.lines.listen(id, listener);
+        let line = self.lines.speak(id, dialogue);
+        drop(self.expect_reply(id, SILENCE_LIMIT)?);
+        self.outbox.signal(&Header::Open { id, method: dialogue.method() })?;
+        Ok(line)
+    }
+
+    fn expect_reply(&self, id: u64, patience: Duration) -> Result<Replying, WireError> {
+        let state = &mut *self.state.lock();
+        if let Some(error) = &state.closed {
+            return Err(error.clone());
+        } else if !state.silence.is_zero() && state.silence >= patience + self.outbox.slack() {
+            return Err(WireError::Silent);
+        } else if state.waiting.len() >= MAX_CALLS {
+            return Err(WireError::Overloaded);
+        } else if state.waiting.is_empty() {
+            state.ping_backoff = Duration::ZERO;
+            self.in_use.notify_one();
+        }
+        let (reply, replying) = oneshot::channel();
+        state.waiting.insert(id, Waiter { patience, parts: BytesMut::new(), reply });
+        Ok(replying)
     }
 
     /// Carries calls until the connection fails or has long been idle.
@@ -168,6 +190,8 @@ impl Connection {
             _ = waiter.reply.send(Err(error.clone()));
         }
         state.closed = Some(error);
+        drop(state);
+        self.lines.end_all();
     }
 
     async fn receive(&self, mut inbox: Inbox<impl AsyncRead + Unpin>) -> Result<(), WireError> {
@@ -188,6 +212,14 @@ impl Connection {
                             continue;
                         }
                         (id, Ok(std::mem::take(parts)))
+                    }
+                    Header::Say { id } => {
+                        MutexGuard::unlocked(&mut state, || self.lines.hear(id, &body))?;
+                        continue;
+                    }
+                    Header::Close { id } => {
+                        MutexGuard::unlocked(&mut state, || self.lines.end(id));
+                        continue;
                     }
                     Header::Failure { id, error } => (id, Err(error)),
                     Header::Pong => {

@@ -78,7 +78,7 @@ pub async fn into_rooms(services: &Services, origin: &ServerName, edus: ForRooms
             if is_joined(services, room, &user).await? {
                 let timeout_ms = if typing { TYPING_MS } else { 0 };
                 let record = TypingRecord::new(room.clone(), user, timeout_ms);
-                services.cluster.append(vec![Record::Typing(record)]).await?;
+                services.cluster.append(vec![Record::Typing(record)], Vec::new()).await?;
             }
             Ok(())
         });

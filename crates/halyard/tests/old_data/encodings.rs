@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use halyard_graph::Marks;
 use halyard_model::{
-    ClusterMap, Commit, CommitNo, CommitRecord, Hint, MapChange, Node, PartitionId, Passenger,
+    ClusterMap, Commit, CommitNo, CommitRecord, Hint, MapChange, Node, ParcelId, PartitionId,
     Placement, Record, Role, RoomCommit, RoomTotals, TypingRecord,
 };
 use ruma::{owned_room_id, owned_user_id};
@@ -19,7 +19,7 @@ fn assert_reads_as(bytes: &[u8], record: Record) {
 }
 
 #[test]
-fn a_record_whose_body_rides_in_it() {
+fn a_record_with_a_parcel_and_one_whose_body_rode_in_it() {
     let body = Commit::Room(Arc::new(RoomCommit {
         room: owned_room_id!("!r:a"),
         timeline: Vec::new(),
@@ -41,11 +41,18 @@ fn a_record_whose_body_rides_in_it() {
         room: Some(Hint(6)),
         users: vec![Hint(7)],
         outgoing: false,
-        body: Some(Passenger::of(&body, 0).unwrap()),
+        parcel: Some(ParcelId(0x0102)),
     };
     let kept = b"\x00\x03\x05\x04\x01\x06\x01\x07\x00\x01\x1b\
         \x00\x04!r:a\x00\x01\x00\x00\x00\x00\x01\x06@ann:a\x00\x00d\x00\x00\x00\x00";
-    assert_reads_as(kept, Record::Commit(record));
+    assert_eq!(postcard::from_bytes(&kept[11..]), Ok(body));
+    let unknown = CommitRecord { parcel: Some(ParcelId(0)), ..record.clone() };
+    assert_reads_as(kept, Record::Commit(unknown));
+
+    let (record, kept) =
+        (Record::Commit(record), [&kept[..10], b"\x08\x02\x01\0\0\0\0\0\0"].concat());
+    assert_eq!(postcard::to_stdvec(&record).as_ref(), Ok(&kept));
+    assert_reads_as(&kept, record);
 }
 
 #[test]

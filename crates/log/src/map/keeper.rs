@@ -42,7 +42,7 @@ impl Keeper {
         let map = self.map();
         let mut liveness = self.liveness.lock();
         heartbeat.reports.into_iter().for_each(|report| liveness.hear(&map, report));
-        Ok(self.leader.tail.map_news(heartbeat.map_version))
+        Ok(MapNews::since(heartbeat.map_version, &self.leader.tail.borrow()))
     }
 
     pub async fn obey(&self, request: Request) -> Result<Status, Declined> {
@@ -51,7 +51,7 @@ impl Keeper {
         operator::apply(&mut map, &request).map_err(Declined::Failed)?;
         self.change(&before, map).await?;
 
-        let frontier = self.leader.tail.frontier();
+        let frontier = self.leader.frontier();
         let liveness = self.liveness.lock();
         let leader_of = |id| liveness.led(id).map(|led| led.leader.clone());
         let partition_leaders = frontier.map.partition_ids().map(leader_of).collect();
@@ -85,7 +85,7 @@ impl Keeper {
         if self.leader.is_sealed() {
             return Ok(());
         } else if self.leader.is_suspended() {
-            let epoch = self.leader.tail.frontier().epoch;
+            let epoch = self.leader.frontier().epoch;
             return self.leader.propose(leadership, Entry::Seal(epoch)).await.map(drop);
         }
         let before = self.map();
@@ -124,7 +124,7 @@ impl Keeper {
     }
 
     fn map(&self) -> Arc<ClusterMap> {
-        self.leader.tail.frontier().map.clone()
+        self.leader.frontier().map.clone()
     }
 
     fn log_as_led(&self) -> Option<Led> {

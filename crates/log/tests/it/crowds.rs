@@ -52,10 +52,11 @@ async fn while_the_log_has_no_leader_only_the_top_relays_of_a_starting_cluster_c
         }
     }
     let mut calls = BTreeMap::<String, usize>::new();
-    while calls.len() < 4 || calls.values().all(|count| *count < 20) {
+    while calls.len() < 12 || calls.values().all(|count| *count < 20) {
         *calls.entry(soon(heard.recv()).await.unwrap().remove(0).name).or_default() += 1;
     }
-    assert_eq!(Vec::from_iter(calls.keys()), ["relay-100", "relay-101", "relay-102", "relay-103"]);
+    let top = Vec::from_iter((100..112).map(|n| format!("relay-{n}")));
+    assert_eq!(Vec::from_iter(calls.into_keys()), top);
 }
 
 #[tokio::test]

@@ -30,7 +30,7 @@ async fn a_late_copy_of_a_typing_notice_is_not_ordered() {
     let typing = TypingRecord::new(room, user, 1000);
     let stopped = TypingRecord::new(typing.room.clone(), typing.user.clone(), 0);
     let order = async |notice: &TypingRecord| {
-        worker.append(vec![Record::Typing(notice.clone())]).await.unwrap();
+        worker.append(vec![Record::Typing(notice.clone())], Vec::new()).await.unwrap();
         let frontier = worker.frontier().await.unwrap();
         // Each change of the map takes a position too.
         frontier.position.0 - frontier.map.version
@@ -97,7 +97,7 @@ async fn with_every_relay_dead_the_log_serves_directly() {
 }
 
 #[tokio::test]
-async fn a_leader_without_a_quorum_stops_beating_so_readers_refuse() {
+async fn a_leader_without_a_quorum_passes_no_fence_so_readers_refuse() {
     let cluster = TestCluster::with_relays().await;
     let (_, feed) = cluster.node("sync-1").await;
     let leader = cluster.log_leader().await;
@@ -127,12 +127,12 @@ async fn the_whole_log_restarts_with_its_epoch_and_positions() {
 
 #[tokio::test]
 async fn a_relay_low_in_the_tree_outlives_its_parent() {
-    let relays: Vec<_> = (10..20).map(|n| format!("relay-{n}")).collect();
+    let relays: Vec<_> = (10..26).map(|n| format!("relay-{n}")).collect();
     let mut names = vec!["log-1", "store-1", "sync-1"];
     names.extend(relays.iter().map(String::as_str));
     let mut cluster = TestCluster::start(&names).await;
     let mut traffic = Traffic::new(&cluster).await;
-    let ((_, lowest), (_, reader)) = (cluster.node("relay-19").await, cluster.node("sync-1").await);
+    let ((_, lowest), (_, reader)) = (cluster.node("relay-25").await, cluster.node("sync-1").await);
 
     cluster.kill("relay-10");
     traffic.deliver(20).await;

@@ -256,11 +256,11 @@ impl Traffic {
             room: None,
             users: Vec::new(),
             outgoing: false,
-            body: None,
+            parcel: None,
         });
         self.commit = self.commit.next();
-        let appended = self.writer.append(vec![record.clone()]).await.unwrap();
-        let [(commit, position)] = appended.partitions[&PARTITION].unrecorded[..] else {
+        let appended = self.writer.append(vec![record.clone()], Vec::new()).await.unwrap();
+        let [(commit, position)] = appended[&PARTITION].unrecorded[..] else {
             panic!("one commit should be unrecorded: {appended:?}");
         };
         assert_eq!(commit, self.commit);

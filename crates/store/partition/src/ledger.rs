@@ -75,7 +75,7 @@ impl Summary {
             room,
             users,
             outgoing,
-            body: None,
+            parcel: None,
         }
     }
 }

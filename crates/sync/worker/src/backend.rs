@@ -3,8 +3,12 @@
 use std::sync::Arc;
 
 use halyard_cluster::{Cluster, Feed, Source};
-use halyard_model::{Commit, CommitNo, Frontier, PartitionId, Record, Result};
+use halyard_model::{
+    Commit, CommitNo, Frontier, Hint, Parcel, ParcelId, PartitionId, Record, Result,
+};
 use halyard_protocol::{Query, accounts::AcknowledgeToDevice};
+
+pub type Wants = Arc<dyn Fn(Hint, bool) + Send + Sync>;
 
 pub trait Backend: Send + Sync + 'static {
     /// A frontier that includes everything ordered before this call.
@@ -19,6 +23,12 @@ pub trait Backend: Send + Sync + 'static {
         partition: PartitionId,
         query: Q,
     ) -> impl Future<Output = Result<Q::Reply>> + Send;
+
+    /// Is told of each room and user that the worker begins or ceases to follow.
+    fn wants(&self) -> Wants;
+
+    /// A body that has come with the feed.
+    fn parcel(&self, id: ParcelId) -> Option<Parcel>;
 
     /// In the order asked for, with `None` for each large body.
     fn quick_bodies(
@@ -66,6 +76,15 @@ impl Backend for Live {
         self.cluster.read_partition(frontier, partition, query).await
     }
 
+    fn wants(&self) -> Wants {
+        let feed = self.feed.clone();
+        Arc::new(move |hint, is_wanted| feed.want(hint, is_wanted))
+    }
+
+    fn parcel(&self, id: ParcelId) -> Option<Parcel> {
+        self.feed.parcel(id)
+    }
+
     async fn quick_bodies(
         &self,
         partition: PartitionId,
@@ -84,7 +103,7 @@ impl Backend for Live {
     }
 
     async fn append(&self, records: Vec<Record>) -> Result<()> {
-        self.cluster.append(records).await.map(drop)
+        self.cluster.append(records, Vec::new()).await.map(drop)
     }
 
     fn run(&self, task: impl Future<Output = ()> + Send + 'static) {

@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use crate::{
+    Wants,
     counting::Counted,
     recent::Recent,
     room::{Follower, Room},
@@ -44,9 +45,9 @@ pub struct Known {
 }
 
 impl Directory {
-    pub fn new(routed: Arc<Frontier>) -> Self {
+    pub fn new(routed: Arc<Frontier>, wants: Wants) -> Self {
         let touched = vec![routed.position; TOUCH_BUCKETS].into();
-        let (users, rooms) = (ByHint(FxHashMap::default()), ByHint(FxHashMap::default()));
+        let (users, rooms) = (ByHint(<_>::default(), wants.clone()), ByHint(<_>::default(), wants));
         let rosters = Rosters::new(routed.clone());
         Self { routed, users, rooms, typists: Typists::new(), rosters, touched }
     }
@@ -113,7 +114,14 @@ impl Directory {
     }
 }
 
-pub struct ByHint<T>(FxHashMap<Hint, Few<Arc<T>>>);
+/// It asks for the bodies of whatever it holds.
+pub struct ByHint<T>(FxHashMap<Hint, Few<Arc<T>>>, Wants);
+
+impl<T> Drop for ByHint<T> {
+    fn drop(&mut self) {
+        self.0.keys().for_each(|hint| self.1(*hint, false));
+    }
+}
 
 impl<T> ByHint<T> {
     pub fn get(&self, hint: Hint) -> &[Arc<T>] {
@@ -121,7 +129,11 @@ impl<T> ByHint<T> {
     }
 
     pub fn insert(&mut self, id: &str, value: Arc<T>) {
-        self.0.entry(Hint::of(id)).or_default().push(value);
+        let matches = self.0.entry(Hint::of(id)).or_default();
+        if matches.is_empty() {
+            self.1(Hint::of(id), true);
+        }
+        matches.push(value);
     }
 
     pub fn remove(&mut self, id: &str, value: &T) {
@@ -130,6 +142,7 @@ impl<T> ByHint<T> {
             matches.retain(|held| !std::ptr::eq(&**held, value));
             if matches.is_empty() {
                 self.0.remove(&hint);
+                self.1(hint, false);
             }
         }
     }

@@ -1,4 +1,4 @@
-//! Reads every thin record, fetches the bodies that this worker's users need, and wakes them.
+//! Reads every thin record, gets the bodies that this worker's users need, and wakes them.
 //!
 //! A position is published only after everyone whom its records may concern knows that a body is
 //! due. Nothing here waits for a body before reading on.
@@ -8,7 +8,9 @@ use std::{collections::BTreeMap, sync::Arc};
 use futures::{Stream, StreamExt};
 use halyard_answer::{Few, Prepared};
 use halyard_cluster::{Batch, Source, Update};
-use halyard_model::{Commit, CommitNo, Frontier, PartitionId, Passenger, Position, Record, Result};
+use halyard_model::{
+    Commit, CommitNo, Frontier, Parcel, ParcelId, PartitionId, Position, Record, Result,
+};
 
 use tokio::time::Instant;
 
@@ -28,7 +30,7 @@ use crate::{
 struct Wanted {
     position: Position,
     commit: CommitNo,
-    passenger: Option<Passenger>,
+    parcel: Option<ParcelId>,
     about_room: bool,
     rooms: Few<Arc<Room>>,
     users: Few<Arc<User>>,
@@ -53,7 +55,7 @@ pub async fn follow<B: Backend>(shared: Arc<Shared<B>>, updates: impl Stream<Ite
 
 /// Records were missed, so every user is loaded again. Their tokens stay valid.
 fn restart<B: Backend>(shared: &Arc<Shared<B>>, frontier: Arc<Frontier>) {
-    let fresh = Directory::new(frontier.clone());
+    let fresh = Directory::new(frontier.clone(), shared.backend.wants());
     let stale = std::mem::replace(&mut *shared.directory.write(), fresh);
     stale.users.iter().for_each(|user| user.retire(&shared.directory, Halt::Reload));
     shared.published.set(frontier);
@@ -79,9 +81,9 @@ fn take_in<B: Backend>(shared: &Arc<Shared<B>>, batch: &Batch) {
 
     let mut by_partition: BTreeMap<PartitionId, Vec<Wanted>> = BTreeMap::new();
     let mut carried = Vec::new();
-    for (partition, mut body) in wanted {
-        match body.passenger.take() {
-            Some(passenger) => carried.push((body, passenger)),
+    for (partition, body) in wanted {
+        match body.parcel.and_then(|id| shared.backend.parcel(id)) {
+            Some(parcel) => carried.push((body, parcel)),
             None => by_partition.entry(partition).or_default().push(body),
         }
     }
@@ -114,8 +116,8 @@ fn route(directory: &mut Directory, batch: &Batch) -> Routed {
                 users.sort_unstable_by_key(Arc::as_ptr);
                 users.dedup_by_key(|user| Arc::as_ptr(user));
                 if !rooms.is_empty() || !users.is_empty() {
-                    let (commit, passenger) = (record.commit, record.body.clone());
-                    let body = Wanted { position, commit, passenger, about_room, rooms, users };
+                    let (commit, parcel) = (record.commit, record.parcel);
+                    let body = Wanted { position, commit, parcel, about_room, rooms, users };
                     wanted.push((record.partition, body));
                 }
             }
@@ -130,11 +132,11 @@ fn route(directory: &mut Directory, batch: &Batch) -> Routed {
     (wanted, typed)
 }
 
-async fn unload<B>(shared: Arc<Shared<B>>, carried: Vec<(Wanted, Passenger)>, age: Age) {
+async fn unload<B>(shared: Arc<Shared<B>>, carried: Vec<(Wanted, Parcel)>, age: Age) {
     shared.counters.carried_bodies.increment(carried.len() as u64);
     let mut rooms = Vec::new();
-    for (wanted, passenger) in carried {
-        rooms.extend(hand_over(&shared, wanted, Ok(passenger.body())).await);
+    for (wanted, parcel) in carried {
+        rooms.extend(hand_over(&shared, wanted, Ok(parcel.body())).await);
     }
     wake(&shared, rooms, age);
 }

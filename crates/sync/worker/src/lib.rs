@@ -38,7 +38,7 @@ mod view;
 mod wake;
 mod worker;
 
-pub use backend::{Backend, Live};
+pub use backend::{Backend, Live, Wants};
 pub use halyard_answer::{Body, Dialect};
 pub use poll::SyncParams;
 pub use worker::{Config, Device, Worker};

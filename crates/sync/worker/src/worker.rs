@@ -136,8 +136,8 @@ impl<B: Backend> Worker<B> {
             frontier.map.partition_ids().map(Loader::new).unzip();
         let (waker, delayed_wakes) = Waker::new();
         let shared = Arc::new(Shared {
+            directory: RwLock::new(Directory::new(frontier.clone(), backend.wants())),
             backend,
-            directory: RwLock::new(Directory::new(frontier.clone())),
             published: Published::new(frontier),
             is_stalled: AtomicBool::new(false),
             waker,

@@ -10,7 +10,7 @@ use futures::{
     future::BoxFuture,
     stream::{FuturesOrdered, FuturesUnordered},
 };
-use halyard_model::{CommitNo, Error, Passenger, Result};
+use halyard_model::{CommitNo, Error, Parcel, ParcelId, Result};
 use halyard_replica::{Leadership, ProposeError};
 use itertools::Itertools;
 use tokio::{
@@ -100,7 +100,7 @@ impl<'a> Leader<'a> {
         let mut outbox = Outbox::new(store.0.cluster.clone(), hosted.id, head.recorded);
         outbox.send((head.recorded.0 + 1..=head.commit.0).map(CommitNo).map(|commit| {
             let summary = COMMITS.get(&rows, commit).expect("unrecorded commits are recent");
-            summary.record(hosted.id, commit)
+            (summary.record(hosted.id, commit), None)
         }));
         let with_jobs = JOBS.scan(&rows, ()).map(|row| row.key.0).dedup();
         let owed =
@@ -224,12 +224,10 @@ impl<'a> Leader<'a> {
         let Consequences { commits, owed, turns_ended, .. } = consequences;
         metrics::counter!("halyard_partition_entries_total").increment(1);
         metrics::counter!("halyard_partition_commits_total").increment(commits.len() as u64);
-        // Without relays a cluster is small, and its workers' fetches share packets.
-        let is_large = self.store.0.cluster.has_relays();
-        self.outbox.send(commits.into_iter().map(|(mut record, body)| {
-            record.body = is_large.then(|| Passenger::of(&body.commit, body.bytes)).flatten();
+        self.outbox.send(commits.into_iter().map(|(record, body)| {
+            let parcel = Parcel::of(&body.commit, body.bytes, ParcelId(rand::random()));
             self.store.0.bodies.insert(record.partition, record.commit, body);
-            record
+            (record, parcel)
         }));
         self.awaiting_position.extend(owed);
         turns_ended.iter().for_each(|owner| self.turns.end(owner));

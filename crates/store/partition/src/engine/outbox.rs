@@ -3,10 +3,10 @@
 //! Nothing here needs to be saved. A new leader starts from every commit whose position the
 //! partition has not recorded, and the log skips those that it already has.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, mem::take, sync::Arc, time::Duration};
 
 use halyard_cluster::Cluster;
-use halyard_model::{CommitNo, CommitRecord, Ordered, PartitionId, Record};
+use halyard_model::{CommitNo, CommitRecord, Ordered, Parcel, PartitionId, Record};
 use tokio::task::JoinSet;
 
 const RECORDS_PER_APPEND_MAX: usize = 1024;
@@ -18,7 +18,8 @@ pub struct Outbox {
     partition: PartitionId,
     /// Every commit up to here has a position.
     pub ordered: CommitNo,
-    unordered: VecDeque<CommitRecord>,
+    /// A record may be sent several times, and its parcel goes only with the first.
+    unordered: VecDeque<(CommitRecord, Option<Parcel>)>,
     /// The newest commit that an append has carried.
     sent: CommitNo,
     /// Each starts from the first unordered commit, so they may overtake each other.
@@ -40,19 +41,21 @@ impl Outbox {
         }
     }
 
-    pub fn send(&mut self, records: impl IntoIterator<Item = CommitRecord>) {
-        self.unordered.extend(records);
+    pub fn send(&mut self, records: impl IntoIterator<Item = (CommitRecord, Option<Parcel>)>) {
+        self.unordered.extend(records.into_iter().map(|(record, parcel)| {
+            (CommitRecord { parcel: parcel.as_ref().map(|parcel| parcel.id), ..record }, parcel)
+        }));
         let count = self.unordered.len().min(RECORDS_PER_APPEND_MAX);
-        let Some(newest) = self.unordered.range(..count).next_back() else { return };
+        let Some((newest, _)) = self.unordered.range(..count).next_back() else { return };
         let newest = newest.commit;
         if newest > self.sent && self.appending.len() < APPENDS_IN_FLIGHT {
             fail::fail_point!("partition.replicated_not_ordered");
             fail::fail_point!(&format!("partition.{}.replicated_not_ordered", self.partition.0));
             self.sent = newest;
-            // A record may be sent several times, and its body rides only the first.
-            let records = (self.unordered.range_mut(..count))
-                .map(|record| CommitRecord { body: record.body.take(), ..record.clone() });
-            self.appending.spawn(append(self.cluster.clone(), self.partition, records.collect()));
+            let records = self.unordered.range(..count).map(|(record, _)| record.clone()).collect();
+            let parcels = self.unordered.range_mut(..count).filter_map(|(_, parcel)| parcel.take());
+            let (cluster, parcels) = (self.cluster.clone(), parcels.collect());
+            self.appending.spawn(append(cluster, self.partition, records, parcels));
         }
     }
 
@@ -67,7 +70,8 @@ impl Outbox {
         };
         fail::fail_point!("partition.ordered_not_recorded");
         self.ordered = ordered.commit;
-        while self.unordered.pop_front_if(|record| record.commit <= ordered.commit).is_some() {}
+        while self.unordered.pop_front_if(|(record, _)| record.commit <= ordered.commit).is_some() {
+        }
         self.send([]);
         Some(Ok(ordered))
     }
@@ -77,12 +81,16 @@ async fn append(
     cluster: Cluster,
     partition: PartitionId,
     records: Vec<CommitRecord>,
+    mut parcels: Vec<Parcel>,
 ) -> Result<Arc<Ordered>, LogLostCommits> {
     let newest = records[records.len() - 1].commit;
     loop {
-        match cluster.append(records.iter().cloned().map(Record::Commit).collect()).await {
+        match cluster
+            .append(records.iter().cloned().map(Record::Commit).collect(), take(&mut parcels))
+            .await
+        {
             Ok(appended) => {
-                let ordered = appended.partitions[&partition].clone();
+                let ordered = appended[&partition].clone();
                 return if ordered.commit >= newest { Ok(ordered) } else { Err(LogLostCommits) };
             }
             Err(error) => tracing::warn!(%partition, %error, "commits are waiting for the log"),

@@ -49,14 +49,14 @@ async fn a_message_costs_one_fetch_and_no_read_however_many_polls_it_wakes() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_body_that_rides_in_its_record_needs_no_fetch_and_waits_for_earlier_ones() {
+async fn a_body_that_comes_with_the_feed_needs_no_fetch_and_waits_for_earlier_ones() {
     let world = World::new();
     let worker = world.worker();
     let mut ann = crowd(&world, &worker, 300).await.remove(0);
     let poll = ann.park(&worker).await;
     world.lock().carries_bodies = true;
     world.lock().bodies_fetched = 0;
-    let long = "too long to ride ".repeat(100);
+    let long = "too long to be pushed ".repeat(2000);
     world.send("r", [message("cara", &long)]);
     world.send("r", [message("cara", "hi")]);
     assert_eq!(bodies(&ann.woken(poll).await, "r"), [&long, "hi"]);

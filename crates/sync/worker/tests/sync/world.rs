@@ -50,6 +50,7 @@ pub struct Inner {
     pub bodies_fetched: usize,
     /// As behind relays.
     pub carries_bodies: bool,
+    parcels: Vec<Parcel>,
     pub fences: usize,
     reading: usize,
     pub most_reads_at_once: usize,
@@ -137,6 +138,7 @@ impl World {
             reads: Vec::new(),
             bodies_fetched: 0,
             carries_bodies: false,
+            parcels: Vec::new(),
             refuses_appends: false,
             fences: 0,
             reading: 0,
@@ -273,7 +275,8 @@ impl Inner {
         let recorded = self.frontier.horizon(partition).ordered.commit;
         let commit = recorded.next();
         self.bodies.insert((partition, commit), body.clone());
-        let passenger = Passenger::of(&body, 0).filter(|_| self.carries_bodies);
+        let id = ParcelId(self.frontier.position.0);
+        self.parcels.extend(Parcel::of(&body, 0, id).filter(|_| self.carries_bodies));
         self.history.commits.push(At { position: self.frontier.position.next(), value: body });
         self.order(Record::Commit(CommitRecord {
             partition,
@@ -282,7 +285,7 @@ impl Inner {
             room,
             users,
             outgoing: false,
-            body: passenger,
+            parcel: Some(id),
         }));
     }
 
@@ -308,6 +311,14 @@ impl Inner {
 }
 
 impl Backend for World {
+    fn wants(&self) -> halyard_worker::Wants {
+        Arc::new(|_, _| ())
+    }
+
+    fn parcel(&self, id: ParcelId) -> Option<Parcel> {
+        self.lock().parcels.iter().find(|parcel| parcel.id == id).cloned()
+    }
+
     async fn fresh(&self) -> Result<Arc<Frontier>> {
         let mut inner = self.lock();
         inner.fences += 1;

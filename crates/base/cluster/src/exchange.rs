@@ -1,0 +1,251 @@
+//! Runs a [`Hub`] on the network and the clock.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{
+    FutureExt,
+    channel::oneshot,
+    future::{self, Either},
+};
+use halyard_exchange::{
+    Action, Answer, Down, Duty, GIVE_UP_AFTER, Hub, LineId, SourceKind, Tail, Up,
+};
+use halyard_model::{Error, Parcel, Record, Result};
+use halyard_wire::{Dialogue, Line, Network};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::{
+    sync::{Notify, watch},
+    time::{Instant, sleep, sleep_until},
+};
+
+use crate::sharing::Sharing;
+
+const QUEUED_BYTES: usize = 32 << 20;
+static TO_NODE: Dialogue<Up, Down> = Dialogue::new("exchange.Node", QUEUED_BYTES);
+static TO_LOG: Dialogue<Up, Down> = Dialogue::new("exchange.Log", QUEUED_BYTES);
+pub static TO_QUORUM: Dialogue<Up, Down> = Dialogue::new("exchange.Quorum", QUEUED_BYTES);
+/// Between attempts at a log that answers, and refuses.
+const REFUSED_PAUSE: Duration = Duration::from_millis(100);
+
+pub type SharedTail = watch::Sender<Tail>;
+
+type Answering = future::Shared<oneshot::Receiver<Arc<Answer>>>;
+
+#[derive(Clone)]
+pub struct Exchange(Arc<Shared>);
+
+struct Shared {
+    network: Network,
+    tail: SharedTail,
+    state: Mutex<State>,
+    /// The hub has something new to look at.
+    stirred: Notify,
+}
+
+struct State {
+    hub: Hub,
+    /// By the number of the ask.
+    callers: FxHashMap<u64, (oneshot::Sender<Arc<Answer>>, Answering)>,
+    accepted: Vec<(LineId, Line<Down>)>,
+    ended: Vec<LineId>,
+    share_with: Option<Vec<String>>,
+}
+
+pub(crate) fn now() -> std::time::Instant {
+    Instant::now().into_std()
+}
+
+pub fn empty_tail() -> SharedTail {
+    watch::Sender::new(Tail::new(now()))
+}
+
+impl Exchange {
+    /// A node of the log runs two: the log's own, and the one that every node has.
+    pub fn start(network: &Network, duty: Duty, tail: SharedTail) -> Self {
+        let state = Mutex::new(State {
+            hub: Hub::new(network.address().to_owned(), duty, now()),
+            callers: FxHashMap::default(),
+            accepted: Vec::new(),
+            ended: Vec::new(),
+            share_with: None,
+        });
+        let (network, stirred) = (network.clone(), Notify::new());
+        let exchange = Self(Arc::new(Shared { network, tail, state, stirred }));
+        exchange.serve(if duty == Duty::Log { &TO_LOG } else { &TO_NODE });
+        if duty != Duty::Log {
+            Sharing::serve(&exchange.0.network, exchange.clone());
+        }
+        exchange.0.network.spawn(exchange.clone().run());
+        exchange
+    }
+
+    pub fn tail(&self) -> &SharedTail {
+        &self.0.tail
+    }
+
+    /// Changes the hub, and has it act on that.
+    pub fn tell<T>(&self, change: impl FnOnce(&mut Hub) -> T) -> T {
+        self.change(|state| change(&mut state.hub))
+    }
+
+    /// For what needs no action.
+    pub(crate) fn with_hub<T>(&self, read: impl FnOnce(&mut Hub) -> T) -> T {
+        read(&mut self.0.state.lock().hub)
+    }
+
+    /// The nodes that read the feed straight from the log.
+    pub(crate) fn share_with(&self, addresses: Vec<String>) {
+        self.change(|state| state.share_with = Some(addresses));
+    }
+
+    fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let changed = change(&mut self.0.state.lock());
+        self.0.stirred.notify_one();
+        changed
+    }
+
+    /// Asks until `take` finds what it needs in an answer, or it is time to give up.
+    pub(crate) async fn ask<T>(
+        &self,
+        records: Vec<Record>,
+        mut parcels: Vec<Parcel>,
+        take: impl Fn(&Answer) -> Option<T>,
+    ) -> Result<T> {
+        let began = Instant::now();
+        loop {
+            let answering = self.join_ask(records.clone(), std::mem::take(&mut parcels))?;
+            let answer =
+                answering.await.map_err(|_| Error::unavailable("this node is stopping"))?;
+            match take(&answer) {
+                Some(taken) => return Ok(taken),
+                None if began.elapsed() < GIVE_UP_AFTER - REFUSED_PAUSE => {
+                    Box::pin(sleep(REFUSED_PAUSE)).await;
+                }
+                None => {
+                    let cause = answer.partitions.clone().err();
+                    return Err(cause.unwrap_or_else(|| Error::unavailable("cannot reach the log")));
+                }
+            }
+        }
+    }
+
+    fn join_ask(&self, records: Vec<Record>, parcels: Vec<Parcel>) -> Result<Answering> {
+        let State { hub, callers, .. } = &mut *self.0.state.lock();
+        let number = hub.ask(records, parcels, now());
+        let number = number.ok_or(Error::Overloaded { retry_after_ms: 1000 })?;
+        let (_, answering) = callers.entry(number).or_insert_with(|| {
+            self.0.stirred.notify_one();
+            let (answered, answering) = oneshot::channel();
+            (answered, answering.shared())
+        });
+        Ok(answering.clone())
+    }
+
+    fn serve(&self, dialogue: &'static Dialogue<Up, Down>) {
+        let exchange = self.clone();
+        self.0.network.on_line(dialogue, move |line| {
+            let id = exchange.change(|state| {
+                let id = state.hub.accept();
+                state.accepted.push((id, line));
+                id
+            });
+            let exchange = exchange.clone();
+            Box::new(move |up| match up {
+                Some(up) => exchange.tell(|hub| hub.receive_up(id, up, now())),
+                None => exchange.end(id),
+            })
+        });
+    }
+
+    fn open(&self, id: LineId, address: &str, kind: SourceKind) -> Option<Line<Up>> {
+        let dialogue = match kind {
+            SourceKind::Node => &TO_NODE,
+            SourceKind::Log => &TO_LOG,
+            SourceKind::Quorum => &TO_QUORUM,
+        };
+        let exchange = self.clone();
+        let listener = move |down| match down {
+            Some(down) => exchange.tell(|hub| {
+                exchange.0.tail.send_if_modified(|tail| {
+                    let before = tail.mark();
+                    hub.receive_down(id, down, tail, now());
+                    tail.mark() != before
+                });
+            }),
+            None => exchange.end(id),
+        };
+        let opened = self.0.network.open_line(address, dialogue, Box::new(listener));
+        opened.inspect_err(|_| self.end(id)).ok()
+    }
+
+    fn end(&self, id: LineId) {
+        self.change(|state| {
+            state.hub.closed(id, now());
+            state.ended.push(id);
+        });
+    }
+
+    /// The one task that uses the lines. It holds no lock meanwhile, since they may call back.
+    async fn run(self) {
+        let (mut ups, mut downs) = (FxHashMap::default(), FxHashMap::default());
+        let mut sharing = Sharing::new(self.0.network.clone());
+        let mut tail = self.0.tail.subscribe();
+        let mut alarm = std::pin::pin!(sleep(Duration::ZERO));
+        let _stopping = Stopping(&self);
+        loop {
+            let (actions, ended, deadline, share_with) = {
+                let (state, now) = (&mut *self.0.state.lock(), now());
+                downs.extend(state.accepted.drain(..));
+                let actions = state.hub.poll(&tail.borrow_and_update(), now);
+                let ended = std::mem::take(&mut state.ended);
+                (actions, ended, state.hub.deadline(now), state.share_with.take())
+            };
+            share_with.into_iter().for_each(|addresses| sharing.set_peers(addresses));
+            for action in actions.into_iter().chain(ended.into_iter().map(Action::Close)) {
+                match action {
+                    Action::Open(id, to) => {
+                        ups.extend(self.open(id, &to.address, to.kind).map(|line| (id, line)));
+                    }
+                    Action::Close(id) => drop((ups.remove(&id), downs.remove(&id))),
+                    Action::Up(id, up) => self.say(id, ups.get(&id), up),
+                    Action::Down(id, down) => self.say(id, downs.get(&id), down),
+                    Action::Share(parcels) => sharing.share(parcels),
+                    Action::Answered(answer) => {
+                        let callers = self.0.state.lock().callers.remove(&answer.number);
+                        _ = callers.map(|(answered, _)| answered.send(Arc::new(answer)));
+                    }
+                }
+            }
+            let due = match deadline {
+                Some(deadline) => {
+                    alarm.set(sleep_until(deadline.into()));
+                    Either::Left(alarm.as_mut())
+                }
+                None => Either::Right(future::pending()),
+            };
+            tokio::select! {
+                biased;
+                () = self.0.stirred.notified() => {}
+                _ = tail.changed() => {}
+                () = due => {}
+            }
+            tokio::task::consume_budget().await;
+        }
+    }
+
+    fn say<T: halyard_wire::Said>(&self, id: LineId, line: Option<&Line<T>>, packet: T) {
+        if line.is_some_and(|line| line.say(packet).is_err()) {
+            self.end(id);
+        }
+    }
+}
+
+/// Fails the callers that are waiting when the node stops.
+struct Stopping<'a>(&'a Exchange);
+
+impl Drop for Stopping<'_> {
+    fn drop(&mut self) {
+        self.0.0.state.lock().callers.clear();
+    }
+}

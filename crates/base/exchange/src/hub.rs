@@ -1,0 +1,274 @@
+//! One node's part in the exchange: its line to a source, and its readers' lines to it.
+
+use std::{
+    collections::BTreeMap,
+    mem::take,
+    time::{Duration, Instant},
+};
+
+use halyard_model::{Error, Hint, Parcel, ParcelId, Record};
+
+use crate::{
+    packets::{Answer, Down, Follow, Up},
+    parcels::{Parcels, Wants},
+    reader::{Reader, WINDOW_BYTES},
+    search::{Need, Search, Source, SourceKind},
+    tail::Tail,
+    uplink::Uplink,
+};
+
+/// A node that follows the feed asks at least this often, to know that it is in touch with the log.
+const CHECK_EVERY: Duration = Duration::from_millis(200);
+/// No ask of the node's own has this number.
+const TRIAL: u64 = 0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LineId(u64);
+
+/// What a hub does about the feed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Duty {
+    /// It has none, as on a store.
+    AskOnly,
+    /// It follows the feed, with the bodies that it [wants](Hub::want).
+    Work,
+    /// It follows the feed with every body, for its readers.
+    Relay,
+    /// Its tail is filled by the node's replica of the log.
+    Log,
+}
+
+#[derive(Debug)]
+pub enum Action {
+    Open(LineId, Source),
+    Close(LineId),
+    Up(LineId, Up),
+    Down(LineId, Down),
+    /// Hand these to each node that reads the feed straight from the log, this one included.
+    Share(Vec<Parcel>),
+    /// For the callers of [`Hub::ask`].
+    Answered(Answer),
+}
+
+pub struct Hub {
+    address: String,
+    duty: Duty,
+    uplink: Uplink,
+    search: Search,
+    line: LineState,
+    wants: Wants,
+    parcels: Parcels,
+    readers: BTreeMap<LineId, Reader>,
+    last_line: u64,
+    actions: Vec<Action>,
+}
+
+/// What the present source has been told.
+#[derive(Default)]
+struct LineState {
+    is_following: bool,
+    received_bytes: usize,
+    confirmed_bytes: usize,
+}
+
+impl Hub {
+    pub fn new(address: String, duty: Duty, now: Instant) -> Self {
+        Self {
+            address,
+            duty,
+            uplink: Uplink::new(now),
+            search: Search::default(),
+            line: LineState::default(),
+            wants: Wants::default(),
+            parcels: Parcels::default(),
+            readers: BTreeMap::new(),
+            last_line: 0,
+            actions: Vec::new(),
+        }
+    }
+
+    pub fn set_duty(&mut self, duty: Duty) {
+        self.duty = duty;
+    }
+
+    /// Best first.
+    pub fn set_sources(&mut self, sources: Vec<Source>) {
+        self.search.set_sources(sources);
+    }
+
+    pub fn source(&self) -> Option<&Source> {
+        self.search.line.as_ref().map(|(_, source)| source)
+    }
+
+    /// Returns the number of the [`Action::Answered`] to wait for, or `None` if too much is waiting.
+    pub fn ask(&mut self, records: Vec<Record>, parcels: Vec<Parcel>, now: Instant) -> Option<u64> {
+        self.uplink.add(records, parcels, now)
+    }
+
+    /// Each call with `true` is undone by one with `false`.
+    pub fn want(&mut self, hint: Hint, is_wanted: bool) {
+        self.wants.set(hint, is_wanted);
+    }
+
+    pub fn parcel(&self, id: ParcelId) -> Option<&Parcel> {
+        self.parcels.get(id)
+    }
+
+    /// Takes in another node's [`Action::Share`].
+    pub fn receive_share(&mut self, parcels: Vec<Parcel>) {
+        self.parcels.keep(parcels);
+    }
+
+    /// Names the line that a reader has opened.
+    pub fn accept(&mut self) -> LineId {
+        self.last_line += 1;
+        self.readers.insert(LineId(self.last_line), Reader::default());
+        LineId(self.last_line)
+    }
+
+    /// The other end has closed the line, or it has broken.
+    pub fn closed(&mut self, line: LineId, now: Instant) {
+        self.readers.remove(&line);
+        self.search.closed(line, now);
+    }
+
+    pub fn receive_up(&mut self, line: LineId, up: Up, now: Instant) {
+        let Some(reader) = self.readers.get_mut(&line) else { return };
+        let pass_up = |up: Up| self.uplink.add(up.records, up.parcels, now);
+        if (up.reads_feed && self.duty == Duty::AskOnly) || reader.receive(up, pass_up).is_none() {
+            self.readers.remove(&line);
+            self.actions.push(Action::Close(line));
+        }
+    }
+
+    pub fn receive_down(&mut self, line: LineId, down: Down, tail: &mut Tail, now: Instant) {
+        let Some(source) = self.search.source_of(line) else { return };
+        if source.kind == SourceKind::Log {
+            let leader = down.leader.unwrap_or_else(|| source.address.clone());
+            self.search.hear_of_leader(&leader);
+        }
+        if self.search.line.as_ref().is_none_or(|(own, _)| *own != line) {
+            return self.end_trial(line, down.answers.iter().any(|it| it.mark.is_some()), now);
+        }
+        self.line.received_bytes = down.sent_bytes;
+        self.parcels.keep(down.parcels);
+        if let Some(stretch) = down.feed {
+            tail.take(stretch, now);
+        }
+        for answer in down.answers {
+            let Some(ask) = self.uplink.answered(answer.number) else { continue };
+            if let Some(mark) = answer.mark {
+                tail.confirm(mark, ask.began, now);
+            }
+            self.hand_out(answer);
+        }
+    }
+
+    fn end_trial(&mut self, line: LineId, has_passed: bool, now: Instant) {
+        if !has_passed {
+            self.search.closed(line, now);
+            self.actions.push(Action::Close(line));
+        } else if self.search.answered(line, self.need(), now) {
+            self.line = LineState::default();
+            let reads_feed = self.follows();
+            let again = self.uplink.send_again(now).map(|ask| {
+                let (number, records) = (ask.number, ask.records.clone());
+                Action::Up(line, Up { number, records, reads_feed, ..Up::default() })
+            });
+            self.actions.extend(again);
+        }
+    }
+
+    fn hand_out(&mut self, answer: Answer) {
+        self.readers.values_mut().for_each(|reader| reader.share_in(&answer));
+        self.actions.push(Action::Answered(answer));
+    }
+
+    fn follows(&self) -> bool {
+        matches!(self.duty, Duty::Work | Duty::Relay)
+    }
+
+    fn need(&self) -> Need {
+        Need { has_asks: !self.uplink.is_idle(), waiting_since: self.uplink.waiting_since() }
+    }
+
+    /// Call this after any of the above, when the tail has grown, and at the [deadline](Self::deadline).
+    pub fn poll(&mut self, tail: &Tail, now: Instant) -> Vec<Action> {
+        while let Some(number) = self.uplink.give_up(now) {
+            let partitions = Err(Error::unavailable("cannot reach the log"));
+            self.hand_out(Answer { number, mark: None, partitions });
+        }
+        let owes_source = self.search.line.is_some()
+            && (!self.line.is_following
+                || self.line.received_bytes >= self.line.confirmed_bytes + WINDOW_BYTES / 4);
+        if self.follows() && owes_source {
+            self.uplink.add(Vec::new(), Vec::new(), now);
+            self.send_ask(tail, now);
+        } else if self.check_due().is_some_and(|due| due <= now) {
+            self.uplink.add(Vec::new(), Vec::new(), now);
+        }
+        if self.ask_due().is_some_and(|due| due <= now) {
+            self.send_ask(tail, now);
+        }
+        self.open_trials(now);
+        let source =
+            self.source().filter(|it| self.duty == Duty::Log && it.kind == SourceKind::Log);
+        let leader = source.map(|leader| leader.address.clone());
+        for (line, reader) in &mut self.readers {
+            while let Some(down) = reader.next_packet(tail, &self.parcels) {
+                self.actions.push(Action::Down(*line, Down { leader: leader.clone(), ..down }));
+            }
+        }
+        take(&mut self.actions)
+    }
+
+    /// When to poll again, if nothing happens before.
+    pub fn deadline(&self, now: Instant) -> Option<Instant> {
+        let search = self.search.deadline(self.need(), now);
+        [self.uplink.expiry(), self.check_due(), self.ask_due(), search].into_iter().flatten().min()
+    }
+
+    fn check_due(&self) -> Option<Instant> {
+        let has_started = self.search.line.is_some();
+        let wait = if has_started { CHECK_EVERY } else { Duration::ZERO };
+        (self.follows() && self.uplink.is_idle()).then(|| self.uplink.last_sent() + wait)
+    }
+
+    fn ask_due(&self) -> Option<Instant> {
+        let source = self.source()?;
+        // A line within the node costs no packet, and its other end gathers anyway.
+        self.uplink.due(source.address != self.address || source.kind == SourceKind::Quorum)
+    }
+
+    fn send_ask(&mut self, tail: &Tail, now: Instant) {
+        let (reads_feed, wants_all) = (self.follows(), self.duty == Duty::Relay);
+        let Some((line, source)) = &self.search.line else { return };
+        let Some((ask, mut parcels)) = self.uplink.send(now) else { return };
+        if source.kind != SourceKind::Node && !parcels.is_empty() {
+            self.actions.push(Action::Share(take(&mut parcels)));
+        }
+        let follow = (reads_feed && !self.line.is_following).then(|| {
+            self.wants.forget_what_was_told();
+            Follow { after: tail.mark(), wants_all }
+        });
+        (self.line.is_following, self.line.confirmed_bytes) =
+            (reads_feed, self.line.received_bytes);
+        let mut wants = self.wants.take_changes();
+        wants.retain(|_| source.kind == SourceKind::Node);
+        let (number, records, received_bytes) =
+            (ask.number, ask.records.clone(), self.line.received_bytes);
+        let up = Up { number, records, parcels, reads_feed, follow, wants, received_bytes };
+        self.actions.push(Action::Up(*line, up));
+    }
+
+    fn open_trials(&mut self, now: Instant) {
+        while let line = LineId(self.last_line + 1)
+            && let Some(source) = self.search.poll(self.need(), line, now)
+        {
+            self.last_line += 1;
+            let trial = Up { number: TRIAL, reads_feed: self.follows(), ..Up::default() };
+            self.actions.extend([Action::Open(line, source), Action::Up(line, trial)]);
+        }
+        self.actions.extend(self.search.dropped.drain(..).map(Action::Close));
+    }
+}

@@ -1,0 +1,30 @@
+//! The exchange between a node and the log. There is no IO here, and no clock: the caller brings
+//! packets and the time, and carries out [`Action`]s.
+//!
+//! Every node runs a [`Hub`]. It keeps one *line* open to a *source*, which is a relay or a node of
+//! the log, and it is itself a source to any *reader* that opens a line to it.
+//!
+//! ```text
+//!  store ──asks, parcels──► relay ──asks──► log ──► quorum
+//!                             │ parcels      │
+//!                             ▼              │
+//! worker ◄──feed, parcels── relay ◄──feed────┘
+//! ```
+//!
+//! Up a line go *asks*. One holds all that the node and its readers have gathered, and is both an
+//! append and a fence. Down come the answers, the feed, and the bodies that the reader wants. Bodies
+//! never reach the log: the last node before it hands them sideways to the log's other readers.
+
+mod hub;
+mod packets;
+mod parcels;
+mod reader;
+mod search;
+mod tail;
+mod uplink;
+
+pub use hub::{Action, Duty, Hub, LineId};
+pub use packets::{Answer, Down, Mark, Partitions, Run, Up, named_in};
+pub use search::{Source, SourceKind};
+pub use tail::{Kept, Tail};
+pub use uplink::GIVE_UP_AFTER;

@@ -1,0 +1,117 @@
+//! What travels on a line.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use halyard_model::{Era, Frontier, Hint, Ordered, Parcel, PartitionId, Position, Record, Result};
+use serde::{Deserialize, Serialize};
+
+/// Records that the log ordered in one step. Readers only ever stand between runs.
+pub type Run = Arc<[Record]>;
+
+/// How far the log has ordered some partitions.
+pub type Partitions = BTreeMap<PartitionId, Arc<Ordered>>;
+
+/// A position, and the history that it belongs to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    pub era: Era,
+    pub position: Position,
+}
+
+impl From<&Frontier> for Mark {
+    fn from(frontier: &Frontier) -> Self {
+        Self { era: frontier.era(), position: frontier.position }
+    }
+}
+
+impl Mark {
+    pub fn fits(self, frontier: &Frontier) -> bool {
+        frontier.admits(self.era, self.position)
+    }
+
+    pub fn is_reached_by(self, frontier: &Frontier) -> bool {
+        frontier.position >= self.position && self.fits(frontier)
+    }
+}
+
+/// An ask, and what else a reader has to tell its source.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Up {
+    pub number: u64,
+    /// To be ordered. One that is not its partition's next commit is left out.
+    pub records: Vec<Record>,
+    pub(crate) parcels: Vec<Parcel>,
+    /// The answer is of use only from a source whose feed has reached it.
+    pub(crate) reads_feed: bool,
+    pub(crate) follow: Option<Follow>,
+    /// Rooms and users whose bodies the reader has begun, or ceased, to want.
+    pub(crate) wants: Vec<(Hint, bool)>,
+    /// The last [`Down::sent_bytes`] that arrived.
+    pub(crate) received_bytes: usize,
+}
+
+/// Begins the feed on a line.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Follow {
+    /// `None` if the reader has no frontier yet.
+    pub after: Option<Mark>,
+    pub wants_all: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Down {
+    pub(crate) feed: Option<Stretch>,
+    pub(crate) parcels: Vec<Parcel>,
+    /// In the order of their asks.
+    pub(crate) answers: Vec<Answer>,
+    /// The weight of all the feed and parcels on this line so far.
+    pub(crate) sent_bytes: usize,
+    /// From a node of the log that does not lead: the leader's address.
+    pub(crate) leader: Option<String>,
+}
+
+impl From<Answer> for Down {
+    fn from(answer: Answer) -> Self {
+        Self { answers: vec![answer], ..Self::default() }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Stretch {
+    After(Mark, Vec<Run>),
+    /// The reader cannot go on from its mark. The runs lead to the frontier, so that a relay that
+    /// has just started can serve readers who are a little behind.
+    Restart(Vec<Run>, Arc<Frontier>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Answer {
+    pub number: u64,
+    /// At or after everything that was ordered before the ask. A log that takes no records, as with
+    /// a full disk, still gives this.
+    pub mark: Option<Mark>,
+    /// Every partition that the records named, whether or not they were taken.
+    pub partitions: Result<Partitions>,
+}
+
+pub fn named_in(records: &[Record]) -> BTreeSet<PartitionId> {
+    let named = |record: &Record| match record {
+        Record::Commit(record) => Some(record.partition),
+        _ => None,
+    };
+    records.iter().filter_map(named).collect()
+}
+
+/// Roughly the memory that records take.
+pub(crate) fn bytes_of(records: &[Record]) -> usize {
+    let owned = |record: &Record| match record {
+        Record::Commit(commit) => size_of_val(&commit.users[..]),
+        Record::Typing(typing) => typing.room.as_str().len() + typing.user.as_str().len(),
+        Record::MapChange(change) => 256 * change.entries(),
+        Record::Reign(_) => 0,
+    };
+    size_of_val(records) + records.iter().map(owned).sum::<usize>()
+}

@@ -1,0 +1,129 @@
+//! What a source keeps for one reader: its asks, its place in the feed, and what it wants.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use halyard_model::{CommitRecord, Hint, PartitionId, Record};
+use rustc_hash::FxHashSet;
+
+use crate::{
+    packets::{Answer, Down, Follow, Mark, Run, Stretch, Up, named_in},
+    parcels::{Cargo, Parcels},
+    tail::Tail,
+};
+
+/// A reader that has not confirmed this much gets no more of the feed for now.
+pub const WINDOW_BYTES: usize = 4 << 20;
+
+#[derive(Default)]
+pub struct Reader {
+    asks: VecDeque<Passed>,
+    reads_feed: bool,
+    follow: Option<Follow>,
+    /// The tail has reached a fence that began after the reader gave its mark. Until then, a mark
+    /// that does not fit may only be newer.
+    is_tail_current: bool,
+    wanted: FxHashSet<Hint>,
+    sent_bytes: usize,
+    received_bytes: usize,
+}
+
+/// A reader's ask, which has become part of one of this node's.
+struct Passed {
+    number: u64,
+    part_of: u64,
+    named: BTreeSet<PartitionId>,
+    is_following: bool,
+    answer: Option<Answer>,
+}
+
+impl Reader {
+    /// `pass_up` returns the number of this node's ask that takes the packet's records.
+    pub fn receive(&mut self, mut up: Up, pass_up: impl FnOnce(Up) -> Option<u64>) -> Option<()> {
+        (self.reads_feed, self.received_bytes) = (up.reads_feed, up.received_bytes);
+        self.follow = up.follow.take().or(self.follow.take());
+        for (hint, is_wanted) in up.wants.drain(..) {
+            _ = if is_wanted { self.wanted.insert(hint) } else { self.wanted.remove(&hint) };
+        }
+        let (number, named, is_following) =
+            (up.number, named_in(&up.records), self.follow.is_some());
+        self.asks.push_back(Passed {
+            number,
+            part_of: pass_up(up)?,
+            named,
+            is_following,
+            answer: None,
+        });
+        Some(())
+    }
+
+    /// Takes the reader's share of an answer to this node.
+    pub fn share_in(&mut self, answer: &Answer) {
+        for ask in self.asks.iter_mut().filter(|ask| ask.part_of == answer.number) {
+            let partitions = answer.partitions.as_ref().map_err(Clone::clone).map(|all| {
+                ask.named.iter().filter_map(|id| Some((*id, all.get(id)?.clone()))).collect()
+            });
+            ask.answer = Some(Answer { number: ask.number, mark: answer.mark, partitions });
+        }
+    }
+
+    pub fn next_packet(&mut self, tail: &Tail, parcels: &Parcels) -> Option<Down> {
+        let answers = self.take_answers(tail);
+        let (feed, mut cargo) = (self.next_stretch(tail), Cargo::default());
+        if let Some(Stretch::After(_, runs)) = &feed {
+            let wanted = commits(runs).filter(|commit| self.wants(commit));
+            cargo.extend(wanted.filter_map(|commit| parcels.get(commit.parcel?)).cloned());
+            self.sent_bytes += cargo.bytes;
+        }
+        let (parcels, sent_bytes) = (cargo.parcels, self.sent_bytes);
+        (feed.is_some() || !answers.is_empty()).then_some(Down {
+            feed,
+            parcels,
+            answers,
+            sent_bytes,
+            leader: None,
+        })
+    }
+
+    fn wants(&self, commit: &CommitRecord) -> bool {
+        self.follow.as_ref().is_some_and(|follow| follow.wants_all)
+            || commit.room.iter().chain(&commit.users).any(|hint| self.wanted.contains(hint))
+    }
+
+    /// An answer waits until the tail has reached it, so a source whose feed is stuck seems slow,
+    /// and is left. A mark that the tail has skipped, for another epoch, gives way to a later one.
+    fn take_answers(&mut self, tail: &Tail) -> Vec<Answer> {
+        let is_ready = |mark: Mark| !self.reads_feed || mark.is_reached_by(&tail.frontier);
+        let answered = self.asks.iter().map_while(|ask| ask.answer.as_ref()).enumerate();
+        let ready = answered.filter(|(_, answer)| answer.mark.is_none_or(is_ready));
+        let Some((last, mark)) = ready.last().map(|(last, answer)| (last, answer.mark)) else {
+            return Vec::new();
+        };
+        self.is_tail_current |= mark.is_some() && self.asks[last].is_following;
+        let answers = self.asks.drain(..=last).filter_map(|ask| ask.answer);
+        answers.map(|answer| Answer { mark: answer.mark.and(mark), ..answer }).collect()
+    }
+
+    fn next_stretch(&mut self, tail: &Tail) -> Option<Stretch> {
+        let has_room = self.sent_bytes < self.received_bytes + WINDOW_BYTES;
+        let after = &mut self.follow.as_mut().filter(|_| has_room)?.after;
+        let (stretch, bytes, end) = match after.and_then(|at| Some((at, tail.packet_after(at)?))) {
+            Some((_, (runs, ..))) if runs.is_empty() => return None,
+            Some((mark, (runs, bytes, end))) => (Stretch::After(mark, runs), bytes, end),
+            None => {
+                let end = tail.mark().filter(|_| self.is_tail_current)?;
+                let (runs, bytes) = tail.newest_packet();
+                (Stretch::Restart(runs, tail.frontier.clone()), bytes, end)
+            }
+        };
+        *after = Some(end);
+        self.sent_bytes += bytes;
+        Some(stretch)
+    }
+}
+
+fn commits(runs: &[Run]) -> impl Iterator<Item = &CommitRecord> {
+    runs.iter().flat_map(|run| &run[..]).filter_map(|record| match record {
+        Record::Commit(commit) => Some(commit),
+        _ => None,
+    })
+}

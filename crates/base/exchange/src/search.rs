@@ -1,0 +1,203 @@
+//! Which source a node keeps its line to.
+//!
+//! While its line is slow or closed, a node opens *trials* to other sources, each with one empty
+//! ask. It moves only to one that has answered much sooner than its line does. A source holds a
+//! trial until it can answer, so nobody polls for a new leader, and a slow log gets no more work.
+
+use std::time::{Duration, Instant};
+
+use rustc_hash::FxHashMap;
+
+use crate::LineId;
+
+/// A line whose oldest ask is this old is in trouble.
+const SLOW: Duration = Duration::from_millis(300);
+const BETWEEN_TRIALS: Duration = Duration::from_millis(40);
+/// By then an ordinary failover of the log would be over.
+const SPARES_AFTER: Duration = Duration::from_millis(500);
+const LONGEST_TRIAL: Duration = Duration::from_secs(3);
+const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+const RETURN_EVERY: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Source {
+    pub address: String,
+    pub kind: SourceKind,
+    /// Tried only once the others have failed, or have long been silent.
+    pub is_spare: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SourceKind {
+    /// A relay, or any other node as a go-between.
+    Node,
+    Log,
+    /// For the log's leader alone: its own group.
+    Quorum,
+}
+
+/// How a node's line is doing.
+#[derive(Clone, Copy)]
+pub struct Need {
+    pub has_asks: bool,
+    pub waiting_since: Option<Instant>,
+}
+
+#[derive(Default)]
+pub struct Search {
+    pub line: Option<(LineId, Source)>,
+    /// Best first.
+    sources: Vec<Source>,
+    /// The log's leader, as one of its nodes last said.
+    leader: Option<String>,
+    trials: Vec<Trial>,
+    trouble: Option<Trouble>,
+    /// Before this, the first choice is not tried beside a line that works.
+    return_at: Option<Instant>,
+    /// Lines for the caller to close.
+    pub dropped: Vec<LineId>,
+}
+
+struct Trial {
+    line: LineId,
+    source: Source,
+    opened: Instant,
+}
+
+struct Trouble {
+    began: Instant,
+    last_trial: Option<Instant>,
+    /// By address, when a source that closed its line may be tried again.
+    failed: FxHashMap<String, Instant>,
+}
+
+impl Search {
+    pub fn set_sources(&mut self, sources: Vec<Source>) {
+        if sources.first() != self.sources.first() {
+            (self.leader, self.return_at) = (None, None);
+        }
+        self.sources = sources;
+    }
+
+    pub fn hear_of_leader(&mut self, address: &str) {
+        if self.leader.as_deref() != Some(address) {
+            (self.leader, self.return_at) = (Some(address.to_owned()), None);
+        }
+    }
+
+    fn first_choice(&self) -> Option<&Source> {
+        let first = self.sources.first()?;
+        let leads = |source: &&Source| Some(&source.address) == self.leader.as_ref();
+        let leader = self.sources.iter().filter(|_| first.kind == SourceKind::Log).find(leads);
+        leader.or(Some(first))
+    }
+
+    fn is_on(&self, source: &Source) -> bool {
+        self.line.as_ref().is_some_and(|(_, on)| on.address == source.address)
+    }
+
+    /// When trouble began or will, if nothing is answered.
+    fn trouble_at(&self, need: Need, now: Instant) -> Option<Instant> {
+        match self.line {
+            Some(_) => need.waiting_since.map(|since| since + SLOW),
+            None => need.has_asks.then_some(now),
+        }
+    }
+
+    /// The next source to try, and when.
+    fn next(&self) -> Option<(Option<Instant>, &Source)> {
+        let is_untried = |source: &&Source| self.trials.iter().all(|it| it.source != **source);
+        let Some(Trouble { began, last_trial, failed }) = &self.trouble else {
+            let first = self.first_choice().filter(|it| self.line.is_some() && !self.is_on(it));
+            return Some((self.return_at, first.filter(is_untried)?));
+        };
+        let have_all_failed = (self.sources.iter())
+            .all(|source| source.is_spare || failed.contains_key(&source.address));
+        let due = |source: &Source| {
+            // A second line to the same source tells a broken connection from a slow source.
+            let is_late = self.is_on(source) || (source.is_spare && !have_all_failed);
+            let in_turn = last_trial.filter(|_| !self.trials.is_empty());
+            (in_turn.map(|last| last + BETWEEN_TRIALS))
+                .max(is_late.then(|| *began + SPARES_AFTER))
+                .max(failed.get(&source.address).copied())
+        };
+        let sources = self.first_choice().into_iter().chain(&self.sources).filter(is_untried);
+        sources.map(|source| (due(source), source)).min_by_key(|(due, _)| *due)
+    }
+
+    /// Returns a source to which the caller must open `line` as a trial.
+    pub fn poll(&mut self, need: Need, line: LineId, now: Instant) -> Option<Source> {
+        let is_in_trouble = self.trouble_at(need, now).is_some_and(|at| at <= now);
+        if is_in_trouble {
+            self.trouble_since(now);
+        } else if self.trouble.take().is_some() {
+            self.drop_trials();
+        }
+        while let Some(stale) = self.trials.iter().find(|it| it.opened + LONGEST_TRIAL <= now) {
+            self.dropped.push(stale.line);
+            self.closed(stale.line, now);
+        }
+        let source = self.next().filter(|(due, _)| *due <= Some(now))?.1.clone();
+        self.trials.push(Trial { line, source: source.clone(), opened: now });
+        match &mut self.trouble {
+            Some(trouble) => trouble.last_trial = Some(now),
+            None => self.return_at = Some(now + RETURN_EVERY),
+        }
+        Some(source)
+    }
+
+    pub fn deadline(&self, need: Need, now: Instant) -> Option<Instant> {
+        let trouble = self.trouble_at(need, now).filter(|_| self.trouble.is_none());
+        let trial = self.next().map(|(due, _)| due.unwrap_or(now));
+        let stale = self.trials.first().map(|oldest| oldest.opened + LONGEST_TRIAL);
+        [trouble, trial, stale].into_iter().flatten().min()
+    }
+
+    fn trouble_since(&mut self, began: Instant) -> &mut Trouble {
+        self.trouble.get_or_insert_with(|| Trouble {
+            began,
+            last_trial: None,
+            failed: <_>::default(),
+        })
+    }
+
+    fn drop_trials(&mut self) {
+        self.dropped.extend(self.trials.drain(..).map(|trial| trial.line));
+    }
+
+    pub fn source_of(&self, line: LineId) -> Option<&Source> {
+        let own = self.line.iter().map(|(id, source)| (*id, source));
+        let mut all = own.chain(self.trials.iter().map(|trial| (trial.line, &trial.source)));
+        all.find(|(id, _)| *id == line).map(|(_, source)| source)
+    }
+
+    /// Ends a trial that has had its answer. Returns whether it has become the node's line.
+    pub fn answered(&mut self, line: LineId, need: Need, now: Instant) -> bool {
+        let Some(Trial { source, opened, .. }) = self.take_trial(line) else { return false };
+        let lag = need.waiting_since.map_or(Duration::ZERO, |since| now - since);
+        let is_wanted = lag >= SLOW || self.first_choice() == Some(&source);
+        if self.line.is_some() && !(is_wanted && 2 * (now - opened) <= lag.max(SLOW)) {
+            self.dropped.push(line);
+            return false;
+        }
+        self.dropped.extend(self.line.replace((line, source)).map(|(old, _)| old));
+        self.drop_trials();
+        self.trouble = None;
+        true
+    }
+
+    fn take_trial(&mut self, line: LineId) -> Option<Trial> {
+        let place = self.trials.iter().position(|trial| trial.line == line)?;
+        Some(self.trials.remove(place))
+    }
+
+    pub fn closed(&mut self, line: LineId, now: Instant) {
+        let own = self.line.take_if(|(own, _)| *own == line).map(|(_, source)| source);
+        let Some(source) = own.or_else(|| Some(self.take_trial(line)?.source)) else { return };
+        if self.line.is_none() || self.trouble.is_some() {
+            let trouble = self.trouble_since(now);
+            let pause = ((now - trouble.began) / 4).clamp(BETWEEN_TRIALS, LONGEST_PAUSE);
+            trouble.failed.insert(source.address, now + pause);
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! A node's asks, from their gathering to their answers.
+//!
+//! An ask leaves at once if the line is idle, and otherwise gathers for a moment. It always leaves
+//! after each of its callers came, which fences rely on. It is sent again on each new line until it
+//! is answered, since the log ignores a record that it already has.
+
+use std::{
+    collections::VecDeque,
+    mem::take,
+    time::{Duration, Instant},
+};
+
+use halyard_model::{Parcel, Record};
+
+use crate::{packets::bytes_of, parcels::Cargo};
+
+/// A busy line carries one ask in this time. A small machine pays for packets, not for their size.
+const GATHER: Duration = Duration::from_millis(4);
+/// After an ask of no more callers than this, the next need only wait for its answer.
+const FEW_CALLERS: usize = 3;
+const MOST_UNANSWERED: usize = 64;
+const HELD_BYTES: usize = 16 << 20;
+pub const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
+
+pub struct Ask {
+    pub number: u64,
+    pub records: Vec<Record>,
+    /// When its first caller came.
+    pub began: Instant,
+    callers: usize,
+    bytes: usize,
+}
+
+pub struct Uplink {
+    gathering: Option<Ask>,
+    cargo: Cargo,
+    /// Oldest first, each with when it left on the present line.
+    unanswered: VecDeque<(Ask, Instant)>,
+    last_number: u64,
+    last_sent: Instant,
+    was_crowded: bool,
+    held_bytes: usize,
+}
+
+impl Uplink {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            gathering: None,
+            cargo: Cargo::default(),
+            unanswered: VecDeque::new(),
+            last_number: 0,
+            last_sent: now,
+            was_crowded: false,
+            held_bytes: 0,
+        }
+    }
+
+    /// Returns the number of the ask that will carry these, or `None` if too much is waiting.
+    pub fn add(&mut self, records: Vec<Record>, parcels: Vec<Parcel>, now: Instant) -> Option<u64> {
+        let bytes = bytes_of(&records);
+        if bytes > 0 && self.held_bytes > HELD_BYTES {
+            return None;
+        }
+        let ask = self.gathering.get_or_insert_with(|| {
+            self.last_number += 1;
+            Ask { number: self.last_number, records: Vec::new(), began: now, callers: 0, bytes: 0 }
+        });
+        ask.records.extend(records);
+        (ask.callers, ask.bytes) = (ask.callers + 1, ask.bytes + bytes);
+        self.held_bytes += bytes;
+        self.cargo.extend(parcels);
+        Some(ask.number)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.gathering.is_none() && self.unanswered.is_empty()
+    }
+
+    pub fn last_sent(&self) -> Instant {
+        self.last_sent
+    }
+
+    /// When the oldest unanswered ask left.
+    pub fn waiting_since(&self) -> Option<Instant> {
+        self.unanswered.front().map(|(_, sent)| *sent)
+    }
+
+    /// When the ask that is gathering should leave.
+    pub fn due(&self, gathers: bool) -> Option<Instant> {
+        let ask = self.gathering.as_ref().filter(|_| self.unanswered.len() < MOST_UNANSWERED)?;
+        let is_busy = self.was_crowded || !self.unanswered.is_empty();
+        Some(if gathers && is_busy { self.last_sent + GATHER } else { ask.began })
+    }
+
+    pub fn send(&mut self, now: Instant) -> Option<(&Ask, Vec<Parcel>)> {
+        let ask = self.gathering.take()?;
+        (self.last_sent, self.was_crowded) = (now, ask.callers > FEW_CALLERS);
+        self.unanswered.push_back((ask, now));
+        Some((&self.unanswered.back()?.0, take(&mut self.cargo).parcels))
+    }
+
+    /// The asks to repeat on a new line.
+    pub fn send_again(&mut self, now: Instant) -> impl Iterator<Item = &Ask> {
+        self.unanswered.iter_mut().for_each(|(_, sent)| *sent = now);
+        self.unanswered.iter().map(|(ask, _)| ask)
+    }
+
+    /// `None` if it has already been given up.
+    pub fn answered(&mut self, number: u64) -> Option<Ask> {
+        let (ask, _) = self.unanswered.pop_front_if(|(ask, _)| ask.number == number)?;
+        self.held_bytes -= ask.bytes;
+        Some(ask)
+    }
+
+    /// When the oldest ask will be given up.
+    pub fn expiry(&self) -> Option<Instant> {
+        let oldest = self.unanswered.front().map(|(ask, _)| ask).or(self.gathering.as_ref())?;
+        Some(oldest.began + GIVE_UP_AFTER)
+    }
+
+    pub fn give_up(&mut self, now: Instant) -> Option<u64> {
+        self.expiry().filter(|expiry| *expiry <= now)?;
+        let ask = self.unanswered.pop_front().map(|(ask, _)| ask).or_else(|| {
+            self.cargo = Cargo::default();
+            self.gathering.take()
+        })?;
+        self.held_bytes -= ask.bytes;
+        Some(ask.number)
+    }
+}
