@@ -4,7 +4,8 @@ use futures::future::OptionFuture;
 use halyard_http::{ApiResult, Ctx, Open, Routes, Services};
 use halyard_model::{Error, Result};
 use halyard_protocol::accounts::{
-    CreateAccount, FindRegistrationToken, ReadCredentials, SpendRegistrationToken, name_in_use,
+    CreateAccount, FindRegistrationToken, ReadCredentials, RefundRegistrationToken,
+    SpendRegistrationToken, name_in_use,
 };
 use ruma::{
     OwnedUserId, ServerName, UserId,
@@ -75,7 +76,14 @@ async fn register(
         response.device_id = Some(login.session.device.clone());
         response.access_token = Some(token);
     }
-    let created = ctx.cluster.write(CreateAccount { user, password_hash, login }).await;
+    let created =
+        ctx.cluster.write(CreateAccount { user: user.clone(), password_hash, login }).await;
+    if let Some(token) = registration_token
+        && created.as_ref().is_err_and(Error::is_refusal)
+    {
+        let refund = RefundRegistrationToken { token_hash: token_hash(token), user };
+        ctx.cluster.write(refund).await.map_err(Error::in_doubt)?;
+    }
     created.map_err(|error| if registration_token.is_some() { error.in_doubt() } else { error })?;
     Ok(response)
 }

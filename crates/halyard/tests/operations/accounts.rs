@@ -221,6 +221,26 @@ async fn a_registration_token_lets_in_as_many_people_as_it_was_made_for() -> Res
     Ok(())
 }
 
+#[tokio::test]
+async fn only_the_winner_of_a_race_for_a_name_spends_its_token() -> Result<()> {
+    let site = closed_site().await?;
+    let mut tokens = Vec::new();
+    for _ in 0..2 {
+        tokens.push(site.admin("accounts registration-token --uses 1").await?.trim().to_owned());
+    }
+    let register = async |name: &str, token: &str| {
+        let auth = json!({ "type": "m.login.registration_token", "token": token });
+        let body = json!({ "username": name, "password": Device::PASSWORD, "auth": auth });
+        let path = "/_matrix/client/v3/register";
+        anyhow::Ok(site.homeserver.request(Method::POST, path, Some(&body)).await?.status == 200)
+    };
+    let race = futures::try_join!(register("ann", &tokens[0]), register("ann", &tokens[1]))?;
+    assert_ne!(race.0, race.1);
+    let again = (register("bob", &tokens[0]).await?, register("cara", &tokens[1]).await?);
+    assert_eq!(again, (!race.0, !race.1));
+    Ok(())
+}
+
 /// A full log passes fences and orders nothing, so the change stays replicated without a position.
 #[tokio::test]
 async fn a_password_is_not_refused_for_a_change_that_has_no_position_yet() -> Result<()> {

@@ -3,10 +3,10 @@
 use halyard_model::Result;
 use halyard_partition::{Builder, Txn};
 use halyard_protocol::accounts::{
-    CreateRegistrationToken, FindRegistrationToken, SpendRegistrationToken,
+    CreateRegistrationToken, FindRegistrationToken, RefundRegistrationToken, SpendRegistrationToken,
 };
 
-use crate::tables::{ADMITTED, REGISTRATION_TOKENS, TokenRow};
+use crate::tables::{ADMITTED, REGISTRATION_TOKENS, SHARERS, TokenRow};
 
 pub fn register(builder: &mut Builder) {
     builder
@@ -15,6 +15,7 @@ pub fn register(builder: &mut Builder) {
             Ok(())
         })
         .command(spend)
+        .command(refund)
         .query(|view, FindRegistrationToken { token_hash, now_ts }| {
             Ok(match token_hash {
                 Some(hash) => {
@@ -32,6 +33,8 @@ fn usable(token: &TokenRow, now_ts: u64) -> bool {
 fn spend(txn: &mut Txn, command: SpendRegistrationToken) -> Result<bool> {
     let SpendRegistrationToken { token_hash, user, now_ts } = command;
     if ADMITTED.contains(txn, (&token_hash, &user)) {
+        let sharers = SHARERS.get(txn, (&token_hash, &user)).unwrap_or(0);
+        SHARERS.put(txn, (&token_hash, &user), &(sharers + 1));
         return Ok(true);
     }
     let token = REGISTRATION_TOKENS.get(txn, &token_hash).filter(|token| usable(token, now_ts));
@@ -43,4 +46,19 @@ fn spend(txn: &mut Txn, command: SpendRegistrationToken) -> Result<bool> {
     );
     ADMITTED.put(txn, (&token_hash, &user), &());
     Ok(true)
+}
+
+/// The use comes back only when every request that shares it has lost, or the winner's account
+/// would be free.
+fn refund(txn: &mut Txn, command: RefundRegistrationToken) -> Result<()> {
+    let (hash, key) = (&command.token_hash, (&command.token_hash, &command.user));
+    if let Some(sharers @ 1..) = SHARERS.get(txn, key) {
+        SHARERS.put(txn, key, &(sharers - 1));
+    } else if ADMITTED.contains(txn, key)
+        && let Some(token) = REGISTRATION_TOKENS.get(txn, hash)
+    {
+        ADMITTED.delete(txn, key);
+        REGISTRATION_TOKENS.put(txn, hash, &TokenRow { uses_left: token.uses_left + 1, ..token });
+    }
+    Ok(())
 }

@@ -65,6 +65,8 @@ pub const ALIASES: Table<Alias, (Room, User)> = Table::new(160).undoable();
 pub const ALIASES_BY_ROOM: Table<(Room, Alias), ()> = Table::new(161).undoable();
 pub const REGISTRATION_TOKENS: Table<String, TokenRow> = Table::new(162).undoable();
 pub const ADMITTED: Table<(String, User), ()> = Table::new(163);
+/// How many requests besides the first share an admission. No row means none.
+pub const SHARERS: Table<(String, User), u64> = Table::new(164);
 
 #[derive(Serialize, Deserialize)]
 pub struct AccountRow {

@@ -186,6 +186,14 @@ pub struct SpendRegistrationToken {
 }
 request!(Command SpendRegistrationToken by token_hash -> bool);
 
+/// Takes back one [`SpendRegistrationToken`] that admitted `user` and made no account.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RefundRegistrationToken {
+    pub token_hash: String,
+    pub user: OwnedUserId,
+}
+request!(Command RefundRegistrationToken by token_hash -> ());
+
 /// Whether one partition holds a usable token: this one, or any if none is named.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindRegistrationToken {

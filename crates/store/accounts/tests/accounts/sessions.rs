@@ -91,6 +91,22 @@ fn a_registration_token_admits_as_many_as_it_says_until_it_expires() {
 }
 
 #[test]
+fn a_use_of_a_token_comes_back_once_every_request_that_shared_it_has_lost() {
+    let (mut store, token_hash) = (with_devices(&[]), || "t".to_owned());
+    store
+        .write(CreateRegistrationToken { token_hash: token_hash(), uses: 1, expires_ts: 9 })
+        .unwrap();
+    for _ in 0..2 {
+        let spend = SpendRegistrationToken { token_hash: token_hash(), user: ann(), now_ts: 1 };
+        assert_eq!(store.write(spend), Ok(true));
+    }
+    for is_back in [false, true] {
+        store.write(RefundRegistrationToken { token_hash: token_hash(), user: ann() }).unwrap();
+        assert_eq!(store.read(FindRegistrationToken { token_hash: None, now_ts: 1 }), Ok(is_back));
+    }
+}
+
+#[test]
 fn an_alias_is_deleted_only_by_its_maker_or_its_own_rooms_moderator() {
     let mut store = with_devices(&[]);
     let (alias, room) = (ruma::owned_room_alias_id!("#a:hs.test"), ruma::owned_room_id!("!a"));
