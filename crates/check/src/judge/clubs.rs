@@ -341,7 +341,7 @@ impl Scene<'_> {
         let (shown, due) = (&self.part()["unread_notifications"], self.counts(self.upto));
         if shown.is_null() {
             let is_same = self.was_joined() && self.counts(self.news().start) == due;
-            require!(is_same || self.view.filter != json!({}), Fresh, "lacks the counts {due:?}");
+            require!(is_same, Fresh, "lacks the counts {due:?}");
         } else {
             let counts = json!([shown["notification_count"], shown["highlight_count"]]);
             require!(counts == json!(due), Exact, "unread is {counts}, not {due:?}");

@@ -13,6 +13,8 @@ struct Chat {
     /// The last answer to Bob's syncing device, and the last counts that it was given.
     synced: Value,
     held: Value,
+    /// That device's filter.
+    filter: Value,
 }
 
 fn pair(counts: &Value) -> Value {
@@ -26,7 +28,8 @@ impl Chat {
 
     async fn on(stage: Stage) -> Result<Self> {
         let room = stage.room().await?;
-        let mut chat = Self { stage, room, synced: Value::Null, held: Value::Null };
+        let mut chat =
+            Self { stage, room, synced: Value::Null, held: Value::Null, filter: json!({}) };
         chat.expect([0, 0]).await?;
         Ok(chat)
     }
@@ -34,7 +37,9 @@ impl Chat {
     async fn expect(&mut self, counts: [u64; 2]) -> Result<()> {
         let of =
             |answer: &Value| answer["rooms"]["join"][&self.room]["unread_notifications"].clone();
-        self.synced = sync(&self.stage.bob, &self.synced).await?;
+        let since = self.synced["next_batch"].as_str().map(|token| format!("&since={token}"));
+        let (filter, since) = (escape(&self.filter.to_string()), since.unwrap_or_default());
+        self.synced = self.stage.bob.get(&format!("/sync?filter={filter}{since}")).await?;
         if !of(&self.synced).is_null() {
             self.held = pair(&of(&self.synced));
         }
@@ -162,4 +167,33 @@ async fn muting_a_room_reaches_a_device_that_is_already_syncing() -> Result<()> 
     chat.expect([0, 0]).await?;
     chat.stage.bob.call(Method::DELETE, &rule, None).await?;
     chat.expect([3, 0]).await
+}
+
+#[tokio::test]
+async fn a_room_is_listed_when_something_hidden_changes_its_counts() -> Result<()> {
+    let mut chat = Chat::new().await?;
+    chat.filter = json!({ "room": { "timeline": { "types": [] }, "ephemeral": { "types": [] } } });
+    let message = chat.say(true, None).await?;
+    chat.expect([1, 1]).await?;
+    chat.stage.ann.send(&chat.room, "x.silent", json!({})).await?;
+    chat.expect([1, 1]).await?;
+    assert_eq!(chat.synced["rooms"]["join"][&chat.room], Value::Null);
+    chat.read(&message, None).await?;
+    chat.expect([0, 0]).await?;
+    chat.say(false, None).await?;
+    chat.expect([1, 0]).await?;
+    chat.stage.bob.say(&chat.room, "read").await?;
+    chat.expect([0, 0]).await?;
+
+    chat.filter = json!({});
+    chat.ignore(json!({ &chat.stage.ann.user_id: {} })).await?;
+    let cara = chat.stage.server.homeserver.register("cara").await?;
+    let message = cara.say(&cara.join(&chat.room).await?, "hello").await?;
+    chat.expect([1, 0]).await?;
+    chat.say(true, None).await?;
+    chat.expect([1, 0]).await?;
+    assert_eq!(chat.synced["rooms"]["join"][&chat.room], Value::Null);
+    let path = format!("/rooms/{}/redact/{}/1", chat.room, escape(&message));
+    chat.stage.ann.put(&path, json!({})).await?;
+    chat.expect([0, 0]).await
 }

@@ -7,7 +7,8 @@ use ruma::{OwnedEventId, OwnedUserId};
 use serde_json::Value;
 
 use crate::{
-    Merged, Question, RoomSource, Selection, SettingsChange, Shown, list::Item, typing::typists,
+    Merged, Question, RoomSource, Selection, SettingsChange, Shown, list::Item, timeline::Hidden,
+    typing::typists,
 };
 
 const MOST_HEROES: usize = 5;
@@ -22,6 +23,10 @@ pub struct Joined {
     pub unread_threads: Vec<(OwnedEventId, Count)>,
     /// A change of settings may have changed the counts.
     pub(crate) is_recounted: bool,
+    /// The number of the newest event that counts for the user, or 0.
+    newest_unread: u64,
+    /// Some event of the room has notified someone.
+    has_notified: bool,
     /// Everyone now typing, if that changed.
     pub typing: Option<Vec<OwnedUserId>>,
     /// Oldest first.
@@ -49,6 +54,10 @@ impl Joined {
         let is_recounted =
             (ignored && all.tally.notifying > 0) || (rules && all.total().notifications > 0);
         let audible = |count| question.settings.audible(room.id(), count);
+        let backlogs = all.threads.values().chain([&all.main, &all.unlisted]);
+        let heard = backlogs.filter(|backlog| audible(backlog.count).notifications > 0);
+        let newest_unread = heard.map(|backlog| backlog.newest).max().unwrap_or(0);
+        let has_notified = all.tally.notifying > 0;
         let by_thread = question.filter.counts_by_thread;
         let unread = audible(if by_thread { all.main.count } else { all.total() });
         let threads = all.threads.into_iter().filter(|_| by_thread);
@@ -68,7 +77,36 @@ impl Joined {
                 is_shown(&receipt.user) && (!receipt.private || receipt.user == question.user)
             });
         }
-        Ok(Self { summary, unread, unread_threads, is_recounted, typing, receipts })
+        Ok(Self {
+            summary,
+            unread,
+            unread_threads,
+            is_recounted,
+            newest_unread,
+            has_notified,
+            typing,
+            receipts,
+        })
+    }
+
+    /// Whether something after `since` that the device is not shown may have changed the counts.
+    pub(crate) async fn is_recounted_unseen(
+        &self,
+        question: &Question<'_>,
+        room: &impl RoomSource,
+        since: Position,
+        hidden: Hidden,
+    ) -> Result<bool> {
+        if !self.has_notified {
+            return Ok(false);
+        }
+        if hidden.may_lower
+            || (hidden.may_raise && self.newest_unread > room.totals(since).await?.tally.notifying)
+        {
+            return Ok(true);
+        }
+        let receipts = room.receipts(since, question.upto).await?;
+        Ok(receipts.iter().any(|receipt| receipt.user == question.user))
     }
 
     pub(crate) fn has_news(&self) -> bool {

@@ -126,7 +126,7 @@ async fn joined(
     change: SettingsChange,
 ) -> Result<Option<Section>> {
     let stay = Stay::read(question, room, question.upto, question.upto).await?;
-    let is_whole = stay.is_whole;
+    let (is_whole, continues) = (stay.is_whole, stay.continues);
     let summary = match stay.state.is_empty() {
         true => None,
         false => {
@@ -136,7 +136,11 @@ async fn joined(
     let joined = Joined::read(question, room, stay.continues, summary, change).await?;
     let heroes = joined.summary.iter().flat_map(|summary| summary.heroes.iter().flatten());
     let contents = stay.into_contents(question, room, heroes.cloned().collect(), data).await?;
-    let is_news = is_whole || !contents.is_empty() || joined.has_news() || joined.is_recounted;
+    let mut is_news = is_whole || !contents.is_empty() || joined.has_news() || joined.is_recounted;
+    if !is_news && let Some(since) = continues {
+        let hidden = contents.timeline.hidden;
+        is_news = Box::pin(joined.is_recounted_unseen(question, room, since, hidden)).await?;
+    }
     Ok(is_news.then_some(Section::Join(contents, joined)))
 }
 

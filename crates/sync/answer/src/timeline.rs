@@ -24,6 +24,14 @@ pub struct Timeline {
     pub limited: bool,
     /// Where paging backwards starts if there are no events.
     pub end: PageToken,
+    pub(crate) hidden: Hidden,
+}
+
+/// What the events that a filter or an ignore left out may have done to the user's unread counts.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Hidden {
+    pub may_raise: bool,
+    pub may_lower: bool,
 }
 
 impl Timeline {
@@ -45,6 +53,7 @@ impl Timeline {
         let mut sieve = question.filter.timeline.sieve();
         let (mut events, mut scanned) = (Few::new(), 0);
         let (mut bytes_kept, mut bytes_scanned) = (0, 0);
+        let mut hidden = Hidden::default();
         let mut before = Cursor::end_of(upto);
         let limited = 'scan: loop {
             // One more than the limit shows whether the limit cuts anything off.
@@ -60,6 +69,10 @@ impl Timeline {
                     }
                     bytes_kept += event.bytes();
                     events.push(placed);
+                } else if event.sender == question.user || event.kind == "m.room.redaction" {
+                    hidden.may_lower = true;
+                } else {
+                    hidden.may_raise |= !question.settings.ignores(&event.sender);
                 }
                 if gap {
                     break 'scan true;
@@ -73,6 +86,6 @@ impl Timeline {
             }
         };
         events.reverse();
-        Ok(Self { events, limited, end: PageToken::after(Cursor::end_of(upto)) })
+        Ok(Self { events, limited, end: PageToken::after(Cursor::end_of(upto)), hidden })
     }
 }

@@ -119,10 +119,10 @@ async fn filters_hide_events_without_hiding_state_or_waking_the_poll() {
     ann.params.filter = Some("1".to_owned());
     let poll = ann.park(&worker).await;
     world.send("o", [member("ann", "join")]);
-    world.send(
-        "r",
-        [message("cara", "no"), event("bob", "m.room.message", None, json!({"url": "mxc://"}))],
-    );
+    let hidden =
+        [message("cara", "no"), event("bob", "m.room.message", None, json!({"url": "mxc://"}))];
+    // As notices would, they leave the counts alone.
+    world.commit("r", Change::of(hidden.clone()), |commit| commit.totals.tally.notifying -= 2);
     world.commit(
         "r",
         Change::resolving(StateKey::new("y", ""), Some(event("bob", "y", Some(""), json!({})))),
@@ -134,6 +134,12 @@ async fn filters_hide_events_without_hiding_state_or_waking_the_poll() {
     assert_eq!(response["rooms"]["join"].as_object().unwrap().len(), 1);
     assert_eq!(joined(&response, "r")["timeline"]["events"], json!([]));
     assert_eq!(pluck(&joined(&response, "r")["state_after"], "/type"), ["x.state"]);
+
+    let poll = ann.park(&worker).await;
+    world.send("r", hidden);
+    let response = ann.woken(poll).await;
+    assert_eq!(joined(&response, "r")["timeline"]["events"], json!([]));
+    assert_eq!(joined(&response, "r")["unread_notifications"]["notification_count"], 2);
 }
 
 #[tokio::test(start_paused = true)]
