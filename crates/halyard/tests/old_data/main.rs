@@ -171,9 +171,11 @@ fn covers(now: &Value, then: &Value) -> bool {
     }
 }
 
-/// The events of a state section, which come in no particular order.
+/// A state section's events come in no particular order. Anything else is left as it is.
 fn by_key(section: &Value) -> Value {
-    let mut events = section["events"].as_array().cloned().unwrap_or_default();
-    events.sort_by_key(|event| [&event["type"], &event["state_key"]].map(Value::to_string));
-    events.into()
+    let mut section = section.clone();
+    if let Some(Value::Array(events)) = section.get_mut("events") {
+        events.sort_by_key(|event| [&event["type"], &event["state_key"]].map(Value::to_string));
+    }
+    section
 }
