@@ -62,8 +62,9 @@ room whose id it never learnt. The chosen way also frees the dead aliases that a
 A to-device request is one write for each recipient. Making it atomic would take two rounds on the path that key sharing
 waits for, so its 429 became a 503, whose retry fills in the rest. A claim hands over the keys that it did get.
 
-A registration that loses the race for its name has still spent a use of its token. Giving the use back was turned down:
-two requests with one token and one name share a use, so the loser's refund would make the winner's account free.
+A registration that loses the race for its name [gets its token's use back](the-last-late-writes.md#a-registration-token).
+That was turned down at first: two requests with one token and one name share a use, so a plain refund would make the
+winner's account free.
 
 ## What the fault check sees
 

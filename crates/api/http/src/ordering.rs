@@ -25,7 +25,7 @@ pub struct Connection(pub RawFd);
 
 impl Connection {
     /// Asks the kernel, since after a pause the runtime may not have heard yet.
-    fn has_ended(self) -> bool {
+    pub fn has_ended(self) -> bool {
         let peeked = recv(self.0, &mut [0], MsgFlags::MSG_PEEK | MsgFlags::MSG_DONTWAIT);
         !matches!(peeked, Ok(1..) | Err(Errno::EAGAIN | Errno::EINTR))
     }

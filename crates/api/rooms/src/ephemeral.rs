@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use halyard_http::{ApiResult, Client, Ctx, Extract, Frequent, Incoming, Routes, Services};
+use halyard_http::{
+    ApiResult, Client, Connection, Ctx, Extract, Frequent, Incoming, Routes, Services,
+};
 use halyard_model::{AccountData, Error, Json, Receipt, Record, Result, TypingRecord};
 use halyard_protocol::{
     accounts::SetAccountData,
@@ -27,7 +29,7 @@ pub fn routes() -> Routes {
 }
 
 /// The spec lets a notice leave out its timeout, and `ruma` does not.
-struct TypingNotice(Client<typing::Request>);
+struct TypingNotice(Client<typing::Request>, Option<Connection>);
 
 impl Extract for TypingNotice {
     type Request = typing::Request;
@@ -41,12 +43,13 @@ impl Extract for TypingNotice {
             notice["timeout"] = DEFAULT_TYPING_MS.into();
             *incoming.request.body_mut() = notice.to_string().into();
         }
-        Client::extract(services, incoming).await.map(Self)
+        let connection = incoming.request.extensions().get().copied();
+        Ok(Self(Client::extract(services, incoming).await?, connection))
     }
 }
 
 async fn typing(ctx: Ctx, request: TypingNotice) -> ApiResult<typing::Response> {
-    let Client { user, body, .. } = request.0;
+    let TypingNotice(Client { user, body, .. }, connection) = request;
     if body.user_id != user {
         return Err(Error::forbidden("You cannot type for another user").into());
     }
@@ -61,6 +64,10 @@ async fn typing(ctx: Ctx, request: TypingNotice) -> ApiResult<typing::Response> 
         Typing::No => 0,
     };
     let record = TypingRecord { outgoing, ..TypingRecord::new(body.room_id, user, timeout_ms) };
+    // The log takes notices as they come, and the client may have sent a later one by now.
+    if connection.is_some_and(Connection::has_ended) {
+        return Err(Error::unavailable("the client has hung up").into());
+    }
     ctx.cluster.append(vec![Record::Typing(record)], Vec::new()).await?;
     Ok(typing::Response::new())
 }

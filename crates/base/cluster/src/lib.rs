@@ -26,4 +26,4 @@ pub use cluster::Cluster;
 pub use exchange::{Exchange, SharedTail, TO_QUORUM, empty_tail};
 pub use feed::{Batch, Feed, Subscription, Update};
 pub use links::Seeds;
-pub use stamps::stamped;
+pub use stamps::{current as current_stamp, stamped};

@@ -126,6 +126,16 @@ pub struct RecordMembership {
 }
 request!(Command RecordMembership by room -> ());
 
+/// Changes no state. It is refused if a later write of the draft's sender has set the draft's key.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckOrder {
+    pub room: OwnedRoomId,
+    pub draft: Draft,
+    /// It counts as a write to that key, so that earlier ones are refused from now on.
+    pub is_write: bool,
+}
+request!(Command CheckOrder by room -> ());
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadRoomVersion {
     pub room: OwnedRoomId,

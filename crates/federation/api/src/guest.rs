@@ -2,11 +2,15 @@
 
 use std::{collections::HashSet, time::Instant};
 
+use halyard_cluster::{current_stamp, stamped};
 use halyard_http::{Ctx, Services};
 use halyard_identity::{ROOM_VERSIONS, rules_of};
 use halyard_model::{Error, MEMBER, Membership, Result, SignedEvent};
 use halyard_peers::{Limits, bad_answer, now_ms};
-use halyard_protocol::rooms::{Draft, ReadRoomVersion, Received, RecordMembership, Source};
+use halyard_protocol::{
+    Disorder,
+    rooms::{CheckOrder, Draft, ReadRoomVersion, Received, RecordMembership, Source},
+};
 use itertools::Itertools;
 use ruma::{
     OwnedServerName, RoomId, RoomVersionId, ServerName,
@@ -22,7 +26,7 @@ use crate::{
     branch::Branch,
     joining::while_marked,
     preview,
-    room::{member_event, servers},
+    room::{check_order, member_event, servers},
 };
 
 const SERVERS_TRIED: usize = 8;
@@ -32,11 +36,11 @@ const AUTHORISER: &str = "join_authorised_via_users_server";
 pub async fn join(ctx: &Ctx, room: &RoomId, draft: Draft, via: Vec<OwnedServerName>) -> Result<()> {
     let (ctx, room) = (ctx.clone(), room.to_owned());
     // Once the other server has our join, we must finish even if the client hangs up.
-    let joining = tokio::spawn(async move {
+    let joining = tokio::spawn(stamped(current_stamp(), async move {
         let guest = Guest { services: &ctx, room: &room, draft: &draft };
         let servers = guest.candidates(via).await?;
         while_marked(&ctx, &room, first_success(servers, |server| guest.join(server))).await
-    });
+    }));
     joining.await.map_err(Error::unavailable)?
 }
 
@@ -59,11 +63,21 @@ pub async fn leave(services: &Services, room: &RoomId, draft: Draft) -> Result<(
     let (own, version) =
         own.zip(version).ok_or_else(|| Error::forbidden("You are not in the room"))?;
     if !matches!(own.membership, Some(Membership::Invite | Membership::Knock)) {
-        return Ok(());
+        // It must still shut out an earlier join, and cannot vouch for one that has just landed.
+        services
+            .cluster
+            .write(CheckOrder { room: room.into(), draft: draft.clone(), is_write: true })
+            .await?;
+        let now = member_event(services, room, &draft.sender).await?;
+        let is_same = now.is_some_and(|now| now.id == own.id);
+        return is_same
+            .then_some(())
+            .ok_or_else(|| Error::unavailable("the membership has just changed"));
     }
     let servers = guest.candidates(Vec::new()).await?;
     let event = match first_success(servers, |server| guest.leave(server, &version)).await {
         Ok(event) => event,
+        Err(error) if Disorder::of(&error).is_some() => return Err(error),
         Err(error) => {
             tracing::debug!(%room, %error, "leaving without telling the room");
             let place = json!({ "prev_events": [own.id], "auth_events": [own.id], "depth": 0 });
@@ -83,6 +97,7 @@ pub async fn first_success<T, Attempt: Future<Output = Result<T>>>(
     for server in servers.into_iter().take(SERVERS_TRIED) {
         match attempt(server).await {
             Ok(done) => return Ok(done),
+            Err(error) if Disorder::of(&error).is_some() => return Err(error),
             Err(_) if matches!(failure, Error::Refused { status: 403, .. }) => {}
             Err(error) => failure = error,
         }
@@ -106,8 +121,9 @@ impl Guest<'_> {
         Ok(all.filter(|server| *server != services.server_name).unique().collect())
     }
 
-    /// Fills in a template, once it is seen to be for the change that we asked for.
-    fn complete(&self, template: &RawValue, version: &RoomVersionId) -> Result<SignedEvent> {
+    /// Fills in a template, once it is seen to be for the change that we asked for, and that
+    /// no later one has overtaken.
+    async fn complete(&self, template: &RawValue, version: &RoomVersionId) -> Result<SignedEvent> {
         let template: Value = serde_json::from_str(template.get()).map_err(bad_answer)?;
         let content: Value = self.draft.content.parse().map_err(Error::bad_json)?;
         let as_asked = template["type"] == MEMBER
@@ -118,7 +134,9 @@ impl Guest<'_> {
         if !as_asked {
             return Err(bad_answer("The other server's template is for another change"));
         }
-        self.sign(&template, version)
+        let event = self.sign(&template, version)?;
+        check_order(self.services, self.room, self.draft).await?;
+        Ok(event)
     }
 
     /// Only the event's place in the graph and its authoriser come from `template`.
@@ -151,7 +169,7 @@ impl Guest<'_> {
         request.ver = ROOM_VERSIONS.into();
         let template = peers.send(&server, request).await?;
         let version = template.room_version.unwrap_or(RoomVersionId::V1);
-        let ours = self.complete(&template.event, &version)?;
+        let ours = self.complete(&template.event, &version).await?;
         let request = send_join::Request::new(room.into(), ours.id.clone(), ours.pdu.to_raw());
         let answer = peers.send_within(&server, request, Limits::BULK).await?.room_state;
         let fetched = started.elapsed();
@@ -201,7 +219,7 @@ impl Guest<'_> {
         request.ver = ROOM_VERSIONS.into();
         let template = services.peers.send(&server, request).await?;
         let version = template.room_version;
-        let event = self.complete(&template.event, &version)?;
+        let event = self.complete(&template.event, &version).await?;
         let request = send_knock::Request::new(room.into(), event.id.clone(), event.pdu.to_raw());
         let shown = services.peers.send(&server, request).await?.knock_room_state;
         let shown = preview::check(services, room, &rules_of(&version)?, shown).await;
@@ -213,7 +231,7 @@ impl Guest<'_> {
     async fn leave(&self, server: OwnedServerName, version: &RoomVersionId) -> Result<SignedEvent> {
         let (peers, room) = (&self.services.peers, self.room);
         let request = make_leave::Request::new(room.into(), self.draft.sender.clone());
-        let event = self.complete(&peers.send(&server, request).await?.event, version)?;
+        let event = self.complete(&peers.send(&server, request).await?.event, version).await?;
         let request = send_leave::Request::new(room.into(), event.id.clone(), event.pdu.to_raw());
         peers.send(&server, request).await?;
         Ok(event)

@@ -23,7 +23,7 @@ use serde_json::{Value, json, value::RawValue};
 use crate::{
     host::incompatible,
     preview,
-    room::{add_handshake, admit, is_resident, member_event},
+    room::{add_handshake, admit, check_order, is_resident, member_event},
 };
 
 /// Invites the remote user whom `draft` names.
@@ -36,13 +36,14 @@ pub async fn invite(services: &Services, room: &RoomId, draft: Draft) -> Result<
     let target = OwnedUserId::try_from(draft.state_key.as_deref().unwrap_or_default())
         .map_err(Error::invalid_param)?;
     let (server, sender) = (target.server_name(), draft.sender.clone());
-    let prepare = PrepareEvent { room: room.into(), draft, member_of: Vec::new() };
+    let prepare = PrepareEvent { room: room.into(), draft: draft.clone(), member_of: Vec::new() };
     let (version, pdu) = services.cluster.write(prepare).await?;
     admit(services, room, server).await?;
     let rules = rules_of(&version)?;
     let id = named(&pdu.parse().map_err(Error::bad_json)?, &rules)?.id;
     let preview = preview::of_room(services, room, Some(&sender)).await?;
     let request = v2::Request::new(room.into(), id.clone(), version, pdu.to_raw(), preview);
+    check_order(services, room, &draft).await?;
     let answer = services.peers.send(server, request).await?;
 
     // Only the signature is taken, so that the other server can change nothing else.

@@ -9,8 +9,8 @@ use halyard_peers::by_size;
 use halyard_protocol::{
     history::{ReadServers, ReadState},
     rooms::{
-        AdmitServer, GraphEvents, ReadAllowedRooms, ReadGraph, ReceiveEvents, Received, Source,
-        Walk,
+        AdmitServer, CheckOrder, Draft, GraphEvents, ReadAllowedRooms, ReadGraph, ReceiveEvents,
+        Received, Source, Walk,
     },
 };
 use ruma::{OwnedRoomId, OwnedServerName, RoomId, RoomVersionId, ServerName, UserId};
@@ -89,6 +89,12 @@ pub async fn member_of(
 pub async fn own_graph(services: &Services, room: &RoomId, walk: Walk) -> Result<GraphEvents> {
     let server = services.server_name.clone();
     services.read(ReadGraph { room: room.into(), server, walk }).await
+}
+
+/// The last moment to refuse a late write: what another server is given cannot be taken back.
+pub async fn check_order(services: &Services, room: &RoomId, draft: &Draft) -> Result<()> {
+    let check = CheckOrder { room: room.into(), draft: draft.clone(), is_write: false };
+    services.cluster.write(check).await
 }
 
 /// Adds the event that a handshake produced, and sends it to the room's other servers.

@@ -80,20 +80,23 @@ impl Setting {
         body
     }
 
-    /// Sends it to the first worker, and leaves the connection for the caller to end.
     async fn begin(&self, s: &Stage, value: &str) -> Result<TcpStream> {
-        let (url, body) = (s.server.homeserver.urls().remove(0), self.with(value).to_string());
-        let mut stream = TcpStream::connect(url.strip_prefix("http://").context("a URL")?).await?;
-        let request = format!(
-            "PUT /_matrix/client/v3{} HTTP/1.1\r\nHost: test\r\nConnection: close\r\n\
-             Authorization: Bearer {}\r\nContent-Length: {}\r\n\r\n{body}",
-            self.path,
-            s.ann.access_token,
-            body.len(),
-        );
-        stream.write_all(request.as_bytes()).await?;
-        Ok(stream)
+        begin(s, Method::PUT, &self.path, &self.with(value)).await
     }
+}
+
+/// Sends a request of Ann's to the first worker, and leaves the connection for the caller to end.
+async fn begin(s: &Stage, method: Method, path: &str, body: &Value) -> Result<TcpStream> {
+    let (url, body) = (s.server.homeserver.urls().remove(0), body.to_string());
+    let mut stream = TcpStream::connect(url.strip_prefix("http://").context("a URL")?).await?;
+    let request = format!(
+        "{method} /_matrix/client/v3{path} HTTP/1.1\r\nHost: test\r\nConnection: close\r\n\
+         Authorization: Bearer {}\r\nContent-Length: {}\r\n\r\n{body}",
+        s.ann.access_token,
+        body.len(),
+    );
+    stream.write_all(request.as_bytes()).await?;
+    Ok(stream)
 }
 
 async fn set_all(s: &Stage, settings: &[Setting], value: &str) -> Result<()> {
@@ -205,5 +208,88 @@ async fn read_markers_that_are_refused_set_none_of_them() -> Result<()> {
     assert_eq!(attempt(&s.ann, Method::POST, &path, marks).await?, "404 M_NOT_FOUND");
     let after = sync(&s.ann, &before).await?;
     assert_eq!(after["rooms"]["join"][&room], Value::Null);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn typing_and_forgetting_that_were_given_up_on_do_not_undo_what_followed() -> Result<()> {
+    let s = cluster().await?;
+    let (ann, bob, room) = (s.ann.via(1), s.bob.via(1), s.room().await?);
+    let left = bob.create_room(json!({ "preset": "public_chat" })).await?;
+    let visit = async || {
+        ann.join(&left).await?;
+        ann.post(&format!("/rooms/{left}/leave"), json!({})).await
+    };
+    visit().await?;
+    let typing = format!("/rooms/{room}/typing/{}", ann.user_id);
+
+    let paused = Paused::new(&s, "sync", 0..1)?;
+    let mut early = [
+        begin(&s, Method::POST, &format!("/rooms/{left}/forget"), &json!({})).await?,
+        begin(&s, Method::PUT, &typing, &json!({ "typing": false })).await?,
+    ];
+    try_join_all(early.iter_mut().map(TcpStream::shutdown)).await?;
+    visit().await?;
+    ann.put(&typing, json!({ "typing": true, "timeout": 120_000 })).await?;
+    drop(paused);
+    for stream in &mut early {
+        stream.read_to_end(&mut Vec::new()).await?;
+    }
+
+    let filter = halyard_sim::escape(r#"{"room":{"include_leave":true}}"#);
+    let rooms = ann.get(&format!("/sync?filter={filter}")).await?["rooms"].take();
+    let typists = &rooms["join"][&room]["ephemeral"]["events"][0]["content"]["user_ids"];
+    assert_eq!((typists, rooms["leave"][&left].is_object()), (&json!([ann.user_id]), true));
+    Ok(())
+}
+
+/// Ann posts the `early` step, whose answer from the other server is held at `verb` until she has
+/// posted the `later` ones. Returns the early step's status.
+async fn overtake(s: &Stage, verb: &str, early: &str, later: &[&str], body: Value) -> Result<u16> {
+    let held = s.far.hold_answer(verb);
+    let go_on = async {
+        let _held = held.await?;
+        // By now she may have given up without a sign.
+        sleep(Duration::from_millis(2100)).await;
+        for path in later {
+            s.ann.post(path, body.clone()).await?;
+        }
+        Ok(())
+    };
+    Ok(futures::try_join!(s.ann.request_once(Method::POST, early, Some(&body)), go_on)?.0.status)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_membership_made_with_another_server_never_lands_over_a_later_one() -> Result<()> {
+    let s = Stage::new().await?;
+    let (ann, fay) = (&s.ann.user_id, s.far.user("fay"));
+
+    // The second leave changes nothing, and must count all the same.
+    let room = s.far.create_room(&fay, "11", "public")?;
+    s.far.invite(&room, &fay, ann).await?;
+    let [join, leave] = ["join", "leave"].map(|step| format!("/rooms/{room}/{step}"));
+    let tips = async |verb| {
+        assert_eq!(overtake(&s, verb, &join, &[&leave], json!({})).await?, 503, "at {verb}");
+        assert_eq!(s.ann.get("/joined_rooms").await?["joined_rooms"], json!([]), "at {verb}");
+        s.far.tips(&room)
+    };
+    let after_leaving = tips("/make_join/").await?;
+    assert_eq!(tips("/make_join/").await?, after_leaving, "the other server was told");
+    tips("/send_join/").await?;
+
+    let room = s.far.create_room(&fay, "11", "knock")?;
+    let (knock, leave) = (format!("/knock/{room}"), format!("/rooms/{room}/leave"));
+    s.ann.post(&knock, json!({})).await?;
+    assert_eq!(overtake(&s, "/send_leave/", &leave, &[&knock], json!({})).await?, 503);
+    assert!(sync(&s.ann, &Value::Null).await?["rooms"]["knock"][&room].is_object());
+    assert_eq!(overtake(&s, "/send_knock/", &knock, &[&leave], json!({})).await?, 503);
+    assert!(sync(&s.ann, &Value::Null).await?["rooms"]["knock"][&room].is_null());
+
+    let room = s.ann.create_room(json!({})).await?;
+    let [invite, ban, unban] = ["invite", "ban", "unban"].map(|it| format!("/rooms/{room}/{it}"));
+    let whom = json!({ "user_id": fay });
+    assert_eq!(overtake(&s, "/invite/", &invite, &[&ban, &unban], whom).await?, 503);
+    let member = s.ann.get(&format!("/rooms/{room}/state/m.room.member/{fay}")).await?;
+    assert_eq!(member["membership"], "leave");
     Ok(())
 }

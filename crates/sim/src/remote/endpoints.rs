@@ -27,6 +27,7 @@ use ruma::{
 };
 use ruma_state_res::Event;
 use serde_json::{Value, from_value, json};
+use tokio::sync::oneshot;
 
 use super::{Draft, Pdu, RemoteServer, graph::Graph, server::request_json};
 use crate::{MEMBER, homeserver::Call, text};
@@ -69,6 +70,7 @@ async fn handle(
         None if uri.path() == "/_matrix/key/v2/server" => server.keys().map(Some),
         None => Ok(None),
     };
+    server.wait_if_held(uri.path()).await;
     match answer {
         Ok(Some(answer)) => (StatusCode::OK, Json(answer)),
         Ok(None) => refuse(StatusCode::NOT_FOUND, "M_NOT_FOUND", "not found".into()),
@@ -86,6 +88,23 @@ impl RemoteServer {
     /// `/v1/user/keys/query`.
     pub fn answer(&self, path: &str, body: Value) {
         self.0.canned.lock().insert(path.to_owned(), body);
+    }
+
+    /// Holds back the next answer at a path that contains `part`. Once it is ready, the receiver
+    /// gets a value, and the answer leaves when that is dropped.
+    pub fn hold_answer(&self, part: &str) -> oneshot::Receiver<oneshot::Sender<()>> {
+        let (hold, ready) = oneshot::channel();
+        self.0.holds.lock().push((part.to_owned(), hold));
+        ready
+    }
+
+    async fn wait_if_held(&self, path: &str) {
+        let held = self.0.holds.lock().extract_if(.., |(part, _)| path.contains(&*part)).next();
+        if let Some((_, hold)) = held {
+            let (release, released) = oneshot::channel();
+            _ = hold.send(release);
+            _ = released.await;
+        }
     }
 
     /// The latest events that the homeserver sent to this server, oldest first.

@@ -36,7 +36,11 @@ pub(super) struct Inner {
     pub received_pdus: Mutex<VecDeque<Arc<Pdu>>>,
     pub received_edus: Mutex<VecDeque<Value>>,
     pub canned: Mutex<HashMap<String, Value>>,
+    pub holds: Mutex<Vec<(String, Hold)>>,
 }
+
+/// Is handed what an answer waits for.
+pub(super) type Hold = tokio::sync::oneshot::Sender<tokio::sync::oneshot::Sender<()>>;
 
 impl RemoteServer {
     pub(super) fn new(name: &str, address: SocketAddr, shared: Arc<Shared>) -> Result<Self> {
@@ -52,6 +56,7 @@ impl RemoteServer {
             received_pdus: Mutex::default(),
             received_edus: Mutex::default(),
             canned: Mutex::default(),
+            holds: Mutex::default(),
         })))
     }
 

@@ -140,7 +140,8 @@ impl<'a> Graph<'a> {
         if let Some(no) = self.numbers.borrow().get(id) {
             return Some(*no);
         }
-        let no = self.storage.find(id)?;
+        // A query's rows may be newer than its head.
+        let no = self.storage.find(id).filter(|no| *no <= self.head.last_event)?;
         self.numbers.borrow_mut().insert(id.to_owned(), no);
         Some(no)
     }

@@ -113,6 +113,24 @@ impl Head {
     pub fn tip_count(&self) -> usize {
         self.tips.len()
     }
+
+    pub fn last_event(&self) -> EventNo {
+        self.last_event
+    }
+
+    /// Whether [`Self::drop_last_event`] can lead back to `earlier`, for all that a query reads.
+    pub fn only_extends(&self, earlier: &Self) -> bool {
+        let is_line = |head: &Self| head.tips.iter().eq([(&head.last_event, &head.current)]);
+        is_line(self)
+            && is_line(earlier)
+            && (self.current, self.published) == (earlier.current, earlier.published)
+    }
+
+    /// For a head that [only extends](Self::only_extends) an earlier one.
+    pub fn drop_last_event(&mut self) {
+        self.last_event -= 1;
+        self.tips = [(self.last_event, self.current)].into();
+    }
 }
 
 /// An event in the graph.

@@ -18,11 +18,15 @@ impl Txn {
     /// Refuses the command unless it comes after the last one that named `key`. Call it with `?`
     /// wherever a value is replaced or deleted, even if this command turns out to change nothing.
     pub fn in_order(&mut self, key: &[&str]) -> Result<()> {
-        let Some(stamp) = self.stamping.as_ref().map(|it| it.stamp) else { return Ok(()) };
-        let key = key.join("\0");
-        stamp.require_after(STAMPS.get(self, (&*self.owner, &key)))?;
-        self.stamping.as_mut().expect("it has a stamp").keys.push(key);
+        self.check_order(key)?;
+        self.stamping.iter_mut().for_each(|it| it.keys.push(key.join("\0")));
         Ok(())
+    }
+
+    /// Refuses as [`Self::in_order`] does, but leaves no stamp.
+    pub fn check_order(&self, key: &[&str]) -> Result<()> {
+        let Some(Stamping { stamp, .. }) = &self.stamping else { return Ok(()) };
+        stamp.require_after(STAMPS.get(self, (&*self.owner, &key.join("\0"))))
     }
 
     /// Runs a command under its stamp. That is written last, so that a refusal has written nothing

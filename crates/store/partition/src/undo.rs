@@ -27,6 +27,13 @@ fn settled(rows: &Rows) -> CommitNo {
     CommitNo(HEAD.get(rows, ()).unwrap_or_default().recorded.0.saturating_sub(UNDOABLE_COMMITS))
 }
 
+impl Rows {
+    /// Whether undoable tables are read as they were before `commit`.
+    pub fn takes_back(&self, commit: CommitNo) -> bool {
+        commit > self.upto() && commit > settled(self)
+    }
+}
+
 pub(crate) fn keep(txn: &mut Txn, key: &[u8], row: Option<Stamped>) {
     UNDO.put(txn, (THIS_COMMIT, Bytes::copy_from_slice(key)), &row);
     txn.keeps_undo = true;

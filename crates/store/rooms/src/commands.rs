@@ -11,7 +11,7 @@ use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, RoomVersionId};
 use serde_json::Value;
 
 use crate::{
-    creation, invites,
+    creation, invites, order,
     tables::TRANSACTIONS,
     turn::{Turn, unknown_room},
 };
@@ -27,7 +27,7 @@ pub fn create_room(server: &Server, txn: &mut Txn, command: CreateRoom) -> Resul
     creation::require_not_abandoned(txn, &room)?;
     let mut own =
         drafts.iter().filter(|draft| draft.state_key.as_deref() == Some(draft.sender.as_str()));
-    own.try_for_each(|draft| in_order(txn, draft))?;
+    own.try_for_each(|draft| order::of_draft(txn, draft))?;
     let turn = Turn::new(server, txn, &room);
     if turn.head().is_some_and(Head::has_state) {
         return Err(Error::refused(400, "M_ROOM_IN_USE", "a room with this id exists"));
@@ -47,7 +47,7 @@ pub fn send_event(server: &Server, txn: &mut Txn, command: SendEvent) -> Result<
     if let Some(first) = key.and_then(|key| TRANSACTIONS.get(txn, key)) {
         return Ok(first);
     }
-    in_order(txn, &draft)?;
+    order::of_draft(txn, &draft)?;
     let mut turn = draft_turn(server, txn, &room, !member_of.is_empty())?;
     let event = turn.run(|graph| {
         let target = draft.state_key.as_ref().and_then(|user| graph.membership(user));
@@ -68,12 +68,6 @@ pub fn send_events(server: &Server, txn: &mut Txn, command: SendEvents) -> Resul
     let SendEvents { room, drafts } = command;
     let mut turn = draft_turn(server, txn, &room, drafts.len() > MAX_QUICK_DRAFTS)?;
     turn.run(|graph| send_all(graph, &drafts))
-}
-
-/// Each sender's writes to one key of the state keep their order.
-fn in_order(txn: &mut Txn, draft: &Draft) -> Result<()> {
-    let Some(key) = &draft.state_key else { return Ok(()) };
-    txn.in_order(&[draft.sender.as_str(), &draft.kind, key])
 }
 
 fn send_all(graph: &mut Graph, drafts: &[Draft]) -> Result<()> {
@@ -98,6 +92,9 @@ pub fn prepare_event(
 }
 
 pub fn receive_events(server: &Server, txn: &mut Txn, command: ReceiveEvents) -> Result<Received> {
+    if matches!(command.source, Source::RemoteJoin(_) | Source::Handshake) {
+        command.events.iter().try_for_each(|event| order::of_handshake(txn, event))?;
+    }
     let mut turn = Turn::new(server, txn, &command.room);
     match &command.source {
         Source::RemoteJoin(version) => turn = turn.with_version(version)?,
@@ -116,6 +113,7 @@ pub fn receive_events(server: &Server, txn: &mut Txn, command: ReceiveEvents) ->
 
 pub fn record_membership(server: &Server, txn: &mut Txn, command: RecordMembership) -> Result<()> {
     let RecordMembership { room, version, event, stripped_state } = command.clone();
+    order::of_handshake(txn, &event)?;
     let mut turn = Turn::new(server, txn, &room).with_version(&version)?;
     turn.run(|graph| graph.record_membership(&event, stripped_state))?;
     if turn.head().is_some_and(Head::has_local_members) {

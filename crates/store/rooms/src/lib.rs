@@ -7,6 +7,7 @@ mod cache;
 mod commands;
 mod creation;
 mod invites;
+mod order;
 mod queries;
 mod tables;
 mod turn;
@@ -24,6 +25,7 @@ pub fn register(builder: &mut Builder, server: Server) {
     builder
         .command(command(&server, commands::create_room))
         .command(creation::abandon)
+        .command(order::check)
         .command(command(&server, commands::send_event))
         .command(command(&server, commands::send_events))
         .command(command(&server, commands::prepare_event))

@@ -1,5 +1,5 @@
-//! Questions about a room's graph. They serve other homeservers and the checks before a write, so
-//! they read the newest rows that the replica has. Clients read history, as of a position.
+//! Questions about a room's graph. They serve other homeservers, the status page and the checks
+//! before a write. Clients read history instead.
 
 use halyard_graph::{Graph, Server};
 use halyard_model::Result;
@@ -11,16 +11,19 @@ use halyard_protocol::rooms::{
 use ruma::{OwnedEventId, OwnedRoomId, RoomId, RoomVersionId};
 
 use crate::{
-    tables::{EVENT_NUMBERS, HEADS, RoomRows},
+    tables::{self, EVENT_NUMBERS, RoomRows},
     turn::unknown_room,
 };
 
 pub fn read_room_version(view: &View, query: ReadRoomVersion) -> Result<Option<RoomVersionId>> {
-    Ok(HEADS.get(view, (&query.room,)).map(|head| head.version))
+    Ok(tables::head(view, &query.room).map(|head| head.version))
 }
 
 pub fn find_event(view: &View, query: FindEvent) -> Result<Option<OwnedRoomId>> {
-    Ok(EVENT_NUMBERS.scan(view, (&query.event,)).next().map(|row| row.key.1))
+    let held = EVENT_NUMBERS.scan(view, (&query.event,)).find(|row| {
+        tables::head(view, &row.key.1).is_some_and(|head| row.value <= head.last_event())
+    });
+    Ok(held.map(|row| row.key.1))
 }
 
 pub fn admit_server(
@@ -65,6 +68,6 @@ fn read<R>(
     room: &RoomId,
     answer: impl FnOnce(&Graph) -> Result<R>,
 ) -> Result<Option<R>> {
-    let Some(head) = HEADS.get(view, (room,)) else { return Ok(None) };
+    let Some(head) = tables::head(view, room) else { return Ok(None) };
     answer(&Graph::open(server, room, head, &RoomRows { rows: view, room })?).map(Some)
 }

@@ -1,4 +1,7 @@
 //! The rows of the rooms' graphs. A message adds a node and its id, and replaces the head.
+//!
+//! A query reads the graph as of its horizon. Its head bounds the rows that are only ever added,
+//! and it reads no marks or caveats.
 
 use std::sync::Arc;
 
@@ -10,8 +13,8 @@ use ruma::{
     ServerName,
 };
 
-pub const HEADS: Table<(OwnedRoomId,), Head> = Table::new(64);
-const NODES: Table<(OwnedRoomId, EventNo), Arc<Node>> = Table::new(65);
+pub const HEADS: Table<(OwnedRoomId,), Head> = Table::new(64).undoable();
+const NODES: Table<(OwnedRoomId, EventNo), Arc<Node>> = Table::new(65).undoable();
 /// Keyed by event first, because `GET /event/{id}` does not name the room.
 pub const EVENT_NUMBERS: Table<(OwnedEventId, OwnedRoomId), EventNo> = Table::new(66);
 const PAGES: Table<(OwnedRoomId, u32), Arc<Page>> = Table::new(67);
@@ -24,7 +27,7 @@ pub const TRANSACTIONS: Table<
     OwnedEventId,
 > = Table::new(70);
 const CAVEATS: Table<(OwnedRoomId, OwnedEventId), Caveats> = Table::new(75);
-const DEPARTURES: Table<(OwnedRoomId, OwnedServerName), EventNo> = Table::new(76);
+const DEPARTURES: Table<(OwnedRoomId, OwnedServerName), EventNo> = Table::new(76).undoable();
 
 pub struct RoomRows<'a> {
     pub rows: &'a Rows,
@@ -65,10 +68,25 @@ impl Storage for RoomRows<'_> {
     }
 }
 
-pub fn write(txn: &mut Txn, room: &RoomId, writes: &Writes) {
-    HEADS.put(txn, (room,), &writes.head);
+/// The head as of the reader's horizon. Messages leave no copy of it, so they are taken back here.
+pub fn head(rows: &Rows, room: &RoomId) -> Option<Head> {
+    let (mut written, mut head) = HEADS.stamped(rows, (room,))?;
+    while rows.takes_back(written) {
+        (written, _) = NODES.stamped(rows, (room, head.last_event()))?;
+        if rows.takes_back(written) {
+            head.drop_last_event();
+        }
+    }
+    Some(head)
+}
+
+/// `earlier` is the stored head.
+pub fn write(txn: &mut Txn, room: &RoomId, earlier: &Head, writes: &Writes) {
+    let heads = if writes.head.only_extends(earlier) { HEADS.without_undo() } else { HEADS };
+    heads.put(txn, (room,), &writes.head);
     for node in &writes.nodes {
-        NODES.put(txn, (room, node.no), node);
+        let nodes = if node.no > earlier.last_event() { NODES.without_undo() } else { NODES };
+        nodes.put(txn, (room, node.no), node);
         EVENT_NUMBERS.put(txn, (node.id(), room), &node.no);
     }
     writes.pages.iter().for_each(|(no, page)| PAGES.put(txn, (room, *no), page));

@@ -65,7 +65,7 @@ impl<'a> Turn<'a> {
         let mut graph = Graph::open(self.server, self.room, head, &storage)?;
         let reply = work(&mut graph)?;
         if let Some((writes, change)) = graph.finish()? {
-            tables::write(self.txn, self.room, &writes);
+            tables::write(self.txn, self.room, &cache.head, &writes);
             if let tips @ 2.. = writes.head.tip_count() {
                 metrics::histogram!("halyard_room_tips").record(tips as f64);
             }

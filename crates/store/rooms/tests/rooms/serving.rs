@@ -3,8 +3,12 @@
 use halyard_graph::testing::{LOCAL_SERVER, member};
 use halyard_model::CommitNo;
 use halyard_protocol::{
+    forks::ReadOutline,
     outgoing::{Addressees, ReadQueue},
-    rooms::{AdmitServer, GraphEvents, PrepareEvent, ReadGraph, ReceiveEvents, Source, Walk},
+    rooms::{
+        AdmitServer, FindEvent, FindUnknown, GraphEvents, PrepareEvent, ReadGraph, ReadRoomVersion,
+        ReceiveEvents, Source, Walk,
+    },
 };
 use ruma::RoomVersionId::V11;
 use serde_json::{Value, json};
@@ -119,4 +123,49 @@ fn a_join_that_we_host_is_passed_on_and_its_server_gets_what_it_missed() {
     scene.receive(ReceiveEvents { source: Source::Handshake, ..scene.history.push(&[&join]) });
     assert_eq!(scene.sent_to("b.test"), [scene.pdu(&join)]);
     assert_eq!(scene.sent_to("c.test"), [scene.pdu(&join), scene.pdu(&meanwhile)]);
+}
+
+#[test]
+fn the_graph_reads_at_every_position_as_it_did_then() {
+    let mut scene = Scene::outside(V11);
+    let join = scene.history.append(member(ANN, ANN, "join"));
+    let first = scene.history.append(message(BOB, "1"));
+    let drafts = [
+        message(BOB, "2"),
+        message(BOB, "3"),
+        redaction(BOB, &first),
+        message(BOB, "4"),
+        setting(ADMIN, "topic", json!({})),
+        member(ADMIN, BOB, "ban"),
+        message(ADMIN, "5"),
+        setting(ADMIN, "server_acl", json!({"allow": ["a.test"]})),
+        message(ADMIN, "6"),
+    ];
+    let mut events = vec![first];
+    events.extend(drafts.map(|draft| scene.history.append(draft)));
+    let read = |scene: &Scene, at| {
+        let (store, room) = (&scene.partition, || scene.history.room.clone());
+        let unknown = FindUnknown { room: room(), events: events.clone(), as_parents: true };
+        let mut seen = vec![
+            format!("{:?}", store.read_at(at, ReadRoomVersion { room: room() })),
+            format!("{:?}", store.read_at(at, ReadOutline { room: room(), around: None })),
+            format!("{:?}", store.read_at(at, unknown)),
+        ];
+        for event in &events {
+            let (server, walk) = ("b.test".try_into().unwrap(), Walk::Event(event.clone()));
+            seen.push(format!("{:?}", store.read_at(at, ReadGraph { room: room(), server, walk })));
+            seen.push(format!("{:?}", store.read_at(at, FindEvent { event: event.clone() })));
+        }
+        seen
+    };
+
+    let mut past = vec![(scene.seen, read(&scene, scene.seen))];
+    let mut steps = vec![scene.history.join(&join)];
+    steps.extend([0..1, 1..3].map(|some| scene.history.push(&Vec::from_iter(&events[some]))));
+    steps.extend(events[3..].iter().map(|event| scene.history.push(&[event])));
+    for step in steps {
+        scene.receive(step).unwrap();
+        past.push((scene.seen, read(&scene, scene.seen)));
+        past.iter().for_each(|(at, then)| assert_eq!(read(&scene, *at), *then, "at {at}"));
+    }
 }
