@@ -1,5 +1,6 @@
 //! Client endpoints for rooms.
 
+mod as_written;
 mod canonical_alias;
 mod create;
 mod deactivation;

@@ -1,6 +1,6 @@
 //! Sending messages, state and redactions.
 
-use halyard_http::{ApiResult, Client, Ctx, Extract, Incoming, Routes, Sender, Services};
+use halyard_http::{ApiResult, Client, Ctx, Routes, Sender};
 use halyard_model::{Error, Json, MEMBER, Membership, Result, StateKey, Transaction};
 use halyard_protocol::rooms::{Draft, SendEvent};
 use ruma::{
@@ -14,6 +14,7 @@ use serde::Deserialize;
 use serde_json::json;
 
 use crate::{
+    as_written::AsWritten,
     canonical_alias,
     membership::{plain_send, send_as_member},
     reader::{Reader, Select},
@@ -25,24 +26,12 @@ pub fn routes() -> Routes {
     paths_without_state_key().fold(routes, |routes, path| routes.ruma_at(&path, send_state))
 }
 
-/// A message with its type as the client wrote it. Ruma's request renames some unstable types.
-struct Message {
-    kind: String,
-    request: Sender<message::Request>,
-}
-
-impl Extract for Message {
-    type Request = message::Request;
-    const TAKES_TURNS: bool = Sender::<message::Request>::TAKES_TURNS;
-
-    async fn extract(services: &Services, incoming: Incoming) -> ApiResult<Self> {
-        let kind = incoming.path_args[1].clone();
-        Ok(Self { kind, request: Sender::extract(services, incoming).await? })
-    }
-}
-
-async fn send_message(ctx: Ctx, message: Message) -> ApiResult<message::Response> {
-    let Message { kind, request: Sender(Client { user, device, body }) } = message;
+async fn send_message(
+    ctx: Ctx,
+    message: AsWritten<Sender<message::Request>>,
+) -> ApiResult<message::Response> {
+    let AsWritten { mut path_args, request: Sender(Client { user, device, body }) } = message;
+    let kind = path_args.swap_remove(1);
     let content = (&body.body).into();
     let draft = Draft { sender: user, kind, state_key: None, content };
     let transaction = Some(Transaction { device, id: body.txn_id.to_string() });

@@ -26,6 +26,7 @@ use ruma::{
 };
 
 use crate::{
+    as_written::AsWritten,
     paging::{LARGEST_PAGE, Relation, Walk, Walked},
     reader::{Reader, Select},
 };
@@ -149,37 +150,34 @@ async fn context(
 
 /// The three relations endpoints differ only in how much of the relation their path names.
 macro_rules! relations_endpoint {
-    ($name:ident, $endpoint:ident, |$body:ident| $narrowing:expr) => {
+    ($name:ident, $endpoint:ident) => {
         async fn $name(
             ctx: Ctx,
-            request: Client<$endpoint::Request>,
+            request: AsWritten<Client<$endpoint::Request>>,
         ) -> ApiResult<$endpoint::Response> {
-            let Client { user, device, body: $body } = request;
-            let (rel_type, event_type) = $narrowing;
-            let reader = Reader::open(ctx, $body.room_id, user, device).await?;
-            reader.event(&$body.event_id).await?;
-            let (from, to) = ($body.from.as_deref(), $body.to.as_deref());
-            let limit = $body.limit.map_or(DEFAULT_RELATIONS, page_size);
+            let AsWritten { path_args, request: Client { user, device, body } } = request;
+            let [rel_type, event_type] = [2, 3].map(|at| path_args.get(at).cloned());
+            let reader = Reader::open(ctx, body.room_id, user, device).await?;
+            reader.event(&body.event_id).await?;
+            let (from, to) = (body.from.as_deref(), body.to.as_deref());
+            let limit = body.limit.map_or(DEFAULT_RELATIONS, page_size);
             let everything = RoomEventFilter::default();
-            let mut walk = walk(&reader, from, to, $body.dir, limit, &everything).await?;
-            walk.relation = Some(Relation { parent: $body.event_id, rel_type, event_type });
+            let mut walk = walk(&reader, from, to, body.dir, limit, &everything).await?;
+            walk.relation = Some(Relation { parent: body.event_id, rel_type, event_type });
             let walked = walk.run(&reader).await?;
 
             let mut response = $endpoint::Response::new(render(&reader, &walked.entries));
             response.next_batch = walked.more.then(|| reader.print_token(walked.end));
-            response.prev_batch = $body.from;
-            response.recursion_depth = $body.recurse.then_some(UInt::from(1_u8));
+            response.prev_batch = body.from;
+            response.recursion_depth = body.recurse.then_some(UInt::from(1_u8));
             Ok(response)
         }
     };
 }
 
-relations_endpoint!(related, related, |_body| (None, None));
-relations_endpoint!(related_by_rel, by_rel, |body| (Some(body.rel_type.to_string()), None));
-relations_endpoint!(related_by_rel_and_type, by_rel_and_type, |body| (
-    Some(body.rel_type.to_string()),
-    Some(body.event_type.to_string())
-));
+relations_endpoint!(related, related);
+relations_endpoint!(related_by_rel, by_rel);
+relations_endpoint!(related_by_rel_and_type, by_rel_and_type);
 
 async fn walk<'a>(
     reader: &Reader,

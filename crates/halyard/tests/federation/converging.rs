@@ -29,7 +29,11 @@ async fn an_unstable_event_type_keeps_its_name() -> Result<()> {
     let s = Stage::start(Topology::Serve).await?;
     let theirs = s.far.send(&s.room, Draft::new(FAY, UNSTABLE, json!({})).after([&s.base])).await?;
     assert_eq!(s.shown(&theirs).await?["type"], UNSTABLE);
-    let ours = s.alice.send(&s.room, UNSTABLE, json!({})).await?;
+    let relation = json!({"m.relates_to": {"rel_type": "m.reference", "event_id": theirs}});
+    let ours = s.alice.send(&s.room, UNSTABLE, relation).await?;
+    let (room, parent) = (escape(&s.room), escape(&theirs));
+    let path = format!("/_matrix/client/v1/rooms/{room}/relations/{parent}/m.reference/{UNSTABLE}");
+    assert_eq!(s.alice.get(&path).await?["chunk"][0]["event_id"], ours);
     assert_eq!(s.shown(&ours).await?["type"], UNSTABLE);
     assert_eq!(s.json(&ours).await?["type"], UNSTABLE);
     Ok(())
