@@ -134,7 +134,10 @@ fn signed(key: &Value, signer: &Device, pair: &Ed25519KeyPair) -> Result<Value> 
 async fn signing_another_user_lists_them_as_changed_for_the_signer() -> Result<()> {
     let stage = Stage::new().await?;
     let (ann, bob) = (&stage.ann, &stage.bob);
-    stage.room().await?;
+    let rooms = [stage.room().await?, stage.room().await?];
+    let cara = stage.server.homeserver.register("cara").await?;
+    ann.moderate(&rooms[1], "invite", &cara.user_id).await?;
+    cara.join(&rooms[1]).await?;
     let (master, master_pair) = signing_key(ann, "master")?;
     let (user_signing, pair) = signing_key(ann, "user_signing")?;
     let user_signing = signed(&user_signing, ann, &master_pair)?;
@@ -147,7 +150,11 @@ async fn signing_another_user_lists_them_as_changed_for_the_signer() -> Result<(
     let upload = json!({ &bob.user_id: { his_pair.version(): signed(&his, ann, &pair)? } });
     assert_eq!(ann.post("/keys/signatures/upload", upload).await?["failures"], json!({}));
 
-    let changed = sync(ann, &before).await?["device_lists"]["changed"].take();
-    assert!(serde_json::from_value::<Vec<String>>(changed)?.contains(&bob.user_id));
+    // Whichever room they still share must tell her.
+    for room in &rooms {
+        let changed = sync(ann, &before).await?["device_lists"]["changed"].take();
+        assert!(serde_json::from_value::<Vec<String>>(changed)?.contains(&bob.user_id));
+        bob.leave(room).await?;
+    }
     Ok(())
 }

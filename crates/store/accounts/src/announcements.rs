@@ -109,7 +109,7 @@ async fn announce_keys(finder: Whereabouts, job: AnnounceKeys) -> Result<()> {
     Ok(())
 }
 
-/// One shared room is enough to reach the signer, and the smallest troubles the fewest others.
+/// Every shared room notes it, since either user may leave any of them before the signer syncs.
 async fn announce_signature(finder: Whereabouts, job: AnnounceSignature) -> Result<()> {
     let AnnounceSignature { signer, signed } = job;
     let cluster = &finder.cluster;
@@ -121,10 +121,8 @@ async fn announce_signature(finder: Whereabouts, job: AnnounceSignature) -> Resu
     let theirs: BTreeSet<_> = theirs.into_iter().map(|room| room.room).collect();
     let shared =
         own.into_iter().filter(|room| room.latest.value.encrypted && theirs.contains(&room.room));
-    match shared.min_by_key(|room| room.latest.value.joined) {
-        Some(room) => cluster.write(NoteKeyChange { room: room.room, user: signed }).await,
-        None => Ok(()),
-    }
+    let notes = shared.map(|room| NoteKeyChange { room: room.room, user: signed.clone() });
+    write_each(notes.map(|note| cluster.write(note)).collect()).await
 }
 
 async fn announce_likeness(finder: Whereabouts, user: OwnedUserId) -> Result<()> {
