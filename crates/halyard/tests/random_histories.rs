@@ -18,6 +18,7 @@ use halyard::{
 use halyard_cluster::Cluster;
 use halyard_graph::testing::{ArbitraryResolver, History, LOCAL_SERVER, LOCAL_USERS};
 use halyard_model::Role;
+use halyard_protocol::rooms::Received;
 use halyard_rooms::Server;
 use halyard_sim::{Device, Dialect, Homeserver, Section, StateKey, Syncer};
 use ruma::{EventId, OwnedEventId, UserId};
@@ -94,12 +95,14 @@ async fn check_history(seed: u64, cluster: &Cluster, devices: &[Device]) -> Resu
         devices.iter().map(|it| Client::all_kinds(it, timeline_limit)).collect();
     let kinds = saved[0].len();
 
-    let mut exact_pairs = 0;
+    let (mut exact_pairs, mut refused) = (0, HashSet::new());
     for (step, mut delivery) in history.deliveries(seed, seed % 2 == 1).into_iter().enumerate() {
-        let answer = cluster.write(delivery.clone()).await?;
-        if history.bridge_missing(&mut delivery, &answer) {
-            cluster.write(delivery).await?;
+        let mut answer = cluster.write(delivery.clone()).await?;
+        if history.bridge_missing(&mut delivery, &answer, &refused) {
+            answer = cluster.write(delivery).await?;
         }
+        let Received::Done { rejected } = answer else { anyhow::bail!("step {step}: {answer:?}") };
+        refused.extend(rejected.into_iter().map(|(id, _)| id));
         for (device, saved) in devices.iter().zip(&mut saved) {
             let state = state_if_joined(device, room).await?;
             let moved = saved.iter().map(|client| client.advance(room, state.as_ref(), &ancestors));

@@ -1,7 +1,7 @@
 //! A room's whole graph as other servers would make it, with a whole state for each event.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     sync::{Arc, LazyLock},
 };
 
@@ -199,8 +199,15 @@ impl History {
     }
 
     /// Bridges the gaps that a room's answer names, as a fetch would. Returns whether it names any.
-    pub fn bridge_missing(&self, request: &mut ReceiveEvents, answer: &Received) -> bool {
-        let Received::Missing { parents, .. } = answer else { return false };
+    /// Of the events delivered so far, a room may lack only those that it has `refused`.
+    pub fn bridge_missing(
+        &self,
+        request: &mut ReceiveEvents,
+        answer: &Received,
+        refused: &HashSet<OwnedEventId>,
+    ) -> bool {
+        let Received::Missing { parents, outliers, .. } = answer else { return false };
+        assert!(outliers.is_empty() && parents.iter().all(|id| refused.contains(id)), "{answer:?}");
         for event in request.events.clone() {
             if self.parents(&event.id).iter().any(|parent| parents.contains(parent)) {
                 self.bridge_gap(request, &event.id);

@@ -24,12 +24,13 @@ fn for_each_run(check: impl Fn(u64, &History, &MemoryRoom, &[Commit])) {
         for mut room in
             [room_for(&history, StandardResolver), room_for(&history, ArbitraryResolver)]
         {
-            let mut held = HashSet::new();
+            let (mut held, mut refused) = (HashSet::new(), HashSet::new());
             let mut commits = Vec::new();
             for mut request in history.deliveries(seed, true) {
                 let (answer, _) = room.clone().turn(|graph| graph.receive(&request)).unwrap();
-                history.bridge_missing(&mut request, &answer);
-                let (_, change) = receive(&mut room, &request);
+                history.bridge_missing(&mut request, &answer, &refused);
+                let (rejected, change) = receive(&mut room, &request);
+                refused.extend(rejected.into_iter().map(|(id, _)| id));
                 held.extend(
                     request.events.into_iter().chain(request.outliers).map(|event| event.id),
                 );
