@@ -25,7 +25,8 @@ mod types;
 
 pub use backup::Export;
 pub use disk::{
-    Disk, DiskConfig, FORMAT_VERSION, OLDEST_FORMAT_VERSION, OpenError, Scan, View, lower_priority,
+    Disk, DiskConfig, Expired, FORMAT_VERSION, OLDEST_FORMAT_VERSION, OpenError, Scan, View,
+    lower_priority,
 };
 pub use fjall::Slice;
 pub use group::{Group, NotLeader};

@@ -6,7 +6,9 @@ use fjall::Slice;
 use rustc_hash::FxHashMap;
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::disk::{RESERVED, View};
+use crate::disk::{Expired, RESERVED, View};
+
+const ROWS_EXPECTED: usize = 100;
 
 /// Every replica applies the same entries in the same order. An error stops the node.
 pub trait Machine: Send + 'static {
@@ -32,11 +34,13 @@ pub trait Machine: Send + 'static {
 pub struct Batch {
     before: View,
     writes: FxHashMap<Slice, Option<Slice>>,
+    pub(crate) expired: Option<Vec<Expired>>,
 }
 
 impl Batch {
     pub(crate) fn new(before: View) -> Self {
-        Self { before, writes: FxHashMap::default() }
+        let writes = FxHashMap::with_capacity_and_hasher(ROWS_EXPECTED, Default::default());
+        Self { before, writes, expired: None }
     }
 
     pub fn put(&mut self, key: impl Into<Slice>, value: impl Into<Slice>) {
@@ -45,6 +49,11 @@ impl Batch {
 
     pub fn delete(&mut self, key: impl Into<Slice>) {
         self.write(key.into(), None);
+    }
+
+    /// Replaces the earlier rules. None outlasts the process, so repeat them now and then.
+    pub fn expire(&mut self, rows: Vec<Expired>) {
+        self.expired = Some(rows);
     }
 
     /// Sees this batch's own writes.

@@ -5,14 +5,16 @@ use std::{fs, io, num::NonZero, path::PathBuf, sync::Arc, thread};
 use rayon_core::{ThreadPool, ThreadPoolBuilder};
 use tokio_util::task::TaskTracker;
 
+use super::tiers::Depth;
+
 const CORES_PER_THREAD: usize = 4;
 
 /// The queues are bounded by the trees, whose writes wait when their chores are behind.
 #[derive(Clone)]
 pub struct Chores {
     flushes: Arc<ThreadPool>,
-    /// Apart from flushes, which must not wait behind a long one.
-    compactions: Arc<ThreadPool>,
+    /// By [`Depth`]. Apart from flushes, which must not wait behind a long one.
+    compactions: [Arc<ThreadPool>; 2],
     unfinished: TaskTracker,
 }
 
@@ -27,20 +29,24 @@ impl Chores {
             builder.build().map(Arc::new).map_err(io::Error::other)
         };
         let unfinished = TaskTracker::new();
-        Ok(Self { flushes: pool("flush")?, compactions: pool("compact")?, unfinished })
+        Ok(Self {
+            flushes: pool("flush")?,
+            compactions: [pool("compact")?, pool("compact-deep")?],
+            unfinished,
+        })
     }
 
     pub fn flush(&self, chore: impl FnOnce() + Send + 'static) {
         self.add(&self.flushes, chore);
     }
 
-    pub fn compact(&self, chore: impl FnOnce() + Send + 'static) {
-        self.add(&self.compactions, chore);
+    pub fn compact(&self, depth: Depth, chore: impl FnOnce() + Send + 'static) {
+        self.add(&self.compactions[depth as usize], chore);
     }
 
     /// If the node stops first, its next start does it.
     pub fn delete(&self, tree: PathBuf) {
-        self.compact(move || {
+        self.compact(Depth::Shallow, move || {
             if let Err(error) = fs::remove_dir_all(&tree) {
                 tracing::warn!(%error, "cannot delete {}", tree.display());
             }
@@ -49,12 +55,16 @@ impl Chores {
 
     fn add(&self, pool: &ThreadPool, chore: impl FnOnce() + Send + 'static) {
         let unfinished = self.unfinished.token();
-        if !self.unfinished.is_closed() {
+        if !self.are_finishing() {
             pool.spawn_fifo(move || {
                 chore();
                 drop(unfinished);
             });
         }
+    }
+
+    pub fn are_finishing(&self) -> bool {
+        self.unfinished.is_closed()
     }
 
     /// Blocks until the chores that were added are done. Later ones are dropped.

@@ -87,7 +87,7 @@ impl Health {
             Ok(measured) => measured,
             Err(error) => return tracing::warn!(%error, "cannot measure the disk's free space"),
         };
-        let space = match RESERVE_BYTES.min(size / 4) {
+        let space = match reserve(size) {
             reserve if free < reserve / 2 => Space::Exhausted,
             reserve if free < reserve => Space::Low,
             _ => Space::Enough,
@@ -99,6 +99,11 @@ impl Health {
                 _ => tracing::warn!(free, "the disk is nearly full: writes are refused"),
             }
         }
+    }
+
+    /// Whether a merge can write this much, while as much again is written by others.
+    pub fn has_room_for(&self, bytes: u64) -> bool {
+        self.free_and_total_bytes().is_ok_and(|(free, size)| free >= reserve(size) + 2 * bytes)
     }
 
     // The widths of these fields differ between systems.
@@ -114,6 +119,10 @@ impl Health {
             None => (free, size),
         })
     }
+}
+
+fn reserve(disk_bytes: u64) -> u64 {
+    RESERVE_BYTES.min(disk_bytes / 4)
 }
 
 /// Skips files that vanish meanwhile.

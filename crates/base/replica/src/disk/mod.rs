@@ -5,11 +5,14 @@
 //! changing one name in the catalogue. A crash takes rows back to their last flush, and the log is
 //! never purged beyond that.
 
+mod buffer;
 mod chores;
 mod directory;
+mod expiry;
 mod forest;
 mod health;
 mod journal;
+mod tiers;
 mod tree;
 mod view;
 mod writer;
@@ -23,6 +26,7 @@ use fjall::{
 pub use self::{
     chores::lower_priority,
     directory::{FORMAT_VERSION, OLDEST_FORMAT_VERSION, OpenError},
+    expiry::Expired,
     health::Space,
     tree::Tree,
     view::{RESERVED, Scan, View},
@@ -211,7 +215,8 @@ impl Disk {
 
     pub(crate) fn raft_view(&self) -> View {
         let snapshot = self.0.writer.snapshot();
-        View::new(self.0.raft.tree.clone(), snapshot.seqno(), snapshot, self.0.health.clone())
+        let moment = Arc::new(view::Moment { seqno: snapshot.seqno(), buffers: Vec::new() });
+        View::new(self.0.raft.tree.clone(), moment, snapshot, self.0.health.clone())
     }
 
     pub(crate) fn forest(&self) -> &Forest {

@@ -5,7 +5,7 @@
 
 use std::{
     collections::VecDeque,
-    io,
+    io, mem,
     ops::Range,
     path::PathBuf,
     sync::{
@@ -14,23 +14,27 @@ use std::{
     },
 };
 
-use lsm_tree::{
-    AbstractTree, AnyTree, Guard, SeqNo, SequenceNumberCounter, Slice, compaction::Leveled,
-};
+use lsm_tree::{AbstractTree, AnyTree, Guard, SeqNo, SequenceNumberCounter, Slice};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
-use super::{View, chores::Chores, health::Health};
+use super::{
+    Expired, View,
+    buffer::Buffer,
+    chores::Chores,
+    expiry::Expiry,
+    health::Health,
+    tiers::{self, Depth, Levels},
+    view::Moment,
+};
 
 /// Drawn anew each time, so that groups under equal load do not all flush at once.
-const MEMORY_BYTES: Range<u64> = 4 << 20..12 << 20;
+const MEMORY_BYTES: Range<usize> = 8 << 20..16 << 20;
 /// Bounds the replay after a crash, and keeps the log's purges from waiting for a flush.
 const UNSEALED_ENTRIES_MAX: u64 = 10_000;
 /// Writes wait at either of these.
-const SEALED_MAX: usize = 3;
+const SEALED_MAX: usize = 2;
 const RUNS_MAX: usize = 24;
-const RUNS_PER_COMPACTION: u8 = 6;
-const TABLE_BYTES: u64 = 8 << 20;
 
 /// Its files are deleted with the last clone, unless it is [kept](Self::set_kept).
 #[derive(Clone)]
@@ -43,9 +47,12 @@ struct Shared {
     seqno: SequenceNumberCounter,
     writing: Mutex<Writing>,
     /// What a new view reads at: never the middle of a write.
-    visible: RwLock<Arc<SeqNo>>,
+    visible: RwLock<Arc<Moment>>,
     /// How many of the log's entries the files are known to reflect.
     flushed_entries: AtomicU64,
+    expiry: Arc<Expiry>,
+    /// By [`Depth`]. Held while a step is chosen and taken.
+    compacting: [Mutex<()>; 2],
     is_kept: AtomicBool,
     chore_done: Notify,
     chores: Chores,
@@ -55,9 +62,12 @@ struct Shared {
 struct Writing {
     entries: u64,
     sealed_entries: u64,
-    seal_at_bytes: u64,
+    seal_at_bytes: usize,
+    open: Arc<Buffer>,
+    /// Not yet flushed, and newest first.
+    sealed: VecDeque<Arc<Buffer>>,
     /// Each value that `visible` has had and that a view may still hold, oldest first.
-    published: VecDeque<Weak<SeqNo>>,
+    published: VecDeque<Weak<Moment>>,
 }
 
 impl Tree {
@@ -69,15 +79,18 @@ impl Tree {
         health: Arc<Health>,
     ) -> lsm_tree::Result<Self> {
         let seqno = SequenceNumberCounter::default();
-        let config = config(seqno.clone());
+        let expiry = Arc::new(Expiry::new(chores.clone()));
+        let config = config(seqno.clone()).with_compaction_filter_factory(Some(expiry.clone()));
         let path = config.path.clone();
         let lsm = config.open()?;
         seqno.set(lsm.get_highest_seqno().unwrap_or_default() + 1);
-        let visible = Arc::new(seqno.get());
+        let visible = Arc::new(Moment { seqno: seqno.get(), buffers: Vec::new() });
         let writing = Writing {
             entries: 0,
             sealed_entries: 0,
             seal_at_bytes: rand::random_range(MEMORY_BYTES),
+            open: Arc::default(),
+            sealed: VecDeque::new(),
             published: [Arc::downgrade(&visible)].into(),
         };
         Ok(Self(Arc::new(Shared {
@@ -88,6 +101,8 @@ impl Tree {
             writing: Mutex::new(writing),
             visible: RwLock::new(visible),
             flushed_entries: AtomicU64::new(0),
+            expiry,
+            compacting: Default::default(),
             is_kept: AtomicBool::new(false),
             chore_done: Notify::new(),
             chores,
@@ -106,13 +121,13 @@ impl Tree {
     pub fn view(&self) -> View {
         let visible = self.0.visible.read().clone();
         let (lsm, health) = (self.0.lsm.clone(), self.0.health.clone());
-        View::new(lsm, *visible, Arc::new((visible, self.clone())), health)
+        View::new(lsm, visible, self.0.clone(), health)
     }
 
-    /// Reads every row. Blocks.
+    /// Reads every row in the files. Blocks.
     pub(super) fn verify(&self) -> lsm_tree::Result<()> {
         let visible = self.0.visible.read().clone();
-        self.0.lsm.iter(*visible, None).try_for_each(|row| row.value().map(drop))
+        self.0.lsm.iter(visible.seqno, None).try_for_each(|row| row.value().map(drop))
     }
 
     /// Shows `rows` all at once. With them, the tree reflects the log's first `entries`.
@@ -122,33 +137,31 @@ impl Tree {
         entries: u64,
     ) -> io::Result<()> {
         self.room().await?;
-        let Shared { lsm, seqno, .. } = &*self.0;
         let mut writing = self.0.writing.lock();
-        let (seqno, mut bytes) = (seqno.next(), 0);
-        for (key, value) in rows {
-            (_, bytes) = match value {
-                Some(value) => lsm.insert(key, value, seqno),
-                None => lsm.remove(key, seqno),
-            };
-        }
+        let seqno = self.0.seqno.next();
+        rows.into_iter().for_each(|(key, value)| writing.open.write(key, value, seqno));
         writing.entries = entries;
-        self.publish(&mut writing);
         let unsealed = entries.saturating_sub(writing.sealed_entries);
-        if bytes >= writing.seal_at_bytes || unsealed >= UNSEALED_ENTRIES_MAX {
-            let memory = self.seal(&mut writing);
+        if writing.open.bytes() >= writing.seal_at_bytes || unsealed >= UNSEALED_ENTRIES_MAX {
+            writing.seal();
             let tree = self.clone();
-            self.0.chores.flush(move || drop((tree.flush_sealed(), memory)));
+            self.0.chores.flush(move || drop(tree.flush_sealed()));
         }
+        self.publish(&mut writing);
         Ok(())
+    }
+
+    pub fn expire(&self, rows: Vec<Expired>) {
+        self.0.expiry.set(rows);
     }
 
     /// Waits while flushes or compactions are behind.
     async fn room(&self) -> io::Result<()> {
-        let Shared { lsm, health, chore_done, .. } = &*self.0;
+        let Shared { lsm, writing, health, chore_done, .. } = &*self.0;
         loop {
             let done = chore_done.notified();
             health.status()?;
-            if lsm.sealed_memtable_count() < SEALED_MAX && lsm.l0_run_count() < RUNS_MAX {
+            if writing.lock().sealed.len() < SEALED_MAX && lsm.l0_run_count() < RUNS_MAX {
                 return Ok(());
             }
             metrics::counter!("halyard_disk_write_stalls_total").increment(1);
@@ -162,38 +175,59 @@ impl Tree {
 
     /// Blocks until every earlier write is on the disk.
     pub fn flush(&self) -> io::Result<()> {
-        let _memory = self.seal(&mut self.0.writing.lock());
+        self.0.writing.lock().seal();
         self.flush_sealed()
     }
 
-    /// Keep the result until after the flush, or it is freed under a lock that readers need.
-    fn seal(&self, writing: &mut Writing) -> Option<Arc<lsm_tree::Memtable>> {
-        (writing.sealed_entries, writing.seal_at_bytes) =
-            (writing.entries, rand::random_range(MEMORY_BYTES));
-        self.0.lsm.rotate_memtable()
-    }
-
     fn flush_sealed(&self) -> io::Result<()> {
-        let entries = self.0.writing.lock().sealed_entries;
-        self.chore(|lsm, oldest| lsm.flush(&lsm.get_flush_lock(), oldest).map(drop))?;
+        let _flushing = self.0.lsm.get_flush_lock();
+        let (entries, sealed) = {
+            let writing = self.0.writing.lock();
+            (writing.sealed_entries, writing.sealed.clone())
+        };
+        // The copies outlive the views, so that the memory is freed on this thread.
+        for buffer in sealed.iter().rev() {
+            self.chore(|lsm, oldest| {
+                let files = buffer.with_newest(|rows| lsm.flush_to_tables(rows.map(Ok)))?;
+                if let Some((tables, large)) = files {
+                    lsm.register_tables(&tables, large.as_deref(), None, &[], oldest)?;
+                }
+                self.0.writing.lock().sealed.pop_back();
+                tiers::in_order(lsm).map_or(Ok(()), |step| lsm.compact(step.strategy(), oldest))
+            })?;
+        }
         self.0.flushed_entries.fetch_max(entries, SeqCst);
         self.compact_later();
         Ok(())
     }
 
     pub(super) fn compact_later(&self) {
-        let tree = self.clone();
-        self.0.chores.compact(move || {
-            let strategy = Leveled::default()
-                .with_l0_threshold(RUNS_PER_COMPACTION)
-                .with_table_target_size(TABLE_BYTES);
-            // Held so that replaced files are deleted here, and not under a lock that readers need.
-            let before = tree.0.lsm.current_version();
-            let compacted = tree.chore(|lsm, oldest| lsm.compact(Arc::new(strategy), oldest));
-            if compacted.is_ok() && tree.0.lsm.current_version().id() != before.id() {
-                tree.compact_later();
+        for depth in [Depth::Shallow, Depth::Deep] {
+            let tree = self.clone();
+            self.0.chores.compact(depth, move || {
+                if tree.compact(depth).is_some() {
+                    tree.compact_later();
+                }
+            });
+        }
+    }
+
+    /// Takes one step, if one is due and no other thread is at it.
+    fn compact(&self, depth: Depth) -> Option<()> {
+        let Shared { lsm, compacting, health, chores, .. } = &*self.0;
+        let _compacting = compacting[depth as usize].try_lock()?;
+        let step = Levels::of(lsm).next(depth, |bytes| health.has_room_for(bytes))?;
+        // Held so that replaced files are deleted here, and not under a lock that readers need.
+        let _before = lsm.current_version();
+        let compacted = self.chore(|lsm, oldest| match lsm.compact(step.strategy(), oldest) {
+            Err(lsm_tree::Error::Io(error))
+                if error.kind() == io::ErrorKind::Interrupted && chores.are_finishing() =>
+            {
+                Ok(())
             }
+            compacted => compacted,
         });
+        compacted.ok()
     }
 
     /// Runs `work`, which changes the tree's files, and lets go of those that no view needs.
@@ -211,11 +245,22 @@ impl Tree {
 
     /// Moves new views to the present, and returns where the oldest view reads.
     fn publish(&self, writing: &mut Writing) -> SeqNo {
-        let visible = Arc::new(self.0.seqno.get());
+        let buffers = [&writing.open].into_iter().chain(&writing.sealed).cloned().collect();
+        let visible = Arc::new(Moment { seqno: self.0.seqno.get(), buffers });
         writing.published.push_back(Arc::downgrade(&visible));
         *self.0.visible.write() = visible;
         writing.published.retain(|published| published.strong_count() > 0);
-        *writing.published.iter().find_map(Weak::upgrade).expect("the newest is held")
+        writing.published.iter().find_map(Weak::upgrade).expect("the newest is held").seqno
+    }
+}
+
+impl Writing {
+    fn seal(&mut self) {
+        (self.sealed_entries, self.seal_at_bytes) =
+            (self.entries, rand::random_range(MEMORY_BYTES));
+        if self.open.bytes() > 0 {
+            self.sealed.push_front(mem::take(&mut self.open));
+        }
     }
 }
 
@@ -227,40 +272,5 @@ impl Drop for Shared {
     }
 }
 
-#[cfg(all(test, target_os = "linux"))]
-mod tests {
-    use std::mem::MaybeUninit;
-
-    use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
-
-    use crate::{Disk, DiskConfig, GroupId};
-
-    /// A sync cannot be watched, but a flush has no other reason to open the directory.
-    #[tokio::test]
-    async fn a_flush_syncs_the_directory_of_large_values_before_the_tree_names_the_new_file() {
-        let dir = tempfile::tempdir().unwrap();
-        let disk = Disk::open(DiskConfig {
-            dir: dir.path().into(),
-            cluster: [0; 32],
-            node: "node".into(),
-            replicated: false,
-            quota_bytes: None,
-        });
-        let disk = disk.unwrap();
-        let tree = disk.forest().draft(GroupId(0)).unwrap();
-        tree.write([("key".into(), Some(vec![7; 4096].into()))], 1).await.unwrap();
-        let watcher = inotify::init(CreateFlags::NONBLOCK).unwrap();
-        inotify::add_watch(&watcher, &tree.0.path, WatchFlags::OPEN | WatchFlags::MOVED_TO)
-            .unwrap();
-        tree.flush().unwrap();
-
-        let mut buffer = [MaybeUninit::uninit(); 4096];
-        let (mut events, mut before_switch) = (inotify::Reader::new(&watcher, &mut buffer), vec![]);
-        while let event = events.next().expect("`current` is replaced")
-            && !event.events().contains(ReadFlags::MOVED_TO)
-        {
-            before_switch.extend(event.file_name().map(ToOwned::to_owned));
-        }
-        assert!(before_switch.contains(&c"blobs".into()), "{before_switch:?}");
-    }
-}
+#[cfg(test)]
+mod tests;

@@ -2,10 +2,13 @@
 
 use std::{io, ops::Bound, sync::Arc};
 
-use lsm_tree::{AbstractTree, AnyTree, Guard, IterGuardImpl, SeqNo, Slice};
+use lsm_tree::{
+    AbstractTree, AnyTree, BoxedIterator, Guard, InternalValue, SeqNo, Slice, ValueType,
+    merge::Merger, mvcc_stream::MvccStream, range::prefix_to_range,
+};
 use serde::de::DeserializeOwned;
 
-use super::health::Health;
+use super::{buffer::Buffer, health::Health};
 use crate::types::decode;
 
 /// This key, and all above it, are ours and not the machine's.
@@ -15,29 +18,35 @@ pub const RESERVED: &[u8] = &[0xFF];
 #[derive(Clone)]
 pub struct View {
     lsm: AnyTree,
-    seqno: SeqNo,
+    moment: Arc<Moment>,
     _hold: Hold,
     health: Arc<Health>,
 }
 
 /// Whatever keeps the files that a view reads.
 type Hold = Arc<dyn Send + Sync>;
-type Rows = Box<dyn DoubleEndedIterator<Item = IterGuardImpl> + Send>;
+
+/// A view shows the writes before `seqno`, from the files of that time and from `buffers`.
+pub(super) struct Moment {
+    pub seqno: SeqNo,
+    /// Newest first.
+    pub buffers: Vec<Arc<Buffer>>,
+}
 
 impl View {
-    pub(super) fn new(lsm: AnyTree, seqno: SeqNo, hold: Hold, health: Arc<Health>) -> Self {
-        Self { lsm, seqno, _hold: hold, health }
+    pub(super) fn new(lsm: AnyTree, moment: Arc<Moment>, hold: Hold, health: Arc<Health>) -> Self {
+        Self { lsm, moment, _hold: hold, health }
     }
 
     pub fn get(&self, key: &[u8]) -> io::Result<Option<Slice>> {
-        self.health.check(self.lsm.get(key, self.seqno))
+        let Moment { seqno, buffers } = &*self.moment;
+        let buffered = buffers.iter().find_map(|buffer| buffer.get(key, *seqno));
+        buffered.map_or_else(|| self.health.check(self.lsm.get(key, *seqno)), Ok)
     }
 
     pub fn prefix(&self, prefix: &[u8]) -> Scan {
-        if prefix.is_empty() {
-            return self.range((Bound::Unbounded, Bound::Unbounded));
-        }
-        self.scan(self.lsm.prefix(prefix, self.seqno, None))
+        let (start, end) = prefix_to_range(prefix);
+        self.range((start.as_ref().map(|key| &**key), end.as_ref().map(|key| &**key)))
     }
 
     pub fn range(&self, (start, end): (Bound<&[u8]>, Bound<&[u8]>)) -> Scan {
@@ -45,31 +54,46 @@ impl View {
             Bound::Included(key) | Bound::Excluded(key) if key < RESERVED => end,
             _ => Bound::Excluded(RESERVED),
         };
-        self.scan(self.lsm.range::<&[u8], _>((start, end), self.seqno, None))
+        self.scan(start, end)
     }
 
     pub(crate) fn with_reserved(&self) -> Scan {
-        self.scan(self.lsm.iter(self.seqno, None))
+        self.scan(Bound::Unbounded, Bound::Unbounded)
     }
 
     pub(crate) fn decoded<T: DeserializeOwned>(&self, key: &[u8]) -> io::Result<Option<T>> {
         self.get(key)?.map(|value| decode(&value)).transpose()
     }
 
-    fn scan(&self, rows: Rows) -> Scan {
-        Scan { rows, view: self.clone() }
+    fn scan(&self, start: Bound<&[u8]>, end: Bound<&[u8]>) -> Scan {
+        let Moment { seqno, buffers } = &*self.moment;
+        let filed = self.lsm.range::<&[u8], _>((start, end), *seqno, None).map(|row| {
+            let (key, value) = row.into_inner()?;
+            // Older than any row in a buffer.
+            Ok(InternalValue::from_components(key, value, 0, ValueType::Value))
+        });
+        if buffers.is_empty() {
+            return Scan { rows: Box::new(filed), view: self.clone() };
+        }
+        let (start, end) = (start.map(Slice::from), end.map(Slice::from));
+        let buffered = buffers.iter().map(|buffer| -> BoxedIterator {
+            Box::new(buffer.clone().range(start.clone(), end.clone(), *seqno))
+        });
+        let newest = MvccStream::new(Merger::new(buffered.chain([Box::new(filed) as _]).collect()));
+        let rows = newest.filter(|row| !row.as_ref().is_ok_and(InternalValue::is_tombstone));
+        Scan { rows: Box::new(rows), view: self.clone() }
     }
 }
 
 /// Keys with their values, in key order.
 pub struct Scan {
-    rows: Rows,
+    rows: BoxedIterator<'static>,
     view: View,
 }
 
 impl Scan {
-    fn read(&self, row: Option<IterGuardImpl>) -> Option<io::Result<(Slice, Slice)>> {
-        row.map(|row| self.view.health.check(row.into_inner()))
+    fn read(&self, row: lsm_tree::Result<InternalValue>) -> io::Result<(Slice, Slice)> {
+        self.view.health.check(row).map(|row| (row.key.user_key, row.value))
     }
 }
 
@@ -77,14 +101,12 @@ impl Iterator for Scan {
     type Item = io::Result<(Slice, Slice)>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let row = self.rows.next();
-        self.read(row)
+        self.rows.next().map(|row| self.read(row))
     }
 }
 
 impl DoubleEndedIterator for Scan {
     fn next_back(&mut self) -> Option<Self::Item> {
-        let row = self.rows.next_back();
-        self.read(row)
+        self.rows.next_back().map(|row| self.read(row))
     }
 }

@@ -65,8 +65,11 @@ impl Rows {
     }
 
     /// Needs no sync: after a crash the entries are applied again from the log.
-    pub async fn write(&self, batch: Batch, applied: &Applied) -> io::Result<()> {
+    pub async fn write(&self, mut batch: Batch, applied: &Applied) -> io::Result<()> {
         let _writing = self.writing.lock().await;
+        if let Some(expired) = batch.expired.take() {
+            self.tree().expire(expired);
+        }
         let rows = batch.into_writes().chain([(RESERVED.into(), Some(encode(applied).into()))]);
         let entries = applied.last.next_index();
         self.tree().write(rows, entries).await?;

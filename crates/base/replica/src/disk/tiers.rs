@@ -1,0 +1,165 @@
+//! Which of a tree's files to merge next.
+//!
+//! Runs of one size are merged with each other, and seldom into a larger one. So a row is
+//! rewritten about four times, where the library's levelled policy takes ten or more.
+//!
+//! The library lets us merge two whole levels into one run, or move a run to the front of another
+//! level. So levels 0, 2 and 4 gather runs, levels 1 and 3 take a merge on its way there, and
+//! levels 5 and 6 hold one run each. Deletions are forgotten only in level 6.
+
+use std::sync::Arc;
+
+use lsm_tree::{
+    AbstractTree, AnyTree,
+    compaction::{CompactionStrategy, MoveDown, PullDown},
+};
+
+const LAST: usize = 6;
+/// How many runs levels 0, 2 and 4 gather.
+const RUNS_A_MERGE: [usize; 3] = [6, 4, 3];
+/// Gathered runs go straight into a last level that is at most this many times their size.
+const STRAIGHT_IN_RATIO: u64 = 3;
+/// About what level 4 gathers.
+const DEEP_MERGE_BYTES: u128 = 360 << 20;
+
+/// Each has threads of its own, so that writes never wait for a long merge.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Depth {
+    /// Takes from levels 0 to 3.
+    Shallow,
+    Deep,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    Merge { from: usize, into: usize },
+    Move { from: usize, to: usize },
+}
+
+impl Step {
+    pub fn strategy(self) -> Arc<dyn CompactionStrategy> {
+        match self {
+            Self::Merge { from, into } => Arc::new(PullDown(from as u8, into as u8)),
+            Self::Move { from, to } => Arc::new(MoveDown(from as u8, to as u8)),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Level {
+    runs: usize,
+    bytes: u64,
+}
+
+#[derive(Debug, Default)]
+pub struct Levels([Level; LAST + 1]);
+
+impl Levels {
+    pub fn of(lsm: &AnyTree) -> Self {
+        let mut levels = Self::default();
+        for (ours, level) in levels.0.iter_mut().zip(lsm.current_version().iter_levels()) {
+            *ours = Level { runs: level.run_count(), bytes: level.size() };
+        }
+        levels
+    }
+
+    /// A merge writes its files before it deletes the old ones. One that `has_room` denies is put
+    /// off, which slows reads, unless writes would have to wait for it.
+    pub fn next(&self, depth: Depth, has_room: impl Fn(u64) -> bool) -> Option<Step> {
+        let steps = match depth {
+            Depth::Shallow => [self.passed(1), self.passed(3), self.gathered(0), self.gathered(2)],
+            Depth::Deep => [self.outgrown(), self.gathered(4), None, None],
+        };
+        steps.into_iter().flatten().find(|step| match *step {
+            Step::Merge { from: from @ 1.., into } => {
+                has_room(self.0[from].bytes + self.0[into].bytes)
+            }
+            _ => true,
+        })
+    }
+
+    fn passed(&self, from: usize) -> Option<Step> {
+        (self.0[from].runs > 0).then_some(Step::Move { from, to: from + 1 })
+    }
+
+    fn gathered(&self, from: usize) -> Option<Step> {
+        let Level { runs, bytes } = self.0[from];
+        let is_near = self.are_empty_below(from) && self.0[LAST].bytes <= STRAIGHT_IN_RATIO * bytes;
+        let into = if is_near { LAST } else { from + 1 };
+        (runs >= RUNS_A_MERGE[from / 2]).then_some(Step::Merge { from, into })
+    }
+
+    /// At this size, rewriting level 5 for each merge into it has cost as much as merging it on.
+    fn outgrown(&self) -> Option<Step> {
+        let [upper, last] = [LAST - 1, LAST].map(|level| u128::from(self.0[level].bytes));
+        let is_due = upper > 0 && (upper >= last || upper * upper >= 2 * last * DEEP_MERGE_BYTES);
+        is_due.then_some(Step::Merge { from: LAST - 1, into: LAST })
+    }
+
+    fn are_empty_below(&self, level: usize) -> bool {
+        self.0[level + 1..LAST].iter().all(|level| level.runs == 0)
+    }
+}
+
+/// A snapshot or a backup arrives in key order, so its files need no merging. No flush may end
+/// between this call and its step.
+pub fn in_order(lsm: &AnyTree) -> Option<Step> {
+    let (levels, version) = (Levels::of(lsm), lsm.current_version());
+    let keys = |level| version.level(level).map(|level| level.aggregate_key_range());
+    let is_apart = || {
+        levels.0[LAST].runs == 0
+            || !keys(0).zip(keys(LAST)).is_some_and(|(new, old)| new.overlaps_with_key_range(&old))
+    };
+    (levels.0[0].runs == 1 && levels.are_empty_below(0) && is_apart())
+        .then_some(Step::Move { from: 0, to: LAST })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FLUSH_BYTES: u64 = 5 << 20;
+
+    /// Returns the most runs that there were, and how often each byte was merged.
+    fn grow(flushes: u64, has_room: bool) -> (usize, u64) {
+        let (mut levels, mut most_runs, mut merged) = (Levels::default(), 0, 0);
+        for _ in 0..flushes {
+            levels.0[0] =
+                Level { runs: levels.0[0].runs + 1, bytes: levels.0[0].bytes + FLUSH_BYTES };
+            let next = |levels: &Levels| {
+                [Depth::Shallow, Depth::Deep]
+                    .into_iter()
+                    .find_map(|it| levels.next(it, |_| has_room))
+            };
+            while let Some(step) = next(&levels) {
+                let (Step::Merge { from, into: to } | Step::Move { from, to }) = step;
+                assert!(levels.0[from + 1..to].iter().all(|level| level.runs == 0), "it overtakes");
+                let taken = std::mem::take(&mut levels.0[from]);
+                let Level { runs, bytes } = &mut levels.0[to];
+                *bytes += taken.bytes;
+                if let Step::Move { .. } = step {
+                    assert_eq!(taken.runs, 1);
+                    *runs += 1;
+                } else {
+                    (*runs, merged) = (1, merged + *bytes);
+                }
+            }
+            assert!(levels.0[0].runs < RUNS_A_MERGE[0]);
+            most_runs = most_runs.max(levels.0.iter().map(|level| level.runs).sum());
+        }
+        (most_runs, merged.div_ceil(flushes * FLUSH_BYTES))
+    }
+
+    #[test]
+    fn runs_and_rewrites_stay_few_as_a_tree_grows() {
+        for (flushes, rewrites_max) in [(100, 4), (400, 6), (2000, 10)] {
+            let (runs, rewrites) = grow(flushes, true);
+            assert!(runs <= 12 && rewrites <= rewrites_max, "{flushes}: {runs}, {rewrites}");
+        }
+    }
+
+    #[test]
+    fn without_room_only_the_newest_files_are_merged() {
+        assert!(grow(400, false).1 <= 2);
+    }
+}
