@@ -86,12 +86,20 @@ impl Identity {
         rules: &RoomVersionRules,
     ) -> Result<SignedEvent> {
         signatures::add_content_hash_to_event(&mut event).map_err(refusal)?;
-        let signed = self.countersign(event, rules)?;
-        if signed.pdu.as_str().len() > MAX_OWN_EVENT_BYTES {
-            let message = format!("an event may have at most {MAX_OWN_EVENT_BYTES} bytes");
-            return Err(Error::too_large(message));
-        }
-        Ok(signed)
+        leaving_room(self.countersign(event, rules)?, 0)
+    }
+
+    /// The same, but leaves the signature to [`Self::countersign`]. The id does not cover it.
+    pub fn hash_event(
+        &self,
+        mut event: CanonicalJsonObject,
+        rules: &RoomVersionRules,
+    ) -> Result<SignedEvent> {
+        const FRAME: &str = r#","signatures":{"":{"":""}}"#;
+        const SIGNATURE_BYTES: usize = 86;
+        signatures::add_content_hash_to_event(&mut event).map_err(refusal)?;
+        let names = self.server_name.as_str().len() + self.key.id.as_str().len();
+        leaving_room(named(&event, rules)?, FRAME.len() + names + SIGNATURE_BYTES)
     }
 
     /// Adds our signature to an event that is already hashed: an invite for one of our users, or a
@@ -106,6 +114,15 @@ impl Identity {
             .map_err(refusal)?;
         named(&event, rules)
     }
+}
+
+/// Refuses an event of our own that would be too large with `bytes` more.
+fn leaving_room(event: SignedEvent, bytes: usize) -> Result<SignedEvent> {
+    if event.pdu.as_str().len() + bytes > MAX_OWN_EVENT_BYTES {
+        let message = format!("an event may have at most {MAX_OWN_EVENT_BYTES} bytes");
+        return Err(Error::too_large(message));
+    }
+    Ok(event)
 }
 
 /// The rules of a room version that we support.
@@ -198,6 +215,24 @@ mod tests {
         let largest = 65_408 - sign(0).unwrap().pdu.as_str().len();
         assert!(sign(largest).is_ok());
         assert!(matches!(sign(largest + 1), Err(Error::Refused { status: 413, .. })));
+    }
+
+    #[test]
+    fn signing_later_gives_the_same_event_and_has_the_same_limit() {
+        let (identity, rules) = (spec_identity(), &RoomVersionRules::V11);
+        let event = |bytes: usize| {
+            let event = json!({"type": "m", "content": {"body": "x".repeat(bytes)}});
+            serde_json::from_value::<CanonicalJsonObject>(event).unwrap()
+        };
+        let largest = 65_408 - identity.sign_event(event(0), rules).unwrap().pdu.as_str().len();
+        let hashed = identity.hash_event(event(largest), rules).unwrap();
+        let signed = identity.sign_event(event(largest), rules).unwrap();
+        assert_eq!(hashed.id, signed.id);
+        assert_eq!(
+            identity.countersign(hashed.pdu.parse().unwrap(), rules).unwrap().pdu,
+            signed.pdu
+        );
+        assert!(identity.hash_event(event(largest + 1), rules).is_err());
     }
 
     #[test]

@@ -9,7 +9,7 @@ use std::{
 use halyard_protocol::rooms::{ReceiveEvents, Received};
 use ruma::{EventId, OwnedEventId};
 
-use crate::{Graph, local::MAX_PARENTS, pdu::Pdu, storage::Verdict};
+use crate::{Graph, local::MAX_PARENTS, pdu::Pdu, rules::require, storage::Verdict};
 
 pub(crate) struct Arrival<'r> {
     pub pdu: Arc<Pdu>,
@@ -48,7 +48,11 @@ impl<'r> Batch<'r> {
             }
             let pdu = match held {
                 Some(outlier) => Ok(outlier.pdu.clone()),
-                None => Pdu::check(event, graph.room, &graph.rules).map(Arc::new),
+                None => Pdu::check(event, graph.room, &graph.rules).and_then(|pdu| {
+                    // It would pass for one of our own, and be signed when it is served.
+                    require(!graph.awaits_signature(&pdu), "the event is not signed")?;
+                    Ok(Arc::new(pdu))
+                }),
             };
             match pdu {
                 Ok(pdu) => {

@@ -59,6 +59,7 @@ impl Graph<'_> {
     pub(crate) fn describe_change(&mut self) -> Change {
         self.publish_current();
         let mut change = Change::default();
+        let mut outgoing = Vec::new();
         let mut rendered = FxHashMap::default();
         let placed = std::mem::take(&mut self.placed);
         let mut audiences = Audiences::new(self);
@@ -67,7 +68,7 @@ impl Graph<'_> {
             audiences.follow(&node);
             change.gap |= gap && matches!(shown, Shown::Live | Shown::Never);
             if ours {
-                change.outgoing.push(node.pdu.signed.pdu.clone());
+                outgoing.push(node.clone());
                 change.departing.extend(self.departing_server(&node));
                 change.welcome = self.welcome(&node);
             }
@@ -113,6 +114,10 @@ impl Graph<'_> {
                 }),
             });
         }
+        if !self.head.has_remote_members() && change.departing.is_empty() {
+            outgoing.retain(|event| !self.awaits_signature(&event.pdu));
+        }
+        change.outgoing = outgoing.iter().map(|event| self.for_peers(&event.pdu).pdu).collect();
         change
     }
 

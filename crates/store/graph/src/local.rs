@@ -81,7 +81,8 @@ impl Graph<'_> {
         }
         self.admit(draft.sender.server_name())?;
         let content = self.content_of(draft, member_of)?;
-        Ok(self.compose(draft, content, now_ms)?.node.pdu.signed.pdu.clone())
+        let composed = self.compose(draft, content, now_ms)?;
+        Ok(self.for_peers(&composed.node.pdu).pdu)
     }
 
     /// A user's membership in current state.
@@ -231,7 +232,10 @@ impl Graph<'_> {
         ];
         let object =
             fields.into_iter().filter_map(|(name, value)| Some((name.into(), value?))).collect();
+        // State is signed at once, since a joining server asks for all of it.
+        let stays_here = draft.state_key.is_none() && !self.head.has_remote_members();
         let signed = match self.is_local(&draft.sender) {
+            true if stays_here => self.server.identity.hash_event(object, &self.rules)?,
             true => self.server.identity.sign_event(object, &self.rules)?,
             false => named(&object, &self.rules)?,
         };

@@ -88,6 +88,8 @@ pub struct Fields {
     pub depth: u64,
     pub prev_events: Vec<OwnedEventId>,
     pub auth_events: Vec<OwnedEventId>,
+    /// A message of ours has none while no other server has needed it.
+    pub signatures: Option<de::IgnoredAny>,
 }
 
 impl Pdu {

@@ -15,7 +15,13 @@ use ruma::{
 use ruma_state_res::Event;
 use rustc_hash::FxHashSet;
 
-use crate::{EventNo, Graph, Node, SlotNo, graph::SERVER_ACL, local::MAX_PARENTS, storage::State};
+use crate::{
+    EventNo, Graph, Node, SlotNo,
+    graph::SERVER_ACL,
+    local::MAX_PARENTS,
+    pdu::{Fields, Pdu},
+    storage::State,
+};
 
 const MAX_WALK_EVENTS: u32 = 1_000;
 
@@ -48,7 +54,7 @@ impl Graph<'_> {
             events
                 .into_iter()
                 .filter(|event| *event <= last_readable)
-                .map(|event| self.readable(&self.node(event)).signed.clone())
+                .map(|event| self.for_peers(&self.readable(&self.node(event))))
                 .collect()
         };
         let events = match walk {
@@ -194,9 +200,24 @@ impl Graph<'_> {
             closed => self.has_member(state, members, closed),
         };
         match event.states.is_none_or(|states| sees(states.before) || sees(states.after)) {
-            true => self.readable(event).signed.clone(),
-            false => event.pdu.pruned(&self.rules).signed,
+            true => self.for_peers(&self.readable(event)),
+            false => self.for_peers(&event.pdu.pruned(&self.rules)),
         }
+    }
+
+    /// Every event leaves the graph this way. Signing is the dearest step of a message, so one in a
+    /// room without other servers is signed only here.
+    pub(crate) fn for_peers(&self, event: &Pdu) -> SignedEvent {
+        if !self.awaits_signature(event) {
+            return event.signed.clone();
+        }
+        let signed = self.server.identity.countersign(event.object(), &self.rules);
+        signed.expect("room was left for the signature")
+    }
+
+    pub(crate) fn awaits_signature(&self, event: &Pdu) -> bool {
+        let Fields { signatures, state_key, sender, .. } = &event.fields;
+        signatures.is_none() && state_key.is_none() && self.is_local(sender)
     }
 
     fn has_member(&self, state: State, members: &[SlotNo], under: Visibility) -> bool {

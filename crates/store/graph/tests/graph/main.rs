@@ -4,6 +4,7 @@ mod changes;
 mod cost;
 mod resolution;
 mod rules;
+mod signing;
 
 use halyard_graph::{
     Change, Resolver,
