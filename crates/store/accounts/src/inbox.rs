@@ -24,6 +24,9 @@ const FORGOTTEN_A_DELIVERY: usize = 2;
 /// A message to all of a user's devices is stored once for each, so only we know a command's size.
 const BYTES_A_COMMIT: usize = 1 << 20;
 
+/// A scan reads a block of every run of files, which costs as much as this many lookups.
+const LOOKUPS_A_SCAN: u64 = 16;
+
 pub fn register(builder: &mut Builder) {
     builder.command(deliver).command(acknowledge).quick_query(
         |view, ReadToDevice { user, device, after, limit }| {
@@ -134,8 +137,14 @@ fn remember(txn: &mut Txn, user: &UserId, counts: &mut MailCounts, id: u128, now
 
 fn acknowledge(txn: &mut Txn, command: AcknowledgeToDevice) -> Result<()> {
     let AcknowledgeToDevice { user, device, upto } = command;
-    let held = stored(txn, &user, &device, 0, upto);
-    let numbers: Vec<u64> = held.map(|message| message.number).collect();
+    let after = ACKNOWLEDGED.get(txn, (&user, &device)).unwrap_or(0);
+    let numbers: Vec<u64> = if upto.saturating_sub(after) <= LOOKUPS_A_SCAN {
+        (after + 1..=upto)
+            .filter(|number| INBOXES.contains(txn, (&user, &device, number)))
+            .collect()
+    } else {
+        stored(txn, &user, &device, after, upto).map(|message| message.number).collect()
+    };
     for number in &numbers {
         INBOXES.without_undo().delete(txn, (&user, &device, number));
     }

@@ -52,8 +52,12 @@ pub fn set(txn: &mut Txn, server_name: &ServerName, command: SetReceipt) -> Resu
 
     let key = key(&room, &receipt);
     if let Some((written, (event, _))) = RECEIPTS.stamped(txn, key) {
-        let places = target.as_ref().zip(events::find(txn, &room, &event));
-        if event == receipt.event || places.is_some_and(|(new, old)| new.place < old.place) {
+        let goes_back = |new: &Stored| {
+            // A local receipt is for an event that came before it, which spares most this read.
+            (!is_local || new.place.commit < written)
+                && events::find(txn, &room, &event).is_some_and(|old| new.place < old.place)
+        };
+        if event == receipt.event || target.as_ref().is_some_and(goes_back) {
             return Ok(());
         }
         BY_COMMIT.delete(txn, (&room, written));
