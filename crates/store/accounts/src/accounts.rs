@@ -73,6 +73,7 @@ fn create(
     let credentials = Credentials { password_hash, deactivated: false };
     let profile = Profile { displayname: Some(user.localpart().to_owned()), avatar_url: None };
     ACCOUNTS.put(txn, &user, &AccountRow { credentials, profile });
+    devices::list(txn, &user, Vec::new());
     if let Some(login) = login {
         devices::log_in(txn, &user, login);
     }

@@ -1,7 +1,7 @@
 //! A device exists exactly as long as it has a session. Its keys and inbox go when it does.
 
 use halyard_model::{AccountChange, Error, Result};
-use halyard_partition::{Builder, Rows, Txn};
+use halyard_partition::{Builder, Rows, Table, Txn};
 use halyard_protocol::accounts::{
     DeleteDevices, DeviceInfo, Devices, ListDevices, Login, RenameDevice,
 };
@@ -13,7 +13,11 @@ use crate::{
     tables::{DEVICES, DeviceRow, KEY_COUNTS, SESSIONS},
 };
 
+/// The ids of all of a user's devices, which spares a command a scan. Not every user has a row.
+const DEVICE_LISTS: Table<ruma::OwnedUserId, Vec<OwnedDeviceId>> = Table::new(119);
+
 const MAX_DEVICES: usize = 1000;
+const LISTED_DEVICES_MAX: usize = 16;
 
 pub fn register(builder: &mut Builder) {
     builder
@@ -41,8 +45,20 @@ pub fn in_order(txn: &mut Txn, device: &DeviceId) -> Result<()> {
     txn.in_order(&["device", device.as_str()])
 }
 
-pub fn all(rows: &Rows, user: &UserId) -> Vec<OwnedDeviceId> {
-    SESSIONS.scan(rows, (user,)).map(|row| row.key.1).collect()
+pub fn all(txn: &Txn, user: &UserId) -> Vec<OwnedDeviceId> {
+    let scanned = || SESSIONS.scan(txn, (user,)).map(|row| row.key.1).collect();
+    DEVICE_LISTS.get(txn, user).unwrap_or_else(scanned)
+}
+
+/// `devices` are all that the user has.
+pub fn list(txn: &mut Txn, user: &UserId, mut devices: Vec<OwnedDeviceId>) {
+    devices.sort_unstable();
+    devices.dedup();
+    if devices.len() <= LISTED_DEVICES_MAX {
+        DEVICE_LISTS.put(txn, user, &devices);
+    } else {
+        DEVICE_LISTS.delete(txn, user);
+    }
 }
 
 /// Refuses to take an account to `devices` devices, if that is too many.
@@ -63,6 +79,10 @@ pub fn log_in(txn: &mut Txn, user: &UserId, login: Login) {
     };
     DEVICES.put(txn, (user, &session.device), &row);
     SESSIONS.put(txn, (user, &session.device), session.token_hash);
+    if let Some(mut devices) = DEVICE_LISTS.get(txn, user) {
+        devices.push(session.device.clone());
+        list(txn, user, devices);
+    }
     txn.publish_account(user, AccountChange::SessionStarted(session));
 }
 
@@ -70,12 +90,15 @@ pub fn delete(txn: &mut Txn, user: &UserId, which: Devices) -> Result<()> {
     // An inbox may be long.
     txn.need_time()?;
     txn.await_jobs();
-    let mut devices = all(txn, user);
-    devices.retain(|device| match &which {
-        Devices::These(named) => named.contains(device),
-        Devices::All => true,
-        Devices::AllBut(kept) => device != kept,
-    });
+    let (devices, kept): (Vec<_>, _) =
+        all(txn, user).into_iter().partition(|device| match &which {
+            Devices::These(named) => named.contains(device),
+            Devices::All => true,
+            Devices::AllBut(kept) => device != kept,
+        });
+    if !devices.is_empty() {
+        list(txn, user, kept);
+    }
     let mut had_keys = Vec::new();
     for device in devices {
         in_order(txn, &device)?;

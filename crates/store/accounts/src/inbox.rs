@@ -101,16 +101,16 @@ fn deliver(txn: &mut Txn, command: DeliverToDevice) -> Result<usize> {
 
 /// Each existing device's events.
 fn by_device(
-    rows: &Rows,
+    txn: &Txn,
     user: &UserId,
     messages: Vec<(Option<OwnedDeviceId>, Json)>,
 ) -> BTreeMap<OwnedDeviceId, Vec<Json>> {
     let mut mail = BTreeMap::<_, Vec<_>>::new();
     for (target, event) in messages {
         let recipients = match target {
-            Some(device) if DEVICES.contains(rows, (user, &device)) => vec![device],
+            Some(device) if DEVICES.contains(txn, (user, &device)) => vec![device],
             Some(_) => Vec::new(),
-            None => devices::all(rows, user),
+            None => devices::all(txn, user),
         };
         for device in recipients {
             mail.entry(device).or_default().push(event.clone());

@@ -122,3 +122,20 @@ fn a_device_id_used_again_gets_no_old_message_and_no_old_number() {
     send(&mut store, None, 12);
     assert_eq!(inbox(&store, "PHONE"), [(2, 12)]);
 }
+
+#[test]
+fn a_message_to_all_devices_reaches_those_that_exist_however_many_they_are() {
+    let (mut store, names) = (with_devices(&[]), Vec::from_iter((0..20).map(|n| format!("D{n}"))));
+    for (number, device) in (0..).zip(&names) {
+        [device, &names[0]].into_iter().for_each(|device| log_in(&mut store, device));
+        send(&mut store, None, number);
+    }
+    for (number, device) in (20..).zip(&names) {
+        let contents = inbox(&store, device).into_iter().map(|(_, content)| content);
+        assert!(contents.eq(number - 20..number));
+        let devices = Devices::These(vec![device.as_str().into()]);
+        store.write(DeleteDevices { user: ann(), checked: None, devices }).unwrap();
+        send(&mut store, None, number);
+        assert_eq!(inbox(&store, device), []);
+    }
+}
