@@ -22,6 +22,9 @@ pub trait Job: Portable {
     /// Stamps its writes with [its commit](Stamp::of_commit), so that no earlier job of this kind
     /// lands over them.
     const IS_STAMPED: bool = false;
+    /// Has a queue of its own for each owner, so that it holds up none of the owner's other jobs.
+    /// No reply waits for it.
+    const RUNS_APART: bool = false;
 }
 
 pub(crate) type Decide<C> = Arc<dyn Fn(&mut Txn, C) -> Result<<C as Command>::Reply> + Send + Sync>;

@@ -26,10 +26,6 @@ pub(crate) const COMMITS: Table<CommitNo, Summary> = Table::new(1);
 pub(crate) const REPLIES: Table<u128, Result<Reply>> = Table::new(4);
 pub(crate) const JOBS: Table<(String, CommitNo, u32), QueuedJob> = Table::new(5);
 
-/// How many commits keep their body and their reply. It must outlast the log's tail, from which
-/// workers learn what to fetch, and the time for which callers resend a request.
-pub(crate) const COMMITS_KEPT: u64 = 1 << 19;
-
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Head {
     pub entry: u64,
@@ -179,7 +175,6 @@ impl Head {
             }
             target.unpack(&rows);
             self.commit = commit;
-            self.expire_oldest(target);
         }
         if let Some(piece) = entry.piece {
             piece.apply(target);
@@ -189,16 +184,5 @@ impl Head {
         }
         target.write(HEAD.change((), Some(self)), self.commit);
         true
-    }
-
-    fn expire_oldest(&self, target: &mut impl Target) {
-        let Some(oldest) = self.commit.0.checked_sub(COMMITS_KEPT).map(CommitNo) else { return };
-        let Some((_, summary)) = COMMITS.stamped_with(oldest, |key| target.get(key)) else {
-            return;
-        };
-        target.write(COMMITS.change(oldest, None), self.commit);
-        if let Some(request) = summary.request {
-            target.write(REPLIES.change(request, None), self.commit);
-        }
     }
 }

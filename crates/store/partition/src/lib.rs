@@ -9,6 +9,7 @@
 
 mod builder;
 mod engine;
+mod expiry;
 mod ledger;
 mod memo;
 mod order;

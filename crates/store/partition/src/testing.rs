@@ -67,7 +67,7 @@ impl MemoryPartition {
                 Txn::run(self.rows(THIS_COMMIT), owner.into(), pace, memo, &decide);
             self.memos.insert(owner.to_owned(), memo);
             match verdict {
-                Verdict::NeedsTime => pace = Pace::Slow,
+                Verdict::NeedsTime(_) => pace = Pace::Slow,
                 Verdict::Reply(reply) => return reply,
                 Verdict::Commit(draft, reply) => {
                     self.apply(draft);

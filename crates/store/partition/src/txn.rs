@@ -32,7 +32,9 @@ pub struct Txn {
     memo: Memo,
     body: Commit,
     notice: Notice,
+    payer: Option<Arc<str>>,
     jobs: u32,
+    queues: Vec<Arc<str>>,
     awaits_jobs: bool,
 }
 
@@ -49,14 +51,15 @@ pub(crate) struct Draft {
     pub changes: Vec<Change>,
     pub body: Commit,
     pub notice: Notice,
-    pub has_jobs: bool,
+    /// The queues that it adds jobs to.
+    pub queues: Vec<Arc<str>>,
     pub keeps_undo: bool,
 }
 
 impl Draft {
     pub fn silent(changes: Vec<Change>) -> Self {
         let (body, notice) = (Commit::Silent, Notice::default());
-        Self { changes, body, notice, has_jobs: false, keeps_undo: false }
+        Self { changes, body, notice, queues: Vec::new(), keeps_undo: false }
     }
 }
 
@@ -64,7 +67,8 @@ pub(crate) enum Verdict<R> {
     Commit(Draft, R),
     /// A refusal, or a success that changed nothing.
     Reply(Result<R>),
-    NeedsTime,
+    /// With its payer, if it named one.
+    NeedsTime(Option<Arc<str>>),
 }
 
 impl Deref for Txn {
@@ -95,20 +99,22 @@ impl Txn {
             memo,
             body: Commit::Silent,
             notice,
+            payer: None,
             jobs: 0,
+            queues: Vec::new(),
             awaits_jobs: false,
         };
         let mut reply = decide(&mut txn);
         let wrote = txn.wrote();
-        let Self { rows, pace, memo, body, notice, jobs, keeps_undo, .. } = txn;
+        let Self { rows, pace, memo, body, notice, payer, queues, keeps_undo, .. } = txn;
         if rows.own.keys().any(|key| key.len() > KEY_BYTES_MAX) {
             reply = Err(Error::too_large("An identifier in the request is too long"));
         }
         let verdict = match reply {
-            _ if pace == Pace::Abandoned => Verdict::NeedsTime,
+            _ if pace == Pace::Abandoned => Verdict::NeedsTime(payer),
             Ok(reply) if wrote => {
                 let changes = rows.own.into_values().collect();
-                let draft = Draft { changes, body, notice, has_jobs: jobs > 0, keeps_undo };
+                let draft = Draft { changes, body, notice, queues, keeps_undo };
                 return (Verdict::Commit(draft, reply), memo);
             }
             reply => Verdict::Reply(reply),
@@ -145,6 +151,12 @@ impl Txn {
         }
         self.pace = Pace::Abandoned;
         Err(Error::unavailable("the command needs more time"))
+    }
+
+    /// The same, for bulk work that one account can ask of many owners at once.
+    pub fn need_time_for(&mut self, payer: &UserId) -> Result<()> {
+        self.payer = Some(payer.as_str().into());
+        self.need_time()
     }
 
     /// Takes what this owner's last command kept, unless it has been dropped since.
@@ -186,16 +198,24 @@ impl Txn {
         self.notice.outgoing = true;
     }
 
-    /// Has `job` run at least once after this commit is ordered, and after this owner's earlier
-    /// jobs have succeeded.
+    /// Has `job` run at least once after this commit is ordered, and after the earlier jobs of
+    /// its queue have succeeded. An owner's own queue bears its name.
     pub fn enqueue<J: Job>(&mut self, job: &J) {
         let queued = QueuedJob { name: J::NAME.to_owned(), job: encode(job) };
-        JOBS.put(self, (&*self.owner.clone(), THIS_COMMIT, self.jobs), &queued);
+        let queue = match J::RUNS_APART {
+            true => format!("{} of {}", J::NAME, self.owner).into(),
+            false => self.owner.clone(),
+        };
+        JOBS.put(self, (&*queue, THIS_COMMIT, self.jobs), &queued);
+        if !self.queues.contains(&queue) {
+            self.queues.push(queue);
+        }
         self.jobs += 1;
     }
 
     /// Like [`enqueue`](Self::enqueue), but this command's reply waits until the job is done.
     pub fn enqueue_awaited<J: Job>(&mut self, job: &J) {
+        const { assert!(!J::RUNS_APART) };
         self.enqueue(job);
         self.await_jobs();
     }

@@ -1,4 +1,5 @@
 //! Runs the jobs that ordered commits left behind: one owner's in order, and owners side by side.
+//! A queue of jobs that [run apart](crate::Job::RUNS_APART) counts here as an owner of its own.
 //!
 //! A job stays in its table until a later commit deletes it, so a new leader finds it again.
 

@@ -24,6 +24,7 @@ use super::{
     jobs::Jobs,
     outbox::Outbox,
     pipeline::{Consequences, Owed, Pipeline, Prepared},
+    serve::overloaded,
     turns::{Task, Turns},
 };
 use crate::{
@@ -49,14 +50,20 @@ type Stumble = &'static str;
 struct Decided {
     task: Task,
     memo: Memo,
-    /// `None` if a quick run needs time.
-    outcome: Option<Outcome>,
+    /// An error if a quick run needs time, with its payer if it named one.
+    outcome: Result<Outcome, Option<Arc<str>>>,
 }
 
 struct Outcome {
     commit: Option<Prepared>,
-    starts_jobs: bool,
+    queues: Vec<Arc<str>>,
     reply: Result<Reply>,
+}
+
+impl Outcome {
+    fn reply(reply: Result<Reply>) -> Self {
+        Self { commit: None, queues: Vec::new(), reply }
+    }
 }
 
 pub(super) struct Leader<'a> {
@@ -102,9 +109,8 @@ impl<'a> Leader<'a> {
             let summary = COMMITS.get(&rows, commit).expect("unrecorded commits are recent");
             (summary.record(hosted.id, commit), None)
         }));
-        let with_jobs = JOBS.scan(&rows, ()).map(|row| row.key.0).dedup();
-        let owed =
-            with_jobs.map(|owner| Owed { owner: owner.into(), starts_jobs: true, reply: None });
+        let with_jobs = JOBS.scan(&rows, ()).map(|row| Arc::<str>::from(row.key.0)).dedup();
+        let owed = with_jobs.map(|owner| Owed { queues: vec![owner.clone()], owner, reply: None });
         Self {
             store,
             hosted,
@@ -176,16 +182,22 @@ impl<'a> Leader<'a> {
     }
 
     fn conclude(&mut self, Decided { task, memo, outcome }: Decided) {
-        let Some(Outcome { commit, starts_jobs, reply }) = outcome else {
-            let rows = self.rows(&task.owner);
-            let slowly = move || decide(task, rows, Pace::Slow, memo);
-            return self.deciding_slowly.push(self.store.0.threads.at_low_priority(slowly).boxed());
+        let Outcome { commit, queues, reply } = match outcome {
+            Ok(outcome) => outcome,
+            Err(payer) => match self.store.0.threads.deciding.admit(payer) {
+                Some(place) => {
+                    let rows = self.rows(&task.owner);
+                    let slowly = place.run(move || decide(task, rows, Pace::Slow, memo));
+                    return self.deciding_slowly.push(slowly.boxed());
+                }
+                None => Outcome::reply(Err(overloaded())),
+            },
         };
         self.memos.keep(&task.owner, memo);
         if !commit.as_ref().is_some_and(Prepared::is_large) {
             self.turns.end(&task.owner);
         }
-        let owed = Owed { owner: task.owner, starts_jobs, reply: Some((task.caller, reply)) };
+        let owed = Owed { owner: task.owner, queues, reply: Some((task.caller, reply)) };
         match commit {
             Some(mut commit) => {
                 if commit.keeps_undo {
@@ -245,7 +257,8 @@ impl<'a> Leader<'a> {
                 Some((caller, reply)) => drop(caller.send(reply.map(|reply| reply.encoded))),
                 None => {}
             }
-            if owed.starts_jobs || held.is_some() {
+            owed.queues.into_iter().for_each(|queue| self.jobs.wake(queue, None));
+            if held.is_some() {
                 self.jobs.wake(owed.owner, held);
             }
         }
@@ -253,7 +266,7 @@ impl<'a> Leader<'a> {
 
     fn forget_jobs(&mut self, owner: Arc<str>, changes: Vec<Change>) {
         if !changes.is_empty() {
-            let owed = Owed { owner, starts_jobs: false, reply: None };
+            let owed = Owed { owner, queues: Vec::new(), reply: None };
             self.pipeline.seal(Prepared::whole(Draft::silent(changes), None), owed);
         }
     }
@@ -268,24 +281,23 @@ async fn until(instant: Option<Instant>) {
 
 fn decide(task: Task, rows: Rows, pace: Pace, memo: Memo) -> Decided {
     if let Some(reply) = REPLIES.get(&rows, task.request) {
-        let outcome = Some(Outcome { commit: None, starts_jobs: false, reply });
-        return Decided { task, memo, outcome };
+        return Decided { task, memo, outcome: Ok(Outcome::reply(reply)) };
     }
     let kept_for = (!task.tells_repeats).then_some(task.request);
     let answer = |txn: &mut Txn| txn.answer(kept_for, &task.decide);
     let (verdict, memo) = Txn::run(rows, task.owner.clone(), pace, memo, answer);
     let outcome = match verdict {
-        Verdict::NeedsTime => None,
+        Verdict::NeedsTime(payer) => Err(payer),
         Verdict::Reply(reply) => {
             let is_final = reply.as_ref().err().is_none_or(Error::is_refusal);
             let commit = (task.settles && is_final).then(|| {
                 let kept = REPLIES.change(task.request, Some(&reply));
                 Prepared::whole(Draft::silent(vec![kept]), Some(task.request)).cut_if_large()
             });
-            Some(Outcome { commit, starts_jobs: false, reply })
+            Ok(Outcome { commit, ..Outcome::reply(reply) })
         }
-        Verdict::Commit(draft, reply) => Some(Outcome {
-            starts_jobs: draft.has_jobs,
+        Verdict::Commit(mut draft, reply) => Ok(Outcome {
+            queues: std::mem::take(&mut draft.queues),
             commit: Some(Prepared::whole(draft, kept_for).cut_if_large()),
             reply: Ok(reply),
         }),

@@ -8,7 +8,7 @@ use halyard_replica::{Batch, Machine, Slice, View};
 use tokio::sync::watch;
 
 use crate::{
-    Rows, THIS_COMMIT,
+    Rows, THIS_COMMIT, expiry,
     ledger::{COMMITS, Entry, HEAD, Head, Target},
     positions,
     rows::{Applied, Overlay, Scan, Stamped, Written, bounds, unstamp},
@@ -53,7 +53,12 @@ impl Machine for Ledger {
     }
 
     fn apply(&mut self, _term: u64, entry: Entry, batch: &mut Batch) -> io::Result<bool> {
-        Ok(self.head.apply(entry, batch))
+        let before = self.head.commit;
+        let is_accepted = self.head.apply(entry, batch);
+        if let Some(rows) = expiry::due(before, self.head.commit) {
+            batch.expire(rows);
+        }
+        Ok(is_accepted)
     }
 
     fn applied(&mut self, _: &View) {

@@ -10,6 +10,7 @@
 
 mod audit;
 mod bodies;
+mod deciding;
 mod hosting;
 mod in_place;
 mod jobs;

@@ -20,7 +20,8 @@ use crate::{
 /// What is owed once a commit, and so every earlier one, has a position.
 pub struct Owed {
     pub owner: Arc<str>,
-    pub starts_jobs: bool,
+    /// The queues that have new jobs.
+    pub queues: Vec<Arc<str>>,
     pub reply: Option<(Caller, Result<Reply>)>,
 }
 
@@ -176,18 +177,13 @@ impl Pipeline {
 
 #[cfg(test)]
 mod tests {
-    use bytes::Bytes;
-
     use super::*;
-    use crate::{
-        Rows, THIS_COMMIT, Table,
-        ledger::{COMMITS, COMMITS_KEPT, REPLIES},
-    };
+    use crate::{Rows, THIS_COMMIT, Table};
 
     const ROW: Table<u8, u8> = Table::new(250);
 
     fn nothing_owed() -> Owed {
-        Owed { owner: "owner".into(), starts_jobs: false, reply: None }
+        Owed { owner: "owner".into(), queues: Vec::new(), reply: None }
     }
 
     fn decide(pipeline: &mut Pipeline, value: u8) -> (Entry, Consequences) {
@@ -245,25 +241,6 @@ mod tests {
             head.apply(pipeline.take_entry().0, &mut applied);
         }
         assert!(FLAG.contains(&Rows::new(Arc::new(applied), Overlay::new(), THIS_COMMIT), 0_u8));
-    }
-
-    #[test]
-    fn a_commits_body_and_reply_expire_together() {
-        let (mut head, mut applied) = (Head::default(), Overlay::new());
-        let reply = Reply { encoded: Bytes::new(), awaits_jobs: false };
-        let draft = Draft::silent(vec![REPLIES.change(7_u128, Some(&Ok(reply)))]);
-        let mut pipeline = Pipeline::new(PartitionId(0), head, vec![]);
-        pipeline.seal(Prepared::whole(draft, Some(7)), nothing_owed());
-        head.apply(pipeline.take_entry().0, &mut applied);
-
-        head.commit = CommitNo(COMMITS_KEPT - 1);
-        pipeline.head = head;
-        for kept in [true, false] {
-            head.apply(decide(&mut pipeline, 0).0, &mut applied);
-            let rows = Rows::new(Arc::new(applied.clone()), Overlay::new(), THIS_COMMIT);
-            assert_eq!(COMMITS.contains(&rows, CommitNo(1)), kept);
-            assert_eq!(REPLIES.contains(&rows, 7_u128), kept);
-        }
     }
 
     #[test]

@@ -3,10 +3,9 @@
 use std::{num::NonZero, sync::Arc};
 
 use halyard_model::{Error, Result};
-use halyard_replica::lower_priority;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::Semaphore;
 
-use super::{in_place::InPlace, serve::overloaded};
+use super::{deciding::Deciding, in_place::InPlace, serve::overloaded};
 
 const READS_WAITING_MAX: usize = 16_384;
 /// Several even on one core, so that a long piece of work does not hold up a short one.
@@ -22,7 +21,7 @@ pub struct Threads {
     pub batches: Readers,
     /// Apart from queries, so that delivery never waits behind a row of large reads.
     pub bodies: Readers,
-    deciding: Arc<Semaphore>,
+    pub deciding: Deciding,
 }
 
 pub struct Readers {
@@ -45,7 +44,7 @@ impl Default for Threads {
             long_queries: readers(cores.div_ceil(CORES_PER_LONG_QUERY)),
             batches: readers(cores.max(BATCH_THREADS_MIN)),
             bodies: readers(threads),
-            deciding: Arc::new(Semaphore::new(threads)),
+            deciding: Deciding::new(threads),
         }
     }
 }
@@ -69,25 +68,5 @@ impl Readers {
         // The thread is taken until the work ends, even if its caller goes away.
         let done = tokio::task::spawn_blocking(move || (work(), drop(running)).0);
         done.await.map_err(Error::unavailable)?
-    }
-}
-
-impl Threads {
-    /// Runs `work` on a thread of its own, because a lowered priority cannot be raised again.
-    pub fn at_low_priority<T: Send + 'static, W: FnOnce() -> T + Send + 'static>(
-        &self,
-        work: W,
-    ) -> impl Future<Output = T> + use<T, W> {
-        let deciding = self.deciding.clone();
-        async move {
-            let running = deciding.acquire_owned().await;
-            let (done, result) = oneshot::channel();
-            std::thread::spawn(move || {
-                lower_priority();
-                drop(done.send(work()));
-                drop(running);
-            });
-            result.await.expect("a slow command does not panic")
-        }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::{
     marker::PhantomData,
-    ops::{Bound, RangeBounds},
+    ops::{Bound, Range, RangeBounds},
 };
 
 use bytes::{Bytes, BytesMut};
@@ -173,6 +173,11 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
     ) -> Option<(CommitNo, V)> {
         let (commit, value) = get(&self.encode(&key).bytes)?;
         Some((commit, decode(&value)))
+    }
+
+    /// A range of keys as they are stored.
+    pub(crate) fn keys(&self, range: Range<K>) -> Range<Vec<u8>> {
+        self.encode(&range.start).bytes.to_vec()..self.encode(&range.end).bytes.to_vec()
     }
 
     pub(crate) fn change(&self, key: impl AsKey<Key = K>, value: Option<&V>) -> Change {

@@ -1,5 +1,7 @@
 //! The smallest application that uses every part of a partition.
 
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
 use halyard_cluster::Cluster;
 use halyard_model::{AccountChange, Error, Result};
 use halyard_partition::{Builder, Job, Rows, THIS_COMMIT, Table, Txn, Versioned, View};
@@ -27,6 +29,8 @@ pub struct Add {
     /// Another counter, which a job then adds to.
     pub then: Option<OwnedUserId>,
     pub awaited: bool,
+    /// Leaves a job that never ends, before any other.
+    pub stuck: bool,
 }
 request!(Command Add by counter -> u64);
 
@@ -44,6 +48,7 @@ pub fn add(name: &str) -> Add {
         idle: false,
         then: None,
         awaited: false,
+        stuck: false,
     }
 }
 
@@ -61,7 +66,22 @@ impl Job for AddLater {
     const NAME: &'static str = "AddLater";
 }
 
+#[derive(Clone, Serialize, Deserialize)]
+struct Stuck;
+
+impl Job for Stuck {
+    const NAME: &'static str = "Stuck";
+    const RUNS_APART: bool = true;
+}
+
+/// How often that job has been started.
+pub static STUCK: AtomicUsize = AtomicUsize::new(0);
+
 pub fn register(builder: &mut Builder) {
+    builder.job(|_, Stuck| {
+        STUCK.fetch_add(1, SeqCst);
+        std::future::pending()
+    });
     builder.command(decide).query(count).job(|cluster: Cluster, AddLater(other)| async move {
         cluster.write(add(other.localpart())).await.map(drop)
     });
@@ -85,6 +105,9 @@ fn decide(txn: &mut Txn, add: Add) -> Result<u64> {
         BALLAST.put(txn, (&add.counter, THIS_COMMIT, row), &"ballast ".repeat(25));
     }
     txn.publish_account(&add.counter, AccountChange::SessionEnded(count.to_string().into()));
+    if add.stuck {
+        txn.enqueue(&Stuck);
+    }
     match add.then.map(AddLater) {
         Some(job) if add.awaited => txn.enqueue_awaited(&job),
         Some(job) => txn.enqueue(&job),

@@ -186,3 +186,12 @@ async fn a_crash_at_each_step_of_a_large_commit_leaves_all_of_it_once() {
         rig.reaches(step, 1).await;
     }
 }
+
+#[tokio::test]
+async fn a_stuck_job_that_runs_apart_holds_up_no_other() {
+    let (_shared, rig) = (PROCESS.read().await, Rig::start().await);
+    rig.insist(1, Add { stuck: true, ..add("ann") }).await;
+    rig.insist(2, Add { then: Some(counter("bob")), awaited: true, ..add("ann") }).await;
+    assert_eq!(rig.insist(3, add("bob")).await.1, 2);
+    assert!(counters::STUCK.load(std::sync::atomic::Ordering::SeqCst) > 0);
+}
