@@ -57,6 +57,8 @@ impl Job for AnnounceSignature {
 
 impl Job for AnnounceProfile {
     const NAME: &'static str = "AnnounceProfile";
+    /// One busy room may hold it up for long, and new keys must not wait for that.
+    const RUNS_APART: bool = true;
 }
 
 impl Job for LeaveRooms {

@@ -1,7 +1,7 @@
 //! A device exists exactly as long as it has a session. Its keys and inbox go when it does.
 
 use halyard_model::{AccountChange, Error, Result};
-use halyard_partition::{Builder, Rows, Table, Txn};
+use halyard_partition::{Builder, Rows, Txn};
 use halyard_protocol::accounts::{
     DeleteDevices, DeviceInfo, Devices, ListDevices, Login, RenameDevice,
 };
@@ -10,11 +10,8 @@ use ruma::{DeviceId, OwnedDeviceId, UserId};
 use crate::{
     accounts::require_unchanged,
     device_keys, inbox, pre_keys,
-    tables::{DEVICES, DeviceRow, KEY_COUNTS, SESSIONS},
+    tables::{DEVICE_LISTS, DEVICES, DeviceRow, KEY_COUNTS, SESSIONS},
 };
-
-/// The ids of all of a user's devices, which spares a command a scan. Not every user has a row.
-const DEVICE_LISTS: Table<ruma::OwnedUserId, Vec<OwnedDeviceId>> = Table::new(119);
 
 const MAX_DEVICES: usize = 1000;
 const LISTED_DEVICES_MAX: usize = 16;

@@ -21,6 +21,8 @@ pub const ACCOUNTS: Table<User, AccountRow> = Table::new(112).undoable();
 /// The hash of each device's access token.
 pub const SESSIONS: Recent<(User, Device), [u8; 32]> = Recent::new(113).undoable();
 pub const DEVICES: Table<(User, Device), DeviceRow> = Table::new(114).undoable();
+/// The ids of all of a user's devices, which spares a command a scan. Not every user has a row.
+pub const DEVICE_LISTS: Table<User, Vec<Device>> = Table::new(119);
 /// Written by each change of profile, for the sake of the row's commit.
 pub const PROFILE_CHANGES: Table<User, ()> = Table::new(115).undoable();
 

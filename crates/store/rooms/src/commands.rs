@@ -21,9 +21,7 @@ const MAX_QUICK_DRAFTS: usize = 16;
 
 pub fn create_room(server: &Server, txn: &mut Txn, command: CreateRoom) -> Result<()> {
     let CreateRoom { room, version, create, drafts } = command;
-    if drafts.len() > MAX_QUICK_DRAFTS {
-        txn.need_time()?;
-    }
+    need_time_if_many(txn, &drafts)?;
     creation::require_not_abandoned(txn, &room)?;
     let mut own =
         drafts.iter().filter(|draft| draft.state_key.as_deref() == Some(draft.sender.as_str()));
@@ -66,8 +64,13 @@ pub fn send_event(server: &Server, txn: &mut Txn, command: SendEvent) -> Result<
 
 pub fn send_events(server: &Server, txn: &mut Txn, command: SendEvents) -> Result<()> {
     let SendEvents { room, drafts } = command;
-    let mut turn = draft_turn(server, txn, &room, drafts.len() > MAX_QUICK_DRAFTS)?;
+    need_time_if_many(txn, &drafts)?;
+    let mut turn = draft_turn(server, txn, &room, false)?;
     turn.run(|graph| send_all(graph, &drafts))
+}
+
+fn need_time_if_many(txn: &mut Txn, drafts: &[Draft]) -> Result<()> {
+    drafts.get(MAX_QUICK_DRAFTS).map_or(Ok(()), |draft| txn.need_time_for(&draft.sender))
 }
 
 fn send_all(graph: &mut Graph, drafts: &[Draft]) -> Result<()> {
