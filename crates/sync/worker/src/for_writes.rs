@@ -13,7 +13,7 @@ use halyard_protocol::{
 };
 use ruma::{EventId, RoomId, UserId};
 
-use crate::{Backend, Worker, room::Room};
+use crate::{Backend, Worker, cache::room::Room};
 
 impl<B: Backend> Worker<B> {
     pub async fn is_joined(&self, user: &UserId, room: &RoomId) -> Result<bool> {

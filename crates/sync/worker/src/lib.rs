@@ -6,39 +6,22 @@
 //! and for no others.
 //!
 //! Locks are taken in the order user, directory, room, and none is held across an await.
+//!
+//! Imports go one way: `answer` and `follow` use `load`, and all three use `cache`.
 
-mod account;
-mod attempt;
+mod answer;
 mod backend;
-mod batches;
-mod catch_up;
-mod counting;
-mod crowd;
-mod directory;
-mod elsewhere;
-mod filters;
+mod cache;
 mod follow;
 mod for_writes;
-mod gather;
 mod load;
-mod memberships;
-mod memo;
 mod offload;
-mod past;
-mod pending;
-mod poll;
 mod published;
-mod recent;
-mod room;
-mod rosters;
-mod sweep;
-mod typing;
-mod user;
-mod view;
-mod wake;
+mod shared;
 mod worker;
 
+pub use answer::poll::SyncParams;
 pub use backend::{Backend, Live, Wants};
 pub use halyard_answer::{Body, Dialect};
-pub use poll::SyncParams;
-pub use worker::{Config, Device, Worker};
+pub use shared::Config;
+pub use worker::{Device, Worker};

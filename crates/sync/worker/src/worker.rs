@@ -1,63 +1,21 @@
-//! The worker's public face, and the state that its tasks share.
+//! The worker's public face.
 
-use std::{
-    pin::Pin,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
-    },
-};
+use std::{pin::Pin, sync::Arc};
 
 use futures::{Stream, stream};
 use halyard_answer::{Body, DeviceLists, Since, Tokens};
 use halyard_cluster::{Cluster, Feed, Update};
-use halyard_model::{AccessToken, AccountData, Error, Frontier, Position, Result};
-use halyard_protocol::{
-    Owned, Query,
-    accounts::ReadAccountData,
-    history::{LocateMember, MemberRoom},
-};
-use metrics::{Counter, Gauge, Histogram, counter, gauge, histogram};
-use parking_lot::RwLock;
-use ruma::{OwnedDeviceId, OwnedRoomId, OwnedUserId, UserId};
-use tokio::sync::{Notify, Semaphore};
+use halyard_model::{AccessToken, Frontier, Result};
+use halyard_protocol::history::{LocateMember, MemberRoom};
+use ruma::{OwnedDeviceId, OwnedUserId, UserId};
 
 use crate::{
-    Backend, Live, SyncParams, attempt,
-    catch_up::CATCH_UPS_AT_ONCE,
-    directory::Directory,
-    follow,
-    load::{self, Loader},
-    memo::Memo,
-    poll::Poll,
-    published::Published,
-    rosters, sweep,
-    user::{Halt, User},
-    view::View,
-    wake::Waker,
+    Backend, Config, Live, SyncParams,
+    answer::{attempt, poll::Poll, view::View},
+    cache::user::Halt,
+    follow, load,
+    shared::Shared,
 };
-
-pub(crate) const BUSY: Error = Error::Overloaded { retry_after_ms: 1000 };
-const ACKNOWLEDGEMENTS_IN_FLIGHT: usize = 1024;
-
-#[derive(Clone)]
-pub struct Config {
-    tokens: Tokens,
-    /// Requests of further users are refused until idle ones have been dropped.
-    pub most_users: usize,
-    /// For the rooms' recent commits.
-    pub recent_bytes: usize,
-    /// For what was read from the store.
-    pub memo_bytes: u64,
-}
-
-impl Config {
-    /// Sized for a node with 4 GiB.
-    pub fn new(cluster_secret: &[u8; 32]) -> Self {
-        let tokens = Tokens::new(cluster_secret);
-        Self { tokens, most_users: 250_000, recent_bytes: 256 << 20, memo_bytes: 512 << 20 }
-    }
-}
 
 /// Whose access token it is.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -72,35 +30,6 @@ impl<B> Clone for Worker<B> {
     fn clone(&self) -> Self {
         Self(self.0.clone())
     }
-}
-
-pub(crate) struct Shared<B> {
-    pub backend: B,
-    pub config: Config,
-    pub directory: RwLock<Directory>,
-    pub published: Published,
-    /// What the backend last said.
-    pub is_stalled: AtomicBool,
-    pub waker: Waker,
-    pub memo: Memo,
-    pub sweeps: AtomicU64,
-    pub acknowledgements: Arc<Semaphore>,
-    pub catch_ups: Semaphore,
-    pub counters: Counters,
-    /// By partition.
-    pub loaders: Vec<Loader>,
-    pub rosters_fetched: Notify,
-}
-
-/// The metrics of busy paths, which are looked up once.
-pub(crate) struct Counters {
-    pub answers: Counter,
-    pub bodies: Counter,
-    pub carried_bodies: Counter,
-    pub store_reads: Counter,
-    pub parked: Gauge,
-    /// From hearing of a batch of records to waking those whom its bodies concern.
-    pub wake: Histogram,
 }
 
 impl Worker {
@@ -132,36 +61,9 @@ impl<B: Backend> Worker<B> {
         updates: impl Stream<Item = Update> + Send + 'static,
         config: Config,
     ) -> Self {
-        let (loaders, unserved): (_, Vec<_>) =
-            frontier.map.partition_ids().map(Loader::new).unzip();
-        let (waker, delayed_wakes) = Waker::new();
-        let shared = Arc::new(Shared {
-            directory: RwLock::new(Directory::new(frontier.clone(), backend.wants())),
-            backend,
-            published: Published::new(frontier),
-            is_stalled: AtomicBool::new(false),
-            waker,
-            memo: Memo::new(config.memo_bytes),
-            config,
-            sweeps: AtomicU64::new(0),
-            acknowledgements: Arc::new(Semaphore::new(ACKNOWLEDGEMENTS_IN_FLIGHT)),
-            catch_ups: Semaphore::new(CATCH_UPS_AT_ONCE),
-            counters: Counters {
-                answers: counter!("halyard_sync_answers_total"),
-                bodies: counter!("halyard_sync_bodies_fetched_total"),
-                carried_bodies: counter!("halyard_sync_bodies_carried_total"),
-                store_reads: counter!("halyard_sync_store_reads_total"),
-                parked: gauge!("halyard_sync_parked_polls"),
-                wake: histogram!("halyard_sync_wake_seconds"),
-            },
-            loaders,
-            rosters_fetched: Notify::new(),
-        });
-        unserved.into_iter().for_each(|queues| queues.serve(&shared));
-        shared.backend.run(rosters::fetch_missing(shared.clone()));
-        shared.backend.run(follow::follow(shared.clone(), updates));
-        shared.backend.run(sweep::keep_house(shared.clone()));
-        shared.backend.run(delayed_wakes);
+        let (shared, unserved) = Shared::new(backend, frontier, config);
+        load::start(&shared, unserved);
+        follow::start(&shared, updates);
         Self(shared)
     }
 
@@ -188,7 +90,7 @@ impl<B: Backend> Worker<B> {
 
     /// For a device that has been answered to wait on, before its next request is read.
     pub async fn give_way(&self) {
-        self.0.waker.crowds.give_way().await;
+        self.0.crowds.give_way().await;
     }
 
     /// Answers `/sync`, waiting for something to say until `patience` ends.
@@ -246,68 +148,5 @@ async fn reloading<T, Attempt: Future<Output = Result<T, Halt>>>(
             Err(Halt::Failed(error)) => return Err(error),
             Err(Halt::Reload) => {}
         }
-    }
-}
-
-impl<B: Backend> Shared<B> {
-    pub fn tokens(&self) -> &Tokens {
-        &self.config.tokens
-    }
-
-    async fn pass_fence(&self) -> Result<()> {
-        self.published.pass(&self.backend, self.published.ticket()).await
-    }
-
-    /// The user, and a published frontier with everything that was ordered before this call.
-    pub async fn fenced(self: &Arc<Self>, user: &UserId) -> Result<(Arc<User>, Arc<Frontier>)> {
-        self.pass_fence().await?;
-        Ok((self.user(user)?, self.published.now().clone()))
-    }
-
-    /// Starts to follow and load the user's account, if they are not here yet.
-    pub fn user(self: &Arc<Self>, id: &UserId) -> Result<Arc<User>> {
-        let known = self.directory.read().user(id);
-        let user = known.map_or_else(|| self.admit(id), Ok)?;
-        user.last_used.store(self.sweeps.load(Relaxed), Relaxed);
-        Ok(user)
-    }
-
-    fn admit(self: &Arc<Self>, id: &UserId) -> Result<Arc<User>> {
-        let mut directory = self.directory.write();
-        if let Some(user) = directory.user(id) {
-            return Ok(user);
-        }
-        if directory.users.count() >= self.config.most_users {
-            return Err(BUSY);
-        }
-        let user = User::new(id.to_owned());
-        directory.users.insert(id.as_str(), user.clone());
-        drop(directory);
-        tokio::spawn(load::account(self.clone(), user.clone()));
-        Ok(user)
-    }
-
-    pub fn follow_rooms(self: &Arc<Self>, user: &Arc<User>) {
-        if user.subscribe_to_rooms() {
-            tokio::spawn(load::rooms(self.clone(), user.clone()));
-        }
-    }
-
-    pub async fn read<Q: Query + Owned>(&self, frontier: &Frontier, query: Q) -> Result<Q::Reply> {
-        self.counters.store_reads.increment(1);
-        self.backend.read(frontier, frontier.map.partition_of(query.owner()), query).await
-    }
-
-    /// The store's account data that was last written after `after`.
-    pub async fn account_data(
-        &self,
-        frontier: &Frontier,
-        user: &User,
-        after: Position,
-        room: Option<OwnedRoomId>,
-    ) -> Result<Vec<AccountData>> {
-        let data =
-            self.read(frontier, ReadAccountData { user: user.id.clone(), after, room }).await?;
-        Ok(data.into_iter().map(|data| data.value).collect())
     }
 }

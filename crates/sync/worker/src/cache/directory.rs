@@ -12,8 +12,7 @@ use ruma::{RoomId, UserId};
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
-use crate::{
-    Wants,
+use super::{
     counting::Counted,
     recent::Recent,
     room::{Follower, Room},
@@ -21,6 +20,7 @@ use crate::{
     typing::Typists,
     user::User,
 };
+use crate::Wants;
 
 /// At 25,000 records/s, a load of 100 ms finds one room in a hundred touched by another's record.
 const TOUCH_BUCKETS: usize = 1 << 18;

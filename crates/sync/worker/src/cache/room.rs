@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use ruma::{OwnedRoomId, UserId};
 use tokio::{sync::Notify, time::Instant};
 
-use crate::{
+use super::{
     counting::{Countable, Counted},
     pending::{Arrival, Pending},
     recent::Recent,

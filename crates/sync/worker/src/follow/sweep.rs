@@ -11,7 +11,7 @@ use halyard_model::{Position, Record, Role, Shard};
 use rustc_hash::FxHashSet;
 use tokio::{task::consume_budget, time::sleep};
 
-use crate::{Backend, user::Halt, worker::Shared};
+use crate::{Backend, cache::user::Halt, shared::Shared};
 
 /// Long enough that another request's fence often does the job.
 const FENCE_DELAY: Duration = Duration::from_millis(10);
@@ -50,7 +50,7 @@ async fn watch_for_stalls<B: Backend>(shared: &Shared<B>) {
         let was_stalled = shared.is_stalled.swap(is_stalled, Relaxed);
         if is_stalled && !was_stalled {
             let users = shared.directory.read().users.iter().cloned().collect();
-            shared.waker.crowds.wake(users);
+            shared.crowds.wake(users);
         }
     }
 }

@@ -5,8 +5,6 @@ use std::{collections::VecDeque, sync::Arc};
 use halyard_answer::Prepared;
 use halyard_model::{AccountCommit, Position, RoomCommit};
 
-use crate::wake::News;
-
 /// How a fetch ended. Hints collide, so a body may turn out to be someone else's.
 #[derive(Clone)]
 pub enum Arrival {
@@ -15,6 +13,14 @@ pub enum Arrival {
     Silent,
     /// No replica gave the body. Whatever it might have changed must be read again.
     Lost,
+}
+
+/// What a room has to tell, the more urgent first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum News {
+    Events,
+    /// Only typing or receipts.
+    Signals,
 }
 
 impl Arrival {

@@ -2,12 +2,10 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use halyard_answer::{DeviceTag, Settings, SyncToken};
+use halyard_answer::{DeviceTag, Filter, Settings, SyncToken};
 use halyard_model::{AccountChange, AccountData, KeyCounts, Position, Session, ToDeviceMessage};
 use halyard_protocol::{At, accounts};
 use ruma::{DeviceId, OwnedDeviceId, UserId};
-
-use crate::filters::NamedFilter;
 
 const DATA_KEPT: usize = 8;
 const MESSAGES_KEPT: usize = 32;
@@ -30,6 +28,14 @@ pub struct DeviceState {
     pub inbox: Inbox,
     /// The one that it last asked for.
     filter: Option<Arc<NamedFilter>>,
+}
+
+pub struct NamedFilter {
+    /// A stored filter's id, or a filter's JSON.
+    pub name: Option<Box<str>>,
+    pub filter: Filter,
+    /// Roughly the memory that it takes.
+    pub weight: usize,
 }
 
 /// A device's to-device messages.

@@ -16,14 +16,14 @@ use halyard_protocol::{
 };
 use ruma::{DeviceId, OwnedDeviceId};
 
+use super::{poll::Poll, view::View};
 use crate::{
     Backend,
-    account::{Account, DeviceState, Owed},
-    filters::NamedFilter,
-    poll::Poll,
-    user::{Halt, User},
-    view::View,
-    worker::Shared,
+    cache::{
+        account::{Account, DeviceState, NamedFilter, Owed},
+        user::{Halt, User},
+    },
+    shared::Shared,
 };
 
 const TO_DEVICE_PER_ANSWER: u32 = 100;

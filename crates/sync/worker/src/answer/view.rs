@@ -18,20 +18,21 @@ use halyard_protocol::{
 };
 use ruma::{OwnedRoomId, OwnedUserId, RoomId, UserId};
 
+use super::{elsewhere::Elsewhere, gather::Gathering};
 use crate::{
     Backend,
-    counting::Counted,
-    elsewhere::Elsewhere,
-    gather::Gathering,
-    memberships::{OwnRoom, Standing},
-    memo::{Fact, Key, SMALL_ITEM},
+    cache::{
+        counting::Counted,
+        memberships::{OwnRoom, Standing},
+        memo::{Fact, Key, SMALL_ITEM},
+        past::{Past, widen},
+        recent::{Recent, Versions},
+        room::Glance,
+        typing::Typist,
+        user::User,
+    },
     offload::off_thread_if_long,
-    past::{Past, widen},
-    recent::{Recent, Versions},
-    room::Glance,
-    typing::Typist,
-    user::User,
-    worker::Shared,
+    shared::Shared,
 };
 
 pub struct View<'a, B> {

@@ -12,7 +12,7 @@ use quick_cache::{
     sync::{Cache, DefaultLifecycle},
 };
 
-use crate::past::Span;
+use super::past::Span;
 
 /// Roughly the memory that a receipt or an id in a list takes.
 pub const SMALL_ITEM: usize = 200;

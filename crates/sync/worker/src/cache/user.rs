@@ -16,7 +16,7 @@ use parking_lot::{Mutex, RwLock};
 use ruma::OwnedUserId;
 use tokio::sync::Notify;
 
-use crate::{
+use super::{
     account::Account,
     directory::Directory,
     memberships::Memberships,

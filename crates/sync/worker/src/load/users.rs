@@ -2,36 +2,73 @@
 //!
 //! The user must already be subscribed to the part, so that the load is as of a later position.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use futures::future::try_join_all;
-use halyard_model::{Error, PartitionId, Position, Result};
+use halyard_model::{AccountData, Error, Frontier, PartitionId, Position, Result};
 use halyard_protocol::{
     At,
-    accounts::{Account, LoadAccounts},
+    accounts::{LoadAccounts, ReadAccountData},
     history::{MemberRoom, RoomsOf},
 };
-use ruma::UserId;
+use ruma::{OwnedRoomId, UserId};
 
 use crate::{
     Backend,
-    batches::{Batches, Waiting},
-    user::{Halt, User},
-    worker::Shared,
+    cache::{
+        misses::{BUSY, Unserved},
+        user::{Halt, User},
+    },
+    shared::Shared,
 };
 
-/// One partition's queues.
-pub struct Loader {
-    accounts: Batches<Option<Account>>,
-    rooms: Batches<Vec<MemberRoom>>,
-}
+impl<B: Backend> Shared<B> {
+    /// The user, and a published frontier with everything that was ordered before this call.
+    pub async fn fenced(self: &Arc<Self>, user: &UserId) -> Result<(Arc<User>, Arc<Frontier>)> {
+        self.pass_fence().await?;
+        Ok((self.user(user)?, self.published.now().clone()))
+    }
 
-pub struct Unserved(PartitionId, Waiting<Option<Account>>, Waiting<Vec<MemberRoom>>);
+    /// Starts to follow and load the user's account, if they are not here yet.
+    pub fn user(self: &Arc<Self>, id: &UserId) -> Result<Arc<User>> {
+        let known = self.directory.read().user(id);
+        let user = known.map_or_else(|| self.admit(id), Ok)?;
+        user.last_used.store(self.sweeps.load(Relaxed), Relaxed);
+        Ok(user)
+    }
 
-impl Loader {
-    pub fn new(partition: PartitionId) -> (Self, Unserved) {
-        let ((accounts, for_accounts), (rooms, for_rooms)) = (Batches::new(), Batches::new());
-        (Self { accounts, rooms }, Unserved(partition, for_accounts, for_rooms))
+    fn admit(self: &Arc<Self>, id: &UserId) -> Result<Arc<User>> {
+        let mut directory = self.directory.write();
+        if let Some(user) = directory.user(id) {
+            return Ok(user);
+        }
+        if directory.users.count() >= self.config.most_users {
+            return Err(BUSY);
+        }
+        let user = User::new(id.to_owned());
+        directory.users.insert(id.as_str(), user.clone());
+        drop(directory);
+        tokio::spawn(account(self.clone(), user.clone()));
+        Ok(user)
+    }
+
+    pub fn follow_rooms(self: &Arc<Self>, user: &Arc<User>) {
+        if user.subscribe_to_rooms() {
+            tokio::spawn(rooms(self.clone(), user.clone()));
+        }
+    }
+
+    /// The store's account data that was last written after `after`.
+    pub async fn account_data(
+        &self,
+        frontier: &Frontier,
+        user: &User,
+        after: Position,
+        room: Option<OwnedRoomId>,
+    ) -> Result<Vec<AccountData>> {
+        let data =
+            self.read(frontier, ReadAccountData { user: user.id.clone(), after, room }).await?;
+        Ok(data.into_iter().map(|data| data.value).collect())
     }
 }
 
@@ -43,10 +80,10 @@ impl Unserved {
     }
 }
 
-pub async fn account<B>(shared: Arc<Shared<B>>, user: Arc<User>) {
+async fn account<B>(shared: Arc<Shared<B>>, user: Arc<User>) {
     metrics::counter!("halyard_sync_loads_total", "part" => "account").increment(1);
     let partition = shared.published.now().map.partition_of(user.id.as_str());
-    match shared.loaders[usize::from(partition.0)].accounts.ask(user.id.clone()).await {
+    match shared.misses[usize::from(partition.0)].accounts.ask(user.id.clone()).await {
         // An account that does not exist yet may do so by the time that a request's fence passes.
         Ok(At { position, value }) => {
             user.load_account(&shared.directory, At { position, value: value.unwrap_or_default() });
@@ -55,7 +92,7 @@ pub async fn account<B>(shared: Arc<Shared<B>>, user: Arc<User>) {
     }
 }
 
-pub async fn rooms<B>(shared: Arc<Shared<B>>, user: Arc<User>) {
+async fn rooms<B>(shared: Arc<Shared<B>>, user: Arc<User>) {
     metrics::counter!("halyard_sync_loads_total", "part" => "rooms").increment(1);
     match rooms_of(&shared, &user.id).await {
         Ok(rooms) => user.load_rooms(&shared.directory, rooms),
@@ -67,7 +104,7 @@ pub async fn rooms<B>(shared: Arc<Shared<B>>, user: Arc<User>) {
 /// later, as of which the rest of it was read.
 pub async fn rooms_of<B>(shared: &Shared<B>, user: &UserId) -> Result<At<Vec<At<MemberRoom>>>> {
     let (frontier, partitions) = shared.partitions_of(user).await?;
-    let ask = |id: PartitionId| shared.loaders[usize::from(id.0)].rooms.ask(user.to_owned());
+    let ask = |id: PartitionId| shared.misses[usize::from(id.0)].rooms.ask(user.to_owned());
     let replies = try_join_all(partitions.into_iter().map(ask)).await?;
     let rooms = replies.into_iter().flat_map(|reply| cut_back(reply, frontier.position));
     Ok(At { position: frontier.position, value: rooms.collect() })

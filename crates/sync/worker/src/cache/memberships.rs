@@ -12,7 +12,7 @@ use parking_lot::RwLock;
 use ruma::{OwnedRoomId, RoomId};
 use smallvec::SmallVec;
 
-use crate::{
+use super::{
     directory::{Directory, Known},
     room::Room,
     user::User,

@@ -8,15 +8,13 @@ use std::{pin::pin, sync::Arc, time::Duration};
 use halyard_model::{Error, Position};
 use tokio::time::{Instant, timeout};
 
+use super::{attempt::Outcome, poll::Poll};
 use crate::{
     Backend,
-    attempt::Outcome,
-    batches::{PATIENCE, pause_after_failure},
-    poll::Poll,
-    user::{Halt, User},
+    cache::user::{Halt, User},
+    load::{PATIENCE, pause_after_failure},
 };
 
-pub const CATCH_UPS_AT_ONCE: usize = 64;
 /// A huge account, or one that needs a dead partition, goes on without keeping others out.
 const LONGEST_TURN: Duration = Duration::from_secs(1);
 

@@ -15,7 +15,7 @@ use std::{
 
 use tokio::{runtime::Handle, sync::Notify, time::Instant};
 
-use crate::user::User;
+use super::user::User;
 
 /// A mass wake-up gives way to other work after this many users.
 const USERS_PER_TURN: usize = 128;

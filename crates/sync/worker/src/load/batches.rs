@@ -5,49 +5,17 @@
 
 use std::{sync::Arc, time::Duration};
 
-use halyard_model::{Error, PartitionId, Result};
+use halyard_model::PartitionId;
 use halyard_protocol::{At, Query};
 use ruma::OwnedUserId;
-use tokio::{
-    sync::{mpsc, oneshot},
-    time::{Instant, sleep},
-};
+use tokio::time::sleep;
 
-use crate::{
-    Backend,
-    worker::{BUSY, Shared},
-};
+use crate::{Backend, cache::misses::Waiting, shared::Shared};
 
-const MOST_WAITING: usize = 1 << 16;
 const USERS_PER_BATCH: usize = 512;
 /// How long a load is tried. A client that is refused turns to another worker, which must ask the
 /// same stores all over again.
 pub const PATIENCE: Duration = Duration::from_secs(25);
-
-/// Gives a `T` for each user.
-pub struct Batches<T>(mpsc::Sender<Asked<T>>);
-
-pub struct Waiting<T>(mpsc::Receiver<Asked<T>>);
-
-struct Asked<T> {
-    user: OwnedUserId,
-    since: Instant,
-    reply: oneshot::Sender<Result<At<T>>>,
-}
-
-impl<T> Batches<T> {
-    pub fn new() -> (Self, Waiting<T>) {
-        let (queue, waiting) = mpsc::channel(MOST_WAITING);
-        (Self(queue), Waiting(waiting))
-    }
-
-    /// The reply is as of a position that includes every record routed before this call.
-    pub async fn ask(&self, user: OwnedUserId) -> Result<At<T>> {
-        let (reply, replied) = oneshot::channel();
-        self.0.try_send(Asked { user, since: Instant::now(), reply }).map_err(|_| BUSY)?;
-        replied.await.map_err(|_| Error::unavailable("this node is stopping"))?
-    }
-}
 
 impl<T> Waiting<T> {
     pub async fn serve<B: Backend, Q: Query<Reply = Vec<T>>>(

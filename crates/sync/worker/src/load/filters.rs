@@ -6,18 +6,14 @@ use halyard_answer::Filter;
 use halyard_model::{Error, Frontier, Result};
 use halyard_protocol::accounts::ReadFilter;
 
-use crate::{Backend, memo::Key, user::User, worker::Shared};
+use crate::{
+    Backend,
+    cache::{account::NamedFilter, memo::Key, user::User},
+    shared::Shared,
+};
 
 /// For each listed name, wildcard and step of a path.
 const NAME_WEIGHT: usize = 48;
-
-pub struct NamedFilter {
-    /// A stored filter's id, or a filter's JSON.
-    pub name: Option<Box<str>>,
-    pub filter: Filter,
-    /// Roughly the memory that it takes.
-    pub weight: usize,
-}
 
 impl NamedFilter {
     pub async fn get<B: Backend>(

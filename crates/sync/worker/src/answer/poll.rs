@@ -9,17 +9,17 @@ use std::{
     time::Duration,
 };
 
-use halyard_answer::{Body, SyncToken};
+use halyard_answer::{Body, Dialect, SyncToken};
 use halyard_model::{AccessToken, Error, Position, Result};
 use metrics::Gauge;
 use tokio::time::timeout;
 
+use super::attempt::Outcome;
 use crate::{
-    Backend, Dialect,
-    attempt::Outcome,
+    Backend,
+    cache::user::{Halt, User},
     published::Ticket,
-    user::{Halt, User},
-    worker::Shared,
+    shared::Shared,
 };
 
 /// Reads that wait on one another could otherwise outlast any one read's own limit.

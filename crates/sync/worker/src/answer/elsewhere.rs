@@ -15,10 +15,12 @@ use ruma::{OwnedRoomId, OwnedUserId, RoomId};
 
 use crate::{
     Backend,
-    memberships::Standing,
-    memo::{Key, SMALL_ITEM},
-    user::User,
-    worker::Shared,
+    cache::{
+        memberships::Standing,
+        memo::{Key, SMALL_ITEM},
+        user::User,
+    },
+    shared::Shared,
 };
 
 const USERS_PER_READ: usize = 2048;

@@ -10,30 +10,21 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use crate::{crowd::Crowds, room::Room};
+use crate::cache::{crowd::Crowds, pending::News, room::Room};
 
 const SIGNAL_DELAY: Duration = Duration::from_millis(500);
 const MOST_DELAYED: usize = 1 << 16;
 
-/// What a room has to tell, the more urgent first.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum News {
-    Events,
-    /// Only typing or receipts.
-    Signals,
-}
-
 pub struct Waker {
-    pub crowds: Arc<Crowds>,
+    crowds: Arc<Crowds>,
     delayed: mpsc::Sender<(Instant, Arc<Room>)>,
 }
 
 impl Waker {
     /// Also returns the task that makes the delayed wake-ups.
-    pub fn new() -> (Self, impl Future<Output = ()>) {
+    pub fn new(crowds: Arc<Crowds>) -> (Self, impl Future<Output = ()>) {
         let (delayed, mut due) = mpsc::channel(MOST_DELAYED);
-        let waker = Self { crowds: Arc::default(), delayed };
-        let crowds = waker.crowds.clone();
+        let waker = Self { crowds: crowds.clone(), delayed };
         let task = async move {
             while let Some((since, room)) = due.recv().await {
                 sleep_until(since + SIGNAL_DELAY).await;

@@ -1,0 +1,8 @@
+//! Answers polls from the cache, and from the stores where that falls short.
+
+pub mod attempt;
+mod catch_up;
+mod elsewhere;
+mod gather;
+pub mod poll;
+pub mod view;

@@ -1,0 +1,16 @@
+//! What a worker holds of its users and their rooms. Nothing here calls another node.
+
+pub mod account;
+pub mod counting;
+pub mod crowd;
+pub mod directory;
+pub mod memberships;
+pub mod memo;
+pub mod misses;
+pub mod past;
+pub mod pending;
+pub mod recent;
+pub mod room;
+pub mod rosters;
+pub mod typing;
+pub mod user;

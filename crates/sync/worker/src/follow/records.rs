@@ -1,0 +1,215 @@
+//! Reads every thin record, gets the bodies that this worker's users need, and wakes them.
+//!
+//! A position is published only after everyone whom its records may concern knows that a body is
+//! due. Nothing here waits for a body before reading on.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use futures::{Stream, StreamExt};
+use halyard_answer::{Few, Prepared};
+use halyard_cluster::{Batch, Source, Update};
+use halyard_model::{
+    Commit, CommitNo, Frontier, Parcel, ParcelId, PartitionId, Position, Record, Result,
+};
+
+use tokio::time::Instant;
+
+use super::wake::Waker;
+use crate::{
+    Backend,
+    cache::{
+        directory::Directory,
+        pending::{Arrival, News},
+        room::Room,
+        user::{Halt, User},
+    },
+    load,
+    offload::off_thread_if_long,
+    shared::Shared,
+};
+
+/// A body, and who is due it.
+struct Wanted {
+    position: Position,
+    commit: CommitNo,
+    parcel: Option<ParcelId>,
+    about_room: bool,
+    rooms: Few<Arc<Room>>,
+    users: Few<Arc<User>>,
+}
+
+#[derive(Clone, Copy)]
+struct Age {
+    ordered_after: Instant,
+    heard: Instant,
+}
+
+pub struct Following<B> {
+    pub shared: Arc<Shared<B>>,
+    pub waker: Waker,
+}
+
+impl<B: Backend> Following<B> {
+    pub async fn run(self: Arc<Self>, updates: impl Stream<Item = Update>) {
+        let mut updates = std::pin::pin!(updates);
+        while let Some(update) = updates.next().await {
+            match update {
+                Update::Batch(batch) => self.take_in(&batch),
+                Update::Restart(frontier) => restart(&self.shared, frontier),
+            }
+            tokio::task::consume_budget().await;
+        }
+    }
+
+    fn take_in(self: &Arc<Self>, batch: &Batch) {
+        let age = Age { ordered_after: batch.ordered_after, heard: Instant::now() };
+        let (wanted, typed) = route(&mut self.shared.directory.write(), batch);
+        let mut changed: Vec<_> = typed.iter().map(|(position, room)| (room, *position)).collect();
+        for (_, body) in &wanted {
+            body.rooms.iter().for_each(|room| room.expect(body.position));
+            body.users.iter().for_each(|user| user.expect(body.position, body.about_room));
+            changed.extend(body.rooms.iter().map(|room| (room, body.position)));
+        }
+        changed
+            .sort_unstable_by_key(|(room, position)| (room.serial, std::cmp::Reverse(*position)));
+        changed.dedup_by_key(|(room, _)| room.serial);
+        for (room, position) in changed {
+            room.followers().iter().for_each(|(user, place)| user.note_change(*place, position));
+        }
+        self.shared.published.set(batch.frontier_after.clone());
+
+        let mut by_partition: BTreeMap<PartitionId, Vec<Wanted>> = BTreeMap::new();
+        let mut carried = Vec::new();
+        for (partition, body) in wanted {
+            match body.parcel.and_then(|id| self.shared.backend.parcel(id)) {
+                Some(parcel) => carried.push((body, parcel)),
+                None => by_partition.entry(partition).or_default().push(body),
+            }
+        }
+        if !carried.is_empty() {
+            tokio::spawn(self.clone().unload(carried, age));
+        }
+        for (partition, wanted) in by_partition {
+            tokio::spawn(self.clone().fetch(partition, wanted, age));
+        }
+        let typed = typed.into_iter().map(|(_, room)| (room, News::Signals)).collect();
+        self.waker.wake_followers(typed, age.ordered_after);
+    }
+
+    async fn unload(self: Arc<Self>, carried: Vec<(Wanted, Parcel)>, age: Age) {
+        self.shared.counters.carried_bodies.increment(carried.len() as u64);
+        let mut rooms = Vec::new();
+        for (wanted, parcel) in carried {
+            rooms.extend(hand_over(&self.shared, wanted, Ok(parcel.body())).await);
+        }
+        self.wake(rooms, age);
+    }
+
+    async fn fetch(self: Arc<Self>, partition: PartitionId, wanted: Vec<Wanted>, age: Age) {
+        self.shared.counters.bodies.increment(wanted.len() as u64);
+        let commits = wanted.iter().map(|body| body.commit).collect();
+        let is_popular = |body: &Wanted| body.rooms.iter().any(|room| room.is_on_many_workers());
+        let source =
+            if wanted.iter().all(is_popular) { Source::AnyReplica } else { Source::Leader };
+        let bodies = match self.shared.backend.quick_bodies(partition, source, commits).await {
+            Ok(bodies) => bodies.into_iter().map(Ok).collect(),
+            Err(error) => vec![Err(error); wanted.len()],
+        };
+        assert_eq!(bodies.len(), wanted.len(), "a reply has a body for each commit");
+        let mut rooms = Vec::new();
+        for (wanted, body) in wanted.into_iter().zip(bodies) {
+            match body.transpose() {
+                Some(body) => rooms.extend(hand_over(&self.shared, wanted, body).await),
+                None => drop(tokio::spawn(self.clone().fetch_large(partition, wanted, age))),
+            }
+        }
+        self.wake(rooms, age);
+    }
+
+    async fn fetch_large(self: Arc<Self>, partition: PartitionId, wanted: Wanted, age: Age) {
+        let body = self.shared.backend.large_body(partition, wanted.commit).await;
+        self.wake(hand_over(&self.shared, wanted, body).await.into_vec(), age);
+    }
+
+    fn wake(&self, rooms: Vec<(Arc<Room>, News)>, age: Age) {
+        self.waker.wake_followers(rooms, age.ordered_after);
+        self.shared.counters.wake.record(age.heard.elapsed());
+    }
+}
+
+/// Records were missed, so every user is loaded again. Their tokens stay valid.
+fn restart<B: Backend>(shared: &Arc<Shared<B>>, frontier: Arc<Frontier>) {
+    let fresh = Directory::new(frontier.clone(), shared.backend.wants());
+    let stale = std::mem::replace(&mut *shared.directory.write(), fresh);
+    stale.users.iter().for_each(|user| user.retire(&shared.directory, Halt::Reload));
+    shared.published.set(frontier);
+    shared.backend.run(load::fetch_missing(shared.clone()));
+    metrics::counter!("halyard_sync_restarts_total").increment(1);
+}
+
+type Routed = (Vec<(PartitionId, Wanted)>, Vec<(Position, Arc<Room>)>);
+
+/// The bodies that someone here is due, and the rooms whose typists changed.
+fn route(directory: &mut Directory, batch: &Batch) -> Routed {
+    let (mut wanted, mut typed) = (Vec::new(), Vec::new());
+    for (position, record) in batch.positioned() {
+        match record {
+            Record::Commit(record) => {
+                directory.rosters.take_in(record);
+                let about_room = record.room.is_some();
+                let rooms =
+                    record.room.map(|hint| directory.touch(hint, position)).unwrap_or_default();
+                let named = record.users.iter().flat_map(|hint| directory.users.get(*hint));
+                let mut users: Few<_> =
+                    named.filter(|user| !about_room || user.follows_rooms()).cloned().collect();
+                // Two users with one hint may both be named.
+                users.sort_unstable_by_key(Arc::as_ptr);
+                users.dedup_by_key(|user| Arc::as_ptr(user));
+                if !rooms.is_empty() || !users.is_empty() {
+                    let (commit, parcel) = (record.commit, record.parcel);
+                    let body = Wanted { position, commit, parcel, about_room, rooms, users };
+                    wanted.push((record.partition, body));
+                }
+            }
+            Record::Typing(record) => {
+                let room = directory.note_typing(record, position, batch.ordered_after);
+                typed.extend(room.map(|room| (position, room)));
+            }
+            Record::MapChange(_) | Record::Reign(_) => {}
+        }
+    }
+    directory.routed = batch.frontier_after.clone();
+    (wanted, typed)
+}
+
+/// Returns the rooms whose followers are to be woken.
+async fn hand_over<B>(
+    shared: &Shared<B>,
+    wanted: Wanted,
+    body: Result<Commit>,
+) -> Few<(Arc<Room>, News)> {
+    let position = wanted.position;
+    let arrival = match body {
+        Ok(Commit::Room(commit)) => {
+            let items = commit.deltas.len() + commit.timeline.len();
+            let prepare = move || {
+                let prepared = Arc::new(Prepared::new(position, &commit));
+                Arrival::Room(commit, prepared)
+            };
+            off_thread_if_long(items, prepare).await
+        }
+        Ok(Commit::Account(commit)) => Arrival::Account(commit),
+        Ok(Commit::Silent) => Arrival::Silent,
+        Err(error) => {
+            tracing::warn!(%error, %position, "cannot fetch a commit; its readers will ask the store");
+            metrics::counter!("halyard_sync_bodies_lost_total").increment(1);
+            Arrival::Lost
+        }
+    };
+    wanted.rooms.iter().for_each(|room| room.arrive(position, &arrival));
+    for user in &wanted.users {
+        user.arrive(&shared.directory, (position, wanted.about_room), &arrival);
+        tokio::task::consume_budget().await;
+    }
+    wanted.rooms.into_iter().map(|room| (room, arrival.news())).collect()
+}

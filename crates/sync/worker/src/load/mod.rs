@@ -1,0 +1,19 @@
+//! Fills the cache from the stores.
+
+mod batches;
+mod filters;
+mod rosters;
+mod users;
+
+use std::sync::Arc;
+
+pub use batches::{PATIENCE, pause_after_failure};
+pub use rosters::fetch_missing;
+pub use users::rooms_of;
+
+use crate::{Backend, cache::misses::Unserved, shared::Shared};
+
+pub fn start<B: Backend>(shared: &Arc<Shared<B>>, unserved: Vec<Unserved>) {
+    unserved.into_iter().for_each(|queues| queues.serve(shared));
+    shared.backend.run(fetch_missing(shared.clone()));
+}
