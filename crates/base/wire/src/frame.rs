@@ -4,7 +4,11 @@
 //! `postcard` header and a `postcard` body. Frames that gather during one write leave together
 //! in the next, so a busy connection makes few system calls and an idle one adds no delay.
 
-use std::{io, time::Duration};
+use std::{
+    io,
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
 
 use bytes::{Buf, BytesMut};
 use parking_lot::Mutex;
@@ -229,7 +233,7 @@ impl Outbox {
 
     /// How much longer than usual the other end may take to be heard.
     pub fn slack(&self) -> Duration {
-        self.queue.lock().congestion.gap()
+        self.queue.lock().congestion.slack()
     }
 
     pub fn push_within(&self, frame: &[u8], bound: usize) -> Result<(), WireError> {
@@ -246,6 +250,8 @@ impl Outbox {
 
     /// Returns only when the socket fails.
     pub async fn drain_into(&self, mut socket: impl AsyncWrite + Unpin) -> Result<(), WireError> {
+        static CONNECTIONS: LazyLock<Arc<()>> = LazyLock::new(Arc::default);
+        let connections = CONNECTIONS.clone();
         let sent = metrics::counter!("halyard_wire_sent_bytes_total");
         let (mut writing, mut written) = (Vec::new(), Instant::now());
         loop {
@@ -257,7 +263,8 @@ impl Outbox {
                 let mut queue = self.queue.lock();
                 std::mem::swap(&mut writing, &mut queue.frames);
                 queue.is_hurried = false;
-                (queue.congestion.stamp(), std::mem::take(&mut queue.parts))
+                let open = Arc::strong_count(&connections) as u32;
+                (queue.congestion.stamp(open), std::mem::take(&mut queue.parts))
             };
             let stamp = encode(&Header::Stamp(stamp), &())?;
             socket.write_all_buf(&mut Buf::chain(&stamp[..], &writing[..])).await?;
