@@ -43,13 +43,17 @@ pub struct Favourite {
     pub is_stale: bool,
 }
 
-#[derive(Default)]
-pub struct Rounds<'a> {
+pub struct Rounds<'a, C> {
     own_address: &'a str,
+    candidates: C,
+    /// This round has called for its candidates, which it puts off while it has a better guess.
+    has_candidates: bool,
     /// The next to ask is last.
     unasked: Vec<Path>,
     spares: Vec<Path>,
     asked: Vec<Path>,
+    /// The first call of all, once it has failed.
+    failed_first: Option<Path>,
     /// The other nodes that this round has reached, and those that it has not.
     reached: Vec<String>,
     out_of_reach: Vec<String>,
@@ -58,20 +62,34 @@ pub struct Rounds<'a> {
     probes: Vec<Path>,
 }
 
-impl<'a> Rounds<'a> {
-    pub fn new(own_address: &'a str) -> Self {
-        Self { own_address, ..Self::default() }
+impl<'a, C: Fn() -> Candidates> Rounds<'a, C> {
+    pub fn new(own_address: &'a str, candidates: C) -> Self {
+        let (unasked, spares, asked, reached, out_of_reach, open, probes) = Default::default();
+        let (has_candidates, failed_first) = (false, None);
+        Self {
+            own_address,
+            candidates,
+            has_candidates,
+            unasked,
+            spares,
+            asked,
+            failed_first,
+            reached,
+            out_of_reach,
+            open,
+            probes,
+        }
     }
 
     /// Begins a round, and returns the probes to send.
     pub fn begin(
         &mut self,
         favourite: Option<Favourite>,
-        candidates: Candidates,
         may_probe: impl Fn() -> bool,
     ) -> Vec<Path> {
-        let able =
-            if self.reached.is_empty() { &candidates.go_betweens[..] } else { &self.reached };
+        let is_alone = self.reached.is_empty() && !self.out_of_reach.is_empty();
+        let go_betweens = is_alone.then(|| (self.candidates)().go_betweens);
+        let able = go_betweens.as_deref().unwrap_or(&self.reached);
         let detour = |to: String| {
             let via = able.choose(&mut rand::rng()).filter(|via| **via != to)?.clone();
             Some(Path { to, via: Some(via) })
@@ -79,8 +97,8 @@ impl<'a> Rounds<'a> {
         let mut probes: Vec<_> = self.out_of_reach.drain(..).filter_map(detour).collect();
         self.reached.clear();
         self.asked.clear();
-        self.unasked = candidates.addresses.into_iter().rev().map(Path::direct).collect();
-        self.spares = candidates.spares.into_iter().rev().map(Path::direct).collect();
+        self.unasked.clear();
+        self.has_candidates = false;
         if let Some(Favourite { path, is_stale }) = favourite {
             if is_stale && path.via.is_some() {
                 probes.push(Path::direct(path.to.clone()));
@@ -101,6 +119,11 @@ impl<'a> Rounds<'a> {
 
     pub fn next(&mut self) -> Option<Path> {
         loop {
+            if self.unasked.is_empty() && !std::mem::replace(&mut self.has_candidates, true) {
+                let Candidates { addresses, spares, .. } = (self.candidates)();
+                let paths = |to: Vec<String>| to.into_iter().rev().map(Path::direct).collect();
+                (self.unasked, self.spares) = (paths(addresses), paths(spares));
+            }
             let is_alone = self.reached.is_empty() && self.open.is_empty();
             let path = self.unasked.pop().or_else(|| self.spares.pop_if(|_| is_alone))?;
             if !self.asked.contains(&path) && !self.is_under_way(&path) {
@@ -110,16 +133,24 @@ impl<'a> Rounds<'a> {
         }
     }
 
-    /// Whether no call is under way that is worth waiting for.
-    pub fn is_idle(&self) -> bool {
-        self.open.is_empty()
+    /// Whether the request's first call took this path.
+    pub fn was_first(&self, path: &Path) -> bool {
+        self.failed_first.as_ref().or(self.open.first()) == Some(path)
     }
 
+    pub fn under_way(&self) -> usize {
+        self.open.len() + self.probes.len()
+    }
+
+    /// The calls that are worth waiting for.
     pub fn open_calls(&self) -> usize {
         self.open.len()
     }
 
     pub fn finish(&mut self, path: &Path, outcome: Result<(), &WireError>) {
+        if self.was_first(path) {
+            self.failed_first = Some(path.clone());
+        }
         self.probes.retain(|probe| probe != path);
         self.open.retain(|open| open != path);
         self.asked.push(path.clone());
@@ -151,17 +182,17 @@ mod tests {
     }
 
     /// Plays a round in which `silent` are out of reach, and returns the probes that follow it.
-    fn fail_round(rounds: &mut Rounds, silent: &[&str]) -> Vec<Path> {
+    fn fail_round(rounds: &mut Rounds<impl Fn() -> Candidates>, silent: &[&str]) -> Vec<Path> {
         while let Some(path) = rounds.next() {
             let is_silent = silent.contains(&&*path.to);
             rounds.finish(&path, if is_silent { Err(&WireError::Silent) } else { Ok(()) });
         }
-        rounds.begin(None, candidates(), || true)
+        rounds.begin(None, || true)
     }
 
-    fn begun() -> Rounds<'static> {
-        let mut rounds = Rounds::new("me");
-        assert_eq!(rounds.begin(None, candidates(), || true), []);
+    fn begun() -> Rounds<'static, impl Fn() -> Candidates> {
+        let mut rounds = Rounds::new("me", candidates);
+        assert_eq!(rounds.begin(None, || true), []);
         rounds
     }
 
@@ -169,7 +200,7 @@ mod tests {
     fn a_silent_candidate_is_probed_once_through_one_that_answered_and_not_waited_for() {
         let mut rounds = begun();
         assert_eq!(fail_round(&mut rounds, &["a"]), [detour("a", "b")]);
-        assert!(rounds.is_idle());
+        assert_eq!(rounds.open_calls(), 0);
         assert_eq!(fail_round(&mut rounds, &["a"]), []);
     }
 
@@ -183,9 +214,10 @@ mod tests {
     #[test]
     fn a_spare_is_asked_only_if_no_candidate_is_reached_or_still_thinking() {
         for (outcome, expected) in [(Ok(()), None), (Err(&WireError::Silent), Some("spare"))] {
-            let mut rounds = Rounds::new("me");
-            let only = Candidates::only(vec!["a".into()]);
-            rounds.begin(None, Candidates { spares: vec!["spare".into()], ..only }, || true);
+            let only = || Candidates::only(vec!["a".into()]);
+            let mut rounds =
+                Rounds::new("me", || Candidates { spares: vec!["spare".into()], ..only() });
+            rounds.begin(None, || true);
             let first = rounds.next().unwrap();
             assert_eq!(rounds.next(), None);
             rounds.finish(&first, outcome);
@@ -195,12 +227,9 @@ mod tests {
 
     #[test]
     fn an_old_detour_stays_in_use_while_the_direct_link_is_probed() {
-        let (mut rounds, path) = (Rounds::new("me"), detour("a", "b"));
+        let (mut rounds, path) = (Rounds::new("me", candidates), detour("a", "b"));
         let favourite = Favourite { path: path.clone(), is_stale: true };
-        assert_eq!(
-            rounds.begin(Some(favourite), candidates(), || true),
-            [Path::direct("a".into())]
-        );
+        assert_eq!(rounds.begin(Some(favourite), || true), [Path::direct("a".into())]);
         assert_eq!(rounds.next(), Some(path));
     }
 }
