@@ -1,6 +1,6 @@
 //! Decides where each Raft group should be. No IO happens here.
 //!
-//! In order of urgency: replace replicas on lost or draining nodes, bring groups up to three, even
+//! In order of urgency: replace replicas on lost or draining nodes, bring groups up to size, even
 //! out replicas, and even out leaders. A group changes by one replica at a time, only while it has
 //! a leader, and few groups move at once, since each move copies a partition.
 
@@ -14,6 +14,12 @@ use crate::Bootstrap;
 
 /// How many replicas each group has, if there are that many nodes.
 pub const COPIES: usize = 3;
+/// Everything stops with the log, and one of three cannot restart while another is dead.
+const LARGE_LOG: usize = 5;
+
+fn copies(role: Role, serving_nodes: usize) -> usize {
+    if role == Role::Log && serving_nodes >= LARGE_LOG { LARGE_LOG } else { COPIES }
+}
 
 /// What is known about one kind of group, beyond the map.
 pub struct Facts<'a> {
@@ -27,7 +33,8 @@ pub struct Facts<'a> {
 /// The map of a new cluster.
 pub fn first(Bootstrap { nodes, partitions }: Bootstrap) -> Result<ClusterMap, &'static str> {
     let serving = |role| nodes.iter().filter(move |(_, node)| node.serves(role));
-    let log = serving(Role::Log).take(COPIES).map(|(name, _)| name.clone());
+    let members = copies(Role::Log, serving(Role::Log).count());
+    let log = serving(Role::Log).take(members).map(|(name, _)| name.clone());
     let log = Placement::on(log.collect());
     if log.replicas.is_empty() || serving(Role::Store).next().is_none() {
         return Err("a cluster's first nodes must include a log node and a store node");
@@ -121,6 +128,7 @@ impl<'a> Planner<'a> {
     }
 
     fn repair(&mut self) {
+        let copies = copies(self.facts.role, self.load.len());
         for group in (0..self.groups.len()).filter(|&group| self.facts.led[group].is_some()) {
             let Placement { replicas, moving, .. } = &self.groups[group];
             let lost = replicas.iter().position(|name| (self.facts.is_lost)(name));
@@ -128,15 +136,15 @@ impl<'a> Planner<'a> {
                 let node = &self.facts.nodes[name];
                 node.draining || !node.roles.contains(&self.facts.role)
             });
-            let is_wanting = lost.or(unwanted).is_some() || replicas.len() < COPIES;
+            let is_wanting = lost.or(unwanted).is_some() || replicas.len() < copies;
             let slot = match moving {
                 // A move may be waiting for the very node that was lost.
                 true if lost.is_some() => lost,
                 false if is_wanting && self.moves < self.move_limit() => lost.or(unwanted),
                 _ => continue,
             };
-            // The first log of an earlier release may have more members than it needs.
-            if let Some(slot) = slot.filter(|_| replicas.len() > COPIES) {
+            // A large log shrinks once there are too few nodes for it.
+            if let Some(slot) = slot.filter(|_| replicas.len() > copies) {
                 self.retire_replica(group, slot);
             } else if let Some(target) = self.emptiest_outside(group) {
                 self.move_replica(group, slot, target);

@@ -202,3 +202,22 @@ fn a_fourth_log_node_is_a_spare_and_a_log_that_began_with_four_lets_a_lost_one_g
         assert_eq!(log[0].replicas, left);
     }
 }
+
+#[test]
+fn the_log_has_five_members_while_there_are_five_nodes_for_it() {
+    let node = |name: &str| (name.to_owned(), Node::new("", [Role::Log, Role::Store]));
+    let nodes = ["a", "b", "c", "d", "e", "f"].map(node).into();
+    let mut map = first(Bootstrap { nodes, partitions: 1 }).unwrap();
+    assert_eq!((map.log.replicas.concat(), map.partitions[0].replicas.len()), ("abcde".into(), 3));
+
+    for (lost, members) in [("b", "acdef"), ("bc", "adef"), ("bcd", "aef"), ("b", "acdef")] {
+        map.nodes.iter_mut().for_each(|(name, node)| node.live = !lost.contains(name));
+        for _ in 0..4 {
+            let led = Led { leader: "a".into(), voters: map.log.replicas.clone() };
+            let is_lost = &|name: &str| lost.contains(name);
+            let facts = Facts { role: Role::Log, nodes: &map.nodes, is_lost, led: &[Some(&led)] };
+            improve(facts, std::slice::from_mut(&mut map.log));
+        }
+        assert_eq!(map.log.replicas.iter().sorted().join(""), members);
+    }
+}
