@@ -68,8 +68,7 @@ async fn answer_in_order(
 }
 
 fn round(leader: &Arc<Leader>, ask: Up) -> impl Future<Output = Option<Answer>> + use<> {
-    // Nobody reads from a follower, so it can hear of a commit with the next entry.
-    leader.group.keep_to_beat();
+    leader.group.expect_entry_soon();
     let (number, appending, leader) = (ask.number, leader.append(ask.records), leader.clone());
     async move {
         let appended = appending.await;

@@ -7,18 +7,20 @@
 use std::{convert::Infallible, io, time::Duration};
 
 use openraft::{Instant, ServerState, async_runtime::WatchReceiver};
-use tokio::time::sleep;
 
-use crate::{campaign::LEASE, types::Raft};
+use crate::{
+    campaign::LEASE,
+    pace::{Pulse, TICK},
+    types::Raft,
+};
 
-const TICK: Duration = Duration::from_millis(100);
 /// A failover with a split vote, and the handover back, are not slowed.
 const FREE_TERMS: u32 = 3;
 const MOST_DOUBLINGS: u32 = 3;
 /// So much time under a leader takes one term off the count.
 const FORGIVEN_AFTER: Duration = Duration::from_secs(1);
 
-pub async fn hold_back_hasty_elections(raft: &Raft) -> io::Result<Infallible> {
+pub async fn hold_back_hasty_elections(raft: &Raft, pulse: &Pulse) -> io::Result<Infallible> {
     let mut backoff = Backoff::default();
     loop {
         let (term, is_led) = {
@@ -31,7 +33,7 @@ pub async fn hold_back_hasty_elections(raft: &Raft) -> io::Result<Infallible> {
         if may_campaign != raft.runtime_config().is_elect_enabled() {
             raft.runtime_config().elect(may_campaign);
         }
-        sleep(TICK).await;
+        pulse.ticks(1).await;
     }
 }
 

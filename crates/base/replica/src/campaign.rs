@@ -8,7 +8,10 @@ use std::{convert::Infallible, io, time::Duration};
 use openraft::{Instant, async_runtime::WatchReceiver};
 use tokio::time::sleep;
 
-use crate::types::Raft;
+use crate::{
+    pace::{Pulse, TICK},
+    types::Raft,
+};
 
 /// For this long after hearing from its leader, a follower votes for nobody else.
 pub const LEASE: Duration = Duration::from_millis(350);
@@ -18,10 +21,10 @@ const TURN: Duration = Duration::from_millis(50);
 /// The other followers may have heard from the leader a little later.
 const FIRST_TURN: Duration = Duration::from_millis(370);
 
-pub async fn campaign_when_leader_is_silent(raft: &Raft) -> io::Result<Infallible> {
+pub async fn campaign_when_leader_is_silent(raft: &Raft, pulse: &Pulse) -> io::Result<Infallible> {
     loop {
-        let Some(watch) = Watch::of(raft) else {
-            sleep(LEASE).await;
+        let Some(watch) = Watch::of(raft).filter(|watch| watch.next_turn() <= TICK) else {
+            pulse.ticks(1).await;
             continue;
         };
         let wait = watch.next_turn();

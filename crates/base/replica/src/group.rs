@@ -75,6 +75,12 @@ impl<M: Machine> Group<M> {
         self.0.replica.pace.keep_to_beat()
     }
 
+    /// For a group whose followers serve no reads. They learn of a commit with the next entry, if
+    /// that comes within a beat.
+    pub fn expect_entry_soon(&self) {
+        self.0.replica.pace.expect_entry_soon();
+    }
+
     /// Returns once everything committed before the call is applied here. It asks a quorum each
     /// time, so it does not depend on clocks.
     pub async fn read_barrier(&self) -> Result<(), NotLeader> {
@@ -123,6 +129,11 @@ impl<M: Machine> Group<M> {
             }
             sleep(REMOVAL_CHECK_INTERVAL).await;
         }
+    }
+
+    /// Waits for a moment that the node's groups share, so that periodic work wakes it only once.
+    pub async fn tick(&self) {
+        self.0.replica.pulse.ticks(1).await;
     }
 
     pub fn status(&self) -> Status {

@@ -15,6 +15,7 @@ use crate::{
     group::Group,
     machine::Machine,
     net::{self, Probe, Refusal},
+    pace::Pulse,
     proposals::{Applier, Proposals},
     recovery::Report,
     replica::{Phase, Replica, Status, StopGuard, stored_report},
@@ -30,6 +31,7 @@ pub struct Host(Arc<Replicas>);
 pub struct Replicas {
     pub disk: Disk,
     network: Network,
+    pulse: Arc<Pulse>,
     open: RwLock<BTreeMap<GroupId, Weak<Replica>>>,
     /// Keeps the opening and deleting of a replica apart from reports read from its disk.
     changing: tokio::sync::RwLock<()>,
@@ -37,8 +39,9 @@ pub struct Replicas {
 
 impl Host {
     pub fn new(disk: Disk, network: Network) -> Self {
-        let (open, changing) = Default::default();
-        let replicas = Arc::new(Replicas { disk, network: network.clone(), open, changing });
+        let (pulse, open, changing) = Default::default();
+        let replicas = Arc::new(Replicas { disk, network: network.clone(), pulse, open, changing });
+        network.spawn(replicas.pulse.clone().run());
         net::register(&network, &Arc::downgrade(&replicas));
         Self(replicas)
     }
@@ -58,7 +61,7 @@ impl Host {
         machine: M,
         members: Members,
     ) -> io::Result<Group<M>> {
-        let Replicas { disk, network, open, changing } = &*self.0;
+        let Replicas { disk, network, pulse, open, changing } = &*self.0;
         let _changing = changing.write().await;
         if let Some(earlier) = self.0.get(group) {
             assert!(earlier.stop.is_cancelled(), "{group} is already open");
@@ -69,8 +72,14 @@ impl Host {
         let applier = Box::new(Applier::new(machine, proposals.clone()));
         let mut machine = StateMachine::new(storage.rows.clone(), applier)?;
         machine.replay(storage.log.clone()).await?;
-        let replica =
-            Arc::new(Replica::new(group, disk.clone(), network.clone(), storage, members));
+        let replica = Arc::new(Replica::new(
+            group,
+            disk.clone(),
+            network.clone(),
+            pulse.clone(),
+            storage,
+            members,
+        ));
         open.write().insert(group, Arc::downgrade(&replica));
         network.spawn(starting::run(StopGuard(replica.clone()), machine, proposals.clone()));
         Ok(Group::new(self.clone(), replica, proposals))

@@ -15,14 +15,15 @@ use tokio::{
 
 use crate::{
     machine::Machine,
-    plan::{Step, next_step},
+    pace::{Pulse, TICK},
+    plan::{LIMPING, Step, next_step},
     proposals::Proposals,
     replica::{Phase, Replica},
     types::{LogId, Proposal, Raft, ReplicaId},
 };
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(5);
-const STEER_INTERVAL: Duration = Duration::from_millis(200);
+const TICKS_BETWEEN_STEPS: u32 = 2;
 /// By then the followers will have elected another, if they can.
 const QUORUM_SILENCE: Duration = Duration::from_millis(700);
 /// How long a handover waits for proposals in flight, and then for the successor.
@@ -54,7 +55,7 @@ pub async fn lead<M: Machine>(
         let successor = tokio::select! {
             () = &mut forwarding => continue,
             () = replica.reopen.notified() => continue,
-            () = quorum_silence(raft) => continue,
+            () = quorum_silence(raft, &replica.pulse) => continue,
             _ = until_deposed(raft, leader_id.term) => continue,
             successor = steer(replica, raft) => successor?,
         };
@@ -63,6 +64,16 @@ pub async fn lead<M: Machine>(
         drop(run);
         raft.trigger().transfer_leader(successor).await.map_err(io::Error::other)?;
         drop(timeout(HANDOVER_PATIENCE, until_leading_is(raft, false)).await);
+    }
+}
+
+/// Raft leaves out each follower that has just answered an append.
+pub async fn send_heartbeats(replica: &Replica, raft: &Raft) -> io::Result<Infallible> {
+    loop {
+        replica.pulse.ticks(1).await;
+        if raft.is_leader() {
+            raft.trigger().heartbeat().await.map_err(io::Error::other)?;
+        }
     }
 }
 
@@ -122,9 +133,9 @@ async fn forward(raft: &Raft, opening: LogId, mut proposed: mpsc::UnboundedRecei
     }
 }
 
-async fn quorum_silence(raft: &Raft) {
+async fn quorum_silence(raft: &Raft, pulse: &Pulse) {
     loop {
-        sleep(QUORUM_SILENCE / 7).await;
+        pulse.ticks(1).await;
         let acked = raft.metrics().borrow_watched().last_quorum_acked;
         let is_silent = acked.is_none_or(|at| at.into_inner().elapsed() > QUORUM_SILENCE);
         if is_silent && raft.voter_ids().count() > 1 {
@@ -138,7 +149,7 @@ async fn steer(replica: &Replica, raft: &Raft) -> io::Result<ReplicaId> {
     let mut is_closing = false;
     loop {
         tokio::select! {
-            () = sleep(STEER_INTERVAL) => {}
+            () = replica.pulse.ticks(TICKS_BETWEEN_STEPS) => {}
             () = replica.closing.cancelled(), if !is_closing => is_closing = true,
         }
         if is_settled(replica, raft) {
@@ -168,7 +179,7 @@ async fn steer(replica: &Replica, raft: &Raft) -> io::Result<ReplicaId> {
 
 /// Whether there is surely nothing to do, which spares a healthy group all probes.
 fn is_settled(replica: &Replica, raft: &Raft) -> bool {
-    if !replica.can_lead() {
+    if !replica.can_lead() || replica.pulse.limp() >= LIMPING {
         return false;
     }
     let metrics = raft.metrics();
@@ -176,7 +187,7 @@ fn is_settled(replica: &Replica, raft: &Raft) -> bool {
     let membership = now.membership_config.membership();
     let answers = |id: &ReplicaId| {
         let acked = now.heartbeat.as_ref().and_then(|acks| *acks.get(id)?);
-        *id == replica.storage.id || acked.is_some_and(|at| at.elapsed() < STEER_INTERVAL)
+        *id == replica.storage.id || acked.is_some_and(|at| at.elapsed() < 3 * TICK)
     };
     let members = replica.members.borrow();
     members.wanted.first().is_some_and(|first| first.name == replica.name())

@@ -5,23 +5,24 @@
 //! travel with the next entry. Beats follow the wall clock, so that the groups of nodes whose clocks
 //! agree also share their syncs and packets. Nothing else depends on that.
 
-use std::{
-    sync::Arc,
-    time::{Duration, SystemTime},
-};
+mod pulse;
+
+use std::{sync::Arc, time::Duration};
 
 use futures::{Stream, StreamExt, stream};
 use openraft::raft::AppendEntriesRequest;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 
+use self::pulse::next_multiple;
+pub use self::pulse::{Pulse, TICK};
 use crate::types::Types;
 
 const BEAT: Duration = Duration::from_millis(8);
 /// How long after its beat an entry is still expected.
 const GRACE: Duration = Duration::from_millis(2);
 
-/// When the leader means to propose again, if it is keeping to the beat.
+/// When the leader means to propose again, if it has said so.
 #[derive(Clone, Default)]
 pub struct Pace(Arc<Mutex<Option<Instant>>>);
 
@@ -29,9 +30,11 @@ type Request = AppendEntriesRequest<Types>;
 
 impl Pace {
     pub fn keep_to_beat(&self) -> Instant {
-        let since_epoch = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let into_beat = Duration::from_nanos_u128(since_epoch.as_nanos() % BEAT.as_nanos());
-        *self.0.lock().insert(Instant::now() + (BEAT - into_beat))
+        *self.0.lock().insert(next_multiple(BEAT))
+    }
+
+    pub fn expect_entry_soon(&self) {
+        *self.0.lock() = Some(Instant::now() + BEAT);
     }
 
     /// Leaves out each empty append that the next beat's append replaces.

@@ -3,7 +3,7 @@
 //! A new replica is first a learner, and replaces a voter only once it has caught up, so the group
 //! never has fewer complete copies than before. No IO happens here.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use crate::{
     recovery::{Report, Reports},
@@ -12,6 +12,9 @@ use crate::{
 
 /// A replica this many entries behind the leader still counts as caught up.
 const MAX_LAG: u64 = 500;
+/// A node that is usually this late gives way to one that is much less so.
+pub const LIMPING: Duration = Duration::from_millis(50);
+const MUCH_LESS: u32 = 4;
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Step {
@@ -67,18 +70,23 @@ impl Group<'_> {
         })
     }
 
-    /// The preferred leader, or if we must go, any voter that can lead.
+    /// The preferred leader if it is well. If we must go or we limp, any voter that would do better.
     fn successor(&self, me: &str, voters: &BTreeSet<ReplicaId>) -> Option<ReplicaId> {
-        // Every handover interrupts writes, so a second choice is not worth one.
-        let candidates = if self.own.can_lead && self.members.wants(me) { 1 } else { usize::MAX };
-        let mut able = self.members.wanted.iter().take(candidates).filter_map(|member| {
+        let own = self.own;
+        let must_go = !own.can_lead || !self.members.wants(me);
+        let others = self.members.wanted.iter().enumerate().filter(|(_, it)| it.name != me);
+        let able = others.filter_map(|(rank, member)| {
             let report = self.caught_up(&member.name)?;
             // Two nodes that prefer each other would pass the lead back and forth.
-            let agrees = report.wanted == self.own.wanted || !self.own.can_lead;
+            let agrees = report.wanted == own.wanted || !own.can_lead;
             let id = report.id.filter(|id| voters.contains(id) && report.can_lead && agrees)?;
-            Some((id, &member.name))
+            // Far apart, so that neither undoes the other while all nodes are about equally busy.
+            let is_well = report.limp <= own.limp.max(LIMPING / 2);
+            let is_much_better = own.limp >= LIMPING.max(MUCH_LESS * report.limp);
+            // Every handover interrupts writes, so a second choice is not worth one.
+            (must_go || is_much_better || (rank == 0 && is_well)).then_some((!is_well, rank, id))
         });
-        able.next().filter(|(_, name)| *name != me).map(|(id, _)| id)
+        able.min().map(|(.., id)| id)
     }
 
     fn change_of_learners(&self) -> Option<Step> {
@@ -105,5 +113,53 @@ impl Group<'_> {
         let next: BTreeSet<_> = as_wanted.collect::<Option<_>>().unwrap_or_else(renewed);
         let working = next.iter().filter(|id| caught_up(self.name(**id)) == Some(**id)).count();
         (next != *voters && working > next.len() / 2).then_some(next)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    /// Whom `leader` hands over to, among nodes 0, 1 and 2 with these limps. Node 0 is preferred.
+    fn successor(leader: u64, limps_ms: [u64; 3]) -> Option<ReplicaId> {
+        let member = |id: u64| Member { name: id.to_string(), address: String::new() };
+        let nodes = BTreeMap::from([0, 1, 2].map(|id| (id, member(id))));
+        let members = Members { wanted: nodes.values().cloned().collect(), others: Vec::new() };
+        let membership = Membership::new(vec![nodes.keys().copied().collect()], nodes).unwrap();
+        let reports = (0..).zip(limps_ms).map(|(id, limp)| {
+            let well = Report { id: Some(id), is_ready: true, can_lead: true, ..Report::default() };
+            (id.to_string(), Report { limp: Duration::from_millis(limp), ..well })
+        });
+        next_step(&leader.to_string(), &membership, &members, &reports.collect()).map(|step| {
+            let Step::HandOver(successor) = step else { panic!("{step:?}") };
+            successor
+        })
+    }
+
+    #[test]
+    fn a_limping_leader_gives_way_until_it_is_well() {
+        assert_eq!(successor(0, [200, 1, 1]), Some(1));
+        assert_eq!(successor(0, [200, 200, 1]), Some(2));
+        assert_eq!(successor(1, [200, 200, 1]), Some(0), "no worse, and it will pass it on");
+        assert_eq!(successor(1, [200, 1, 1]), None);
+        assert_eq!(successor(1, [40, 1, 1]), None);
+        assert_eq!(successor(1, [5, 1, 1]), Some(0));
+    }
+
+    #[test]
+    fn nodes_that_are_about_equally_busy_keep_their_leader() {
+        for limps in [[30, 1, 1], [200, 200, 200], [300, 100, 150]] {
+            assert_eq!(successor(0, limps), None, "{limps:?}");
+        }
+    }
+
+    proptest::proptest! {
+        #[test]
+        fn the_lead_comes_to_rest(limps in [0..400_u64, 0..400, 0..400], first in 0..3_u64) {
+            let leaders = std::iter::successors(Some(first), |leader| successor(*leader, limps));
+            proptest::prop_assert!(leaders.take(5).count() <= 3);
+        }
     }
 }

@@ -10,7 +10,10 @@
 //!
 //! No IO happens here; the caller supplies the reports.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +38,8 @@ pub struct Report {
     pub is_ready: bool,
     /// It is ready, has room on its disk and is not shutting down.
     pub can_lead: bool,
+    /// How late its node has lately been with all its work.
+    pub limp: Duration,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

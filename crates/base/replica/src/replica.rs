@@ -18,7 +18,7 @@ use crate::{
     disk::Disk,
     generation::Allegiance,
     net::{Incoming, Probe},
-    pace::Pace,
+    pace::{Pace, Pulse},
     recovery::{Report, Reports},
     storage::{Applied, Storage},
     types::{GroupId, LogId, Member, Members, Raft},
@@ -55,6 +55,7 @@ pub struct Replica {
     pub group: GroupId,
     pub disk: Disk,
     pub network: Network,
+    pub pulse: Arc<Pulse>,
     pub storage: Storage,
     pub members: watch::Sender<Members>,
     pub phase: watch::Sender<Phase>,
@@ -78,6 +79,7 @@ impl Replica {
         group: GroupId,
         disk: Disk,
         network: Network,
+        pulse: Arc<Pulse>,
         storage: Storage,
         members: Members,
     ) -> Self {
@@ -85,6 +87,7 @@ impl Replica {
             group,
             disk,
             network,
+            pulse,
             allegiance: Arc::new(Mutex::new(Allegiance::to(storage.term()))),
             storage,
             members: watch::Sender::new(members),
@@ -122,6 +125,7 @@ impl Replica {
             wanted: self.members.borrow().wanted_names(),
             is_ready: self.is_ready(),
             can_lead: self.can_lead(),
+            limp: self.pulse.limp(),
             ..stored
         })
     }

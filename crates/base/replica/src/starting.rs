@@ -1,16 +1,20 @@
 //! A replica's life: wait for its peers, start Raft, catch up, and serve until it is stopped.
 
+mod purging;
+
 use std::{collections::BTreeSet, convert::Infallible, io, sync::Arc, time::Duration};
 
 use openraft::{Config, SnapshotPolicy, async_runtime::WatchReceiver};
 use tokio::time::sleep;
 
+use self::purging::purge_old_entries;
 use crate::{
     backoff::hold_back_hasty_elections,
     campaign::{LEASE, campaign_when_leader_is_silent},
-    leading::lead,
+    leading::{lead, send_heartbeats},
     machine::Machine,
     net::Peers,
+    pace::TICK,
     proposals::Proposals,
     recovery::{Verdict, judge},
     replica::{Phase, Replica, StopGuard},
@@ -20,15 +24,12 @@ use crate::{
 
 const ASK_INTERVAL: Duration = Duration::from_millis(50);
 const CATCH_UP_CHECK_INTERVAL: Duration = Duration::from_millis(10);
-const PURGE_INTERVAL: Duration = Duration::from_secs(1);
 /// Once in so many tries, a replica that is stuck asks more widely or afresh.
 const WIDER_TRY: u64 = 20;
 const COMPLAINING_TRY: u64 = 200;
 
 /// openraft takes the upper bound as the lease.
 const ELECTION_TIMEOUT_MS: (u64, u64) = (150, LEASE.as_millis() as u64);
-/// A follower further behind than this, or than the log's limit in bytes, gets a snapshot.
-const KEPT_ENTRIES: u64 = 20_000;
 
 fn raft_config(replica: &Replica) -> Config {
     let (min, max) = ELECTION_TIMEOUT_MS;
@@ -36,7 +37,9 @@ fn raft_config(replica: &Replica) -> Config {
         cluster_name: replica.group.to_string(),
         election_timeout_min: min,
         election_timeout_max: max,
-        heartbeat_interval: 60,
+        // They leave on the node's pulse instead.
+        enable_heartbeat: false,
+        heartbeat_interval: TICK.as_millis() as u64,
         heartbeat_min_interval: Some(30),
         enable_pre_vote: Some(true),
         // A leader that can send but not hear falls silent, so that its followers elect another.
@@ -49,7 +52,8 @@ fn raft_config(replica: &Replica) -> Config {
         max_payload_entries: 4096,
         // Building a snapshot costs nothing here; it only lets the log be purged.
         snapshot_policy: SnapshotPolicy::LogsSinceLast(500),
-        max_in_snapshot_log_to_keep: KEPT_ENTRIES,
+        // Raft never purges of its own accord.
+        max_in_snapshot_log_to_keep: u64::MAX,
         install_snapshot_timeout: 60_000,
         backoff: Some("50ms 50ms 50ms".into()),
         ..Config::default()
@@ -105,20 +109,15 @@ async fn serve<M: Machine>(
     let leading = lead(replica, &raft, proposals);
     let following = async {
         catch_up(replica, &raft, floor, is_founder).await?;
-        tokio::try_join!(campaign_when_leader_is_silent(&raft), hold_back_hasty_elections(&raft))
+        tokio::try_join!(
+            campaign_when_leader_is_silent(&raft, &replica.pulse),
+            hold_back_hasty_elections(&raft, &replica.pulse)
+        )
     };
-    let (never, ..) = tokio::try_join!(leading, following, purge_excess(replica, &raft))?;
+    let (heartbeats, purging) =
+        (send_heartbeats(replica, &raft), purge_old_entries(replica, &raft));
+    let (never, ..) = tokio::try_join!(leading, following, heartbeats, purging)?;
     Ok(never)
-}
-
-/// Raft purges no entry that the rows lack, so this may have to ask more than once.
-async fn purge_excess(replica: &Replica, raft: &Raft) -> io::Result<Infallible> {
-    loop {
-        sleep(PURGE_INTERVAL).await;
-        if let Some(excess) = replica.storage.log.excess() {
-            raft.trigger().purge_log(excess).await.map_err(io::Error::other)?;
-        }
-    }
 }
 
 enum Admission {

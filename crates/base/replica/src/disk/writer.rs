@@ -19,6 +19,7 @@ use super::{Kind, directory::SyncCount, health::Health};
 use crate::types::encode;
 
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A sync costs a small machine a third of a millisecond of CPU. So for a while after one has been
 /// shared, each waits a moment for company. A lone writer's never do.
 const GATHERING: Duration = Duration::from_millis(1);
@@ -98,14 +99,15 @@ impl Rounds {
         let sync_seconds = metrics::histogram!("halyard_disk_sync_seconds");
         let mut space_checked = Instant::now();
         let mut shared_at: Option<Instant> = None;
-        let mut stopping = false;
+        let (mut stopping, mut is_idle) = (false, false);
         while !stopping {
-            thread::park_timeout(SPACE_CHECK_INTERVAL);
+            thread::park_timeout(if is_idle { IDLE_CHECK_INTERVAL } else { SPACE_CHECK_INTERVAL });
             if shared_at.is_some_and(|at| at.elapsed() < SHARED_LATELY) {
                 thread::sleep(GATHERING);
             }
             // Gathered first, so that a steady stream of writes cannot put off the sync.
             let jobs: Vec<Job> = queue.try_iter().collect();
+            is_idle = jobs.is_empty();
             let mut synced = Vec::new();
             for job in jobs {
                 match job {

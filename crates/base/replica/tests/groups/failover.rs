@@ -1,6 +1,9 @@
 //! Nodes that die, pause or are cut off, with their disks intact.
 
-use std::time::Instant;
+use std::{
+    thread::sleep,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use futures::executor::block_on;
@@ -52,6 +55,28 @@ fn a_paused_leader_passes_no_barrier_and_commits_nothing_when_it_wakes() {
     }
     cluster.settle();
     assert_eq!(group.propose(old, (0, Bytes::new())).err(), Some(ProposeError::NotLeader));
+}
+
+#[test]
+fn a_limping_leader_gives_way_and_does_not_lead_again_while_it_limps() {
+    let mut cluster = Cluster::started(3, 0);
+    let limp = |cluster: &Cluster| {
+        // Too short for an election.
+        let paused = cluster.pause(0);
+        sleep(Duration::from_millis(180));
+        drop(paused);
+        sleep(Duration::from_millis(10));
+    };
+    // Ten rounds are ample for a leader to hand back.
+    let mut led_elsewhere = 0;
+    eventually("another node keeps the lead", || {
+        limp(&cluster);
+        let is_elsewhere = !cluster.leads(0) && (cluster.leads(1) || cluster.leads(2));
+        led_elsewhere = if is_elsewhere { led_elsewhere + 1 } else { 0 };
+        (led_elsewhere == 10).then_some(())
+    });
+    cluster.write(10);
+    cluster.settle();
 }
 
 #[test]

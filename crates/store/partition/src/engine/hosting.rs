@@ -23,7 +23,6 @@ use crate::Rows;
 const UNANSWERED_MAX: usize = 8192;
 /// How long a reader waits for this replica to catch up, before it is sent to another.
 const CATCH_UP_WAIT: Duration = Duration::from_millis(500);
-const REPORT_EVERY: Duration = Duration::from_millis(250);
 const PAUSE_BEFORE_LEADING_AGAIN: Duration = Duration::from_millis(20);
 
 pub(super) struct Hosted {
@@ -142,7 +141,7 @@ async fn report_voters(cluster: &Cluster, hosted: &Hosted) -> Infallible {
     loop {
         let leads = hosted.inbox.read().is_some();
         cluster.report_leading(hosted.id, leads.then(|| hosted.group.status().voters));
-        tokio::time::sleep(REPORT_EVERY).await;
+        hosted.group.tick().await;
     }
 }
 

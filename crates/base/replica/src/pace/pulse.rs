@@ -1,0 +1,97 @@
+//! The one timer behind the periodic work of all a node's replicas.
+//!
+//! Waking up costs a small machine more than the work does. So heartbeats and checks share a tick,
+//! and with it a wake-up and one packet to each peer. How late the ticks come shows whether the
+//! node limps.
+
+use std::{
+    collections::VecDeque,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use parking_lot::Mutex;
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep_until},
+};
+
+pub const TICK: Duration = Duration::from_millis(100);
+/// Most of so many ticks must be late, so that a few stalls change nothing.
+const TICKS_JUDGED: usize = 9;
+/// A limp is remembered for so many ticks, so that a node must stay well to lead again.
+const TICKS_REMEMBERED: usize = 100;
+
+/// The next multiple of `period` on the wall clock, so that nodes whose clocks agree act together.
+/// Nothing but cost depends on that.
+pub fn next_multiple(period: Duration) -> Instant {
+    let since_epoch = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    let into_period = Duration::from_nanos_u128(since_epoch.as_nanos() % period.as_nanos());
+    Instant::now() + (period - into_period)
+}
+
+#[derive(Default)]
+pub struct Pulse {
+    ticked: Notify,
+    lateness: Mutex<Lateness>,
+}
+
+impl Pulse {
+    pub async fn run(self: Arc<Self>) {
+        loop {
+            let due = next_multiple(TICK);
+            sleep_until(due).await;
+            self.lateness.lock().note(due.elapsed());
+            self.ticked.notify_waiters();
+        }
+    }
+
+    /// Waits for so many ticks.
+    pub async fn ticks(&self, count: u32) {
+        for _ in 0..count {
+            self.ticked.notified().await;
+        }
+    }
+
+    /// How late this node's work usually was, in its worst recent spell.
+    pub fn limp(&self) -> Duration {
+        self.lateness.lock().worst()
+    }
+}
+
+#[derive(Default)]
+struct Lateness {
+    /// Both are newest first.
+    ticks: VecDeque<Duration>,
+    medians: VecDeque<Duration>,
+}
+
+impl Lateness {
+    fn note(&mut self, late: Duration) {
+        self.ticks.push_front(late);
+        self.ticks.resize(TICKS_JUDGED, Duration::ZERO);
+        let mut ticks = Vec::from(self.ticks.clone());
+        self.medians.push_front(*ticks.select_nth_unstable(TICKS_JUDGED / 2).1);
+        self.medians.truncate(TICKS_REMEMBERED);
+    }
+
+    fn worst(&self) -> Duration {
+        self.medians.iter().max().copied().unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_lasting_lateness_is_a_limp_and_it_is_long_remembered() {
+        let mut lateness = Lateness::default();
+        let mut after = |ticks, late_ms| {
+            (0..ticks).for_each(|_| lateness.note(Duration::from_millis(late_ms)));
+            lateness.worst().as_millis()
+        };
+        assert_eq!([after(4, 5000), after(9, 1)], [0, 1], "a few stalls");
+        assert_eq!([after(5, 200), after(100, 1), after(5, 1)], [200, 200, 1]);
+    }
+}
