@@ -15,6 +15,7 @@ mod signed;
 mod write_turns;
 
 pub use admin::admin_post;
+pub use body::read as read_body;
 pub use error::{ApiError, ApiResult, Refusal};
 pub use extract::{Client, Extract, Frequent, Incoming, Open, Sender, access_token};
 pub use limiter::Limiter;

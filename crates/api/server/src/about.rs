@@ -27,9 +27,8 @@ pub fn health(ctx: Ctx) -> Router {
 async fn versions(_: Ctx, _: Open<get_supported_versions::Request>) -> ApiResult<JsonReply<Value>> {
     let stable = (1..=NEWEST_MINOR_VERSION).map(|minor| format!("v1.{minor}"));
     let versions: Vec<_> = ["r0.6.1".to_owned()].into_iter().chain(stable).collect();
-    Ok(JsonReply(
-        json!({ "versions": versions, "unstable_features": { "org.matrix.msc4222": true } }),
-    ))
+    let unstable = json!({"org.matrix.msc4222": true, "org.matrix.simplified_msc3575": true});
+    Ok(JsonReply(json!({ "versions": versions, "unstable_features": unstable })))
 }
 
 async fn capabilities(

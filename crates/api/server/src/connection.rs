@@ -1,6 +1,6 @@
 //! One client's connection.
 //!
-//! We read each request's head. A `/sync` is answered here, and `hyper` is set up for each other
+//! We read each request's head. A sync is answered here, and `hyper` is set up for each other
 //! request, because its buffers are many times the size of all else that a parked poll holds.
 
 use std::{io, pin::pin, time::Duration};
@@ -10,13 +10,14 @@ use halyard_budget as budget;
 use halyard_http::{ApiError, Ctx, PeerAddress, Refusal};
 use halyard_model::{Error, Result};
 use halyard_worker::Body;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::{
     alarm::{Alarm, Drain},
     head::{self, Head},
     response::Response,
     routed,
+    sliding::Bodies,
     slow::{SlowReaders, unshared},
     socket::Socket,
     sync::Asked,
@@ -31,6 +32,7 @@ pub struct Server {
     pub router: Router,
     pub slow_readers: SlowReaders,
     pub drain: Drain,
+    pub sliding_bodies: Bodies,
 }
 
 pub async fn converse(server: &Server, mut socket: Socket, peer: PeerAddress) -> io::Result<()> {
@@ -42,8 +44,16 @@ pub async fn converse(server: &Server, mut socket: Socket, peer: PeerAddress) ->
             () = alarm.after(IDLE_TIMEOUT) => return Ok(()),
         };
         let goes_on = match head {
-            Ok(Head::Sync(request, length)) => {
+            Ok(Head::Sync(mut request, length)) => {
                 socket.consume(length);
+                if let Some(length) = request.body_length {
+                    let receiving = server.sliding_bodies.receive(&mut socket, length as usize);
+                    let body = Some(Box::pin(timeout(IDLE_TIMEOUT, receiving)).await??);
+                    request.asked = request.asked.and_then(|mut asked| {
+                        asked.params.sliding = body.transpose()?;
+                        Ok(asked)
+                    });
+                }
                 let arrived = Instant::now();
                 let answer = tokio::select! {
                     biased;

@@ -5,7 +5,7 @@ use std::mem::MaybeUninit;
 use halyard_model::{Error, Result};
 use httparse::{Request, Status};
 
-use crate::sync::SyncRequest;
+use crate::{sliding, sync::SyncRequest};
 
 pub const LARGEST_HEAD_BYTES: usize = 64 << 10;
 /// The same as `hyper`'s, which therefore never finds too many.
@@ -56,14 +56,20 @@ fn classify(request: &Request, head_length: usize) -> Head {
     let (path, query) = split_target(request.path.unwrap_or_default());
     let (headers, is_sync) = (Headers(request.headers), SyncRequest::PATHS.contains(&path));
     let body_length = headers.body_length();
-    if !is_sync || request.method != Some("GET") {
+    let sliding_body = body_length
+        .filter(|_| path == sliding::PATH && request.method == Some("POST"))
+        .filter(|length| {
+            *length <= sliding::LARGEST_USUAL_BODY && headers.all("expect").count() == 0
+        })
+        .map(|length| length as u32);
+    if sliding_body.is_none() && (!is_sync || request.method != Some("GET")) {
         return Head::Other(body_length.and_then(|body| body.checked_add(head_length as u64)));
     }
-    // A body is never read, so nothing after it could be told from it.
+    // The body of a `/sync` is never read, so nothing after it could be told from it.
     let closes = request.version != Some(1)
-        || body_length != Some(0)
+        || (sliding_body.is_none() && body_length != Some(0))
         || headers.lists("connection", "close");
-    Head::Sync(SyncRequest::new(query, headers, closes), head_length)
+    Head::Sync(SyncRequest::new(query, headers, closes, sliding_body), head_length)
 }
 
 /// The path and the query. A proxy may put a scheme and a host before them.

@@ -7,6 +7,7 @@ mod head;
 mod listener;
 mod response;
 mod routed;
+mod sliding;
 mod slow;
 mod socket;
 mod sync;
@@ -16,6 +17,7 @@ use std::time::Duration;
 use axum::Router;
 use halyard_http::Ctx;
 use http::{Method, header};
+use tokio_util::sync::CancellationToken;
 use tower_http::{
     compression::{CompressionLayer, CompressionLevel, predicate::SizeAbove},
     cors::{Any, CorsLayer},
@@ -25,7 +27,7 @@ pub use listener::{listen, serve};
 
 const SMALLEST_COMPRESSED_BYTES: u16 = 4096;
 
-fn router(ctx: Ctx) -> Router {
+fn router(ctx: Ctx, draining: CancellationToken) -> Router {
     let cors = CorsLayer::new()
         .allow_origin(Any)
         .allow_methods([Method::GET, Method::POST, Method::PUT, Method::DELETE, Method::OPTIONS])
@@ -44,6 +46,7 @@ fn router(ctx: Ctx) -> Router {
         .merge(halyard_room_api::routes())
         .merge(halyard_federation::routes())
         .into_router(ctx.clone())
+        .merge(sliding::route(ctx.clone(), draining))
         .merge(about::health(ctx))
         .layer(gzip)
         .layer(cors)

@@ -45,7 +45,8 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 pub async fn serve(listener: TcpListener, ctx: Ctx, draining: CancellationToken) {
     let slow_readers = SlowReaders::new(SLOW_READERS_BYTES);
     let server = Arc::new(Server {
-        router: crate::router(ctx.clone()),
+        router: crate::router(ctx.clone(), draining.clone()),
+        sliding_bodies: Default::default(),
         slow_readers,
         ctx,
         drain: Drain::default(),

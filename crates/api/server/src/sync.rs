@@ -16,6 +16,8 @@ pub struct SyncRequest {
     pub asked: Result<Asked>,
     /// The connection ends after the response.
     pub closes: bool,
+    /// The length of a sliding sync's body.
+    pub body_length: Option<u32>,
 }
 
 pub struct Asked {
@@ -27,21 +29,30 @@ pub struct Asked {
 impl SyncRequest {
     pub const PATHS: [&str; 2] = ["/_matrix/client/v3/sync", "/_matrix/client/r0/sync"];
 
-    pub fn new(query: &str, headers: Headers, closes: bool) -> Self {
-        Self { asked: Asked::parse(query, headers), closes }
+    pub fn new(query: &str, headers: Headers, closes: bool, body_length: Option<u32>) -> Self {
+        let authorization = headers.all("authorization").next();
+        let gzip = headers.lists("accept-encoding", "gzip");
+        let asked = Asked::parse(query, authorization, gzip, body_length.is_some());
+        Self { asked, closes, body_length }
     }
 }
 
 impl Asked {
-    fn parse(query: &str, headers: Headers) -> Result<Self> {
-        let access = access_token(headers.all("authorization").next(), query)?;
-        let gzip = headers.lists("accept-encoding", "gzip");
+    pub fn parse(
+        query: &str,
+        authorization: Option<&[u8]>,
+        gzip: bool,
+        slides: bool,
+    ) -> Result<Self> {
+        let access = access_token(authorization, query)?;
         let (mut params, mut timeout_ms) = (SyncParams { gzip, ..SyncParams::default() }, 0);
         for (name, text) in form_urlencoded::parse(query.as_bytes()) {
             match &*name {
+                "timeout" => timeout_ms = value(&name, &text)?,
+                "pos" if slides => params.since = Some(text.into_owned()),
+                _ if slides => {}
                 "since" => params.since = Some(text.into_owned()),
                 "filter" => params.filter = Some(text.into_owned()),
-                "timeout" => timeout_ms = value(&name, &text)?,
                 "full_state" => params.full_state = value(&name, &text)?,
                 "use_state_after" => params.dialect.stable = value(&name, &text)?,
                 "org.matrix.msc4222.use_state_after" => {

@@ -152,6 +152,14 @@ pub struct Changes {
     pub totals: RoomTotals,
 }
 
+/// The last position up to `at` at which the room's timeline or state changed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadActivity {
+    pub room: OwnedRoomId,
+    pub at: Position,
+}
+request!(Query ReadActivity by room -> Position);
+
 /// Every delta in a range, oldest first and not folded, for an operator to look at.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadDeltas {

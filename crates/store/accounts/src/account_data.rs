@@ -8,7 +8,8 @@ use halyard_partition::{Builder, Rows, THIS_COMMIT, Txn, View};
 use halyard_protocol::{
     At,
     accounts::{
-        GetAccountData, ReadAccountData, ReadFilter, SetAccountData, StoreFilter, SwapAccountData,
+        GetAccountData, ReadAccountData, ReadDataOf, ReadFilter, SetAccountData, StoreFilter,
+        SwapAccountData,
     },
 };
 use ruma::{OwnedRoomId, UserId};
@@ -42,6 +43,7 @@ pub fn register(builder: &mut Builder) {
             Ok(get(view, &user, &room, &kind).map(|(_, content)| content))
         })
         .quick_query(read_changes)
+        .quick_query(read_all)
         .quick_query(|view, ReadFilter { user, id }| Ok(FILTERS.get(view, (user, id))));
 }
 
@@ -94,6 +96,17 @@ fn read_changes(view: &View, query: ReadAccountData) -> Result<Vec<At<AccountDat
         view.at((commit, AccountData { room, kind, content }))
     });
     Ok(changes.collect())
+}
+
+fn read_all(view: &View, ReadDataOf { user, rooms }: ReadDataOf) -> Result<Vec<AccountData>> {
+    let mut all = Vec::new();
+    for room in rooms {
+        for (_, _, kind) in DATA_REVISIONS.scan(view, (&user, room_key(&room))).map(|row| row.key) {
+            let content = get(view, &user, &room, &kind).map(|(_, content)| content);
+            all.extend(content.map(|content| AccountData { room: room.clone(), kind, content }));
+        }
+    }
+    Ok(all)
 }
 
 pub fn settings(view: &View, user: &UserId) -> Vec<AccountData> {

@@ -43,6 +43,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
         .quick_query(state::read_state)
         .quick_query(state::read_changes)
         .quick_query(state::read_deltas)
+        .quick_query(timeline::read_activity)
         .quick_query(timeline::read_timeline)
         .quick_query(timeline::read_event)
         .quick_query(timeline::read_relations)

@@ -131,6 +131,11 @@ pub fn note_key_change(txn: &mut Txn, room: &RoomId, user: &OwnedUserId) {
     KEY_CHANGES.put(txn, (room, THIS_COMMIT), user);
 }
 
+/// The last commit up to `at` that has deltas.
+pub fn last_changed(rows: &Rows, room: &RoomId, at: CommitNo) -> Option<CommitNo> {
+    Some(DELTAS.range(rows, (room, CommitNo(0))..=(room, at)).next_back()?.key.1)
+}
+
 /// Point reads, which unlike a scan pass over the files that lack the row.
 pub fn deltas_of_commit(rows: &Rows, room: &RoomId, commit: CommitNo) -> Vec<Delta> {
     let runs = (0_u32..).map_while(|run| DELTAS.get(rows, (room, commit, run)));

@@ -4,9 +4,11 @@
 
 use std::ops::Bound;
 
-use halyard_model::{CommitNo, Cursor, Event, Result, Tally, TimelineEvent};
+use halyard_model::{CommitNo, Cursor, Event, Position, Result, Tally, TimelineEvent};
 use halyard_partition::{Row, Rows, Table, Txn, View};
-use halyard_protocol::history::{Entry, Page, ReadEvent, ReadRelations, ReadTimeline};
+use halyard_protocol::history::{
+    Entry, Page, ReadActivity, ReadEvent, ReadRelations, ReadTimeline,
+};
 use ruma::{OwnedEventId, OwnedRoomId, RoomId};
 use serde::{Deserialize, Serialize};
 
@@ -103,6 +105,13 @@ pub fn of_commit(rows: &Rows, room: &RoomId, commit: CommitNo) -> Vec<TimelineEv
     let run = |first: i64| TIMELINE.get(rows, (room, commit, first));
     let ids = (0..).step_by(IDS_PER_ROW).map_while(run).flat_map(|run| run.ids);
     ids.map(|id| events::indexed(rows, room, &id).shown).collect()
+}
+
+pub fn read_activity(view: &View, ReadActivity { room, at }: ReadActivity) -> Result<Position> {
+    let (room, at) = (&*room, view.commit_at(at));
+    let event = TIMELINE.range(view, (room, CommitNo(0))..=(room, at)).next_back();
+    let last = event.map(|row| row.key.1).max(crate::state::last_changed(view, room, at));
+    Ok(last.and_then(|commit| view.position_of(commit)).unwrap_or_default())
 }
 
 /// The room's tally just after commit `at`.

@@ -7,8 +7,8 @@ use ruma::RoomId;
 use serde_json::{Value, value::RawValue};
 
 use crate::{
-    Body, Contents, Joined, Merged, PageToken, Preview, Question, RoomUpdate, Section, Shown,
-    Since, SyncToken, Tokens, Update,
+    Body, Contents, DeviceLists, Joined, Merged, PageToken, Preview, Question, RoomUpdate, Section,
+    Shown, Since, SyncToken, Tokens, Update,
     body::Writer,
     event::{own_transaction, write_stripped},
     json::JsonText,
@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// Room for an ordinary message and its sender.
-const ROOM_BYTES: usize = 3800;
+pub(crate) const ROOM_BYTES: usize = 3800;
 
 /// Under which names the client asked for `state_after`. With neither, it gets `state`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -60,22 +60,8 @@ impl Response<'_> {
                     update.to_device.iter().for_each(|event| out.element().raw(event.as_str()));
                 });
             }
-            let lists = &update.device_lists;
-            if !lists.changed.is_empty() || !lists.left.is_empty() {
-                out.field("device_lists").object(|out| {
-                    lists.changed.write(out.field("changed"), |out, user| user.write(out));
-                    lists.left.write(out.field("left"), |out, user| user.write(out));
-                });
-            }
-            out.field("device_one_time_keys_count").object(|out| {
-                let counts = &self.key_counts.one_time;
-                counts.iter().for_each(|(algorithm, count)| out.key(algorithm).value(count));
-                // Some clients take a missing count for "unchanged", and would never upload more.
-                if !counts.contains_key("signed_curve25519") {
-                    out.field("signed_curve25519").raw("0");
-                }
-            });
-            out.field("device_unused_fallback_key_types").value(&self.key_counts.unused_fallback);
+            device_lists(out, &update.device_lists);
+            key_counts(out, self.key_counts);
         });
         out.finish(accepts_gzip)
     }
@@ -96,8 +82,12 @@ impl Response<'_> {
                             self.contents(out, id, contents);
                             joined(out, extras);
                         }
-                        Section::Invite(preview) => stripped(out, "invite_state", preview),
-                        Section::Knock(preview) => stripped(out, "knock_state", preview),
+                        Section::Invite(preview) => {
+                            events(out, "invite_state", |out| stripped(out, preview))
+                        }
+                        Section::Knock(preview) => {
+                            events(out, "knock_state", |out| stripped(out, preview))
+                        }
                         Section::Leave(contents) => self.contents(out, id, contents),
                     });
                     out.break_if_long();
@@ -169,12 +159,32 @@ impl Response<'_> {
     }
 }
 
+pub(crate) fn device_lists(out: &mut Writer, lists: &DeviceLists) {
+    if !lists.changed.is_empty() || !lists.left.is_empty() {
+        out.field("device_lists").object(|out| {
+            lists.changed.write(out.field("changed"), |out, user| user.write(out));
+            lists.left.write(out.field("left"), |out, user| user.write(out));
+        });
+    }
+}
+
+pub(crate) fn key_counts(out: &mut Writer, KeyCounts { one_time, unused_fallback }: &KeyCounts) {
+    out.field("device_one_time_keys_count").object(|out| {
+        one_time.iter().for_each(|(algorithm, count)| out.key(algorithm).value(count));
+        // Some clients take a missing count for "unchanged", and would never upload more.
+        if !one_time.contains_key("signed_curve25519") {
+            out.field("signed_curve25519").raw("0");
+        }
+    });
+    out.field("device_unused_fallback_key_types").value(unused_fallback);
+}
+
 fn events(out: &mut Writer, name: &'static str, elements: impl FnOnce(&mut Writer)) {
     out.field(name).object(|out| out.field("events").array(elements));
 }
 
-fn typed(out: &mut Writer, kind: &str, content: impl FnOnce(&mut Writer)) {
-    out.element().object(|out| {
+pub(crate) fn typed(out: &mut Writer, kind: &str, content: impl FnOnce(&mut Writer)) {
+    out.object(|out| {
         out.field("type").value(kind);
         content(out.field("content"));
     });
@@ -184,21 +194,19 @@ fn account_data(out: &mut Writer, data: &[AccountData]) {
     if !data.is_empty() {
         events(out, "account_data", |out| {
             for data in data {
-                typed(out, &data.kind, |out| out.raw(data.content.as_str()));
+                typed(out.element(), &data.kind, |out| out.raw(data.content.as_str()));
                 out.break_if_long();
             }
         });
     }
 }
 
-fn stripped(out: &mut Writer, name: &'static str, preview: &Preview) {
-    events(out, name, |out| {
-        let brought = preview.own_member.event.unsigned.stripped_state();
-        let brought: Option<Vec<&RawValue>> = brought.map(Json::parse).and_then(Result::ok);
-        brought.iter().flatten().for_each(|event| out.element().raw(event.get()));
-        preview.state.iter().for_each(|shown| write_stripped(out.element().text(), &shown.event));
-        out.element().raw(preview.own_member.json());
-    });
+pub(crate) fn stripped(out: &mut Writer, preview: &Preview) {
+    let brought = preview.own_member.event.unsigned.stripped_state();
+    let brought: Option<Vec<&RawValue>> = brought.map(Json::parse).and_then(Result::ok);
+    brought.iter().flatten().for_each(|event| out.element().raw(event.get()));
+    preview.state.iter().for_each(|shown| write_stripped(out.element().text(), &shown.event));
+    out.element().raw(preview.own_member.json());
 }
 
 fn joined(out: &mut Writer, joined: &Joined) {
@@ -224,23 +232,27 @@ fn joined(out: &mut Writer, joined: &Joined) {
     if joined.has_news() {
         events(out, "ephemeral", |out| {
             if let Some(users) = &joined.typing {
-                typed(out, "m.typing", |out| out.object(|out| out.field("user_ids").value(users)));
+                typed(out.element(), "m.typing", |out| {
+                    out.object(|out| out.field("user_ids").value(users))
+                });
             }
             if !joined.receipts.is_empty() {
-                typed(out, "m.receipt", |out| receipts(out, &joined.receipts));
+                typed(out.element(), "m.receipt", |out| receipts(out, &joined.receipts));
             }
         });
     }
 }
 
 fn count(out: &mut Writer, count: Count) {
-    out.object(|out| {
-        out.field("notification_count").value(&count.notifications);
-        out.field("highlight_count").value(&count.highlights);
-    });
+    out.object(|out| count_fields(out, count));
 }
 
-fn receipts(out: &mut Writer, receipts: &[Receipt]) {
+pub(crate) fn count_fields(out: &mut Writer, count: Count) {
+    out.field("notification_count").value(&count.notifications);
+    out.field("highlight_count").value(&count.highlights);
+}
+
+pub(crate) fn receipts(out: &mut Writer, receipts: &[Receipt]) {
     let latest: BTreeMap<_, _> =
         receipts.iter().map(|one| ((&one.user, one.private, &one.thread), one)).collect();
     let mut latest: Vec<_> = latest.into_values().collect();

@@ -7,13 +7,13 @@ use ruma::{
 };
 use serde_json::{Map, Value};
 
-use crate::{EventFilter, sieve::Lists};
+use crate::{EventFilter, Selection, sieve::Lists};
 
 const DEFAULT_TIMELINE_LIMIT: usize = 10;
 const MAX_TIMELINE_LIMIT: usize = 1000;
 
 /// A whole sync filter.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Filter {
     rooms: Lists<OwnedRoomId>,
     pub(crate) timeline: EventFilter,
@@ -26,6 +26,7 @@ pub struct Filter {
     pub(crate) wants_left_rooms: bool,
     pub(crate) counts_by_thread: bool,
     is_lazy: bool,
+    wants_deleted: bool,
     wants_room_ids: bool,
     /// `event_fields`, each split into its path, and sorted.
     fields: Option<Vec<Vec<String>>>,
@@ -46,6 +47,7 @@ impl Filter {
             wants_left_rooms: room.include_leave,
             counts_by_thread: room.timeline.unread_thread_notifications,
             is_lazy: !room.state.lazy_load_options.is_disabled(),
+            wants_deleted: false,
             wants_room_ids: event_format == EventFormat::Federation,
             fields: Some(fields).filter(|fields| !fields.is_empty()),
             rooms: Lists::new(room.rooms, room.not_rooms),
@@ -55,6 +57,29 @@ impl Filter {
             room_data: room.account_data.into(),
             global_data: account_data.into(),
         })
+    }
+
+    /// What sliding sync asks of one room.
+    pub(crate) fn sliding(limit: usize, is_lazy: bool, typing: bool, receipts: bool) -> Self {
+        let mut filter = Self {
+            is_lazy,
+            wants_deleted: true,
+            wants_left_rooms: true,
+            wants_typing: typing,
+            wants_receipts: receipts,
+            ..Self::default()
+        };
+        filter.timeline.limit = limit.min(MAX_TIMELINE_LIMIT);
+        filter
+    }
+
+    /// What to read of a room that is sent whole.
+    pub(crate) fn selection(&self, members: bool) -> Selection {
+        match (self.wants_deleted, members) {
+            (true, members) => Selection::WithDeleted { members },
+            (false, true) => Selection::All,
+            (false, false) => Selection::AllButMembers,
+        }
     }
 
     pub(crate) fn allows_room(&self, room: &RoomId) -> bool {

@@ -2,6 +2,7 @@
 //!
 //! [`Update::work_out`] reads rooms through [`RoomSource`] and knows no response format.
 //! [`Response::render`] writes an update as `/v3/sync` and reads nothing.
+//! [`sliding`] does the same for sliding sync, on the same updates of rooms.
 
 mod body;
 mod classic;
@@ -14,6 +15,7 @@ mod list;
 mod room;
 mod settings;
 mod sieve;
+pub mod sliding;
 mod source;
 mod start;
 mod step;

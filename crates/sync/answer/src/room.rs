@@ -231,8 +231,7 @@ impl Stay {
         let is_whole = continues.is_none() || question.full_state;
         if is_whole {
             let is_lazy = question.filter.is_lazy() && !is_reset;
-            let selection = if is_lazy { Selection::AllButMembers } else { Selection::All };
-            state.overlay(room.state(at, selection).await?);
+            state.overlay(room.state(at, question.filter.selection(!is_lazy)).await?);
         }
         Ok(Self { timeline, state, at: Some(at), continues, is_whole })
     }
@@ -320,7 +319,7 @@ impl Stay {
 }
 
 impl Contents {
-    fn is_empty(&self) -> bool {
+    pub(crate) fn is_empty(&self) -> bool {
         self.timeline.events.is_empty()
             && !self.timeline.limited
             && self.state.is_empty()

@@ -7,7 +7,7 @@ use ruma::{RoomId, UserId, push::Ruleset};
 use serde_json::{Value, json};
 
 const IGNORED_USERS: &str = "m.ignored_user_list";
-pub(crate) const PUSH_RULES: &str = "m.push_rules";
+const PUSH_RULES: &str = "m.push_rules";
 
 #[derive(Clone, Debug, Default)]
 pub struct Settings {
@@ -48,6 +48,14 @@ impl SettingsChange {
 impl Settings {
     pub fn depend_on(data: &AccountData) -> bool {
         data.room.is_none() && [IGNORED_USERS, PUSH_RULES].contains(&data.kind.as_str())
+    }
+
+    /// Completes all of an account's data, which has no push rules until its owner edits one.
+    pub fn add_default_push_rules(user: &UserId, all: &mut Vec<AccountData>) {
+        if !all.iter().any(|data| data.room.is_none() && data.kind == PUSH_RULES) {
+            let content = Json::of(&json!({"global": Ruleset::server_default(user)}));
+            all.push(AccountData { room: None, kind: PUSH_RULES.to_owned(), content });
+        }
     }
 
     /// Clients write account data freely, so content of the wrong shape counts as empty.
@@ -96,10 +104,4 @@ impl Settings {
             (_, None) => count,
         }
     }
-}
-
-/// Accounts store no push rules until their owner edits one.
-pub(crate) fn default_push_rules(user: &UserId) -> AccountData {
-    let content = Json::of(&json!({"global": Ruleset::server_default(user)}));
-    AccountData { room: None, kind: PUSH_RULES.to_owned(), content }
 }

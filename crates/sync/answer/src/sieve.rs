@@ -27,6 +27,12 @@ pub(crate) struct Lists<T> {
     never: Vec<T>,
 }
 
+impl<T> Default for Lists<T> {
+    fn default() -> Self {
+        Self { only: None, never: Vec::new() }
+    }
+}
+
 impl<T: AsRef<str>> Lists<T> {
     pub fn new(mut only: Option<Vec<T>>, mut never: Vec<T>) -> Self {
         for list in only.iter_mut().chain([&mut never]) {
@@ -58,6 +64,13 @@ pub struct EventFilter {
     url: Option<UrlFilter>,
     /// The caller's to apply.
     pub(crate) limit: usize,
+}
+
+impl Default for EventFilter {
+    fn default() -> Self {
+        let (rooms, senders, types) = Default::default();
+        Self { rooms, senders, types, wildcards: Vec::new(), url: None, limit: usize::MAX }
+    }
 }
 
 impl From<RoomEventFilter> for EventFilter {

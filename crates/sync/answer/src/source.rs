@@ -37,6 +37,10 @@ pub const OUTLINE: [&str; 7] = [
 pub enum Selection {
     All,
     AllButMembers,
+    /// Like those two, and with a tombstone for each key that was deleted.
+    WithDeleted {
+        members: bool,
+    },
     /// The [`OUTLINE`] types, with an empty state key.
     Outline,
 }

@@ -15,6 +15,8 @@ use crate::{TypingRooms, typing::MOST_TYPING_ROOMS};
 const VERSION: char = '1';
 const SYNC: char = 's';
 const PAGE: char = 't';
+/// Parts a sync token from what extends it.
+const EXTENSION: char = '.';
 const CHECKSUM_BYTES: usize = 8;
 
 /// What a device has been given so far.
@@ -95,6 +97,26 @@ impl Tokens {
         Ok(SyncToken { era, position, to_device, device, typing_rooms })
     }
 
+    /// A sync token and further bytes, with a checksum of both.
+    pub(crate) fn print_extended(&self, token: &SyncToken, mut rest: Vec<u8>) -> String {
+        let mut text = self.print_sync(token);
+        rest.extend(self.checksum(EXTENSION, &[text.as_bytes(), &rest].concat()));
+        text.push(EXTENSION);
+        URL_SAFE_NO_PAD.encode_string(rest, &mut text);
+        text
+    }
+
+    pub(crate) fn parse_extended(&self, text: &str) -> Option<(SyncToken, Vec<u8>)> {
+        let (token, rest) = text.split_once(EXTENSION)?;
+        let mut rest = URL_SAFE_NO_PAD.decode(rest).ok()?;
+        let (signed, checksum) = rest.split_last_chunk()?;
+        if *checksum != self.checksum(EXTENSION, &[token.as_bytes(), signed].concat()) {
+            return None;
+        }
+        rest.truncate(signed.len());
+        Some((self.parse_sync(token).ok()?, rest))
+    }
+
     pub fn print_page(&self, token: PageToken, frontier: &Frontier) -> String {
         let Cursor { position, index } = token.0;
         self.print(PAGE, [frontier.era_at(position).0, position.0, index.cast_unsigned(), 0], &[])
@@ -103,7 +125,7 @@ impl Tokens {
     /// Reads a pagination token, or a sync token as the point after all that it covers.
     pub fn parse_page(&self, text: &str, frontier: &Frontier) -> Result<PageToken> {
         let (era, cursor) = if text.starts_with(SYNC) {
-            let token = self.parse_sync(text)?;
+            let token = self.parse_sync(text.split_once(EXTENSION).map_or(text, |it| it.0))?;
             (token.era, Cursor::end_of(token.position))
         } else {
             let ([era, position, index, _], _) = self.parse(PAGE, text)?;

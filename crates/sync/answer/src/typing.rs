@@ -36,7 +36,7 @@ impl TypingRooms {
         }
     }
 
-    fn has(&self, room: &RoomId) -> bool {
+    pub(crate) fn has(&self, room: &RoomId) -> bool {
         !self.0.is_empty() && self.0.contains(&Hint::of(room.as_str()))
     }
 }

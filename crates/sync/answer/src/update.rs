@@ -7,9 +7,7 @@ use ruma::{DeviceId, OwnedRoomId, UserId};
 
 use crate::{
     DeviceLists, Filter, RoomSource, RoomUpdate, Settings, SettingsChange, TypingRooms, Viewer,
-    room::room_update,
-    settings::{PUSH_RULES, default_push_rules},
-    source::read_each,
+    room::room_update, source::read_each,
 };
 
 /// What the device holds already.
@@ -91,9 +89,8 @@ impl<'a> Update<'a> {
                 None => account_data.push(data),
             }
         }
-        let has_rules = account_data.iter().any(|data| data.kind == PUSH_RULES);
-        if question.since.position().is_none() && !has_rules {
-            account_data.push(default_push_rules(question.user));
+        if question.since.position().is_none() {
+            Settings::add_default_push_rules(question.user, &mut account_data);
         }
         let account_data = question.filter.global_data.sift(account_data).await;
 

@@ -22,6 +22,6 @@ mod worker;
 
 pub use answer::poll::SyncParams;
 pub use backend::{Backend, Live, Wants};
-pub use halyard_answer::{Body, Dialect};
+pub use halyard_answer::{Body, Dialect, sliding::Request as SlidingRequest};
 pub use shared::Config;
 pub use worker::{Device, Worker};

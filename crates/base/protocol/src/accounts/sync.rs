@@ -45,6 +45,14 @@ pub struct ReadAccountData {
 }
 request!(Query ReadAccountData by user -> Vec<At<AccountData>>);
 
+/// All account data of these rooms. `None` stands for the global data.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadDataOf {
+    pub user: OwnedUserId,
+    pub rooms: Vec<Option<OwnedRoomId>>,
+}
+request!(Query ReadDataOf by user -> Vec<AccountData>);
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadToDevice {
     pub user: OwnedUserId,

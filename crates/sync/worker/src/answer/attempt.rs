@@ -39,22 +39,22 @@ pub enum Outcome {
 
 /// What an attempt takes from the account under its lock.
 pub struct Own {
-    since: Since,
-    typing_rooms: TypingRooms,
-    device: Arc<OwnedDeviceId>,
-    tag: DeviceTag,
+    pub since: Since,
+    pub typing_rooms: TypingRooms,
+    pub device: Arc<OwnedDeviceId>,
+    pub tag: DeviceTag,
     /// The last to-device message that this request's token covers.
-    cursor: u64,
+    pub cursor: u64,
     /// The last that any of the device's tokens has covered.
     acknowledged: u64,
     owed: Owed,
     /// `None` unless the device's last request named the same one.
-    filter: Option<Arc<NamedFilter>>,
-    settings: Arc<Settings>,
-    key_counts: At<Arc<KeyCounts>>,
-    keys_changed: Position,
+    pub filter: Option<Arc<NamedFilter>>,
+    pub settings: Arc<Settings>,
+    pub key_counts: At<Arc<KeyCounts>>,
+    pub keys_changed: Position,
     /// `None` if the store must be asked.
-    data: Option<Vec<AccountData>>,
+    pub data: Option<Vec<AccountData>>,
 }
 
 /// What a token says that its device holds. `frontier` must be fenced, so that a token which is
@@ -82,11 +82,15 @@ impl<B: Backend> Poll<'_, B> {
     pub async fn work_out(&self, user: &User, quiet_upto: Position) -> Result<Outcome, Halt> {
         // Nothing is left of an earlier attempt.
         budget::release();
+        if let Some(sliding) = &self.sliding {
+            return Box::pin(self.slide(sliding, user, quiet_upto)).await;
+        }
         let shared = &**self.shared;
         let frontier = shared.published.now();
         let upto = frontier.position;
         let own = user.with_account(upto, |account| self.check_in(account, &frontier, quiet_upto));
-        let own = own.await??;
+        let mut own = own.await??;
+        let messages = self.messages(user, &frontier, &mut own).await?;
         let (since, after) = (own.since, own.since.position().unwrap_or_default());
         let filter = match own.filter {
             Some(filter) => filter,
@@ -95,13 +99,6 @@ impl<B: Backend> Poll<'_, B> {
         let data = match own.data {
             Some(data) => data,
             None => Box::pin(shared.account_data(&frontier, user, after, None)).await?,
-        };
-        let messages = match own.owed {
-            Owed::Here(messages) => messages,
-            Owed::InStore => {
-                Box::pin(self.stored_messages(user, &frontier, &own.device, own.acknowledged))
-                    .await?
-            }
         };
         let reads_every_room = self.params.full_state || SettingsChange::among(&data).is_any();
         let changed_after = if reads_every_room { Position(0) } else { after };
@@ -134,17 +131,11 @@ impl<B: Backend> Poll<'_, B> {
         };
         let mut update = Update::work_out(question, &views, news).await?;
         typing_rooms.take_in(&mut update.rooms);
-        if update.is_empty() && own.key_counts.position <= after {
-            if shared.backend.is_stalled() {
-                return Err(Error::unavailable("this worker is out of touch with the log").into());
-            }
-            if !self.must_answer && since.position().is_some() {
-                let may_park = followed_upto <= upto;
-                if !may_park {
-                    shared.published.reach(frontier.epoch, followed_upto).await?;
-                }
-                return Ok(Outcome::Quiet { upto, may_park });
-            }
+        if update.is_empty()
+            && own.key_counts.position <= after
+            && let Some(quiet) = self.keep_quiet(since, &frontier, followed_upto).await?
+        {
+            return Ok(quiet);
         }
         let response = Response {
             question,
@@ -166,6 +157,41 @@ impl<B: Backend> Poll<'_, B> {
         Ok(Outcome::Answer(response.render(update, self.params.gzip)))
     }
 
+    /// For an attempt that has found nothing to say. `None` if it must answer all the same.
+    pub async fn keep_quiet(
+        &self,
+        since: Since,
+        frontier: &Frontier,
+        followed_upto: Position,
+    ) -> Result<Option<Outcome>> {
+        if self.shared.backend.is_stalled() {
+            return Err(Error::unavailable("this worker is out of touch with the log"));
+        }
+        if self.must_answer || since.position().is_none() {
+            return Ok(None);
+        }
+        let (upto, may_park) = (frontier.position, followed_upto <= frontier.position);
+        if !may_park {
+            self.shared.published.reach(frontier.epoch, followed_upto).await?;
+        }
+        Ok(Some(Outcome::Quiet { upto, may_park }))
+    }
+
+    /// The to-device messages that the device is owed.
+    pub async fn messages(
+        &self,
+        user: &User,
+        frontier: &Frontier,
+        own: &mut Own,
+    ) -> Result<Vec<ToDeviceMessage>, Halt> {
+        match &mut own.owed {
+            Owed::Here(messages) => Ok(std::mem::take(messages)),
+            Owed::InStore => {
+                Box::pin(self.stored_messages(user, frontier, &own.device, own.acknowledged)).await
+            }
+        }
+    }
+
     /// Fails if the device is not logged in, even if it was when its poll parked.
     pub fn check_in(
         &self,
@@ -179,7 +205,9 @@ impl<B: Backend> Poll<'_, B> {
             Some(Since::Position(position)) => Since::Position(position.max(quiet_upto)),
             other => other.unwrap_or(Since::Nothing),
         };
-        let own = token.filter(|token| token.device == device.tag && since != Since::LostEpoch);
+        let own = self
+            .receipt()
+            .filter(|it| it.device == device.tag && frontier.admits(it.era, it.position));
         let cursor = own.map_or(0, |token| token.to_device);
         if device.inbox.acknowledge(cursor) {
             let (user, device) = (self.access.user.clone(), (*device.id).to_owned());
@@ -201,7 +229,7 @@ impl<B: Backend> Poll<'_, B> {
         })
     }
 
-    async fn look_up_filter(
+    pub async fn look_up_filter(
         &self,
         user: &User,
         frontier: &Frontier,

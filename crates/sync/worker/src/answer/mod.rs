@@ -5,4 +5,5 @@ mod catch_up;
 mod elsewhere;
 mod gather;
 pub mod poll;
+mod sliding;
 pub mod view;

@@ -14,9 +14,9 @@ use halyard_model::{AccessToken, Error, Position, Result};
 use metrics::Gauge;
 use tokio::time::timeout;
 
-use super::attempt::Outcome;
+use super::{attempt::Outcome, sliding::Sliding};
 use crate::{
-    Backend,
+    Backend, SlidingRequest,
     cache::user::{Halt, User},
     published::Ticket,
     shared::Shared,
@@ -27,7 +27,9 @@ const LONGEST_ATTEMPT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, Default)]
 pub struct SyncParams {
+    /// Or the `pos` of a sliding sync.
     pub since: Option<String>,
+    pub sliding: Option<Arc<SlidingRequest>>,
     /// A stored filter's id, or a filter's JSON.
     pub filter: Option<String>,
     pub full_state: bool,
@@ -54,6 +56,7 @@ pub(crate) struct Poll<'a, B> {
     pub ticket: Ticket,
     /// A bad one is refused only once the device is known.
     pub token: Result<Option<SyncToken>>,
+    pub sliding: Option<Box<Sliding>>,
     /// The poll may wait no longer.
     pub must_answer: bool,
 }
@@ -64,9 +67,26 @@ impl<'a, B: Backend> Poll<'a, B> {
         access: &'a AccessToken,
         params: &'a SyncParams,
     ) -> Self {
-        let token = given(&params.since).map(|text| shared.tokens().parse_sync(text));
-        let (ticket, token) = (shared.published.ticket(), token.transpose());
-        Self { shared, access, params, ticket, token, must_answer: params.full_state }
+        let (tokens, since) = (shared.tokens(), given(&params.since));
+        let (sliding, token) = match &params.sliding {
+            Some(request) => {
+                let (sliding, token) = Sliding::new(tokens, request.clone(), since);
+                (Some(Box::new(sliding)), token)
+            }
+            None => (None, since.map(|text| tokens.parse_sync(text)).transpose()),
+        };
+        let must_answer =
+            params.full_state || sliding.as_ref().is_some_and(|it| it.asks_for_more());
+        let ticket = shared.published.ticket();
+        Self { shared, access, params, ticket, token, sliding, must_answer }
+    }
+
+    /// The token that says which to-device messages the device holds.
+    pub fn receipt(&self) -> Option<&SyncToken> {
+        match &self.sliding {
+            Some(sliding) => sliding.to_device_since.as_ref(),
+            None => self.token.as_ref().ok()?.as_ref(),
+        }
     }
 
     pub async fn run(&mut self, mut patience: Pin<&mut impl Future<Output = ()>>) -> Result<Body> {
@@ -117,7 +137,7 @@ impl<'a, B: Backend> Poll<'a, B> {
         let (Ok(Some(token)), now) = (&self.token, self.shared.published.now()) else {
             return false;
         };
-        let filter = self.params.filter();
+        let (filter, cursor) = (self.params.filter(), self.receipt().map_or(0, |it| it.to_device));
         now.admits(token.era, token.position)
             && token.position <= now.position
             && !self.shared.is_stalled.load(Relaxed)
@@ -125,7 +145,7 @@ impl<'a, B: Backend> Poll<'a, B> {
             && user.is_unchanged_since(token.position.max(quiet_upto), |account| {
                 account
                     .session(&self.access.hash)
-                    .is_some_and(|device| device.has_all(token, filter))
+                    .is_some_and(|device| device.has_all(cursor, filter))
             })
     }
 }

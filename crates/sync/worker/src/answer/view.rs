@@ -13,7 +13,8 @@ use halyard_model::{
 use halyard_protocol::{
     At, Owned, Query,
     history::{
-        CountUnread, ReadChanges, ReadHeroes, ReadReceipts, ReadState, ReadTimeline, RoomOf,
+        CountUnread, ReadActivity, ReadChanges, ReadHeroes, ReadReceipts, ReadState, ReadTimeline,
+        RoomOf,
     },
 };
 use ruma::{OwnedRoomId, OwnedUserId, RoomId, UserId};
@@ -65,6 +66,19 @@ impl<'a, B: Backend> View<'a, B> {
             views.push(Self { shared, user, frontier, standing, followed });
         }
         views
+    }
+
+    /// The last position up to `at` at which the room's timeline or state changed.
+    pub async fn last_active(&self, at: Position) -> Result<Position> {
+        let mut commits = self.recent().into_iter().flat_map(|it| it.between(Position(0), at));
+        if let Some(last) = commits.rfind(|it| !it.timeline.is_empty() || it.step.state.is_some()) {
+            return Ok(last.step.position);
+        }
+        let at = self.stored_upto(Position(0), at).unwrap_or(at);
+        let read = || async move {
+            Ok((Arc::new(self.read(ReadActivity { room: self.room(), at }).await?), 0))
+        };
+        Ok(*self.remembered(Fact::Activity(at), read).await?)
     }
 
     fn recent(&self) -> Option<&Recent> {
@@ -261,12 +275,17 @@ impl<B: Backend> RoomSource for View<'_, B> {
         // A warm initial sync of thousands of rooms would otherwise never give way.
         tokio::task::consume_budget().await;
         let versions = self.versions(at);
-        let at = if selection == Selection::All { versions.state } else { versions.non_members };
+        let members =
+            matches!(selection, Selection::All | Selection::WithDeleted { members: true });
+        let at = if members { versions.state } else { versions.non_members };
         let read = || {
             let mut query = self.state_query(at);
             match selection {
                 Selection::All => (query.non_members, query.members) = (true, true),
                 Selection::AllButMembers => query.non_members = true,
+                Selection::WithDeleted { members } => {
+                    (query.non_members, query.members, query.deleted) = (true, members, true);
+                }
                 Selection::Outline => {
                     query.keys = OUTLINE.map(|kind| StateKey::new(kind, "")).into()
                 }

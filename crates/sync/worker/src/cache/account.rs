@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use halyard_answer::{DeviceTag, Filter, Settings, SyncToken};
+use halyard_answer::{DeviceTag, Filter, Settings};
 use halyard_model::{AccountChange, AccountData, KeyCounts, Position, Session, ToDeviceMessage};
 use halyard_protocol::{At, accounts};
 use ruma::{DeviceId, OwnedDeviceId, UserId};
@@ -166,9 +166,9 @@ impl DeviceState {
     }
 
     /// Whether a request is owed no to-device message, acknowledges none, and has a good filter.
-    pub fn has_all(&self, token: &SyncToken, filter: Option<&str>) -> bool {
+    pub fn has_all(&self, cursor: u64, filter: Option<&str>) -> bool {
         let Inbox { acknowledged, stored, kept } = &self.inbox;
-        token.to_device.max(stored.value) <= *acknowledged
+        cursor.max(stored.value) <= *acknowledged
             && kept.as_ref().is_some_and(VecDeque::is_empty)
             && self.filter_if_named(filter).is_some()
     }

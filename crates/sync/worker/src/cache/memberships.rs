@@ -32,7 +32,14 @@ pub struct OwnRoom {
     /// While the user is joined.
     pub followed: Option<Arc<Room>>,
     /// Nothing that concerns the user happened after this.
-    changed: Position,
+    pub changed: Position,
+}
+
+/// When a room's timeline or state had last changed.
+#[derive(Clone, Copy, Default)]
+pub struct Activity {
+    pub last: Position,
+    pub as_of: Position,
 }
 
 #[derive(Default)]
@@ -46,6 +53,8 @@ pub struct Memberships {
     recent_from: Position,
     /// Records up to here may have changed a room without waking the user.
     pub followed_upto: Position,
+    /// By place. Empty until a sliding sync has had to rank the rooms.
+    pub activity: Vec<Activity>,
 }
 
 impl Memberships {

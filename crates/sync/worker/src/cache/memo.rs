@@ -63,6 +63,7 @@ pub enum Fact {
     Gathering(Position),
     Present(Position),
     Heroes(Position),
+    Activity(Position),
 }
 
 type Held = (Arc<dyn Any + Send + Sync>, usize);

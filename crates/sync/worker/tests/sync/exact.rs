@@ -20,7 +20,7 @@ const KEYS: [&str; 6] = ["ann", "ann", "bob", "cara", "topic", "name"];
 const MEMBERSHIPS: [&str; 8] = ["join", "join", "join", "join", "invite", "knock", "leave", "ban"];
 
 #[derive(Clone, Copy, Debug)]
-enum Move {
+pub enum Move {
     Message,
     /// A state event that enters the timeline and current state.
     Winner,
@@ -33,13 +33,13 @@ enum Move {
 }
 
 #[derive(Clone, Debug)]
-struct Plan {
-    room: &'static str,
-    moves: Vec<(Move, &'static str, usize)>,
-    visibility: Visibility,
+pub struct Plan {
+    pub room: &'static str,
+    pub moves: Vec<(Move, &'static str, usize)>,
+    pub visibility: Visibility,
 }
 
-fn plan() -> impl Strategy<Value = Plan> {
+pub fn plan() -> impl Strategy<Value = Plan> {
     use Move::*;
     let kind = select(&[Message, Message, Winner, Winner, Loser, Unreferenced, Revert, Delete]);
     let moves = vec((kind, select(&KEYS), 0..MEMBERSHIPS.len()), 1..4);
@@ -49,9 +49,9 @@ fn plan() -> impl Strategy<Value = Plan> {
 }
 
 /// Every state event so far, by room and key.
-type Made = BTreeMap<(&'static str, StateKey), Vec<Arc<Event>>>;
+pub type Made = BTreeMap<(&'static str, StateKey), Vec<Arc<Event>>>;
 
-fn play(world: &World, plan: &Plan, made: &mut Made) {
+pub fn play(world: &World, plan: &Plan, made: &mut Made) {
     let mut change = Change { visibility: plan.visibility, ..Change::default() };
     for &(kind, name, choice) in &plan.moves {
         let new = match name {

@@ -81,6 +81,19 @@ impl History {
             RoomOf: |query| self.member_room(&query.room, &query.user, now),
             CountUnread: |query| self.unread(&query.room, &query.user, &query.ignored, now),
             ReadState: |query| self.read_state(query, now),
+            ReadActivity: |query| {
+                let mut commits = self.of_room(&query.room, query.at);
+                let last = commits.rfind(|(_, it)| !it.timeline.is_empty() || !it.deltas.is_empty());
+                last.map(|(position, _)| position).unwrap_or_default()
+            },
+            ReadDataOf: |query| {
+                let data = self.data(&query.user, now).map(|data| data.value);
+                data.filter(|data| query.rooms.contains(&data.room)).collect()
+            },
+            GetAccountData: |query| {
+                let mut data = self.data(&query.user, now).map(|data| data.value);
+                data.find(|it| it.room == query.room && it.kind == query.kind).map(|it| it.content)
+            },
             ReadChanges: |query| self.read_changes(query),
             ReadTimeline: |query| self.read_timeline(query, now),
             ReadReceipts: |query| {
@@ -128,7 +141,7 @@ impl History {
     }
 
     /// These histories have no threads, and their redactions withdraw nothing.
-    fn unread(&self, room: &RoomId, user: &UserId, ignored: &Ignored, now: Position) -> Unread {
+    pub fn unread(&self, room: &RoomId, user: &UserId, ignored: &Ignored, now: Position) -> Unread {
         let commits = || self.of_room(room, now).map(|(_, commit)| commit);
         let mut marks = commits().flat_map(|commit| &commit.read_marks);
         let mark = marks.rfind(|(reader, _)| reader == user);

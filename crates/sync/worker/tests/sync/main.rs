@@ -10,4 +10,7 @@ mod history;
 mod loads;
 mod model;
 mod rooms;
+mod slider;
+mod sliding;
+mod sliding_exact;
 mod world;

@@ -1,0 +1,95 @@
+//! Sliding sync's endpoint. A usual request bypasses the router, as `/sync` does.
+
+use std::{future::poll_fn, io, pin::pin, sync::Arc};
+
+use axum::{
+    Router,
+    extract::Request,
+    response::{IntoResponse, Response},
+    routing::post,
+};
+use halyard_http::{ApiError, Ctx, read_body};
+use halyard_model::Result;
+use halyard_worker::SlidingRequest;
+use http::{HeaderValue, header};
+use quick_cache::{Weighter, sync::Cache};
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+
+use crate::{socket::Socket, sync::Asked};
+
+pub const PATH: &str = "/_matrix/client/unstable/org.matrix.simplified_msc3575/sync";
+/// A hundred of Element X's subscriptions fit.
+pub const LARGEST_USUAL_BODY: u64 = 80 << 10;
+const LARGEST_BODY: usize = 256 << 10;
+const PARSED_BYTES: u64 = 32 << 20;
+const TYPICAL_WEIGHT: u64 = 4 << 10;
+
+/// Parsed bodies, by their hash. A client repeats its body, and most send the very same one.
+pub struct Bodies(Cache<[u8; 32], Arc<SlidingRequest>, ByWeight>);
+
+#[derive(Clone)]
+struct ByWeight;
+
+impl<K> Weighter<K, Arc<SlidingRequest>> for ByWeight {
+    fn weight(&self, _: &K, request: &Arc<SlidingRequest>) -> u64 {
+        request.weight as u64
+    }
+}
+
+impl Default for Bodies {
+    fn default() -> Self {
+        Self(Cache::with_weighter((PARSED_BYTES / TYPICAL_WEIGHT) as usize, PARSED_BYTES, ByWeight))
+    }
+}
+
+impl Bodies {
+    pub async fn receive(
+        &self,
+        socket: &mut Socket,
+        length: usize,
+    ) -> io::Result<Result<Arc<SlidingRequest>>> {
+        while let Some(lacking @ 1..) = length.checked_sub(socket.unread().len()) {
+            poll_fn(|cx| socket.poll_receive(cx, lacking)).await?;
+        }
+        let request = self.parse(&socket.unread()[..length]);
+        socket.consume(length);
+        Ok(request)
+    }
+
+    fn parse(&self, body: &[u8]) -> Result<Arc<SlidingRequest>> {
+        let hash = *blake3::hash(body).as_bytes();
+        if let Some(known) = self.0.get(&hash) {
+            return Ok(known);
+        }
+        let request = Arc::new(SlidingRequest::parse(body)?);
+        if request.repeats() {
+            self.0.insert(hash, request.clone());
+        }
+        Ok(request)
+    }
+}
+
+/// For a body that is large, comes in chunks, or waits to be asked for.
+pub fn route(ctx: Ctx, draining: CancellationToken) -> Router {
+    let serve = move |request: Request| async move {
+        let arrived = Instant::now();
+        match answer(&ctx, &draining, request).await {
+            Ok(response) => response,
+            Err(error) => ApiError::from(error).into_refusal(arrived).await.into_response(),
+        }
+    };
+    Router::new().route(PATH, post(serve))
+}
+
+async fn answer(ctx: &Ctx, draining: &CancellationToken, request: Request) -> Result<Response> {
+    let (parts, body) = request.into_parts();
+    let (body, _charge) = read_body(body, LARGEST_BODY).await?;
+    let authorization = parts.headers.get(header::AUTHORIZATION).map(HeaderValue::as_bytes);
+    let Asked { access, mut params, timeout } =
+        Asked::parse(parts.uri.query().unwrap_or_default(), authorization, false, true)?;
+    params.sliding = Some(Arc::new(SlidingRequest::parse(&body)?));
+    let patience = async { _ = draining.run_until_cancelled(sleep(timeout)).await };
+    let body = ctx.worker.sync(&access, &params, pin!(patience)).await?;
+    Ok(([(header::CONTENT_TYPE, "application/json")], body.pieces.concat()).into_response())
+}

@@ -1,0 +1,120 @@
+//! What a connection has been sent. No server keeps it: it is all in `pos`.
+//!
+//! Naming each room would take 200 KB for a large account. But every read is as of a position, so
+//! any worker can redraw the set of rooms that a list held earlier from just two numbers.
+//! Forgetting is always safe: the room is then sent from an older position, or whole.
+
+use halyard_model::{Error, Position, Result};
+use serde::{Deserialize, Serialize};
+
+use super::{DirectRooms, ListRequest, Request, Subscription, fingerprint};
+use crate::{Few, SyncToken, Tokens};
+
+const MOST_WINDOWS: usize = 4;
+
+pub fn unknown_pos(cause: impl std::fmt::Display) -> Error {
+    Error::refused(400, "M_UNKNOWN_POS", format!("{cause}. Start again without pos"))
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Connection {
+    id: u32,
+    shape: u64,
+    /// The global account data has been sent.
+    pub has_account_data: bool,
+    lists: Box<[ListState]>,
+    /// Sorted. Each of these rooms has been sent up to the token's position.
+    subscriptions: Box<[Mark]>,
+}
+
+/// A short hash of a subscription.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Mark([u8; 6]);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListState {
+    /// A list that asks for anything else is a new one.
+    fingerprint: u64,
+    /// As of the token's position.
+    pub count: usize,
+    /// Newest first, and each with a lower cutoff than the one before.
+    pub windows: Few<Window>,
+}
+
+/// Every room that the list held at `position`, and that by then had last been active at `cutoff`
+/// or later, has been sent up to `position`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Window {
+    pub position: Position,
+    pub cutoff: Position,
+}
+
+impl Mark {
+    pub fn of(value: &impl Serialize) -> Self {
+        Self(fingerprint(value).to_le_bytes().as_chunks().0[0])
+    }
+}
+
+impl Window {
+    pub fn of_all(position: Position) -> Self {
+        Self { position, cutoff: Position(0) }
+    }
+
+    pub fn holds_all(&self) -> bool {
+        self.cutoff == Position(0)
+    }
+}
+
+impl ListState {
+    /// Drops the windows that `newest` covers. Of too many, the widest is worth the most.
+    pub fn advance(&mut self, newest: Window) {
+        self.windows.retain(|older| older.cutoff < newest.cutoff);
+        self.windows.insert(0, newest);
+        if self.windows.len() > MOST_WINDOWS {
+            self.windows.remove(MOST_WINDOWS - 1);
+        }
+    }
+}
+
+impl Connection {
+    /// What an answer to `request` leaves. `lists` are in its order.
+    pub(super) fn after(request: &Request, lists: Vec<ListState>) -> Self {
+        let mut subscriptions = Box::from_iter(request.subscriptions.iter().map(|it| it.mark));
+        subscriptions.sort_unstable();
+        let (id, shape, has_account_data) =
+            (request.connection, request.shape, request.account_data);
+        Self { id, shape, has_account_data, lists: lists.into(), subscriptions }
+    }
+
+    pub fn parse(tokens: &Tokens, request: &Request, pos: &str) -> Result<(SyncToken, Self)> {
+        let unreadable = || unknown_pos("This server did not issue that pos");
+        let (token, rest) = tokens.parse_extended(pos).ok_or_else(unreadable)?;
+        let connection: Self = postcard::from_bytes(&rest).map_err(|_| unreadable())?;
+        match connection.id == request.connection {
+            true => Ok((token, connection)),
+            false => Err(unknown_pos("The pos is that of another conn_id")),
+        }
+    }
+
+    pub(super) fn print(&self, tokens: &Tokens, token: &SyncToken) -> String {
+        let encoded = postcard::to_extend(self, Vec::with_capacity(64));
+        tokens.print_extended(token, encoded.expect("a connection has an encoding"))
+    }
+
+    /// Whether `request` asks for just what the last one did.
+    pub fn is_repeated_by(&self, request: &Request) -> bool {
+        self.shape == request.shape
+    }
+
+    pub fn has(&self, subscription: &Subscription) -> bool {
+        self.subscriptions.binary_search(&subscription.mark).is_ok()
+    }
+
+    /// A new list has no windows. The past of `m.direct` is not kept, so a list that depends on it
+    /// is a new one whenever it changes.
+    pub fn state_of(&self, list: &ListRequest, direct: &DirectRooms) -> ListState {
+        let fingerprint = list.fingerprint ^ list.filter.is_dm.map_or(0, |_| fingerprint(direct));
+        let known = self.lists.iter().find(|known| known.fingerprint == fingerprint);
+        known.cloned().unwrap_or(ListState { fingerprint, count: 0, windows: Few::new() })
+    }
+}

@@ -1,0 +1,246 @@
+//! One room's entry: `/sync`'s update, for all that the room's lists and subscription want.
+
+use std::sync::Arc;
+
+use halyard_model::{Cursor, MEMBER, Membership, Position, Result};
+
+use super::{Wants, is_listed, wants::RoomExtensions};
+use crate::{
+    Contents, Few, Filter, Joined, Merged, Placed, Question, RoomSource, RoomUpdate, Section,
+    SettingsChange, Shown, Since, list::Item, room::room_update, source::read_each,
+};
+
+/// The events that move a room up a client's list.
+const BUMPING: [&str; 7] = [
+    "m.room.encrypted",
+    "m.room.message",
+    "m.room.create",
+    "m.sticker",
+    "m.call.invite",
+    "m.poll.start",
+    "m.beacon_info",
+];
+const EVENTS_PER_BUMP_READ: usize = 16;
+const MOST_BUMP_READS: usize = 8;
+
+/// A list or a subscription wants a room, which it was sent up to `base`.
+#[derive(Clone, Copy)]
+pub struct Claim<'a> {
+    pub wants: &'a Wants,
+    pub base: Option<Position>,
+}
+
+/// All the claims on one room.
+#[derive(Clone, Default)]
+pub struct Claims<'a>(Few<Claim<'a>>);
+
+impl<'a> Claims<'a> {
+    pub fn add_list(&mut self, claim: Claim<'a>) {
+        self.0.push(claim);
+    }
+
+    /// It replaces the lists that it keeps up to date anyway.
+    pub fn add_subscription(&mut self, claim: Claim<'a>) {
+        self.0.retain(|list| list.base >= claim.base || !claim.wants.covers(list.wants));
+        self.0.push(claim);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// `None` if the room must be sent whole.
+    pub fn base(&self) -> Option<Position> {
+        self.0.iter().map(|claim| claim.base).min().flatten()
+    }
+
+    /// The oldest position at which the client holds some of the room.
+    pub fn held(&self) -> Option<Position> {
+        self.0.iter().filter_map(|claim| claim.base).min()
+    }
+
+    pub fn extensions(&self) -> RoomExtensions {
+        RoomExtensions {
+            account_data: self.wants().any(|wants| wants.extensions.account_data),
+            receipts: self.wants().any(|wants| wants.extensions.receipts),
+            typing: self.wants().any(|wants| wants.extensions.typing),
+        }
+    }
+
+    fn wants(&self) -> impl Iterator<Item = &'a Wants> {
+        self.0.iter().map(|claim| claim.wants)
+    }
+
+    fn filter(&self) -> Filter {
+        let limit = self.wants().map(|wants| wants.timeline_limit).max().unwrap_or(0);
+        let RoomExtensions { typing, receipts, .. } = self.extensions();
+        Filter::sliding(limit, !self.wants().any(|wants| wants.all_members), typing, receipts)
+    }
+}
+
+/// What sliding sync says of a room besides its [`RoomUpdate`].
+#[derive(Debug, Default)]
+pub struct Entry {
+    pub is_initial: bool,
+    pub(super) wants_account_data: bool,
+    /// Only the extensions have anything to say.
+    pub(super) is_empty: bool,
+    pub(super) bump: Option<Position>,
+    /// The events, if they are new to the client, whether or not it asked for them.
+    pub(super) name: Option<Arc<Shown>>,
+    pub(super) avatar: Option<Arc<Shown>>,
+}
+
+/// What all entries of one answer share.
+pub struct Occasion<'a> {
+    /// Its `since` is the connection's last answer, and its filter is not used.
+    pub question: &'a Question<'a>,
+    /// With the position of the last write of those settings.
+    pub settings_change: (Position, SettingsChange),
+}
+
+impl Entry {
+    pub fn needs_all_account_data(&self) -> bool {
+        self.is_initial && self.wants_account_data
+    }
+}
+
+impl Occasion<'_> {
+    /// Leaves out the rooms that have no news.
+    pub async fn work_out<'a>(
+        &self,
+        rooms: &'a [(impl RoomSource, Claims<'_>)],
+    ) -> Result<(Vec<RoomUpdate<'a>>, Vec<Entry>)> {
+        let mut all = (Vec::new(), Vec::new());
+        read_each(rooms, |(room, claims)| self.entry(room, claims), |one| all.extend(one)).await?;
+        Ok(all)
+    }
+
+    async fn entry<'a>(
+        &self,
+        room: &'a impl RoomSource,
+        claims: &Claims<'_>,
+    ) -> Result<Option<(RoomUpdate<'a>, Entry)>> {
+        let (last, viewer) = (self.question, self.question.viewer(room));
+        let Some(own) = viewer.memberships.last() else { return Ok(None) };
+        let is_joined = own.value == Some(Membership::Join);
+        let was_joined = |base| viewer.membership_at(base) == Some(Membership::Join);
+        let base = claims.base().filter(|base| !is_joined || was_joined(*base));
+        let has_just_left = last.since.position().is_some_and(|last| own.position > last);
+        let since = match base {
+            Some(base) => Since::Position(base),
+            // Unlike `Nothing`, this tells of a room that the user has also forgotten.
+            None if has_just_left && !is_listed(own.value) => Since::Position(Position(0)),
+            None => Since::Nothing,
+        };
+        let question = &Question { since, filter: &claims.filter(), ..*last };
+        let (changed_at, change) = self.settings_change;
+        let change = if question.is_news(changed_at) { change } else { SettingsChange::default() };
+        let Some(mut update) = room_update(question, room, Vec::new(), change).await? else {
+            return Ok(None);
+        };
+
+        let mut entry = Entry { is_initial: base.is_none(), ..Entry::default() };
+        match &mut update.section {
+            Section::Join(contents, joined) => {
+                if entry.is_initial {
+                    Box::pin(self.complete(room, claims, contents, joined)).await?;
+                }
+                let RoomExtensions { account_data, receipts, typing } = claims.extensions();
+                // Nothing ended the typing that the client showed when its user left.
+                let returns = viewer.last_stay_end().is_some_and(|end| question.is_news(end));
+                if typing && returns && !question.typing_rooms.has(room.id()) {
+                    joined.typing.get_or_insert_default();
+                }
+                let counts_stay = receipts
+                    && !(joined.is_recounted || contents.timeline.hidden.may_lower)
+                    && joined.receipts.iter().all(|receipt| receipt.user != last.user);
+                entry.is_empty = contents.is_empty() && joined.has_news() && counts_stay;
+                entry.wants_account_data = account_data;
+                entry.bump = bump(question, room, contents).await?;
+                self.keep_wanted(claims, contents, &mut entry, false);
+            }
+            Section::Leave(contents) => {
+                entry.bump = Some(own.position);
+                self.keep_wanted(claims, contents, &mut entry, true);
+            }
+            Section::Invite(_) | Section::Knock(_) => entry.bump = Some(own.position),
+        }
+        Ok(Some((update, entry)))
+    }
+
+    /// Clients merge a whole room into what they hold, perhaps from another connection, and fetch
+    /// its members again only if it is `limited`.
+    async fn complete(
+        &self,
+        room: &impl RoomSource,
+        claims: &Claims<'_>,
+        contents: &mut Contents,
+        joined: &mut Joined,
+    ) -> Result<()> {
+        let (last, viewer) = (self.question, self.question.viewer(room));
+        let was_out = |at: Position| viewer.membership_at(at) != Some(Membership::Join);
+        let held = claims.held();
+        let returns = held.is_some_and(was_out) || last.since.position().is_some_and(was_out);
+        let stale = if returns || !contents.timeline.limited { viewer.first_join() } else { held };
+        let mut state = Merged::default();
+        if let Some(after) = stale {
+            let steps = room.steps(after, last.upto).await?;
+            steps.iter().filter_map(|step| step.state.clone()).for_each(|list| state.overlay(list));
+        }
+        state.overlay(std::mem::take(&mut contents.state));
+        let mut named = Vec::from_iter(claims.wants().flat_map(Wants::named_members));
+        named.retain(|user| state.get((MEMBER, user)).is_none());
+        state.extend(room.members(last.upto, &named).await?);
+        contents.state = state;
+
+        let shown = || contents.timeline.events.iter().map(|placed| &placed.shown.event.id);
+        joined.receipts.retain(|it| it.user == last.user || shown().any(|id| *id == it.event));
+        Ok(())
+    }
+
+    /// Clients take a room for joined unless its entry has their own member event.
+    fn keep_wanted(&self, claims: &Claims, contents: &mut Contents, entry: &mut Entry, left: bool) {
+        let (user, state) = (self.question.user, &mut contents.state);
+        entry.name = state.get(("m.room.name", "")).cloned();
+        entry.avatar = state.get(("m.room.avatar", "")).cloned();
+        state.retain(|shown| {
+            (left && shown.key() == (MEMBER, user.as_str()))
+                || claims.wants().any(|wants| wants.allows(shown.key(), user))
+        });
+    }
+}
+
+/// The position of the newest bumping event, unless the client has been told it. If that lies far
+/// back, it is where the search ended.
+async fn bump(
+    question: &Question<'_>,
+    room: &impl RoomSource,
+    Contents { timeline, .. }: &Contents,
+) -> Result<Option<Position>> {
+    let viewer = question.viewer(room);
+    let bumps = |placed: &&Arc<Placed>| {
+        let event = &placed.shown.event;
+        BUMPING.contains(&event.kind.as_str())
+            && !question.settings.ignores(&event.sender)
+            && viewer.can_see(&placed.entry)
+    };
+    if let Some(newest) = timeline.events.iter().rfind(bumps) {
+        return Ok(Some(newest.entry.cursor.position));
+    }
+    let since = question.since.position();
+    let after = since.map_or(Cursor::START, Cursor::end_of);
+    let first = timeline.events.first().map(|first| first.entry.cursor);
+    let mut before =
+        Some(first.unwrap_or(Cursor::end_of(question.upto))).filter(|_| timeline.limited);
+    for _ in 0..MOST_BUMP_READS {
+        let Some(cursor) = before else { break };
+        let stretch = Box::pin(room.timeline(after, cursor, EVENTS_PER_BUMP_READ)).await?;
+        if let Some(newest) = stretch.events.iter().find(bumps) {
+            return Ok(Some(newest.entry.cursor.position));
+        }
+        before = stretch.older;
+    }
+    let joined_at = viewer.memberships.last().map(|own| own.position);
+    Ok(before.map(|cursor| cursor.position).or(joined_at.filter(|_| since.is_none())))
+}

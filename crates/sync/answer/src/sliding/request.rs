@@ -1,0 +1,234 @@
+//! The body of a request. Clients repeat all of it every time, so a parsed one is shared.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use halyard_model::{Error, Result};
+use ruma::{OwnedRoomId, RoomId};
+use serde::{Deserialize, Serialize};
+
+use super::{ListFilter, Wants, connection::Mark, fingerprint, wants::RoomExtensions};
+
+/// Of lists, and of subscriptions.
+const MOST_SELECTIONS: usize = 100;
+
+#[derive(Debug)]
+pub struct Request {
+    /// Of `conn_id`.
+    pub(super) connection: u32,
+    /// Of all that decides what is sent. While it stays the same, only a change is news.
+    pub(super) shape: u64,
+    pub(super) txn_id: Option<String>,
+    pub lists: Vec<ListRequest>,
+    /// Sorted by room.
+    pub subscriptions: Vec<Subscription>,
+    pub account_data: bool,
+    pub e2ee: bool,
+    pub typing: bool,
+    /// The most messages to send, if the extension is on.
+    pub to_device: Option<usize>,
+    pub to_device_since: Option<String>,
+    /// Roughly the memory that it takes.
+    pub weight: usize,
+}
+
+#[derive(Debug, Serialize)]
+pub struct ListRequest {
+    pub(super) name: String,
+    /// How many of the most recently active rooms are wanted.
+    pub size: usize,
+    pub filter: ListFilter,
+    pub wants: Wants,
+    /// Of all but its size.
+    pub(super) fingerprint: u64,
+}
+
+#[derive(Debug)]
+pub struct Subscription {
+    pub room: OwnedRoomId,
+    pub wants: Arc<Wants>,
+    pub(super) mark: Mark,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Body {
+    conn_id: Option<String>,
+    txn_id: Option<String>,
+    lists: BTreeMap<String, Selection>,
+    room_subscriptions: BTreeMap<OwnedRoomId, Selection>,
+    extensions: Extensions,
+}
+
+/// A list, or a subscription.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Selection {
+    ranges: Vec<(usize, usize)>,
+    filters: Option<ListFilter>,
+    required_state: Vec<(String, String)>,
+    timeline_limit: usize,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Extensions {
+    account_data: Extension,
+    e2ee: Extension,
+    receipts: Extension,
+    to_device: Extension,
+    typing: Extension,
+}
+
+#[derive(Default, Deserialize)]
+struct Extension {
+    enabled: Option<bool>,
+    lists: Option<Vec<String>>,
+    rooms: Option<Vec<String>>,
+    limit: Option<usize>,
+    since: Option<String>,
+}
+
+impl Extension {
+    fn is_on(&self) -> bool {
+        self.enabled == Some(true)
+    }
+}
+
+impl Extensions {
+    /// Those that apply to the list or subscription `name`, by the `scope` that each gives.
+    fn of(&self, name: &str, scope: fn(&Extension) -> &Option<Vec<String>>) -> RoomExtensions {
+        let is_named = |names: &Vec<String>| names.iter().any(|it| it == "*" || it == name);
+        let [account_data, receipts, typing] = [&self.account_data, &self.receipts, &self.typing]
+            .map(|extension| extension.is_on() && scope(extension).as_ref().is_none_or(is_named));
+        RoomExtensions { account_data, receipts, typing }
+    }
+}
+
+impl Request {
+    pub fn parse(json: &[u8]) -> Result<Self> {
+        let body = serde_json::from_slice(if json.is_empty() { b"{}" } else { json });
+        let Body { conn_id, txn_id, lists, room_subscriptions, extensions } =
+            body.map_err(|error| match error.is_data() {
+                true => Error::bad_json(error),
+                false => Error::refused(400, "M_NOT_JSON", error),
+            })?;
+        if lists.len().max(room_subscriptions.len()) > MOST_SELECTIONS {
+            return Err(Error::invalid_param(format!(
+                "A request may have {MOST_SELECTIONS} lists and {MOST_SELECTIONS} subscriptions"
+            )));
+        }
+        let lists = lists.into_iter().map(|(name, list)| ListRequest::new(name, list, &extensions));
+        let lists = lists.collect::<Result<Vec<_>>>()?;
+        let mut weight = size_of::<Self>();
+        weight += lists.iter().map(ListRequest::weight).sum::<usize>();
+
+        let mut subscriptions = Vec::<Subscription>::with_capacity(room_subscriptions.len());
+        for (room, asked) in room_subscriptions {
+            let extensions = extensions.of(room.as_str(), |extension| &extension.rooms);
+            let wants = Wants::new(asked.timeline_limit, asked.required_state, extensions)?;
+            let mark = Mark::of(&(&room, &wants));
+            let wants = match subscriptions.last().filter(|last| *last.wants == wants) {
+                Some(last) => last.wants.clone(),
+                None => {
+                    weight += wants.weight();
+                    Arc::new(wants)
+                }
+            };
+            weight += size_of::<Subscription>() + room.as_str().len();
+            subscriptions.push(Subscription { room, wants, mark });
+        }
+
+        let Extensions { account_data, e2ee, to_device, typing, .. } = extensions;
+        let (account_data, e2ee, typing) = (account_data.is_on(), e2ee.is_on(), typing.is_on());
+        let most_messages = to_device.is_on().then(|| to_device.limit.unwrap_or(usize::MAX).max(1));
+        let marks = Vec::from_iter(subscriptions.iter().map(|subscription| subscription.mark));
+        let sizes = Vec::from_iter(lists.iter().map(|list| (list.fingerprint, list.size)));
+        Ok(Self {
+            connection: fingerprint(&conn_id) as u32,
+            shape: fingerprint(&(sizes, marks, account_data, e2ee, most_messages.is_some())),
+            txn_id,
+            lists,
+            subscriptions,
+            account_data,
+            e2ee,
+            typing,
+            to_device: most_messages,
+            to_device_since: to_device.since.filter(|_| most_messages.is_some()),
+            weight,
+        })
+    }
+
+    /// Whether the very same body is likely to come again.
+    pub fn repeats(&self) -> bool {
+        self.txn_id.is_none() && self.to_device_since.is_none()
+    }
+
+    pub fn wants_rooms(&self) -> bool {
+        !self.lists.is_empty() || !self.subscriptions.is_empty()
+    }
+
+    pub fn subscription(&self, room: &RoomId) -> Option<&Subscription> {
+        let place = self.subscriptions.binary_search_by(|it| (*it.room).cmp(room)).ok()?;
+        Some(&self.subscriptions[place])
+    }
+}
+
+impl ListRequest {
+    fn new(name: String, list: Selection, extensions: &Extensions) -> Result<Self> {
+        if list.ranges.iter().any(|(first, last)| first > last) {
+            return Err(Error::invalid_param("A range must not end before it starts"));
+        }
+        let size = list.ranges.iter().map(|(_, last)| last.saturating_add(1)).max().unwrap_or(0);
+        let filter = list.filters.unwrap_or_default().checked()?;
+        let extensions = extensions.of(&name, |extension| &extension.lists);
+        let wants = Wants::new(list.timeline_limit, list.required_state, extensions)?;
+        Ok(Self { fingerprint: fingerprint(&(&name, &filter, &wants)), name, size, filter, wants })
+    }
+
+    fn weight(&self) -> usize {
+        size_of::<Self>() + self.name.len() + self.wants.weight() + self.filter.weight()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    fn parse(body: Value) -> Result<Request> {
+        Request::parse(body.to_string().as_bytes())
+    }
+
+    #[test]
+    fn each_refusal_names_its_cause() {
+        let many = Vec::from_iter((0..300).map(|n| (n.to_string(), "")));
+        let lists = BTreeMap::from_iter((0..101).map(|n| (n, json!({}))));
+        for (body, cause) in [
+            (json!({"lists": {"a": {"ranges": [[2, 1]]}}}), "end before"),
+            (json!({"lists": {"a": {"ranges": [[-1, 1]]}}}), "invalid value"),
+            (json!({"lists": {"a": {"filters": {"tags": ["x"]}}}}), "tags"),
+            (json!({"lists": {"a": {"required_state": many}}}), "256"),
+            (json!({"lists": lists}), "100 lists"),
+            (json!({"room_subscriptions": {"nonsense": {}}}), "sigil"),
+        ] {
+            let error = parse(body).unwrap_err().to_string();
+            assert!(error.contains(cause), "{error}");
+        }
+        assert!(parse(json!({"extensions": {"unknown": 1}})).is_ok());
+    }
+
+    #[test]
+    fn an_extension_applies_to_the_lists_and_subscriptions_that_it_names() {
+        let request = parse(json!({
+            "lists": {"a": {}, "b": {}},
+            "room_subscriptions": {"!a:h": {}, "!b:h": {}},
+            "extensions": {"typing": {"enabled": true, "lists": ["b"], "rooms": ["!a:h"]}},
+        }));
+        let Request { lists, subscriptions, .. } = request.unwrap();
+        let wants =
+            lists.iter().map(|it| &it.wants).chain(subscriptions.iter().map(|it| &*it.wants));
+        let typing = Vec::from_iter(wants.map(|wants| wants.extensions.typing));
+        assert_eq!(typing, [false, true, true, false]);
+    }
+}

@@ -1,0 +1,242 @@
+//! One try at answering a sliding sync. It parks, catches up and checks in as `/sync` does.
+
+mod ranking;
+mod survey;
+
+use std::sync::Arc;
+
+use halyard_answer::{
+    DeviceLists, Filter, Question, Section, Settings, SettingsChange, Since, SyncToken, Tokens,
+    Update,
+    sliding::{Answer, Connection, DirectRooms, Entry, Occasion, Request, unknown_pos},
+};
+use halyard_budget as budget;
+use halyard_model::{AccountData, Frontier, Position, Result};
+use halyard_protocol::{
+    At,
+    accounts::{GetAccountData, ReadAccountData, ReadDataOf},
+};
+
+use self::survey::{Survey, Wanted};
+use super::{
+    attempt::{Outcome, Own},
+    poll::Poll,
+    view::View,
+};
+use crate::{
+    Backend,
+    cache::user::{Halt, User},
+};
+
+/// A request's body, and the part of its `pos` that a sync token lacks.
+pub struct Sliding {
+    request: Arc<Request>,
+    connection: Connection,
+    /// Only this acknowledges to-device messages. It outlives the connection.
+    pub to_device_since: Option<SyncToken>,
+}
+
+impl Sliding {
+    pub fn new(
+        tokens: &Tokens,
+        request: Arc<Request>,
+        pos: Option<&str>,
+    ) -> (Self, Result<Option<SyncToken>>) {
+        // A client keeps another server's `since` for good, so a refusal would strand it.
+        let to_device_since =
+            request.to_device_since.as_ref().and_then(|since| tokens.parse_sync(since).ok());
+        let (token, connection) = match pos.map(|pos| Connection::parse(tokens, &request, pos)) {
+            Some(Ok((token, connection))) => (Ok(Some(token)), connection),
+            Some(Err(error)) => (Err(error), Connection::default()),
+            None => (Ok(None), Connection::default()),
+        };
+        (Self { request, connection, to_device_since }, token)
+    }
+
+    pub fn asks_for_more(&self) -> bool {
+        !self.connection.is_repeated_by(&self.request)
+    }
+}
+
+impl<B: Backend> Poll<'_, B> {
+    pub async fn slide(
+        &self,
+        Sliding { request, connection, .. }: &Sliding,
+        user: &User,
+        quiet_upto: Position,
+    ) -> Result<Outcome, Halt> {
+        let shared = &**self.shared;
+        let frontier = &*shared.published.now().clone();
+        let upto = frontier.position;
+        // Windows move only with an answer.
+        let quiet_upto = if request.wants_rooms() { Position(0) } else { quiet_upto };
+        let own = user.with_account(upto, |account| self.check_in(account, frontier, quiet_upto));
+        let mut own = own.await??;
+        self.check_pos(&own)?;
+        let (since, last) = (own.since, own.since.position());
+        if own.filter.is_none() {
+            Box::pin(self.look_up_filter(user, frontier)).await?;
+        }
+        let mut messages = Vec::new();
+        if let Some(limit) = request.to_device {
+            messages = self.messages(user, frontier, &mut own).await?;
+            messages.truncate(limit);
+        }
+
+        let mut data = match (last, own.data.take()) {
+            (None, _) => Vec::new(),
+            _ if !request.wants_rooms() && !request.account_data => Vec::new(),
+            (_, Some(data)) => data.into_iter().map(|value| At { position: upto, value }).collect(),
+            (Some(last), None) => Box::pin(self.data_after(user, frontier, last)).await?,
+        };
+        let mut direct = DirectRooms::default();
+        if request.lists.iter().any(|list| list.filter.is_dm.is_some()) {
+            let query =
+                GetAccountData { user: user.id.clone(), room: None, kind: "m.direct".into() };
+            let content = Box::pin(shared.read(frontier, query)).await?;
+            direct = content.as_ref().map(DirectRooms::new).unwrap_or_default();
+        }
+        let typing = user.with_rooms(upto, |rooms| {
+            let (going_on, ended) = rooms.review_typing(&own.typing_rooms);
+            let ended = Vec::from_iter(ended.into_iter().map(ToOwned::to_owned));
+            (going_on, ended, rooms.followed_upto)
+        });
+        let (mut typing_rooms, typing_ended, followed_upto) = typing.await?;
+
+        let survey = Survey { shared, user, frontier, request, connection, last, direct: &direct };
+        let (mut wanted, lists) = survey.run(&data).await?;
+        if let Some(oldest) = wanted.iter().filter_map(|room| room.claims.held()).min()
+            && Some(oldest) < last
+        {
+            data = Box::pin(self.data_after(user, frontier, oldest)).await?;
+        }
+        let settings_change = last_settings_change(&data);
+        let mut account_data = news_among(data, &wanted, last.filter(|_| request.account_data));
+        wanted.retain(|room| room.may_have_news(settings_change.0));
+        let (rooms, claims): (_, Vec<_>) = wanted.into_iter().map(|it| (it.own, it.claims)).unzip();
+        let views = View::open_all(shared, user, frontier, rooms).await;
+        let rooms = Vec::from_iter(views.into_iter().zip(claims));
+
+        let question = &Question {
+            user: &user.id,
+            device: &own.device,
+            since,
+            upto,
+            full_state: false,
+            wants_state_at_start: false,
+            rooms: rooms.len(),
+            typing_rooms: &own.typing_rooms,
+            filter: &Filter::default(),
+            settings: &own.settings,
+        };
+        let (mut rooms, entries) = Occasion { question, settings_change }.work_out(&rooms).await?;
+        typing_rooms.take_in(&mut rooms);
+        let mut typing_ended = Vec::from_iter(typing_ended.iter().map(|room| &**room));
+        let is_told = |id| {
+            let mut updates = rooms.iter().filter(|room| room.id == id);
+            updates.any(|it| matches!(&it.section, Section::Join(_, it) if it.typing.is_some()))
+        };
+        typing_ended.retain(|id| request.typing && !is_told(*id));
+
+        let whole = rooms.iter().zip(&entries).filter(|(_, it)| Entry::needs_all_account_data(it));
+        let mut whole = Vec::from_iter(whole.map(|(room, _)| Some(room.id.to_owned())));
+        whole.extend((request.account_data && !connection.has_account_data).then_some(None));
+        if !whole.is_empty() {
+            account_data.retain(|data| !whole.contains(&data.room));
+            let is_global = whole.last() == Some(&None);
+            let query = ReadDataOf { user: user.id.clone(), rooms: whole };
+            account_data.extend(Box::pin(shared.read(frontier, query)).await?);
+            if is_global {
+                Settings::add_default_push_rules(&user.id, &mut account_data);
+            }
+        }
+        account_data.sort_by(|a, b| a.room.cmp(&b.room));
+
+        let mut device_lists = DeviceLists::default();
+        if let Some(last) = last.filter(|_| request.e2ee) {
+            let changed = user.with_rooms(upto, |rooms| rooms.changed_since(last, [].into_iter()));
+            let views = View::open_all(shared, user, frontier, changed.await?).await;
+            let own_keys = own.keys_changed > last;
+            device_lists = DeviceLists::work_out(&user.id, since, upto, &views, own_keys).await?;
+        }
+
+        let cursor = messages.last().map_or(own.cursor, |last| last.number);
+        let to_device = messages.into_iter().map(|message| message.event).collect();
+        let update = Update { rooms, account_data, to_device, device_lists };
+        let is_recounted = (request.lists.iter().zip(&lists))
+            .any(|(list, now)| connection.state_of(list, &direct).count != now.count);
+        if update.is_empty()
+            && typing_ended.is_empty()
+            && !is_recounted
+            && !(request.e2ee && Some(own.key_counts.position) > last)
+            && let Some(quiet) = self.keep_quiet(since, frontier, followed_upto).await?
+        {
+            return Ok(quiet);
+        }
+        budget::charge(update.weight(question.filter).saturating_sub(budget::charged())).await?;
+        shared.counters.answers.increment(1);
+        let (era, device) = (frontier.era(), own.tag);
+        let answer = Answer {
+            request,
+            question,
+            tokens: shared.tokens(),
+            frontier,
+            token: SyncToken { era, position: upto, to_device: cursor, device, typing_rooms },
+            key_counts: &own.key_counts.value,
+            update,
+            entries,
+            typing_ended,
+        };
+        Ok(Outcome::Answer(answer.render(lists, self.params.gzip)))
+    }
+
+    fn check_pos(&self, own: &Own) -> Result<()> {
+        match &self.token {
+            _ if own.since == Since::LostEpoch => {
+                Err(unknown_pos("The pos is from before this server was restored or rolled back"))
+            }
+            Ok(Some(token)) if token.device != own.tag => {
+                Err(unknown_pos("The pos is another device's"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    async fn data_after(
+        &self,
+        user: &User,
+        frontier: &Frontier,
+        after: Position,
+    ) -> Result<Vec<At<AccountData>>> {
+        self.shared
+            .read(frontier, ReadAccountData { user: user.id.clone(), after, room: None })
+            .await
+    }
+}
+
+fn last_settings_change(data: &[At<AccountData>]) -> (Position, SettingsChange) {
+    let written = || data.iter().filter(|data| Settings::depend_on(&data.value));
+    let values = Vec::from_iter(written().map(|data| data.value.clone()));
+    (written().map(|data| data.position).max().unwrap_or_default(), SettingsChange::among(&values))
+}
+
+/// The items that are wanted, and that were written since their room was sent. Global ones were
+/// sent up to `global`.
+fn news_among(
+    data: Vec<At<AccountData>>,
+    wanted: &[Wanted],
+    global: Option<Position>,
+) -> Vec<AccountData> {
+    if data.is_empty() {
+        return Vec::new();
+    }
+    let wanting =
+        wanted.iter().filter(|room| room.is_joined && room.claims.extensions().account_data);
+    let bases: std::collections::HashMap<_, _> =
+        wanting.map(|room| (&room.own.standing.room, room.claims.base())).collect();
+    let is_news = |At { position, value }: &At<AccountData>| {
+        let base = value.room.as_ref().map_or(global, |room| *bases.get(room)?);
+        base.is_some_and(|base| *position > base)
+    };
+    data.into_iter().filter(is_news).map(|data| data.value).collect()
+}

@@ -1,0 +1,209 @@
+//! Finds the rooms that a request wants, and the position up to which each has been sent.
+//!
+//! A connection that holds all of its lists looks only at the rooms that changed, as `/sync` does.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use halyard_answer::{
+    Few, Settings,
+    sliding::{
+        Claim, Claims, Connection, DirectRooms, ListRequest, ListState, Request, Window, is_listed,
+    },
+};
+use halyard_model::{AccountData, Frontier, Membership, Position, Result};
+use halyard_protocol::At;
+
+use super::ranking::{READS_AT_ONCE, Ranking};
+use crate::{
+    Backend,
+    answer::view::View,
+    cache::{
+        memberships::OwnRoom,
+        user::{Halt, User},
+    },
+    shared::Shared,
+};
+
+pub struct Survey<'a, B> {
+    pub shared: &'a Shared<B>,
+    pub user: &'a User,
+    pub frontier: &'a Frontier,
+    pub request: &'a Request,
+    pub connection: &'a Connection,
+    /// The position of the connection's last answer.
+    pub last: Option<Position>,
+    pub direct: &'a DirectRooms,
+}
+
+pub struct Wanted<'a> {
+    pub own: OwnRoom,
+    pub claims: Claims<'a>,
+    pub is_joined: bool,
+}
+
+impl Wanted<'_> {
+    pub fn may_have_news(&self, settings_changed: Position) -> bool {
+        self.claims.base().is_none_or(|base| self.own.changed.max(settings_changed) > base)
+    }
+}
+
+/// With the state in which an answer leaves each list.
+type Found<'a> = (Vec<Wanted<'a>>, Vec<ListState>);
+
+impl<'a, B: Backend> Survey<'a, B> {
+    /// `data` is the account data that was written since the last answer.
+    pub async fn run(&self, data: &[At<AccountData>]) -> Result<Found<'a>, Halt> {
+        let (Self { request, connection, user, .. }, upto) = (self, self.frontier.position);
+        if !request.wants_rooms() {
+            return Ok(Found::default());
+        }
+        let states = || request.lists.iter().map(|list| connection.state_of(list, self.direct));
+        let mut lists = Vec::from_iter(states());
+        let is_complete =
+            |list: &ListState| list.windows[..] == *self.last.map(Window::of_all).as_slice();
+        if let Some(last) = self.last
+            && lists.iter().all(is_complete)
+            && !data.iter().any(|data| Settings::depend_on(&data.value))
+        {
+            let changed = user.with_rooms(upto, |rooms| {
+                let with_data = data.iter().filter_map(|data| data.value.room.as_deref());
+                let checked = if connection.is_repeated_by(request) {
+                    &[][..]
+                } else {
+                    &request.subscriptions
+                };
+                let new = checked.iter().filter(|it| !connection.has(it)).map(|it| &*it.room);
+                rooms.changed_since(last, with_data.chain(new))
+            });
+            let rooms = changed.await?;
+            if let Some(claims) = self.among_changed(&rooms, &mut lists, last).await? {
+                return Ok((self.with_subscriptions(rooms, claims), lists));
+            }
+            lists = states().collect();
+        }
+        Box::pin(self.among_all(lists)).await
+    }
+
+    /// `None` if a list has outgrown its range.
+    async fn among_changed(
+        &self,
+        rooms: &[OwnRoom],
+        lists: &mut [ListState],
+        last: Position,
+    ) -> Result<Option<Few<Claims<'a>>>> {
+        let mut claims = Few::from_elem(Claims::default(), rooms.len());
+        for (list, state) in self.request.lists.iter().zip(lists) {
+            let before = self.held_by(list, rooms, 0..rooms.len(), last).await?;
+            let now = self.held_by(list, rooms, 0..rooms.len(), self.frontier.position).await?;
+            state.count = state.count + now.len() - before.len();
+            if state.count > list.size {
+                return Ok(None);
+            }
+            for place in now.into_iter().chain(self.departed(list, rooms).await?) {
+                let base = before.binary_search(&place).is_ok().then_some(last);
+                claims[place].add_list(Claim { wants: &list.wants, base });
+            }
+            state.advance(Window::of_all(self.frontier.position));
+        }
+        Ok(Some(claims))
+    }
+
+    async fn among_all(&self, mut lists: Vec<ListState>) -> Result<Found<'a>, Halt> {
+        let upto = self.frontier.position;
+        let all = self.user.with_rooms(upto, |all| (all.all().to_vec(), all.activity.clone()));
+        let (rooms, known) = all.await?;
+        let mut ranking = Ranking::new(self, &rooms, known);
+        let mut claims = vec![Claims::default(); rooms.len()];
+        for (list, state) in self.request.lists.iter().zip(&mut lists) {
+            let mut unplaced = self.held_by(list, &rooms, 0..rooms.len(), upto).await?;
+            state.count = unplaced.len();
+            let cutoff = ranking.keep_most_active(&mut unplaced, list.size).await?;
+            unplaced.extend(self.departed(list, &rooms).await?);
+            let mut claim = |place: usize, base| {
+                claims[place].add_list(Claim { wants: &list.wants, base });
+            };
+            for window in &state.windows {
+                unplaced.sort_unstable();
+                let mut inside =
+                    self.held_by(list, &rooms, unplaced.iter().copied(), window.position).await?;
+                ranking.keep_inside(&mut inside, *window).await?;
+                unplaced.retain(|place| inside.binary_search(place).is_err());
+                inside.into_iter().for_each(|place| claim(place, Some(window.position)));
+            }
+            unplaced.into_iter().for_each(|place| claim(place, None));
+            cutoff.into_iter().for_each(|cutoff| state.advance(Window { position: upto, cutoff }));
+            tokio::task::yield_now().await;
+        }
+        if let Some(learnt) = ranking.into_learnt() {
+            self.user.with_rooms(upto, |all| all.activity.clone_from(&learnt)).await?;
+        }
+        Ok((self.with_subscriptions(rooms, claims), lists))
+    }
+
+    /// Those of `places` that the list held at `at`, whatever its range.
+    async fn held_by(
+        &self,
+        ListRequest { filter, .. }: &ListRequest,
+        rooms: &[OwnRoom],
+        places: impl Iterator<Item = usize>,
+        at: Position,
+    ) -> Result<Few<usize>> {
+        let may_hold =
+            |own: &OwnRoom| filter.may_hold(&own.standing.room, membership(own, at), self.direct);
+        let places: Few<_> = places.filter(|place| may_hold(&rooms[*place])).collect();
+        if !filter.reads_state() {
+            return Ok(places);
+        }
+        let judge = |place: usize| async move {
+            let view = self.open(&rooms[place]).await;
+            Ok(filter.holds(&view, &self.user.id, at).await?.then_some(place))
+        };
+        let judged = stream::iter(places).map(judge).buffered(READS_AT_ONCE);
+        Box::pin(judged.try_filter_map(|place| async move { Ok(place) }).try_collect()).await
+    }
+
+    /// The rooms that the user has left since the last answer. They are told whatever the range,
+    /// because no later window will hold them.
+    async fn departed(&self, list: &ListRequest, rooms: &[OwnRoom]) -> Result<Few<usize>> {
+        let Some(last) = self.last else { return Ok(Few::new()) };
+        let has_left = |own: &At<_>| !is_listed(own.value) && own.position > last;
+        let places = (0..rooms.len()).filter(|place| {
+            last_change(&rooms[*place], self.frontier.position).is_some_and(has_left)
+        });
+        match list.filter.is_empty() {
+            true => Ok(places.collect()),
+            false => self.held_by(list, rooms, places, last).await,
+        }
+    }
+
+    fn with_subscriptions(
+        &self,
+        rooms: impl IntoIterator<Item = OwnRoom>,
+        claims: impl IntoIterator<Item = Claims<'a>>,
+    ) -> Vec<Wanted<'a>> {
+        let wanted = |(own, mut claims): (OwnRoom, Claims<'a>)| {
+            if let Some(subscription) = self.request.subscription(&own.standing.room) {
+                let base = self.last.filter(|_| self.connection.has(subscription));
+                claims.add_subscription(Claim { wants: &subscription.wants, base });
+            }
+            (!claims.is_empty()).then(|| {
+                let is_joined = membership(&own, self.frontier.position) == Some(Membership::Join);
+                Wanted { own, claims, is_joined }
+            })
+        };
+        rooms.into_iter().zip(claims).filter_map(wanted).collect()
+    }
+
+    pub async fn open(&self, room: &OwnRoom) -> View<'a, B> {
+        let room = Few::from_elem(room.clone(), 1);
+        View::open_all(self.shared, self.user, self.frontier, room).await.remove(0)
+    }
+}
+
+/// The user's last change of membership up to `at`.
+pub fn last_change(room: &OwnRoom, at: Position) -> Option<&At<Option<Membership>>> {
+    room.standing.memberships.iter().rfind(|change| change.position <= at)
+}
+
+fn membership(room: &OwnRoom, at: Position) -> Option<Membership> {
+    last_change(room, at)?.value
+}

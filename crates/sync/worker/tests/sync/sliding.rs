@@ -1,0 +1,188 @@
+//! Sliding sync: parking, the extensions, what `pos` is refused, and what an answer reads.
+
+use std::{sync::Arc, time::Duration};
+
+use halyard_cluster::Update;
+use halyard_model::{AccountChange, Epoch, Json, MEMBER, Receipt, StateKey, ToDeviceMessage};
+use serde_json::{Value, json};
+
+use crate::{client::*, slider::*, world::*};
+
+fn room_list(last: usize) -> Value {
+    let state = json!([[MEMBER, "$LAZY"], [MEMBER, "$ME"], ["m.room.encryption", ""]]);
+    json!({"lists": {"all": list(last, 1, state)}, "extensions": {"receipts": {"enabled": true}}})
+}
+
+fn encryption_only(since: &Value) -> Value {
+    let to_device = json!({"enabled": true, "since": since});
+    json!({"conn_id": "e", "extensions": {"e2ee": {"enabled": true}, "to_device": to_device}})
+}
+
+fn with_rooms(count: usize) -> (World, Slider) {
+    let world = World::new();
+    for name in (0..count).map(|number| number.to_string()) {
+        world.send(&name, [encryption(), member("ann", "join"), member("bob", "join")]);
+        world.send(&name, [message("bob", "hello")]);
+    }
+    let slider = Slider::new(&world, "ann");
+    (world, slider)
+}
+
+fn entry<'a>(response: &'a Value, name: &str) -> &'a Value {
+    &response["rooms"][room(name).as_str()]
+}
+
+fn count_rooms(response: &Value) -> usize {
+    response["rooms"].as_object().unwrap().len()
+}
+
+async fn woken(
+    poll: tokio::task::JoinHandle<halyard_model::Result<halyard_worker::Body>>,
+) -> Value {
+    let answer = tokio::time::timeout(Duration::from_secs(2), poll).await;
+    parse(&answer.expect("the poll is woken").unwrap().unwrap())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deleted_member_wakes_the_poll_and_comes_as_a_tombstone() {
+    let (world, mut ann) = with_rooms(3);
+    let worker = world.worker();
+    ann.sync(&worker, &room_list(0)).await;
+    let poll = ann.client.park(&worker).await;
+    world.commit("2", Change::resolving(StateKey::member(user("bob")), None), |_| {});
+    let response = woken(poll).await;
+    let [gone] = &entry(&response, "2")["required_state"].as_array().unwrap()[..] else { panic!() };
+    assert_eq!(gone["content"]["membership"], "leave");
+    assert_eq!(gone["unsigned"]["org.halyard.deleted"], true);
+    assert_eq!(entry(&response, "2")["joined_count"], 1);
+    assert!(entry(&response, "2")["limited"].is_null());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_room_that_the_user_left_is_told_whatever_the_range() {
+    let (world, mut ann) = with_rooms(3);
+    let worker = world.worker();
+    ann.sync(&worker, &room_list(9)).await;
+    world.commit("0", Change::resolving(StateKey::member(user("ann")), None), |_| {});
+    world.send("1", [message("bob", "later")]);
+    let response = ann.sync(&world.worker(), &room_list(0)).await;
+    assert_eq!(ann.rooms[room("0").as_str()].membership, "leave");
+    assert_eq!(response["lists"]["all"]["count"], 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn growing_shrinking_and_growing_sends_each_room_once() {
+    let (world, mut ann) = with_rooms(50);
+    for (last, new) in [(4, 5), (19, 15), (99, 30), (4, 0)] {
+        assert_eq!(count_rooms(&ann.sync(&world.worker(), &room_list(last)).await), new);
+    }
+    (10..30).for_each(|number| world.send(&number.to_string(), [message("bob", "news")]));
+    for (last, new) in [(4, 5), (9, 5), (99, 10), (99, 0)] {
+        let response = ann.sync(&world.worker(), &room_list(last)).await;
+        assert_eq!(count_rooms(&response), new);
+        for entry in response["rooms"].as_object().unwrap().values() {
+            assert_eq!((&entry["initial"], &entry["limited"]), (&Value::Null, &json!(false)));
+        }
+    }
+    assert!(ann.client.params.since.unwrap().len() < 128);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_follow_the_range_and_a_delivery_takes_none() {
+    let (world, mut ann) = with_rooms(200);
+    let worker = world.worker();
+    ann.sync(&worker, &room_list(4)).await;
+    assert!(world.lock().reads.len() < 60, "{:?}", world.lock().reads);
+    ann.sync(&worker, &room_list(199)).await;
+    let poll = ann.client.park(&worker).await;
+    world.lock().reads.clear();
+    world.send("7", [message("bob", "news")]);
+    let response = woken(poll).await;
+    assert_eq!(world.lock().reads, [""; 0]);
+    assert_eq!(count_rooms(&response), 1);
+    assert_eq!(entry(&response, "7")["bump_stamp"], world.position().0);
+    assert_eq!(entry(&response, "7")["num_live"], 1);
+    assert_eq!(entry(&response, "7")["notification_count"], 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn receipts_neither_reorder_rooms_nor_show_a_private_one() {
+    let (world, mut ann) = with_rooms(3);
+    let worker = world.worker();
+    let read = |name, private| {
+        let (user, event) = (user("bob"), "$read".try_into().unwrap());
+        let receipt = Receipt { user, event, private, thread: None, ts: 1 };
+        world.commit(name, Change::default(), |commit| commit.receipts.push(receipt));
+    };
+    read("0", false);
+    assert!(entry(&ann.sync(&worker, &room_list(0)).await, "2").is_object());
+    let poll = ann.client.park(&worker).await;
+    read("2", true);
+    read("2", false);
+    let response = woken(poll).await;
+    let receipts = &response["extensions"]["receipts"]["rooms"][room("2").as_str()];
+    assert_eq!(receipts["content"], json!({"$read": {"m.read": {"@bob:here": {"ts": 1}}}}));
+    assert_eq!(count_rooms(&response), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_its_own_since_acknowledges_a_to_device_message() {
+    let (world, mut ann) = with_rooms(1);
+    let worker = world.worker();
+    let first = ann.sync(&worker, &encryption_only(&json!("another server's"))).await;
+    let counts = &first["extensions"]["e2ee"]["device_one_time_keys_count"];
+    assert_eq!(*counts, json!({"signed_curve25519": 0}));
+    let before = encryption_only(&first["extensions"]["to_device"]["next_batch"]);
+    let poll = ann.asking(&before).park(&worker).await;
+    world.send("0", [message("bob", "not for this connection")]);
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let message = ToDeviceMessage { number: 1, event: Json::of(&json!({"type": "key"})) };
+    world.change_account("ann", AccountChange::ToDevice("ann".into(), message));
+    let response = woken(poll).await;
+    ann.apply(&response);
+    let owed = |response: Value| items(&response["extensions"]["to_device"]["events"]).count();
+    let after = encryption_only(&response["extensions"]["to_device"]["next_batch"]);
+    assert_eq!(owed(response), 1);
+    assert_eq!(owed(ann.sync(&worker, &before).await), 1);
+    ann.client.params.since = None;
+    assert_eq!(owed(ann.sync(&world.worker(), &after).await), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn device_lists_cover_every_room_without_a_list() {
+    let (world, mut ann) = with_rooms(2);
+    let worker = world.worker();
+    ann.sync(&worker, &encryption_only(&Value::Null)).await;
+    let poll = ann.client.park(&worker).await;
+    let cara = member("cara", "join");
+    world.commit("0", Change::resolving(cara.slot().unwrap(), Some(cara)), |_| {});
+    let response = woken(poll).await;
+    assert_eq!(response["extensions"]["e2ee"]["device_lists"]["changed"], json!(["@cara:here"]));
+    assert_eq!(count_rooms(&response), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_foreign_pos_or_lost_history_is_unknown() {
+    let (world, mut ann) = with_rooms(1);
+    let worker = world.worker();
+    ann.sync(&worker, &room_list(0)).await;
+    let pos = ann.client.params.since.clone().unwrap();
+    assert!(worker.tokens().parse_page(&pos, &world.lock().frontier).is_ok());
+    let refusal = async |slider: &Slider, pos: &str, body: Value, cause: &str| {
+        let mut slider = slider.clone();
+        slider.client.params.since = Some(pos.to_owned());
+        let error = format!("{:?}", slider.try_sync(&worker, &body).await.unwrap_err());
+        assert!(error.contains("M_UNKNOWN_POS") && error.contains(cause), "{error}");
+    };
+    refusal(&Slider::new(&world, "bob"), &pos, room_list(0), "device").await;
+    refusal(&ann, &pos, encryption_only(&Value::Null), "conn_id").await;
+    refusal(&ann, &pos[..pos.len() - 4], room_list(0), "did not issue").await;
+    refusal(&ann, "5/s72594_4483", room_list(0), "did not issue").await;
+
+    let mut restored = (*world.lock().frontier).clone();
+    restored.epoch = Epoch(2);
+    let restored = Arc::new(restored);
+    world.lock().frontier = restored.clone();
+    world.lock().announce(Update::Restart(restored));
+    refusal(&ann, &pos, room_list(0), "restored").await;
+}

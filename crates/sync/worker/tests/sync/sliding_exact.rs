@@ -1,0 +1,359 @@
+//! Any sequence of ranges, subscriptions, retries and workers leaves a sliding sync client with
+//! the server's state. What it should hold is worked out by plain scans of the history.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
+
+use halyard_answer::Viewer;
+use halyard_model::{Cursor, Ignored, Membership, Position, Record, StateKey, TypingRecord};
+use halyard_protocol::history::Entry;
+use proptest::{
+    collection::{btree_set, vec},
+    option,
+    prelude::*,
+    sample::select,
+    test_runner::RngSeed,
+};
+use serde_json::{Map, Value, json};
+
+use crate::{
+    exact::{Made, Plan, in_paused_time, plan, play},
+    history::History,
+    slider::*,
+    world::*,
+};
+
+type Name = &'static str;
+
+const ROOMS: [Name; 7] = ["a", "b", "c", "d", "e", "f", "g"];
+const ENCRYPTION: Name = "m.room.encryption";
+
+#[derive(Clone, Debug)]
+enum Act {
+    Commit(Name, Plan),
+    Say(Name),
+    /// A commit that is no activity.
+    Rekey(Name),
+    Encrypt(Name, bool),
+    SetData(Option<Name>),
+    SetDirect(BTreeSet<Name>),
+    Type(Name, bool),
+    Ask(Ask),
+    /// The last request again, if it has been answered.
+    Repeat,
+}
+
+#[derive(Clone, Debug)]
+struct Ask {
+    /// The end of the main list's range.
+    last: Option<usize>,
+    /// A second list: its filter's name and value, and the end of its range.
+    second: Option<(Name, bool, usize)>,
+    subscriptions: BTreeSet<Name>,
+    /// As after an upgrade of the app.
+    wants_name: bool,
+    fate: Fate,
+    worker: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fate {
+    Applied,
+    /// The response never arrives.
+    Lost,
+    /// It is applied, but the app dies before it has stored `pos`.
+    PosNotKept,
+    /// The connection starts again, and the client keeps its rooms.
+    Restarted,
+}
+
+fn ask() -> impl Strategy<Value = Ask> {
+    use Fate::*;
+    let second = (select(&["is_invite", "is_encrypted", "is_dm"]), any::<bool>(), 0..4_usize);
+    let lists =
+        (option::weighted(0.9, select(&[0, 1, 1, 2, 3, 5, 9, 9])), option::weighted(0.3, second));
+    let fate = select(&[Applied, Applied, Applied, Applied, Applied, Lost, PosNotKept, Restarted]);
+    let subscriptions = btree_set(select(&ROOMS), 0..3);
+    (lists, subscriptions, prop::bool::weighted(0.05), fate, 0..4_usize).prop_map(
+        |((last, second), subscriptions, wants_name, fate, worker)| Ask {
+            last,
+            second,
+            subscriptions,
+            wants_name,
+            fate,
+            worker,
+        },
+    )
+}
+
+fn act() -> impl Strategy<Value = Act> {
+    let room = || select(&ROOMS);
+    prop_oneof![
+        10 => (room(), plan()).prop_map(|(room, plan)| Act::Commit(room, plan)),
+        3 => room().prop_map(Act::Say),
+        2 => room().prop_map(Act::Rekey),
+        1 => (room(), any::<bool>()).prop_map(|(room, is_on)| Act::Encrypt(room, is_on)),
+        2 => option::weighted(0.8, room()).prop_map(Act::SetData),
+        1 => btree_set(room(), 0..4).prop_map(Act::SetDirect),
+        2 => (room(), any::<bool>()).prop_map(|(room, starts)| Act::Type(room, starts)),
+        6 => ask().prop_map(Act::Ask),
+        6 => Just(Act::Repeat),
+    ]
+}
+
+/// What some list or subscription asks of a room.
+#[derive(Clone, Copy)]
+struct Asked {
+    limit: usize,
+    /// The types besides members. With none, it is all state, and members are not lazy.
+    types: &'static [Name],
+}
+
+const SECOND: Asked = Asked { limit: 2, types: &[] };
+const SUBSCRIBED: Asked = Asked { limit: 4, types: &["topic", "name"] };
+
+impl Asked {
+    fn json(self, last: usize) -> Value {
+        let mut state = vec![("m.room.member", "$LAZY"), ("m.room.member", "$ME")];
+        state.extend(self.types.iter().map(|kind| (*kind, "")));
+        list(
+            last,
+            self.limit,
+            if self.types.is_empty() { json!([["*", "*"]]) } else { json!(state) },
+        )
+    }
+}
+
+impl Ask {
+    fn main(&self) -> Asked {
+        Asked { limit: 1, types: if self.wants_name { &["name"] } else { &["topic"] } }
+    }
+
+    fn body(&self) -> Value {
+        let mut lists =
+            Map::from_iter(self.last.map(|last| ("main".into(), self.main().json(last))));
+        if let Some((filter, value, last)) = self.second {
+            lists.insert("second".into(), SECOND.json(last));
+            lists["second"]["filters"] = json!({filter: value});
+        }
+        let subscribed = |name: &Name| (room(name).to_string(), SUBSCRIBED.json(0));
+        let on = json!({"enabled": true});
+        json!({
+            "lists": lists,
+            "room_subscriptions": Map::from_iter(self.subscriptions.iter().map(subscribed)),
+            "extensions": {"account_data": on, "typing": on, "receipts": on},
+        })
+    }
+}
+
+#[derive(Default)]
+struct Truth {
+    data: BTreeMap<(Option<String>, String), Value>,
+    direct: BTreeSet<Name>,
+    /// Where Bob is typing.
+    typing: BTreeSet<Name>,
+}
+
+impl Truth {
+    fn set_data(&mut self, world: &World, name: Option<Name>, kind: &str, content: Value) {
+        self.data.insert((name.map(|it| room(it).to_string()), kind.into()), content.clone());
+        world.set_data("ann", name.map(room), kind, content);
+    }
+}
+
+struct Case<'a> {
+    history: &'a History,
+    now: Position,
+    truth: &'a Truth,
+    ask: &'a Ask,
+    slider: &'a Slider,
+    response: &'a Value,
+}
+
+impl Case<'_> {
+    /// Ann's membership, and when it began.
+    fn standing(&self, name: Name) -> Option<(Membership, Position)> {
+        let own = self.history.member_room(&room(name), &user("ann"), self.now)?;
+        let last = own.memberships.last()?;
+        Some((last.value.unwrap_or(Membership::Leave), last.position))
+    }
+
+    /// Most recently active first.
+    fn listed(&self, filter: Option<(Name, bool)>) -> Vec<Name> {
+        let active = |name: Name| {
+            let (membership, since) = self.standing(name)?;
+            let id = room(name);
+            let at = if membership == Membership::Join { self.now } else { since };
+            let is = |what| match what {
+                "is_invite" => membership == Membership::Invite,
+                "is_dm" => self.truth.direct.contains(name),
+                _ => self.history.state(&id, at).contains_key(&StateKey::new(ENCRYPTION, "")),
+            };
+            let mut commits = self.history.of_room(&id, at);
+            let last = commits.rfind(|(_, it)| it.timeline.len() + it.deltas.len() > 0)?.0;
+            let is_in = !matches!(membership, Membership::Leave | Membership::Ban);
+            (is_in && filter.is_none_or(|(what, wanted)| is(what) == wanted))
+                .then_some((Reverse(last), name))
+        };
+        BTreeSet::from_iter(ROOMS.into_iter().filter_map(active)).iter().map(|it| it.1).collect()
+    }
+
+    fn check(&self) {
+        let mut wanted = Vec::from_iter(self.ask.subscriptions.iter().map(|it| (*it, SUBSCRIBED)));
+        let main = self.ask.last.map(|last| ("main", None, last, self.ask.main()));
+        let second = self.ask.second.map(|it| ("second", Some((it.0, it.1)), it.2, SECOND));
+        for (list, filter, last, asked) in main.into_iter().chain(second) {
+            let listed = self.listed(filter);
+            assert_eq!(self.response["lists"][list]["count"], listed.len(), "the count of {list}");
+            wanted.extend(listed.into_iter().take(last + 1).map(|name| (name, asked)));
+        }
+        for name in ROOMS {
+            let entry = &self.response["rooms"][room(name).as_str()];
+            let is_wanted = wanted.iter().any(|it| it.0 == name);
+            assert!(entry.is_null() || is_wanted || !self.listed(None).contains(&name), "{name}");
+            let (visible, shown) = (self.visible(name), items(&entry["timeline"]));
+            let mut rest = visible.iter();
+            assert!(shown.into_iter().all(|it| rest.any(|id| it["event_id"] == *id)), "private");
+        }
+        wanted.into_iter().for_each(|(name, asked)| self.check_room(name, asked));
+        self.check_data(None);
+    }
+
+    fn visible(&self, name: Name) -> Vec<String> {
+        let (id, ann) = (room(name), user("ann"));
+        let Some(own) = self.history.member_room(&id, &ann, self.now) else { return Vec::new() };
+        let viewer = Viewer { user: &ann, memberships: &own.memberships };
+        let entries = self.history.of_room(&id, self.now).flat_map(|(position, commit)| {
+            let (cursor, gap) = (Cursor { position, index: 0 }, false);
+            commit.timeline.iter().map(move |event| Entry { cursor, event: event.clone(), gap })
+        });
+        entries.filter(|it| viewer.can_see(it)).map(|it| it.event.event.id.to_string()).collect()
+    }
+
+    fn check_room(&self, name: Name, asked: Asked) {
+        let id = room(name);
+        let held = self.slider.rooms.get(id.as_str()).cloned().unwrap_or_default();
+        let Some((membership, _)) = self.standing(name) else {
+            return assert!(held.membership.is_empty());
+        };
+        assert_eq!(json!(membership), held.membership, "the membership of {name}");
+        if membership != Membership::Join {
+            return;
+        }
+        let is_asked = |key: &StateKey| {
+            asked.types.is_empty() || key.is_member() || asked.types.contains(&key.kind.as_str())
+        };
+        let entry = &self.response["rooms"][id.as_str()];
+        let is_owed = |key: &StateKey| {
+            (asked.types.is_empty() || !key.is_member() || held.state.contains_key(key))
+                || key.key == user("ann").as_str()
+                || items(&entry["timeline"]).any(|event| event["sender"] == key.key)
+        };
+        let state = self.history.state(&id, self.now).into_iter();
+        let state = state.filter(|(key, _)| is_asked(key) && is_owed(key));
+        let state = Vec::from_iter(state.map(|(key, event)| (key, event.id.to_string())));
+        let holds = Vec::from_iter(held.state.clone().into_iter().filter(|it| is_asked(&it.0)));
+        assert_eq!(holds, state, "the state of {name}");
+
+        let visible = self.visible(name);
+        assert!(visible.ends_with(&held.timeline), "the timeline of {name} has a hole");
+        assert!(held.timeline.len() >= visible.len().min(1), "the timeline of {name} is stale");
+        if entry["initial"] == true {
+            assert!(held.timeline.len() >= visible.len().min(asked.limit));
+        }
+        let unread = self.history.unread(&id, &user("ann"), &Ignored::new(), self.now);
+        assert_eq!(json!(held.notifications), json!(unread.total().notifications), "{name}");
+        assert!(held.typists.is_empty() || self.truth.typing.contains(name), "typing in {name}");
+        self.check_data(Some(id.to_string()));
+    }
+
+    fn check_data(&self, room: Option<String>) {
+        let is_here =
+            |it: &(&(Option<String>, String), _)| it.0.0 == room && it.0.1 != "m.push_rules";
+        let [held, wanted] = [&self.slider.data, &self.truth.data]
+            .map(|all| Vec::from_iter(all.iter().filter(is_here)));
+        assert_eq!(held, wanted, "account data");
+    }
+}
+
+async fn run(acts: Vec<Act>) {
+    let (world, mut truth, mut made) = (World::new(), Truth::default(), Made::new());
+    let mut slider = Slider::new(&world, "ann");
+    for name in &ROOMS[1..] {
+        world.send(name, [member("bob", "join"), member("ann", "join")]);
+    }
+    let mut workers = [world.worker(), world.worker(), world.worker()];
+    let mut last = None;
+    for (clock, act) in acts.into_iter().enumerate() {
+        let mut asked = None;
+        match act {
+            Act::Commit(room, plan) => play(&world, &Plan { room, ..plan }, &mut made),
+            Act::Say(name) => world.send(name, [message("bob", "hello")]),
+            Act::Rekey(name) => {
+                world.commit(name, Change::default(), |it| it.key_changes.push(user("bob")));
+            }
+            Act::Encrypt(name, is_on) => {
+                let change =
+                    Change::resolving(StateKey::new(ENCRYPTION, ""), is_on.then(encryption));
+                world.commit(name, change, |_| {});
+            }
+            Act::SetData(name) => truth.set_data(&world, name, "x", json!({"n": clock})),
+            Act::SetDirect(names) => {
+                let ids = Vec::from_iter(names.iter().map(|name| room(name)));
+                truth.set_data(&world, None, "m.direct", json!({"@bob:here": ids}));
+                truth.direct = names;
+            }
+            Act::Type(name, starts) => {
+                _ = if starts { truth.typing.insert(name) } else { truth.typing.remove(name) };
+                let record = TypingRecord::new(room(name), user("bob"), 60_000 * starts as u32);
+                world.lock().order(Record::Typing(record));
+            }
+            Act::Ask(ask) => asked = Some(ask),
+            Act::Repeat => asked = last.clone().map(|ask| Ask { fate: Fate::Applied, ..ask }),
+        }
+        let Some(ask) = asked else { continue };
+        if ask.worker == workers.len() {
+            workers[0] = world.worker();
+        }
+        let before = slider.clone();
+        if ask.fate == Fate::Restarted {
+            slider.client.params.since = None;
+            slider.rooms.values_mut().for_each(|room| room.typists.clear());
+        }
+        let worker = &workers[ask.worker % workers.len()];
+        let response = &slider.sync(worker, &ask.body()).await;
+        let (now, truth) = (world.position(), &truth);
+        Case { history: &world.lock().history, now, truth, ask: &ask, slider: &slider, response }
+            .check();
+
+        // On any other worker, that answer has left nothing to send.
+        let again = slider.clone().sync(&workers[1], &ask.body()).await;
+        let sent = again["rooms"].as_object().unwrap().values();
+        assert_eq!(sent.filter(|it| it["initial"] == true || it["timeline"].is_array()).count(), 0);
+        match ask.fate {
+            Fate::Lost => slider = before,
+            Fate::PosNotKept => {
+                slider.client = before.client;
+                slider.rooms.values_mut().for_each(|room| room.typists.clear());
+            }
+            Fate::Applied | Fate::Restarted => {}
+        }
+        last = Some(ask);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        cases: 256,
+        rng_seed: RngSeed::Fixed(1),
+        failure_persistence: None,
+        ..ProptestConfig::default()
+    })]
+
+    #[test]
+    fn any_ranges_subscriptions_retries_and_workers_end_in_the_servers_state(acts in vec(act(), 1..60)) {
+        in_paused_time(run(acts));
+    }
+}
