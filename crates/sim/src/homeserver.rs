@@ -1,12 +1,12 @@
 //! The server under test, as seen from outside: a name and some URLs.
 //!
-//! Stands in for the load balancer. A request goes to the URL that its route picks, and moves to
-//! the next when that one fails.
+//! A request goes to the URL that its route picks, and moves to another when that one fails.
 
 use std::{fmt, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use http::{Method, Request, Uri, header, uri::Authority};
 use http_body_util::{BodyExt, Full};
 use hyper_util::{
@@ -18,7 +18,11 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::Value;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::client::accounts::Admin;
+use crate::{
+    balancer::Balancer,
+    client::accounts::Admin,
+    clock::{self, Micros},
+};
 
 /// How long a request is retried: long enough for a whole cluster to restart on a busy machine.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(180);
@@ -27,8 +31,12 @@ pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// Escapes an id for use in a path or a query.
 pub fn escape(text: &str) -> String {
+    escaped(text).collect()
+}
+
+pub(crate) fn escaped(text: &str) -> impl Iterator<Item = &str> {
     const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.');
-    utf8_percent_encode(text, RESERVED).to_string()
+    utf8_percent_encode(text, RESERVED)
 }
 
 #[derive(Debug, Clone)]
@@ -80,15 +88,28 @@ pub(crate) struct Call<'a> {
 #[derive(Clone)]
 pub struct Homeserver {
     name: Arc<str>,
-    addresses: Arc<RwLock<Vec<Authority>>>,
+    pub(crate) balancer: Arc<RwLock<Balancer>>,
     client: Client<HttpConnector, Full<Bytes>>,
     pub(crate) admin: Option<Arc<Admin>>,
+    pub(crate) watcher: Option<Arc<dyn Watcher>>,
+}
+
+/// Hears how each attempt at a request went, and when that attempt began.
+pub(crate) trait Watcher: Send + Sync {
+    fn accepted(&self, asked: Micros);
+    /// Ends when the request may be sent again, after a 429.
+    fn wait_out(&self, asked: Micros, delay: Duration) -> BoxFuture<'_, ()>;
 }
 
 impl Homeserver {
     pub fn new(name: &str, urls: &[impl AsRef<str>]) -> Result<Self> {
-        let server =
-            Self { name: name.into(), addresses: Arc::default(), client: new_pool(), admin: None };
+        let server = Self {
+            name: name.into(),
+            balancer: Arc::default(),
+            client: new_pool(),
+            admin: None,
+            watcher: None,
+        };
         server.set_urls(urls)?;
         Ok(server)
     }
@@ -103,25 +124,20 @@ impl Homeserver {
     }
 
     pub fn urls(&self) -> Vec<String> {
-        self.addresses.read().iter().map(|address| format!("http://{address}")).collect()
+        self.balancer.read().addresses.iter().map(|address| format!("http://{address}")).collect()
     }
 
     /// Redirects every clone, and so every device and remote server.
     pub fn set_urls(&self, urls: &[impl AsRef<str>]) -> Result<()> {
         ensure!(!urls.is_empty(), "a server needs at least one URL");
         let addresses = urls.iter().map(|url| address_of(url.as_ref()));
-        *self.addresses.write() = addresses.collect::<Result<_>>()?;
+        *self.balancer.write() = Balancer::new(addresses.collect::<Result<_>>()?);
         Ok(())
     }
 
-    /// The routes of a failed node move by different strides, so no one node inherits them all.
     pub(crate) fn address(&self, route: usize, failures: usize) -> Authority {
-        let addresses = self.addresses.read();
-        let count = addresses.len();
-        let stride = 1 + route / count % (count - 1).max(1);
-        // Only the first step is a stride, since repeating one can cycle among dead nodes.
-        let steps = failures.checked_sub(1).map_or(0, |further| stride + further);
-        addresses[(route + steps) % count].clone()
+        let balancer = self.balancer.read();
+        balancer.addresses[balancer.pick(route, failures)].clone()
     }
 
     /// As [`crate::Device::request`], without credentials. `path` starts at the root.
@@ -151,11 +167,11 @@ impl Homeserver {
     }
 
     pub(crate) async fn attempt(&self, call: &Call<'_>) -> Result<Reply> {
-        self.attempt_after(0, call).await
+        self.attempt_at(self.address(call.route, 0), call).await
     }
 
-    async fn attempt_after(&self, failures: usize, call: &Call<'_>) -> Result<Reply> {
-        let uri = Uri::builder().scheme("http").authority(self.address(call.route, failures));
+    pub(crate) async fn attempt_at(&self, address: Authority, call: &Call<'_>) -> Result<Reply> {
+        let uri = Uri::builder().scheme("http").authority(address);
         let mut request = Request::builder()
             .method(&call.method)
             .uri(uri.path_and_query(call.path).build()?)
@@ -178,9 +194,27 @@ impl Homeserver {
         // No error is made ahead of need: with `RUST_BACKTRACE` set, each takes a global lock.
         let mut last_failure = None;
         let mut failures = 0;
-        while let Ok(outcome) = timeout_at(deadline, self.attempt_after(failures, &call)).await {
+        loop {
+            let (asked, address) = (clock::now(), self.address(call.route, failures));
+            let Ok(outcome) = timeout_at(deadline, self.attempt_at(address, &call)).await else {
+                break;
+            };
             last_failure = Some(match outcome {
-                Ok(reply) if !is_transient(reply.status) => return Ok(reply),
+                Ok(reply) if !is_transient(reply.status) => {
+                    self.watcher.iter().for_each(|watcher| watcher.accepted(asked));
+                    return Ok(reply);
+                }
+                // A balancer passes this on to the client, so the next attempt goes the same way.
+                Ok(reply) if reply.status == 429 => {
+                    let delay = reply.body["retry_after_ms"].as_u64().map(Duration::from_millis);
+                    let delay = pause_after_refusal(delay);
+                    match &self.watcher {
+                        Some(watcher) => watcher.wait_out(asked, delay).await,
+                        None => sleep(delay).await,
+                    }
+                    last_failure = Some(Refusal(reply).into());
+                    continue;
+                }
                 Ok(reply) => Refusal(reply).into(),
                 Err(error) => error,
             });
@@ -201,6 +235,12 @@ impl Homeserver {
 /// None after the first failure, as when a load balancer passes over a dead node.
 pub(crate) fn retry_pause(earlier_failures: usize) -> Duration {
     RETRY_PAUSE.mul_f64(earlier_failures.min(10) as f64 * rand::random::<f64>())
+}
+
+/// What a 429 asked for, and up to a quarter more, so that those refused together do not return
+/// together.
+pub(crate) fn pause_after_refusal(delay: Option<Duration>) -> Duration {
+    delay.unwrap_or(Duration::from_secs(1)).min(PATIENCE).mul_f64(rand::random_range(1.0..1.25))
 }
 
 fn new_pool() -> Client<HttpConnector, Full<Bytes>> {

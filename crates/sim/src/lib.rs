@@ -13,6 +13,7 @@
 //! | `liar` | A dishonest remote server, and the checks on what it achieves |
 //! | `client`, `remote`, `launch` | A device, a remote server, and the server under test |
 
+mod balancer;
 mod cases;
 mod checks;
 mod cli;

@@ -50,7 +50,7 @@ pub async fn run(args: &Args) -> Result<Figures> {
 
     let mut lengths = Vec::new();
     for stalled in stalled {
-        let body = stalled.read_on().await?;
+        let body = stalled.read_on().await?.0.body;
         if lengths.len() < PARSED {
             check_joins(&serde_json::from_slice(&body)?, &room, joins)?;
         }
@@ -75,7 +75,7 @@ async fn pause(time: Duration) -> Result<()> {
 async fn ask(reader: &Device, since: &str) -> Result<Stalled> {
     let address = reader.homeserver.address(reader.route, 0);
     let connection = Connection::open(&address, &reader.authorization(), false).await?;
-    connection.get_head(sync_path(reader, Some(since), Duration::ZERO)).await
+    connection.get_head(&[&sync_path(reader, Some(since), Duration::ZERO)]).await
 }
 
 fn check_joins(synced: &Value, room: &str, expected: usize) -> Result<()> {

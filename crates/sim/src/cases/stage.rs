@@ -142,7 +142,7 @@ async fn read_absolute(device: &Device, path: String) -> Result<Read> {
     let address = device.homeserver.address(device.route, 0);
     let connection = Connection::open(&address, &device.authorization(), false).await?;
     let asked = clock::now();
-    let (answer, _) = connection.get(path).await?;
+    let (answer, _) = connection.get(&[&path]).await?;
     let body: Value = serde_json::from_slice(&answer.body)?;
     ensure!(answer.status == 200, "a read was refused with {}: {body}", answer.status);
     Ok(Read { body, took: Duration::from_micros(answer.end_at - asked) })

@@ -1,8 +1,11 @@
 //! A `/sync` response, parsed no further than the checks need and borrowed from its bytes.
 
-use std::{borrow::Cow, collections::BTreeMap};
+use std::{borrow::Cow, fmt};
 
-use serde::Deserialize;
+use serde::{
+    Deserialize, Deserializer,
+    de::{MapAccess, Visitor},
+};
 use serde_json::value::RawValue;
 
 use super::Section;
@@ -32,7 +35,7 @@ impl<'a> Response<'a> {
         ];
         sections
             .into_iter()
-            .flat_map(|(section, rooms)| rooms.iter().map(move |(id, room)| (*id, section, room)))
+            .flat_map(|(section, rooms)| rooms.0.iter().map(move |(id, room)| (*id, section, room)))
     }
 }
 
@@ -40,13 +43,38 @@ impl<'a> Response<'a> {
 #[serde(default)]
 struct Rooms<'a> {
     #[serde(borrow)]
-    join: BTreeMap<&'a str, Room<'a>>,
+    join: Listed<'a>,
     #[serde(borrow)]
-    invite: BTreeMap<&'a str, Room<'a>>,
+    invite: Listed<'a>,
     #[serde(borrow)]
-    knock: BTreeMap<&'a str, Room<'a>>,
+    knock: Listed<'a>,
     #[serde(borrow)]
-    leave: BTreeMap<&'a str, Room<'a>>,
+    leave: Listed<'a>,
+}
+
+/// One section's rooms by id. Most responses have one, for which a map is slow to make.
+#[derive(Default)]
+struct Listed<'a>(Vec<(&'a str, Room<'a>)>);
+
+impl<'de: 'a, 'a> Deserialize<'de> for Listed<'a> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(Self::default())
+    }
+}
+
+impl<'de: 'a, 'a> Visitor<'de> for Listed<'a> {
+    type Value = Self;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("rooms by their ids")
+    }
+
+    fn visit_map<M: MapAccess<'de>>(mut self, mut map: M) -> Result<Self, M::Error> {
+        while let Some(room) = map.next_entry()? {
+            self.0.push(room);
+        }
+        Ok(self)
+    }
 }
 
 #[derive(Default, Deserialize)]

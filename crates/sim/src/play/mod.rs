@@ -5,6 +5,7 @@ mod forks;
 mod meter;
 mod peers;
 mod poller;
+mod refusals;
 mod saved;
 mod slices;
 mod stats;
@@ -39,6 +40,7 @@ use world::{World, each};
 
 use crate::{
     Homeserver, RemoteServer, Remotes,
+    balancer::MapFollower,
     checks::{Follower, Role},
     cli::{RunArgs, unless_stopped},
     clock::{self, Micros, micros, seconds},
@@ -188,6 +190,14 @@ impl Conductor<'_> {
 
     async fn conduct(mut self) -> Result<Outcome> {
         let world = self.world.clone();
+        let mut following = JoinSet::new();
+        if let Some(follower) = MapFollower::start(&world.homeserver).await {
+            let world = world.clone();
+            // Every slice sees the same moves.
+            let counts = usize::from(world.plan.slice.is_first());
+            let count = move |moved| world.stats.local().count(Counter::ShardMoves, moved * counts);
+            following.spawn(follower.run(count));
+        }
         let actors = self.build_rooms().await?;
         let mut server = Meter::default();
         let idle_bytes = server.sample(self.target.processes())?;

@@ -18,15 +18,18 @@ use crate::{
         connection::{Answer, Connection, working_on},
         response::Response,
     },
-    clock::{self, micros},
+    clock::{self, Micros, micros},
     escape,
-    homeserver::{PATIENCE, is_transient, retry_pause},
-    report::Counter,
+    homeserver::{PATIENCE, escaped, is_transient, pause_after_refusal, retry_pause},
+    report::{Counter, Transfer},
     stamp::Stamp,
     workload::{ClientKind, Series},
 };
 
-const POLL_TIMEOUT_MS: u32 = 30_000;
+const LONG_POLL: &str = "&timeout=30000";
+const NO_WAIT: &str = "&timeout=0";
+/// How long a device stays with another worker after its own has failed it.
+const DETOUR: Micros = 10_000_000;
 pub const INITIAL_LIMIT: u32 = 10;
 const INCREMENTAL_LIMIT: u32 = 100;
 
@@ -43,7 +46,8 @@ pub struct Poller {
     device: Device,
     kind: ClientKind,
     follower: Follower,
-    connection: Option<Box<Connection>>,
+    connection: Option<Connection>,
+    link: Link,
     /// Pushed back for each request, which is cheaper than a new timer.
     deadline: Pin<Box<Sleep>>,
     path: String,
@@ -61,9 +65,10 @@ impl Poller {
     ) -> Result<Self> {
         let path = sync_path(&device, kind, INITIAL_LIMIT);
         let deadline = Box::pin(sleep(PATIENCE));
+        let (connection, link, since) = Default::default();
         let mut poller =
-            Self { world, device, kind, follower, connection: None, deadline, path, since: None };
-        poller.sync(0).await?;
+            Self { world, device, kind, follower, connection, link, deadline, path, since };
+        poller.sync(false).await?;
         poller.path = sync_path(&poller.device, kind, INCREMENTAL_LIMIT);
         poller.world.stats.local().count(Counter::Devices, 1);
         Ok(poller)
@@ -72,7 +77,7 @@ impl Poller {
     /// Polls until told to stop, then catches up and checks that nothing is missing.
     pub async fn follow(mut self, stop: oneshot::Receiver<()>) -> Result<()> {
         let polling = async {
-            while self.sync(POLL_TIMEOUT_MS).await? != Step::Refused {}
+            while self.sync(true).await? != Step::Refused {}
             anyhow::Ok(())
         };
         tokio::select! {
@@ -81,7 +86,7 @@ impl Poller {
             _ = stop => {}
         }
         loop {
-            match self.sync(0).await? {
+            match self.sync(false).await? {
                 Step::MoreWaiting => {}
                 Step::Refused => return Ok(()),
                 Step::CaughtUp => break,
@@ -93,8 +98,8 @@ impl Poller {
         Ok(())
     }
 
-    async fn sync(&mut self, timeout_ms: u32) -> Result<Step> {
-        let (answer, mut timing) = self.ask(timeout_ms).await?;
+    async fn sync(&mut self, is_long: bool) -> Result<Step> {
+        let (answer, mut timing) = self.ask(is_long).await?;
         let body = std::str::from_utf8(&answer.body).context("a sync response is not UTF-8")?;
         if answer.status != 200 {
             let refusal =
@@ -126,31 +131,32 @@ impl Poller {
 
         let mut findings = Findings::default();
         working_on(body.len(), || self.follower.observe(&response, &gaps, &timing, &mut findings));
-        self.tally(&findings, &timing, body.len(), gaps.len());
+        self.tally(&findings, &timing, &answer, gaps.len());
         self.report(findings);
-        self.since = Some(escape(&response.next_batch));
+        let since = self.since.get_or_insert_default();
+        since.clear();
+        since.extend(escaped(&response.next_batch));
         Ok(if response.to_device.events.is_empty() { Step::CaughtUp } else { Step::MoreWaiting })
     }
 
     /// Asks until some node gives a definite answer.
-    async fn ask(&mut self, mut timeout_ms: u32) -> Result<(Answer, Timing)> {
+    async fn ask(&mut self, mut is_long: bool) -> Result<(Answer, Timing)> {
         let first_asked = clock::now();
-        let mut broke_at = None;
+        let (mut broke_at, mut failures) = (None, 0);
+        if !self.link.is_still_right(&self.device, first_asked) {
+            self.connection = None;
+        }
         self.deadline.as_mut().reset(Instant::now() + PATIENCE);
-        for attempt in 0..usize::MAX {
+        for is_first in std::iter::once(true).chain(std::iter::repeat(false)) {
             let since = self.since.as_deref().map_or(("", ""), |token| ("&since=", token));
-            let path = format!("{}&timeout={timeout_ms}{}{}", self.path, since.0, since.1);
-            let asked = if attempt == 0 { first_asked } else { clock::now() };
+            let timeout = if is_long { LONG_POLL } else { NO_WAIT };
+            let asked = if is_first { first_asked } else { clock::now() };
             let exchange = async {
                 let connection = match self.connection.take() {
                     Some(connection) => connection,
-                    None => {
-                        let address = self.device.homeserver.address(self.device.route, attempt);
-                        let authorization = self.device.authorization();
-                        Box::pin(Connection::open(&address, &authorization, self.kind.gzip)).await?
-                    }
+                    None => Box::pin(self.link.open(&self.device, self.kind, failures)).await?,
                 };
-                connection.get(path).await
+                connection.get(&[&self.path, timeout, since.0, since.1]).await
             };
             let outcome = tokio::select! {
                 biased;
@@ -171,19 +177,26 @@ impl Poller {
                         Timing { first_asked, asked, head, end, interrupted, prompt_limit },
                     ));
                 }
+                Ok((answer, connection)) if answer.status == 429 => {
+                    self.connection = connection;
+                    self.world.stats.local().time_since(Series::Refusal, asked);
+                    Box::pin(sleep(pause_after_refusal(answer.retry_after))).await;
+                    continue;
+                }
                 Ok(_) => {}
                 Err(_) => {
                     broke_at.get_or_insert_with(clock::now);
                     // An immediate answer ends the time for which Prompt is excused.
-                    timeout_ms = 0;
+                    is_long = false;
                 }
             }
-            sleep(retry_pause(attempt)).await;
+            Box::pin(sleep(retry_pause(failures))).await;
+            failures += 1;
         }
         bail!("{} got no answer to its sync for {PATIENCE:?}", self.device.user_id)
     }
 
-    fn tally(&self, findings: &Findings, timing: &Timing, bytes: usize, gaps: usize) {
+    fn tally(&self, findings: &Findings, timing: &Timing, answer: &Answer, gaps: usize) {
         let mut stats = self.world.stats.local();
         if self.since.is_none() {
             return stats.time(Series::FirstSync, timing.first_asked, timing.head, timing.end);
@@ -191,18 +204,25 @@ impl Poller {
         let mut deliveries = findings.other_deliveries;
         for &(series, scheduled) in &findings.deliveries {
             stats.time(series, scheduled, timing.head, timing.end);
-            if let Series::Bulk { group, index } = series
-                && let Some(from) = self.world.stats.uncommitted_at(group)
-            {
-                stats.time(Series::BulkSinceCommit { group, index }, from, timing.head, timing.end);
+            if let Series::Bulk { group, index } = series {
+                let commit = self.world.stats.uncommitted_at(group);
+                if let Some(from) = commit {
+                    let series = Series::BulkSinceCommit { group, index };
+                    stats.time(series, from, timing.head, timing.end);
+                }
+                let (from, bytes) = (commit.unwrap_or(scheduled), answer.wire_bytes as u64);
+                let transfer = Transfer::of_one(self.link.worker, bytes, from, timing.end);
+                self.world.stats.transferred(self.world.plan.label(series), transfer);
             }
             deliveries += usize::from(series != Series::Signal);
         }
-        stats.count(Counter::Deliveries, deliveries);
-        stats.count(Counter::Responses, 1);
-        stats.count(Counter::AuditedResponses, (self.follower.role() != Role::Counted).into());
-        stats.count(Counter::ResponseBytes, bytes);
-        stats.count(Counter::GapsFilled, gaps);
+        stats.count_all([
+            (Counter::Deliveries, deliveries),
+            (Counter::Responses, 1),
+            (Counter::AuditedResponses, (self.follower.role() != Role::Counted).into()),
+            (Counter::ResponseBytes, answer.body.len()),
+            (Counter::GapsFilled, gaps),
+        ]);
     }
 
     fn report(&self, findings: Findings) {
@@ -213,6 +233,33 @@ impl Poller {
             let device = format!("{} ({dialect:?}{lazy}{filtered})", self.device.user_id);
             self.world.stats.violated(violation.at(device));
         }
+    }
+}
+
+/// Where a device's connection leads. A balancer chooses anew for each request, and so does this.
+#[derive(Default)]
+struct Link {
+    /// An index into the server's URLs.
+    worker: usize,
+    kept_until: Micros,
+}
+
+impl Link {
+    async fn open(
+        &mut self,
+        device: &Device,
+        kind: ClientKind,
+        failures: usize,
+    ) -> Result<Connection> {
+        self.worker = device.homeserver.balancer.read().pick(device.route, failures);
+        self.kept_until = if failures > 0 { clock::now() + DETOUR } else { 0 };
+        let address = device.homeserver.address(device.route, failures);
+        Connection::open(&address, &device.authorization(), kind.gzip).await
+    }
+
+    fn is_still_right(&self, device: &Device, now: Micros) -> bool {
+        now < self.kept_until
+            || self.worker == device.homeserver.balancer.read().pick(device.route, 0)
     }
 }
 

@@ -12,7 +12,9 @@ use rustc_hash::FxHashMap;
 use crate::{
     checks::Violation,
     clock::{self, Micros, micros, seconds},
-    report::{Buckets, Counter, Counters, Latencies, Outcome, PhaseIndex, PhaseTotals, Second},
+    report::{
+        Buckets, Counter, Counters, Latencies, Outcome, PhaseIndex, PhaseTotals, Second, Transfer,
+    },
     workload::{Plan, Series},
 };
 
@@ -31,7 +33,14 @@ pub struct Shard {
 
 impl Shard {
     pub fn count(&mut self, counter: Counter, amount: usize) {
-        *self.counters.entry((self.phase_at(clock::now()), counter)).or_default() += amount as u64;
+        self.count_all([(counter, amount)]);
+    }
+
+    pub fn count_all<const N: usize>(&mut self, amounts: [(Counter, usize); N]) {
+        let phase = self.phase_at(clock::now());
+        for (counter, amount) in amounts {
+            *self.counters.entry((phase, counter)).or_default() += amount as u64;
+        }
     }
 
     fn phase_at(&self, time: Micros) -> PhaseIndex {
@@ -132,6 +141,10 @@ impl Stats {
         self.uncommitted_at.lock().get(&group).copied()
     }
 
+    pub fn transferred(&self, change: String, transfer: Transfer) {
+        self.outcome.lock().transfers.entry(change).or_default().add_in_slice(transfer);
+    }
+
     pub fn saw_tips(&self, count: usize) {
         let most = &mut self.outcome.lock().most_tips;
         *most = count.max(*most);
@@ -142,6 +155,7 @@ impl Stats {
         // A run that ends early has its rates taken over what was played.
         let played = self.start.get().map_or(0, |&start| clock::now().saturating_sub(start));
         outcome.seconds = seconds(played);
+        outcome.link_mb_s = plan.workload.link_mb_s.0;
         outcome.phases.extend(plan.phases().map(|(phase, length)| PhaseTotals {
             name: phase.name.clone(),
             seconds: (seconds(played) - phase.at_s.0).clamp(0.0, length),

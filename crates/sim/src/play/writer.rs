@@ -13,6 +13,7 @@ use tokio::{
 use super::{
     forks::Job,
     poller::{INITIAL_LIMIT, sync_path},
+    refusals::WriteWatcher,
     world::{Room, World},
 };
 use crate::{
@@ -43,7 +44,8 @@ pub async fn play(
     let (caller, _present) = tokio::sync::oneshot::channel::<()>();
     // A thread of its own sleeps to the microsecond; the runtime's timers only to the millisecond.
     let pace = move || {
-        let slots = Arc::new(Semaphore::new(MAX_WRITES_IN_FLIGHT));
+        let slots = Semaphore::new(MAX_WRITES_IN_FLIGHT);
+        let watcher = Arc::new(WriteWatcher { world: world.clone(), slots });
         let mut writes: JoinSet<Result<()>> = JoinSet::new();
         let mut sent_elsewhere = HashMap::new();
         for write in world.plan.schedule().take_while(|_| !caller.is_closed()) {
@@ -65,14 +67,17 @@ pub async fn play(
                 actor.blocking_send(Job { write, stamp }).unwrap_or(());
                 continue;
             }
-            let (world, slots) = (world.clone(), slots.clone());
+            let watcher = watcher.clone();
             let task = async move {
+                let WriteWatcher { world, slots } = &*watcher;
                 world.stats.local().time_since(Series::Lateness, stamp.scheduled);
                 if slots.available_permits() == 0 {
                     world.stats.local().count(Counter::QueuedWrites, 1);
                 }
                 let _slot = slots.acquire().await?;
-                perform(&world, write, stamp).await
+                let mut device = world.session(write.sender).expect("it is this slice's").clone();
+                device.homeserver.watcher = Some(watcher.clone());
+                perform(world, &device, write, stamp).await
             };
             writes.spawn_on(task, &runtime);
             while let Some(done) = match writes.len() {
@@ -107,8 +112,7 @@ fn number(world: &World, write: &Write, sent_elsewhere: &mut HashMap<usize, u32>
     }
 }
 
-async fn perform(world: &World, write: Write, stamp: Stamp) -> Result<()> {
-    let device = world.session(write.sender).expect("the sender is in this slice");
+async fn perform(world: &World, device: &Device, write: Write, stamp: Stamp) -> Result<()> {
     let room = &world.rooms[write.room];
     match write.action {
         Action::Message => {
@@ -211,7 +215,7 @@ async fn initial_sync(world: &World, device: &Device, account: usize) -> Result<
     let address = world.homeserver.address(device.route, 0);
     let connection = Connection::open(&address, &device.authorization(), kind.gzip).await?;
     let asked = clock::now();
-    let (answer, _) = connection.get(sync_path(device, kind, INITIAL_LIMIT)).await?;
+    let (answer, _) = connection.get(&[&sync_path(device, kind, INITIAL_LIMIT)]).await?;
     anyhow::ensure!(answer.status == 200, "an initial sync was refused with {}", answer.status);
     world.stats.local().time(Series::WarmInitialSync, asked, answer.head_at, answer.end_at);
     Ok(())

@@ -4,12 +4,14 @@ mod phase;
 mod plot;
 mod summary;
 mod table;
+mod transfer;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 pub use summary::Report;
+pub use transfer::Transfer;
 
 use crate::{
     checks::{Promise, Violation},
@@ -29,6 +31,8 @@ pub enum Counter {
     SkippedWrites,
     /// Writes that had to wait, because as many as a slice allows were still unanswered.
     QueuedWrites,
+    /// Scheduled writes outside forks whose last attempt was answered before a client gives up.
+    GoodWrites,
     Deliveries,
     Responses,
     AuditedResponses,
@@ -43,6 +47,7 @@ pub enum Counter {
     WithheldEvents,
     OwnMembershipChanges,
     Faults,
+    ShardMoves,
     Violations,
 }
 
@@ -138,6 +143,9 @@ pub struct Outcome {
     /// Slices that failed or were stopped, and so skipped the last checks.
     pub unfinished: Breaches,
     pub latencies: Vec<Latencies>,
+    /// By the name of the bulk change.
+    pub transfers: BTreeMap<String, Transfer>,
+    pub link_mb_s: f64,
     /// By Unix time.
     pub by_second: BTreeMap<u64, Second>,
     pub server: Option<ServerUsage>,
@@ -191,6 +199,9 @@ impl Outcome {
         self.seconds = self.seconds.max(other.seconds);
         self.most_tips = self.most_tips.max(other.most_tips);
         self.latencies.extend(other.latencies);
+        for (change, transfer) in other.transfers {
+            self.transfers.entry(change).or_default().add_slice(transfer);
+        }
         self.add_seconds(other.by_second);
         self.server = self.server.take().or(other.server);
         self.simulator_cpu_s += other.simulator_cpu_s;

@@ -11,6 +11,8 @@ pub(super) struct PhaseReport {
     name: String,
     seconds: f64,
     writes_per_s: f64,
+    goodput_per_s: f64,
+    shard_moves: u64,
     deliveries_per_s: f64,
     responses_per_s: f64,
     /// Those found during the phase.
@@ -30,6 +32,8 @@ impl PhaseReport {
                 name: name.clone(),
                 seconds: *seconds,
                 writes_per_s: count(Counter::Writes) as f64 / seconds,
+                goodput_per_s: count(Counter::GoodWrites) as f64 / seconds,
+                shard_moves: count(Counter::ShardMoves),
                 deliveries_per_s: count(Counter::Deliveries) as f64 / seconds,
                 responses_per_s: count(Counter::Responses) as f64 / seconds,
                 violations: count(Counter::Violations),
@@ -47,9 +51,10 @@ impl fmt::Display for PhaseReport {
         let Self { name, seconds, writes_per_s, deliveries_per_s, responses_per_s, .. } = self;
         writeln!(
             f,
-            "Phase \"{name}\", {seconds:.0} s: {writes_per_s:.0} writes/s, {deliveries_per_s:.0} \
-             deliveries/s in {responses_per_s:.0} responses/s, {} violations",
-            self.violations
+            "Phase \"{name}\", {seconds:.0} s: {writes_per_s:.0} writes/s ({:.0} goodput), \
+             {deliveries_per_s:.0} deliveries/s in {responses_per_s:.0} responses/s, \
+             {} shards moved, {} violations",
+            self.goodput_per_s, self.shard_moves, self.violations
         )?;
         write!(f, "{}", self.latencies)?;
         self.warning.iter().try_for_each(|why| writeln!(f, "Do not trust these latencies: {why}."))

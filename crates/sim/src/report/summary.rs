@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use super::{
     Breaches, Counter, Counters, Outcome, RoleUsage, Second, ServerUsage, phase::PhaseReport,
-    table::Table,
+    table::Table, transfer::TransferReport,
 };
 use crate::checks::Promise;
 
@@ -25,6 +25,7 @@ pub struct Report {
     most_tips: usize,
     pub(super) latencies: Table,
     phases: Vec<PhaseReport>,
+    bulk_changes: BTreeMap<String, TransferReport>,
     pub(super) by_second: BTreeMap<u64, Second>,
     server: Option<ServerCost>,
     simulator_cpu_us_per_delivery: f64,
@@ -70,6 +71,9 @@ impl Report {
             server: outcome.server.as_ref().map(cost),
             simulator_cpu_us_per_delivery: outcome.simulator_cpu_s * 1e6 / deliveries,
             phases: PhaseReport::all(&outcome),
+            bulk_changes: (outcome.transfers.into_iter())
+                .map(|(change, transfer)| (change, transfer.report(outcome.link_mb_s)))
+                .collect(),
             unfinished: outcome.unfinished,
             counters: outcome.counters,
             by_second: outcome.by_second,
@@ -89,6 +93,7 @@ impl fmt::Display for Report {
         }
 
         writeln!(f, "\n{}", self.latencies)?;
+        self.bulk_changes.iter().try_for_each(|(name, it)| writeln!(f, "{name}: {it}\n"))?;
         let tips = (self.most_tips > 0).then(|| format!("{} tips at most", self.most_tips));
         let counts = self.counters.iter().map(|(counter, count)| {
             let name = serde_json::json!(counter);

@@ -42,6 +42,9 @@ pub struct Workload {
     /// How long nothing must happen for polls to count as parked, or deliveries as over.
     #[serde(default = "half_a_second")]
     settle_s: Seconds,
+    /// What one machine's network carries each way, to time bulk changes against.
+    #[serde(default = "a_gigabit")]
+    pub link_mb_s: UpTo<100_000>,
     pub target: Spanned<Target>,
     pub population: Spanned<Population>,
     #[serde(default)]
@@ -55,6 +58,10 @@ pub struct Workload {
 
 fn promised_prompt() -> Seconds {
     UpTo(2.0)
+}
+
+fn a_gigabit() -> UpTo<100_000> {
+    UpTo(125.0)
 }
 
 fn half_a_second() -> Seconds {

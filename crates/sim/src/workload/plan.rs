@@ -59,6 +59,7 @@ pub enum Series {
     Signal,
     FirstSync,
     WarmInitialSync,
+    Refusal,
     Reconnect,
     Lateness,
 }
@@ -203,6 +204,7 @@ impl Plan {
             Series::Signal => "typing, receipt, marker or keys".into(),
             Series::FirstSync => "initial sync, cold".into(),
             Series::WarmInitialSync => "initial sync, warm".into(),
+            Series::Refusal => "refused with 429".into(),
             Series::Reconnect => "polling again after a fault".into(),
             Series::Lateness => "the simulator's own lateness".into(),
         }
