@@ -29,6 +29,8 @@ ROOM_KEYS = [
     "versions",
     "encrypted",
 ]
+# The simulators stand in for the load balancer.
+ANYONE = ["0.0.0.0/0"]
 
 
 def steps(text: str) -> list[tuple[float, float]]:
@@ -123,7 +125,7 @@ def plan(layout: Layout, partitions: int, remote_servers: int) -> Table:
     return {
         "server_name": SERVER_NAME,
         "partitions": partitions,
-        "clients": {"open_registration": True, "rate_limits": False},
+        "clients": {"open_registration": True, "rate_limits": False, "trusted_proxies": ANYONE},
         "federation": {"peers": {f"remote{n + 1}.test": peer(n) for n in range(remote_servers)}},
         "nodes": [node(machine) for machine in layout.machines if machine.role != SIMULATOR],
     }

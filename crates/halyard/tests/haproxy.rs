@@ -20,6 +20,7 @@ use serde_json::json;
 use tokio::process::{Child, Command};
 
 const CONFIG: &str = include_str!("../../../deploy/haproxy.cfg");
+const SCRIPT: &str = include_str!("../../../deploy/haproxy-shards.lua");
 /// Continues the file's last section, so that the test can see where each request went.
 const NAME_THE_WORKER: &str = "    http-response set-header X-Worker %s\n";
 const USERS: usize = 24;
@@ -46,6 +47,7 @@ impl Stage {
         let listen = free_address()?.to_string();
         let config = server.data_dir().join("haproxy.cfg");
         fs::write(&config, [CONFIG, NAME_THE_WORKER].concat())?;
+        fs::write(server.data_dir().join("haproxy-shards.lua"), SCRIPT)?;
         let addresses = server.homeserver.urls().into_iter().map(|url| url.replace("http://", ""));
         let _haproxy = Command::new("haproxy")
             .args(["-n", "200", "-f"])
@@ -65,7 +67,33 @@ impl Stage {
         }
         let room = users[0].create_room(json!({ "preset": "public_chat" })).await?;
         try_join_all(users.iter().map(|user| user.join(&room))).await?;
-        Ok(Self { server, workers, url, users, room, _haproxy })
+        let stage = Self { server, workers, url, users, room, _haproxy };
+        stage.await_map(2).await?;
+        Ok(stage)
+    }
+
+    /// Waits until so many workers share the shards evenly, and HAProxy routes by that.
+    async fn await_map(&self, holders: usize) -> Result<()> {
+        let client = reqwest::Client::builder().no_proxy().build()?;
+        let url = format!("{}/shards", self.workers[0].client_url.as_ref().context("no URL")?);
+        let began = Instant::now();
+        loop {
+            let map = client.get(&url).send().await?.text().await?;
+            let lines: Vec<Vec<_>> =
+                map.lines().skip(1).map(|it| it.split(' ').collect()).collect();
+            let mut is_followed =
+                lines.len() == holders && lines.iter().all(|line| line.len() == 1 + 4096 / holders);
+            for user in &self.users {
+                let shard = user.access_token.split('_').nth(1).context("no shard")?;
+                let holder = lines.iter().find(|line| line.contains(&shard)).map(|line| line[0]);
+                is_followed &= holder == Some(&self.worker_of(user, false).await?);
+            }
+            if is_followed {
+                return Ok(());
+            }
+            ensure!(began.elapsed() < Duration::from_secs(60), "HAProxy does not follow {map:.80}");
+            tokio::time::sleep(Duration::from_millis(250)).await;
+        }
     }
 
     async fn worker_of(&self, user: &Device, by_query: bool) -> Result<String> {
@@ -119,6 +147,17 @@ async fn a_user_stays_on_one_worker_wherever_the_token_is_and_users_spread_over_
         used.insert(worker);
     }
     assert_eq!(used.len(), 2);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_drained_workers_shards_move_and_clients_cannot_read_the_map() -> Result<()> {
+    let stage = Stage::new().await?;
+    let mut drain = Command::new(env!("CARGO_BIN_EXE_halyard"));
+    drain.args(["admin", "--dir"]).arg(stage.server.data_dir()).args(["drain", "sync-1"]);
+    assert!(drain.output().await?.status.success());
+    stage.await_map(1).await?;
+    assert_eq!(stage.server.homeserver.request(Method::GET, "/shards", None).await?.status, 403);
     Ok(())
 }
 

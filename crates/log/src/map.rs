@@ -1,7 +1,8 @@
-//! The cluster's map: who is alive, and where each Raft group should be.
+//! The cluster's map: who is alive, where each Raft group should be, and who has which shards.
 //!
 //! The keeper gathers heartbeats on the log's leader. The other modules are logic without IO.
 
+mod dealer;
 mod keeper;
 mod liveness;
 mod operator;

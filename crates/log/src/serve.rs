@@ -5,6 +5,7 @@ use std::sync::Arc;
 use halyard_cluster::{
     admin,
     calls::{GetFrontier, Heartbeat},
+    shards::GetShards,
 };
 use halyard_wire::{Message, Network};
 
@@ -23,6 +24,7 @@ pub fn register(network: &Network, leader: &Arc<Leader>, keeper: &Arc<Keeper>) {
     serve(network, leader, async |leader, Suspend| leader.suspend());
     serve(network, leader, async |leader, Renew(partitions)| leader.renew(partitions).await);
     serve(network, keeper, async |keeper, heartbeat: Heartbeat| keeper.hear(heartbeat));
+    serve(network, keeper, async |keeper, GetShards(known)| keeper.shards_or_newer(known));
     serve(network, keeper, async |keeper, request: admin::Request| keeper.obey(request).await);
 }
 

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use halyard_cluster::{
     Cluster, Feed,
     calls::{FetchPackedBody, GetFrontier, Heartbeat, MapNews},
+    shards::GetShards,
 };
 use halyard_model::{Result, Role};
 use halyard_protocol::Declined;
@@ -36,6 +37,7 @@ pub fn start(cluster: &Cluster, feed: &Feed) {
             cluster.report(reports).await.map(|()| MapNews::since(map_version, &tail.borrow()))
         }
     });
+    pass_up(cluster, async |cluster, GetShards(known)| cluster.shards_or_newer(known).await);
 
     let bodies = Arc::new(PackedBodies::default());
     pass_up(cluster, move |cluster, FetchPackedBody { partition, commit }| {

@@ -7,6 +7,7 @@ mod head;
 mod listener;
 mod response;
 mod routed;
+mod shards;
 mod sliding;
 mod slow;
 mod socket;
@@ -47,6 +48,7 @@ fn router(ctx: Ctx, draining: CancellationToken) -> Router {
         .merge(halyard_federation::routes())
         .into_router(ctx.clone())
         .merge(sliding::route(ctx.clone(), draining))
+        .merge(shards::route(ctx.clone()))
         .merge(about::health(ctx))
         .layer(gzip)
         .layer(cors)

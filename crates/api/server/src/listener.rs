@@ -43,6 +43,7 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 /// Once `draining` is cancelled, it stops accepting, answers every parked poll, and returns when
 /// the requests under way have been answered.
 pub async fn serve(listener: TcpListener, ctx: Ctx, draining: CancellationToken) {
+    ctx.cluster.report_serving_clients();
     let slow_readers = SlowReaders::new(SLOW_READERS_BYTES);
     let server = Arc::new(Server {
         router: crate::router(ctx.clone(), draining.clone()),

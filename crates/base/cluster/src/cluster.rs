@@ -20,6 +20,7 @@ use crate::{
     presence::Presence,
     reads,
     route::Answer,
+    shards::{BusyMeter, GetShards, ShardMap},
     stamps,
 };
 
@@ -31,6 +32,7 @@ struct Shared {
     bodies: Bodies,
     frontiers: Batcher<(), Arc<Frontier>>,
     presence: Arc<Presence>,
+    shards: parking_lot::Mutex<Arc<ShardMap>>,
 }
 
 impl Cluster {
@@ -60,6 +62,7 @@ impl Cluster {
         Self(Arc::new(Shared {
             bodies: Bodies::start(links.clone()),
             frontiers: Batcher::start(&links.network, usize::MAX, get_frontier),
+            shards: Default::default(),
             presence,
             links,
         }))
@@ -178,6 +181,22 @@ impl Cluster {
             Some(voters) => leading.insert(partition, voters),
             None => leading.remove(&partition),
         };
+    }
+
+    /// From now on this node says how busy it is, and is dealt shards.
+    pub fn report_serving_clients(&self) {
+        *self.0.presence.busy.lock() = Some(BusyMeter::start());
+    }
+
+    pub async fn shards(&self) -> Result<Arc<ShardMap>> {
+        let known = self.0.shards.lock().clone();
+        let map = self.shards_or_newer(known).await?;
+        *self.0.shards.lock() = map.clone();
+        Ok(map)
+    }
+
+    pub async fn shards_or_newer(&self, known: Arc<ShardMap>) -> Result<Arc<ShardMap>> {
+        self.0.links.ask_log(GetShards(known)).await
     }
 
     /// Passes nodes' reports to the log, and takes in any newer map.

@@ -16,6 +16,7 @@ mod presence;
 mod reads;
 mod rounds;
 mod route;
+pub mod shards;
 mod sharing;
 mod stamps;
 mod topology;

@@ -13,6 +13,7 @@ use crate::{
     Batcher,
     calls::{Heartbeat, MapNews, Report},
     links::Links,
+    shards::BusyMeter,
 };
 
 const HEARTBEAT_EVERY: Duration = Duration::from_millis(500);
@@ -38,6 +39,7 @@ pub struct Presence {
     pub links: Arc<Links>,
     pub reports: Batcher<Vec<Report>, ()>,
     pub leading: Mutex<BTreeMap<PartitionId, Vec<String>>>,
+    pub busy: Mutex<Option<BusyMeter>>,
 }
 
 impl Presence {
@@ -51,7 +53,7 @@ impl Presence {
                 Ok(())
             }
         });
-        Arc::new(Self { links, reports, leading: Mutex::default() })
+        Arc::new(Self { links, reports, leading: Mutex::default(), busy: Mutex::default() })
     }
 
     /// Returns once the map shows this node as live, and keeps it so until the network closes.
@@ -117,6 +119,7 @@ impl Presence {
             name: name.clone(),
             node: node.clone(),
             leading: self.leading.lock().clone(),
+            busy: self.busy.lock().as_mut().map(BusyMeter::read),
         }]
     }
 }

@@ -122,6 +122,8 @@ impl Rig {
     fn balance(&mut self) -> Result<()> {
         let mut proxy = Node::new("haproxy".into(), Role::Sync, self.nodes[0].ip, &self.setup);
         fs::write(proxy.path("cfg"), include_str!("../../../../deploy/haproxy.cfg"))?;
+        let script = include_str!("../../../../deploy/haproxy-shards.lua");
+        fs::write(proxy.path("cfg").with_file_name("haproxy-shards.lua"), script)?;
         (proxy.executable, proxy.arguments) =
             ("haproxy".into(), vec!["-f".into(), proxy.path("cfg").into()]);
         let addresses = [address(&proxy, BALANCER_PORT)].into_iter().chain(self.workers());

@@ -8,6 +8,7 @@ use std::{sync::Arc, time::Duration};
 use halyard_cluster::{
     admin::{Request, Status},
     calls::{Heartbeat, MapNews},
+    shards::ShardMap,
 };
 use halyard_model::{ClusterMap, Error, MapChange, Record, Role};
 use halyard_protocol::Declined;
@@ -18,6 +19,7 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use super::{
+    dealer::Dealer,
     liveness::{Led, Liveness},
     operator,
     placement::{self, Facts},
@@ -30,19 +32,29 @@ pub struct Keeper {
     leader: Arc<Leader>,
     founder: Founder,
     liveness: Mutex<Liveness>,
+    dealer: Mutex<Dealer>,
 }
 
 impl Keeper {
     pub fn new(network: Network, leader: Arc<Leader>, first_map: Arc<ClusterMap>) -> Self {
-        Self { leader, founder: Founder::new(network, first_map), liveness: Mutex::default() }
+        let (liveness, dealer) = Default::default();
+        Self { leader, founder: Founder::new(network, first_map), liveness, dealer }
     }
 
     pub fn hear(&self, heartbeat: Heartbeat) -> Result<MapNews, Declined> {
         self.leader.leadership()?;
         let map = self.map();
         let mut liveness = self.liveness.lock();
-        heartbeat.reports.into_iter().for_each(|report| liveness.hear(&map, report));
+        for report in heartbeat.reports {
+            report.busy.inspect(|&busy| self.dealer.lock().hear(&report.name, busy));
+            liveness.hear(&map, report);
+        }
         Ok(MapNews::since(heartbeat.map_version, &self.leader.tail.borrow()))
+    }
+
+    pub fn shards_or_newer(&self, known: Arc<ShardMap>) -> Result<Arc<ShardMap>, Declined> {
+        self.leader.leadership()?;
+        Ok(self.dealer.lock().map_or_newer(known))
     }
 
     pub async fn obey(&self, request: Request) -> Result<Status, Declined> {
@@ -99,6 +111,7 @@ impl Keeper {
         let mut liveness = self.liveness.lock();
         liveness.update_nodes(&mut map);
         let (nodes, is_lost) = (&map.nodes, &|name: &str| liveness.is_lost(name));
+        self.dealer.lock().tick(TICK, &map, is_lost);
 
         let led = &before.partition_ids().map(|id| liveness.led(id)).collect_vec();
         placement::improve(Facts { role: Role::Store, nodes, is_lost, led }, &mut map.partitions);

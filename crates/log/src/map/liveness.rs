@@ -32,7 +32,7 @@ impl Liveness {
         self.now += elapsed;
     }
 
-    pub fn hear(&mut self, map: &ClusterMap, Report { name, node, leading }: Report) {
+    pub fn hear(&mut self, map: &ClusterMap, Report { name, node, leading, .. }: Report) {
         // A name passes to another address only once its holder is dead.
         if map.nodes.get(&name).is_some_and(|held| held.live && held.address != node.address) {
             return;
@@ -79,7 +79,7 @@ mod tests {
 
     fn report(name: &str, address: &str) -> Report {
         let node = Node::new(address, [Role::Store]);
-        Report { name: name.into(), node, leading: BTreeMap::new() }
+        Report { name: name.into(), node, leading: BTreeMap::new(), busy: None }
     }
 
     fn after_hearing(address: &str) -> (Liveness, ClusterMap) {
