@@ -32,7 +32,9 @@ fn passing_report(workload: &str) -> Value {
 #[test]
 fn forks_keep_every_promise_while_every_process_is_killed() {
     let report = passing_report(&format!("{}\n[[faults]]\nat_s = 5\nkill = \"all\"", smoke(25.0)));
-    for counter in ["faults", "forks", "merges", "deletions", "reversions", "soft_failures"] {
+    for counter in
+        ["faults", "forks", "merges", "deletions", "reversions", "soft_failures", "guest_changes"]
+    {
         assert!(report["counters"][counter].as_u64() > Some(0), "no {counter} in {report}");
     }
 }

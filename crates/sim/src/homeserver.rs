@@ -254,3 +254,41 @@ pub(crate) fn address_of(url: &str) -> Result<Authority> {
     uri.and_then(|uri| uri.into_parts().authority)
         .with_context(|| format!("`{url}` is not a URL like http://127.0.0.1:8008"))
 }
+
+#[cfg(test)]
+mod tests {
+    use axum::{Json, Router, routing::get};
+    use http::StatusCode;
+    use parking_lot::Mutex;
+    use serde_json::json;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_refused_request_goes_to_the_same_node_again_after_its_delay() -> Result<()> {
+        let asked = Arc::new(Mutex::new(Vec::new()));
+        let mut urls = Vec::new();
+        for node in 0..2 {
+            let asked = asked.clone();
+            let answer = move || async move {
+                let mut asked = asked.lock();
+                asked.push((node, Instant::now()));
+                let status = [StatusCode::TOO_MANY_REQUESTS, StatusCode::OK][asked.len() - 1];
+                (status, Json(json!({"retry_after_ms": 200})))
+            };
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
+            urls.push(format!("http://{}", listener.local_addr()?));
+            tokio::spawn(
+                axum::serve(listener, Router::new().route("/", get(answer))).into_future(),
+            );
+        }
+        let call =
+            Call { method: Method::GET, path: "/", authorization: None, body: None, route: 0 };
+        Homeserver::new("a", &urls)?.demand(call).await?;
+        let [(0, first), (0, second)] = asked.lock()[..] else {
+            panic!("not twice the first node")
+        };
+        assert!(second - first >= Duration::from_millis(200));
+        Ok(())
+    }
+}

@@ -15,7 +15,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use super::{
     History, Promise, Stream, Timing, Verdict, Violation,
     room::{Listing, RoomAudit, TimelineEntry},
-    signals::{SignalAudit, Signals},
+    signals::{SignalAudit, Signals, is_guest},
     stream::Tally,
 };
 use crate::{
@@ -228,16 +228,14 @@ impl Follower {
                 audit.observe(&record.history.read(), *timing, listing)
             });
             let signals = run(signals, |audit| {
-                listed.inspect(|(_, room)| audit.apply(&self.user, room));
+                listed.inspect(|(_, room)| audit.apply(&self.user, self.kind.dialect, room));
                 let changed = &response.device_lists.changed;
                 audit.audit(&record.signals.lock(), &self.user, changed, timing, &mut arrived)
             });
             let violations = [messages, state, signals].into_iter().flatten();
             findings.violations.extend(violations.map(|violation| violation.at(id)));
         }
-        findings
-            .deliveries
-            .extend(arrived.into_iter().map(|scheduled| (Series::Signal, scheduled)));
+        findings.deliveries.extend(arrived);
     }
 
     /// After the last response, which was asked for once every write had been acknowledged.
@@ -245,9 +243,10 @@ impl Follower {
         let inbox =
             run(&mut self.inbox_tally, |tally| tally.check_complete(&mut self.inbox.lock()));
         findings.violations.extend(inbox.map(|violation| violation.at("to-device")));
-        for (id, Followed { record, tally, .. }) in &mut self.rooms {
+        for (id, Followed { record, tally, signals, .. }) in &mut self.rooms {
             let room = run(tally, |tally| tally.check_complete(&mut record.messages.lock()));
-            findings.violations.extend(room.map(|violation| violation.at(id)));
+            let guests = run(signals, |audit| audit.check_complete());
+            findings.violations.extend(room.or(guests).map(|violation| violation.at(id)));
         }
     }
 }
@@ -257,6 +256,7 @@ fn listing(user: &str, kind: ClientKind, section: Section, room: &Room<'_>) -> L
         event_id: event.event_id.to_string(),
         is_own_membership: event.kind == MEMBER && event.state_key.as_deref() == Some(user),
     });
-    let (updates, limited) = (kind.dialect.updates(room), room.timeline.limited);
+    let (mut updates, limited) = (kind.dialect.updates(room), room.timeline.limited);
+    updates.retain(|(key, _)| !is_guest(key));
     Listing { section, updates, timeline: timeline.collect(), limited }
 }

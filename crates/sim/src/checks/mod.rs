@@ -18,7 +18,7 @@ use std::fmt;
 pub use follower::{FILTERED_TYPE, Findings, Follower, Gaps, Role, RoomRecord};
 pub use history::{Commit, Fact, History, Shown};
 use serde::{Deserialize, Serialize};
-pub use signals::SignalKind;
+pub use signals::{GUEST_PREFIX, SignalKind, is_guest};
 pub use stream::Stream;
 
 use crate::clock::Micros;

@@ -1,4 +1,4 @@
-//! Checks on typing, receipts, read markers and key changes.
+//! Checks on typing, receipts, read markers, key changes and guests' memberships.
 //!
 //! Each is a register that one user overwrites, and the server may merge writes. So a write has
 //! arrived once the device holds its value or that of a later write. Writes to one register are
@@ -9,7 +9,7 @@ use std::collections::HashMap;
 use serde_json::Value;
 
 use super::{Promise, Timing, Verdict};
-use crate::{client::response::Room, clock::Micros};
+use crate::{Dialect, MEMBER, StateKey, client::response::Room, clock::Micros, workload::Series};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum SignalKind {
@@ -17,6 +17,14 @@ pub enum SignalKind {
     Receipt,
     Marker,
     Keys,
+    Membership,
+}
+
+pub const GUEST_PREFIX: &str = "@guest.";
+
+/// A guest's membership is judged here, and the rest of a room's state against its history.
+pub fn is_guest((kind, key): &StateKey) -> bool {
+    kind == MEMBER && key.starts_with(GUEST_PREFIX)
 }
 
 type Register = (SignalKind, String);
@@ -53,7 +61,7 @@ impl Signals {
         let old = previous.as_ref().and_then(|write| write.value.clone());
         let value = match register.0 {
             SignalKind::Typing => old.is_none().then(String::new),
-            SignalKind::Receipt | SignalKind::Marker => {
+            SignalKind::Receipt | SignalKind::Marker | SignalKind::Membership => {
                 Some(event_id.filter(|id| Some(id) != old.as_ref())?)
             }
             SignalKind::Keys => None,
@@ -96,7 +104,11 @@ pub struct SignalAudit {
 }
 
 impl SignalAudit {
-    pub fn apply(&mut self, user: &str, room: &Room<'_>) {
+    pub fn apply(&mut self, user: &str, dialect: Dialect, room: &Room<'_>) {
+        for (key, event) in dialect.updates(room).into_iter().filter(|(key, _)| is_guest(key)) {
+            let content = event.map(|event| event.content()).unwrap_or_default();
+            self.hold(SignalKind::Membership, &key.1, content["reason"].as_str().unwrap_or("join"));
+        }
         for event in room.ephemeral.events.iter().chain(&room.account_data.events) {
             let content: Value = serde_json::from_str(event.content.get()).unwrap_or_default();
             match &*event.kind {
@@ -134,7 +146,7 @@ impl SignalAudit {
         user: &str,
         keys_changed: &[String],
         timing: &Timing,
-        arrived: &mut Vec<Micros>,
+        arrived: &mut Vec<(Series, Micros)>,
     ) -> Verdict {
         self.check_private(signals, user)?;
         let fresh =
@@ -161,7 +173,11 @@ impl SignalAudit {
                 self.awaited.push(index);
             } else if *kind != SignalKind::Typing || lists_typists {
                 // Ending a notice that has run out changes nothing, so no response delivers it.
-                arrived.push(write.scheduled);
+                let is_state = *kind == SignalKind::Membership;
+                arrived.push((
+                    if is_state { Series::Membership } else { Series::Signal },
+                    write.scheduled,
+                ));
             }
             let Some(acked) = write.acked else { continue };
             if !has_arrived {
@@ -177,6 +193,18 @@ impl SignalAudit {
             }
         }
         Ok(())
+    }
+
+    /// Every guest has come back, whichever slice played it.
+    pub fn check_complete(&self) -> Verdict {
+        let mut memberships =
+            self.held.iter().filter(|((kind, _), _)| *kind == SignalKind::Membership);
+        match memberships.find(|(_, reason)| !reason.starts_with("join")) {
+            Some(((_, guest), reason)) => {
+                Err(Promise::Exact.broken(format!("{guest} is back, but is held at `{reason}`")))
+            }
+            None => Ok(()),
+        }
     }
 
     fn check_private(&self, signals: &Signals, user: &str) -> Verdict {

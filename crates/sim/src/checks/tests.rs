@@ -347,3 +347,29 @@ fn receipts_may_be_merged_but_the_last_must_arrive() {
         assert_eq!(scene.sync(json!({"rooms": {"join": {ROOM: room}}})), expected);
     }
 }
+
+#[test]
+fn a_guests_changes_may_be_merged_but_the_last_must_arrive() {
+    let guest = format!("{GUEST_PREFIX}1:local");
+    for (shown, expected) in [("join 2", [vec![], vec![]]), ("ban 1", [vec![Fresh], vec![]])] {
+        assert_eq!(see_guest(&guest, &["ban 1", "join 2"], shown), expected);
+    }
+    // Another slice played this guest, so only the end tells.
+    assert_eq!(see_guest(&guest, &[], "ban 1"), [vec![], vec![Exact]]);
+}
+
+/// What the response breaks, and what the closing check finds.
+fn see_guest(guest: &str, written: &[&str], shown: &str) -> [Vec<Promise>; 2] {
+    let mut scene = Scene::audited();
+    for &reason in written {
+        let (now, mut signals) = (scene.tick(), scene.record.signals.lock());
+        let register = (SignalKind::Membership, guest.to_owned());
+        let (index, _) = signals.start(register, Some(reason.into()), now, now).unwrap();
+        signals.acked(index, now);
+    }
+    let mut event = state("$guest", MEMBER, guest);
+    event["content"]["reason"] = shown.into();
+    let (at_once, mut findings) = (scene.sync(joined(&[], &[&event])), Findings::default());
+    scene.ann.finish(&mut findings);
+    [at_once, findings.violations.iter().map(|violation| violation.promise).collect()]
+}

@@ -2,6 +2,7 @@
 
 mod barrier;
 mod forks;
+mod guests;
 mod meter;
 mod peers;
 mod poller;
@@ -282,6 +283,7 @@ impl Conductor<'_> {
                 self.barrier.meet("joined").await?;
                 self.say("Every slice has joined its rooms");
             }
+            guests::welcome(world).await?;
             peers::join(world, &self.servers).await?;
             world.record_plain_state().await
         };

@@ -214,7 +214,7 @@ impl Poller {
                 let transfer = Transfer::of_one(self.link.worker, bytes, from, timing.end);
                 self.world.stats.transferred(self.world.plan.label(series), transfer);
             }
-            deliveries += usize::from(series != Series::Signal);
+            deliveries += usize::from(!matches!(series, Series::Signal | Series::Membership));
         }
         stats.count_all([
             (Counter::Deliveries, deliveries),

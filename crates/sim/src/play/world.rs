@@ -1,7 +1,7 @@
 //! One slice's accounts and rooms on the server, and how they are set up.
 
 use std::{
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, atomic::AtomicBool},
     time::{Duration, Instant},
 };
 
@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     Device, Homeserver, MEMBER,
-    checks::{Commit, Fact, Follower, Role, RoomRecord, Stream},
+    checks::{Commit, Fact, Follower, Role, RoomRecord, Stream, is_guest},
     client::accounts::NewAccount,
     clock::Micros,
     report::Outcome,
@@ -49,6 +49,8 @@ pub struct Room {
     pub record: Arc<RoomRecord>,
     /// A message for receipts to point at, and when it was acknowledged.
     pub latest: Mutex<Option<(String, Micros)>>,
+    pub guest: OnceLock<Box<Device>>,
+    pub is_guest_away: AtomicBool,
 }
 
 impl Room {
@@ -143,6 +145,8 @@ impl World {
             id: OnceLock::new(),
             record: Arc::new(RoomRecord { group: room.group, ..RoomRecord::default() }),
             latest: Mutex::default(),
+            guest: OnceLock::new(),
+            is_guest_away: AtomicBool::new(false),
         });
         let (rooms, name) = (rooms.collect(), name.to_owned());
         Self { plan, name, homeserver, rooms, stats: Stats::new(), accounts }
@@ -239,12 +243,15 @@ impl World {
         each_within(at_once, &self.plan, joins.into_iter().map(join)).await.map(drop)
     }
 
-    /// A plain room's state never changes, so its history is one version: what `/state` says.
+    /// A plain room's state never changes, its guest apart, so its history is one version: what `/state` says.
     pub async fn record_plain_state(&self) -> Result<()> {
         let record = async |room: usize, device: &Device| {
             let mut deltas = Vec::new();
             for event in device.state(self.rooms[room].id()).await? {
                 let key = (text(&event, "type")?, text(&event, "state_key")?);
+                if is_guest(&key) {
+                    continue;
+                }
                 let is_join = key.0 == MEMBER && event["content"]["membership"] == "join";
                 deltas.push((
                     key,

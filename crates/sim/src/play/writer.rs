@@ -12,6 +12,7 @@ use tokio::{
 
 use super::{
     forks::Job,
+    guests,
     poller::{INITIAL_LIMIT, sync_path},
     refusals::WriteWatcher,
     world::{Room, World},
@@ -121,6 +122,7 @@ async fn perform(world: &World, device: &Device, write: Write, stamp: Stamp) -> 
         }
         Action::ToDevice => to_device(world, device, write, stamp).await,
         Action::Signal(kind) => signal(world, device, room, kind, stamp.scheduled).await,
+        Action::Leave | Action::Ban => guests::depart(world, device, write, stamp.scheduled).await,
         Action::InitialSync => initial_sync(world, device, write.sender).await,
         Action::Fork | Action::Bulk(_) => unreachable!("these go to the room's actor"),
     }
@@ -193,6 +195,7 @@ async fn signal(
         SignalKind::Marker => {
             device.post(&format!("{prefix}/read_markers"), json!({"m.fully_read": value})).await?
         }
+        SignalKind::Membership => unreachable!("only guests change theirs"),
         SignalKind::Keys => {
             let Device { user_id, device_id, .. } = device;
             let keys = json!({

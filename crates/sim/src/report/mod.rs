@@ -46,6 +46,7 @@ pub enum Counter {
     Rejections,
     WithheldEvents,
     OwnMembershipChanges,
+    GuestChanges,
     Faults,
     ShardMoves,
     Violations,

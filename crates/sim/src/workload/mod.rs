@@ -187,9 +187,18 @@ pub struct Group {
     pub to_device_per_s: Rate,
     pub key_changes_per_s: Rate,
     pub initial_syncs_per_s: Rate,
+    /// Of each room's guest, who then joins again.
+    pub leaves_per_s: Rate,
+    pub bans_per_s: Rate,
     /// A remote server listens in each room for every so many members.
     pub members_per_peer: Option<NonZeroUsize>,
     pub forks: Option<Forks>,
+}
+
+impl Group {
+    pub fn has_guests(&self) -> bool {
+        self.leaves_per_s.0 + self.bans_per_s.0 > 0.0
+    }
 }
 
 impl Default for Group {
@@ -215,6 +224,8 @@ impl Default for Group {
             to_device_per_s: UpTo(0.0),
             key_changes_per_s: UpTo(0.0),
             initial_syncs_per_s: UpTo(0.0),
+            leaves_per_s: UpTo(0.0),
+            bans_per_s: UpTo(0.0),
             members_per_peer: None,
             forks: None,
         }
@@ -392,6 +403,7 @@ impl Workload {
             let rule = "`members_per_peer` needs `remotes.servers`, and no `forks`";
             require(at(), can_listen || group.members_per_peer.is_none(), rule);
             let Some(forks) = &group.forks else { continue };
+            require(at(), !group.has_guests(), "a room with `forks` has no guest to leave or ban");
             let enough = forks.servers.get() <= self.remotes.servers.into();
             require(at(), enough, "`forks.servers` is more than `remotes.servers`");
             require(at(), !forks.shapes.is_empty(), "`forks.shapes` is empty");

@@ -48,6 +48,8 @@ impl Group {
             &mut self.to_device_per_s,
             &mut self.key_changes_per_s,
             &mut self.initial_syncs_per_s,
+            &mut self.leaves_per_s,
+            &mut self.bans_per_s,
         ];
         let forks = self.forks.as_mut().map(|forks| &mut forks.per_s);
         rates.into_iter().chain(forks).for_each(|rate| rate.0 *= factor);

@@ -22,6 +22,8 @@ pub enum Action {
     ToDevice,
     Signal(SignalKind),
     InitialSync,
+    Leave,
+    Ban,
     Fork,
     Bulk(usize),
 }
@@ -53,6 +55,8 @@ impl Plan {
                 (Action::Signal(SignalKind::Keys), group.key_changes_per_s),
                 (Action::InitialSync, group.initial_syncs_per_s),
                 (Action::Fork, forks.map(|forks| forks.per_s).unwrap_or_default()),
+                (Action::Leave, group.leaves_per_s),
+                (Action::Ban, group.bans_per_s),
             ];
             for (action, rate) in rates.into_iter().filter(|(_, rate)| rate.0 > 0.0) {
                 let rng = StdRng::from_rng(&mut seeds);
@@ -93,7 +97,7 @@ impl Plan {
             let room = first_room + rank(&mut rng, group.count.get(), group.skew.0);
             let size = self.rooms[room].size;
             let nth = match action {
-                Action::InitialSync => 0,
+                Action::InitialSync | Action::Leave | Action::Ban => 0,
                 // A few members do most of the talking, but everyone reads.
                 Action::Signal(SignalKind::Receipt | SignalKind::Marker) => {
                     rng.random_range(0..size)
