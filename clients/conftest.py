@@ -1,18 +1,17 @@
 """Starts the servers once, and real clients for each test."""
 
-import subprocess
 import sys
 import threading
 from contextlib import ExitStack, contextmanager
-from functools import cache
 from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
 
-from servers import HERE, PASSWORD, TARGET, Halyard, Link, Program, eventually
+from servers import HERE, PASSWORD, SLIDING, TARGET, Halyard, Link, Program, eventually
 
 NODE = HERE / "node_modules/.bin/node"
+MATRIX_SDK = TARGET / "matrix-sdk/debug/matrix-sdk-driver"
 
 
 def pytest_addoption(parser):
@@ -23,8 +22,8 @@ def pytest_addoption(parser):
 
 def pytest_generate_tests(metafunc):
     if "library" in metafunc.fixturenames:
-        slow = [name for name in metafunc.config.option.extras if name == "matrix-sdk"]
-        metafunc.parametrize("library", ["matrix-nio", "matrix-js-sdk", *slow])
+        classic = [name for name in metafunc.config.option.extras if name == "matrix-sdk"]
+        metafunc.parametrize("library", ["matrix-nio", "matrix-js-sdk", SLIDING, *classic])
 
 
 def pytest_ignore_collect(collection_path, config):
@@ -34,16 +33,13 @@ def pytest_ignore_collect(collection_path, config):
         return "status-page" not in config.option.extras
 
 
-@cache
 def driver(library):
     """The command that runs one device of `library`."""
-    if library == "matrix-sdk":
-        crate = HERE / "drivers/matrix-sdk"
-        subprocess.run(["cargo", "build", "--target-dir", "target"], cwd=crate, check=True)
-        return [crate / "target/debug/matrix-sdk-driver"]
     return {
         "matrix-nio": [sys.executable, HERE / "drivers/matrix_nio.py"],
         "matrix-js-sdk": [NODE, HERE / "drivers/matrix-js-sdk.js"],
+        "matrix-sdk": [MATRIX_SDK, "classic"],
+        SLIDING: [MATRIX_SDK, "sliding"],
         "hydrogen": [NODE, HERE / "drivers/hydrogen/driver.js"],
     }[library]
 

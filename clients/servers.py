@@ -17,6 +17,7 @@ HERE = Path(__file__).parent
 TARGET = Path(os.environ.get("CARGO_TARGET_DIR", HERE.parent / "target"))
 PASSWORD = "correct horse battery staple"
 PATIENCE_S = 90
+SLIDING = "matrix-sdk-sliding"
 POOL = urllib3.PoolManager(maxsize=64, retries=False, timeout=PATIENCE_S)
 # A server that is starved for a moment answers 503, with a time after which to ask again.
 AFTER_503 = urllib3.Retry(

@@ -6,17 +6,32 @@ use anyhow::{Context, Result, bail};
 use matrix_sdk::{
     Client, RoomMemberships,
     config::SyncSettings,
+    deserialized_responses::TimelineEvent,
     room::MessagesOptions,
-    ruma::{RoomId, events::room::message::RoomMessageEventContent},
+    ruma::{RoomId, UserId, events::room::message::RoomMessageEventContent},
+    sliding_sync::VersionBuilder,
 };
+use matrix_sdk_ui::sync_service::{State, SyncService};
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader, stdin};
 
-async fn obey(client: &Client, command: Value) -> Result<Value> {
+fn bodies(events: &[TimelineEvent]) -> Value {
+    let contents = events.iter().flat_map(|event| event.raw().get_field::<Value>("content"));
+    contents.flatten().map(|content| content["body"].clone()).collect()
+}
+
+async fn obey(client: &Client, sliding: Option<&SyncService>, command: Value) -> Result<Value> {
     let text = |field: &str| command[field].as_str().context("a field is missing");
+    if text("op")? == "cross_sign" {
+        return Ok(json!(client.encryption().bootstrap_cross_signing(None).await?));
+    }
     let id = RoomId::parse(text("room")?)?;
     Ok(match (text("op")?, client.get_room(&id)) {
         ("join", _) => json!(client.join_room_by_id(&id).await?.room_id()),
+        ("invite", Some(room)) => {
+            json!(room.invite_user_by_id(&UserId::parse(text("user")?)?).await?)
+        }
+        ("membership", room) => json!(room.map(|room| room.state())),
         ("send", Some(room)) => {
             let content = RoomMessageEventContent::text_plain(text("body")?);
             json!(room.send(content).await?.response.event_id)
@@ -25,34 +40,58 @@ async fn obey(client: &Client, command: Value) -> Result<Value> {
             let members = room.members_no_sync(RoomMemberships::JOIN).await?;
             members.iter().map(|member| member.user_id().as_str()).collect()
         }
-        ("messages", Some(room)) => {
-            let events = room.messages(MessagesOptions::backward()).await?.chunk;
-            let contents = events.iter().flat_map(|event| event.raw().get_field::<Value>("content"));
-            contents.flatten().map(|content| content["body"].clone()).collect()
+        // As Element X opens a room. It shows only what sync has brought.
+        ("messages", Some(room)) if let Some(service) = sliding => {
+            service.room_list_service().subscribe_to_rooms(&[&id]).await;
+            bodies(&room.event_cache().await?.0.events().await?)
+        }
+        ("messages" | "history", Some(room)) => {
+            bodies(&room.messages(MessagesOptions::backward()).await?.chunk)
         }
         ("members" | "messages", None) => json!([]),
         _ => bail!("cannot do {command}"),
     })
 }
 
-async fn serve(client: &Client) -> Result<()> {
+async fn serve(client: &Client, sliding: Option<&SyncService>) -> Result<()> {
     let mut lines = BufReader::new(stdin()).lines();
     while let Some(line) = lines.next_line().await? {
-        println!("{}", json!({ "ok": obey(client, serde_json::from_str(&line)?).await? }));
+        let answer = obey(client, sliding, serde_json::from_str(&line)?).await?;
+        println!("{}", json!({ "ok": answer }));
     }
     Ok(())
+}
+
+/// Nothing starts the service again, so a single `M_UNKNOWN_POS` fails the test.
+async fn keep_syncing(client: &Client, sliding: Option<&SyncService>) -> Result<()> {
+    let Some(service) = sliding else { return Ok(client.sync(SyncSettings::default()).await?) };
+    service.start().await;
+    let mut states = service.state();
+    while matches!(states.next_now(), State::Running) {
+        states.next().await;
+    }
+    bail!("the sync service has stopped: {:?}", states.get())
 }
 
 #[tokio::main]
 async fn main() -> Result<()> {
     let arguments: Vec<String> = std::env::args().collect();
-    let [_, url, user, password, _] = &arguments[..] else { bail!("expected four arguments") };
-    let client = Client::builder().homeserver_url(url).build().await?;
+    let [_, dialect, url, user, password, _] = &arguments[..] else {
+        bail!("expected five arguments")
+    };
+    let client = Client::builder()
+        .homeserver_url(url)
+        .sliding_sync_version_builder(VersionBuilder::DiscoverNative)
+        .with_enable_share_history_on_invite(true);
+    let client = client.build().await?;
     let session = client.matrix_auth().login_username(user, password).await?;
-    client.sync_once(SyncSettings::default()).await?;
+    let sliding = match dialect.as_str() {
+        "sliding" => Some(SyncService::builder(client.clone()).build().await?),
+        _ => client.sync_once(SyncSettings::default()).await.map(|_| None)?,
+    };
     println!("{}", json!({ "device": session.device_id, "token": session.access_token }));
     tokio::select! {
-        ended = client.sync(SyncSettings::default()) => Ok(ended?),
-        ended = serve(&client) => ended,
+        ended = keep_syncing(&client, sliding.as_ref()) => ended,
+        ended = serve(&client, sliding.as_ref()) => ended,
     }
 }
