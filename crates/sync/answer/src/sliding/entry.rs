@@ -22,6 +22,8 @@ const BUMPING: [&str; 7] = [
 ];
 const EVENTS_PER_BUMP_READ: usize = 16;
 const MOST_BUMP_READS: usize = 8;
+/// A whole room with more has only the user's own, and those for the events of its timeline.
+const MOST_OLD_RECEIPTS: usize = 500;
 
 /// A list or a subscription wants a room, which it was sent up to `base`.
 #[derive(Clone, Copy)]
@@ -194,8 +196,10 @@ impl Occasion<'_> {
         state.extend(room.members(last.upto, &named).await?);
         contents.state = state;
 
-        let shown = || contents.timeline.events.iter().map(|placed| &placed.shown.event.id);
-        joined.receipts.retain(|it| it.user == last.user || shown().any(|id| *id == it.event));
+        if joined.receipts.len() > MOST_OLD_RECEIPTS {
+            let shown = || contents.timeline.events.iter().map(|placed| &placed.shown.event.id);
+            joined.receipts.retain(|it| it.user == last.user || shown().any(|id| *id == it.event));
+        }
         Ok(())
     }
 
