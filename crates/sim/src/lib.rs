@@ -29,7 +29,7 @@ mod stamp;
 mod workload;
 
 pub use cli::{Args, run};
-pub use client::{Device, Dialect, HeldEvent, RoomView, Section, Syncer, View};
+pub use client::{Device, Dialect, HeldEvent, RoomView, Section, Syncer, View, sliding};
 pub use homeserver::{Homeserver, Refusal, Reply, escape};
 pub use http::Method;
 pub use launch::{Launch, Launched, Node, Topology, free_address, own_loopback};

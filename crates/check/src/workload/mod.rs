@@ -2,12 +2,12 @@
 //!
 //! | Who | Does |
 //! |---|---|
-//! | Six members, one for each dialect with and without lazy loading | Write and poll in all the busy rooms, two of which a remote server keeps forking |
-//! | Three visitors | Join and leave busy rooms, at times by invitation. History is for members only |
+//! | Eight members, one for each dialect with and without lazy loading | Write and poll in all the busy rooms, two of which a remote server keeps forking |
+//! | Four visitors | Join and leave busy rooms, at times by invitation. History is for members only |
 //! | Two pawns | Are kicked from the forked rooms and invited to them, on branches that resolution then drops |
 //! | Five hermits | Poll one quiet room each, where no other traffic can hide a missed wake-up. In one, a remote server leaves gaps |
 //! | A listener | Polls a quiet room of a crowd, who type and send receipts |
-//! | Three hasty readers | Poll with short timeouts, each time on another worker, just as a write is acknowledged |
+//! | Four hasty readers | Poll with short timeouts, each time on another worker, just as a write is acknowledged |
 //! | 400 silent users | Make the crowd's room and the hasty readers' big |
 //! | A lurker | Is in the crowd's room and the hasty readers', filters out the first, and reads nothing |
 //! | A host and a guest, anew every few seconds | Knock, ban, mention, redact, read and type, one thing at a time, and sync with random filters |
@@ -92,11 +92,11 @@ impl Workload {
     ) -> Result<Self> {
         remotes.connect(server);
         let remote = &remotes.servers()[0];
-        let members = register(server, "member", 6, seed).await?;
-        let visitors = register(server, "visitor", 3, seed).await?;
+        let members = register(server, "member", 2 * DIALECTS.len(), seed).await?;
+        let visitors = register(server, "visitor", DIALECTS.len(), seed).await?;
         let hermits = register(server, "hermit", 5, seed).await?;
         let crowd = register(server, "crowd", CROWD, seed).await?;
-        let hasty = register(server, "hasty", 3, seed).await?;
+        let hasty = register(server, "hasty", DIALECTS.len(), seed).await?;
         let pawns = register(server, "pawn", 2, seed).await?;
         let lurker = server.register(&format!("lurker.{seed}")).await?;
         let (crowded, hurried) =

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use halyard_sim::{Method, escape};
+use halyard_sim::{Method, Reply, escape, sliding};
 use rand::{RngExt, seq::IndexedRandom};
 use serde_json::{Value, json};
 use tokio::{
@@ -26,7 +26,8 @@ const POLL_TIMEOUT: Duration = Duration::from_secs(3);
 const HASTY_TIMEOUTS_MS: [u64; 4] = [0, 1, 10, 100];
 
 /// What each dialect calls its state section.
-pub const DIALECTS: [&str; 3] = ["state_after", "org.matrix.msc4222.state_after", "state"];
+pub const DIALECTS: [&str; 4] = ["state_after", "org.matrix.msc4222.state_after", "state", SLIDING];
+const SLIDING: &str = "required_state";
 
 pub struct Poller {
     caller: Caller,
@@ -128,7 +129,12 @@ impl Poller {
         self.since = (from..polls.len()).find(|&index| polls[index].answer().is_some());
     }
 
-    async fn attempt(&mut self, wait: Duration) {
+    fn request(&self, token: Option<&str>, wait: Duration) -> Request {
+        if self.section == SLIDING {
+            let (path, body) = sliding::request(token, wait, TIMELINE_LIMIT as u64, self.lazy);
+            let body = body.parse().expect("a request is JSON");
+            return Request::new(&self.caller.device, Method::POST, &path, Some(&body));
+        }
         let filter = json!({"room": {
             "not_rooms": self.ignored,
             "timeline": {"limit": TIMELINE_LIMIT},
@@ -139,14 +145,30 @@ impl Poller {
         if let Some(prefix) = self.section.strip_suffix("state_after") {
             path += &format!("&{prefix}use_state_after=true");
         }
-        if let Some(answer) = self.since.and_then(|since| self.reader.polls[since].answer()) {
-            path += &format!("&since={}", escape(&answer.token));
-        }
-        let request = Request::new(&self.caller.device, Method::GET, &path, None);
+        path.extend(token.map(|token| format!("&since={}", escape(token))));
+        Request::new(&self.caller.device, Method::GET, &path, None)
+    }
+
+    async fn attempt(&mut self, wait: Duration) {
+        let since = self.since.and_then(|since| self.reader.polls[since].answer());
+        let token = since.map(|answer| answer.token.clone());
         let start = self.caller.run.now();
-        let attempt = self.caller.attempt(&request, wait + SILENCE).await;
+        let request = self.request(token.as_deref(), wait);
+        let mut attempt = self.caller.attempt(&request, wait + SILENCE).await;
+        // This is sliding sync's reset, and is judged as one.
+        let starts_again =
+            matches!(&attempt, Attempt::Answered(it) if it.body["errcode"] == "M_UNKNOWN_POS");
+        if starts_again {
+            // A lazy initial sync may leave members out, so it could not be judged exactly.
+            self.lazy = false;
+            let request = self.request(token.as_deref().map(sliding::without_pos), Duration::ZERO);
+            attempt = self.caller.attempt(&request, SILENCE).await;
+        }
         let span = Span { start, end: self.caller.run.now() };
         let outcome = match attempt {
+            Attempt::Answered(reply) if reply.status == 200 && self.section == SLIDING => {
+                self.read_sliding(&reply, starts_again)
+            }
             Attempt::Answered(reply) if reply.status == 200 => {
                 Outcome::Answered(self.read(&reply.body))
             }
@@ -156,6 +178,17 @@ impl Poller {
             Attempt::NotSent | Attempt::Unanswered => Outcome::Unanswered,
         };
         self.reader.polls.push(Poll { since: self.since, span, outcome });
+    }
+
+    fn read_sliding(&self, reply: &Reply, starts_again: bool) -> Outcome {
+        let body = sliding::as_sync(&reply.body.to_string(), &self.reader.user);
+        let mut answer = match body.and_then(|body| Ok(body.parse()?)) {
+            Ok(body) => self.read(&body),
+            Err(error) => return Outcome::Refused { status: 200, body: format!("{error:#}") },
+        };
+        (answer.reset, answer.distrusts_keys) = (starts_again, starts_again);
+        answer.rooms.iter_mut().for_each(|room| room.limited |= starts_again);
+        Outcome::Answered(answer)
     }
 
     fn read(&self, body: &Value) -> Answer {
@@ -184,9 +217,10 @@ impl Poller {
 
     fn read_room(&self, room: &str, part: &Value, answer: &mut Answer) {
         let timeline = events(&part["timeline"]);
+        let state = events(&part[if self.section == SLIDING { DIALECTS[0] } else { self.section }]);
         let in_timeline = || timeline.iter().filter_map(|event| entry(room, event));
-        answer.changes.extend(events(&part[self.section]).iter().filter_map(|e| entry(room, e)));
-        let emptied = events(&part[self.section]).iter().filter(|e| e["content"] == json!({}));
+        answer.changes.extend(state.iter().filter_map(|e| entry(room, e)));
+        let emptied = state.iter().filter(|e| e["content"] == json!({}));
         answer.tombstones.extend(emptied.filter_map(|event| {
             let is_marked = event["unsigned"]["org.halyard.deleted"] == true;
             Some((entry(room, event)?.0, text(&event["event_id"]).filter(|_| is_marked)))
@@ -205,7 +239,7 @@ impl Poller {
         let typists = events(&part["ephemeral"]).iter().map(|event| &event["content"]["user_ids"]);
         answer.typists.extend(typists.filter_map(Value::as_array).flatten().filter_map(text));
         let unread = part["unread_notifications"]["notification_count"].as_u64();
-        let members = events(&part[self.section]).iter().chain(timeline);
+        let members = state.iter().chain(timeline);
         let members = members.filter(|event| event["type"] == MEMBER);
         let senders = timeline.iter().map(|event| &event["sender"]).filter(|_| self.lazy);
         let unexplained = senders.filter(|&by| members.clone().all(|m| m["state_key"] != *by));

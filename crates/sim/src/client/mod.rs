@@ -4,6 +4,7 @@ pub(crate) mod accounts;
 pub(crate) mod connection;
 mod device;
 pub(crate) mod response;
+pub mod sliding;
 mod syncer;
 mod view;
 
