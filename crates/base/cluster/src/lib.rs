@@ -19,7 +19,7 @@ mod route;
 pub mod shards;
 mod sharing;
 mod stamps;
-mod topology;
+pub mod topology;
 
 pub use batcher::Batcher;
 pub use bodies::Source;

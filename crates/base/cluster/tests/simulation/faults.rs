@@ -1,0 +1,62 @@
+//! Which failures happen, and when.
+
+use std::time::Duration;
+
+use halyard_model::Role;
+use rand::{RngExt, seq::IndexedRandom};
+
+use crate::world::{Event, World};
+
+/// Raft's, from a leader's failure until another leads.
+const ELECTION_MS: std::ops::Range<u64> = 380..560;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Faults {
+    None,
+    OneAtATime,
+    Overlapping,
+}
+
+impl World {
+    /// Starts a failure, and returns when the next is due.
+    pub fn fail(&mut self) -> Duration {
+        let (lasts_ms, next_ms) = match self.faults {
+            Faults::Overlapping => (self.rng.random_range(50..4000), self.rng.random_range(0..600)),
+            _ => (2500, 3500),
+        };
+        let until = self.now + Duration::from_millis(lasts_ms);
+        let role = *[Role::Log, Role::Log, Role::Relay, Role::Relay, Role::Store, Role::Sync]
+            .choose(&mut self.rng)
+            .unwrap();
+        let candidates = self.nodes.iter().enumerate().filter(|(_, node)| node.role == role);
+        let candidates: Vec<_> = candidates.map(|(index, _)| index).collect();
+        let drawn = candidates.choose(&mut self.rng).copied().filter(|_| role != Role::Log);
+        let victim = drawn.or(self.leader).unwrap_or(0);
+        match self.rng.random_range(0..3) {
+            0 if self.nodes[victim].role != Role::Log => self.cut_from_source(victim, until),
+            1 => self.kill(victim, until),
+            _ => self.pause(victim, until),
+        }
+        if self.leader.take_if(|leader| *leader == victim).is_some() {
+            let election = Duration::from_millis(self.rng.random_range(ELECTION_MS));
+            self.schedule(self.now + election, Event::Elect);
+        }
+        Duration::from_millis(next_ms)
+    }
+
+    fn cut_from_source(&mut self, victim: usize, until: Duration) {
+        if let Some(source) = self.nodes[victim].hub.source() {
+            self.network.cut(victim, source.address.parse().unwrap(), until);
+        }
+    }
+
+    fn pause(&mut self, victim: usize, until: Duration) {
+        let away = &mut self.nodes[victim].away_until;
+        *away = until.max(*away);
+    }
+
+    fn kill(&mut self, victim: usize, until: Duration) {
+        self.pause(victim, until);
+        self.crash(victim);
+    }
+}

@@ -1,0 +1,98 @@
+//! The true log, and the promises that are checked against it.
+
+use std::{
+    fmt,
+    hash::{DefaultHasher, Hash, Hasher},
+    sync::Arc,
+    time::Duration,
+};
+
+use halyard_exchange::{Partitions, Run, named_in};
+use halyard_model::{AccountCommit, Commit, CommitRecord, Frontier, Parcel, Position, Record};
+
+use crate::network::Time;
+
+pub struct Judge {
+    pub frontier: Arc<Frontier>,
+    pub runs: Vec<(Position, Run)>,
+    /// By position, from 1.
+    records: Vec<(Record, Time)>,
+    /// Each counts from when its node was last away, if that is later.
+    pub slowest_write: Duration,
+    pub slowest_delivery: Duration,
+    pub pushed: usize,
+    pub fetched: usize,
+    pub reloads: usize,
+    digest: DefaultHasher,
+}
+
+/// A body that tells which commit it belongs to.
+pub fn body_of(record: &CommitRecord) -> Commit {
+    let user = format!("@{}-{}:test", record.partition.0, record.commit.0).try_into().unwrap();
+    Commit::Account(Arc::new(AccountCommit { user, changes: Vec::new() }))
+}
+
+impl Judge {
+    pub fn new(frontier: Frontier) -> Self {
+        Self {
+            frontier: Arc::new(frontier),
+            runs: Vec::new(),
+            records: Vec::new(),
+            slowest_write: Duration::ZERO,
+            slowest_delivery: Duration::ZERO,
+            pushed: 0,
+            fetched: 0,
+            reloads: 0,
+            digest: DefaultHasher::new(),
+        }
+    }
+
+    pub fn order(&mut self, mut records: Vec<Record>, now: Time) -> Partitions {
+        let (named, frontier) = (named_in(&records), Arc::make_mut(&mut self.frontier));
+        let before = frontier.position;
+        records
+            .retain(|record| frontier.accepts(record).then(|| frontier.advance(record)).is_some());
+        self.records.extend(records.iter().map(|record| (record.clone(), now)));
+        self.runs.extend((!records.is_empty()).then(|| (before, records.into())));
+        named.into_iter().map(|id| (id, frontier.partitions[usize::from(id.0)].clone())).collect()
+    }
+
+    /// A worker has read `record` just after `position`.
+    pub fn deliver(&mut self, position: Position, record: &Record, back_at: Time, now: Time) {
+        let (ordered, at) = &self.records[position.0 as usize];
+        assert_eq!(record, ordered, "a worker read another record than the log has");
+        self.slowest_delivery = self.slowest_delivery.max(now - back_at.max(*at));
+        (position.0, now).hash(&mut self.digest);
+    }
+
+    /// A worker wants the record's body, and fetches it unless it has come.
+    pub fn want(&mut self, record: &CommitRecord, parcel: Option<&Parcel>) {
+        match parcel {
+            Some(parcel) => {
+                assert_eq!(parcel.body(), body_of(record), "a worker got another commit's body");
+                self.pushed += 1;
+            }
+            None => self.fetched += 1,
+        }
+    }
+
+    pub fn assert_prompt(&self) {
+        assert!(self.slowest_write < Duration::from_secs(1), "{self}");
+        assert!(self.slowest_delivery < Duration::from_secs(2), "{self}");
+    }
+
+    pub fn digest(&self) -> u64 {
+        self.digest.finish()
+    }
+}
+
+impl fmt::Display for Judge {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { slowest_write, slowest_delivery, pushed, fetched, reloads, .. } = self;
+        write!(
+            f,
+            "slowest write {slowest_write:?}, slowest delivery {slowest_delivery:?}, \
+             {pushed} bodies pushed, {fetched} fetched, {reloads} reloads"
+        )
+    }
+}

@@ -1,0 +1,65 @@
+//! The exchange and the tree of relays, for up to 1,000 nodes in one process and in simulated time.
+//!
+//! Each node is a real `Hub`. The network, Raft and the disks are models, and everything random
+//! comes from one seed. The map never learns that a node has failed, which is the worst case.
+
+mod faults;
+mod judge;
+mod network;
+mod world;
+
+use std::time::Duration;
+
+use faults::Faults;
+use world::{Shape, World};
+
+const SMALL: Shape = Shape { relays: 0, stores: 3, workers: 3, commits_per_s: 200.0 };
+const FLAT: Shape = Shape { relays: 4, stores: 6, workers: 12, commits_per_s: 200.0 };
+const TREE: Shape = Shape { relays: 20, stores: 6, workers: 30, commits_per_s: 100.0 };
+const LARGE: Shape = Shape { relays: 90, stores: 207, workers: 700, commits_per_s: 20.0 };
+
+fn play(shape: Shape, faults: Faults, seconds: u64, seed: u64) -> judge::Judge {
+    println!("seed {seed}, {faults:?}, {shape:?}");
+    let judge = World::new(shape, faults, seed).play(Duration::from_secs(seconds));
+    println!("  {judge}");
+    judge
+}
+
+#[test]
+fn without_faults_nearly_every_wanted_body_comes_with_its_record() {
+    for shape in [SMALL, FLAT, TREE] {
+        let judge = play(shape, Faults::None, 4, 1);
+        assert!(judge.pushed > 300 && judge.fetched * 50 < judge.pushed, "{judge}");
+        assert_eq!(judge.reloads, 0);
+    }
+}
+
+#[test]
+fn no_single_failure_holds_up_a_write_or_a_delivery_for_long() {
+    for seed in 0..12 {
+        let judge = play([SMALL, FLAT, TREE][seed as usize % 3], Faults::OneAtATime, 30, seed);
+        let slowest = judge.slowest_write.max(judge.slowest_delivery);
+        assert!(slowest > Duration::from_millis(300), "no fault hit anything");
+        judge.assert_prompt();
+    }
+}
+
+#[test]
+fn overlapping_failures_cost_time_and_never_a_right_answer() {
+    for seed in 100..112 {
+        play([SMALL, FLAT, TREE][seed as usize % 3], Faults::Overlapping, 20, seed);
+    }
+}
+
+#[test]
+fn a_thousand_nodes_stay_prompt() {
+    play(LARGE, Faults::OneAtATime, 13, 7).assert_prompt();
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let [first, again, other] =
+        [5, 5, 6].map(|seed| play(FLAT, Faults::Overlapping, 6, seed).digest());
+    assert_eq!(first, again);
+    assert_ne!(first, other);
+}

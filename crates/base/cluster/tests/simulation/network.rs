@@ -1,0 +1,69 @@
+//! A model of lines over TCP: ordered, late after a lost packet, and held up by a partition.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use halyard_exchange::{Down, LineId, SourceKind, Up};
+use rand::{RngExt, rngs::StdRng};
+
+/// Since the simulation began.
+pub type Time = Duration;
+
+const LOSS: f64 = 0.0002;
+const RETRANSMISSION: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum End {
+    Opener,
+    Acceptor,
+}
+
+pub enum Packet {
+    Open(SourceKind),
+    Up(Up),
+    Down(Down),
+    Close,
+}
+
+pub struct Wire {
+    /// Each end's node, with the life in which it took part.
+    pub nodes: [(usize, u32); 2],
+    pub lines: [Option<LineId>; 2],
+    pub kind: SourceKind,
+    /// When the last packet to each end arrives.
+    arrivals: [Time; 2],
+}
+
+#[derive(Default)]
+pub struct Network {
+    pub wires: Vec<Wire>,
+    /// Pairs of nodes that cannot reach each other, and until when.
+    cuts: BTreeSet<(usize, usize, Time)>,
+}
+
+impl Network {
+    pub fn open(&mut self, nodes: [(usize, u32); 2], line: LineId, kind: SourceKind) -> usize {
+        self.wires.push(Wire { nodes, lines: [Some(line), None], kind, arrivals: <_>::default() });
+        self.wires.len() - 1
+    }
+
+    pub fn cut(&mut self, one: usize, other: usize, until: Time) {
+        self.cuts.extend([(one, other, until), (other, one, until)]);
+    }
+
+    pub fn arrival(&self, from: usize, to: usize, now: Time, rng: &mut StdRng) -> Time {
+        if from == to {
+            return now;
+        }
+        let cut = self.cuts.range((from, to, now)..=(from, to, Time::MAX)).next_back();
+        let lost = if rng.random_bool(LOSS) { RETRANSMISSION } else { Duration::ZERO };
+        cut.map_or(now, |cut| cut.2) + lost + Duration::from_micros(rng.random_range(500..1500))
+    }
+
+    pub fn arrival_on(&mut self, wire: usize, to: End, now: Time, rng: &mut StdRng) -> Time {
+        let nodes = self.wires[wire].nodes;
+        let arrival = self.arrival(nodes[1 - to as usize].0, nodes[to as usize].0, now, rng);
+        let last = &mut self.wires[wire].arrivals[to as usize];
+        *last = arrival.max(*last);
+        *last
+    }
+}

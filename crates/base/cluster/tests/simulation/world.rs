@@ -1,0 +1,434 @@
+//! The nodes, and the loop that runs them.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use halyard_cluster::topology;
+use halyard_exchange::{
+    Action, Answer, Down, Duty, Hub, LineId, Mark, Source, SourceKind, Tail, Up,
+};
+use halyard_model::{
+    ClusterMap, CommitNo, CommitRecord, Epoch, Frontier, Hint, Parcel, ParcelId, PartitionId,
+    Placement, Position, Record, Role,
+};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+use crate::{
+    faults::Faults,
+    judge::{Judge, body_of},
+    network::{End, Network, Packet, Time},
+};
+
+const LOGS: usize = 3;
+/// Each worker wants a third of the rooms.
+const ROOMS: u32 = 30;
+const ROUND: Duration = Duration::from_micros(2500);
+const WARM_UP: Duration = Duration::from_secs(1);
+/// With no new failure, by the end of this every node must have everything.
+const SETTLING: Duration = Duration::from_secs(6);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Shape {
+    pub relays: usize,
+    pub stores: usize,
+    pub workers: usize,
+    pub commits_per_s: f64,
+}
+
+pub enum Event {
+    Fail,
+    Elect,
+    Commit,
+    Wake(usize),
+    Arrive(usize, End, Packet),
+    Shared(usize, Vec<Parcel>),
+    EndRound(usize, Up),
+}
+
+pub struct Node {
+    pub role: Role,
+    pub hub: Hub,
+    pub away_until: Time,
+    life: u32,
+    is_dead: bool,
+    tail: Tail,
+    wires: BTreeMap<LineId, (usize, End)>,
+    wakes_at: Option<Time>,
+    /// How far a worker has read.
+    read: Option<Mark>,
+    /// By the ask's number: the log's position when a fence was asked for.
+    fences: BTreeMap<u64, Position>,
+    /// A store's commits that it does not know to be ordered. They outlast a crash.
+    outbox: VecDeque<(CommitRecord, Time)>,
+    last_commit: CommitNo,
+}
+
+pub struct World {
+    pub nodes: Vec<Node>,
+    pub network: Network,
+    pub leader: Option<usize>,
+    pub faults: Faults,
+    pub rng: StdRng,
+    pub now: Time,
+    began: Instant,
+    shape: Shape,
+    names: Vec<String>,
+    judge: Judge,
+    direct_readers: Vec<usize>,
+    events: BTreeMap<(Time, u64), Event>,
+    scheduled: u64,
+}
+
+impl World {
+    pub fn new(shape: Shape, faults: Faults, seed: u64) -> Self {
+        let Shape { relays, stores, workers, .. } = shape;
+        let counts = [
+            (Role::Log, LOGS),
+            (Role::Store, stores),
+            (Role::Relay, relays),
+            (Role::Sync, workers),
+        ];
+        let roles: Vec<_> = counts.into_iter().flat_map(|(role, n)| vec![role; n]).collect();
+        // A node's address is its index.
+        let names: Vec<_> =
+            roles.iter().enumerate().map(|(n, role)| format!("{role}-{n:04}")).collect();
+        let listed = roles
+            .iter()
+            .enumerate()
+            .map(|(n, role)| halyard_model::Node::new(n.to_string(), [*role]));
+        let map = Arc::new(ClusterMap {
+            version: 1,
+            nodes: names.iter().cloned().zip(listed).collect(),
+            partitions: vec![Placement::default(); stores],
+            log: Placement::on(names[..LOGS].to_vec()),
+        });
+        let began = Instant::now();
+        let mut world = Self {
+            nodes: roles.into_iter().map(|role| Node::new(role, began)).collect(),
+            network: Network::default(),
+            leader: None,
+            faults,
+            rng: StdRng::seed_from_u64(seed),
+            now: Time::ZERO,
+            began,
+            shape,
+            names,
+            direct_readers: topology::direct_readers(&map)
+                .iter()
+                .map(|it| it.parse().unwrap())
+                .collect(),
+            judge: Judge::new(Frontier::new(Epoch(1), map)),
+            events: BTreeMap::new(),
+            scheduled: 0,
+        };
+        (0..world.nodes.len()).for_each(|node| world.schedule(Time::ZERO, Event::Wake(node)));
+        world.schedule(Time::ZERO, Event::Elect);
+        world.schedule(WARM_UP, Event::Commit);
+        if faults != Faults::None {
+            world.schedule(2 * WARM_UP, Event::Fail);
+        }
+        world
+    }
+
+    pub fn schedule(&mut self, at: Time, event: Event) {
+        self.scheduled += 1;
+        self.events.insert((at, self.scheduled), event);
+    }
+
+    pub fn play(mut self, length: Duration) -> Judge {
+        while let Some(((at, _), event)) =
+            self.events.pop_first().filter(|(key, _)| key.0 < length + SETTLING)
+        {
+            self.now = at;
+            if at < length || !matches!(event, Event::Fail | Event::Commit) {
+                self.handle(event);
+            }
+        }
+        for (node, name) in self.nodes.iter().zip(&self.names) {
+            assert!(node.outbox.is_empty(), "a commit of {name} was never ordered");
+            let read = node.read.map(|mark| mark.position).filter(|_| node.role == Role::Sync);
+            let expected = (node.role == Role::Sync).then_some(self.judge.frontier.position);
+            assert_eq!(read, expected, "{name} has not read the whole log");
+        }
+        self.judge
+    }
+
+    fn handle(&mut self, event: Event) {
+        let index = match &event {
+            Event::Fail => {
+                let next = self.now + self.fail();
+                return self.schedule(next, Event::Fail);
+            }
+            Event::Elect => return self.elect(),
+            Event::Commit => return self.commit(),
+            Event::Wake(node) | Event::Shared(node, _) => *node,
+            Event::Arrive(wire, end, _) => self.network.wires[*wire].nodes[*end as usize].0,
+            Event::EndRound(wire, _) => self.network.wires[*wire].nodes[0].0,
+        };
+        let Node { away_until, is_dead, .. } = self.nodes[index];
+        if away_until > self.now {
+            return match event {
+                Event::Arrive(wire, end, Packet::Open(_)) if is_dead => {
+                    self.send(wire, end, Packet::Close)
+                }
+                Event::Wake(_) => self.schedule(away_until, event),
+                _ if is_dead => {}
+                _ => self.schedule(away_until, event),
+            };
+        }
+        if is_dead {
+            self.start(index);
+        }
+        match event {
+            Event::Shared(_, parcels) => self.nodes[index].hub.receive_share(parcels),
+            Event::Arrive(wire, end, packet) => self.receive(index, wire, end, packet),
+            Event::EndRound(wire, ask) => self.end_round(index, wire, ask),
+            _ => drop(self.nodes[index].wakes_at.take_if(|at| *at <= self.now)),
+        }
+        self.poll(index);
+    }
+
+    fn start(&mut self, index: usize) {
+        let (map, name, now) =
+            (&self.judge.frontier.map, &self.names[index], self.began + self.now);
+        let node = &mut self.nodes[index];
+        let duty = match node.role {
+            Role::Log => Duty::Log,
+            Role::Store => Duty::AskOnly,
+            Role::Relay => Duty::Relay,
+            Role::Sync => Duty::Work,
+        };
+        (node.hub, node.tail, node.is_dead) =
+            (Hub::new(index.to_string(), duty, now), Tail::new(now), false);
+        let (own, log) = (&map.nodes[name], topology::leader_candidates(map, &map.log));
+        let go_betweens = topology::go_betweens_for(map, name, own);
+        node.hub.set_sources(topology::sources(
+            &topology::upstream_of(map, name, own),
+            &log,
+            &go_betweens,
+        ));
+        (0..ROOMS)
+            .filter(|room| wants(index, *room))
+            .for_each(|room| node.hub.want(Hint(room), true));
+        node.append(Vec::new(), now);
+    }
+
+    pub fn crash(&mut self, index: usize) {
+        let node = &mut self.nodes[index];
+        (node.is_dead, node.life, node.read, node.wakes_at) = (true, node.life + 1, None, None);
+        node.fences.clear();
+        for (wire, end) in std::mem::take(&mut node.wires).into_values() {
+            self.send(wire, end, Packet::Close);
+        }
+        self.schedule(self.now, Event::Wake(index));
+    }
+
+    fn elect(&mut self) {
+        let up: Vec<_> = (0..LOGS).filter(|log| self.nodes[*log].away_until <= self.now).collect();
+        if up.len() <= LOGS / 2 {
+            return self.schedule(self.now + Duration::from_millis(100), Event::Elect);
+        }
+        self.leader = Some(up[self.rng.random_range(0..up.len())]);
+        (0..LOGS).for_each(|log| self.schedule(self.now, Event::Wake(log)));
+    }
+
+    /// A store commits, and a worker fences.
+    fn commit(&mut self) {
+        let wait = -self.rng.random_range(f64::EPSILON..1.0).ln() / self.shape.commits_per_s;
+        self.schedule(self.now + Duration::from_secs_f64(wait), Event::Commit);
+        let partition = self.rng.random_range(0..self.shape.stores);
+        let worker = self.nodes.len() - 1 - self.rng.random_range(0..self.shape.workers);
+        let (now, id) = (self.began + self.now, ParcelId(self.rng.random()));
+        let is_up = |node: &&mut Node| !node.is_dead && node.away_until <= self.now;
+        if let Some(store) = Some(&mut self.nodes[LOGS + partition]).filter(is_up) {
+            store.last_commit = store.last_commit.next();
+            let record = CommitRecord {
+                partition: PartitionId(partition as u16),
+                commit: store.last_commit,
+                recorded: CommitNo(store.last_commit.0 - 1 - store.outbox.len() as u64),
+                room: Some(Hint(self.rng.random_range(0..ROOMS))),
+                users: Vec::new(),
+                outgoing: false,
+                parcel: Some(id),
+            };
+            let parcels = Parcel::of(&body_of(&record), 0, id).into_iter().collect();
+            store.outbox.push_back((record, self.now));
+            store.append(parcels, now);
+        }
+        if let Some(worker) = Some(&mut self.nodes[worker]).filter(is_up) {
+            let number = worker.hub.ask(Vec::new(), Vec::new(), now).unwrap();
+            worker.fences.insert(number, self.judge.frontier.position);
+        }
+        [LOGS + partition, worker]
+            .into_iter()
+            .for_each(|node| self.schedule(self.now, Event::Wake(node)));
+    }
+
+    fn send(&mut self, wire: usize, from: End, packet: Packet) {
+        let to = if from == End::Opener { End::Acceptor } else { End::Opener };
+        let at = self.network.arrival_on(wire, to, self.now, &mut self.rng);
+        self.schedule(at, Event::Arrive(wire, to, packet));
+    }
+
+    fn receive(&mut self, index: usize, wire: usize, end: End, packet: Packet) {
+        let (node, now) = (&mut self.nodes[index], self.began + self.now);
+        let ends = &mut self.network.wires[wire];
+        let line = ends.lines[end as usize].filter(|_| ends.nodes[end as usize].1 == node.life);
+        match (packet, line) {
+            (Packet::Up(ask), _) if ends.kind == SourceKind::Quorum => {
+                self.schedule(self.now + ROUND, Event::EndRound(wire, ask));
+            }
+            (Packet::Open(SourceKind::Quorum), _) => {}
+            (Packet::Open(_), _) => {
+                let line = node.hub.accept();
+                (ends.lines[1], ends.nodes[1].1) = (Some(line), node.life);
+                node.wires.insert(line, (wire, end));
+            }
+            (Packet::Up(up), Some(line)) => node.hub.receive_up(line, up, now),
+            (Packet::Down(down), Some(line)) => {
+                node.hub.receive_down(line, down, &mut node.tail, now)
+            }
+            (Packet::Close, Some(line)) => {
+                node.hub.closed(line, now);
+                node.wires.remove(&line);
+            }
+            (_, None) => {}
+        }
+    }
+
+    fn end_round(&mut self, index: usize, wire: usize, ask: Up) {
+        if self.leader != Some(index) {
+            return self.send(wire, End::Acceptor, Packet::Close);
+        }
+        let partitions = Ok(self.judge.order(ask.records, self.now));
+        let mark = Some(Mark::from(&*self.judge.frontier));
+        let down = Down::from(Answer { number: ask.number, mark, partitions });
+        self.send(wire, End::Acceptor, Packet::Down(down));
+        (0..LOGS).for_each(|log| self.schedule(self.now + ROUND, Event::Wake(log)));
+    }
+
+    /// What Raft does for a node of the log.
+    fn replicate(&mut self, index: usize) {
+        let (Node { hub, tail, .. }, Judge { frontier, runs, .. }) =
+            (&mut self.nodes[index], &self.judge);
+        if tail.mark().is_none() {
+            tail.restart(frontier.clone());
+        }
+        let new = &runs[runs.partition_point(|(before, _)| *before < tail.frontier.position)..];
+        tail.extend(new.iter().map(|(_, run)| run.clone()).collect(), frontier.clone());
+        let kind = if self.leader == Some(index) { SourceKind::Quorum } else { SourceKind::Log };
+        let leader =
+            self.leader.map(|at| Source { address: at.to_string(), kind, is_spare: false });
+        hub.set_sources(leader.into_iter().collect());
+    }
+
+    fn poll(&mut self, index: usize) {
+        match self.nodes[index].role {
+            Role::Log => self.replicate(index),
+            Role::Sync => self.read_feed(index),
+            Role::Store | Role::Relay => {}
+        }
+        let (node, now) = (&mut self.nodes[index], self.began + self.now);
+        for action in node.hub.poll(&node.tail, now) {
+            self.carry_out(index, action);
+        }
+        let node = &mut self.nodes[index];
+        if let Some(due) = node.hub.deadline(now).map(|due| due.max(now) - self.began)
+            && node.wakes_at.is_none_or(|at| due < at)
+        {
+            node.wakes_at = Some(due);
+            self.schedule(due, Event::Wake(index));
+        }
+    }
+
+    fn read_feed(&mut self, index: usize) {
+        let Node { hub, tail, read, away_until, .. } = &mut self.nodes[index];
+        let Some(from) = std::mem::replace(read, tail.mark()) else { return };
+        let Some(runs) = tail.after(from) else { return self.judge.reloads += 1 };
+        for (position, record) in (from.position.0..).zip(runs.flat_map(|kept| &kept.run[..])) {
+            self.judge.deliver(Position(position), record, *away_until, self.now);
+            if let Record::Commit(commit) = record
+                && commit.room.is_some_and(|room| wants(index, room.0))
+            {
+                self.judge.want(commit, commit.parcel.and_then(|id| hub.parcel(id)));
+            }
+        }
+    }
+
+    fn carry_out(&mut self, index: usize, action: Action) {
+        let node = &mut self.nodes[index];
+        let (way, packet) = match action {
+            Action::Open(line, Source { address, kind, .. }) => {
+                let nodes = [(index, node.life), (address.parse().unwrap(), 0)];
+                let way = (self.network.open(nodes, line, kind), End::Opener);
+                (Some(*node.wires.entry(line).or_insert(way)), Packet::Open(kind))
+            }
+            Action::Close(line) => (node.wires.remove(&line), Packet::Close),
+            Action::Up(line, up) => (node.wires.get(&line).copied(), Packet::Up(up)),
+            Action::Down(line, down) => (node.wires.get(&line).copied(), Packet::Down(down)),
+            Action::Share(parcels) => {
+                for reader in self.direct_readers.clone() {
+                    let at = self.network.arrival(index, reader, self.now, &mut self.rng);
+                    self.schedule(at, Event::Shared(reader, parcels.clone()));
+                }
+                return;
+            }
+            Action::Answered(answer) => return self.answered(index, answer),
+        };
+        if let Some((wire, end)) = way {
+            self.send(wire, end, packet);
+        }
+    }
+
+    fn answered(&mut self, index: usize, Answer { number, mark, partitions }: Answer) {
+        let node = &mut self.nodes[index];
+        if let Some((asked_at, mark)) = node.fences.remove(&number).zip(mark) {
+            assert!(mark.position >= asked_at, "a fence missed what was ordered before it");
+        }
+        let Ok(partitions) = partitions else {
+            return node.append(Vec::new(), self.began + self.now);
+        };
+        let own = partitions.iter().find(|(id, _)| LOGS + usize::from(id.0) == index);
+        let Some((id, ordered)) = own else { return };
+        let truth = &self.judge.frontier.partitions[usize::from(id.0)];
+        assert!(ordered.commit <= truth.commit, "a commit was acknowledged before it was ordered");
+        while let Some((_, at)) = node.outbox.pop_front_if(|(it, _)| it.commit <= ordered.commit) {
+            self.judge.slowest_write =
+                self.judge.slowest_write.max(self.now - at.max(node.away_until));
+        }
+    }
+}
+
+impl Node {
+    /// It has yet to start.
+    fn new(role: Role, now: Instant) -> Self {
+        Self {
+            role,
+            hub: Hub::new(String::new(), Duty::AskOnly, now),
+            away_until: Time::ZERO,
+            life: 0,
+            is_dead: true,
+            tail: Tail::new(now),
+            wires: BTreeMap::new(),
+            wakes_at: None,
+            read: None,
+            fences: BTreeMap::new(),
+            outbox: VecDeque::new(),
+            last_commit: CommitNo(0),
+        }
+    }
+
+    fn append(&mut self, parcels: Vec<Parcel>, now: Instant) {
+        if !self.outbox.is_empty() {
+            let records = self.outbox.iter().map(|(record, _)| Record::Commit(record.clone()));
+            self.hub.ask(records.collect(), parcels, now).expect("there is room");
+        }
+    }
+}
+
+fn wants(worker: usize, room: u32) -> bool {
+    (worker as u32 + room).is_multiple_of(3)
+}
