@@ -200,8 +200,8 @@ mod tests {
             assert!(sources.iter().all(|source| source < name));
             sources.first().cloned()
         });
-        let children = parents.counts();
-        assert_eq!(children[&None], TOP_RELAYS);
+        let mut children = parents.counts();
+        assert_eq!(children.remove(&None), Some(TOP_RELAYS));
         assert!(children.values().all(|&count| count <= RELAY_FAN_OUT));
         let worker = Node::new("worker", [Role::Sync]);
         let mut used = (0..1000).flat_map(|n| relays_for(&map, &format!("sync-{n}"), &worker));
