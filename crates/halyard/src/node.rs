@@ -168,7 +168,6 @@ impl Node {
             feed,
             peers,
             write_limiter: limiter(500, 20),
-            write_turns: Default::default(),
             login_limiter: limiter(30, 5000),
             server_limiter: limiter(2000, 10),
             settings: Settings {

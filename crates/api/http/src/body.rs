@@ -26,20 +26,24 @@ static BUDGET: Semaphore = Semaphore::const_new(BUDGET_BYTES);
 
 /// A request's share of the budget, to be held until it is answered.
 #[derive(Default)]
-pub struct Charge(Option<SemaphorePermit<'static>>);
+pub struct Charge {
+    permit: Option<SemaphorePermit<'static>>,
+    pub bytes: usize,
+}
 
 impl Charge {
     fn raise_to(&mut self, bytes: usize) -> Result<()> {
-        let held = self.0.as_ref().map_or(0, SemaphorePermit::num_permits);
+        self.bytes = bytes;
+        let held = self.permit.as_ref().map_or(0, SemaphorePermit::num_permits);
         let owed = bytes.min(LARGEST_CHARGE_BYTES).saturating_sub(FREE_BYTES + held);
         if owed == 0 {
             return Ok(());
         }
         let more = BUDGET.try_acquire_many(owed as u32);
         let more = more.map_err(|_| Error::Overloaded { retry_after_ms: 1000 })?;
-        match &mut self.0 {
+        match &mut self.permit {
             Some(permit) => permit.merge(more),
-            None => self.0 = Some(more),
+            None => self.permit = Some(more),
         }
         Ok(())
     }

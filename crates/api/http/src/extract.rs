@@ -23,14 +23,15 @@ use crate::{ApiResult, PeerAddress, Services};
 pub struct Incoming {
     pub request: http::Request<Bytes>,
     pub path_args: Vec<String>,
-    /// It is being handled again, and has counted against its sender's rate already.
+    /// It is being handled again, and has been admitted already.
     pub(crate) is_repeat: bool,
+    /// What its body could grow into.
+    pub(crate) parsed_bytes: usize,
 }
 
 pub trait Extract: Sized + Send + 'static {
     type Request: IncomingRequest;
     const BODY_LIMIT: usize = 4 << 20;
-    const TAKES_TURNS: bool = false;
     /// Whether its writes get a [`Stamp`](halyard_protocol::Stamp). `extract` must then pass the fence.
     const IS_ORDERED: bool = false;
 
@@ -137,17 +138,9 @@ impl<R: IncomingRequest + Send + 'static> Extract for Client<R> {
     const IS_ORDERED: bool = true;
 
     async fn extract(services: &Services, incoming: Incoming) -> ApiResult<Self> {
-        let device = services.worker.authenticate(incoming.access_token()?).await?;
-        Ok(Self::admit(services, device, incoming)?)
-    }
-}
-
-impl<R: IncomingRequest> Client<R> {
-    fn admit(services: &Services, device: Device, incoming: Incoming) -> Result<Self> {
-        let Device { user, device } = device;
-        if R::METHOD != Method::GET && !incoming.is_repeat {
-            services.write_limiter.check(user.as_str())?;
-        }
+        let Device { user, device } =
+            services.worker.authenticate(incoming.access_token()?).await?;
+        incoming.admit::<R>(user.as_str(), Some(&services.write_limiter)).await?;
         Ok(Self { user, device, body: incoming.decode_from_client()? })
     }
 }
@@ -157,20 +150,6 @@ pub struct Sender<R>(pub Client<R>);
 
 impl<R: IncomingRequest + Send + 'static> Extract for Sender<R> {
     type Request = R;
-    const TAKES_TURNS: bool = true;
-
-    async fn extract(services: &Services, incoming: Incoming) -> ApiResult<Self> {
-        Client::extract(services, incoming).await.map(Self)
-    }
-}
-
-/// A [`Client`] whose request is a frequent write. Like a [`Sender`], it [waits its turn](crate::WriteTurns).
-pub struct Frequent<R>(pub Client<R>);
-
-impl<R: IncomingRequest + Send + 'static> Extract for Frequent<R> {
-    type Request = R;
-    const IS_ORDERED: bool = true;
-    const TAKES_TURNS: bool = true;
 
     async fn extract(services: &Services, incoming: Incoming) -> ApiResult<Self> {
         Client::extract(services, incoming).await.map(Self)

@@ -4,6 +4,7 @@
 //! names the endpoint by its `ruma` request type and says who may call it.
 
 mod admin;
+mod admission;
 mod body;
 mod error;
 mod extract;
@@ -12,15 +13,13 @@ mod ordering;
 mod routes;
 mod services;
 mod signed;
-mod write_turns;
 
 pub use admin::admin_post;
 pub use body::read as read_body;
 pub use error::{ApiError, ApiResult, Refusal};
-pub use extract::{Client, Extract, Frequent, Incoming, Open, Sender, access_token};
+pub use extract::{Client, Extract, Incoming, Open, Sender, access_token};
 pub use limiter::Limiter;
 pub use ordering::Connection;
 pub use routes::{JsonReply, PeerAddress, Reply, Routes, SpeltOut};
 pub use services::{Ctx, Services, Settings, not_in};
 pub use signed::Signed;
-pub use write_turns::WriteTurns;

@@ -34,11 +34,18 @@ impl Limiter {
     }
 
     pub fn check(&self, key: &str) -> Result<()> {
+        self.check_many(key, 1)
+    }
+
+    /// At least one request, and at most half a burst, so that any request can get its turn.
+    pub fn check_many(&self, key: &str, requests: u32) -> Result<()> {
         let Some(quota) = self.quota else { return Ok(()) };
+        let requests = NonZeroU32::new(requests.min(quota.burst_size().get() / 2));
         let Ok(bucket) = self.buckets.get_or_insert_with(key, || {
             Ok::<_, Infallible>(Arc::new(DefaultDirectRateLimiter::direct(quota)))
         });
-        bucket.check().map_err(|until| {
+        let verdict = bucket.check_n(requests.unwrap_or(NonZeroU32::MIN));
+        verdict.expect("they fit in a burst").map_err(|until| {
             let wait = until.wait_time_from(bucket.clock().now());
             Error::Overloaded { retry_after_ms: wait.as_millis() as u64 + 1 }
         })

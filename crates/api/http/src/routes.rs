@@ -97,20 +97,16 @@ impl Routes {
             let arrived = Instant::now();
             let answer = async {
                 let (incoming, _charge) = read(request, X::BODY_LIMIT).await?;
-                let handle = async {
-                    let handle =
-                        |extracted| async { handler(ctx.clone(), extracted).await?.into_reply() };
-                    match X::IS_ORDERED && X::Request::METHOD != http::Method::GET {
-                        true => handle_in_order(&ctx, incoming, handle).await,
-                        false => handle(X::extract(&ctx, incoming).await?).await,
-                    }
-                };
-                match X::TAKES_TURNS {
-                    true => ctx.write_turns.run(&ctx.cluster.map(), handle).await,
-                    false => handle.await,
+                let handle =
+                    |extracted| async { handler(ctx.clone(), extracted).await?.into_reply() };
+                match X::IS_ORDERED && X::Request::METHOD != http::Method::GET {
+                    true => handle_in_order(&ctx, incoming, handle).await,
+                    false => handle(X::extract(&ctx, incoming).await?).await,
                 }
             };
-            match answer.await {
+            let answer = answer.await;
+            halyard_budget::end_turn();
+            match answer {
                 Ok(response) => response,
                 Err(error) => error.into_refusal(arrived).await.into_response(),
             }
@@ -143,5 +139,5 @@ async fn read(request: Request, limit: usize) -> ApiResult<(Incoming, Charge)> {
         .map_err(|error| Error::invalid_param(error.body_text()))?;
     let (body, charge) = body::read(body, limit).await?;
     let request = http::Request::from_parts(parts, body);
-    Ok((Incoming { request, path_args, is_repeat: false }, charge))
+    Ok((Incoming { request, path_args, is_repeat: false, parsed_bytes: charge.bytes }, charge))
 }

@@ -11,7 +11,7 @@ use halyard_worker::Worker;
 use ipnetwork::IpNetwork;
 use ruma::{OwnedServerName, RoomId, UserId};
 
-use crate::{Limiter, WriteTurns};
+use crate::Limiter;
 
 pub type Ctx = Arc<Services>;
 
@@ -26,7 +26,6 @@ pub struct Services {
     pub settings: Settings,
     /// Paces each user's writes.
     pub write_limiter: Limiter,
-    pub write_turns: WriteTurns,
     /// Paces logins and registrations, by account and by client address.
     pub login_limiter: Limiter,
     /// Paces each other homeserver's requests.

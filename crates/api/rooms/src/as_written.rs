@@ -10,7 +10,6 @@ pub struct AsWritten<E> {
 impl<E: Extract> Extract for AsWritten<E> {
     type Request = E::Request;
     const BODY_LIMIT: usize = E::BODY_LIMIT;
-    const TAKES_TURNS: bool = E::TAKES_TURNS;
     const IS_ORDERED: bool = E::IS_ORDERED;
 
     async fn extract(services: &Services, incoming: Incoming) -> ApiResult<Self> {

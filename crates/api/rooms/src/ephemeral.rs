@@ -3,14 +3,9 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use halyard_http::{
-    ApiResult, Client, Connection, Ctx, Extract, Frequent, Incoming, Routes, Services,
-};
+use halyard_http::{ApiResult, Client, Connection, Ctx, Extract, Incoming, Routes, Services};
 use halyard_model::{AccountData, Error, Json, Receipt, Record, Result, TypingRecord};
-use halyard_protocol::{
-    accounts::SetAccountData,
-    history::{ReadEvent, ReadServers, SetReceipt},
-};
+use halyard_protocol::{accounts::SetAccountData, history::SetReceipt};
 use ruma::{
     EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, RoomId, UserId,
     api::client::{
@@ -34,7 +29,6 @@ struct TypingNotice(Client<typing::Request>, Option<Connection>);
 impl Extract for TypingNotice {
     type Request = typing::Request;
     const BODY_LIMIT: usize = 4 << 10;
-    const TAKES_TURNS: bool = true;
 
     async fn extract(services: &Services, mut incoming: Incoming) -> ApiResult<Self> {
         if let Ok(mut notice @ Value::Object(_)) = serde_json::from_slice(incoming.request.body())
@@ -53,12 +47,9 @@ async fn typing(ctx: Ctx, request: TypingNotice) -> ApiResult<typing::Response> 
     if body.user_id != user {
         return Err(Error::forbidden("You cannot type for another user").into());
     }
-    // The two reads share a packet. The few nodes that send to other servers then need not look
-    // up every room in which someone types.
-    let frontier = ctx.feed.current();
-    let servers = ctx.cluster.read(&frontier, ReadServers { room: body.room_id.clone() });
-    let ((), servers) = futures::try_join!(ctx.require_joined(&body.room_id, &user), servers)?;
-    let outgoing = servers.iter().any(|server| *server != ctx.server_name);
+    ctx.require_joined(&body.room_id, &user).await?;
+    // The few nodes that send to other servers then need not look up every room with a typist.
+    let outgoing = ctx.worker.may_be_federated(&user, &body.room_id).await?;
     let timeout_ms = match body.state {
         Typing::Yes(typing) => typing.timeout.min(LONGEST_TYPING).as_millis() as u32,
         Typing::No => 0,
@@ -72,15 +63,15 @@ async fn typing(ctx: Ctx, request: TypingNotice) -> ApiResult<typing::Response> 
     Ok(typing::Response::new())
 }
 
-async fn receipt(ctx: Ctx, request: Frequent<receipt::Request>) -> ApiResult<receipt::Response> {
-    let Client { user, body, .. } = request.0;
+async fn receipt(ctx: Ctx, request: Client<receipt::Request>) -> ApiResult<receipt::Response> {
+    let Client { user, body, .. } = request;
     let thread = body.thread.as_str().map(str::to_owned);
     mark(&ctx, &body.room_id, &user, body.receipt_type, body.event_id, thread).await?;
     Ok(receipt::Response::new())
 }
 
-async fn read_markers(ctx: Ctx, request: Frequent<marker::Request>) -> ApiResult<marker::Response> {
-    let Client { user, body, .. } = request.0;
+async fn read_markers(ctx: Ctx, request: Client<marker::Request>) -> ApiResult<marker::Response> {
+    let Client { user, body, .. } = request;
     let receipts = body.read_receipt.iter().chain(&body.private_read_receipt);
     let has_parts = receipts.clone().chain(&body.fully_read).count() > 1;
     if has_parts {
@@ -102,9 +93,8 @@ async fn read_markers(ctx: Ctx, request: Frequent<marker::Request>) -> ApiResult
 }
 
 async fn find_event(services: &Services, room: &RoomId, event: &EventId) -> Result<()> {
-    let query = ReadEvent { room: room.to_owned(), event: event.to_owned() };
-    let found = services.cluster.read(&services.feed.current(), query).await?;
-    found.map(drop).ok_or_else(|| Error::not_found("The room has no such event"))
+    let is_found = services.worker.has_event(room, event).await?;
+    is_found.then_some(()).ok_or_else(|| Error::not_found("The room has no such event"))
 }
 
 async fn mark(

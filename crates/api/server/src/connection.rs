@@ -102,8 +102,8 @@ async fn read_head(socket: &mut Socket) -> io::Result<Result<Head>> {
 
 /// A draining node answers at once, so that the device's next poll goes elsewhere.
 async fn sync(ctx: &Ctx, asked: &Result<Asked>, alarm: &mut Alarm<'_>) -> Result<Body> {
-    let Asked { access, params, timeout } = asked.as_ref().map_err(Error::clone)?;
-    ctx.worker.sync(access, params, pin!(alarm.after(*timeout))).await
+    let asked = asked.as_ref().map_err(Error::clone)?;
+    asked.answer(ctx, pin!(alarm.after(asked.timeout))).await
 }
 
 /// Boxed, as is all that is rare, because a connection's task is as large as its largest state.

@@ -1,5 +1,8 @@
 //! The HTTP listener of a sync node, and `/sync` itself.
 
+// A connection's future holds all of a sync, and proving it `Send` goes that deep.
+#![recursion_limit = "256"]
+
 mod about;
 mod alarm;
 mod connection;

@@ -86,10 +86,10 @@ async fn answer(ctx: &Ctx, draining: &CancellationToken, request: Request) -> Re
     let (parts, body) = request.into_parts();
     let (body, _charge) = read_body(body, LARGEST_BODY).await?;
     let authorization = parts.headers.get(header::AUTHORIZATION).map(HeaderValue::as_bytes);
-    let Asked { access, mut params, timeout } =
+    let mut asked =
         Asked::parse(parts.uri.query().unwrap_or_default(), authorization, false, true)?;
-    params.sliding = Some(Arc::new(SlidingRequest::parse(&body)?));
-    let patience = async { _ = draining.run_until_cancelled(sleep(timeout)).await };
-    let body = ctx.worker.sync(&access, &params, pin!(patience)).await?;
+    asked.params.sliding = Some(Arc::new(SlidingRequest::parse(&body)?));
+    let patience = async { _ = draining.run_until_cancelled(sleep(asked.timeout)).await };
+    let body = asked.answer(ctx, pin!(patience)).await?;
     Ok(([(header::CONTENT_TYPE, "application/json")], body.pieces.concat()).into_response())
 }

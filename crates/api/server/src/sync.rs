@@ -1,11 +1,12 @@
 //! `GET /sync`. It bypasses the router, so that a parked poll holds next to nothing and its
 //! answer goes out as the worker's shared pieces.
 
-use std::{str::FromStr, time::Duration};
+use std::{pin::Pin, str::FromStr, time::Duration};
 
+use halyard_budget::{self as budget, Access, Claim, Party};
 use halyard_http::{ApiResult, Client, Ctx, access_token};
 use halyard_model::{AccessToken, Error, Result};
-use halyard_worker::SyncParams;
+use halyard_worker::{Body, SyncParams};
 use ruma::api::client::keys::get_key_changes::v3 as key_changes;
 
 use crate::head::Headers;
@@ -62,6 +63,27 @@ impl Asked {
             }
         }
         Ok(Self { access, params, timeout: Duration::from_millis(timeout_ms).min(LONGEST_POLL) })
+    }
+
+    /// Delivering what is committed waits for nothing, but a sync of everything gives way.
+    pub async fn answer(
+        &self,
+        ctx: &Ctx,
+        patience: Pin<&mut impl Future<Output = ()>>,
+    ) -> Result<Body> {
+        let party = Party::named(self.access.user.as_str());
+        budget::answer_for(party);
+        if self.params.full_state || self.params.since.as_deref().is_none_or(str::is_empty) {
+            let admitting = async {
+                let token = AccessToken { user: self.access.user.clone(), ..self.access };
+                ctx.worker.authenticate(token).await?;
+                budget::admit(Claim { party, work: 1, gives_way: true }, Access::Read).await
+            };
+            Box::pin(admitting).await?;
+        }
+        let answer = ctx.worker.sync(&self.access, &self.params, patience).await;
+        budget::end_turn();
+        answer
     }
 }
 

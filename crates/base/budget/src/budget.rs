@@ -5,11 +5,13 @@
 
 use std::time::Duration;
 
-use halyard_model::{Error, Result};
+use halyard_model::Result;
 use tokio::{
     sync::{Semaphore, SemaphorePermit},
     time::sleep,
 };
+
+use crate::overloaded;
 
 pub struct Budget {
     bytes: Semaphore,
@@ -50,7 +52,7 @@ impl<'a> Share<'a> {
             biased;
             Ok(more) = budget.bytes.acquire_many(lacking as u32), if fits => self.add(more),
             Ok(overdraft) = budget.overdraft.acquire() => self.overdraft = Some(overdraft),
-            () = sleep(budget.patience) => return Err(Error::Overloaded { retry_after_ms: 1000 }),
+            () = sleep(budget.patience) => return Err(overloaded()),
         }
         Ok(())
     }
@@ -70,6 +72,10 @@ impl<'a> Share<'a> {
         }
     }
 
+    pub(crate) fn is_overdrawn(&self) -> bool {
+        self.overdraft.is_some()
+    }
+
     fn held(&self) -> usize {
         self.bytes.as_ref().map_or(0, SemaphorePermit::num_permits)
     }
@@ -87,6 +93,7 @@ mod tests {
     use std::cell::Cell;
 
     use futures::future::try_join_all;
+    use halyard_model::Error;
 
     use super::*;
 

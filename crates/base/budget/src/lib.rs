@@ -1,16 +1,25 @@
-//! Bounds the memory that answers take while they are built.
+//! Shares out a node: who is [admitted](admit), and the memory that answers take while they are built.
 //!
 //! Each request runs with a [tab](with_tab), and is charged for what it reads from the stores, hears
 //! from other servers and renders. An ordinary request stays within what is free, and touches
 //! nothing that is shared. The others draw on one [`Budget`], and wait when that is spent.
 
+mod admission;
 mod budget;
+mod drawn;
+mod gate;
 mod json;
+mod limit;
+mod party;
+mod queue;
 mod tab;
 
+pub use admission::{Access, admit, work_of};
 pub use budget::{Budget, Share};
+pub use gate::{Claim, Gate, Pass, overloaded};
 pub use json::parsed_size;
+pub use party::Party;
 pub use tab::{
-    LARGEST_ANSWER_BYTES, charge, charged, has_tab, memory_for, note, on_a_tab, refund, release,
-    reserve, too_large, with_tab,
+    LARGEST_ANSWER_BYTES, answer_for, charge, charged, end_turn, has_tab, memory_for, note,
+    on_a_tab, refund, release, reserve, too_large, with_tab,
 };

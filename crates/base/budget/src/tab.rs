@@ -17,7 +17,7 @@ use tokio::{
     task::{block_in_place, yield_now},
 };
 
-use crate::{Budget, Share};
+use crate::{Party, admission::Admitted, drawn::Drawn};
 
 /// As stored. Building it takes half of a node with 4 GiB.
 pub const LARGEST_ANSWER_BYTES: usize = 512 << 20;
@@ -26,8 +26,7 @@ const COPIES: usize = 4;
 const FREE_BYTES: usize = 1 << 20;
 /// Any step of a request that holds this much may keep its thread for long.
 const HEAVY_BYTES: usize = 8 << 20;
-
-static ANSWERS: Budget = Budget::new(512 << 20, Duration::from_secs(20));
+pub(crate) const PATIENCE: Duration = Duration::from_secs(20);
 
 tokio::task_local! {
     static TAB: Tab;
@@ -39,7 +38,9 @@ struct Tab {
     /// The part of that which is only set aside.
     reserved: Cell<usize>,
     /// Behind a lock, so that of a request's concurrent reads only one waits for the budget.
-    share: OnceCell<Arc<Mutex<Share<'static>>>>,
+    share: OnceCell<Arc<Mutex<Drawn>>>,
+    party: Cell<Option<Party>>,
+    admitted: Cell<Option<Box<Admitted>>>,
 }
 
 /// Runs `work` with a tab of its own. While that is heavy, other tasks move to another thread.
@@ -102,9 +103,9 @@ pub async fn reserve<T>(bytes: usize, work: impl Future<Output = Result<T>>) -> 
 }
 
 async fn draw_on_budget() -> Result<()> {
-    let open = || Arc::new(Mutex::new(ANSWERS.share()));
-    let share = TAB.with(|tab| tab.share.get_or_init(open).clone());
-    share.lock().await.raise_to(owed()).await?;
+    let open = || Arc::new(Mutex::new(Drawn::nothing()));
+    let (share, party) = TAB.with(|tab| (tab.share.get_or_init(open).clone(), tab.party.get()));
+    share.lock().await.raise_to(party, owed()).await?;
     if charged() >= HEAVY_BYTES {
         // So that the next step begins as a heavy one.
         yield_now().await;
@@ -125,8 +126,25 @@ pub fn refund(bytes: usize) {
     });
 }
 
+/// Whose share of the budget the request draws on.
+pub fn answer_for(party: Party) {
+    _ = TAB.try_with(|tab| tab.party.set(Some(party)));
+}
+
+pub(crate) fn hold(admitted: Admitted) {
+    _ = TAB.try_with(|tab| tab.admitted.set(Some(Box::new(admitted))));
+}
+
+/// The work that was [admitted](crate::admit) is done, though its answer may be unsent.
+pub fn end_turn() {
+    if let Ok(Some(admitted)) = TAB.try_with(|tab| tab.admitted.take()) {
+        admitted.end(charged());
+    }
+}
+
 /// The request holds nothing any more.
 pub fn release() {
+    end_turn();
     refund(usize::MAX);
 }
 

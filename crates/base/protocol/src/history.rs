@@ -259,7 +259,9 @@ pub struct SetReceipt {
     pub room: OwnedRoomId,
     pub receipt: Receipt,
 }
-request!(Command SetReceipt by room -> ());
+request!(Command SetReceipt by room -> () {
+    const GIVES_WAY: bool = true;
+});
 
 /// Does nothing unless the room is encrypted and the user is joined or invited.
 #[derive(Clone, Debug, Serialize, Deserialize)]

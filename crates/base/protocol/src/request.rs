@@ -20,6 +20,8 @@ pub trait Owned {
 pub trait Command: Owned + Portable {
     const NAME: &'static str;
     const LANE: Lane = Lane::Quick;
+    /// In a busy partition it lets other commands pass, and is refused before them.
+    const GIVES_WAY: bool = false;
     type Reply: Portable;
 
     /// Whether the command's own rows make a repeat of a success harmless, and give it the first

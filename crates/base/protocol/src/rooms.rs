@@ -61,7 +61,9 @@ pub struct SendEvents {
     pub room: OwnedRoomId,
     pub drafts: Vec<Draft>,
 }
-request!(Command SendEvents by room -> ());
+request!(Command SendEvents by room -> () {
+    const GIVES_WAY: bool = true;
+});
 
 /// Places a draft on the tips and checks it, without adding it: the template for `make_join` and
 /// its kin, or a signed invite that a remote server must sign too.

@@ -1,10 +1,13 @@
 //! What requests cost the stores, counted from their metrics.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result};
 use halyard_sim::{Dialect, Method, escape};
 use serde_json::json;
+use tokio::time::{sleep, timeout};
 
-use crate::Stage;
+use crate::{BOB, Stage};
 
 #[tokio::test]
 async fn finding_a_users_rooms_does_not_ask_each_of_the_sixteen_partitions() -> Result<()> {
@@ -26,5 +29,46 @@ async fn finding_a_users_rooms_does_not_ask_each_of_the_sixteen_partitions() -> 
     let count: usize = count.context("no partition was asked")?.parse()?;
     // Two a round, with room for a store that did not wait for a slow worker.
     assert!(count < 8 * ROUNDS, "{count} queries");
+    Ok(())
+}
+
+async fn count_queries(stage: &Stage, names: &[&str]) -> Result<usize> {
+    let scrape = stage.get("metrics")?.send().await?.text().await?;
+    let is_named = |line: &str| names.iter().any(|name| line.contains(&format!("Query.{name}\"")));
+    let counts = scrape.lines().filter(|line| line.contains("_count{") && is_named(line));
+    counts.map(|line| Ok(line.rsplit(' ').next().context("no count")?.parse::<usize>()?)).sum()
+}
+
+#[tokio::test]
+async fn a_syncing_users_signals_read_nothing_and_reach_a_server_that_joins_later() -> Result<()> {
+    const READS: [&str; 3] = ["RoomOf", "ReadServers", "ReadEvent"];
+    let stage = Stage::new(&[]).await?;
+    let bea = stage.server.homeserver.register("bea").await?;
+    let room = bea.create_room(json!({ "preset": "public_chat" })).await?;
+    let mut syncer = bea.syncer(Dialect::StateAfter, false);
+    syncer.sync().await?;
+    let event = bea.say(&room, "hello").await?;
+    syncer.sync().await?;
+    let typing = |room: &str| format!("/rooms/{}/typing/{}", escape(room), escape(&bea.user_id));
+    let notice = json!({ "typing": true });
+
+    let before = count_queries(&stage, &READS).await?;
+    bea.put(&typing(&room), notice.clone()).await?;
+    let markers = json!({ "m.fully_read": event, "m.read": event });
+    bea.post(&format!("/rooms/{}/read_markers", escape(&room)), markers).await?;
+    assert_eq!(bea.request(Method::PUT, &typing(&stage.room), Some(&notice)).await?.status, 403);
+    assert_eq!(count_queries(&stage, &READS).await?, before);
+
+    stage.far.join(&room, BOB).await?;
+    bea.put(&typing(&room), notice.clone()).await?;
+    let is_heard = || stage.far.received_edus().iter().any(|edu| edu["edu_type"] == "m.typing");
+    let hearing = async {
+        while !is_heard() {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(Duration::from_secs(60), hearing).await?;
+    bea.leave(&room).await?;
+    assert_eq!(bea.request(Method::PUT, &typing(&room), Some(&notice)).await?.status, 403);
     Ok(())
 }

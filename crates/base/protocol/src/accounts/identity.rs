@@ -27,7 +27,9 @@ pub struct ImportAccount {
     pub password_hash: Option<String>,
     pub logins: Vec<Login>,
 }
-request!(Command ImportAccount by user -> ());
+request!(Command ImportAccount by user -> () {
+    const GIVES_WAY: bool = true;
+});
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Login {
@@ -97,14 +99,6 @@ pub struct Deactivate {
     pub checked: CheckedPassword,
 }
 request!(Command Deactivate by user -> ());
-
-/// The device that holds an access token. Only the leader answers this.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct FindSession {
-    pub user: OwnedUserId,
-    pub token_hash: [u8; 32],
-}
-request!(Query FindSession by user -> Option<OwnedDeviceId>);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListDevices {

@@ -3,6 +3,7 @@
 
 use std::{convert::Infallible, io, sync::Arc, time::Duration};
 
+use halyard_budget::Gate;
 use halyard_cluster::Cluster;
 use halyard_model::{ClusterMap, CommitNo, PartitionId, Role};
 use halyard_protocol::Declined;
@@ -32,6 +33,7 @@ pub(super) struct Hosted {
     /// Present while this node leads. `unanswered` bounds it.
     pub inbox: RwLock<Option<mpsc::UnboundedSender<Task>>>,
     pub unanswered: Semaphore,
+    pub gate: Gate,
     pub findings: Findings,
 }
 
@@ -106,8 +108,8 @@ async fn hold(store: &Store, id: PartitionId, first: Members) -> io::Result<()> 
     let (publish, applied) = watch::channel(CommitNo(0));
     let group = store.0.host.open(GroupId(id.0.into()), Ledger::new(publish), first).await?;
     let unanswered = Semaphore::new(UNANSWERED_MAX);
-    let (inbox, findings) = Default::default();
-    let hosted = Arc::new(Hosted { id, group, applied, inbox, unanswered, findings });
+    let (inbox, gate, findings) = Default::default();
+    let hosted = Arc::new(Hosted { id, group, applied, inbox, unanswered, gate, findings });
     let slot = &store.0.hosted[usize::from(id.0)];
     *slot.write() = Some(hosted.clone());
 

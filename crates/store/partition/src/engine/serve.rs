@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use halyard_budget::{Budget, Share};
+use halyard_budget::{Budget, Claim, Party, Share};
 use halyard_model::Error;
 use halyard_protocol::{Allowance, Command, Declined, Measured, Query, Read, Write};
 use serde::Serialize;
@@ -36,6 +36,12 @@ pub(crate) fn serve_command<C: Command>(store: &Store) {
             (serving.hosted(write.partition), decide.clone(), took.clone());
         async move {
             let (hosted, started) = (hosted?, Instant::now());
+            if hosted.inbox.read().is_none() {
+                return Err(hosted.elsewhere());
+            }
+            let party = Party::named(write.command.owner());
+            let pass = hosted.gate.enter(Claim { party, work: 1, gives_way: C::GIVES_WAY }).await;
+            let _pass = pass.map_err(|_| Declined::Failed(overloaded()))?;
             let _admitted =
                 hosted.unanswered.try_acquire().map_err(|_| Declined::Failed(overloaded()))?;
             let Write { request, settles, stamp, command, .. } = write;

@@ -1,0 +1,123 @@
+//! Admits work by queueing delay. Each worker has a gate for requests, and each partition one for
+//! commands. Deliveries, Raft, the feed and fences pass none, and so come first.
+
+use std::time::Duration;
+
+use halyard_model::{Error, Result};
+use parking_lot::Mutex;
+use tokio::{
+    sync::oneshot,
+    time::{Instant, timeout},
+};
+
+use crate::{
+    Party,
+    queue::{Place, Queue, ROUND, Started},
+};
+
+const LONGEST_WAIT: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy)]
+pub struct Claim {
+    pub party: Party,
+    /// An ordinary message is 1.
+    pub work: u32,
+    /// It lets messages and state pass, and is refused before them.
+    pub gives_way: bool,
+}
+
+pub struct Gate(Mutex<Queue<oneshot::Sender<Started>>>);
+
+impl Default for Gate {
+    fn default() -> Self {
+        Self(Mutex::new(Queue::new(Instant::now())))
+    }
+}
+
+/// The work is under way until this is dropped.
+pub struct Pass<'a> {
+    gate: &'a Gate,
+    claim: Claim,
+    started: Started,
+    pub has_waited: bool,
+}
+
+impl Gate {
+    pub async fn enter(&self, claim: Claim) -> Result<Pass<'_>> {
+        let mut called = None;
+        let listen = || {
+            let (call, listening) = oneshot::channel();
+            called = Some(listening);
+            call
+        };
+        let arrival = self.0.lock().arrive(Instant::now(), claim, listen);
+        let (started, has_waited) = match arrival {
+            Ok(started) => (started, false),
+            Err(place) => {
+                let called = called.expect("whoever has a place listens");
+                (Box::pin(Waiter { gate: self, place, called }.wait()).await?, true)
+            }
+        };
+        Ok(Pass { gate: self, claim, started, has_waited })
+    }
+
+    /// Starts all waiters that there is room for, after `finished` has made some.
+    fn advance(&self, finished: Option<&Started>) {
+        let (mut queue, now) = (self.0.lock(), Instant::now());
+        finished.inspect(|started| queue.finish(now, started));
+        while let Some((started, call)) = queue.next(now) {
+            // A waiter withdraws before it stops listening.
+            _ = call.send(started);
+        }
+    }
+}
+
+impl Pass<'_> {
+    /// For work that could not be told in advance.
+    pub fn charge(&self, work: u32) {
+        self.gate.0.lock().charge(self.claim, work.into());
+    }
+}
+
+impl Drop for Pass<'_> {
+    fn drop(&mut self) {
+        self.gate.advance(Some(&self.started));
+    }
+}
+
+struct Waiter<'a> {
+    gate: &'a Gate,
+    place: Place,
+    called: oneshot::Receiver<Started>,
+}
+
+impl Waiter<'_> {
+    async fn wait(mut self) -> Result<Started> {
+        let began = Instant::now();
+        while began.elapsed() < LONGEST_WAIT {
+            match timeout(ROUND, &mut self.called).await {
+                Ok(called) => return called.map_err(|_| overloaded()),
+                // Everything that is under way may hang.
+                Err(_) => self.gate.advance(None),
+            }
+        }
+        Err(overloaded())
+    }
+}
+
+impl Drop for Waiter<'_> {
+    fn drop(&mut self) {
+        self.gate.0.lock().withdraw(self.place);
+        if let Ok(unused) = self.called.try_recv() {
+            self.gate.advance(Some(&unused));
+        }
+    }
+}
+
+/// The delays differ, so that those who were refused together do not return together.
+pub fn overloaded() -> Error {
+    Error::Overloaded { retry_after_ms: rand::random_range(500..1000) }
+}
+
+#[cfg(test)]
+mod tests;

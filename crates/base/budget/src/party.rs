@@ -1,0 +1,106 @@
+//! What one account or one other server may have under way on a node, however idle the node is.
+
+use std::{
+    collections::HashMap,
+    hash::{BuildHasher, RandomState},
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
+
+use halyard_model::Result;
+use parking_lot::Mutex;
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::timeout,
+};
+
+use crate::{overloaded, tab::PATIENCE};
+
+/// In units of work. A request that is larger goes alone.
+const WINDOW: u32 = 256;
+/// What a read will cost is not known in advance.
+const READ_WORK: u32 = WINDOW / 16;
+/// The first in line goes ahead after this long, since all before it may hang on a dead partition.
+const LONGEST_AT_HEAD: Duration = Duration::from_millis(500);
+const LARGE_ANSWERS: usize = 4;
+
+/// An account, a room or another server. Nobody can choose a name that collides with another's.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Party(pub(crate) u64);
+
+impl Party {
+    pub fn named(name: &str) -> Self {
+        static KEY: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+        Self(KEY.hash_one(name))
+    }
+}
+
+/// Kept only while the party has requests under way.
+pub struct Allotment {
+    pub reads: Window,
+    pub writes: Window,
+    /// For an answer that draws on the budget at all.
+    pub large_answers: Arc<Semaphore>,
+    /// For one that takes a good part of it.
+    pub huge_answer: Arc<Semaphore>,
+}
+
+static ALLOTMENTS: LazyLock<Mutex<HashMap<Party, Arc<Allotment>>>> = LazyLock::new(Mutex::default);
+
+pub struct Present(Party, Option<Arc<Allotment>>);
+
+impl Present {
+    pub fn new(party: Party) -> Self {
+        let new = || {
+            Arc::new(Allotment {
+                reads: Window::new(READ_WORK),
+                writes: Window::new(1),
+                large_answers: Arc::new(Semaphore::new(LARGE_ANSWERS)),
+                huge_answer: Arc::new(Semaphore::new(1)),
+            })
+        };
+        Self(party, Some(ALLOTMENTS.lock().entry(party).or_insert_with(new).clone()))
+    }
+
+    pub fn allotment(&self) -> &Allotment {
+        self.1.as_ref().expect("it is taken only by drop")
+    }
+}
+
+impl Drop for Present {
+    fn drop(&mut self) {
+        let mut allotments = ALLOTMENTS.lock();
+        if self.1.take().is_some_and(|own| Arc::strong_count(&own) == 2) {
+            allotments.remove(&self.0);
+        }
+    }
+}
+
+pub struct Window {
+    room: Arc<Semaphore>,
+    least_work: u32,
+    head: tokio::sync::Mutex<()>,
+}
+
+impl Window {
+    fn new(least_work: u32) -> Self {
+        let room = Arc::new(Semaphore::new(WINDOW as usize));
+        Self { room, least_work, head: Default::default() }
+    }
+
+    /// The room to hold while the work is done, and whether that had to be waited for.
+    pub async fn enter(&self, work: u32) -> Result<(Option<OwnedSemaphorePermit>, bool)> {
+        let work = work.clamp(self.least_work, WINDOW);
+        if let Ok(_head) = self.head.try_lock()
+            && let Ok(room) = self.room.clone().try_acquire_many_owned(work)
+        {
+            return Ok((Some(room), false));
+        }
+        let waiting = async {
+            let _head = self.head.lock().await;
+            let room = timeout(LONGEST_AT_HEAD, self.room.clone().acquire_many_owned(work)).await;
+            (room.ok().and_then(|room| room.ok()), true)
+        };
+        Box::pin(timeout(PATIENCE, waiting)).await.map_err(|_| overloaded())
+    }
+}
