@@ -91,7 +91,7 @@ async fn open(kind: Kind, archive: &Path) -> Result<()> {
             continue;
         }
         let now = ann.call(Method::GET, &path, None).await?;
-        let [then, now] = [then, now].map(without_overridden_state);
+        let then = with_state_at_start(then, path.contains("since=").then_some(&now));
         ensure!(covers(&now, &then), "GET {path} gave\n{then}\nand now gives\n{now}");
     }
     for (path, body, then) in kept.queries {
@@ -104,17 +104,32 @@ async fn open(kind: Kind, archive: &Path) -> Result<()> {
     story::carry_on(&ann, &kept.room).await
 }
 
-/// Leaves out of a sync's `state` the keys that its timeline goes on to set. Version 0.1.0 gave
-/// them their values at the timeline's end, where the spec wants those at its start.
-fn without_overridden_state(mut answer: Value) -> Value {
+/// Version 0.1.0 gave a sync's `state` the values at the timeline's end, where the spec wants those
+/// at its start. A key that the timeline sets must now hold what the first such event replaced. An
+/// `incremental` answer may lack that, since the client can have it already.
+fn with_state_at_start(mut answer: Value, incremental: Option<&Value>) -> Value {
     let key = |event: &Value| (event["type"].clone(), event["state_key"].clone());
     let rooms = answer.pointer_mut("/rooms/join").and_then(Value::as_object_mut);
-    for room in rooms.into_iter().flat_map(|rooms| rooms.values_mut()) {
-        let set: Vec<_> =
-            room["timeline"]["events"].as_array().into_iter().flatten().map(key).collect();
-        if let Some(state) = room.pointer_mut("/state/events").and_then(Value::as_array_mut) {
-            state.retain(|event| !set.contains(&key(event)));
-        }
+    for (id, room) in rooms.into_iter().flatten() {
+        let is_due = |event: &Value| {
+            incremental.is_none_or(|now| {
+                let state = now["rooms"]["join"][id]["state"]["events"].as_array();
+                state.into_iter().flatten().any(|it| key(it) == key(event))
+            })
+        };
+        let timeline = room["timeline"]["events"].as_array().cloned().unwrap_or_default();
+        let Some(state) = room.pointer_mut("/state/events").and_then(Value::as_array_mut) else {
+            continue;
+        };
+        state.retain_mut(|event| {
+            let Some(first) = timeline.iter().find(|it| key(it) == key(event)) else { return true };
+            let replaced = &first["unsigned"];
+            *event = serde_json::json!({
+                "type": first["type"], "state_key": first["state_key"],
+                "event_id": replaced["replaces_state"], "content": replaced["prev_content"],
+            });
+            !event["event_id"].is_null() && is_due(event)
+        });
     }
     answer
 }

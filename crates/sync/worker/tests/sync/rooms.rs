@@ -311,6 +311,7 @@ async fn typing_is_shown_until_it_runs_out_though_the_log_cannot_record_that() {
         assert_eq!(typists(ann.sync(&worker).await), json!([user("bob")]));
     }
     sleep(Duration::from_millis(100)).await;
+    assert!(unaware.clone().sync(&worker).await["rooms"].is_null());
     assert_eq!(typists(ann.sync(&worker).await), json!([]));
     let poll = ann.park(&worker).await;
     start();
