@@ -49,9 +49,9 @@ the sender's queues. The reviewer is a model, and wrote none of the rules for cl
 | 4 | An honest event is cited as an auth event or as state, and stored early. When it arrives it counts as late, and no sync shows it | Fixed |
 | 5 | A server passes on an honest event first, without its content. The empty copy stands for good, which erases a message or empties a setting | Fixed: the author is asked |
 | 6 | Twenty backdated tips crowd the newest history visibility out of our next event's parents, so later joiners can read it | Fixed: that tip is always cited |
-| 7 | A claimed state decides who may see an honest event and its descendants | Open |
-| 8 | A rejoin's host keeps its ban in the state, but adds an accomplice's backdated join. By reading | Open |
-| 9 | A claim holds our present join rules and a join from when the room was public. Resolution applies the old rules last, and admits it | The spec's resolution |
+| 7 | A claimed state decides who may see an honest event and its descendants | Fixed: our own state at the event's timestamp decides |
+| 8 | A rejoin's host keeps its ban in the state, but adds an accomplice's backdated join. By reading | Fixed: what we held is sealed |
+| 9 | A claim holds our present join rules and a join from when the room was public. Resolution applies the old rules last, and admits it | The spec's resolution, and Synapse's |
 
 Nothing was found in the checks on senders of EDUs, in other servers' answers about keys, in ACLs, in what we
 countersign, or in the validity of keys.
@@ -65,13 +65,51 @@ redaction may never reach us. An author that is out of reach is not waited for, 
 
 ### Finding 7
 
-Two fixes were weighed, and neither was built. Resolving such a claim against our tips would show a user an honest side
+At first two fixes were weighed, and neither was built. Resolving such a claim against our tips would show a user an honest side
 branch from before she joined. Asking the event's author for the state would not help an honest event that builds on the
 liar's own, and would give a dishonest author a say in a batch that an honest server relays.
+
+A lie and an honest side branch behind a gap look alike, so any rule changes the answer for some honest history. The aim
+became to change as few as possible. These were weighed on paper:
+
+| Who reads an event that rests on a claim | Verdict |
+|---|---|
+| Whoever is joined when it arrives | A new member would see a whole branch that was written before she came |
+| Whoever joined at a lesser depth | The liar picks its own event's depth, and honest children take theirs from it |
+| **Whoever our own state had joined by its timestamp** | Chosen. Only the author signs the timestamp. It differs from the spec only for an event that is concurrent with the join, later by the clock, and behind a gap |
+
+Fetched history must also be deeper than the join, or a fast clock would show a user the join's own ancestors. Visibility
+is the stricter of the claim's and ours, since an honest author may have believed either.
+
+The search of 256 ancestors that guards rejections does not do here: an honest server inherits the false state for as long
+as our users are silent. So each such event gets a small row, which its children look for. Ending the descent where the
+state equals ours would be too early, because the withheld parent may yet change ours. It ends at one tip. A message in an
+unforked room reads and writes no more than before, and a remote one in a forked room reads one row for each parent.
+
+### Finding 8
+
+It was reproduced, and a claim does the same as a rejoin.
+
+| Option | Verdict |
+|---|---|
+| A server reads only what came after its join, if that came as an outlier | The accomplice invites a second server, whose join is in order. Or the host brings only an invite |
+| Seal what we hold at every rejoin | Each honest rejoin would close our history to all later servers |
+| **Seal it if our earlier state would not have led to the new one** | Chosen. The new events that can let someone in are tried on that state with their auth events, by depth |
+
+Sealed messages are left out rather than redacted, because an honest server would keep the empty copy. The price: an
+honest join that raced a change of rules, and reaches us across a gap, seals the room too.
 
 ### Finding 9, a wrong guess
 
 This looked like something only a lie could do, since no branch holds both. It was reproduced, and a filter on claims was
 planned. Then true events did the same: a backdated join, a change of name, and a knock that cites both that and our tip.
 The join fails, but the change of name passes on its own auth events. Refusing it would part us from any server that
-follows the spec, so it is listed among [Wary's limits](../docs/promises.md#wary).
+follows the spec, so it is listed among [Wary's limits](../docs/promises.md#wary). Fed those events, Synapse 1.167.1
+soft-fails the join and the change of name, and admits the user at the knock, in versions 10, 11 and 12.
+
+### Found by reading, then reproduced
+
+| Fault | Fix |
+|---|---|
+| A replayed message from before our join was synced as news | It is history if both its depth and its timestamp precede the join. Depth alone would let a liar hide what is built on its events |
+| State that entered the timeline in the commit that redacted it kept its content | Redactions are applied to the stored copies first |

@@ -1,4 +1,5 @@
-//! Works out who may see each event of a commit, from the event's own state.
+//! Works out who may see each event of a commit, from the event's own state, unless that rests on a
+//! claim: see `doubt`.
 //!
 //! An audience lists the local users whose membership at the event is not the one that the commit
 //! leaves them with. That list is carried from parent to child, so a long branch costs one
@@ -11,12 +12,14 @@ use ruma::OwnedUserId;
 use rustc_hash::FxHashMap;
 
 use crate::{
-    Graph, Node,
+    Graph, Node, SlotNo,
+    graph::HISTORY_VISIBILITY,
     storage::{State, States},
 };
 
 #[derive(Clone, Copy)]
 struct Standing {
+    slot: SlotNo,
     at_event: Option<Membership>,
     after_commit: Option<Membership>,
 }
@@ -51,15 +54,21 @@ impl<'g> Audiences<'g> {
 
     pub fn of(&self, event: &Node) -> Audience {
         let (graph, States { before, after }) = (self.graph, states(event));
-        let mut visibility = graph.visibility(before);
-        if after != before {
+        let doubt = graph.doubts.get(event.id()).copied();
+        let mut visibility = doubt.map_or_else(|| graph.visibility(before), |it| it.visibility);
+        if after != before && event.slot == Some(HISTORY_VISIBILITY) {
             visibility = visibility.min(graph.visibility(after));
         }
         let mut differing = self.known[&before].clone();
+        if doubt.is_some() {
+            for standing in Rc::make_mut(&mut differing).values_mut() {
+                standing.at_event = graph.membership_for(event, doubt, before, standing.slot);
+            }
+        }
         if let Some((user, slot)) =
             event.pdu.member().filter(|user| graph.is_local(user)).zip(event.slot)
         {
-            let at_event = [graph.membership_at(before, slot), event.pdu.membership]
+            let at_event = [graph.membership_for(event, doubt, before, slot), event.pdu.membership]
                 .into_iter()
                 .max_by_key(|held| {
                     (*held == Some(Membership::Join), *held == Some(Membership::Invite))
@@ -67,7 +76,7 @@ impl<'g> Audiences<'g> {
                 .flatten();
             let after_commit = graph.membership_at(graph.head.published, slot);
             Rc::make_mut(&mut differing)
-                .insert(user.to_owned(), Standing { at_event, after_commit });
+                .insert(user.to_owned(), Standing { slot, at_event, after_commit });
         }
         let matters = |standing: &Standing| {
             let joined_since = standing.after_commit == Some(Membership::Join);
@@ -94,7 +103,7 @@ impl<'g> Audiences<'g> {
                 Rc::make_mut(&mut differing).remove(user);
             } else {
                 Rc::make_mut(&mut differing)
-                    .insert(user.to_owned(), Standing { at_event, after_commit });
+                    .insert(user.to_owned(), Standing { slot: slot.key, at_event, after_commit });
             }
         }
         self.known.insert(to, differing);

@@ -92,7 +92,10 @@ impl Graph<'_> {
         }
         change.gap &= change.timeline.iter().any(|entry| !entry.backfill);
         let redacted = self.redacted.iter().unique();
-        let redacted_earlier = redacted.filter(|event| !rendered.contains_key(event));
+        // Clients may hold an outlier already, as state.
+        let is_known = |event: &&EventNo| **event <= self.last_event_at_start;
+        let redacted_earlier =
+            redacted.filter(|event| is_known(event) || !rendered.contains_key(event));
         change.redacted =
             redacted_earlier.map(|event| Arc::new(self.render(&self.node(*event)))).collect();
 

@@ -17,7 +17,9 @@ use crate::{
     Change, Resolver, StandardResolver,
     change::Placement,
     pdu::Pdu,
-    storage::{Caveats, EventNo, Head, Marks, Node, SlotNo, State, Storage, Verdict, Writes},
+    storage::{
+        Caveats, Doubt, EventNo, Head, Marks, Node, SlotNo, State, Storage, Verdict, Writes,
+    },
     tips::Resolutions,
     trie::Forest,
 };
@@ -69,6 +71,8 @@ pub struct Graph<'a> {
     pub(crate) last_event_at_start: EventNo,
     /// As in [`Storage::departure`].
     pub(crate) departures: BTreeMap<OwnedServerName, EventNo>,
+    pub(crate) doubts: HashMap<OwnedEventId, Doubt>,
+    pub(crate) has_rejoined: bool,
     nodes: RefCell<FxHashMap<EventNo, Arc<Node>>>,
     numbers: RefCell<HashMap<OwnedEventId, EventNo>>,
     written_nodes: BTreeSet<EventNo>,
@@ -98,6 +102,8 @@ impl<'a> Graph<'a> {
             published_at_start: head.published,
             last_event_at_start: head.last_event,
             departures: BTreeMap::new(),
+            doubts: HashMap::new(),
+            has_rejoined: false,
             head,
             nodes: RefCell::default(),
             numbers: RefCell::default(),
@@ -115,6 +121,8 @@ impl<'a> Graph<'a> {
         }
         self.settle()?;
         self.keep_chain_near_current();
+        self.note_doubts();
+        let seal = self.new_seal();
         let change = self.describe_change();
         let nodes = self.written_nodes.iter().map(|no| self.node(*no)).collect();
         let pages = self.forest.into_pages();
@@ -122,8 +130,12 @@ impl<'a> Graph<'a> {
         let marks = self.written_marks.into_iter().collect();
         let slots = self.written_slots.into_iter().collect();
         let caveats = self.written_caveats.into_iter().collect();
+        let doubts = self.doubts.into_iter().collect();
         let Self { head, departures, .. } = self;
-        Ok(Some((Writes { head, nodes, pages, marks, caveats, departures, slots }, change)))
+        Ok(Some((
+            Writes { head, nodes, pages, marks, caveats, doubts, seal, departures, slots },
+            change,
+        )))
     }
 
     pub(crate) fn node(&self, no: EventNo) -> Arc<Node> {
@@ -228,7 +240,10 @@ impl<'a> Graph<'a> {
     }
 
     pub(crate) fn visibility(&self, state: State) -> Visibility {
-        let event = self.at_slot(state, HISTORY_VISIBILITY);
+        Self::visibility_set_by(self.at_slot(state, HISTORY_VISIBILITY))
+    }
+
+    pub(crate) fn visibility_set_by(event: Option<Arc<Node>>) -> Visibility {
         event.and_then(|event| event.pdu.content_field("history_visibility")).unwrap_or_default()
     }
 

@@ -10,10 +10,17 @@ use halyard_model::Membership;
 
 use crate::{Graph, Node, storage::State};
 
+/// When the longest stay of a local user began. Only an event's own server can choose these.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct JoinedAt {
+    depth: u64,
+    ts: u64,
+}
+
 impl Graph<'_> {
-    /// Whether an event that is about to be placed is of the past. `joined_at` keeps a costly depth
+    /// Whether an event that is about to be placed is of the past. `joined_at` keeps a costly search
     /// for the rest of the request.
-    pub(crate) fn is_replay(&self, event: &Node, joined_at: &OnceCell<u64>) -> bool {
+    pub(crate) fn is_replay(&self, event: &Node, joined_at: &OnceCell<JoinedAt>) -> bool {
         let is_outlier = event.no != 0;
         if is_outlier && self.is_current(event) {
             return true;
@@ -27,8 +34,20 @@ impl Graph<'_> {
         event.slot.is_some_and(|slot| self.forest.get(self.head.current, slot) == event.no)
     }
 
-    pub(crate) fn precedes_our_join(&self, event: &Node, joined_at: &OnceCell<u64>) -> bool {
-        event.pdu.fields.depth < *joined_at.get_or_init(|| self.joined_at())
+    pub(crate) fn precedes_our_join(&self, event: &Node, joined_at: &OnceCell<JoinedAt>) -> bool {
+        event.pdu.fields.depth < joined_at.get_or_init(|| self.joined_at()).depth
+    }
+
+    /// A liar can lower the depth of events that are built on its own, but not their timestamps.
+    pub(crate) fn was_written_before_our_join(
+        &self,
+        event: &Node,
+        joined_at: &OnceCell<JoinedAt>,
+    ) -> bool {
+        self.precedes_our_join(event, joined_at)
+            && joined_at
+                .get()
+                .is_some_and(|it| u64::from(event.pdu.fields.origin_server_ts.get()) < it.ts)
     }
 
     pub(crate) fn is_past(&self, event: &Node) -> bool {
@@ -53,21 +72,26 @@ impl Graph<'_> {
         }
     }
 
-    /// The depth at which the longest stay of a local user began, or 0 if none is joined. Only an
-    /// event's own server can choose its depth.
-    fn joined_at(&self) -> u64 {
+    /// Nothing precedes it if no local user is joined.
+    fn joined_at(&self) -> JoinedAt {
         let is_join = |event: &Node| event.pdu.membership == Some(Membership::Join);
         let slots = self.storage.member_slots(&self.server.identity.server_name).into_iter();
         let members = slots.filter_map(|slot| self.at_slot(self.head.current, slot));
         // A change of profile is a join too.
         let joins = members.flat_map(|it| self.memberships_up_to(it).take_while(|it| is_join(it)));
-        joins.map(|join| join.pdu.fields.depth).min().unwrap_or(0)
+        let first = joins.min_by_key(|join| join.pdu.fields.depth);
+        first.map_or_else(JoinedAt::default, |join| JoinedAt {
+            depth: join.pdu.fields.depth,
+            ts: join.pdu.fields.origin_server_ts.get().into(),
+        })
     }
 
     /// A member event, then the one that it replaced, and so on.
     fn memberships_up_to(&self, last: Arc<Node>) -> impl Iterator<Item = Arc<Node>> {
-        std::iter::successors(Some(last), |later| {
-            later.auth.iter().map(|no| self.node(*no)).find(|cited| cited.slot == later.slot)
-        })
+        std::iter::successors(Some(last), |later| self.replaced_membership(later))
+    }
+
+    pub(crate) fn replaced_membership(&self, later: &Node) -> Option<Arc<Node>> {
+        later.auth.iter().map(|no| self.node(*no)).find(|cited| cited.slot == later.slot)
     }
 }

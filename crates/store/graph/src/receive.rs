@@ -14,6 +14,7 @@ use crate::{
     Graph, Node,
     batch::{Arrival, Batch},
     change::{Placement, Shown},
+    past::JoinedAt,
     pdu::Pdu,
     storage::{State, States, Verdict},
 };
@@ -29,7 +30,8 @@ struct Intake<'b, 'r> {
     source: &'r Source,
     /// Current state, or the estimate of it.
     present: State,
-    joined_at: OnceCell<u64>,
+    joined_at: OnceCell<JoinedAt>,
+    has_replays: bool,
 }
 
 /// Where an event goes, and how far that is known.
@@ -86,11 +88,20 @@ impl Graph<'_> {
         self.mark_late_arrivals(&batch, &joined_at);
 
         let mut rejected = Vec::from_iter(batch.refused.clone());
-        let mut intake = Intake { batch: &batch, source, present: self.head.current, joined_at };
+        let mut intake = Intake {
+            batch: &batch,
+            source,
+            present: self.head.current,
+            joined_at,
+            has_replays: false,
+        };
         for arrival in order {
             if let Verdict::Rejected(reason) = self.take(arrival, &mut intake)? {
                 rejected.push((arrival.pdu.id().clone(), reason));
             }
+        }
+        if intake.has_replays {
+            self.keep_replays_from_sync(&intake.joined_at);
         }
         if is_join || matches!(source, Source::Handshake) {
             request.events.iter().try_for_each(|event| self.require_accepted(event, &rejected))?;
@@ -157,6 +168,7 @@ impl Graph<'_> {
             Source::Transaction | Source::Handshake => self.is_replay(&node, &intake.joined_at),
             Source::RemoteJoin(_) => false,
         };
+        intake.has_replays |= is_past;
         let mut footing = Footing { before, basis, is_past };
         let mut failure = None;
         if node.verdict == Verdict::Accepted {
@@ -246,6 +258,7 @@ impl Graph<'_> {
     fn link(&mut self, event: &Node, footing: Footing, intake: &Intake) -> Result<()> {
         let mut orphans = Vec::new();
         let is_join = matches!(intake.source, Source::RemoteJoin(_));
+        self.has_rejoined |= is_join;
         if is_join && self.head.joined_local == 0 && !self.takes_back_known_state(footing.before) {
             self.forget_tips();
         }

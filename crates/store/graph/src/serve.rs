@@ -20,7 +20,7 @@ use crate::{
     graph::SERVER_ACL,
     local::MAX_PARENTS,
     pdu::{Fields, Pdu},
-    storage::State,
+    storage::{Seal, State},
 };
 
 const MAX_WALK_EVENTS: u32 = 1_000;
@@ -84,7 +84,10 @@ impl Graph<'_> {
                 });
             }
         };
+        let last_sealed =
+            if self.server.identity.is_ours(server) { 0 } else { self.last_sealed(&members) };
         let events = events.iter().filter(|event| event.no <= last_readable);
+        let events = events.filter(|event| event.no > last_sealed || event.is_state());
         let events = events.map(|event| self.as_seen_by(event, &members)).collect();
         Ok(GraphEvents { events, auth_chain: Vec::new() })
     }
@@ -100,7 +103,10 @@ impl Graph<'_> {
         if self.has_member(self.current_at_start, &members, Visibility::Joined) {
             return None;
         }
-        let tips = self.head.tips.keys().rev().filter(|tip| **tip != join.no).take(MAX_PARENTS);
+        let last_sealed = self.last_sealed(&members);
+        let tips =
+            self.head.tips.keys().rev().filter(|tip| **tip != join.no && **tip > last_sealed);
+        let tips = tips.take(MAX_PARENTS);
         let tips = tips.map(|tip| self.as_seen_by(&self.node(*tip), &members).pdu).collect();
         Some((user.server_name().to_owned(), tips))
     }
@@ -195,9 +201,12 @@ impl Graph<'_> {
     /// Pruned if history visibility hides it from all of a server's users. An outlier's visibility
     /// is unknown, but outliers are state that any server in the room may fetch.
     fn as_seen_by(&self, event: &Node, members: &[SlotNo]) -> SignedEvent {
-        let sees = |state| match self.visibility(state) {
+        let doubt = self.doubt(event.id());
+        let sees = |state| match doubt.map_or_else(|| self.visibility(state), |it| it.visibility) {
             Visibility::WorldReadable | Visibility::Shared => true,
-            closed => self.has_member(state, members, closed),
+            closed => members
+                .iter()
+                .any(|slot| closed.admits(self.membership_for(event, doubt, state, *slot), false)),
         };
         match event.states.is_none_or(|states| sees(states.before) || sees(states.after)) {
             true => self.for_peers(&self.readable(event)),
@@ -218,6 +227,13 @@ impl Graph<'_> {
     pub(crate) fn awaits_signature(&self, event: &Pdu) -> bool {
         let Fields { signatures, state_key, sender, .. } = &event.fields;
         signatures.is_none() && state_key.is_none() && self.is_local(sender)
+    }
+
+    /// The last event that is sealed against a server with these members, or 0. State is never
+    /// sealed, since a server cannot follow the room without it.
+    fn last_sealed(&self, members: &[SlotNo]) -> EventNo {
+        let shuts_out = |seal: &Seal| !self.has_member(seal.readers, members, Visibility::Invited);
+        self.storage.seal().filter(shuts_out).map_or(0, |seal| seal.last)
     }
 
     fn has_member(&self, state: State, members: &[SlotNo], under: Visibility) -> bool {

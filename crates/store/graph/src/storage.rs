@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use halyard_model::StateKey;
+use halyard_model::{StateKey, Visibility};
 use ruma::{
     EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedServerName, RoomId, RoomVersionId,
     ServerName, UserId, events::TimelineEventType,
@@ -34,6 +34,8 @@ pub trait Storage {
     fn find(&self, id: &EventId) -> Option<EventNo>;
     fn marks(&self, id: &EventId) -> Marks;
     fn caveats(&self, id: &EventId) -> Caveats;
+    fn doubt(&self, id: &EventId) -> Option<Doubt>;
+    fn seal(&self) -> Option<Seal>;
     /// The last event that a server could read when a user of its last ceased to be joined in
     /// current state, or 0 if none ever has.
     fn departure(&self, server: &ServerName) -> EventNo;
@@ -49,6 +51,8 @@ pub struct Writes {
     pub pages: Vec<(u32, Arc<Page>)>,
     pub marks: Vec<(OwnedEventId, Marks)>,
     pub caveats: Vec<(OwnedEventId, Caveats)>,
+    pub doubts: Vec<(OwnedEventId, Doubt)>,
+    pub seal: Option<Seal>,
     pub departures: BTreeMap<OwnedServerName, EventNo>,
     pub slots: Vec<(StateKey, SlotNo)>,
 }
@@ -210,6 +214,22 @@ pub struct Caveats {
     pub(crate) is_past: bool,
     /// It is a redaction whose sender lacked the power in current state when it came.
     pub(crate) is_powerless: bool,
+}
+
+/// Kept for an event whose state is a claim, or comes from one. That state does not say who may read it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Doubt {
+    /// The stricter of its own state's and ours.
+    pub(crate) visibility: Visibility,
+    /// It came after a descendant, so it may precede whatever is deeper than it.
+    pub(crate) is_history: bool,
+}
+
+/// Closes the messages up to `last` to all servers but those in `readers`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Seal {
+    pub(crate) last: EventNo,
+    pub(crate) readers: State,
 }
 
 impl ruma_state_res::Event for Node {

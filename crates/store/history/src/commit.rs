@@ -65,6 +65,14 @@ pub fn commit(
     let joined = moves.iter().filter(|change| change.gain(Membership::Join) > 0);
     let joiners = joined.map(|change| &*change.user).collect();
     let mut counter = Counter::new(txn, server_name, room, before.tally, joiners);
+    // Before the timeline, which takes the stored copy of an event that was only state so far.
+    for pruned in redacted {
+        if let Some(stored) = events::find(txn, room, &pruned.id) {
+            counter.withdraw(txn, &stored);
+            timeline::drop_relation(txn, room, &stored);
+            body.redacted.extend(events::redact(txn, room, stored, &pruned));
+        }
+    }
     let first_in_sync = timeline.iter().position(|shown| !shown.backfill);
     let placed = timeline.into_iter().enumerate().map(|(index, shown)| {
         if !shown.backfill {
@@ -77,14 +85,6 @@ pub fn commit(
     let placed = placed.collect();
     body.timeline = timeline::extend(txn, room, placed);
     body.totals.tally = counter.tally;
-
-    for pruned in redacted {
-        if let Some(stored) = events::find(txn, room, &pruned.id) {
-            counter.withdraw(txn, &stored);
-            timeline::drop_relation(txn, room, &stored);
-            body.redacted.extend(events::redact(txn, room, stored, &pruned));
-        }
-    }
     counter.save(txn, &mut body);
     let restated = state::note_redacted(txn, room, &mut body.deltas, &body.redacted);
     let restated: Vec<_> = restated.iter().filter_map(Move::of).collect();

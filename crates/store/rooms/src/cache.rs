@@ -4,7 +4,9 @@
 
 use std::{cell::RefCell, collections::HashMap, sync::Arc};
 
-use halyard_graph::{Caveats, EventNo, Head, Marks, Node, Page, SlotNo, Storage, Writes};
+use halyard_graph::{
+    Caveats, Doubt, EventNo, Head, Marks, Node, Page, Seal, SlotNo, Storage, Writes,
+};
 use halyard_history::HistoryMemo;
 use halyard_model::StateKey;
 use ruma::{EventId, ServerName};
@@ -113,6 +115,14 @@ impl Storage for CachedRows<'_> {
 
     fn caveats(&self, id: &EventId) -> Caveats {
         self.rows.caveats(id)
+    }
+
+    fn doubt(&self, id: &EventId) -> Option<Doubt> {
+        self.rows.doubt(id)
+    }
+
+    fn seal(&self) -> Option<Seal> {
+        self.rows.seal()
     }
 
     fn departure(&self, server: &ServerName) -> EventNo {

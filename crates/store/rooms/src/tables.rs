@@ -5,7 +5,9 @@
 
 use std::sync::Arc;
 
-use halyard_graph::{Caveats, EventNo, Head, Marks, Node, Page, SlotNo, Storage, Writes};
+use halyard_graph::{
+    Caveats, Doubt, EventNo, Head, Marks, Node, Page, Seal, SlotNo, Storage, Writes,
+};
 use halyard_model::{MEMBER, StateKey};
 use halyard_partition::{Rows, Table, Txn};
 use ruma::{
@@ -28,6 +30,8 @@ pub const TRANSACTIONS: Table<
 > = Table::new(70);
 const CAVEATS: Table<(OwnedRoomId, OwnedEventId), Caveats> = Table::new(75);
 const DEPARTURES: Table<(OwnedRoomId, OwnedServerName), EventNo> = Table::new(76).undoable();
+const DOUBTS: Table<(OwnedRoomId, OwnedEventId), Doubt> = Table::new(77).undoable();
+const SEALS: Table<(OwnedRoomId,), Seal> = Table::new(78).undoable();
 
 pub struct RoomRows<'a> {
     pub rows: &'a Rows,
@@ -53,6 +57,14 @@ impl Storage for RoomRows<'_> {
 
     fn caveats(&self, id: &EventId) -> Caveats {
         CAVEATS.get(self.rows, (self.room, id)).unwrap_or_default()
+    }
+
+    fn doubt(&self, id: &EventId) -> Option<Doubt> {
+        DOUBTS.get(self.rows, (self.room, id))
+    }
+
+    fn seal(&self) -> Option<Seal> {
+        SEALS.get(self.rows, (self.room,))
     }
 
     fn departure(&self, server: &ServerName) -> EventNo {
@@ -92,6 +104,8 @@ pub fn write(txn: &mut Txn, room: &RoomId, earlier: &Head, writes: &Writes) {
     writes.pages.iter().for_each(|(no, page)| PAGES.put(txn, (room, *no), page));
     writes.marks.iter().for_each(|(id, marks)| MARKS.put(txn, (room, id), marks));
     writes.caveats.iter().for_each(|(id, caveats)| CAVEATS.put(txn, (room, id), caveats));
+    writes.doubts.iter().for_each(|(id, doubt)| DOUBTS.put(txn, (room, id), doubt));
+    writes.seal.iter().for_each(|seal| SEALS.put(txn, (room,), seal));
     writes.departures.iter().for_each(|(server, last)| DEPARTURES.put(txn, (room, server), last));
     writes.slots.iter().for_each(|(key, slot)| SLOTS.put(txn, slot_key(room, key), slot));
 }

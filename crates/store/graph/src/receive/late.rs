@@ -2,19 +2,21 @@
 //!
 //! Having been fetched is no evidence of that: any server can make us fetch an honest event.
 
-use std::{cell::OnceCell, sync::Arc};
+use std::{cell::OnceCell, collections::HashSet, sync::Arc};
 
 use ruma::OwnedEventId;
 
 use crate::{
     EventNo, Graph, Marks, Node,
     batch::{Arrival, Batch},
+    change::Shown,
+    past::JoinedAt,
 };
 
 impl Graph<'_> {
     /// Finds the late arrivals. The outliers that came with our join have no marks, and are known by
     /// being in current state or less deep than that join.
-    pub(super) fn mark_late_arrivals(&mut self, batch: &Batch, joined_at: &OnceCell<u64>) {
+    pub(super) fn mark_late_arrivals(&mut self, batch: &Batch, joined_at: &OnceCell<JoinedAt>) {
         for Arrival { pdu, .. } in &batch.arrivals {
             let is_old = |outlier: Arc<Node>| {
                 self.is_current(&outlier) || self.precedes_our_join(&outlier, joined_at)
@@ -24,6 +26,22 @@ impl Graph<'_> {
             }
             if let Marks { late: true, precedes, .. } = self.marks(pdu.id()) {
                 self.mark_late(pdu.references().cloned().collect(), precedes, batch);
+            }
+        }
+    }
+
+    /// What was written before our join is no news, unless news that comes with it builds on it.
+    pub(super) fn keep_replays_from_sync(&mut self, joined_at: &OnceCell<JoinedAt>) {
+        let mut built_on = HashSet::new();
+        for index in (0..self.placed.len()).rev() {
+            let event = self.node(self.placed[index].event);
+            let is_live = self.placed[index].shown == Shown::Live;
+            let is_replay =
+                || self.is_past(&event) && self.was_written_before_our_join(&event, joined_at);
+            if built_on.contains(event.id()) || is_live && !is_replay() {
+                built_on.extend(event.pdu.references().cloned());
+            } else if is_live {
+                self.placed[index].shown = Shown::Late(None);
             }
         }
     }

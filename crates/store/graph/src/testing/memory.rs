@@ -7,7 +7,7 @@ use ruma::{EventId, OwnedEventId, OwnedRoomId, OwnedServerName, RoomVersionId, S
 
 use super::WholeState;
 use crate::{
-    Caveats, Change, EventNo, Graph, Head, Marks, Node, Page, Server, SlotNo, Storage,
+    Caveats, Change, Doubt, EventNo, Graph, Head, Marks, Node, Page, Seal, Server, SlotNo, Storage,
     storage::State,
 };
 
@@ -21,6 +21,8 @@ pub struct MemoryRoom {
     numbers: HashMap<OwnedEventId, EventNo>,
     marks: HashMap<OwnedEventId, Marks>,
     caveats: HashMap<OwnedEventId, Caveats>,
+    doubts: HashMap<OwnedEventId, Doubt>,
+    seal: Option<Seal>,
     departures: HashMap<OwnedServerName, EventNo>,
     slots: HashMap<StateKey, SlotNo>,
     /// How many events and pages have been read.
@@ -38,6 +40,8 @@ impl MemoryRoom {
             numbers: HashMap::new(),
             marks: HashMap::new(),
             caveats: HashMap::new(),
+            doubts: HashMap::new(),
+            seal: None,
             departures: HashMap::new(),
             slots: HashMap::new(),
             reads: Cell::new(0),
@@ -55,6 +59,8 @@ impl MemoryRoom {
         self.pages.extend(writes.pages);
         self.marks.extend(writes.marks);
         self.caveats.extend(writes.caveats);
+        self.doubts.extend(writes.doubts);
+        self.seal = writes.seal.or(self.seal);
         self.departures.extend(writes.departures);
         self.slots.extend(writes.slots);
         Ok((reply, change))
@@ -103,6 +109,14 @@ impl Storage for MemoryRoom {
 
     fn caveats(&self, id: &EventId) -> Caveats {
         self.caveats.get(id).cloned().unwrap_or_default()
+    }
+
+    fn doubt(&self, id: &EventId) -> Option<Doubt> {
+        self.doubts.get(id).copied()
+    }
+
+    fn seal(&self) -> Option<Seal> {
+        self.seal
     }
 
     fn departure(&self, server: &ServerName) -> EventNo {

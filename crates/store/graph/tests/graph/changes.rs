@@ -5,17 +5,21 @@ use std::collections::HashSet;
 
 use crate::{cases, receive, room_for};
 use halyard_graph::{
-    Change, StandardResolver,
+    Change, StandardResolver, Storage,
     testing::{ArbitraryResolver, History, LOCAL_USERS, MemoryRoom, WholeState},
 };
-use halyard_model::{Membership, StateKey, Visibility};
+use halyard_model::{Membership, StateKey, TimelineEvent, Visibility};
 use ruma::OwnedEventId;
+use serde_json::Value;
 
 struct Commit {
     change: Change,
     state_after: WholeState,
     /// Every event that has been delivered so far, in any role.
     held: HashSet<OwnedEventId>,
+    placed: HashSet<OwnedEventId>,
+    /// Those that have come with a state in place of their parents, except our join.
+    bridged: HashSet<OwnedEventId>,
 }
 
 fn for_each_run(check: impl Fn(u64, &History, &MemoryRoom, &[Commit])) {
@@ -25,19 +29,25 @@ fn for_each_run(check: impl Fn(u64, &History, &MemoryRoom, &[Commit])) {
             [room_for(&history, StandardResolver), room_for(&history, ArbitraryResolver)]
         {
             let (mut held, mut refused) = (HashSet::new(), HashSet::new());
-            let mut commits = Vec::new();
+            let (mut commits, mut bridged) = (Vec::new(), HashSet::new());
             for mut request in history.deliveries(seed, true) {
                 let (answer, _) = room.clone().turn(|graph| graph.receive(&request)).unwrap();
                 history.bridge_missing(&mut request, &answer, &refused);
                 let (rejected, change) = receive(&mut room, &request);
                 refused.extend(rejected.into_iter().map(|(id, _)| id));
+                if !commits.is_empty() {
+                    bridged.extend(request.state_before.into_iter().map(|(event, _)| event));
+                }
                 held.extend(
                     request.events.into_iter().chain(request.outliers).map(|event| event.id),
                 );
+                let placed = held.iter().filter(|id| room.state_before(id).is_some());
                 commits.push(Commit {
+                    placed: placed.cloned().collect(),
                     change,
                     state_after: room.current_state(),
                     held: held.clone(),
+                    bridged: bridged.clone(),
                 });
             }
             check(seed, &history, &room, &commits);
@@ -96,8 +106,37 @@ fn no_event_is_shown_twice_or_before_one_that_it_references() {
     });
 }
 
+/// The state that an event which rests on a claim is read by: for `key`, the latest value on the way
+/// to current state that is older than the event, unless its own value comes first.
+fn despite_claim(
+    (history, room, commit): (&History, &MemoryRoom, &Commit),
+    entry: &TimelineEvent,
+    key: &StateKey,
+) -> WholeState {
+    let field = |id: &OwnedEventId, name: &str| {
+        history.signed(id).pdu.parse::<Value>().unwrap()[name].clone()
+    };
+    let is_less =
+        |id: &OwnedEventId, name| field(id, name).as_u64() < field(&entry.event.id, name).as_u64();
+    let mut state = room.state_before(&entry.event.id).unwrap();
+    let mut value = commit.state_after.get(key).cloned();
+    while let Some(id) = value.filter(|id| state.get(key) != Some(id)) {
+        if is_less(&id, "origin_server_ts") && (!entry.backfill || is_less(&id, "depth")) {
+            state.insert(key.clone(), id);
+            break;
+        }
+        let cited: Vec<OwnedEventId> = serde_json::from_value(field(&id, "auth_events")).unwrap();
+        value = match key.is_member() {
+            true => cited.into_iter().find(|cited| field(cited, "state_key") == key.key),
+            false if commit.placed.contains(&id) => room.state_before(&id).unwrap().remove(key),
+            false => None,
+        };
+    }
+    state
+}
+
 #[test]
-fn audiences_follow_each_events_own_state() {
+fn audiences_follow_each_events_own_state_unless_it_is_claimed() {
     for_each_run(|seed, history, room, commits| {
         let visibility_key = StateKey::new("m.room.history_visibility", "");
         for (commit, entry) in commits
@@ -105,15 +144,37 @@ fn audiences_follow_each_events_own_state() {
             .flat_map(|commit| commit.change.timeline.iter().map(move |entry| (commit, entry)))
         {
             let before = room.state_before(&entry.event.id).unwrap();
-            let mut after = before.clone();
-            after.extend(entry.event.slot().map(|key| (key, entry.event.id.clone())));
-            let visibility = |state| -> Visibility {
+            let is_doubted = room.doubt(&entry.event.id).is_some();
+            let mut ancestors = HashSet::from([&entry.event.id]);
+            for event in history.events.iter().rev() {
+                if ancestors.contains(event) {
+                    ancestors.extend(history.parents(event));
+                }
+            }
+            assert!(
+                !is_doubted || commit.bridged.iter().any(|id| ancestors.contains(id)),
+                "seed {seed}"
+            );
+            let before_for = |key: &StateKey| match is_doubted {
+                true => despite_claim((history, room, commit), entry, key),
+                false => before.clone(),
+            };
+            let own =
+                WholeState::from_iter(entry.event.slot().map(|key| (key, entry.event.id.clone())));
+            let visibility_in = |state: &WholeState| -> Visibility {
                 history.field(state, &visibility_key, "history_visibility").unwrap_or_default()
             };
-            let visibility = visibility(&before).min(visibility(&after));
+            let mut visibility =
+                visibility_in(&before).max(visibility_in(&before_for(&visibility_key)));
+            if own.contains_key(&visibility_key) {
+                visibility = visibility.min(visibility_in(&own));
+            }
             for (user, joined_later) in
                 LOCAL_USERS.into_iter().flat_map(|user| [(user, false), (user, true)])
             {
+                let before = before_for(&StateKey::member(user));
+                let mut after = before.clone();
+                after.extend(own.clone());
                 let membership =
                     |state| history.field(state, &StateKey::member(user), "membership");
                 let after_commit = membership(&commit.state_after);

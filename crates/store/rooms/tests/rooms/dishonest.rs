@@ -31,7 +31,7 @@ impl Scene {
     }
 
     /// Pushes `event` with the claim that the state before it was that before `like`.
-    fn claiming(&self, event: &OwnedEventId, like: &OwnedEventId) -> ReceiveEvents {
+    pub fn claiming(&self, event: &OwnedEventId, like: &OwnedEventId) -> ReceiveEvents {
         let mut request = self.history.push(&[event]);
         self.history.bridge_gap(&mut request, like);
         request.state_before[0].0 = event.clone();
@@ -51,7 +51,7 @@ impl Scene {
         self.receive(request);
     }
 
-    fn is_redacted(&self, event: &OwnedEventId) -> bool {
+    pub fn is_redacted(&self, event: &OwnedEventId) -> bool {
         let query = ReadEvent { room: self.history.room.clone(), event: event.clone() };
         self.partition.read(query).unwrap().unwrap().event.event.content.as_str() == "{}"
     }
@@ -65,7 +65,7 @@ impl Scene {
     }
 
     /// Ann joined while the room was public, and it no longer is. Returns an older message.
-    fn closed_since_we_joined(version: RoomVersionId) -> (Self, OwnedEventId) {
+    pub fn closed_since_we_joined(version: RoomVersionId) -> (Self, OwnedEventId) {
         let mut scene = Scene::outside(version);
         let old = scene.history.append(message(BOB, "before Ann came"));
         scene.history.append(message(BOB, "still before"));

@@ -1,0 +1,87 @@
+//! Keeps a claimed state from deciding who may read the events that rest on it.
+//!
+//! Honest servers build on a liar's events, so a false state is inherited. For such an event, what
+//! our own current state held at the event's timestamp counts instead. Only its author chooses that
+//! timestamp, so a liar can misplace none but its own events.
+
+use std::sync::Arc;
+
+use halyard_model::Membership;
+use ruma::EventId;
+
+use crate::{
+    Graph, Node, SlotNo,
+    change::{Placement, Shown},
+    graph::HISTORY_VISIBILITY,
+    storage::{Doubt, State},
+};
+
+/// How many values of one key are looked back through. A false state can also make them a cycle.
+const MAX_CHANGES_SEARCHED: usize = 64;
+
+impl Graph<'_> {
+    /// Records which of this turn's events rest on a claim. Descent from one ends at our own
+    /// events, and once a single tip is left, since the state is then ours.
+    pub(crate) fn note_doubts(&mut self) {
+        let ours = [self.head.current, self.current_at_start];
+        for index in 0..self.placed.len() {
+            let Placement { event, shown, gap, .. } = self.placed[index];
+            let event = self.node(event);
+            let Some(before) = event.states.map(|states| states.before) else { continue };
+            let inherits = || {
+                let is_ours = self.head.tips.len() == 1 && ours.contains(&before)
+                    || self.is_local(&event.pdu.fields.sender);
+                !is_ours && event.pdu.fields.prev_events.iter().any(|id| self.doubt(id).is_some())
+            };
+            if gap && self.caveats(event.id()).is_on_claim || inherits() {
+                let is_history = matches!(shown, Shown::InGap | Shown::Late(_));
+                let setting = self.held_at(&event, is_history, before, HISTORY_VISIBILITY);
+                let visibility = self.visibility(before).max(Self::visibility_set_by(setting));
+                self.doubts.insert(event.id().clone(), Doubt { visibility, is_history });
+            }
+        }
+    }
+
+    pub(crate) fn doubt(&self, id: &EventId) -> Option<Doubt> {
+        self.doubts.get(id).copied().or_else(|| self.storage.doubt(id))
+    }
+
+    /// The membership that decides whether a user may read `event`, whose own state is `state`.
+    pub(crate) fn membership_for(
+        &self,
+        event: &Node,
+        doubt: Option<Doubt>,
+        state: State,
+        slot: SlotNo,
+    ) -> Option<Membership> {
+        match doubt {
+            Some(doubt) => self.held_at(event, doubt.is_history, state, slot)?.pdu.membership,
+            None => self.membership_at(state, slot),
+        }
+    }
+
+    /// Goes back from a key's current value to the first that is older than `event`. The claimed
+    /// value stands if it is met on the way, which allows for clocks, or if none is older.
+    fn held_at(
+        &self,
+        event: &Node,
+        is_history: bool,
+        claimed: State,
+        slot: SlotNo,
+    ) -> Option<Arc<Node>> {
+        let claimed = self.forest.get(claimed, slot);
+        let is_older = |held: &Node| {
+            let (held, event) = (&held.pdu.fields, &event.pdu.fields);
+            held.origin_server_ts < event.origin_server_ts
+                && (!is_history || held.depth < event.depth)
+        };
+        let replaced = |later: &Arc<Node>| match slot {
+            HISTORY_VISIBILITY => self.at_slot(later.states?.before, slot),
+            _ => self.replaced_membership(later),
+        };
+        std::iter::successors(self.at_slot(self.head.current, slot), replaced)
+            .take(MAX_CHANGES_SEARCHED)
+            .find(|held| held.no == claimed || is_older(held))
+            .or_else(|| self.node_if(claimed))
+    }
+}

@@ -1,0 +1,80 @@
+//! Keeps what we already hold from servers that got in on another's word.
+//!
+//! A rejoin or a claim can bring a way into the room that our own state would have refused, such as
+//! an invite that a banned user backdated. Whoever comes in by it can invite others, so the messages
+//! held until then are sealed against every server that was not in the room.
+
+use std::collections::BTreeMap;
+
+use halyard_model::Membership;
+
+use crate::{
+    EventNo, Graph, Node,
+    graph::{JOIN_RULES, POWER_LEVELS},
+    storage::{Seal, State},
+};
+
+impl Graph<'_> {
+    /// The seal that this turn's change of current state calls for, if any.
+    pub(crate) fn new_seal(&mut self) -> Option<Seal> {
+        let known = self.current_at_start;
+        if known == self.head.current || known == State::EMPTY {
+            return None;
+        }
+        let changes = self.forest.diff(known, self.head.current).into_iter();
+        let on_word = changes.filter_map(|slot| {
+            // Only a rejoin or a claim puts an outlier into a state.
+            let new =
+                self.node_if(slot.new).filter(|it| self.has_rejoined || it.states.is_none())?;
+            opens_room(self.node_if(slot.old).as_deref(), &new).then_some(new.no)
+        });
+        if self.would_have_admitted(&Vec::from_iter(on_word)) {
+            return None;
+        }
+        // Whoever an earlier seal shut out stays out.
+        let earlier = self.storage.seal().map_or(known, |seal| seal.readers);
+        let changed = self.forest.diff(earlier, known).into_iter().map(|slot| slot.key);
+        let gone =
+            changed.filter(|slot| self.membership_at(known, *slot) != Some(Membership::Join));
+        let gone = Vec::from_iter(gone.map(|slot| (slot, 0)));
+        Some(Seal { last: self.last_event_at_start, readers: self.forest.with(earlier, gone) })
+    }
+
+    /// Whether the state before this turn leads to these events, if it takes them and their auth
+    /// events one by one. An event that is less deep than its key's value would be a step back.
+    fn would_have_admitted(&mut self, events: &[EventNo]) -> bool {
+        let mut state = self.current_at_start;
+        let (mut steps, mut pending) = (BTreeMap::new(), events.to_vec());
+        while let Some(event) = pending.pop() {
+            let event = self.node(event);
+            let (Some(slot), depth) = (event.slot, event.pdu.fields.depth) else { continue };
+            let held = self.at_slot(state, slot);
+            if held.is_none_or(|held| held.no != event.no && held.pdu.fields.depth <= depth)
+                && steps.insert((depth, event.no), slot).is_none()
+            {
+                pending.extend(&event.auth);
+            }
+        }
+        for ((_, event), slot) in steps {
+            if self.check_against(&self.node(event), state).is_ok() {
+                state = self.forest.with(state, [(slot, event)]);
+            }
+        }
+        events
+            .iter()
+            .all(|no| self.node(*no).slot.is_some_and(|slot| self.forest.get(state, slot) == *no))
+    }
+}
+
+/// Whether a change of state can let anyone in.
+fn opens_room(old: Option<&Node>, new: &Node) -> bool {
+    let was_ban = old.is_some_and(|old| old.pdu.membership == Some(Membership::Ban));
+    match new.pdu.membership {
+        Some(Membership::Join | Membership::Invite) => true,
+        Some(membership) => was_ban && membership != Membership::Ban,
+        None => {
+            matches!(new.slot, Some(JOIN_RULES | POWER_LEVELS))
+                || *new.pdu.fields.kind == ruma::events::TimelineEventType::RoomThirdPartyInvite
+        }
+    }
+}
