@@ -31,8 +31,9 @@ now plays only for members and knockers.
 | With the first rules for claims, and findings 1 to 5 mostly fixed; before `Lure` | 360 | 30 | 10 |
 | With findings 1 to 6 fixed, in one process | 576 | 20 | 6 |
 | The same, on a cluster | 24 | 20 | 0 |
+| With findings 7 and 8 fixed too, in one process: seeds 100 to 219 and 300 to 395 | 216 | 20 | 0 |
 
-The six are finding 7. Each passes when its room's history visibility is changed to `shared`. None has a wrong state or a
+The six are finding 7, and seed 150 is one of them. Each passes when its room's history visibility is changed to `shared`. None has a wrong state or a
 leaked secret.
 
 ## The review
