@@ -6,12 +6,16 @@
 
 use std::{
     collections::VecDeque,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, SystemTime},
 };
 
 use parking_lot::Mutex;
 use tokio::{
+    runtime::Handle,
     sync::Notify,
     time::{Instant, sleep_until},
 };
@@ -34,14 +38,19 @@ pub fn next_multiple(period: Duration) -> Instant {
 pub struct Pulse {
     ticked: Notify,
     lateness: Mutex<Lateness>,
+    is_busy: AtomicBool,
 }
 
 impl Pulse {
     pub async fn run(self: Arc<Self>) {
+        let (mut worked, mut load) = (work_so_far(), Duration::ZERO);
         loop {
             let due = next_multiple(TICK);
             sleep_until(due).await;
             self.lateness.lock().note(due.elapsed());
+            let before = std::mem::replace(&mut worked, work_so_far());
+            load = (3 * load + worked.saturating_sub(before)) / 4;
+            self.is_busy.store(load > TICK / 2, Relaxed);
             self.ticked.notify_waiters();
         }
     }
@@ -53,10 +62,23 @@ impl Pulse {
         }
     }
 
+    /// Whether the node's threads have lately worked for most of the time.
+    pub fn is_busy(&self) -> bool {
+        self.is_busy.load(Relaxed)
+    }
+
     /// How late this node's work usually was, in its worst recent spell.
     pub fn limp(&self) -> Duration {
         self.lateness.lock().worst()
     }
+}
+
+/// For an average thread of the runtime.
+fn work_so_far() -> Duration {
+    let runtime = Handle::current().metrics();
+    let threads = 0..runtime.num_workers();
+    threads.clone().map(|it| runtime.worker_total_busy_duration(it)).sum::<Duration>()
+        / threads.end as u32
 }
 
 #[derive(Default)]
