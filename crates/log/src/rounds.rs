@@ -5,7 +5,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream::FuturesOrdered};
+use futures::{
+    StreamExt,
+    stream::{FuturesOrdered, FuturesUnordered},
+};
 use halyard_cluster::{Exchange, TO_QUORUM};
 use halyard_exchange::{Answer, Down, Duty, Mark, Source, SourceKind, Up};
 use halyard_protocol::Declined;
@@ -51,7 +54,7 @@ async fn answer_in_order(
     mut asks: mpsc::UnboundedReceiver<Option<Up>>,
     line: Line<Down>,
 ) {
-    let mut rounds = FuturesOrdered::new();
+    let (mut rounds, mut fences) = (FuturesOrdered::new(), FuturesUnordered::new());
     loop {
         tokio::select! {
             biased;
@@ -59,12 +62,24 @@ async fn answer_in_order(
                 let Some(answer) = answer else { return };
                 _ = line.say(Down::from(answer));
             }
+            Some(ahead) = fences.next() => {
+                let Some(ahead) = ahead else { continue };
+                _ = line.say(ahead);
+            }
             ask = asks.recv() => {
                 let Some(Some(ask)) = ask else { return };
+                if ask.has_fences && !(ask.records.is_empty() && rounds.is_empty()) {
+                    fences.push(fence_ahead(leader.clone(), ask.number));
+                }
                 rounds.push_back(round(&leader, ask));
             }
         }
     }
+}
+
+/// A fence needs a round trip, but none of the syncs that entries wait for.
+async fn fence_ahead(leader: Arc<Leader>, number: u64) -> Option<Down> {
+    Some(Down::ahead(number, Mark::from(&*leader.fence().await.ok()?)))
 }
 
 fn round(leader: &Arc<Leader>, ask: Up) -> impl Future<Output = Option<Answer>> + use<> {

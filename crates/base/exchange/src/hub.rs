@@ -155,6 +155,9 @@ impl Hub {
         if let Some(stretch) = down.feed {
             tail.take(stretch, now);
         }
+        if let Some((number, mark)) = down.ahead {
+            self.readers.values_mut().for_each(|reader| reader.share_ahead(number, mark));
+        }
         for answer in down.answers {
             let Some(ask) = self.uplink.answered(answer.number) else { continue };
             if let Some(mark) = answer.mark {
@@ -257,7 +260,9 @@ impl Hub {
         wants.retain(|_| source.kind == SourceKind::Node);
         let (number, records, received_bytes) =
             (ask.number, ask.records.clone(), self.line.received_bytes);
-        let up = Up { number, records, parcels, reads_feed, follow, wants, received_bytes };
+        let has_fences = ask.has_fences;
+        let up =
+            Up { number, records, has_fences, parcels, reads_feed, follow, wants, received_bytes };
         self.actions.push(Action::Up(*line, up));
     }
 

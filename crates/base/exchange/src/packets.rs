@@ -43,6 +43,8 @@ pub struct Up {
     pub number: u64,
     /// To be ordered. One that is not its partition's next commit is left out.
     pub records: Vec<Record>,
+    /// Some of its callers need only a mark, which the quorum may [send ahead](Down::ahead).
+    pub has_fences: bool,
     pub(crate) parcels: Vec<Parcel>,
     /// The answer is of use only from a source whose feed has reached it.
     pub(crate) reads_feed: bool,
@@ -67,10 +69,18 @@ pub struct Down {
     pub(crate) parcels: Vec<Parcel>,
     /// In the order of their asks.
     pub(crate) answers: Vec<Answer>,
+    /// The mark for an ask whose answer is still to come.
+    pub(crate) ahead: Option<(u64, Mark)>,
     /// The weight of all the feed and parcels on this line so far.
     pub(crate) sent_bytes: usize,
     /// From a node of the log that does not lead: the leader's address.
     pub(crate) leader: Option<String>,
+}
+
+impl Down {
+    pub fn ahead(number: u64, mark: Mark) -> Self {
+        Self { ahead: Some((number, mark)), ..Self::default() }
+    }
 }
 
 impl From<Answer> for Down {

@@ -6,7 +6,7 @@ use halyard_model::{CommitRecord, Hint, PartitionId, Record};
 use rustc_hash::FxHashSet;
 
 use crate::{
-    packets::{Answer, Down, Follow, Mark, Run, Stretch, Up, named_in},
+    packets::{Answer, Down, Follow, Mark, Partitions, Run, Stretch, Up, named_in},
     parcels::{Cargo, Parcels},
     tail::Tail,
 };
@@ -32,6 +32,7 @@ struct Passed {
     number: u64,
     part_of: u64,
     named: BTreeSet<PartitionId>,
+    is_fence: bool,
     is_following: bool,
     answer: Option<Answer>,
 }
@@ -48,6 +49,7 @@ impl Reader {
             (up.number, named_in(&up.records), self.follow.is_some());
         self.asks.push_back(Passed {
             number,
+            is_fence: up.records.is_empty(),
             part_of: pass_up(up)?,
             named,
             is_following,
@@ -66,6 +68,14 @@ impl Reader {
         }
     }
 
+    /// Answers the asks that need nothing but the mark of one of this node's.
+    pub fn share_ahead(&mut self, number: u64, mark: Mark) {
+        for ask in self.asks.iter_mut().filter(|ask| ask.part_of == number && ask.is_fence) {
+            let partitions = Ok(Partitions::new());
+            ask.answer = Some(Answer { number: ask.number, mark: Some(mark), partitions });
+        }
+    }
+
     pub fn next_packet(&mut self, tail: &Tail, parcels: &Parcels) -> Option<Down> {
         let answers = self.take_answers(tail);
         let (feed, mut cargo) = (self.next_stretch(tail), Cargo::default());
@@ -80,7 +90,7 @@ impl Reader {
             parcels,
             answers,
             sent_bytes,
-            leader: None,
+            ..Down::default()
         })
     }
 
@@ -126,4 +136,30 @@ fn commits(runs: &[Run]) -> impl Iterator<Item = &CommitRecord> {
         Record::Commit(commit) => Some(commit),
         _ => None,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{num::NonZeroU32, time::Instant};
+
+    use super::*;
+
+    #[test]
+    fn a_mark_sent_ahead_answers_only_fences_and_keeps_their_order() {
+        let (mut reader, tail) = (Reader::default(), Tail::new(Instant::now()));
+        let with_record = vec![Record::Reign(NonZeroU32::MIN)];
+        for (number, records) in [(1, Vec::new()), (2, with_record), (3, Vec::new())] {
+            reader.receive(Up { number, records, ..Up::default() }, |_| Some(7));
+        }
+        let answered = |reader: &mut Reader| {
+            Vec::from_iter(reader.take_answers(&tail).iter().map(|answer| answer.number))
+        };
+        let mark = Mark::from(&*tail.frontier);
+        reader.share_ahead(6, mark);
+        assert!(answered(&mut reader).is_empty(), "that round began before the asks came");
+        reader.share_ahead(7, mark);
+        assert_eq!(answered(&mut reader), [1]);
+        reader.share_in(&Answer { number: 7, mark: Some(mark), partitions: Ok(Partitions::new()) });
+        assert_eq!(answered(&mut reader), [2, 3]);
+    }
 }

@@ -27,6 +27,8 @@ pub struct Ask {
     pub records: Vec<Record>,
     /// When its first caller came.
     pub began: Instant,
+    /// One of its callers brought no records.
+    pub has_fences: bool,
     callers: usize,
     bytes: usize,
 }
@@ -63,8 +65,10 @@ impl Uplink {
         }
         let ask = self.gathering.get_or_insert_with(|| {
             self.last_number += 1;
-            Ask { number: self.last_number, records: Vec::new(), began: now, callers: 0, bytes: 0 }
+            let (number, records) = (self.last_number, Vec::new());
+            Ask { number, records, began: now, has_fences: false, callers: 0, bytes: 0 }
         });
+        ask.has_fences |= records.is_empty();
         ask.records.extend(records);
         (ask.callers, ask.bytes) = (ask.callers + 1, ask.bytes + bytes);
         self.held_bytes += bytes;
