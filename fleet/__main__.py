@@ -29,6 +29,14 @@ def parse() -> argparse.Namespace:
         metavar="LOADxSECONDS,...",
         help="play only these loads, such as 0.5x30,1x120, with no faults and no large changes",
     )
+    planning.add_argument(
+        "--slow",
+        type=prepare.slowing,
+        action="append",
+        default=[],
+        metavar="ROLE:SHARE@SECONDS",
+        help="from then on these machines share each core with a busy loop, such as sync:0.1@60",
+    )
 
     command = commands.add_parser("run", parents=[planning], help="do it all, over ssh")
     command.add_argument("--remote", default="halyard-fleet", help="the folder on each host")

@@ -7,6 +7,7 @@ from collections import Counter
 from dataclasses import asdict, dataclass
 from enum import IntEnum
 from pathlib import Path
+from typing import Any
 
 SIMULATOR = "sim"
 NODE_ROLES = ("log", "store", "relay", "sync")
@@ -54,6 +55,7 @@ class Layout:
     machines: list[Machine]
     first_port: int
     scale: float
+    slowings: list[dict[str, Any]]  # Like faults, with `slow` for `kill`.
     world: str  # Differs whenever the accounts, the rooms or the machines that keep them do.
     admin_password: str
 

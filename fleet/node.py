@@ -3,6 +3,7 @@
 import math
 import os
 import subprocess
+import sys
 import threading
 import time
 import urllib.request
@@ -17,6 +18,8 @@ from meeting import say
 DOWN_S = 5
 ALL_DOWN_S = 1
 STOP_WAIT_S = 20
+# Ends with its parent, however that ends.
+BUSY_LOOP = "import os\nparent = os.getppid()\nwhile os.getppid() == parent: sum(range(10_000))"
 
 
 class Node:
@@ -25,6 +28,7 @@ class Node:
         self.crashes = 0
         self._layout, self._machine, self._command = layout, machine, command
         self._process: subprocess.Popen[bytes] | None = None
+        self._rivals: list[subprocess.Popen[bytes]] = []
         self._lock = threading.RLock()
         self.log.write_bytes(b"")
 
@@ -60,6 +64,11 @@ class Node:
                 process.kill()
                 process.wait()
 
+    def stop_rivals(self) -> None:
+        for rival in self._rivals:
+            rival.kill()
+            rival.wait()
+
     def get(self, path: str) -> str | None:
         url = f"http://{self._layout.address(self._machine.host, Port.ADMIN)}{path}"
         directly = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -71,8 +80,12 @@ class Node:
 
     def suffer(self, fault: dict[str, Any]) -> bool:
         """Plays the fault, if it is for this node."""
-        if not self._is_victim(fault["kill"], fault.get("share", 0)):
+        if not self._is_victim(fault.get("kill") or fault["slow"], fault.get("share", 0)):
             return False
+        if "slow" in fault:
+            loop = [sys.executable, "-c", BUSY_LOOP]
+            self._rivals += [subprocess.Popen(loop) for _ in os.sched_getaffinity(0)]
+            return True
         say(f"Killing the node at {fault['at_s']} s")
         self.stop(wait_s=0)
         time.sleep(ALL_DOWN_S if fault["kill"] == "all" else DOWN_S)

@@ -160,7 +160,9 @@ class NodePart(Part):
         super().__init__(layout, machine, args)
         command = [self.halyard, "node", "--config", self.folder / "nodes" / f"{machine.name}.toml"]
         self.node = Node(layout, machine, command, self.data)
-        self.faults = sorted(self.workload.get("faults", []), key=lambda fault: fault["at_s"])
+        self.faults = sorted(
+            [*self.workload.get("faults", []), *layout.slowings], key=lambda fault: fault["at_s"]
+        )
 
     def pid(self) -> int | None:
         return self.node.pid
@@ -175,8 +177,9 @@ class NodePart(Part):
         start = self.meeting.start
         if self.faults and start and time.monotonic() >= start + self.faults[0]["at_s"]:
             fault, at_s = self.faults.pop(0), time.monotonic() - start
-            if self.node.suffer(fault) and fault["kill"] != "all":
-                self.notes.append(f"{self.machine.name} was killed at {at_s:.1f} s")
+            if self.node.suffer(fault) and fault.get("kill") != "all":
+                what = "killed" if "kill" in fault else "slowed"
+                self.notes.append(f"{self.machine.name} was {what} at {at_s:.1f} s")
 
     def start_empty(self) -> None:
         self.node.start()
@@ -200,6 +203,7 @@ class NodePart(Part):
         if self.meeting.own.stage < Stage.PLAYED or self.meeting.all.stage < Stage.PLAYED:
             time.sleep(3)  # The slices are stopped first, so that they blame nothing on this.
         self.node.stop(wait_s=0)
+        self.node.stop_rivals()
         if self.node.crashes:
             self.notes.append(f"{self.machine.name} ENDED BY ITSELF {self.node.crashes} times")
         log = self.node.log.read_bytes()

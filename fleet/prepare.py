@@ -13,7 +13,7 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
-from layout import SERVER_NAME, SIMULATOR, FleetError, Layout, Machine, Port, read_hosts
+from layout import NODE_ROLES, SERVER_NAME, SIMULATOR, FleetError, Layout, Machine, Port, read_hosts
 
 Table = dict[str, Any]
 
@@ -40,8 +40,15 @@ def steps(text: str) -> list[tuple[float, float]]:
     return [(float(step[1]), float(step[2])) for step in found if step]
 
 
+def slowing(text: str) -> Table:
+    found = re.fullmatch(rf"({'|'.join(NODE_ROLES)}):(1|0|0?\.\d+)@(\d+)", text)
+    if not found:
+        raise ArgumentTypeError("expected a role, a share and a time, such as sync:0.1@60")
+    return {"slow": found[1], "share": float(found[2]), "at_s": int(found[3])}
+
+
 def prepare(args: Namespace) -> int:
-    layout = Layout(read_hosts(args.hosts), args.first_port, args.scale, "", "")
+    layout = Layout(read_hosts(args.hosts), args.first_port, args.scale, args.slow, "", "")
     try:
         workload = tomllib.loads(args.workload.read_text())
     except tomllib.TOMLDecodeError as error:

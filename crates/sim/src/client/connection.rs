@@ -1,7 +1,7 @@
 //! One device's own HTTP/1.1 connection, driven by the device's own task.
 //!
-//! A poll costs two system calls and one allocation, and a parked one holds no buffer. `hyper`'s
-//! channels and buffers, cold at each turn, were a third of the simulator's own work.
+//! A poll costs two system calls and one allocation, and a parked one holds no buffer. `hyper` costs
+//! more, because its channels and buffers are cold at each turn.
 
 use std::{
     cell::RefCell,
