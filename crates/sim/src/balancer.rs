@@ -83,6 +83,8 @@ impl MapFollower {
             nameless.map(async |address| Some((address.clone(), self.ask(address).await.ok()?.0)));
         self.names.extend(futures::future::join_all(names).await.into_iter().flatten());
         match self.ask(&addresses[self.asked % addresses.len()]).await {
+            // The cluster has just started, and has dealt nothing yet.
+            Ok((_, lines)) if lines.is_empty() => 0,
             Ok((_, lines)) => self.homeserver.balancer.write().adopt(&lines, &self.names),
             Err(_) => {
                 self.asked += 1;

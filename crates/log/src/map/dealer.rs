@@ -84,11 +84,16 @@ impl Dealer {
             Hand { name: name.clone(), had: shards.len(), shards, busy, per_shard: 0.0 }
         };
         let mut hands: Vec<_> = workers.map(|(name, _)| hand(name)).collect();
-        hands.retain(|hand| hand.busy.is_some() || hand.had > 0);
         if hands.iter().all(|hand| hand.busy.is_none()) {
             return;
+        } else if self.map.holdings.is_empty() {
+            // Whoever is up first, so that after a restart of everything most shards stay put.
+            let turns = (0..hands.len()).cycle().zip(0..Shard::COUNT);
+            turns.for_each(|(hand, shard)| hands[hand].shards.push(Shard(shard)));
+        } else {
+            hands.retain(|hand| hand.busy.is_some() || hand.had > 0);
+            Round::new(&mut hands).play(&self.loading);
         }
-        Round::new(&mut hands).play(&self.loading);
         let takers = hands.iter().filter(|hand| hand.shards.len() > hand.had);
         self.loading = takers.map(|hand| hand.name.clone()).collect();
         let holdings = hands.into_iter().map(|hand| (hand.name, hand.shards)).collect();

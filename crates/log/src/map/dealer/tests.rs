@@ -125,6 +125,15 @@ fn only_the_shards_of_a_lost_or_drained_worker_move_and_a_new_one_is_filled() {
 }
 
 #[test]
+fn the_first_deal_does_not_depend_on_who_is_up_first() {
+    let model = Model::new(5, 0.2);
+    let mut dealer = Dealer::default();
+    dealer.hear("3", 1.0);
+    dealer.tick(ROUND, &model.nodes, |_| false);
+    assert_eq!(dealer.map, model.dealer.map);
+}
+
+#[test]
 fn a_silent_worker_keeps_its_shards_and_a_new_leader_carries_on_from_a_workers_copy() {
     let model = Model::new(2, 0.2);
     let mut dealer = Dealer::default();

@@ -24,6 +24,8 @@ pub type Typing = Option<At<Arc<[Typist]>>>;
 pub struct Typists {
     /// Searched whole for overdue typists, so they are held in the map's own memory.
     active: HashMap<OwnedRoomId, At<Few<Typist>>>,
+    /// Until then a device may show a typist whose notice came before this list was started.
+    whole_from: Instant,
 }
 
 #[derive(Clone)]
@@ -37,7 +39,7 @@ pub struct Typist {
 
 impl Typists {
     pub fn new() -> Self {
-        Self { active: HashMap::new() }
+        Self { active: HashMap::new(), whole_from: Instant::now() + LONGEST_TIMEOUT + PATIENCE }
     }
 
     pub fn of(&self, room: &RoomId) -> Typing {
@@ -76,10 +78,11 @@ impl Typists {
 
     fn stop(&mut self, room: &OwnedRoomId, user: &OwnedUserId, position: Position) -> bool {
         let Some(list) = self.active.get_mut(room) else { return false };
-        let Some(place) = list.value.iter().position(|typist| typist.user == *user) else {
-            return false;
-        };
-        list.value.remove(place);
+        match list.value.iter().position(|typist| typist.user == *user) {
+            Some(place) => drop(list.value.remove(place)),
+            None if Instant::now() < self.whole_from => {}
+            None => return false,
+        }
         list.position = position;
         if list.value.is_empty() {
             self.active.remove(room);
@@ -125,6 +128,19 @@ mod tests {
     use ruma::{owned_room_id, owned_user_id};
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn the_end_of_a_notice_from_before_the_start_is_a_change() {
+        let notice = |user, timeout_ms| TypingRecord::new(owned_room_id!("!r:a"), user, timeout_ms);
+        let bob_stops = notice(owned_user_id!("@bob:a"), 0);
+        let mut typists = Typists::new();
+        typists.take_in(&notice(owned_user_id!("@ann:a"), 1000), Position(1), Instant::now());
+        assert!(typists.take_in(&bob_stops, Position(2), Instant::now()));
+        assert_eq!(typists.of(&bob_stops.room).unwrap().position, Position(2));
+
+        tokio::time::advance(LONGEST_TIMEOUT + PATIENCE).await;
+        assert!(!typists.take_in(&bob_stops, Position(3), Instant::now()));
+    }
 
     #[tokio::test(start_paused = true)]
     async fn of_many_workers_few_end_typing_that_none_follows_and_all_alike() {
