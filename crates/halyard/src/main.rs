@@ -57,17 +57,17 @@ enum ClusterCommand {
     },
 }
 
-#[tokio::main]
-async fn main() -> ExitCode {
-    run(Cli::parse()).await.unwrap_or_else(|error| {
+fn main() -> ExitCode {
+    let cli = Cli::parse();
+    process::make_room_for_files().and_then(|()| run(cli)).unwrap_or_else(|error| {
         eprintln!("error: {}", secrets::hidden(&format!("{error:#}")));
         ExitCode::FAILURE
     })
 }
 
+#[tokio::main]
 async fn run(cli: Cli) -> Result<ExitCode> {
     process::start_logging(cli.log_format)?;
-    process::raise_open_file_limit()?;
     if !matches!(cli.command, Command::Sim(_)) {
         process::keep_new_files_private();
     }

@@ -3,15 +3,22 @@
 use std::io::IsTerminal;
 
 use anyhow::Result;
-use nix::sys::{
-    resource::{Resource, getrlimit, setrlimit},
-    stat::{Mode, umask},
+use nix::{
+    fcntl::{FcntlArg, fcntl},
+    sys::{
+        resource::{Resource, getrlimit, setrlimit},
+        stat::{Mode, umask},
+    },
+    unistd::close,
 };
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
 /// The libraries are silenced because they log every election, and whole events with content.
 const DEFAULT_LOG_FILTER: &str = "warn,halyard=info,openraft=off,ruma_state_res=off";
+
+/// Each takes eight bytes of the kernel's.
+const FILES_FORESEEN: u64 = 1 << 17;
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum LogFormat {
@@ -31,9 +38,16 @@ pub fn start_logging(format: LogFormat) -> Result<()> {
 }
 
 /// Each parked poll holds a socket, and the usual soft limit is 1,024.
-pub fn raise_open_file_limit() -> Result<()> {
+///
+/// Call it before any thread starts. From then on, each doubling of Linux's table of open files
+/// stops the thread that opens one for tens of milliseconds.
+pub fn make_room_for_files() -> Result<()> {
     let (_, hard) = getrlimit(Resource::RLIMIT_NOFILE)?;
-    Ok(setrlimit(Resource::RLIMIT_NOFILE, hard, hard)?)
+    setrlimit(Resource::RLIMIT_NOFILE, hard, hard)?;
+    let highest = hard.min(FILES_FORESEEN) as i32 - 1;
+    // If this fails, the table grows when it must.
+    _ = fcntl(std::io::stderr(), FcntlArg::F_DUPFD_CLOEXEC(highest)).and_then(close);
+    Ok(())
 }
 
 /// The data holds messages and password hashes, in files that libraries create.

@@ -15,10 +15,9 @@ pub fn routes() -> Routes {
 
 pub fn health(ctx: Ctx) -> Router {
     let check = move || async move {
-        if ctx.worker.is_serving() {
-            (StatusCode::OK, "ok\n")
-        } else {
-            (StatusCode::SERVICE_UNAVAILABLE, "out of touch with the log\n")
+        match ctx.worker.hindrance() {
+            None => (StatusCode::OK, "ok\n".to_owned()),
+            Some(cause) => (StatusCode::SERVICE_UNAVAILABLE, format!("{cause}\n")),
         }
     };
     Router::new().route("/health", get(check))

@@ -4,7 +4,10 @@
 //! Such blocks can be spliced into one gzip stream, where concatenated gzip members would be
 //! truncated or refused by common clients.
 
-use std::io::Write;
+use std::{
+    io::Write,
+    sync::{Arc, OnceLock},
+};
 
 use bytes::Bytes;
 use crc32fast::Hasher;
@@ -28,29 +31,32 @@ pub struct Body {
     pub gzip: bool,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub(crate) struct Block {
-    text: Bytes,
-    deflated: Bytes,
-    crc: u32,
+    pub text: Bytes,
+    /// With the text's checksum.
+    deflated: OnceLock<(Bytes, u32)>,
 }
 
 impl Block {
-    pub fn shared(text: Vec<u8>) -> Self {
-        let deflated = deflate(&text, Compression::new(4));
-        Self { crc: crc32fast::hash(&text), deflated, text: text.into_boxed_slice().into() }
+    /// It is deflated when a response first needs that.
+    pub fn shared(text: Bytes) -> Arc<Self> {
+        Arc::new(Self { text, deflated: OnceLock::new() })
     }
 
-    fn own(text: Vec<u8>) -> Self {
-        let deflated = match text.len() {
-            WORTH_DEFLATING.. => deflate(&text, Compression::fast()),
-            length => {
-                let length = length as u16;
-                [&[0][..], &length.to_le_bytes(), &(!length).to_le_bytes(), &text].concat().into()
-            }
-        };
-        Self { crc: crc32fast::hash(&text), deflated, text: text.into() }
+    pub fn deflated(&self) -> &(Bytes, u32) {
+        self.deflated
+            .get_or_init(|| (deflate(&self.text, Compression::new(4)), crc32fast::hash(&self.text)))
     }
+}
+
+/// A response's own text as deflate blocks.
+fn pack(text: &[u8]) -> Bytes {
+    if text.len() >= WORTH_DEFLATING {
+        return deflate(text, Compression::fast());
+    }
+    let length = text.len() as u16;
+    [&[0][..], &length.to_le_bytes(), &(!length).to_le_bytes(), text].concat().into()
 }
 
 fn deflate(text: &[u8], level: Compression) -> Bytes {
@@ -61,7 +67,7 @@ fn deflate(text: &[u8], level: Compression) -> Bytes {
 
 pub(crate) struct Writer {
     /// Each piece of the response's own text, with any shared block that follows it.
-    spliced: Vec<(Vec<u8>, Option<Block>)>,
+    spliced: Vec<(Vec<u8>, Option<Arc<Block>>)>,
     text: Vec<u8>,
 }
 
@@ -76,8 +82,9 @@ impl Writer {
         Self { spliced: Vec::new(), text: Vec::with_capacity(bytes.min(PIECE_CAPACITY)) }
     }
 
-    pub fn splice(&mut self, block: &Block) {
-        self.spliced.push((std::mem::take(&mut self.text), Some(block.clone())));
+    pub fn splice(&mut self, block: &Arc<Block>) {
+        self.spliced.push((self.text.clone(), Some(block.clone())));
+        self.text.clear();
     }
 
     /// Starts a new piece if this one is long.
@@ -89,23 +96,32 @@ impl Writer {
     }
 
     pub fn finish(self, accepts_gzip: bool) -> Body {
-        let gzip = accepts_gzip && (!self.spliced.is_empty() || self.text.len() >= WORTH_DEFLATING);
+        let length_of = |(own, block): &(Vec<u8>, Option<Arc<Block>>)| {
+            own.len() + block.as_ref().map_or(0, |block| block.text.len())
+        };
+        let length = self.spliced.iter().map(length_of).sum::<usize>() + self.text.len();
+        let gzip = accepts_gzip && length >= WORTH_DEFLATING;
         let mut pieces = Vec::with_capacity(self.spliced.len() + 1);
-        let (mut crc, mut length) = (Hasher::new(), 0);
+        let mut crc = Hasher::new();
         if gzip {
             pieces.push(Bytes::from_static(&GZIP_HEADER));
         }
         for (own, block) in self.spliced.into_iter().chain([(self.text, None)]) {
             let own = Some(own).filter(|own| !own.is_empty());
             if !gzip {
-                pieces
-                    .extend(own.map(Bytes::from).into_iter().chain(block.map(|block| block.text)));
+                pieces.extend(
+                    own.map(Bytes::from).into_iter().chain(block.map(|block| block.text.clone())),
+                );
                 continue;
             }
-            for block in own.map(Block::own).into_iter().chain(block) {
-                crc.combine(&Hasher::new_with_initial_len(block.crc, block.text.len() as u64));
-                length += block.text.len();
-                pieces.push(block.deflated);
+            if let Some(own) = own {
+                crc.update(&own);
+                pieces.push(pack(&own));
+            }
+            if let Some(block) = block {
+                let (deflated, checksum) = block.deflated();
+                crc.combine(&Hasher::new_with_initial_len(*checksum, block.text.len() as u64));
+                pieces.push(deflated.clone());
             }
         }
         if gzip {

@@ -106,9 +106,7 @@ impl Response<'_> {
             .map(|(placed, _)| placed);
         out.field("timeline").object(|out| {
             out.field("events").array(|out| {
-                shown
-                    .clone()
-                    .for_each(|placed| self.event(out.element().text(), room, &placed.shown));
+                shown.clone().for_each(|placed| self.event(out.element(), room, &placed.shown));
             });
             out.field("limited").value(&timeline.limited);
             let first = shown.clone().next();
@@ -133,19 +131,19 @@ impl Response<'_> {
     }
 
     fn state(&self, out: &mut Writer, room: &RoomId, state: &Merged<Arc<Shown>>) {
-        let write = |out: &mut Vec<u8>, shown: &Arc<Shown>| self.event(out, room, shown);
+        let write = |out: &mut Writer, shown: &Arc<Shown>| self.event(out, room, shown);
         if self.question.filter.keeps_events_whole() {
             state.write(out, write);
         } else {
-            out.array(|out| state.iter().for_each(|shown| write(out.element().text(), shown)));
+            out.array(|out| state.iter().for_each(|shown| write(out.element(), shown)));
         }
     }
 
-    fn event(&self, out: &mut Vec<u8>, room: &RoomId, shown: &Shown) {
+    fn event(&self, out: &mut Writer, room: &RoomId, shown: &Shown) {
         let Question { user, device, filter, .. } = self.question;
         match (own_transaction(&shown.event, user, device), filter.keeps_events_whole()) {
-            (None, true) => out.raw(shown.json()),
-            (Some(transaction), true) => shown.write_for_sender(out, transaction),
+            (None, true) => shown.share(out),
+            (Some(transaction), true) => shown.write_for_sender(out.text(), transaction),
             (transaction, false) => {
                 let mut whole = Vec::new();
                 shown.write(&mut whole, filter.wants_room_ids().then_some(room), transaction);
@@ -162,8 +160,8 @@ impl Response<'_> {
 pub(crate) fn device_lists(out: &mut Writer, lists: &DeviceLists) {
     if !lists.changed.is_empty() || !lists.left.is_empty() {
         out.field("device_lists").object(|out| {
-            lists.changed.write(out.field("changed"), |out, user| user.write(out));
-            lists.left.write(out.field("left"), |out, user| user.write(out));
+            lists.changed.write(out.field("changed"), |out, user| user.write(out.text()));
+            lists.left.write(out.field("left"), |out, user| user.write(out.text()));
         });
     }
 }

@@ -7,7 +7,13 @@ use halyard_model::{Event, Json, MemberExtra, Membership, Replaced, StateKey, Un
 use ruma::{DeviceId, RoomId, UserId};
 use serde_json::value::RawValue;
 
-use crate::json::JsonText;
+use crate::{
+    body::{Block, Writer},
+    json::JsonText,
+};
+
+/// A longer event is deflated once for all devices. Shorter ones deflate better together.
+const SHORTEST_SHARED: usize = 4 << 10;
 
 /// An event that is rendered at most once, however many devices it goes to.
 #[derive(Debug)]
@@ -15,7 +21,13 @@ pub struct Shown {
     pub event: Arc<Event>,
     /// The event is a tombstone.
     deleted: bool,
-    json: OnceLock<Box<[u8]>>,
+    json: OnceLock<Rendered>,
+}
+
+#[derive(Debug)]
+enum Rendered {
+    Short(Box<[u8]>),
+    Long(Arc<Block>),
 }
 
 impl Shown {
@@ -63,19 +75,37 @@ impl Shown {
         into_raw(&out)
     }
 
-    /// Roughly the memory that the event and its rendering take.
+    /// Roughly the memory that the event takes, with its rendering, deflated too.
     pub fn weight(&self) -> usize {
         let before =
             self.event.unsigned.prev_content.as_ref().map_or(0, |json| json.as_str().len());
-        900 + 2 * (self.event.content.as_str().len() + before)
+        900 + 3 * (self.event.content.as_str().len() + before)
     }
 
     /// The event as every device but its sender's is shown it.
     pub(crate) fn json(&self) -> &[u8] {
+        match self.rendered() {
+            Rendered::Short(json) => json,
+            Rendered::Long(block) => &block.text,
+        }
+    }
+
+    /// Writes [`Self::json`], and by reference if it is long.
+    pub(crate) fn share(&self, out: &mut Writer) {
+        match self.rendered() {
+            Rendered::Short(json) => out.raw(json),
+            Rendered::Long(block) => out.splice(block),
+        }
+    }
+
+    fn rendered(&self) -> &Rendered {
         self.json.get_or_init(|| {
-            let mut out = Vec::with_capacity(256 + self.event.content.as_str().len());
+            let mut out = Vec::with_capacity(self.event.bytes());
             self.write(&mut out, None, None);
-            out.into()
+            match out.into_boxed_slice() {
+                json if json.len() < SHORTEST_SHARED => Rendered::Short(json),
+                json => Rendered::Long(Block::shared(json.into())),
+            }
         })
     }
 

@@ -64,7 +64,7 @@ pub struct List<T> {
     /// Each item's place, after a hash of its key, sorted. A search then looks at no other item.
     index: Few<(u32, u32)>,
     /// Empty for a short list. Every block but the first starts with a comma.
-    blocks: Vec<Block>,
+    blocks: Vec<Arc<Block>>,
 }
 
 impl<T: Item> List<T> {
@@ -81,7 +81,10 @@ impl<T: Item> List<T> {
                 }
                 item.write(&mut text);
             }
-            Block::shared(text)
+            let block = Block::shared(text.into_boxed_slice().into());
+            // Now, while this is off the async threads.
+            block.deflated();
+            block
         };
         let blocks = match items.len() {
             LONG_LIST.. => items.chunks(ITEMS_PER_BLOCK).enumerate().map(render).collect(),
@@ -194,9 +197,18 @@ impl<T: Item> Merged<T> {
 
     /// Takes in `items`, which replace those with the same keys.
     pub(crate) fn extend(&mut self, items: impl IntoIterator<Item = T>) {
+        let sorted = self.added.len();
         for item in items {
             self.left_out.extend(self.shared_place(item.key()));
             self.added.push(item);
+        }
+        // Folding a flood of commits, each with one delta, must not sort the rest again for each.
+        if let [item] = &self.added[sorted..] {
+            match self.added[..sorted].binary_search_by(|known| known.key().cmp(&item.key())) {
+                Ok(place) => drop(self.added.swap_remove(place)),
+                Err(place) => self.added[place..].rotate_right(1),
+            }
+            return;
         }
         let kept = sort_keeping_last(&mut self.added);
         self.added.truncate(kept);
@@ -242,7 +254,7 @@ impl<T: Item> Merged<T> {
     }
 
     /// Writes the array, splicing each block that is whole and giving other items to `write`.
-    pub(crate) fn write(&self, out: &mut Writer, write: impl Fn(&mut Vec<u8>, &T)) {
+    pub(crate) fn write(&self, out: &mut Writer, write: impl Fn(&mut Writer, &T)) {
         out.array(|out| {
             let blocks = self.shared.as_ref().map_or(&[][..], |list| &list.blocks);
             for (number, chunk) in self.shared_items().chunks(ITEMS_PER_BLOCK).enumerate() {
@@ -252,10 +264,10 @@ impl<T: Item> Merged<T> {
                     Some(block) if whole && out.is_at_start() == (number == 0) => out.splice(block),
                     _ => (places.zip(chunk))
                         .filter(|(place, _)| !self.left_out.contains(place))
-                        .for_each(|(_, item)| write(out.element().text(), item)),
+                        .for_each(|(_, item)| write(out.element(), item)),
                 }
             }
-            self.added.iter().for_each(|item| write(out.element().text(), item));
+            self.added.iter().for_each(|item| write(out.element(), item));
         });
     }
 

@@ -84,6 +84,12 @@ impl Placed {
     pub fn new(entry: Entry) -> Arc<Self> {
         Arc::new(Self { shown: Shown::of(entry.event.event.clone()), entry })
     }
+
+    /// Roughly the memory that it takes. One commit of many joins gives each a long audience.
+    pub fn weight(&self) -> usize {
+        let exceptions = self.entry.event.audience.exceptions.iter();
+        self.shown.weight() + exceptions.map(|(user, _)| 32 + user.as_str().len()).sum::<usize>()
+    }
 }
 
 /// One whole commit.
@@ -108,7 +114,7 @@ impl Prepared {
             Placed::new(Entry { cursor, event: event.clone(), gap })
         };
         let timeline: Few<_> = (0..).zip(&commit.timeline).map(place).collect();
-        let events: usize = timeline.iter().map(|placed| placed.shown.weight()).sum();
+        let events: usize = timeline.iter().map(|placed| placed.weight()).sum();
         let sender = commit.sender.clone().map(Shown::new);
         let events = events + sender.as_ref().map_or(0, |sender| sender.weight());
         let weight = step.weight() + events + 200 * (commit.receipts.len() + 1);

@@ -51,18 +51,20 @@ impl Timeline {
         let share =
             (ALL_ROOMS_BYTES / question.rooms.max(1)).clamp(FEWEST_BYTES, MOST_BYTES_SCANNED);
         let mut sieve = question.filter.timeline.sieve();
-        let (mut events, mut scanned) = (Few::new(), 0);
+        let (mut events, mut scanned, mut unseen) = (Few::new(), 0, 0);
         let (mut bytes_kept, mut bytes_scanned) = (0, 0);
         let mut hidden = Hidden::default();
         let mut before = Cursor::end_of(upto);
         let limited = 'scan: loop {
             // One more than the limit shows whether the limit cuts anything off.
-            let count = if scanned > limit { EVENTS_PER_FURTHER_READ } else { limit + 1 };
+            let count =
+                if scanned > limit && unseen == 0 { EVENTS_PER_FURTHER_READ } else { limit + 1 };
             let stretch = room.timeline(after, before, count).await?;
             scanned += stretch.events.len();
             for placed in stretch.events {
                 let (gap, event) = (placed.entry.gap, &placed.shown.event);
                 bytes_scanned += event.bytes();
+                unseen += usize::from(after == Cursor::START && !viewer.can_see(&placed.entry));
                 if wanted(&placed) && sieve.allows(room.id(), event).await {
                     if events.len() == limit || bytes_kept >= share.min(MOST_TIMELINE_BYTES) {
                         break 'scan true;
@@ -79,6 +81,8 @@ impl Timeline {
                 }
             }
             match stretch.older {
+                // What a newcomer may not see usually goes back to the room's beginning.
+                Some(_) if unseen > limit => break true,
                 Some(older) if scanned < MOST_EVENTS_SCANNED && bytes_scanned < share => {
                     before = older
                 }

@@ -4,11 +4,24 @@ use std::sync::Arc;
 
 use halyard_cluster::{Cluster, Feed, Source};
 use halyard_model::{
-    Commit, CommitNo, Frontier, Hint, Parcel, ParcelId, PartitionId, Record, Result,
+    Commit, CommitNo, Frontier, Hint, Parcel, ParcelId, PartitionId, Record, Result, Role, Roster,
 };
-use halyard_protocol::{Query, accounts::AcknowledgeToDevice};
+use halyard_protocol::{Query, accounts::AcknowledgeToDevice, history::ReadRoster};
+use halyard_wire::Message;
+use rand::seq::IteratorRandom;
+use serde::{Deserialize, Serialize};
 
 pub type Wants = Arc<dyn Fn(Hint, bool) + Send + Sync>;
+
+/// Asks another worker for its copy.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BorrowRoster(pub ReadRoster);
+
+impl Message for BorrowRoster {
+    const NAME: &'static str = "sync.BorrowRoster";
+    const IS_QUESTION: bool = true;
+    type Reply = Option<Arc<Roster>>;
+}
 
 pub trait Backend: Send + Sync + 'static {
     /// A frontier that includes everything ordered before this call.
@@ -17,12 +30,20 @@ pub trait Backend: Send + Sync + 'static {
     /// Whether the log has been silent for so long that "nothing changed" may be false.
     fn is_stalled(&self) -> bool;
 
+    fn until_stalled_is(&self, wanted: bool) -> impl Future<Output = ()> + Send;
+
     fn read<Q: Query>(
         &self,
         frontier: &Frontier,
         partition: PartitionId,
         query: Q,
     ) -> impl Future<Output = Result<Q::Reply>> + Send;
+
+    /// Asks one other worker, drawn at random.
+    fn borrow_roster(
+        &self,
+        wanted: BorrowRoster,
+    ) -> impl Future<Output = Option<Arc<Roster>>> + Send;
 
     /// Is told of each room and user that the worker begins or ceases to follow.
     fn wants(&self) -> Wants;
@@ -67,6 +88,10 @@ impl Backend for Live {
         self.feed.is_stalled()
     }
 
+    async fn until_stalled_is(&self, wanted: bool) {
+        drop(self.feed.watch_stalled().wait_for(|is_stalled| *is_stalled == wanted).await);
+    }
+
     async fn read<Q: Query>(
         &self,
         frontier: &Frontier,
@@ -74,6 +99,13 @@ impl Backend for Live {
         query: Q,
     ) -> Result<Q::Reply> {
         self.cluster.read_partition(frontier, partition, query).await
+    }
+
+    async fn borrow_roster(&self, wanted: BorrowRoster) -> Option<Arc<Roster>> {
+        let (map, network) = (self.cluster.map(), self.cluster.network());
+        let others = map.nodes.values().filter(|node| node.address != network.address());
+        let lender = others.filter(|node| node.serves(Role::Sync)).choose(&mut rand::rng())?;
+        network.call(&lender.address, wanted).await.ok()?
     }
 
     fn wants(&self) -> Wants {

@@ -21,7 +21,7 @@ mod shared;
 mod worker;
 
 pub use answer::poll::SyncParams;
-pub use backend::{Backend, Live, Wants};
+pub use backend::{Backend, BorrowRoster, Live, Wants};
 pub use halyard_answer::{Body, Dialect, sliding::Request as SlidingRequest};
 pub use shared::Config;
 pub use worker::{Device, Worker};

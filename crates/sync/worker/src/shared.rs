@@ -6,7 +6,7 @@ use std::sync::{
 };
 
 use halyard_answer::Tokens;
-use halyard_model::{Frontier, Result};
+use halyard_model::{Epoch, Error, Frontier, Result};
 use halyard_protocol::{Owned, Query};
 use metrics::{Counter, Gauge, Histogram, counter, gauge, histogram};
 use parking_lot::RwLock;
@@ -15,16 +15,25 @@ use tokio::sync::{Notify, Semaphore};
 use crate::{
     Backend,
     cache::{
+        aging::Aging,
         crowd::Crowds,
         directory::Directory,
         memo::Memo,
         misses::{Misses, Unserved},
+        room::Room,
     },
     published::Published,
 };
 
 const ACKNOWLEDGEMENTS_IN_FLIGHT: usize = 1024;
 const CATCH_UPS_AT_ONCE: usize = 64;
+/// To one partition. Any more would wait there, in front of the reads for devices that are live.
+const CATCH_UP_READS_AT_ONCE: usize = 16;
+
+tokio::task_local! {
+    /// Set while the task works for a device that is catching up.
+    pub static CATCHING_UP: ();
+}
 
 #[derive(Clone)]
 pub struct Config {
@@ -49,6 +58,7 @@ pub struct Shared<B> {
     pub backend: B,
     pub config: Config,
     pub directory: RwLock<Directory>,
+    pub aging: Arc<Aging<Room>>,
     pub published: Published,
     /// What the backend last said.
     pub is_stalled: AtomicBool,
@@ -57,10 +67,14 @@ pub struct Shared<B> {
     pub sweeps: AtomicU64,
     pub acknowledgements: Arc<Semaphore>,
     pub catch_ups: Semaphore,
+    /// By partition.
+    catch_up_reads: Vec<Semaphore>,
     pub counters: Counters,
     /// By partition.
     pub misses: Vec<Misses>,
     pub rosters_fetched: Notify,
+    /// Someone is typing.
+    pub typed: Notify,
 }
 
 /// The metrics of busy paths, which are looked up once.
@@ -77,8 +91,16 @@ pub struct Counters {
 impl<B: Backend> Shared<B> {
     pub fn new(backend: B, frontier: Arc<Frontier>, config: Config) -> (Arc<Self>, Vec<Unserved>) {
         let (misses, unserved) = frontier.map.partition_ids().map(Misses::new).unzip();
+        let catch_up_reads =
+            frontier.map.partition_ids().map(|_| Semaphore::new(CATCH_UP_READS_AT_ONCE)).collect();
+        let aging = Arc::new(Aging::default());
         let shared = Arc::new(Shared {
-            directory: RwLock::new(Directory::new(frontier.clone(), backend.wants())),
+            directory: RwLock::new(Directory::new(
+                frontier.clone(),
+                backend.wants(),
+                aging.clone(),
+            )),
+            aging,
             backend,
             published: Published::new(frontier),
             is_stalled: AtomicBool::new(false),
@@ -88,6 +110,7 @@ impl<B: Backend> Shared<B> {
             sweeps: AtomicU64::new(0),
             acknowledgements: Arc::new(Semaphore::new(ACKNOWLEDGEMENTS_IN_FLIGHT)),
             catch_ups: Semaphore::new(CATCH_UPS_AT_ONCE),
+            catch_up_reads,
             counters: Counters {
                 answers: counter!("halyard_sync_answers_total"),
                 bodies: counter!("halyard_sync_bodies_fetched_total"),
@@ -98,6 +121,7 @@ impl<B: Backend> Shared<B> {
             },
             misses,
             rosters_fetched: Notify::new(),
+            typed: Notify::new(),
         });
         (shared, unserved)
     }
@@ -110,8 +134,19 @@ impl<B: Backend> Shared<B> {
         self.published.pass(&self.backend, self.published.ticket()).await
     }
 
+    /// The published frontier, for a request that began in `epoch`.
+    pub fn newest(&self, epoch: Epoch) -> Result<Arc<Frontier>> {
+        let newest = Some(self.published.now().clone()).filter(|now| now.epoch == epoch);
+        newest.ok_or_else(|| Error::unavailable("the server was restored during this request"))
+    }
+
     pub async fn read<Q: Query + Owned>(&self, frontier: &Frontier, query: Q) -> Result<Q::Reply> {
+        let partition = frontier.map.partition_of(query.owner());
+        let _turn = match CATCHING_UP.try_get() {
+            Ok(()) => self.catch_up_reads[usize::from(partition.0)].acquire().await.ok(),
+            Err(_) => None,
+        };
         self.counters.store_reads.increment(1);
-        self.backend.read(frontier, frontier.map.partition_of(query.owner()), query).await
+        self.backend.read(frontier, partition, query).await
     }
 }

@@ -5,12 +5,12 @@ use std::{pin::Pin, sync::Arc};
 use futures::{Stream, stream};
 use halyard_answer::{Body, DeviceLists, Since, Tokens};
 use halyard_cluster::{Cluster, Feed, Update};
-use halyard_model::{AccessToken, Frontier, Result};
+use halyard_model::{AccessToken, Frontier, Result, Roster};
 use halyard_protocol::history::{LocateMember, MemberRoom};
 use ruma::{OwnedDeviceId, OwnedUserId, UserId};
 
 use crate::{
-    Backend, Config, Live, SyncParams,
+    Backend, BorrowRoster, Config, Live, SyncParams,
     answer::{attempt, poll::Poll, view::View},
     cache::user::Halt,
     follow, load,
@@ -41,6 +41,11 @@ impl Worker {
         });
         let network = cluster.network().clone();
         let worker = Self::over(Live { cluster, feed }, frontier, updates, config);
+        let lender = worker.clone();
+        network.on(move |wanted| {
+            let lender = lender.clone();
+            async move { lender.lend_roster(wanted).await }
+        });
         let serving = worker.0.clone();
         network.on(move |LocateMember { user }| {
             let shared = serving.clone();
@@ -71,8 +76,17 @@ impl<B: Backend> Worker<B> {
         self.0.tokens()
     }
 
-    pub fn is_serving(&self) -> bool {
-        !self.0.backend.is_stalled()
+    /// Why it can answer nobody, if that is so.
+    pub fn hindrance(&self) -> Option<&'static str> {
+        if self.0.backend.is_stalled() {
+            return Some("out of touch with the log");
+        }
+        let lacks_rosters = !self.0.directory.read().rosters.missing.is_empty();
+        lacks_rosters.then_some("a partition has not yet listed its members")
+    }
+
+    pub async fn lend_roster(&self, wanted: BorrowRoster) -> Option<Arc<Roster>> {
+        load::lend_roster(&self.0, wanted).await
     }
 
     /// Sees every login and logout that was acknowledged before the call.

@@ -79,16 +79,16 @@ impl Answer<'_> {
     fn contents(&self, out: &mut Writer, Contents { timeline, state, .. }: &Contents) {
         let Question { user, device, since, .. } = self.question;
         let event =
-            |out: &mut Vec<u8>, shown: &Shown| match own_transaction(&shown.event, user, device) {
-                Some(transaction) => shown.write_for_sender(out, transaction),
-                None => out.raw(shown.json()),
+            |out: &mut Writer, shown: &Shown| match own_transaction(&shown.event, user, device) {
+                Some(transaction) => shown.write_for_sender(out.text(), transaction),
+                None => shown.share(out),
             };
         state.write(out.field("required_state"), |out, shown| event(out, shown));
         if timeline.events.is_empty() && !timeline.limited {
             return;
         }
         out.field("timeline").array(|out| {
-            timeline.events.iter().for_each(|it| event(out.element().text(), &it.shown));
+            timeline.events.iter().for_each(|it| event(out.element(), &it.shown));
         });
         out.field("limited").value(&timeline.limited);
         let cursors = timeline.events.iter().map(|placed| placed.entry.cursor);

@@ -13,9 +13,11 @@ use crate::{
     Backend,
     cache::user::{Halt, User},
     load::{PATIENCE, pause_after_failure},
+    shared::CATCHING_UP,
 };
 
-/// A huge account, or one that needs a dead partition, goes on without keeping others out.
+/// A huge account, or one that needs a dead partition, goes on without keeping others out. Its
+/// reads still take turns with theirs, for each partition.
 const LONGEST_TURN: Duration = Duration::from_secs(1);
 
 impl<B: Backend> Poll<'_, B> {
@@ -48,7 +50,7 @@ impl<B: Backend> Poll<'_, B> {
 
     async fn work_out_in_turn(&self, user: &User, quiet_upto: Position) -> Result<Outcome, Halt> {
         let turn = self.shared.catch_ups.acquire().await.map_err(Error::unavailable)?;
-        let mut working = pin!(self.work_out(user, quiet_upto));
+        let mut working = pin!(CATCHING_UP.scope((), self.work_out(user, quiet_upto)));
         if let Ok(outcome) = timeout(LONGEST_TURN, &mut working).await {
             return outcome;
         }

@@ -1,32 +1,43 @@
 //! Finds which of those who left a room still share another encrypted room with a reader.
 //!
-//! Each partition is asked once for the whole list, however many readers there are.
+//! The worker follows each of the reader's rooms, so it sees who comes and goes there. A partition
+//! is therefore asked about a user once, however many readers there are and rooms that user leaves.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeMap, HashMap},
     sync::Arc,
 };
 
 use futures::future::try_join_all;
 use halyard_answer::{UserList, Viewer, is_present};
-use halyard_model::{Error, Frontier, Membership, PartitionId, Position, Result};
-use halyard_protocol::history::RoomsOf;
+use halyard_model::{Error, Frontier, Hint, Membership, PartitionId, Position, Result};
+use halyard_protocol::{At, history::RoomsOf};
 use ruma::{OwnedRoomId, OwnedUserId, RoomId};
 
 use crate::{
     Backend,
     cache::{
-        memberships::Standing,
-        memo::{Key, SMALL_ITEM},
+        memberships::{OwnRoom, Standing},
+        memo::{Key, Leavers, SMALL_ITEM},
+        recent::Recent,
         user::User,
     },
     shared::Shared,
 };
 
 const USERS_PER_READ: usize = 2048;
+/// More are asked about as one list.
+const MOST_ASKED_SINGLY: usize = 4;
 
-/// For each room, places in a list of users.
-type Whereabouts = HashMap<OwnedRoomId, Vec<u32>>;
+/// For each encrypted room, places in a list of users, with each change of their membership.
+type Whereabouts = At<HashMap<OwnedRoomId, Vec<(usize, Vec<At<Option<Membership>>>)>>>;
+
+/// One of the reader's other rooms.
+struct Other {
+    standing: Arc<Standing>,
+    /// `None` if the reader has left it meanwhile.
+    recent: Option<Arc<Recent>>,
+}
 
 /// The encrypted rooms in which `users` are present at `at`.
 pub struct Elsewhere<'a, B> {
@@ -37,52 +48,156 @@ pub struct Elsewhere<'a, B> {
 }
 
 impl<B: Backend> Elsewhere<'_, B> {
-    /// Those in any room, `but` one, that `user` is joined to at both `tokens`.
+    /// Those in any room, `but` one, that `reader` is joined to at both `tokens`.
     pub async fn shared_with(
         &self,
-        user: &User,
+        reader: &User,
         but: &RoomId,
         tokens: [Position; 2],
     ) -> Result<Vec<OwnedUserId>> {
-        let is_other_joined = |own: &&Arc<Standing>| {
-            let viewer = Viewer { user: &user.id, memberships: &own.memberships };
-            own.room != but
-                && tokens.map(|at| viewer.membership_at(at)) == [Some(Membership::Join); 2]
-        };
-        let others = user.with_rooms(self.frontier.position, |rooms| -> Vec<_> {
-            rooms.all().iter().map(|own| &own.standing).filter(is_other_joined).cloned().collect()
-        });
-        let others =
-            others.await.map_err(|_| Error::unavailable("the account is being reloaded"))?;
-        let partition_of = |own: &Arc<Standing>| self.frontier.map.partition_of(own.room.as_str());
-        let partitions: BTreeSet<_> = others.iter().map(partition_of).collect();
-        let reads: Vec<_> = partitions.iter().map(|id| self.whereabouts(*id)).collect();
-        let found: HashMap<_, _> = partitions.iter().zip(try_join_all(reads).await?).collect();
-        let places = others.iter().filter_map(|own| found[&partition_of(own)].get(&own.room));
-        Ok(places.flatten().map(|place| self.users.items()[*place as usize].clone()).collect())
+        let (others, users) = (self.others(reader, but, tokens).await?, self.users.items());
+        if users.len() > MOST_ASKED_SINGLY {
+            return self.ask(users, Leavers::List(self.users.identity()), others.iter()).await;
+        }
+        let mut found = Vec::new();
+        for user in users {
+            if self.is_in_any(user, reader, &others).await? {
+                found.push(user.clone());
+            }
+        }
+        Ok(found)
     }
 
-    async fn whereabouts(&self, partition: PartitionId) -> Result<Arc<Whereabouts>> {
-        let Self { users, at, .. } = *self;
-        let read = || async move {
-            let (mut found, mut places, mut weight) = (Whereabouts::new(), 0.., 0);
-            for users in users.items().chunks(USERS_PER_READ) {
-                let query = RoomsOf { users: users.to_vec(), counted: false };
-                let replies = self.shared.backend.read(self.frontier, partition, query).await?;
-                for ((user, rooms), place) in users.iter().zip(replies).zip(&mut places) {
-                    for room in rooms.into_iter().filter(|room| room.latest.value.encrypted) {
-                        if is_present(
-                            Viewer { user, memberships: &room.memberships }.membership_at(at),
-                        ) {
-                            found.entry(room.room).or_default().push(place);
-                            weight += SMALL_ITEM;
-                        }
-                    }
+    async fn others(
+        &self,
+        reader: &User,
+        but: &RoomId,
+        tokens: [Position; 2],
+    ) -> Result<Vec<Other>> {
+        let is_other_joined = |OwnRoom { standing, .. }: &&OwnRoom| {
+            let viewer = Viewer { user: &reader.id, memberships: &standing.memberships };
+            standing.room != but
+                && tokens.map(|at| viewer.membership_at(at)) == [Some(Membership::Join); 2]
+        };
+        let now = self.frontier.position;
+        let joined = reader.with_rooms(now, |rooms| -> Vec<_> {
+            rooms.all().iter().filter(is_other_joined).cloned().collect()
+        });
+        let joined =
+            joined.await.map_err(|_| Error::unavailable("the account is being reloaded"))?;
+        let mut others = Vec::new();
+        for OwnRoom { standing, followed, .. } in joined {
+            let recent = match followed {
+                Some(room) => Some(room.recent_upto(now).await),
+                None => None,
+            };
+            if recent.as_ref().and_then(|recent| recent.is_encrypted(now)) != Some(false) {
+                others.push(Other { standing, recent });
+            }
+        }
+        Ok(others)
+    }
+
+    async fn is_in_any(&self, user: &OwnedUserId, reader: &User, others: &[Other]) -> Result<bool> {
+        // Rosters hold only local users.
+        let partitions = (user.server_name() == reader.id.server_name()).then(|| {
+            let directory = self.shared.directory.read();
+            let partitions = directory.rosters.partitions_of(Hint::of(user.as_str()));
+            partitions.filter(|_| directory.routed.epoch == self.frontier.epoch)
+        });
+        let (partitions, mut unknown) = (partitions.flatten(), Vec::new());
+        for other in others {
+            match other.recent.as_ref().and_then(|it| it.member(self.at, user.as_str()).ok()) {
+                Some(member) if is_present(member.event.membership) => return Ok(true),
+                Some(_) => {}
+                None => unknown.push(other),
+            }
+        }
+        unknown.retain(|other| {
+            partitions.as_ref().is_none_or(|all| all.contains(&self.partition(other)))
+        });
+        let (users, leavers) = (std::slice::from_ref(user), Leavers::One(user.clone()));
+        Ok(!self.ask(users, leavers, unknown.into_iter()).await?.is_empty())
+    }
+
+    /// Those of `users` whom the stores find in any of `rooms`.
+    async fn ask<'a>(
+        &self,
+        users: &[OwnedUserId],
+        leavers: Leavers,
+        rooms: impl Iterator<Item = &'a Other>,
+    ) -> Result<Vec<OwnedUserId>> {
+        let mut by_partition: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        rooms.for_each(|other| by_partition.entry(self.partition(other)).or_default().push(other));
+        let reads: Vec<_> = by_partition
+            .iter()
+            .map(|(id, rooms)| self.whereabouts(*id, users, &leavers, rooms))
+            .collect();
+        let mut found = Vec::new();
+        for (rooms, whereabouts) in by_partition.values().zip(try_join_all(reads).await?) {
+            let members = rooms.iter().filter_map(|it| whereabouts.value.get(&it.standing.room));
+            for (place, memberships) in members.flatten() {
+                let user = &users[*place];
+                if is_present(Viewer { user, memberships }.membership_at(self.at)) {
+                    found.push(user.clone());
                 }
             }
-            Ok((Arc::new(found), weight))
-        };
-        let key = Key::Whereabouts { list: users.identity(), at, partition };
-        self.shared.memo.get_or_read(Some(key), read).await
+        }
+        Ok(found)
+    }
+
+    /// As read earlier, unless one of `rooms` may have changed unseen since.
+    async fn whereabouts(
+        &self,
+        partition: PartitionId,
+        users: &[OwnedUserId],
+        leavers: &Leavers,
+        rooms: &[&Other],
+    ) -> Result<Arc<Whereabouts>> {
+        let (epoch, now) = (self.frontier.epoch, self.frontier.position);
+        let key = Key::Whereabouts { epoch, partition, leavers: leavers.clone() };
+        loop {
+            let read = || self.read(partition, users);
+            let known = self.shared.memo.get_or_read(Some(key.clone()), read).await?;
+            let then = known.position;
+            let is_seen = |recent: &Arc<Recent>| {
+                recent.from <= then
+                    && (recent.versions(now).non_members <= then
+                        || recent.is_encrypted(then) == recent.is_encrypted(now))
+            };
+            // A single user has been looked for in the commits since.
+            let still_holds = || {
+                (self.at <= then || matches!(leavers, Leavers::One(_)))
+                    && rooms.iter().all(|other| other.recent.as_ref().is_some_and(is_seen))
+            };
+            if now <= then || still_holds() {
+                return Ok(known);
+            }
+            self.shared.memo.forget(&key, &known);
+        }
+    }
+
+    async fn read(
+        &self,
+        partition: PartitionId,
+        users: &[OwnedUserId],
+    ) -> Result<(Arc<Whereabouts>, usize)> {
+        let newest = self.shared.newest(self.frontier.epoch)?;
+        let (mut found, mut places, mut weight) = (HashMap::<_, Vec<_>>::new(), 0.., 0);
+        for users in users.chunks(USERS_PER_READ) {
+            let query = RoomsOf { users: users.to_vec(), counted: false };
+            let replies = self.shared.backend.read(&newest, partition, query).await?;
+            for (rooms, place) in replies.into_iter().zip(&mut places) {
+                for room in rooms.into_iter().filter(|room| room.latest.value.encrypted) {
+                    weight += SMALL_ITEM + size_of_val(&room.memberships[..]);
+                    found.entry(room.room).or_default().push((place, room.memberships));
+                }
+            }
+        }
+        Ok((Arc::new(At { position: newest.position, value: found }), weight))
+    }
+
+    fn partition(&self, other: &Other) -> PartitionId {
+        self.frontier.map.partition_of(other.standing.room.as_str())
     }
 }

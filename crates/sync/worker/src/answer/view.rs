@@ -7,7 +7,7 @@ use halyard_answer::{
     is_present,
 };
 use halyard_model::{
-    AccountData, Cursor, Error, Frontier, Ignored, MEMBER, Membership, Position, Receipt, Result,
+    AccountData, Cursor, Frontier, Ignored, MEMBER, Membership, Position, Receipt, Result,
     RoomTotals, StateKey, Unread,
 };
 use halyard_protocol::{
@@ -102,11 +102,7 @@ impl<'a, B: Backend> View<'a, B> {
     /// Reads as of the newest position, so that the reply shows every redaction that the key does.
     /// Each query names its own range.
     async fn read<Q: Query + Owned>(&self, query: Q) -> Result<Q::Reply> {
-        let newest = self.shared.published.now();
-        if newest.epoch != self.frontier.epoch {
-            return Err(Error::unavailable("the server was restored during this request"));
-        }
-        self.shared.read(&newest, query).await
+        self.shared.read(&*self.shared.newest(self.frontier.epoch)?, query).await
     }
 
     fn remembered<T: Any + Send + Sync, Reading: Future<Output = Result<(Arc<T>, usize)>>>(
@@ -233,7 +229,7 @@ impl<B: Backend> RoomSource for View<'_, B> {
                 self.read(ReadTimeline { room, after, before, backwards: true, limit }).await?;
             let older = page.entries.last().filter(|_| page.more).map(|entry| entry.cursor);
             let events: Few<_> = page.entries.into_iter().map(Placed::new).collect();
-            let weight = events.iter().map(|placed| placed.shown.weight()).sum();
+            let weight = events.iter().map(|placed| placed.weight()).sum();
             Ok((Arc::new(Stretch { events, older }), weight))
         };
         let read = self.remembered(Fact::Timeline { after: wide, before, limit }, read).await?;

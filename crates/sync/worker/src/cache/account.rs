@@ -1,18 +1,23 @@
 //! What a worker keeps of an account: its sessions, and the little that each device is still owed.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::VecDeque,
+    sync::{Arc, LazyLock},
+};
 
 use halyard_answer::{DeviceTag, Filter, Settings};
 use halyard_model::{AccountChange, AccountData, KeyCounts, Position, Session, ToDeviceMessage};
 use halyard_protocol::{At, accounts};
 use ruma::{DeviceId, OwnedDeviceId, UserId};
+use smallvec::SmallVec;
 
 const DATA_KEPT: usize = 8;
 const MESSAGES_KEPT: usize = 32;
 const HEAVIEST_FILTER_KEPT: usize = 8 << 10;
 
 pub struct Account {
-    devices: Vec<DeviceState>,
+    /// In place, because an answer finds its user cold, and waits for each pointer that it follows.
+    devices: SmallVec<[DeviceState; 1]>,
     pub settings: Arc<Settings>,
     pub keys_changed: Position,
     /// Every write of account data after `data_from`, oldest first.
@@ -56,15 +61,16 @@ pub enum Owed {
 
 impl Account {
     pub fn new(user: &UserId, as_of: Position, loaded: accounts::Account) -> Self {
-        let mut settings = Settings::default();
-        loaded.settings.iter().for_each(|data| settings.take_in(data));
+        static DEFAULTS: LazyLock<Arc<Settings>> = LazyLock::new(Arc::default);
+        let mut settings = DEFAULTS.clone();
+        loaded.settings.iter().for_each(|data| Arc::make_mut(&mut settings).take_in(data));
         let device = |status: accounts::DeviceStatus| {
             let stored = At { position: as_of, value: status.last_to_device };
             DeviceState::new(user, status.session, status.key_counts, stored)
         };
         Self {
             devices: loaded.devices.into_iter().map(device).collect(),
-            settings: Arc::new(settings),
+            settings,
             keys_changed: loaded.keys_changed,
             data: VecDeque::new(),
             data_from: loaded.data_changed,

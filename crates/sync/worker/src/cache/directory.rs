@@ -13,11 +13,7 @@ use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use super::{
-    counting::Counted,
-    recent::Recent,
-    room::{Follower, Room},
-    rosters::Rosters,
-    typing::Typists,
+    aging::Aging, counting::Counted, recent::Recent, room::Room, rosters::Rosters, typing::Typists,
     user::User,
 };
 use crate::Wants;
@@ -32,6 +28,7 @@ pub struct Directory {
     pub rooms: ByHint<Room>,
     pub typists: Typists,
     pub rosters: Rosters,
+    aging: Arc<Aging<Room>>,
     /// The newest record of any room whose hint falls in each bucket.
     touched: Box<[Position]>,
 }
@@ -45,11 +42,11 @@ pub struct Known {
 }
 
 impl Directory {
-    pub fn new(routed: Arc<Frontier>, wants: Wants) -> Self {
+    pub fn new(routed: Arc<Frontier>, wants: Wants, aging: Arc<Aging<Room>>) -> Self {
         let touched = vec![routed.position; TOUCH_BUCKETS].into();
         let (users, rooms) = (ByHint(<_>::default(), wants.clone()), ByHint(<_>::default(), wants));
         let rosters = Rosters::new(routed.clone());
-        Self { routed, users, rooms, typists: Typists::new(), rosters, touched }
+        Self { routed, users, rooms, typists: Typists::new(), rosters, aging, touched }
     }
 
     pub fn user(&self, id: &UserId) -> Option<Arc<User>> {
@@ -94,7 +91,7 @@ impl Directory {
         let typed = typing.as_ref().map(|typing| typing.position).unwrap_or_default();
         let room = self.room(id).unwrap_or_else(|| {
             let recent = Recent::new(changed, is_current.then_some(known.latest.value));
-            let room = Room::new(id.to_owned(), recent, typing);
+            let room = Room::new(id.to_owned(), recent, typing, self.aging.clone());
             self.rooms.insert(id.as_str(), room.clone());
             room
         });
@@ -103,12 +100,12 @@ impl Directory {
         }
         let unread = known.unread.filter(|_| is_current);
         let counted = unread.map(|unread| Counted { position: known.as_of, unread, ignored: None });
-        room.add_follower(user.name.clone(), Follower::new(user, place, counted));
+        room.add_follower(user, place, counted);
         (room, changed.max(typed))
     }
 
-    pub fn drop_if_deserted(&mut self, room: &Room) {
-        if !room.has_followers() {
+    pub fn drop_if_deserted(&mut self, room: &Room, period: u64) {
+        if room.is_deserted_since(period) {
             self.rooms.remove(room.id.as_str(), room);
         }
     }

@@ -46,8 +46,8 @@ pub struct Activity {
 pub struct Memberships {
     /// Only ever grows, so that a place names a room.
     rooms: Vec<OwnRoom>,
-    /// Places, in the order of [`sort_key`].
-    by_id: Vec<u32>,
+    /// Each room's hint and place, sorted, so that a search follows no pointer.
+    by_hint: Vec<(Hint, u32)>,
     /// The places of all rooms that changed after `recent_from`.
     recent: SmallVec<[u32; 4]>,
     recent_from: Position,
@@ -63,12 +63,11 @@ impl Memberships {
         directory: &RwLock<Directory>,
         mut rooms: Vec<At<MemberRoom>>,
     ) -> Self {
-        rooms.sort_unstable_by(|a, b| sort_key(&a.value.room).cmp(&sort_key(&b.value.room)));
+        rooms.sort_by_cached_key(|own| Hint::of(own.value.room.as_str()));
         let mut all = Self { rooms: Vec::with_capacity(rooms.len()), ..Self::default() };
         for At { position: as_of, value } in rooms {
             let MemberRoom { room, memberships, unread, latest, is_federated, .. } = value;
-            let place =
-                all.add(all.by_id.len(), Standing { room, memberships: memberships.into() });
+            let place = all.add(Standing { room, memberships: memberships.into() });
             let known = Known { as_of, latest, unread, is_federated: Some(is_federated) };
             all.follow_if_joined(user, directory, place, known);
         }
@@ -87,8 +86,8 @@ impl Memberships {
         let own = step.state.as_ref().and_then(|state| state.get((MEMBER, &user.name)));
         let Some(own) = own else { return };
         let value = own.event.membership.filter(|_| !own.is_tombstone());
-        let place = self.find(room).unwrap_or_else(|rank| {
-            self.add(rank, Standing { room: room.to_owned(), memberships: Few::new() })
+        let place = self.find(room).unwrap_or_else(|| {
+            self.add(Standing { room: room.to_owned(), memberships: Few::new() })
         });
         let standing = &mut self.rooms[place as usize].standing;
         if standing.memberships.last().is_none_or(|last| Membership::is_change(last.value, value)) {
@@ -122,9 +121,11 @@ impl Memberships {
         also: impl Iterator<Item = &'a RoomId>,
     ) -> Few<OwnRoom> {
         let changed = |place: &u32| self.rooms[*place as usize].changed > since;
-        let candidates = if since >= self.recent_from { &self.recent[..] } else { &self.by_id };
-        let also = also.filter_map(|room| self.find(room).ok());
-        let mut places: Few<_> = candidates.iter().copied().filter(changed).chain(also).collect();
+        let also = also.filter_map(|room| self.find(room));
+        let mut places: Few<_> = match since >= self.recent_from {
+            true => self.recent.iter().copied().filter(changed).chain(also).collect(),
+            false => (0..self.rooms.len() as u32).filter(changed).chain(also).collect(),
+        };
         places.sort_unstable();
         places.dedup();
         places.iter().map(|place| self.rooms[*place as usize].clone()).collect()
@@ -133,12 +134,11 @@ impl Memberships {
     /// Of the rooms in which a device shows typing: those in which it goes on, and those in which
     /// this worker knows of none. A room that the user has left is in neither.
     pub fn review_typing(&self, shown: &TypingRooms) -> (TypingRooms, Few<&RoomId>) {
-        let hint = |place: &u32| sort_key(&self.rooms[*place as usize].standing.room).0;
         let (mut going_on, mut ended) = (Few::new(), Few::new());
         for wanted in shown.hints() {
-            let from = &self.by_id[self.by_id.partition_point(|place| hint(place) < *wanted)..];
-            let alike = from.iter().take_while(|place| hint(place) == *wanted);
-            let rooms = alike.filter_map(|place| self.rooms[*place as usize].followed.as_ref());
+            let rooms = self
+                .alike(*wanted)
+                .filter_map(|place| self.rooms[place as usize].followed.as_ref());
             match rooms.clone().any(|room| room.has_typists()) {
                 true => going_on.push(*wanted),
                 false => ended.extend(rooms.map(|room| &*room.id)),
@@ -152,22 +152,29 @@ impl Memberships {
     }
 
     pub fn is_joined(&self, room: &RoomId) -> bool {
-        self.find(room).is_ok_and(|place| self.rooms[place as usize].followed.is_some())
+        self.find(room).is_some_and(|place| self.rooms[place as usize].followed.is_some())
     }
 
-    fn find(&self, room: &RoomId) -> Result<u32, usize> {
-        let key = |place: &u32| sort_key(&self.rooms[*place as usize].standing.room);
-        self.by_id.binary_search_by_key(&sort_key(room), key).map(|rank| self.by_id[rank])
+    fn find(&self, room: &RoomId) -> Option<u32> {
+        self.alike(Hint::of(room.as_str()))
+            .find(|place| self.rooms[*place as usize].standing.room == room)
     }
 
-    fn add(&mut self, rank: usize, standing: Standing) -> u32 {
-        let place = self.rooms.len() as u32;
+    /// The places of the rooms that have this hint.
+    fn alike(&self, wanted: Hint) -> impl Iterator<Item = u32> + Clone {
+        let from = &self.by_hint[self.by_hint.partition_point(|(hint, _)| *hint < wanted)..];
+        from.iter().take_while(move |(hint, _)| *hint == wanted).map(|(_, place)| *place)
+    }
+
+    fn add(&mut self, standing: Standing) -> u32 {
+        let (hint, place) = (Hint::of(standing.room.as_str()), self.rooms.len() as u32);
+        self.by_hint
+            .insert(self.by_hint.partition_point(|known| *known < (hint, place)), (hint, place));
         self.rooms.push(OwnRoom {
             standing: Arc::new(standing),
             followed: None,
             changed: Position(0),
         });
-        self.by_id.insert(rank, place);
         place
     }
 
@@ -190,9 +197,4 @@ impl Memberships {
         }
         self.note_change(place, position);
     }
-}
-
-/// Lets a room be found by its hint as well as by its id.
-fn sort_key(room: &RoomId) -> (Hint, &RoomId) {
-    (Hint::of(room.as_str()), room)
 }

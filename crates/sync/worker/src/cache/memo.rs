@@ -6,11 +6,12 @@
 use std::{any::Any, sync::Arc};
 
 use halyard_answer::Selection;
-use halyard_model::{Cursor, PartitionId, Position, Result};
+use halyard_model::{Cursor, Epoch, PartitionId, Position, Result};
 use quick_cache::{
     DefaultHashBuilder, OptionsBuilder, Weighter,
     sync::{Cache, DefaultLifecycle},
 };
+use ruma::OwnedUserId;
 
 use super::past::Span;
 
@@ -27,11 +28,11 @@ pub enum Key {
         redacted: Position,
         fact: Fact,
     },
-    /// The encrypted rooms, on one partition, in which the users of a list are present.
+    /// Their encrypted rooms on one partition. The value says as of when.
     Whereabouts {
-        list: u64,
-        at: Position,
+        epoch: Epoch,
         partition: PartitionId,
+        leavers: Leavers,
     },
     /// An inline filter has no owner.
     Filter {
@@ -66,6 +67,13 @@ pub enum Fact {
     Activity(Position),
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Leavers {
+    One(OwnedUserId),
+    /// By its identity.
+    List(u64),
+}
+
 type Held = (Arc<dyn Any + Send + Sync>, usize);
 
 #[derive(Clone)]
@@ -97,6 +105,11 @@ impl Memo {
 
     pub fn insert<T: Any + Send + Sync>(&self, key: Key, value: Arc<T>, weight: usize) {
         self.0.insert(key, (value, weight));
+    }
+
+    /// Does nothing if another value has taken its place.
+    pub fn forget<T>(&self, key: &Key, value: &Arc<T>) {
+        self.0.remove_if(key, |(held, _)| std::ptr::addr_eq(Arc::as_ptr(held), Arc::as_ptr(value)));
     }
 
     /// `read` gives the value and roughly the memory that it takes. With no key it always runs.

@@ -1,6 +1,7 @@
 //! What a worker holds of its users and their rooms. Nothing here calls another node.
 
 pub mod account;
+pub mod aging;
 pub mod counting;
 pub mod crowd;
 pub mod directory;

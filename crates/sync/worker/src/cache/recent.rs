@@ -8,14 +8,12 @@ use std::{
 };
 
 use halyard_answer::{Few, Prepared, Shown, Stretch};
-use halyard_model::{Cursor, Event, MEMBER, Position, RoomTotals};
+use halyard_model::{Cursor, Event, Hint, MEMBER, Position, RoomTotals};
 
 /// Enough that a device which is a few seconds behind a busy room needs no read of the store.
 const MOST_COMMITS: usize = 320;
 /// Reads of the store end where these commits begin, and are shared only while that stays put.
 const DROPPED_AT_ONCE: usize = 64;
-/// How many of the newest commits are searched for a member event that came with a message.
-const SENDERS_SEARCHED: usize = 32;
 
 #[derive(Clone)]
 pub struct Recent {
@@ -35,7 +33,14 @@ struct Kept {
     position: Position,
     /// Just after the commit.
     versions: Versions,
+    /// The [`mark`]s of the members whose events it brings, so that a search passes over the rest.
+    members: u64,
     commit: Arc<Prepared>,
+}
+
+/// Three bits that stand for a user.
+fn mark(user: &str) -> u64 {
+    Hint::of(user).0.to_le_bytes()[..3].iter().fold(0, |mark, byte| mark | 1 << (byte % 64))
 }
 
 /// Earlier positions with the same state as some position. Reads are filed under these, so that
@@ -73,7 +78,12 @@ impl Recent {
             self.drop_commits_holding(redacted);
         }
         self.weight += commit.weight;
-        self.commits.push_back(Kept { position, versions, commit });
+        let brought =
+            commit.step.state.iter().flat_map(|state| state.items()).chain(&commit.sender);
+        let members = brought
+            .filter_map(|shown| shown.event.state_key.as_deref())
+            .fold(0, |all, user| all | mark(user));
+        self.commits.push_back(Kept { position, versions, members, commit });
         if self.commits.len() > MOST_COMMITS {
             self.drop_upto(self.commits[DROPPED_AT_ONCE - 1].position);
         }
@@ -99,7 +109,7 @@ impl Recent {
     }
 
     pub fn drop_upto(&mut self, position: Position) {
-        while let Some(Kept { position, versions, commit }) =
+        while let Some(Kept { position, versions, commit, .. }) =
             self.commits.pop_front_if(|kept| kept.position <= position)
         {
             (self.from, self.totals_then) = (position, Some(commit.totals));
@@ -129,26 +139,28 @@ impl Recent {
     /// The member's value at `at` if one of these commits has it, and otherwise the position under
     /// which a read of it is filed.
     pub fn member(&self, at: Position, user: &str) -> Result<&Arc<Shown>, Position> {
-        let mut changed = self.versions(at).state;
-        let newest = self.commits.range(..self.count_upto(at)).rev().take(SENDERS_SEARCHED);
-        let mut senders = (newest.take_while(|kept| kept.position > changed))
-            .filter_map(|kept| kept.commit.sender.as_ref());
-        if let Some(member) = senders.find(|member| member.event.state_key.as_deref() == Some(user))
-        {
-            return Ok(member);
-        }
-        while let Some(Kept { commit, .. }) = self.last_upto(changed) {
-            match commit.step.state.as_ref().and_then(|state| state.get((MEMBER, user))) {
-                Some(member) => return Ok(member),
-                None => changed = self.versions(changed.previous()).state,
-            }
-        }
-        Err(changed)
+        let mark = mark(user);
+        let newest_first = self.commits.range(..self.count_upto(at)).rev();
+        let found = newest_first.filter(|kept| kept.members & mark == mark).find_map(
+            |Kept { commit, .. }| {
+                let changed =
+                    commit.step.state.as_ref().and_then(|state| state.get((MEMBER, user)));
+                changed.or(commit
+                    .sender
+                    .as_ref()
+                    .filter(|sender| sender.event.state_key.as_deref() == Some(user)))
+            },
+        );
+        found.ok_or_else(|| self.versions(at.min(self.from)).state)
     }
 
     pub fn totals(&self, at: Position) -> Option<RoomTotals> {
         let before_all = self.totals_then.filter(|_| at >= self.from);
         self.last_upto(at).map(|kept| kept.commit.totals).or(before_all)
+    }
+
+    pub fn is_encrypted(&self, at: Position) -> Option<bool> {
+        Some(self.totals(at)?.encrypted)
     }
 
     /// Like [`halyard_answer::RoomSource::timeline`], for a `before` that is later than `from`.

@@ -1,20 +1,19 @@
 //! A room that this worker follows, because one of its users is joined to it, or just was.
 
-use std::{
-    collections::HashMap,
-    sync::{
-        Arc, Weak,
-        atomic::{AtomicU64, Ordering},
-    },
+use std::sync::{
+    Arc, Weak,
+    atomic::{AtomicU64, Ordering},
 };
 
 use halyard_model::Position;
 use halyard_protocol::At;
 use parking_lot::Mutex;
 use ruma::{OwnedRoomId, UserId};
+use rustc_hash::FxHashMap;
 use tokio::{sync::Notify, time::Instant};
 
 use super::{
+    aging::Aging,
     counting::{Countable, Counted},
     pending::{Arrival, Pending},
     recent::Recent,
@@ -31,6 +30,7 @@ pub struct Room {
     pub serial: u64,
     state: Mutex<State>,
     settled: Notify,
+    aging: Arc<Aging<Self>>,
 }
 
 struct State {
@@ -40,17 +40,20 @@ struct State {
     typing: Typing,
     /// Whether other servers were in the room when that was last read.
     federated: Option<At<bool>>,
-    followers: HashMap<Arc<str>, Follower>,
-    /// How many sweeps in a row have found no follower.
-    deserted: usize,
+    /// By the user's serial.
+    followers: FxHashMap<u64, Follower>,
+    /// The last period in which the room was listed for a sweep, and in which a follower went.
+    listed: u64,
+    left: u64,
     /// Since when there is typing or a receipt that the followers have not been woken for.
     wake_owed_since: Option<Instant>,
 }
 
-pub struct Follower {
-    pub user: Weak<User>,
+struct Follower {
+    user: Weak<User>,
+    name: Arc<str>,
     /// The room's place in the user's list.
-    pub place: u32,
+    place: u32,
     /// `None` if a change may have been missed.
     counted: Option<Counted>,
     /// The position of the last answer that read the room.
@@ -66,9 +69,15 @@ pub struct Glance {
 }
 
 impl Room {
-    pub fn new(id: OwnedRoomId, recent: Recent, typing: Typing) -> Arc<Self> {
+    pub fn new(
+        id: OwnedRoomId,
+        recent: Recent,
+        typing: Typing,
+        aging: Arc<Aging<Self>>,
+    ) -> Arc<Self> {
         static FOLLOWED: AtomicU64 = AtomicU64::new(0);
-        let (pending, recent, followers) = (Pending::default(), Arc::new(recent), HashMap::new());
+        let (pending, recent, followers) =
+            (Pending::default(), Arc::new(recent), FxHashMap::default());
         Arc::new(Self {
             id,
             serial: FOLLOWED.fetch_add(1, Ordering::Relaxed),
@@ -79,34 +88,32 @@ impl Room {
                 typing,
                 federated: None,
                 followers,
-                deserted: 0,
+                listed: 0,
+                left: 0,
                 wake_owed_since: None,
             }),
             settled: Notify::new(),
+            aging,
         })
     }
 
-    pub fn add_follower(&self, name: Arc<str>, follower: Follower) {
-        self.state.lock().followers.insert(name, follower);
+    pub fn add_follower(&self, user: &Arc<User>, place: u32, counted: Option<Counted>) {
+        let (serial, name, user) = (user.serial, user.name.clone(), Arc::downgrade(user));
+        let follower = Follower { user, name, place, counted, answered: Position(0) };
+        self.state.lock().followers.insert(serial, follower);
     }
 
-    pub fn remove_follower(&self, user: &User) {
-        let followers = &mut self.state.lock().followers;
-        // The same user may have been loaded anew meanwhile.
-        if followers.get(&user.name).is_some_and(|known| std::ptr::eq(known.user.as_ptr(), user)) {
-            followers.remove(&user.name);
-        }
-    }
-
-    pub fn has_followers(&self) -> bool {
-        !self.state.lock().followers.is_empty()
-    }
-
-    /// Counts a sweep, and returns how many in a row have found no follower.
-    pub fn count_deserted(&self) -> usize {
+    pub fn remove_follower(self: &Arc<Self>, user: &User) {
         let mut state = self.state.lock();
-        state.deserted = if state.followers.is_empty() { state.deserted + 1 } else { 0 };
-        state.deserted
+        state.followers.remove(&user.serial);
+        state.listed = self.aging.list(state.listed, || Arc::downgrade(self));
+        state.left = state.listed;
+    }
+
+    /// Whether it has had no follower since the end of `period`.
+    pub fn is_deserted_since(&self, period: u64) -> bool {
+        let state = self.state.lock();
+        state.followers.is_empty() && state.left <= period
     }
 
     /// Each with this room's place in their list.
@@ -179,7 +186,7 @@ impl Room {
     }
 
     pub fn note_count(&self, user: &User, counted: Counted) {
-        if let Some(follower) = self.state.lock().followers.get_mut(&user.name)
+        if let Some(follower) = self.state.lock().followers.get_mut(&user.serial)
             && follower.counted.as_ref().is_none_or(|known| known.position <= counted.position)
         {
             follower.counted = Some(counted);
@@ -190,8 +197,9 @@ impl Room {
         self.state.lock().pending.expect(position);
     }
 
-    pub fn arrive(&self, position: Position, arrival: &Arrival) {
+    pub fn arrive(self: &Arc<Self>, position: Position, arrival: &Arrival) {
         let mut state = self.state.lock();
+        let weight = state.recent.weight;
         state.pending.arrive(position, arrival);
         while let Some((position, arrival)) = state.pending.pop() {
             match arrival {
@@ -208,33 +216,52 @@ impl Room {
                 Arrival::Room(..) | Arrival::Account(_) | Arrival::Silent => {}
             }
         }
+        self.aging.reweigh(weight, state.recent.weight);
+        state.listed = self.aging.list(state.listed, || Arc::downgrade(self));
         drop(state);
         self.settled.notify_waiters();
     }
 
-    /// Waits for the room's bodies up to `upto`.
     pub async fn glance(self: Arc<Self>, user: &User, upto: Position) -> Glance {
-        let (recent, typing, counted) = loop {
+        let look = |state: &mut State| {
+            (state.recent.clone(), state.typing.clone(), state.counts(user, upto))
+        };
+        let (recent, typing, counted) = self.when_settled(upto, look).await;
+        Glance { room: self, recent, typing, counted }
+    }
+
+    pub async fn recent_upto(&self, upto: Position) -> Arc<Recent> {
+        self.when_settled(upto, |state| state.recent.clone()).await
+    }
+
+    /// Waits for the room's bodies up to `upto`.
+    async fn when_settled<T>(&self, upto: Position, look: impl FnOnce(&mut State) -> T) -> T {
+        loop {
             let settled = self.settled.notified();
             if let mut state = self.state.lock()
                 && state.pending.is_settled(upto)
             {
-                break (state.recent.clone(), state.typing.clone(), state.counts(user, upto));
+                return look(&mut state);
             }
             settled.await;
-        };
-        Glance { room: self, recent, typing, counted }
+        }
     }
 
-    /// Forgets commits up to `position`, and returns the weight of the rest.
-    pub fn trim(&self, position: Position) -> usize {
+    /// Forgets commits up to `position`.
+    pub fn trim(&self, position: Position) {
         let mut state = self.state.lock();
         state.count_upto(position);
-        let recent = &mut state.recent;
+        let (weight, recent) = (state.recent.weight, &mut state.recent);
         if recent.has_commits_upto(position) {
             Arc::make_mut(recent).drop_upto(position);
         }
-        recent.weight
+        self.aging.reweigh(weight, recent.weight);
+    }
+}
+
+impl Drop for Room {
+    fn drop(&mut self) {
+        self.aging.reweigh(self.state.get_mut().recent.weight, 0);
     }
 }
 
@@ -244,9 +271,10 @@ impl State {
         if !self.countable.has_commits_upto(position) {
             return;
         }
-        for (name, follower) in &mut self.followers {
+        for follower in self.followers.values_mut() {
             if let Some(behind) = follower.counted.take_if(|counted| counted.position < position) {
-                let user = <&UserId>::try_from(&**name).expect("a follower is named by its id");
+                let user =
+                    <&UserId>::try_from(&*follower.name).expect("a follower is named by its id");
                 follower.counted = self.countable.advance(behind, user, position);
             }
         }
@@ -254,17 +282,11 @@ impl State {
     }
 
     fn counts(&mut self, user: &User, upto: Position) -> Option<Counted> {
-        let follower = self.followers.get_mut(&user.name)?;
+        let follower = self.followers.get_mut(&user.serial)?;
         // What is kept lags one answer behind, since another device may be a step slower.
         let kept_upto = std::mem::replace(&mut follower.answered, upto).min(upto);
         follower.counted = self.countable.advance(follower.counted.take()?, &user.id, kept_upto);
         let kept = follower.counted.clone().filter(|counted| counted.position <= upto)?;
         self.countable.advance(kept, &user.id, upto)
-    }
-}
-
-impl Follower {
-    pub fn new(user: &Arc<User>, place: u32, counted: Option<Counted>) -> Self {
-        Self { user: Arc::downgrade(user), place, counted, answered: Position(0) }
     }
 }

@@ -42,6 +42,10 @@ impl Typists {
         Self { active: HashMap::new(), whole_from: Instant::now() + LONGEST_TIMEOUT + PATIENCE }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.active.is_empty()
+    }
+
     pub fn of(&self, room: &RoomId) -> Typing {
         let At { position, value } = self.active.get(room)?;
         Some(At { position: *position, value: value[..].into() })

@@ -27,6 +27,8 @@ pub struct User {
     pub id: OwnedUserId,
     /// The id again, in a form that each of the user's rooms can share.
     pub name: Arc<str>,
+    /// Names this unbroken stretch of following.
+    pub serial: u64,
     /// Rung whenever an answer for the user might have become different.
     pub bell: Notify,
     /// The number of the last sweep before the user's latest request.
@@ -96,7 +98,9 @@ impl State {
 
 impl User {
     pub fn new(id: OwnedUserId) -> Arc<Self> {
+        static FOLLOWED: AtomicU64 = AtomicU64::new(0);
         Arc::new(Self {
+            serial: FOLLOWED.fetch_add(1, SeqCst),
             name: id.as_str().into(),
             id,
             bell: Notify::new(),

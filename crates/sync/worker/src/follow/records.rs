@@ -64,6 +64,9 @@ impl<B: Backend> Following<B> {
     fn take_in(self: &Arc<Self>, batch: &Batch) {
         let age = Age { ordered_after: batch.ordered_after, heard: Instant::now() };
         let (wanted, typed) = route(&mut self.shared.directory.write(), batch);
+        if !self.shared.directory.read().typists.is_empty() {
+            self.shared.typed.notify_one();
+        }
         let mut changed: Vec<_> = typed.iter().map(|(position, room)| (room, *position)).collect();
         for (_, body) in &wanted {
             body.rooms.iter().for_each(|room| room.expect(body.position));
@@ -139,7 +142,7 @@ impl<B: Backend> Following<B> {
 
 /// Records were missed, so every user is loaded again. Their tokens stay valid.
 fn restart<B: Backend>(shared: &Arc<Shared<B>>, frontier: Arc<Frontier>) {
-    let fresh = Directory::new(frontier.clone(), shared.backend.wants());
+    let fresh = Directory::new(frontier.clone(), shared.backend.wants(), shared.aging.clone());
     let stale = std::mem::replace(&mut *shared.directory.write(), fresh);
     stale.users.iter().for_each(|user| user.retire(&shared.directory, Halt::Reload));
     shared.published.set(frontier);

@@ -3,7 +3,7 @@
 
 use std::{
     collections::VecDeque,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{Arc, Weak, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -11,11 +11,14 @@ use halyard_model::{Position, Record, Role, Shard};
 use rustc_hash::FxHashSet;
 use tokio::{task::consume_budget, time::sleep};
 
-use crate::{Backend, cache::user::Halt, shared::Shared};
+use crate::{
+    Backend,
+    cache::{room::Room, user::Halt},
+    shared::Shared,
+};
 
 /// Long enough that another request's fence often does the job.
 const FENCE_DELAY: Duration = Duration::from_millis(10);
-const STALL_CHECK: Duration = Duration::from_millis(50);
 const TYPING_CHECK: Duration = Duration::from_millis(500);
 const SWEEP: Duration = Duration::from_secs(2);
 /// Commits are kept for 30 s, which covers a device that is between two polls or reconnecting.
@@ -45,10 +48,10 @@ async fn fence_for_parked_polls<B: Backend>(shared: &Shared<B>) {
 
 async fn watch_for_stalls<B: Backend>(shared: &Shared<B>) {
     loop {
-        sleep(STALL_CHECK).await;
-        let is_stalled = shared.backend.is_stalled();
-        let was_stalled = shared.is_stalled.swap(is_stalled, Relaxed);
-        if is_stalled && !was_stalled {
+        let is_stalled = !shared.is_stalled.load(Relaxed);
+        shared.backend.until_stalled_is(is_stalled).await;
+        shared.is_stalled.store(is_stalled, Relaxed);
+        if is_stalled {
             let users = shared.directory.read().users.iter().cloned().collect();
             shared.crowds.wake(users);
         }
@@ -57,6 +60,9 @@ async fn watch_for_stalls<B: Backend>(shared: &Shared<B>) {
 
 async fn end_typing<B: Backend>(shared: &Shared<B>) {
     loop {
+        if shared.directory.read().typists.is_empty() {
+            shared.typed.notified().await;
+        }
         sleep(TYPING_CHECK).await;
         let records: Vec<_> = {
             let directory = shared.directory.read();
@@ -73,21 +79,29 @@ async fn end_typing<B: Backend>(shared: &Shared<B>) {
     }
 }
 
+/// The time between two sweeps.
+struct Period {
+    number: u64,
+    rooms: Vec<Weak<Room>>,
+    /// None of the commits that came in it is later.
+    upto: Position,
+}
+
 async fn bound_memory<B>(shared: &Shared<B>) {
-    // The published position at each of the last sweeps, oldest first.
-    let mut positions = VecDeque::new();
+    let (mut periods, mut aged) = (VecDeque::new(), Position(0));
     loop {
         sleep(SWEEP).await;
-        positions.push_back(shared.published.now().position);
-        let aged = (positions.len() > SWEEPS_KEPT).then(|| positions.pop_front()).flatten();
-        sweep_users(shared, aged.unwrap_or_default()).await;
-        let mut weight = sweep_rooms(shared, aged.unwrap_or_default()).await;
-        while weight > shared.config.recent_bytes
-            && let Some(position) = positions.pop_front()
+        let (number, rooms) = shared.aging.end_period();
+        periods.push_back(Period { number, rooms, upto: shared.published.now().position });
+        while (periods.len() > SWEEPS_KEPT || shared.aging.weight() > shared.config.recent_bytes)
+            && let Some(period) = periods.pop_front()
         {
-            weight = sweep_rooms(shared, position).await;
+            aged = period.upto;
+            sweep_rooms(shared, period).await;
         }
-        metrics::gauge!("halyard_sync_recent_bytes").set(weight as f64);
+        sweep_users(shared, aged).await;
+        metrics::gauge!("halyard_sync_rooms").set(shared.directory.read().rooms.count() as f64);
+        metrics::gauge!("halyard_sync_recent_bytes").set(shared.aging.weight() as f64);
     }
 }
 
@@ -100,10 +114,10 @@ async fn sweep_users<B>(shared: &Shared<B>, aged: Position) {
         return;
     }
     let users: Vec<_> = shared.directory.read().users.iter().cloned().collect();
-    let shards: FxHashSet<_> = users.iter().map(|user| Shard::of(&user.id)).collect();
-    metrics::gauge!("halyard_sync_shards").set(shards.len() as f64);
+    let mut shards = FxHashSet::default();
     let idle_sweeps = if is_crowded { 1 } else { IDLE_SWEEPS };
     for user in users {
+        shards.insert(Shard::of(&user.id));
         let has_sessions = user.trim(aged);
         // Only the directory and this loop hold a user who has no request under way.
         let is_unused = Arc::strong_count(&user) <= 2;
@@ -112,20 +126,16 @@ async fn sweep_users<B>(shared: &Shared<B>, aged: Position) {
         }
         consume_budget().await;
     }
+    metrics::gauge!("halyard_sync_shards").set(shards.len() as f64);
 }
 
-/// Returns the weight of the commits that remain.
-async fn sweep_rooms<B>(shared: &Shared<B>, aged: Position) -> usize {
-    let rooms: Vec<_> = shared.directory.read().rooms.iter().cloned().collect();
-    metrics::gauge!("halyard_sync_rooms").set(rooms.len() as f64);
-    let mut weight = 0;
-    for room in rooms {
-        weight += room.trim(aged);
+async fn sweep_rooms<B>(shared: &Shared<B>, Period { number, rooms, upto }: Period) {
+    for room in rooms.iter().filter_map(Weak::upgrade) {
+        room.trim(upto);
         // A room outlasts its last follower, so that users removed together share their answers.
-        if room.count_deserted() > SWEEPS_KEPT {
-            shared.directory.write().drop_if_deserted(&room);
+        if room.is_deserted_since(number) {
+            shared.directory.write().drop_if_deserted(&room, number);
         }
         consume_budget().await;
     }
-    weight
 }

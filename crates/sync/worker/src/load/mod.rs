@@ -8,7 +8,7 @@ mod users;
 use std::sync::Arc;
 
 pub use batches::{PATIENCE, pause_after_failure};
-pub use rosters::fetch_missing;
+pub use rosters::{fetch_missing, lend_roster};
 pub use users::rooms_of;
 
 use crate::{Backend, cache::misses::Unserved, shared::Shared};

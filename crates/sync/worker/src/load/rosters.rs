@@ -1,18 +1,25 @@
-//! Fetches each partition's roster once.
+//! Fetches each partition's roster once, from the partition or else from another worker.
+//!
+//! No user can be loaded without every roster, so a dead partition would otherwise stop them all.
 
-use std::sync::Arc;
+use std::{pin::pin, sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream};
+use futures::{
+    StreamExt,
+    future::{Either, select},
+    stream,
+};
 use halyard_answer::Few;
-use halyard_model::{Error, Frontier, Hint, PartitionId, Result};
+use halyard_model::{Error, Frontier, Hint, PartitionId, Result, Roster};
 use halyard_protocol::history::ReadRoster;
 use ruma::UserId;
 use tokio::time::timeout;
 
 use super::{PATIENCE, pause_after_failure};
-use crate::{Backend, cache::rosters::Rosters, shared::Shared};
+use crate::{Backend, BorrowRoster, cache::rosters::Rosters, shared::Shared};
 
 const FETCHES_AT_ONCE: usize = 16;
+const LENDER_WAIT: Duration = Duration::from_secs(1);
 
 /// Fetches what the directory's rosters lack, until they are whole or it has been replaced.
 pub async fn fetch_missing<B: Backend>(shared: Arc<Shared<B>>) {
@@ -27,21 +34,46 @@ pub async fn fetch_missing<B: Backend>(shared: Arc<Shared<B>>) {
 
 async fn fetch<B: Backend>(shared: &Shared<B>, since: &Arc<Frontier>, partition: PartitionId) {
     let is_wanted = |rosters: &Rosters| Arc::ptr_eq(&rosters.since, since);
-    while is_wanted(&shared.directory.read().rosters) {
-        let query = ReadRoster { partition, epoch: since.epoch };
-        match shared.backend.read(since, partition, query).await {
-            Ok(roster) => {
-                let rosters = &mut shared.directory.write().rosters;
-                if is_wanted(rosters) {
-                    rosters.by_partition[usize::from(partition.0)].merge(&roster);
-                    rosters.missing.retain(|id| *id != partition);
-                }
-                return;
+    let query = || ReadRoster { partition, epoch: since.epoch };
+    let read = async {
+        while is_wanted(&shared.directory.read().rosters) {
+            match shared.backend.read(since, partition, query()).await {
+                Ok(roster) => return Some(roster),
+                Err(error) => tracing::warn!(%error, %partition, "cannot fetch a roster yet"),
             }
-            Err(error) => tracing::warn!(%error, %partition, "cannot fetch a roster yet"),
+            pause_after_failure().await;
         }
-        pause_after_failure().await;
+        None
+    };
+    let borrow = async {
+        loop {
+            pause_after_failure().await;
+            let asked = shared.backend.borrow_roster(BorrowRoster(query()));
+            if let Ok(Some(roster)) = timeout(LENDER_WAIT, asked).await {
+                return Some(roster);
+            }
+        }
+    };
+    let (Either::Left((roster, _)) | Either::Right((roster, _))) =
+        select(pin!(read), pin!(borrow)).await;
+    let rosters = &mut shared.directory.write().rosters;
+    if let Some(roster) = roster.filter(|_| is_wanted(rosters)) {
+        rosters.by_partition[usize::from(partition.0)].merge(&roster);
+        rosters.missing.retain(|id| *id != partition);
     }
+}
+
+/// The fence takes this worker past the place where the borrower began to read the log.
+pub async fn lend_roster<B: Backend>(
+    shared: &Shared<B>,
+    BorrowRoster(wanted): BorrowRoster,
+) -> Option<Arc<Roster>> {
+    shared.pass_fence().await.ok()?;
+    let rosters = &shared.directory.read().rosters;
+    let is_whole =
+        rosters.since.epoch == wanted.epoch && !rosters.missing.contains(&wanted.partition);
+    let roster = rosters.by_partition.get(usize::from(wanted.partition.0));
+    roster.filter(|_| is_whole).cloned().map(Arc::new)
 }
 
 impl<B> Shared<B> {

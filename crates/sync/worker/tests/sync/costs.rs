@@ -244,7 +244,7 @@ async fn a_device_that_has_caught_up_with_a_slow_store_needs_it_no_more() {
 }
 
 /// Devices that have each missed a message in a room of their own.
-async fn stragglers(world: &World, count: usize) -> Vec<(String, Client)> {
+pub async fn stragglers(world: &World, count: usize) -> Vec<(String, Client)> {
     let (worker, mut all) = (world.worker(), Vec::new());
     for name in (0..count).map(|n| format!("u{n}")) {
         let mut client = Client::new(world, &name);

@@ -51,7 +51,7 @@ async fn a_stalled_worker_refuses_its_parked_polls() {
     let (poll, started) = (ann.park(&worker).await, Instant::now());
     world.lock().stalled = true;
     assert!(matches!(poll.await.unwrap(), Err(Error::Unavailable(_))));
-    assert!(started.elapsed() < Duration::from_secs(1) && !worker.is_serving());
+    assert!(started.elapsed() < Duration::from_secs(1) && worker.hindrance().is_some());
 }
 
 #[tokio::test(start_paused = true)]

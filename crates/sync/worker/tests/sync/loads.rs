@@ -11,13 +11,13 @@ use tokio::time::sleep;
 use crate::{client::*, world::*};
 
 /// A name whose room and user are both on the partition of `owner`, or both off it.
-fn name_near(world: &World, owner: &str, is_near: bool) -> String {
+pub fn name_near(world: &World, owner: &str, is_near: bool) -> String {
     let fits = |id: &str| (world.partition_of(id) == world.partition_of(owner)) == is_near;
     let mut names = (0..).map(|n| format!("n{n}"));
     names.find(|name| fits(room(name).as_str()) && fits(user(name).as_str())).unwrap()
 }
 
-fn count_reads(world: &World, name: &str) -> usize {
+pub fn count_reads(world: &World, name: &str) -> usize {
     world.lock().reads.iter().filter(|read| **read == name).count()
 }
 

@@ -9,6 +9,7 @@ mod faults;
 mod history;
 mod loads;
 mod model;
+mod neighbours;
 mod rooms;
 mod slider;
 mod sliding;

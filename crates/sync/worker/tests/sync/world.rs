@@ -13,7 +13,7 @@ use futures::channel::mpsc;
 use halyard_cluster::{Batch, Update};
 use halyard_model::*;
 use halyard_protocol::{At, Query, accounts::AcknowledgeToDevice};
-use halyard_worker::{Backend, Config, Worker};
+use halyard_worker::{Backend, BorrowRoster, Config, Worker};
 use parking_lot::{Mutex, MutexGuard};
 use ruma::{OwnedRoomId, OwnedUserId};
 use serde_json::{Value, json};
@@ -36,6 +36,8 @@ pub struct Inner {
     /// While this is `Some`, workers hear of no records.
     pub withheld: Option<Vec<Update>>,
     pub stalled: bool,
+    /// The worker that the others ask for rosters.
+    pub lender: Option<Worker<World>>,
     /// As when the log's disks are full: fences still pass.
     pub refuses_appends: bool,
     /// Partitions that fail every request, after a while.
@@ -130,6 +132,7 @@ impl World {
             feeds: Vec::new(),
             withheld: None,
             stalled: false,
+            lender: None,
             down: BTreeSet::new(),
             busy: None,
             refusals: 0,
@@ -311,6 +314,11 @@ impl Inner {
 }
 
 impl Backend for World {
+    async fn borrow_roster(&self, wanted: BorrowRoster) -> Option<Arc<Roster>> {
+        let lender = self.lock().lender.clone()?;
+        lender.lend_roster(wanted).await
+    }
+
     fn wants(&self) -> halyard_worker::Wants {
         Arc::new(|_, _| ())
     }
@@ -327,6 +335,12 @@ impl Backend for World {
 
     fn is_stalled(&self) -> bool {
         self.lock().stalled
+    }
+
+    async fn until_stalled_is(&self, wanted: bool) {
+        while self.is_stalled() != wanted {
+            sleep(Duration::from_millis(50)).await;
+        }
     }
 
     async fn read<Q: Query>(
