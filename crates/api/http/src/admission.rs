@@ -16,7 +16,7 @@ use crate::{Connection, Incoming, Limiter};
 const WORK_PER_REQUEST: u32 = 4;
 
 /// The next one makes up for one that was refused.
-fn is_signal<R: 'static>() -> bool {
+pub(crate) fn is_signal<R: 'static>() -> bool {
     let signals = [
         TypeId::of::<create_typing_event::v3::Request>(),
         TypeId::of::<create_receipt::v3::Request>(),

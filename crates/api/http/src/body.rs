@@ -32,6 +32,11 @@ pub struct Charge {
 }
 
 impl Charge {
+    pub(crate) fn for_whole(body: &[u8]) -> Result<Self> {
+        let mut charge = Self::default();
+        charge.raise_to(parsed_size(body)).map(|()| charge)
+    }
+
     fn raise_to(&mut self, bytes: usize) -> Result<()> {
         self.bytes = bytes;
         let held = self.permit.as_ref().map_or(0, SemaphorePermit::num_permits);

@@ -16,7 +16,7 @@ use ruma::{
     },
 };
 
-use crate::{ApiResult, PeerAddress, Services};
+use crate::{ApiResult, PeerAddress, Services, body::Charge};
 
 /// A request whose body has been read.
 #[derive(Clone)]
@@ -42,6 +42,14 @@ pub trait Extract: Sized + Send + 'static {
 }
 
 impl Incoming {
+    pub(crate) fn new(
+        request: http::Request<Bytes>,
+        path_args: Vec<String>,
+        cost: &Charge,
+    ) -> Self {
+        Self { request, path_args, is_repeat: false, parsed_bytes: cost.bytes }
+    }
+
     pub fn decode<R: IncomingRequest>(self) -> Result<R> {
         let (parts, body) = self.request.into_parts();
         let mut path_args: Vec<_> = self.path_args.iter().map(String::as_str).collect();

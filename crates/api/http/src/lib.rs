@@ -12,7 +12,9 @@ mod limiter;
 mod ordering;
 mod routes;
 mod services;
+mod shortcuts;
 mod signed;
+mod tally;
 
 pub use admin::admin_post;
 pub use body::read as read_body;
@@ -22,4 +24,6 @@ pub use limiter::Limiter;
 pub use ordering::Connection;
 pub use routes::{JsonReply, PeerAddress, Reply, Routes, SpeltOut};
 pub use services::{Ctx, Services, Settings, not_in};
+pub use shortcuts::{Call, Plain, Shortcuts};
 pub use signed::Signed;
+pub use tally::{Tally, count_routed};

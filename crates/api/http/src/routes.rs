@@ -1,6 +1,6 @@
 //! Mounts handlers on every path that `ruma` knows for their endpoint, `/r0` included.
 
-use std::{collections::BTreeMap, net::IpAddr};
+use std::{collections::BTreeMap, net::IpAddr, sync::Arc};
 
 use axum::{
     Router,
@@ -17,9 +17,10 @@ use serde_json::value::RawValue;
 use tokio::time::Instant;
 
 use crate::{
-    ApiError, ApiResult, Ctx, Extract, Incoming,
+    ApiError, ApiResult, Ctx, Extract, Incoming, Shortcuts, Tally,
     body::{self, Charge},
     ordering::handle_in_order,
+    shortcuts::{Shortcut, is_frequent},
 };
 
 /// The other end of a request's connection. The server puts it in the request's extensions.
@@ -65,7 +66,7 @@ impl<T: Serialize> Reply for JsonReply<T> {
 }
 
 #[derive(Default)]
-pub struct Routes(Router<Ctx>);
+pub struct Routes(Router<Ctx>, Vec<Shortcut>);
 
 impl Routes {
     pub fn new() -> Self {
@@ -85,7 +86,7 @@ impl Routes {
     }
 
     /// Serves the endpoint at one further spelling of its path.
-    pub fn ruma_at<X, F, Fut, R>(self, path: &str, handler: F) -> Self
+    pub fn ruma_at<X, F, Fut, R>(mut self, path: &str, handler: F) -> Self
     where
         X: Extract,
         F: Fn(Ctx, X) -> Fut + Copy + Send + Sync + 'static,
@@ -93,29 +94,44 @@ impl Routes {
         R: Reply,
     {
         let method = MethodFilter::try_from(X::Request::METHOD).expect("a standard method");
+        let handle = move |ctx: Ctx, incoming: Incoming| async move {
+            let handle = |extracted| async { handler(ctx.clone(), extracted).await?.into_reply() };
+            let answer = match X::IS_ORDERED && X::Request::METHOD != http::Method::GET {
+                true => handle_in_order(&ctx, incoming, handle).await,
+                false => async { handle(X::extract(&ctx, incoming).await?).await }.await,
+            };
+            halyard_budget::end_turn();
+            answer
+        };
+        if is_frequent::<X::Request>() {
+            self.1.push(Shortcut {
+                method: X::Request::METHOD,
+                path: path.to_owned(),
+                body_limit: X::BODY_LIMIT,
+                tally: Arc::new(Tally::new(&X::Request::METHOD, path)),
+                handle: Arc::new(move |ctx, incoming| Box::pin(handle(ctx, incoming))),
+            });
+        }
         let serve = move |State(ctx): State<Ctx>, request: Request| async move {
             let arrived = Instant::now();
             let answer = async {
                 let (incoming, _charge) = read(request, X::BODY_LIMIT).await?;
-                let handle =
-                    |extracted| async { handler(ctx.clone(), extracted).await?.into_reply() };
-                match X::IS_ORDERED && X::Request::METHOD != http::Method::GET {
-                    true => handle_in_order(&ctx, incoming, handle).await,
-                    false => handle(X::extract(&ctx, incoming).await?).await,
-                }
+                handle(ctx, incoming).await
             };
-            let answer = answer.await;
-            halyard_budget::end_turn();
-            match answer {
+            match answer.await {
                 Ok(response) => response,
                 Err(error) => error.into_refusal(arrived).await.into_response(),
             }
         };
-        Self(self.0.route(path, on(method, serve)))
+        Self(self.0.route(path, on(method, serve)), self.1)
     }
 
     pub fn merge(self, other: Self) -> Self {
-        Self(self.0.merge(other.0))
+        Self(self.0.merge(other.0), [self.1, other.1].concat())
+    }
+
+    pub fn shortcuts(&self) -> Shortcuts {
+        Shortcuts::new(&self.1)
     }
 
     pub fn into_router(self, ctx: Ctx) -> Router {
@@ -139,5 +155,5 @@ async fn read(request: Request, limit: usize) -> ApiResult<(Incoming, Charge)> {
         .map_err(|error| Error::invalid_param(error.body_text()))?;
     let (body, charge) = body::read(body, limit).await?;
     let request = http::Request::from_parts(parts, body);
-    Ok((Incoming { request, path_args, is_repeat: false, parsed_bytes: charge.bytes }, charge))
+    Ok((Incoming::new(request, path_args, &charge), charge))
 }

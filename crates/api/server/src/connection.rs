@@ -1,13 +1,13 @@
 //! One client's connection.
 //!
-//! We read each request's head. A sync is answered here, and `hyper` is set up for each other
-//! request, because its buffers are many times the size of all else that a parked poll holds.
+//! We read each request's head. A sync or a frequent write is answered here. `hyper` is set up for
+//! each other request, because its buffers are many times the size of all else that a parked poll holds.
 
 use std::{io, pin::pin, time::Duration};
 
 use axum::Router;
 use halyard_budget as budget;
-use halyard_http::{ApiError, Ctx, PeerAddress, Refusal};
+use halyard_http::{ApiError, Ctx, PeerAddress, Refusal, Shortcuts, Tally};
 use halyard_model::{Error, Result};
 use halyard_worker::Body;
 use tokio::time::{Instant, timeout};
@@ -15,7 +15,7 @@ use tokio::time::{Instant, timeout};
 use crate::{
     alarm::{Alarm, Drain},
     head::{self, Head},
-    response::Response,
+    response::{Response, plain},
     routed,
     sliding::Bodies,
     slow::{SlowReaders, unshared},
@@ -30,6 +30,9 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
 pub struct Server {
     pub ctx: Ctx,
     pub router: Router,
+    pub shortcuts: Shortcuts,
+    pub syncs: Tally,
+    pub sliding_syncs: Tally,
     pub slow_readers: SlowReaders,
     pub drain: Drain,
     pub sliding_bodies: Bodies,
@@ -40,7 +43,7 @@ pub async fn converse(server: &Server, mut socket: Socket, peer: PeerAddress) ->
     loop {
         let head = tokio::select! {
             biased;
-            head = read_head(&mut socket) => head?,
+            head = read_head(&mut socket, &server.shortcuts) => head?,
             () = alarm.after(IDLE_TIMEOUT) => return Ok(()),
         };
         let goes_on = match head {
@@ -65,10 +68,24 @@ pub async fn converse(server: &Server, mut socket: Socket, peer: PeerAddress) ->
                     Ok(body) => Response::ok(body, closes),
                     Err(error) => Response::refusal(refusal(error, arrived).await, closes),
                 };
+                let slides = request.body_length.is_some();
+                (if slides { &server.sliding_syncs } else { &server.syncs }).count(response.status);
                 send(server, &mut socket, &response).await?;
                 drop(response);
                 budget::release();
                 server.ctx.worker.give_way().await;
+                !closes
+            }
+            Ok(Head::Frequent(call, length)) => {
+                socket.consume(length);
+                let answer = call.answer(&server.ctx, socket.connection()).await;
+                budget::release();
+                let closes = server.drain.has_begun();
+                let response = match answer {
+                    Ok(body) => Response::ok(plain(body), closes),
+                    Err(refusal) => Response::refusal(refusal, closes),
+                };
+                socket.send(&response).await?;
                 !closes
             }
             Ok(Head::Other(length)) => {
@@ -87,13 +104,16 @@ pub async fn converse(server: &Server, mut socket: Socket, peer: PeerAddress) ->
     }
 }
 
-async fn read_head(socket: &mut Socket) -> io::Result<Result<Head>> {
+async fn read_head<'a>(
+    socket: &mut Socket,
+    shortcuts: &'a Shortcuts,
+) -> io::Result<Result<Head<'a>>> {
     let mut seen = 0;
     loop {
         if socket.unread().len() == seen {
             socket.receive().await?;
         }
-        if let Some(head) = head::parse(socket.unread(), seen).transpose() {
+        if let Some(head) = head::parse(socket.unread(), seen, shortcuts).transpose() {
             return Ok(head);
         }
         seen = socket.unread().len();

@@ -2,6 +2,7 @@
 
 use std::mem::MaybeUninit;
 
+use halyard_http::{Call, Plain, Shortcuts};
 use halyard_model::{Error, Result};
 use httparse::{Request, Status};
 
@@ -11,22 +12,31 @@ pub const LARGEST_HEAD_BYTES: usize = 64 << 10;
 /// The same as `hyper`'s, which therefore never finds too many.
 const MOST_HEADERS: usize = 100;
 
-pub enum Head {
+pub enum Head<'a> {
     /// With the length of its head.
     Sync(SyncRequest, usize),
+    /// With the length of the whole request, all of which is here.
+    Frequent(Box<Call<'a>>, usize),
     /// The whole request's length, if the head states it.
     Other(Option<u64>),
 }
 
 /// `None` if more must arrive. The first `seen` bytes were found too few before.
-pub fn parse(received: &[u8], seen: usize) -> Result<Option<Head>> {
+pub fn parse<'a>(
+    received: &[u8],
+    seen: usize,
+    shortcuts: &'a Shortcuts,
+) -> Result<Option<Head<'a>>> {
     let bytes = &received[..received.len().min(LARGEST_HEAD_BYTES)];
     // A head that comes a byte at a time must not be parsed again for each.
     if seen == 0 || has_blank_line(&bytes[seen.saturating_sub(2)..]) {
         let mut headers = [const { MaybeUninit::uninit() }; MOST_HEADERS];
         let mut request = Request::new(&mut []);
         match request.parse_with_uninit_headers(bytes, &mut headers) {
-            Ok(Status::Complete(length)) => return Ok(Some(classify(&request, length))),
+            Ok(Status::Complete(length)) => {
+                let frequent = frequent(&request, bytes, length, shortcuts);
+                return Ok(Some(frequent.unwrap_or_else(|| classify(&request, length))));
+            }
             Ok(Status::Partial) => {}
             Err(httparse::Error::TooManyHeaders) => {
                 return Err(too_large(format!("A request may have {MOST_HEADERS} headers")));
@@ -52,7 +62,23 @@ fn has_blank_line(bytes: &[u8]) -> bool {
     (0..bytes.len()).any(|at| matches!(bytes[at..], [b'\n', b'\n', ..] | [b'\n', b'\r', b'\n', ..]))
 }
 
-fn classify(request: &Request, head_length: usize) -> Head {
+fn frequent<'a>(
+    request: &Request,
+    bytes: &[u8],
+    head_length: usize,
+    shortcuts: &'a Shortcuts,
+) -> Option<Head<'a>> {
+    let (method, headers) = (request.method.filter(|it| *it != "GET")?, Headers(request.headers));
+    let body = bytes[head_length..].get(..headers.body_length()?.try_into().ok()?)?;
+    let is_plain = request.version == Some(1)
+        && !headers.lists("connection", "close")
+        && headers.all("expect").next().is_none();
+    let authorization = headers.all("authorization").next();
+    let plain = is_plain.then_some(Plain { method, target: request.path?, authorization, body })?;
+    Some(Head::Frequent(shortcuts.find(&plain)?, head_length + body.len()))
+}
+
+fn classify(request: &Request, head_length: usize) -> Head<'static> {
     let (path, query) = split_target(request.path.unwrap_or_default());
     let (headers, is_sync) = (Headers(request.headers), SyncRequest::PATHS.contains(&path));
     let body_length = headers.body_length();
@@ -108,7 +134,37 @@ impl<'a> Headers<'a> {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::LazyLock;
+
     use super::*;
+
+    fn parse(received: &[u8], seen: usize) -> Result<Option<Head<'static>>> {
+        static SHORTCUTS: LazyLock<Shortcuts> = LazyLock::new(|| crate::routes().shortcuts());
+        super::parse(received, seen, &SHORTCUTS)
+    }
+
+    #[test]
+    fn only_a_whole_and_plain_frequent_write_takes_the_shortcut() {
+        let length = |request: &str| match parse(request.as_bytes(), 0) {
+            Ok(Some(Head::Frequent(_, length))) => Some(length),
+            _ => None,
+        };
+        let send =
+            "PUT /_matrix/client/v3/rooms/!r/send/k/1 HTTP/1.1\r\ncontent-length: 2\r\n\r\n{}";
+        assert_eq!(length(&format!("{send}GET")), Some(send.len()));
+        for (usual, odd) in [
+            ("{}", "{"),
+            ("PUT", "POST"),
+            ("/send/", "/state/"),
+            ("/k/", "/%ff/"),
+            ("1.1", "1.0"),
+            ("content-", "connection: close\r\ncontent-"),
+            ("content-", "expect: 100-continue\r\ncontent-"),
+            ("content-", "transfer-encoding: chunked\r\ncontent-"),
+        ] {
+            assert_eq!(length(&send.replace(usual, odd)), None, "{odd}");
+        }
+    }
 
     #[test]
     fn a_request_has_a_length_only_if_its_head_leaves_no_doubt() {

@@ -18,8 +18,8 @@ mod sync;
 
 use std::time::Duration;
 
-use axum::Router;
-use halyard_http::Ctx;
+use axum::{Router, middleware::map_response};
+use halyard_http::{Ctx, Routes, count_routed};
 use http::{Method, header};
 use tokio_util::sync::CancellationToken;
 use tower_http::{
@@ -31,7 +31,15 @@ pub use listener::{listen, serve};
 
 const SMALLEST_COMPRESSED_BYTES: u16 = 4096;
 
-fn router(ctx: Ctx, draining: CancellationToken) -> Router {
+fn routes() -> Routes {
+    about::routes()
+        .ruma(sync::key_changes)
+        .merge(halyard_account_api::routes())
+        .merge(halyard_room_api::routes())
+        .merge(halyard_federation::routes())
+}
+
+fn router(routes: Routes, ctx: Ctx, draining: CancellationToken) -> Router {
     let cors = CorsLayer::new()
         .allow_origin(Any)
         .allow_methods([Method::GET, Method::POST, Method::PUT, Method::DELETE, Method::OPTIONS])
@@ -44,15 +52,12 @@ fn router(ctx: Ctx, draining: CancellationToken) -> Router {
     let gzip = CompressionLayer::new()
         .quality(CompressionLevel::Fastest)
         .compress_when(SizeAbove::new(SMALLEST_COMPRESSED_BYTES.into()));
-    about::routes()
-        .ruma(sync::key_changes)
-        .merge(halyard_account_api::routes())
-        .merge(halyard_room_api::routes())
-        .merge(halyard_federation::routes())
+    routes
         .into_router(ctx.clone())
         .merge(sliding::route(ctx.clone(), draining))
         .merge(shards::route(ctx.clone()))
         .merge(about::health(ctx))
+        .layer(map_response(count_routed))
         .layer(gzip)
         .layer(cors)
 }

@@ -3,8 +3,9 @@
 use std::{io, net::SocketAddr, pin::pin, sync::Arc, time::Duration};
 
 use halyard_budget::with_tab;
-use halyard_http::{ApiError, Ctx, PeerAddress};
+use halyard_http::{ApiError, Ctx, PeerAddress, Tally};
 use halyard_model::Error;
+use http::Method;
 use nix::sys::resource::{Resource, getrlimit};
 use tokio::{
     net::{TcpListener, TcpSocket},
@@ -15,8 +16,10 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use crate::{
     alarm::Drain,
     connection::{Server, converse},
+    sliding,
     slow::SlowReaders,
     socket::Socket,
+    sync::SyncRequest,
 };
 
 /// After a failover, thousands of clients connect at once. The kernel caps this at `somaxconn`.
@@ -45,8 +48,12 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 pub async fn serve(listener: TcpListener, ctx: Ctx, draining: CancellationToken) {
     ctx.cluster.report_serving_clients();
     let slow_readers = SlowReaders::new(SLOW_READERS_BYTES);
+    let routes = crate::routes();
     let server = Arc::new(Server {
-        router: crate::router(ctx.clone(), draining.clone()),
+        shortcuts: routes.shortcuts(),
+        router: crate::router(routes, ctx.clone(), draining.clone()),
+        syncs: Tally::new(&Method::GET, SyncRequest::PATHS[0]),
+        sliding_syncs: Tally::new(&Method::POST, sliding::PATH),
         sliding_bodies: Default::default(),
         slow_readers,
         ctx,

@@ -11,11 +11,15 @@ const HEAD_CAPACITY: usize = 256;
 const LONGEST_COPIED_BODY: usize = 8 << 10;
 
 pub struct Response {
-    status: StatusCode,
+    pub status: StatusCode,
     retry_after_s: Option<u64>,
     pub body: Body,
     /// The connection ends after it.
     closes: bool,
+}
+
+pub fn plain(json: Bytes) -> Body {
+    Body { pieces: [json].into_iter().collect(), gzip: false }
 }
 
 impl Response {
@@ -24,9 +28,7 @@ impl Response {
     }
 
     pub fn refusal(Refusal { status, retry_after_s, body }: Refusal, closes: bool) -> Self {
-        let body =
-            Body { pieces: [Bytes::from(body.to_string())].into_iter().collect(), gzip: false };
-        Self { status, retry_after_s, body, closes }
+        Self { status, retry_after_s, body: plain(body.to_string().into()), closes }
     }
 
     /// The head and a short body in one buffer, or the head and the pieces of a long body.

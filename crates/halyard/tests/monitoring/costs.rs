@@ -72,3 +72,29 @@ async fn a_syncing_users_signals_read_nothing_and_reach_a_server_that_joins_late
     assert_eq!(bea.request(Method::PUT, &typing(&room), Some(&notice)).await?.status, 403);
     Ok(())
 }
+
+#[tokio::test]
+async fn requests_are_counted_by_endpoint_and_status_whichever_way_they_go() -> Result<()> {
+    let stage = Stage::new(&[]).await?;
+    let ann = &stage.ann;
+    ann.syncer(Dialect::StateAfter, false).sync().await?;
+    // The second is too long to arrive in one read.
+    for text in ["short".to_owned(), "long".repeat(10_000)] {
+        ann.say(&stage.room, &text).await?;
+        assert!(ann.say("!nowhere:far.test", &text).await.is_err());
+    }
+    assert_eq!(ann.request(Method::GET, "/made/up", None).await?.status, 404);
+    let scrape = stage.get("metrics")?.send().await?.text().await?;
+    let send = "PUT /_matrix/client/v3/rooms/{room_id}/send/{event_type}/{txn_id}";
+    for (endpoint, status, count) in [
+        ("GET /_matrix/client/v3/sync", 200, 1),
+        (send, 200, 2),
+        (send, 403, 2),
+        ("unknown", 404, 1),
+    ] {
+        let labels = format!("endpoint=\"{endpoint}\",status=\"{status}\"");
+        let line = format!("halyard_requests_total{{{labels}}} {count}\n");
+        assert!(scrape.contains(&line), "no {line} in {scrape}");
+    }
+    Ok(())
+}
