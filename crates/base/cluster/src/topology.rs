@@ -14,6 +14,7 @@ use itertools::Itertools;
 const TOP_RELAYS: usize = 12;
 /// How many relays one relay feeds. Each costs a small machine nearly a tenth of its time at peak.
 const RELAY_FAN_OUT: usize = 6;
+const RELAYS_PER_STORES_RELAY: usize = 5;
 /// How many relays a node uses, and how many more it tries if it reaches none of those.
 const RELAYS_TRIED: usize = 3;
 /// Few, so that an outage does not make every node connect to every other.
@@ -52,8 +53,13 @@ pub fn upstream_of(map: &ClusterMap, name: &str, own: &Node) -> Upstream {
     } else {
         // A relay that feeds relays is spared other readers.
         let parents = tree.len().saturating_sub(TOP_RELAYS).div_ceil(RELAY_FAN_OUT);
-        let turn = number_in(name).and_then(|number| number.checked_rem(tree.len() - parents));
-        (0..tree.len(), parents..tree.len(), turn.map(|turn| parents + turn))
+        let for_stores = for_stores(tree.len());
+        let shared_out = match own.roles.contains(&Role::Sync) || for_stores.is_empty() {
+            true => parents..for_stores.start,
+            false => for_stores,
+        };
+        let nth = number_in(name).and_then(|number| number.checked_rem(shared_out.len()));
+        (0..tree.len(), shared_out.clone(), nth.map(|nth| shared_out.start + nth))
     };
     let are_few = places.len() <= TOP_RELAYS;
     let mut sources = (places.map(|place| (place, tree[place])))
@@ -98,11 +104,18 @@ pub fn sources(upstream: &Upstream, log: &[String], go_betweens: &[String]) -> V
 
 /// The nodes that read the feed straight from the log, and so get no bodies with it.
 pub fn direct_readers(map: &ClusterMap) -> Vec<String> {
-    let top = relay_tree(map).into_iter().take(TOP_RELAYS).map(|(_, node)| node);
+    let tree = relay_tree(map);
+    let top = tree[..TOP_RELAYS.min(for_stores(tree.len()).start)].iter().map(|(_, node)| *node);
     let top = top.filter(|node| node.live).collect_vec();
     let workers = map.nodes.values().filter(|node| node.live && node.roles.contains(&Role::Sync));
     let direct = workers.filter(|node| top.is_empty() || node.roles.contains(&Role::Log));
     direct.chain(top.iter().copied()).map(|node| node.address.clone()).unique().collect()
+}
+
+/// The places of the relays that stores use. If every relay had stores, each would hand parcels to
+/// every other, and those packets would be half of its work.
+fn for_stores(relays: usize) -> Range<usize> {
+    relays - relays / RELAYS_PER_STORES_RELAY..relays
 }
 
 fn parent_of(place: usize) -> Option<usize> {
@@ -212,7 +225,7 @@ mod tests {
     fn numbered_workers_are_shared_out_evenly() {
         let (map, worker) = (map_of(Role::Relay, 100), Node::new("worker", [Role::Sync]));
         let relay_of = |n| relays_for(&map, &format!("sync-{n}"), &worker).remove(0);
-        assert_eq!((1..=425).map(relay_of).counts().values().all_equal_value(), Ok(&5));
+        assert_eq!((1..=325).map(relay_of).counts().values().all_equal_value(), Ok(&5));
     }
 
     #[test]
