@@ -195,7 +195,13 @@ impl World {
         if !self.plan.members(room).all(|account| self.plan.owns(account)) {
             settings["room_alias_name"] = format!("{}-{room}", self.name).into();
         }
-        let id = creator.create_room(settings).await?;
+        let id = match creator.create_room(settings).await {
+            // An attempt whose answer was lost has made the room.
+            Err(error) if format!("{error:#}").contains("M_ROOM_IN_USE") => {
+                creator.join(&format!("#{}-{room}:{}", self.name, self.homeserver.name())).await?
+            }
+            created => created?,
+        };
         self.rooms[room].id.get_or_init(|| id);
         Ok(())
     }
