@@ -2,7 +2,8 @@
 //!
 //! On starved machines a vote or a heartbeat can take longer than the election timeout, and then
 //! each campaign undoes the last. So once terms follow each other quickly, a replica bears ever
-//! longer silences before it campaigns. It votes for others as before.
+//! longer silences before it campaigns. So does one whose node limps, since it may be the one that
+//! was not listening. Either votes for others as before.
 
 use std::{convert::Infallible, io, time::Duration};
 
@@ -11,6 +12,7 @@ use openraft::{Instant, ServerState, async_runtime::WatchReceiver};
 use crate::{
     campaign::LEASE,
     pace::{Pulse, TICK},
+    plan::LIMPING,
     types::Raft,
 };
 
@@ -19,17 +21,20 @@ const FREE_TERMS: u32 = 3;
 const MOST_DOUBLINGS: u32 = 3;
 /// So much time under a leader takes one term off the count.
 const FORGIVEN_AFTER: Duration = Duration::from_secs(1);
+const LIMPING_PATIENCE: Duration = TICK.saturating_mul(3);
 
 pub async fn hold_back_hasty_elections(raft: &Raft, pulse: &Pulse) -> io::Result<Infallible> {
     let mut backoff = Backoff::default();
     loop {
-        let (term, is_led) = {
+        let (term, is_heard, leads) = {
             let metrics = raft.metrics();
             let now = metrics.borrow_watched();
             let is_heard = now.last_leader_contact.is_some_and(|at| at.elapsed() < 2 * TICK);
-            (now.current_term, is_heard || now.state == ServerState::Leader)
+            (now.current_term, is_heard, now.state == ServerState::Leader)
         };
-        let may_campaign = backoff.tick(term, is_led);
+        // A leader whose handover failed must be free to campaign.
+        let is_limping = !leads && pulse.limp() >= LIMPING;
+        let may_campaign = backoff.tick(term, is_heard || leads, is_limping);
         if may_campaign != raft.runtime_config().is_elect_enabled() {
             raft.runtime_config().elect(may_campaign);
         }
@@ -51,7 +56,7 @@ struct Backoff {
 
 impl Backoff {
     /// Returns whether this replica may campaign until the next tick.
-    fn tick(&mut self, term: u64, is_led: bool) -> bool {
+    fn tick(&mut self, term: u64, is_led: bool, is_limping: bool) -> bool {
         if self.term.replace(term).is_some_and(|last| last != term) {
             self.recent_terms = (self.recent_terms + 1).min(FREE_TERMS + MOST_DOUBLINGS);
             (self.led, self.quiet, self.jitter) = (Duration::ZERO, Duration::ZERO, rand::random());
@@ -64,7 +69,9 @@ impl Backoff {
             (self.led, self.recent_terms) = (Duration::ZERO, self.recent_terms.saturating_sub(1));
         }
         let doublings = self.recent_terms.saturating_sub(FREE_TERMS);
-        doublings == 0 || self.quiet >= (LEASE * (1 << doublings)).mul_f32(0.5 + self.jitter / 2.0)
+        let backed_off = (LEASE * (1 << doublings)).mul_f32(0.5 + self.jitter / 2.0);
+        (doublings == 0 || self.quiet >= backed_off)
+            && (!is_limping || self.quiet >= LIMPING_PATIENCE)
     }
 }
 
@@ -74,7 +81,15 @@ mod tests {
 
     /// How long after `term` began, with no leader, the replica may campaign.
     fn wait_in(backoff: &mut Backoff, term: u64) -> Duration {
-        TICK * (0..).take_while(|_| !backoff.tick(term, false)).count() as u32
+        TICK * (0..).take_while(|_| !backoff.tick(term, false, false)).count() as u32
+    }
+
+    #[test]
+    fn a_limping_replica_campaigns_only_after_several_of_its_own_ticks_without_a_leader() {
+        let mut backoff = Backoff::default();
+        let is_led = [true, false, false, true, false, false, false];
+        let may_campaign = is_led.map(|is_led| backoff.tick(1, is_led, true));
+        assert_eq!(may_campaign, [false, false, false, false, false, false, true]);
     }
 
     #[test]
@@ -84,7 +99,7 @@ mod tests {
         assert_eq!(waits[..4], [Duration::ZERO; 4]);
         assert!(waits[4] >= LEASE && (4 * LEASE..=8 * LEASE).contains(&waits[9]), "{waits:?}");
 
-        (0..60).for_each(|_| _ = backoff.tick(9, true));
+        (0..60).for_each(|_| _ = backoff.tick(9, true, false));
         assert_eq!([10, 11, 12].map(|term| wait_in(&mut backoff, term)), [Duration::ZERO; 3]);
     }
 }

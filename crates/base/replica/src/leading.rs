@@ -59,6 +59,7 @@ pub async fn lead<M: Machine>(
             _ = until_deposed(raft, leader_id.term) => continue,
             successor = steer(replica, raft) => successor?,
         };
+        tracing::info!(group = %replica.group, limp = ?replica.pulse.limp(), "handing over");
         proposals.wind_down();
         drop(timeout(HANDOVER_PATIENCE, forwarding).await);
         drop(run);
