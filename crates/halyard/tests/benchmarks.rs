@@ -18,7 +18,16 @@ fn succeeded(output: Output) -> Vec<u8> {
 
 #[test]
 fn every_scripted_case_gets_the_answers_that_it_expects() {
-    for case in ["old-tokens", "backlog", "huge-room", "slow-readers", "beyond-memory"] {
+    for case in [
+        "old-tokens",
+        "backlog",
+        "huge-room",
+        "slow-readers",
+        "beyond-memory",
+        "overload",
+        "neighbours",
+        "mixed-transactions",
+    ] {
         let printed = succeeded(sim(&["time", case, "--scale", "0.002"]));
         let figures: Vec<(String, f64)> = serde_json::from_slice(&printed).unwrap();
         assert!(figures.len() >= 5, "{case}: {figures:?}");

@@ -1,14 +1,19 @@
 //! Takes in what another server says about its users' devices.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
-use futures::future::try_join;
+use futures::future::{try_join, try_join_all};
 use halyard_http::Services;
-use halyard_model::Result;
+use halyard_model::{Error, Result};
 use halyard_protocol::accounts::NoteRemoteKeys;
-use ruma::{ServerName, api::federation::transactions::edu::Edu};
+use ruma::{OwnedUserId, ServerName, api::federation::transactions::edu::Edu};
+use tokio::time::timeout;
 
-use crate::{to_device, write_all};
+use crate::to_device;
+
+/// Longer than a failover.
+const PATIENCE: Duration = Duration::from_millis(1500);
+const QUEUES_TRIED: usize = 8;
 
 /// Handles a transaction's to-device, device-list and signing-key EDUs, with one command for each
 /// user whom they concern. Those that are malformed or speak for another server's user are dropped.
@@ -31,6 +36,21 @@ pub async fn receive_edus(services: &Services, origin: &ServerName, edus: Vec<Ed
             && to_device::check(&batch.ev_type.to_string(), &batch.messages).is_ok()
     });
     rekeyed.retain(|user| user.server_name() == origin);
-    let notes = rekeyed.into_iter().map(|user| NoteRemoteKeys { user }).collect();
-    try_join(to_device::deliver(services, batches), write_all(services, notes)).await.map(drop)
+    let notes = try_join_all(rekeyed.into_iter().map(|user| note_keys(services, user)));
+    try_join(to_device::deliver(services, batches), notes).await.map(drop)
+}
+
+/// Announcing new keys needs every partition. While one is down, it is enough that any other has
+/// taken on the job, so that the rest of what the server sends is not held up.
+async fn note_keys(services: &Services, user: OwnedUserId) -> Result<()> {
+    for attempt in 0..QUEUES_TRIED {
+        let is_awaited = attempt == 0;
+        let queue = if is_awaited { user.to_string() } else { format!("{user}/{attempt}") };
+        let noting =
+            services.cluster.write(NoteRemoteKeys { queue, user: user.clone(), is_awaited });
+        if let Ok(noted) = timeout(PATIENCE, noting).await {
+            return noted;
+        }
+    }
+    Err(Error::unavailable("no partition could note a change of keys"))
 }

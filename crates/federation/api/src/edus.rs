@@ -2,24 +2,23 @@
 
 use std::collections::HashMap;
 
-use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use halyard_http::Services;
-use halyard_model::{Receipt, Record, Result, TypingRecord};
+use halyard_model::{Frontier, Membership, Receipt, Record, Result, StateKey, TypingRecord};
 use halyard_protocol::history::SetReceipt;
 use ruma::{
-    OwnedRoomId, OwnedUserId, ServerName,
+    OwnedRoomId, OwnedUserId, RoomId, ServerName, UserId,
     api::federation::transactions::edu::{Edu, ReceiptData},
     serde::Raw,
 };
 
-use crate::{
-    fetch::unless_refused,
-    room::{admit, is_joined},
-};
+use crate::{fetch::unless_refused, room::state_at};
 
 /// The EDU does not say for how long, and its sender repeats it.
 const TYPING_MS: u32 = 60_000;
 const MAX_RECEIPTS: usize = 5000;
+/// In one room. More would stand in front of its messages.
+const RECEIPTS_AT_ONCE: usize = 128;
 
 /// One room's EDUs. A user's later one replaces an earlier one.
 #[derive(Default)]
@@ -68,24 +67,33 @@ fn receipt((user, read): (&OwnedUserId, &ReceiptData)) -> Option<Receipt> {
     })
 }
 
-pub async fn into_rooms(services: &Services, origin: &ServerName, edus: ForRooms) -> Result<()> {
-    let rooms = edus.into_iter().map(|(room, edus)| async move {
-        if unless_refused(admit(services, &room, origin).await)?.is_none() {
+/// The room's ACL must admit their server. `frontier` is from after the transaction arrived, and
+/// after any of its events that may entitle their senders.
+pub async fn into_room(
+    services: &Services,
+    frontier: &Frontier,
+    room: &RoomId,
+    RoomEdus { typing, receipts }: RoomEdus,
+) -> Result<()> {
+    let typing = async {
+        if typing.is_empty() {
             return Ok(());
         }
-        let room = &room;
-        let typing = edus.typing.into_iter().map(|(user, typing)| async move {
-            if is_joined(services, room, &user).await? {
-                let timeout_ms = if typing { TYPING_MS } else { 0 };
-                let record = TypingRecord::new(room.clone(), user, timeout_ms);
-                services.cluster.append(vec![Record::Typing(record)], Vec::new()).await?;
-            }
-            Ok(())
+        let keys = typing.keys().map(StateKey::member).collect();
+        let members = state_at(services, frontier, room, Some(keys)).await?;
+        let joined = members.iter().filter(|member| member.membership == Some(Membership::Join));
+        let records = joined.filter_map(|member| {
+            let user = UserId::parse(member.state_key.as_deref()?).ok()?;
+            let timeout_ms = if *typing.get(&user)? { TYPING_MS } else { 0 };
+            Some(Record::Typing(TypingRecord::new(room.to_owned(), user, timeout_ms)))
         });
-        let receipts = edus.receipts.into_values().map(|receipt| async move {
-            unless_refused(services.cluster.write(SetReceipt { room: room.clone(), receipt }).await)
-        });
-        futures::try_join!(try_join_all(typing), try_join_all(receipts)).map(drop)
-    });
-    try_join_all(rooms).await.map(drop)
+        services.cluster.append(records.collect(), Vec::new()).await.map(drop)
+    };
+    let set = async |receipt: Receipt| {
+        let command = SetReceipt { room: room.to_owned(), receipt };
+        unless_refused(services.cluster.write(command).await).map(drop)
+    };
+    let receipts: Vec<_> = receipts.into_values().map(set).collect();
+    let receipts = stream::iter(receipts).buffer_unordered(RECEIPTS_AT_ONCE).try_collect::<()>();
+    futures::try_join!(typing, receipts).map(drop)
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use halyard_http::Services;
-use halyard_model::{Error, Event, Membership, Result, SignedEvent, StateKey};
+use halyard_model::{Error, Event, Frontier, Membership, Result, SignedEvent, StateKey};
 use halyard_peers::by_size;
 use halyard_protocol::{
     history::{ReadServers, ReadState},
@@ -45,7 +45,15 @@ pub async fn current_state(
     room: &RoomId,
     keys: Option<Vec<StateKey>>,
 ) -> Result<Vec<Arc<Event>>> {
-    let frontier = services.feed.fresh().await?;
+    state_at(services, &*services.feed.fresh().await?, room, keys).await
+}
+
+pub async fn state_at(
+    services: &Services,
+    frontier: &Frontier,
+    room: &RoomId,
+    keys: Option<Vec<StateKey>>,
+) -> Result<Vec<Arc<Event>>> {
     let query = ReadState {
         room: room.into(),
         at: frontier.position,
@@ -54,7 +62,7 @@ pub async fn current_state(
         keys: keys.unwrap_or_default(),
         deleted: false,
     };
-    Ok(services.cluster.read(&frontier, query).await?.events)
+    Ok(services.cluster.read(frontier, query).await?.events)
 }
 
 pub async fn member_event(

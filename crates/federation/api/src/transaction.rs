@@ -8,19 +8,19 @@ use std::collections::{BTreeMap, HashMap};
 use futures::future::join_all;
 use halyard_http::{ApiResult, Ctx, Services, Signed};
 use halyard_identity::{event_id, rules_of};
-use halyard_model::{Error, Result};
+use halyard_model::{Error, Frontier, Result};
 use halyard_peers::Pdu;
 use halyard_protocol::rooms::{AdmitServer, ReadRoomVersion, Received, Source};
 use ruma::{
-    OwnedEventId, OwnedRoomId, OwnedServerName, RoomId, RoomVersionId, ServerName,
+    OwnedEventId, OwnedRoomId, OwnedServerName, RoomId, RoomVersionId,
     api::federation::transactions::send_transaction_message::v1 as send,
 };
-use serde::Deserialize;
+use serde::{Deserialize, de::IgnoredAny};
 use serde_json::value::RawValue;
 
 use crate::{
     branch::Branch,
-    edus,
+    edus::{self, ForRooms, RoomEdus},
     fetch::{Fetch, Rejected, unless_refused},
     invites::receive_withdrawal,
     joining::await_joins,
@@ -42,32 +42,42 @@ pub async fn receive(ctx: Ctx, request: Signed<send::Request>) -> ApiResult<send
     metrics::counter!("halyard_federation_pdus_received_total").increment(body.pdus.len() as u64);
     let (for_rooms, for_accounts) = edus::sort(&origin, body.edus);
     let rooms = async {
-        let rooms = by_room(body.pdus).into_iter();
+        let (rooms, frontier) = (by_room(body.pdus, for_rooms), ctx.feed.fresh().await?);
+        let rooms =
+            rooms.into_iter().map(|(room, part)| into_room(&ctx, &origin, &frontier, room, part));
         // One room's failure does not cut the others short.
-        let verdicts = join_all(rooms.map(|(room, events)| into_room(&ctx, &origin, room, events)));
-        let verdicts = verdicts.await;
-        // After the events, which may be the joins that entitle their senders.
-        edus::into_rooms(&ctx, &origin, for_rooms).await?;
-        verdicts.into_iter().collect::<Result<Vec<_>>>()
+        join_all(rooms).await.into_iter().collect::<Result<Vec<_>>>()
     };
     let (verdicts, accounts) =
         futures::join!(rooms, halyard_account_api::receive_edus(&ctx, &origin, for_accounts));
-    accounts?;
-    Ok(send::Response::new(verdicts?.into_iter().flatten().collect()))
+    let verdicts = accounts.and(verdicts).map_err(Error::in_doubt)?;
+    Ok(send::Response::new(verdicts.into_iter().flatten().collect()))
 }
 
-fn by_room(events: Vec<Box<RawValue>>) -> HashMap<OwnedRoomId, Vec<Box<RawValue>>> {
+/// What a transaction holds for one room.
+#[derive(Default)]
+struct Part {
+    events: Vec<Box<RawValue>>,
+    has_state: bool,
+    edus: Option<RoomEdus>,
+}
+
+fn by_room(events: Vec<Box<RawValue>>, edus: ForRooms) -> HashMap<OwnedRoomId, Part> {
     #[derive(Deserialize)]
     struct InRoom {
         room_id: OwnedRoomId,
+        state_key: Option<IgnoredAny>,
     }
 
-    let mut rooms = HashMap::<_, Vec<_>>::new();
+    let mut rooms = HashMap::<_, Part>::new();
     for event in events {
-        if let Ok(InRoom { room_id }) = serde_json::from_str(event.get()) {
-            rooms.entry(room_id).or_default().push(event);
+        if let Ok(InRoom { room_id, state_key }) = serde_json::from_str(event.get()) {
+            let part = rooms.entry(room_id).or_default();
+            part.has_state |= state_key.is_some();
+            part.events.push(event);
         }
     }
+    edus.into_iter().for_each(|(room, edus)| rooms.entry(room).or_default().edus = Some(edus));
     rooms
 }
 
@@ -75,16 +85,46 @@ fn by_room(events: Vec<Box<RawValue>>) -> HashMap<OwnedRoomId, Vec<Box<RawValue>
 async fn into_room(
     ctx: &Ctx,
     origin: &OwnedServerName,
+    frontier: &Frontier,
     room: OwnedRoomId,
-    events: Vec<Box<RawValue>>,
+    Part { events, has_state, edus }: Part,
 ) -> Result<Verdicts> {
-    let version = match admit_or_await(ctx, &room, origin).await {
+    let admit = || AdmitServer { room: room.clone(), server: origin.clone() };
+    let mut admitted = ctx.cluster.read(frontier, admit()).await;
+    let is_new = !events.is_empty() && matches!(admitted, Ok(None));
+    if is_new {
+        await_joins(ctx, &room).await?;
+        admitted = ctx.read(admit()).await;
+    }
+    let version = match admitted {
         Ok(Some(version)) => version,
         // Without the room's version, its events have no ids to report on.
         Ok(None) => return Ok(Verdicts::new()),
         Err(denial) if denial.is_refusal() => return deny(ctx, room, &events, &denial).await,
         Err(error) => return Err(error),
     };
+    let taking_events = take_events(ctx, origin, room.clone(), version, events);
+    let Some(edus) = edus else { return taking_events.await };
+    if !has_state && !is_new {
+        let (verdicts, taken) =
+            futures::join!(taking_events, edus::into_room(ctx, frontier, &room, edus));
+        return taken.and(verdicts);
+    }
+    // The events may be the joins that entitle the EDUs' senders, or an ACL that denies them.
+    let (verdicts, frontier) = (taking_events.await?, ctx.feed.fresh().await?);
+    if unless_refused(ctx.cluster.read(&frontier, admit()).await)?.is_some() {
+        edus::into_room(ctx, &frontier, &room, edus).await?;
+    }
+    Ok(verdicts)
+}
+
+async fn take_events(
+    ctx: &Ctx,
+    origin: &OwnedServerName,
+    room: OwnedRoomId,
+    version: RoomVersionId,
+    events: Vec<Box<RawValue>>,
+) -> Result<Verdicts> {
     let rules = rules_of(&version)?;
     let mut checked = ctx.peers.check_events(&room, &rules, events).await.settled()?;
     restore_originals(ctx, &room, &rules, origin, &mut checked.passed).await?;
@@ -106,19 +146,6 @@ async fn into_room(
         verdicts.extend(id.map(|id| (id, Err(why.to_string()))));
     }
     Ok(verdicts)
-}
-
-async fn admit_or_await(
-    services: &Services,
-    room: &RoomId,
-    origin: &ServerName,
-) -> Result<Option<RoomVersionId>> {
-    let admit = || services.read(AdmitServer { room: room.into(), server: origin.into() });
-    if let Some(version) = admit().await? {
-        return Ok(Some(version));
-    }
-    await_joins(services, room).await?;
-    admit().await
 }
 
 async fn deny(

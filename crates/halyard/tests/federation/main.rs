@@ -4,6 +4,7 @@
 mod backfill;
 mod converging;
 mod dishonest;
+mod outage;
 mod receiving;
 mod sending;
 mod serving;

@@ -5,7 +5,10 @@
 mod backlog;
 mod beyond_memory;
 mod huge_room;
+mod mixed_transactions;
+mod neighbours;
 mod old_tokens;
+mod overload;
 mod slow_readers;
 mod stage;
 
@@ -38,6 +41,12 @@ enum Case {
     SlowReaders,
     /// 20,000 messages of 8 KB are written and read while no file stays cached
     BeyondMemory,
+    /// Four times as many messages as a cluster carries are offered for 60 seconds
+    Overload,
+    /// One account or server keeps 100 costly requests under way
+    Neighbours,
+    /// A remote server sends 300 transactions with a message and three kinds of EDU
+    MixedTransactions,
 }
 
 impl Args {
@@ -70,6 +79,16 @@ impl Figures {
         self.time(&format!("{name}, worst"), times[times.len() - 1]);
     }
 
+    /// For many times, or perhaps none.
+    fn spread(&mut self, name: &str, mut times: Vec<Duration>) {
+        self.add(format!("{name}, count"), times.len() as f64);
+        times.sort_unstable();
+        if let Some(p99) = times.get(times.len() * 99 / 100) {
+            self.time(&format!("{name}, p99"), *p99);
+            self.times(name, times);
+        }
+    }
+
     fn mebibytes(&mut self, name: &str, bytes: u64) {
         self.add(format!("{name}, MiB"), bytes as f64 / f64::from(1 << 20));
     }
@@ -81,6 +100,9 @@ pub async fn run(args: &Args) -> Result<Figures> {
         Case::Backlog => backlog::run(args).await,
         Case::HugeRoom => huge_room::run(args).await,
         Case::SlowReaders => slow_readers::run(args).await,
+        Case::Overload => overload::run(args).await,
+        Case::Neighbours => neighbours::run(args).await,
+        Case::MixedTransactions => mixed_transactions::run(args).await,
         Case::BeyondMemory => beyond_memory::run(args).await,
     }
 }
