@@ -6,11 +6,14 @@ import signal
 import subprocess
 from collections.abc import Callable, Iterator
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 import urllib3
 
 from servers import HERE, POOL, SLIDING, Halyard, eventually
+from test_endpoints import violations
+from tour import Call
 
 
 def is_healthy(url: str) -> bool:
@@ -68,3 +71,45 @@ def test_the_sync_service_carries_on_when_its_worker_is_killed(
             again = subprocess.Popen(node["command"])
             request.addfinalizer(lambda again=again: (again.kill(), again.wait()))
             eventually("the worker is back", lambda node=node: is_healthy(node["client_url"]))
+
+
+def test_each_part_of_a_response_follows_the_spec(
+    world: SimpleNamespace, pytestconfig: pytest.Config
+) -> None:
+    """The spec has no sliding sync yet, so each part is held to the schema that it has in /sync."""
+    ann, bob = world.home.register("ann"), world.home.register("bob")
+    room = ann.create_room(encrypted=True, name="Ours", invite=[bob.id])
+    invited = bob.create_room(encrypted=True, invite=[ann.id])
+    event = ann.set_state(room, "m.room.topic", {"topic": "t"})
+    ann.call("POST", f"/rooms/{room}/read_markers", {"m.read": event, "m.fully_read": event})
+    ann.call("PUT", f"/rooms/{room}/typing/{ann.id}", {"typing": True})
+    ann.call("PUT", "/sendToDevice/x/1", {"messages": {ann.id: {"*": {}}}})
+    names = ["account_data", "e2ee", "receipts", "to_device", "typing"]
+    body = {
+        "lists": {"l": {"ranges": [[0, 9]], "timeline_limit": 5, "required_state": [["*", "*"]]}},
+        "extensions": {name: {"enabled": True} for name in names},
+    }
+    path = "/unstable/org.matrix.simplified_msc3575/sync"
+    answer = json.loads(world.home.request("POST", path, body, ann.token))
+
+    entry, extensions = answer["rooms"][room], answer["extensions"]
+    assert (entry["name"], entry["joined_count"], entry["invited_count"]) == ("Ours", 1, 1)
+    joined = {
+        "timeline": {"events": entry["timeline"]}
+        | {k: entry[k] for k in ("limited", "prev_batch")},
+        "state_after": {"events": entry["required_state"]},
+        "ephemeral": {"events": [extensions[it]["rooms"][room] for it in ("receipts", "typing")]},
+        "account_data": {"events": extensions["account_data"]["rooms"][room]},
+    }
+    invite = {"invite_state": {"events": answer["rooms"][invited]["invite_state"]}}
+    as_sync = extensions["e2ee"] | {
+        "next_batch": answer["pos"],
+        "rooms": {"join": {room: joined}, "invite": {invited: invite}},
+        "account_data": {"events": extensions["account_data"]["global"]},
+        "to_device": {"events": extensions["to_device"]["events"]},
+    }
+    assert len(as_sync["to_device"]["events"]) == 1
+    if spec := pytestconfig.option.spec:
+        assert (
+            list(violations(spec, [Call("GET /sync", "", 0, json.dumps(as_sync).encode())])) == []
+        )

@@ -239,3 +239,30 @@ async fn a_draining_node_answers_parked_polls_and_closes_idle_connections() -> R
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_sliding_sync_is_answered_however_its_body_comes() -> Result<()> {
+    let s = Stage::start().await?;
+    let head = |framing: &str| {
+        let (path, token) = (halyard_sim::sliding::PATH, &s.ann.access_token);
+        format!("POST {path} HTTP/1.1\r\nauthorization: Bearer {token}\r\n{framing}\r\n\r\n")
+    };
+    let sized = |body: &str| head(&format!("content-length: {}", body.len())) + body;
+    let body = r#"{"lists": {"all": {"ranges": [[0, 0]]}}}"#;
+    let chunked = format!("{:x}\r\n{body}\r\n0\r\n\r\n", body.len());
+    let (usual, large) = (sized(body), sized(&(body.to_owned() + &" ".repeat(100_000))));
+
+    let (start, rest) = usual.split_at(usual.len() - 9);
+    let mut wire = s.send(start).await?;
+    sleep(TIME_TO_PARK).await;
+    let chunked = head("transfer-encoding: chunked") + &chunked;
+    wire.send(&[rest, &sized("{"), &usual, &large, &chunked].concat()).await?;
+    assert!(wire.answer().await?.body["rooms"][&s.room].is_object());
+    assert_eq!(wire.answer().await?.body["errcode"], "M_NOT_JSON");
+    for _ in 0..3 {
+        assert!(wire.answer().await?.body["rooms"][&s.room].is_object());
+    }
+    let mut wire = s.send(&head("content-length: 300000")).await?;
+    assert_eq!(wire.answer().await?.body["errcode"], "M_TOO_LARGE");
+    Ok(())
+}

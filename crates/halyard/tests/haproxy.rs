@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use halyard_sim::{
     Device, Dialect, Launch, Launched, Method, Node, Remotes, Topology, escape, free_address,
+    sliding,
 };
 use nix::{
     sys::signal::{Signal, kill},
@@ -197,5 +198,26 @@ async fn with_no_worker_left_a_client_gets_a_matrix_error() -> Result<()> {
     tokio::time::sleep(Duration::from_secs(3)).await;
     let reply = stage.users[0].request_once(Method::GET, "/sync", None).await?;
     assert_eq!((reply.status, &reply.body["errcode"]), (503, &json!("M_UNKNOWN")));
+    Ok(())
+}
+
+/// As long as Element X's, with 30 subscriptions. Nothing but HAProxy sends it again.
+#[tokio::test]
+async fn a_long_sliding_sync_is_sent_again_when_its_worker_is_killed() -> Result<()> {
+    let stage = Stage::new().await?;
+    let user = &stage.users[0];
+    let worker = usize::from(stage.worker_of(user, false).await? == "sync-2");
+    let subscriptions = json!({&stage.room: {"timeline_limit": 1}});
+    let body = json!({"room_subscriptions": subscriptions, "padding": "x".repeat(20_000)});
+    let first = user.post(sliding::PATH, body.clone()).await?;
+    let pos = first["pos"].as_str().context("there is no pos")?;
+    let path = format!("{}?timeout=120000&pos={pos}", sliding::PATH);
+    let fault = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        stage.signal(worker, Signal::SIGKILL)?;
+        user.say(&stage.room, "still here").await
+    };
+    let (reply, _) = tokio::try_join!(user.request_once(Method::POST, &path, Some(&body)), fault)?;
+    assert_eq!(reply.body["rooms"][&stage.room]["timeline"][0]["content"]["body"], "still here");
     Ok(())
 }

@@ -11,6 +11,7 @@ mod device_lists;
 mod own_membership;
 mod privacy;
 mod side_branches;
+mod sliding;
 mod story;
 mod tips;
 mod to_device;
