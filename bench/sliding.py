@@ -31,6 +31,8 @@ STATE = [
 LAZY = quote(json.dumps({"room": {"state": {"lazy_load_members": True}}}))
 ENCRYPTED = [{"type": "m.room.encryption", "content": {"algorithm": "m.megolm.v1.aes-sha2"}}]
 CIPHERTEXT = {"algorithm": "m.megolm.v1.aes-sha2", "ciphertext": "x" * 600}
+# Long enough for an allocator to give back what hashing passwords took.
+SETTLING_S = 12
 Json = dict[str, Any]
 
 
@@ -178,7 +180,7 @@ async def time_polls(args: argparse.Namespace) -> None:
                 polls.append(asyncio.create_task(loop(user.another(), seen)))
             await until(lambda: answers + 20 >= len(polls))
         await until(lambda: answers >= len(polls))
-        await asyncio.sleep(1)
+        await asyncio.sleep(SETTLING_S)
         resident.append((len(polls), usage(args.pids)[1]))
     (few, before), (many, after) = resident
     print(f"{args.dialect}: {(after - before) / max(many - few, 1):.0f} bytes a parked poll")

@@ -148,8 +148,10 @@ struct Client {
 
 impl Client {
     fn all_kinds(device: &Device, timeline_limit: u32) -> Vec<Self> {
-        let kinds =
-            Dialect::ALL.into_iter().flat_map(|dialect| [(dialect, false), (dialect, true)]);
+        let kinds = Dialect::ALL
+            .into_iter()
+            .chain([Dialect::Sliding])
+            .flat_map(|dialect| [(dialect, false), (dialect, true)]);
         let client = |(dialect, lazy)| {
             let syncer = device.syncer(dialect, lazy).with_limit(timeline_limit);
             Self { syncer, lazy, state_at_token: None, timeline: Vec::new() }

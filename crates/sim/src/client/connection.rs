@@ -34,7 +34,7 @@ const LARGEST_BODY_BYTES: usize = 1 << 30;
 
 pub struct Connection {
     stream: TcpStream,
-    /// What follows the path in each request.
+    /// What follows the path in each request, up to the last header.
     after_path: Box<str>,
 }
 
@@ -72,7 +72,7 @@ impl Connection {
         stream.set_nodelay(true)?;
         let encoding = if gzip { "accept-encoding: gzip\r\n" } else { "" };
         let headers = format!("host: {address}\r\nauthorization: {authorization}\r\n{encoding}");
-        Ok(Self { stream, after_path: format!(" HTTP/1.1\r\n{headers}\r\n").into() })
+        Ok(Self { stream, after_path: format!(" HTTP/1.1\r\n{headers}").into() })
     }
 
     /// Takes the path in parts. Gives the connection back if it can be used again.
@@ -81,9 +81,21 @@ impl Connection {
     }
 
     /// Reads little further than the response's head.
-    pub async fn get_head(mut self, path: &[&str]) -> Result<Stalled> {
+    pub async fn get_head(self, path: &[&str]) -> Result<Stalled> {
         let mut request = String::with_capacity(1024);
-        request.extend(["GET "].iter().chain(path).copied().chain([&*self.after_path]));
+        request.extend(["GET "].iter().chain(path).copied().chain([&*self.after_path, "\r\n"]));
+        self.ask(request).await
+    }
+
+    /// Takes a path and a body.
+    pub async fn post(self, (path, body): (String, String)) -> Result<(Answer, Option<Self>)> {
+        let (headers, length) = (&self.after_path, body.len());
+        let request = format!("POST {path}{headers}content-length: {length}\r\n\r\n{body}");
+        drop((path, body));
+        self.ask(request).await?.read_on().await
+    }
+
+    async fn ask(mut self, request: String) -> Result<Stalled> {
         self.stream.write_all(request.as_bytes()).await?;
         drop(request);
         let mut unread = BytesMut::new();

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 use serde_json::{Value, json};
 
-use super::{Device, Dialect, View, response::Response};
+use super::{Device, Dialect, View, response::Response, sliding};
 use crate::{MEMBER, escape, text};
 
 #[derive(Clone)]
@@ -46,12 +46,24 @@ impl Syncer {
     }
 
     pub async fn poll(&mut self, timeout: Duration) -> Result<Value> {
-        let body = self.device.get(&self.poll_path(timeout)).await?;
+        let body = match self.view.dialect {
+            Dialect::Sliding => self.slide(timeout).await?,
+            _ => self.device.get(&self.poll_path(timeout)).await?,
+        };
         let json = body.to_string();
         let response: Response = serde_json::from_str(&json).context("malformed sync response")?;
         self.view.apply(&response);
         self.since = Some(response.next_batch.into_owned());
         Ok(body)
+    }
+
+    async fn slide(&self, timeout: Duration) -> Result<Value> {
+        let room = &self.filter["room"];
+        let limit = room["timeline"]["limit"].as_u64().unwrap_or(10);
+        let lazy = room["state"]["lazy_load_members"] == true;
+        let (path, body) = sliding::request(self.since.as_deref(), timeout, limit, lazy);
+        let response = self.device.post(&path, body.parse()?).await?;
+        Ok(sliding::as_sync(&response.to_string(), &self.device.user_id)?.parse()?)
     }
 
     /// Fails unless the view equals `GET /state`. A lazy client may lack members, but those that it

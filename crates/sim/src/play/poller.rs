@@ -1,6 +1,6 @@
 //! One device's long-poll loop: asks, fills gaps, and hands each response to its checks.
 
-use std::{pin::Pin, sync::Arc};
+use std::{pin::Pin, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
@@ -12,11 +12,12 @@ use tokio::{
 
 use super::world::World;
 use crate::{
-    Device,
+    Device, Dialect,
     checks::{FILTERED_TYPE, Findings, Follower, Gaps, Promise, Role, Timing},
     client::{
         connection::{Answer, Connection, working_on},
         response::Response,
+        sliding,
     },
     clock::{self, Micros, micros},
     escape,
@@ -27,6 +28,7 @@ use crate::{
 };
 
 const LONG_POLL: &str = "&timeout=30000";
+const LONG_SLIDE: Duration = Duration::from_secs(30);
 const NO_WAIT: &str = "&timeout=0";
 /// How long a device stays with another worker after its own has failed it.
 const DETOUR: Micros = 10_000_000;
@@ -51,7 +53,8 @@ pub struct Poller {
     /// Pushed back for each request, which is cheaper than a new timer.
     deadline: Pin<Box<Sleep>>,
     path: String,
-    /// Escaped. Moves only once a response has been checked, so a poll can be dropped at any point.
+    /// Escaped, for `/sync`. Moves only once a response has been checked, so a poll can be dropped
+    /// at any point.
     since: Option<String>,
 }
 
@@ -108,6 +111,10 @@ impl Poller {
             self.world.stats.violated(Promise::Monotonic.broken(refusal));
             return Ok(Step::Refused);
         }
+        let slides = self.kind.dialect == Dialect::Sliding;
+        let reshape = || working_on(body.len(), || sliding::as_sync(body, &self.device.user_id));
+        let reshaped = slides.then(reshape).transpose()?;
+        let body = reshaped.as_deref().unwrap_or(body);
         let response: Response = working_on(body.len(), || serde_json::from_str(body))
             .context("malformed sync response")?;
         let mut gaps = Gaps::new();
@@ -135,7 +142,10 @@ impl Poller {
         self.report(findings);
         let since = self.since.get_or_insert_default();
         since.clear();
-        since.extend(escaped(&response.next_batch));
+        match slides {
+            true => since.push_str(&response.next_batch),
+            false => since.extend(escaped(&response.next_batch)),
+        }
         Ok(if response.to_device.events.is_empty() { Step::CaughtUp } else { Step::MoreWaiting })
     }
 
@@ -156,6 +166,13 @@ impl Poller {
                     Some(connection) => connection,
                     None => Box::pin(self.link.open(&self.device, self.kind, failures)).await?,
                 };
+                if self.kind.dialect == Dialect::Sliding {
+                    // With another limit it would be a new list, whose rooms all come whole.
+                    let (wait, limit) = (LONG_SLIDE * is_long.into(), INCREMENTAL_LIMIT.into());
+                    let request =
+                        sliding::request(self.since.as_deref(), wait, limit, self.kind.lazy);
+                    return Box::pin(connection.post(request)).await;
+                }
                 connection.get(&[&self.path, timeout, since.0, since.1]).await
             };
             let outcome = tokio::select! {

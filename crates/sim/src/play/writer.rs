@@ -218,7 +218,13 @@ async fn initial_sync(world: &World, device: &Device, account: usize) -> Result<
     let address = world.homeserver.address(device.route, 0);
     let connection = Connection::open(&address, &device.authorization(), kind.gzip).await?;
     let asked = clock::now();
-    let (answer, _) = connection.get(&[&sync_path(device, kind, INITIAL_LIMIT)]).await?;
+    let (answer, _) = match kind.dialect {
+        crate::Dialect::Sliding => {
+            let (wait, limit) = (Default::default(), INITIAL_LIMIT.into());
+            connection.post(crate::sliding::request(None, wait, limit, kind.lazy)).await?
+        }
+        _ => connection.get(&[&sync_path(device, kind, INITIAL_LIMIT)]).await?,
+    };
     anyhow::ensure!(answer.status == 200, "an initial sync was refused with {}", answer.status);
     world.stats.local().time(Series::WarmInitialSync, asked, answer.head_at, answer.end_at);
     Ok(())

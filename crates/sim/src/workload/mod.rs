@@ -383,6 +383,8 @@ impl Workload {
 
         let (at, population) = (|| self.population.span(), self.population.get_ref());
         require(at(), !population.clients.is_empty(), "`clients` is empty");
+        let cannot = |kind: &ClientKind| kind.filtered && kind.dialect == Dialect::Sliding;
+        require(at(), !population.clients.iter().any(cannot), "`sliding` cannot be `filtered`");
 
         for group in &self.rooms {
             let (at, group) = (|| group.span(), group.get_ref());

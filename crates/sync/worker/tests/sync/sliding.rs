@@ -186,3 +186,17 @@ async fn only_a_foreign_pos_or_lost_history_is_unknown() {
     world.lock().announce(Update::Restart(restored));
     refusal(&ann, &pos, room_list(0), "restored").await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_new_connection_corrects_the_members_that_a_short_room_had() {
+    let (world, mut ann) = with_rooms(1);
+    let (worker, body) =
+        (world.worker(), json!({"lists": {"l": list(0, 9, json!([[MEMBER, "$LAZY"]]))}}));
+    let bob = StateKey::member(user("bob"));
+    ann.sync(&worker, &body).await;
+    assert!(ann.rooms[room("0").as_str()].state.contains_key(&bob));
+    world.commit("0", Change::resolving(bob.clone(), None), |_| {});
+    ann.client.params.since = None;
+    assert_eq!(entry(&ann.sync(&worker, &body).await, "0")["limited"], false);
+    assert!(!ann.rooms[room("0").as_str()].state.contains_key(&bob));
+}
