@@ -52,7 +52,9 @@ async fn a_write_arrives_once_and_whole_wherever_its_store_crashes() -> Result<(
 
     for step in [NOT_ORDERED, NOT_RECORDED, NOT_FETCHED] {
         fs::write(trap(&stores.folder, "crash", step), "")?;
-        let woken = alice.woken_by(s.olive.say(&s.room, step)).await?;
+        // A smaller body comes with the feed, and is never fetched.
+        let body = format!("{step}{}", " ".repeat(if step == NOT_FETCHED { 40_000 } else { 0 }));
+        let woken = alice.woken_by(s.olive.say(&s.room, &body)).await?;
         each(woken, |seen| seen.timeline(&s.room).len() == 1 && seen.mentions(step));
         stores.revive(&s).await.context(step)?;
         each(alice.sync().await?, |seen| seen.timeline(&s.room).is_empty());

@@ -2,7 +2,6 @@
 
 use anyhow::{Context, Result};
 use halyard_sim::{Dialect, Draft};
-use itertools::Itertools;
 use serde_json::json;
 
 use crate::{
@@ -43,13 +42,15 @@ async fn five_hundred_tips_all_count_and_local_events_merge_them_twenty_at_a_tim
 }
 
 /// How many queries the worker has made, and how many bodies it has fetched.
-async fn count_reads(s: &Story) -> Result<Vec<String>> {
+async fn count_reads(s: &Story) -> Result<[u64; 2]> {
     let address = halyard::local::configs(&s.server.data_dir())?[0].node.admin_listen;
     let url = format!("http://{}/metrics", address.context("no admin_listen")?);
     let page = reqwest::Client::builder().no_proxy().build()?.get(url).send().await?.text().await?;
-    let names = ["halyard_sync_store_reads_total", "halyard_sync_bodies_fetched_total"];
-    let counts = page.lines().filter(|line| names.iter().any(|name| line.starts_with(name)));
-    Ok(counts.map(str::to_owned).sorted().collect())
+    let total = |name: &str| {
+        let lines = page.lines().filter_map(|line| line.strip_prefix("halyard_sync_"));
+        lines.filter_map(|line| line.strip_prefix(name)?.trim().parse::<u64>().ok()).sum::<u64>()
+    };
+    Ok([total("store_reads_total"), total("bodies_fetched_total") + total("bodies_carried_total")])
 }
 
 /// The same 500 state events as a chain and as siblings. Then a cold worker serves an initial sync,
@@ -86,7 +87,7 @@ async fn sync_reads_as_much_with_five_hundred_tips_as_with_one() -> Result<()> {
         assert_eq!(parents_of(&s, &hello).await?.len(), if as_siblings { 20 } else { 1 });
     }
     let totals = &shapes[0][3];
-    assert!(totals.len() == 2 && totals.iter().all(|count| !count.ends_with(" 0")));
+    assert!(totals.iter().all(|count| *count > 0));
     assert_eq!(shapes[0], shapes[1]);
     Ok(())
 }
