@@ -41,6 +41,9 @@ enum Command {
     Admin(admin::Args),
     /// Simulate remote servers and devices, and check every promise
     Sim(halyard_sim::Args),
+    /// Shrink the picture on standard input. A sync node runs this for each new thumbnail
+    #[command(hide = true)]
+    Thumbnail { size: halyard_media::Size },
 }
 
 #[derive(Subcommand)]
@@ -75,6 +78,7 @@ async fn run(cli: Cli) -> Result<ExitCode> {
         Command::Demo(args) => demo::run(args).await?,
         Command::Admin(args) => admin::run(args).await?,
         Command::Sim(args) => return halyard_sim::run(args).await,
+        Command::Thumbnail { size } => return Ok(halyard_media::shrink_standard_input(size)?),
         Command::Serve(args) => local::serve(args).await?,
         Command::Cluster(ClusterCommand::Up(args)) => local::cluster_up(args).await?,
         Command::Cluster(ClusterCommand::Plan { plan, out }) => {

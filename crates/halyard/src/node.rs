@@ -133,11 +133,13 @@ impl Node {
                 halyard_relay::start(&cluster, &feed);
             }
             if let Some(address) = node.client_listen {
+                let media = config.media.open().context("cannot open the store for media")?;
                 let services = self.start_worker(cluster.clone(), feed)?;
                 self.vitals.services.get_or_init(|| services.clone());
                 let listener = halyard_server::listen(address)
                     .with_context(|| format!("cannot listen for clients on {address}"))?;
-                let serving = halyard_server::serve(listener, services, self.draining.clone());
+                let serving =
+                    halyard_server::serve(listener, services, media, self.draining.clone());
                 network.spawn(self.serving_clients.track_future(serving));
             }
         }
@@ -173,6 +175,7 @@ impl Node {
             settings: Settings {
                 open_registration: clients.open_registration,
                 trusted_proxies: clients.trusted_proxies,
+                public_url: clients.public_url.map(|url| url.0),
             },
         }))
     }

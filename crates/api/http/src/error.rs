@@ -41,7 +41,11 @@ impl ApiError {
             Self::Standard(Error::Refused { status, code, message }) => Refusal {
                 status: StatusCode::from_u16(status).unwrap_or(StatusCode::BAD_REQUEST),
                 retry_after_s: None,
-                body: json!({ "errcode": code, "error": message }),
+                body: match code == Error::LOCKED {
+                    // Or the client would throw its keys away.
+                    true => json!({ "errcode": code, "error": message, "soft_logout": true }),
+                    false => json!({ "errcode": code, "error": message }),
+                },
             },
             Self::Standard(Error::Overloaded { retry_after_ms }) => {
                 let body = json!({

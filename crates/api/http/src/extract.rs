@@ -1,17 +1,21 @@
 //! Decodes a request and establishes who sent it.
 
-use std::net::{IpAddr, Ipv4Addr};
+use std::{
+    any::TypeId,
+    net::{IpAddr, Ipv4Addr},
+};
 
 use bytes::Bytes;
 use halyard_identity::{MAX_NESTING, RESERVED_KEY, holds_reserved_key, nests_too_deeply};
 use halyard_model::{AccessToken, Error, Result};
-use halyard_worker::Device;
+use halyard_worker::{Device, IfLocked};
 use http::{HeaderValue, Method, header::AUTHORIZATION};
 use ipnetwork::IpNetwork;
 use ruma::{
     OwnedDeviceId, OwnedUserId,
     api::{
         IncomingRequest, IncomingRequestExt,
+        client::session::{logout, logout_all},
         error::{DeserializationError, FromHttpRequestError},
     },
 };
@@ -146,8 +150,12 @@ impl<R: IncomingRequest + Send + 'static> Extract for Client<R> {
     const IS_ORDERED: bool = true;
 
     async fn extract(services: &Services, incoming: Incoming) -> ApiResult<Self> {
-        let Device { user, device } =
-            services.worker.authenticate(incoming.access_token()?).await?;
+        let token = incoming.access_token()?;
+        let logouts =
+            [TypeId::of::<logout::v3::Request>(), TypeId::of::<logout_all::v3::Request>()];
+        let if_locked =
+            if logouts.contains(&TypeId::of::<R>()) { IfLocked::Admit } else { IfLocked::Refuse };
+        let Device { user, device } = services.worker.authenticate_with(token, if_locked).await?;
         incoming.admit::<R>(user.as_str(), Some(&services.write_limiter)).await?;
         Ok(Self { user, device, body: incoming.decode_from_client()? })
     }

@@ -37,6 +37,8 @@ pub struct Settings {
     pub open_registration: bool,
     /// Proxies whose `X-Forwarded-For` is believed.
     pub trusted_proxies: Vec<IpNetwork>,
+    /// What `/.well-known` gives as this server's address.
+    pub public_url: Option<http::Uri>,
 }
 
 impl Services {

@@ -15,15 +15,17 @@ mod sliding;
 mod slow;
 mod socket;
 mod sync;
+mod well_known;
 
 use std::time::Duration;
 
 use axum::{Router, middleware::map_response};
 use halyard_http::{Ctx, Routes, count_routed};
-use http::{Method, header};
+use halyard_media::Media;
+use http::{HeaderMap, Method, header};
 use tokio_util::sync::CancellationToken;
 use tower_http::{
-    compression::{CompressionLayer, CompressionLevel, predicate::SizeAbove},
+    compression::{CompressionLayer, CompressionLevel, Predicate, predicate::SizeAbove},
     cors::{Any, CorsLayer},
 };
 
@@ -39,7 +41,7 @@ fn routes() -> Routes {
         .merge(halyard_federation::routes())
 }
 
-fn router(routes: Routes, ctx: Ctx, draining: CancellationToken) -> Router {
+fn router(routes: Routes, ctx: Ctx, media: &'static Media, draining: CancellationToken) -> Router {
     let cors = CorsLayer::new()
         .allow_origin(Any)
         .allow_methods([Method::GET, Method::POST, Method::PUT, Method::DELETE, Method::OPTIONS])
@@ -49,11 +51,17 @@ fn router(routes: Routes, ctx: Ctx, draining: CancellationToken) -> Router {
             header::HeaderName::from_static("x-requested-with"),
         ])
         .max_age(Duration::from_secs(86_400));
+    // Files are mostly compressed already, and clients want their length.
+    let is_no_file =
+        |_, _, headers: &HeaderMap, _: &_| !headers.contains_key(header::CONTENT_DISPOSITION);
     let gzip = CompressionLayer::new()
         .quality(CompressionLevel::Fastest)
-        .compress_when(SizeAbove::new(SMALLEST_COMPRESSED_BYTES.into()));
+        .compress_when(SizeAbove::new(SMALLEST_COMPRESSED_BYTES.into()).and(is_no_file));
     routes
+        .merge(halyard_media::routes(media))
         .into_router(ctx.clone())
+        .merge(halyard_media::upload_route(ctx.clone(), media))
+        .merge(well_known::routes(ctx.clone()))
         .merge(sliding::route(ctx.clone(), draining))
         .merge(shards::route(ctx.clone()))
         .merge(about::health(ctx))

@@ -4,6 +4,7 @@ use std::{io, net::SocketAddr, pin::pin, sync::Arc, time::Duration};
 
 use halyard_budget::with_tab;
 use halyard_http::{ApiError, Ctx, PeerAddress, Tally};
+use halyard_media::Media;
 use halyard_model::Error;
 use http::Method;
 use nix::sys::resource::{Resource, getrlimit};
@@ -45,13 +46,18 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 
 /// Once `draining` is cancelled, it stops accepting, answers every parked poll, and returns when
 /// the requests under way have been answered.
-pub async fn serve(listener: TcpListener, ctx: Ctx, draining: CancellationToken) {
+pub async fn serve(
+    listener: TcpListener,
+    ctx: Ctx,
+    media: &'static Media,
+    draining: CancellationToken,
+) {
     ctx.cluster.report_serving_clients();
     let slow_readers = SlowReaders::new(SLOW_READERS_BYTES);
     let routes = crate::routes();
     let server = Arc::new(Server {
         shortcuts: routes.shortcuts(),
-        router: crate::router(routes, ctx.clone(), draining.clone()),
+        router: crate::router(routes, ctx.clone(), media, draining.clone()),
         syncs: Tally::new(&Method::GET, SyncRequest::PATHS[0]),
         sliding_syncs: Tally::new(&Method::POST, sliding::PATH),
         sliding_bodies: Default::default(),

@@ -23,6 +23,8 @@ pub enum AccountChange {
     SessionEnded(OwnedDeviceId),
     /// The user's own device or cross-signing keys changed.
     KeysChanged,
+    /// An operator has locked the account, or unlocked it.
+    Locked(bool),
 }
 
 /// Tags, read markers, push rules and the ignore list are account data too.

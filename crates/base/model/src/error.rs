@@ -18,12 +18,18 @@ pub enum Error {
 }
 
 impl Error {
+    pub const LOCKED: &str = "M_USER_LOCKED";
+
     pub fn refused(status: u16, code: &str, message: impl ToString) -> Self {
         Self::Refused { status, code: code.to_owned(), message: message.to_string() }
     }
 
     pub fn forbidden(message: impl ToString) -> Self {
         Self::refused(403, "M_FORBIDDEN", message)
+    }
+
+    pub fn locked() -> Self {
+        Self::refused(401, Self::LOCKED, "The server's operator has locked this account")
     }
 
     pub fn not_found(message: impl ToString) -> Self {

@@ -6,6 +6,7 @@ mod backup;
 mod data;
 mod identity;
 mod keys;
+mod oversight;
 mod sync;
 
 pub use aliases::*;
@@ -13,4 +14,5 @@ pub use backup::*;
 pub use data::*;
 pub use identity::*;
 pub use keys::*;
+pub use oversight::*;
 pub use sync::*;

@@ -20,7 +20,7 @@ use halyard_identity::Identity;
 use halyard_model::Error;
 pub use keyring::KeyArchive;
 use quick_cache::sync::Cache;
-pub use requests::by_size;
+pub use requests::{Download, by_size};
 use ruma::{MilliSecondsSinceUnixEpoch, OwnedServerName, ServerName};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast};
 pub use transport::{Limits, bad_answer};

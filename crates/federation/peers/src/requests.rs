@@ -22,6 +22,9 @@ use crate::{Limits, Peers, bad_answer, keys::Need, now_ms};
 const TRANSACTION: Limits =
     Limits { time: std::time::Duration::from_secs(90), response_bytes: 1 << 20 };
 const PARSED_IN_PLACE_BYTES: usize = 128 << 10;
+const DOWNLOAD_TIME: std::time::Duration = std::time::Duration::from_secs(120);
+
+pub type Download = http::Response<reqwest::Body>;
 
 impl Peers {
     pub async fn send<R>(&self, server: &ServerName, request: R) -> Result<R::IncomingResponse>
@@ -56,6 +59,21 @@ impl Peers {
                 .map_err(|error| bad_answer(format!("{server}'s answer is malformed: {error}")))
         })
         .await
+    }
+
+    /// A signed `GET` whose answer is not JSON. The caller bounds how much of the body it reads.
+    pub async fn download(&self, server: &ServerName, uri: &str) -> Result<Download> {
+        let request = (Method::GET, uri, Bytes::new());
+        self.0
+            .transport
+            .begin(self.identity(), server, request, DOWNLOAD_TIME)
+            .await
+            .map(Into::into)
+    }
+
+    /// The same, unsigned, from a URL that `server` gave.
+    pub async fn download_from(&self, server: &ServerName, url: &str) -> Result<Download> {
+        self.0.transport.follow(server, url, DOWNLOAD_TIME).await.map(Into::into)
     }
 
     /// Payloads are canonical already, so a copy for each destination is all that they cost.

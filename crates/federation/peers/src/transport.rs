@@ -11,7 +11,7 @@ use http::{
     header::{AUTHORIZATION, CONTENT_TYPE},
 };
 use http_body_util::BodyExt;
-use reqwest::{Certificate, Client, Url, redirect::Policy};
+use reqwest::{Certificate, Client, RequestBuilder, Url, redirect::Policy};
 use ruma::{OwnedServerName, ServerName};
 use serde::Deserialize;
 
@@ -25,6 +25,7 @@ use crate::{
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_REDIRECTS: usize = 5;
+const REFUSAL_BYTES: usize = 1 << 20;
 
 /// What one exchange may cost.
 #[derive(Clone, Copy)]
@@ -114,6 +115,18 @@ impl Transport {
         (method, uri, body): (Method, &str, Bytes),
         limits: Limits,
     ) -> Result<http::Response<Bytes>> {
+        let response = self.begin(identity, server, (method, uri, body), limits.time).await?;
+        read_body(response, limits.response_bytes).await
+    }
+
+    /// As [`Self::exchange`], but leaves the body unread.
+    pub async fn begin(
+        &self,
+        identity: &Identity,
+        server: &ServerName,
+        (method, uri, body): (Method, &str, Bytes),
+        time: Duration,
+    ) -> Result<reqwest::Response> {
         let (client, base) = self.route(server).await?;
         let url = Url::parse(&format!("{}{uri}", base.as_str().trim_end_matches('/')))
             .map_err(Error::invalid_param)?;
@@ -125,14 +138,34 @@ impl Transport {
         if !body.is_empty() {
             request = request.header(CONTENT_TYPE, "application/json").body(body);
         }
-        let response = request.timeout(limits.time).send().await.map_err(|error| {
-            let causes = std::iter::successors(error.source(), |&cause| cause.source());
-            let cause = causes.last().map_or("no answer".to_owned(), ToString::to_string);
-            Error::unavailable(format!("cannot reach {server}: {cause}"))
-        })?;
-        let response = read_body(response, limits.response_bytes).await?;
-        if response.status().is_success() { Ok(response) } else { Err(failure(server, &response)) }
+        succeed(server, request.timeout(time)).await
     }
+
+    /// Follows a URL that `server` gave, if that is HTTPS at a public address.
+    pub async fn follow(
+        &self,
+        server: &ServerName,
+        url: &str,
+        time: Duration,
+    ) -> Result<reqwest::Response> {
+        let url =
+            Url::parse(url).ok().filter(|url| url.scheme() == "https" && permits(self.guard, url));
+        let url =
+            url.ok_or_else(|| bad_answer(format!("{server} points to no public HTTPS address")))?;
+        succeed(server, self.by_port.get(url).timeout(time)).await
+    }
+}
+
+async fn succeed(server: &ServerName, request: RequestBuilder) -> Result<reqwest::Response> {
+    let response = request.send().await.map_err(|error| {
+        let causes = std::iter::successors(error.source(), |&cause| cause.source());
+        let cause = causes.last().map_or("no answer".to_owned(), ToString::to_string);
+        Error::unavailable(format!("cannot reach {server}: {cause}"))
+    })?;
+    if response.status().is_success() {
+        return Ok(response);
+    }
+    Err(failure(server, &read_body(response, REFUSAL_BYTES).await?))
 }
 
 fn read_authorities(path: &Path) -> Result<Vec<Certificate>, SetupError> {

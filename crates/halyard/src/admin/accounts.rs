@@ -14,6 +14,7 @@ use halyard_account_api::{
     import::{Imported, ImportedDevice, Importer, MAX_BATCH},
 };
 use halyard_cluster::Cluster;
+use halyard_protocol::accounts::{DeactivateAsOperator, ListAccounts, ListedAccount, SetLocked};
 use itertools::Itertools;
 
 use super::{account_list::AccountList, remote::Remote};
@@ -33,6 +34,23 @@ pub enum Command {
     },
     /// Set a password, asked for or read from standard input, and log out the user's devices
     ResetPassword { name: String },
+    /// Print each account's id, status, number of devices and uploaded bytes, in no fixed order
+    List {
+        /// One JSON object on each line
+        #[arg(long)]
+        json: bool,
+    },
+    /// Refuse an account's logins and requests. It keeps its devices, keys and rooms
+    Lock { name: String },
+    /// Take back a lock
+    Unlock { name: String },
+    /// Close an account for good: delete its devices and profile, and make it leave its rooms
+    Deactivate {
+        name: String,
+        /// Go ahead, although this cannot be undone
+        #[arg(long)]
+        for_good: bool,
+    },
     /// Print a token that lets people register while registration is closed
     RegistrationToken {
         #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
@@ -60,12 +78,56 @@ pub async fn run(remote: &Remote, command: Command) -> Result<()> {
             admin::reset_password(&cluster, user.clone(), password()?).await?;
             println!("{user} has a new password, and all of their devices are logged out.");
         }
+        Command::List { json } => list(&cluster, json).await?,
+        Command::Lock { name } => {
+            let user = importer.user_id(&name)?;
+            cluster.write(SetLocked { user: user.clone(), is_locked: true }).await?;
+            println!("{user} is locked.");
+        }
+        Command::Unlock { name } => {
+            let user = importer.user_id(&name)?;
+            cluster.write(SetLocked { user: user.clone(), is_locked: false }).await?;
+            println!("{user} is not locked.");
+        }
+        Command::Deactivate { name, for_good } => {
+            let user = importer.user_id(&name)?;
+            ensure!(for_good, "this cannot be undone. Add --for-good, or lock {user} instead");
+            cluster.write(DeactivateAsOperator { user: user.clone() }).await?;
+            println!("{user} is deactivated, and is leaving their rooms.");
+        }
         Command::RegistrationToken { uses, days } => {
             let lifetime = Duration::from_hours(24) * days;
             println!("{}", admin::create_registration_token(&cluster, uses, lifetime).await?);
         }
     }
     Ok(())
+}
+
+async fn list(cluster: &Cluster, json: bool) -> Result<()> {
+    for partition in cluster.map().partition_ids() {
+        let mut after = None;
+        loop {
+            // Fresh for each page, since a reader such as `less` may pause for long.
+            let frontier = cluster.frontier().await?;
+            let page = cluster.read_partition(&frontier, partition, ListAccounts { after }).await?;
+            let Some(last) = page.last() else { break };
+            after = Some(last.user.clone());
+            match page.iter().try_for_each(|account| print_listed(account, json)) {
+                Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Ok(()),
+                printed => printed?,
+            }
+        }
+    }
+    Ok(())
+}
+
+fn print_listed(account: &ListedAccount, json: bool) -> io::Result<()> {
+    if json {
+        return writeln!(io::stdout(), "{}", serde_json::to_string(account)?);
+    }
+    let ListedAccount { user, status, devices, uploaded_bytes } = account;
+    let status = format!("{status:?}").to_lowercase();
+    writeln!(io::stdout(), "{user}\t{status}\t{devices}\t{uploaded_bytes}")
 }
 
 fn password() -> Result<String> {

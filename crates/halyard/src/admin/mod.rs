@@ -55,7 +55,7 @@ enum Command {
     Undrain { node: String },
     /// Forget a node that has stopped and holds no replica
     Remove { node: String },
-    /// Create accounts, reset passwords, and issue registration tokens
+    /// Create, list, lock and deactivate accounts, reset passwords, and issue registration tokens
     #[command(subcommand)]
     Accounts(accounts::Command),
     /// Copy a running cluster's data, as of one position, into a new folder

@@ -1,5 +1,6 @@
 //! One node's configuration: a TOML file, with overrides from the environment.
 
+mod media;
 pub mod plan;
 pub mod secrets;
 mod template;
@@ -13,6 +14,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use axum::http::Uri;
 use halyard_cluster::Seeds;
 use halyard_log::Bootstrap;
 use halyard_model::Role;
@@ -23,6 +25,8 @@ use serde::{
     Deserialize, Deserializer, Serialize,
     de::{self, DeserializeOwned},
 };
+
+pub use self::media::Media;
 
 /// `HALYARD__CLIENTS__OPEN_REGISTRATION=true` overrides `open_registration` under `[clients]`.
 const ENVIRONMENT_PREFIX: &str = "HALYARD";
@@ -37,6 +41,8 @@ pub struct Config {
     pub clients: Clients,
     #[serde(default)]
     pub federation: Federation,
+    #[serde(default)]
+    pub media: Media,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -77,6 +83,7 @@ pub struct Clients {
     pub open_registration: bool,
     pub rate_limits: bool,
     pub trusted_proxies: Vec<IpNetwork>,
+    pub public_url: Option<WebUrl>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -131,11 +138,33 @@ impl std::fmt::Display for Address {
     }
 }
 
+/// An HTTP or HTTPS address with no password and no query.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct WebUrl(pub Uri);
+
+impl TryFrom<String> for WebUrl {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        let url = reqwest::Url::parse(&text).ok().filter(|_| !text.contains(['@', '?', '#']));
+        let url = url.filter(|url| matches!(url.scheme(), "http" | "https"));
+        let url = url.and_then(|url| url.as_str().parse().ok());
+        url.map(Self).ok_or("write it as https://HOST[:PORT], with no password and no query")
+    }
+}
+
+impl From<WebUrl> for String {
+    fn from(url: WebUrl) -> Self {
+        url.0.to_string().trim_end_matches('/').to_owned()
+    }
+}
+
 impl Default for Clients {
     fn default() -> Self {
         let loopback: [IpAddr; 2] = [Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into()];
         let trusted_proxies = loopback.map(IpNetwork::from).into();
-        Self { open_registration: false, rate_limits: true, trusted_proxies }
+        Self { open_registration: false, rate_limits: true, trusted_proxies, public_url: None }
     }
 }
 
@@ -181,7 +210,8 @@ impl Config {
         let mut config = read_toml::<Self>(path)?
             .overridden()
             .with_context(|| format!("a {ENVIRONMENT_PREFIX}__ variable has a mistake"))?;
-        config.node.check().with_context(|| format!("{} has a mistake", path.display()))?;
+        let checked = config.node.check().and(config.media.check());
+        checked.with_context(|| format!("{} has a mistake", path.display()))?;
         ensure!(!config.cluster.log.is_empty(), "{}: [cluster.log] lists no node", path.display());
         let folder = path.parent().unwrap_or(Path::new(""));
         let Cluster { secret_file, signing_key_file, .. } = &mut config.cluster;
@@ -189,6 +219,7 @@ impl Config {
         for path in paths.into_iter().chain(&mut config.federation.ca_file) {
             *path = folder.join(&*path);
         }
+        config.media.start_paths_from(folder);
         Ok(config)
     }
 

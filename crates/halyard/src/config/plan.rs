@@ -11,7 +11,7 @@ use halyard_model::Role;
 use ruma::OwnedServerName;
 use serde::{Deserialize, Serialize};
 
-use super::{Address, Clients, Cluster, Config, Federation, Node, read_toml, secrets};
+use super::{Address, Clients, Cluster, Config, Federation, Media, Node, read_toml, secrets};
 
 pub const SECRET_FILE: &str = "cluster.key";
 pub const SIGNING_KEY_FILE: &str = "signing.key";
@@ -26,6 +26,8 @@ pub struct Plan {
     pub clients: Clients,
     #[serde(default)]
     pub federation: Federation,
+    #[serde(default)]
+    pub media: Media,
     pub nodes: Vec<Node>,
 }
 
@@ -36,6 +38,7 @@ impl Plan {
             partitions: super::default_partitions(),
             clients: Clients::default(),
             federation: Federation::default(),
+            media: Media::default(),
             nodes: Vec::new(),
         }
     }
@@ -79,6 +82,7 @@ impl Plan {
             },
             clients: self.clients.clone(),
             federation: self.federation.clone(),
+            media: self.media.clone(),
         }
     }
 
@@ -98,6 +102,12 @@ impl Plan {
         if let ([near, ..], [far, ..]) = (&near[..], &far[..]) {
             bail!("{} cannot reach {} at {}, which is loopback", far.name, near.name, near.address);
         }
+        self.media.check()?;
+        let machines = far.iter().filter(|node| node.has(Role::Sync)).map(|it| it.address.0.host());
+        ensure!(
+            self.media.folder.is_none() || machines.collect::<HashSet<_>>().len() <= 1,
+            "sync nodes on several machines cannot share `folder` under [media]. Name a bucket under [media.s3]"
+        );
         for role in [Role::Log, Role::Store, Role::Sync] {
             ensure!(self.with_role(role).next().is_some(), "no node has the {role} role");
         }

@@ -1,16 +1,23 @@
 //! Writes a configuration as a commented file.
 
-use std::{collections::BTreeMap, fmt::Display};
+use std::fmt::Display;
 
 use serde::Serialize;
 
 use super::Config;
 
 pub(super) const ORIGIN: &str = "# Written from a plan, and written anew whenever that is applied.";
+const S3_EXAMPLE: &str = r#"# [media.s3]
+# bucket = "halyard-media"
+# region = "us-east-1"
+# endpoint = "https://s3.example.org"
+# access_key_id = "halyard"
+# secret_key_file = "s3.key"
+"#;
 
 impl Config {
     pub fn to_toml(&self) -> String {
-        let Self { server_name, node, cluster, clients, federation } = self;
+        let Self { server_name, node, cluster, clients, federation, media } = self;
         format!(
             "\
 # One Halyard node. A variable such as HALYARD__CLIENTS__OPEN_REGISTRATION=true overrides a key.
@@ -59,7 +66,17 @@ open_registration = {open_registration}
 rate_limits = {rate_limits}
 # Proxies whose X-Forwarded-For header is believed, as addresses or ranges.
 trusted_proxies = {trusted_proxies}
+# What /.well-known gives as the server's address, if that is not https:// and its name.
+{public_url}
 
+[media]
+# Where uploaded files go if all sync nodes are on one machine. Otherwise name a bucket below.
+# With neither, uploads are refused.
+{media_folder}
+largest_file_mib = {largest_file_mib}
+account_quota_mib = {account_quota_mib}
+
+{s3}
 [federation]
 # Certificate authorities to trust besides the system's, in PEM.
 {ca_file}
@@ -88,6 +105,15 @@ notaries = {notaries}
             open_registration = clients.open_registration,
             rate_limits = clients.rate_limits,
             trusted_proxies = value(&clients.trusted_proxies),
+            public_url =
+                optional("public_url", &clients.public_url, "\"https://matrix.example.org\""),
+            media_folder = optional("folder", &media.folder, "\"/var/lib/halyard-media\""),
+            largest_file_mib = media.largest_file_mib,
+            account_quota_mib = media.account_quota_mib,
+            s3 = media
+                .s3
+                .as_ref()
+                .map_or(S3_EXAMPLE.into(), |s3| format!("[media.s3]\n{}", table(s3))),
             ca_file = optional("ca_file", &federation.ca_file, "\"ca.pem\""),
             notaries = value(&federation.notaries),
             peers = table(&federation.peers),
@@ -106,6 +132,6 @@ fn optional(key: &str, set: &Option<impl Serialize>, example: &str) -> String {
     }
 }
 
-fn table(entries: &BTreeMap<impl Serialize, impl Serialize>) -> String {
+fn table(entries: &impl Serialize) -> String {
     toml::to_string(entries).expect("a table of strings has a TOML form")
 }

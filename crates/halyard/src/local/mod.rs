@@ -1,7 +1,7 @@
 //! `serve` and `cluster up`: a cluster that lives in one folder on this machine.
 //!
-//! The folder holds `plan.toml`, `config/` with the secrets and a file for each node, and `data/`.
-//! Both commands use this layout, so `cluster up` can grow what `serve` began.
+//! The folder holds `plan.toml`, `config/` with the secrets and a file for each node, `data/`
+//! and `media/`. Both commands use this layout, so `cluster up` can grow what `serve` began.
 
 mod plan_file;
 mod supervisor;
@@ -252,6 +252,9 @@ impl Folder {
     /// Returns each node's configuration file.
     fn write(&mut self) -> Result<Vec<PathBuf>> {
         self.plan.check()?;
+        if self.plan.media.s3.is_none() {
+            self.plan.media.folder.get_or_insert_with(|| "../media".into());
+        }
         self.reserved.clear();
         self.file.save()?;
         self.plan.write_configs(&self.path.join(CONFIG_FOLDER))

@@ -4,6 +4,8 @@ mod defaults;
 mod federation;
 mod keys;
 mod late_writes;
+mod media;
+mod oversight;
 mod private_data;
 mod profiles_and_aliases;
 mod sessions;

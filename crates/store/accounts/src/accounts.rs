@@ -5,17 +5,19 @@ use halyard_partition::{Builder, Rows, Txn, View};
 use halyard_protocol::{
     At,
     accounts::{
-        Account, CheckedPassword, CreateAccount, Credentials, Deactivate, DeviceStatus, Devices,
-        ImportAccount, Likeness, LoadAccounts, Profile, ProfileField, ReadCredentials,
-        ReadLikenesses, ReadProfile, SetPassword, SetProfile, StartSession, name_in_use,
+        Account, CheckedPassword, CreateAccount, Credentials, Deactivate, DeactivateAsOperator,
+        DeviceStatus, Devices, ImportAccount, Likeness, LoadAccounts, Profile, ProfileField,
+        ReadCredentials, ReadLikenesses, ReadProfile, SetPassword, SetProfile, StartSession,
+        name_in_use,
     },
 };
-use ruma::UserId;
+use ruma::{OwnedUserId, UserId};
 
 use crate::{
     AnnounceProfile, LeaveRooms, account_data, devices, inbox,
     tables::{
-        ACCOUNTS, AccountRow, KEY_COUNTS, KEY_STREAMS, PROFILE_CHANGES, SESSIONS, SIGNING_KEYS,
+        ACCOUNTS, AccountRow, KEY_COUNTS, KEY_STREAMS, LOCKED, PROFILE_CHANGES, SESSIONS,
+        SIGNING_KEYS,
     },
 };
 
@@ -26,7 +28,15 @@ pub fn register(builder: &mut Builder) {
         .command(start_session)
         .command(set_password)
         .command(set_profile)
-        .command(deactivate)
+        .command(|txn, Deactivate { user, checked }| {
+            require_unchanged(txn, &user, Some(checked))?;
+            deactivate(txn, user)
+        })
+        .command(|txn, DeactivateAsOperator { user }| match ACCOUNTS.get(txn, &user) {
+            None => Err(Error::not_found(format!("{user} has no account"))),
+            Some(account) if account.credentials.deactivated => Ok(()),
+            Some(_) => deactivate(txn, user),
+        })
         .quick_query(|view, ReadCredentials { user }| {
             Ok(ACCOUNTS.get(view, user).map(|account| account.credentials))
         })
@@ -46,7 +56,7 @@ pub fn register(builder: &mut Builder) {
         });
 }
 
-fn active(rows: &Rows, user: &UserId) -> Result<AccountRow> {
+pub fn active(rows: &Rows, user: &UserId) -> Result<AccountRow> {
     let account = ACCOUNTS.get(rows, user).filter(|account| !account.credentials.deactivated);
     account.ok_or_else(|| Error::forbidden(format!("{user} is not an active account")))
 }
@@ -98,6 +108,9 @@ fn import(txn: &mut Txn, command: ImportAccount) -> Result<()> {
 
 fn start_session(txn: &mut Txn, command: StartSession) -> Result<()> {
     require_unchanged(txn, &command.user, Some(command.checked))?;
+    if LOCKED.contains(txn, &command.user) {
+        return Err(Error::locked());
+    }
     devices::in_order(txn, &command.login.session.device)?;
     let mut others = devices::all(txn, &command.user);
     others.retain(|device| *device != command.login.session.device);
@@ -130,8 +143,7 @@ fn set_profile(txn: &mut Txn, SetProfile { user, field }: SetProfile) -> Result<
     Ok(())
 }
 
-fn deactivate(txn: &mut Txn, Deactivate { user, checked }: Deactivate) -> Result<()> {
-    require_unchanged(txn, &user, Some(checked))?;
+fn deactivate(txn: &mut Txn, user: OwnedUserId) -> Result<()> {
     let credentials = Credentials { password_hash: None, deactivated: true };
     ACCOUNTS.put(txn, &user, &AccountRow { credentials, profile: Profile::default() });
     devices::delete(txn, &user, Devices::All)?;
@@ -168,6 +180,7 @@ fn summarise(view: &View, user: &UserId) -> Option<Account> {
     Some(Account {
         devices: devices.collect(),
         settings: account_data::settings(view, user),
+        is_locked: LOCKED.contains(view, user),
         data_changed: account_data::last_changed(view, user),
         keys_changed: KEY_STREAMS.stamped(view, user).map_or(Position(0), |(at, _)| position(at)),
     })

@@ -18,6 +18,7 @@ mod devices;
 mod inbox;
 mod introductions;
 mod likeness;
+mod oversight;
 mod pre_keys;
 mod registration_tokens;
 mod signed;
@@ -43,6 +44,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
     inbox::register(builder);
     introductions::register(builder, server_name);
     likeness::register(builder);
+    oversight::register(builder);
     pre_keys::register(builder);
     registration_tokens::register(builder);
 }

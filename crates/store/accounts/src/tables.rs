@@ -25,6 +25,8 @@ pub const DEVICES: Table<(User, Device), DeviceRow> = Table::new(114).undoable()
 pub const DEVICE_LISTS: Table<User, Vec<Device>> = Table::new(119);
 /// Written by each change of profile, for the sake of the row's commit.
 pub const PROFILE_CHANGES: Table<User, ()> = Table::new(115).undoable();
+pub const LOCKED: Table<User, ()> = Table::new(116).undoable();
+pub const UPLOADED_BYTES: Table<User, u64> = Table::new(117).undoable();
 
 /// The stream id that other servers know. It is written at each change of the user's keys.
 pub const KEY_STREAMS: Recent<User, u64> = Recent::new(120);

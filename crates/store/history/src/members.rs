@@ -144,9 +144,9 @@ pub fn servers(rows: &Rows, room: &RoomId) -> Vec<OwnedServerName> {
 /// At least those of a server's users who ever had a membership on this partition.
 pub fn roster(rows: &Rows, server: &ServerName) -> Roster {
     let mut roster = Roster::default();
-    HAS_STANDINGS.users(rows, |user| {
+    for user in HAS_STANDINGS.users(rows, None) {
         roster.extend((user.server_name() == server).then(|| Hint::of(user.as_str())));
-    });
+    }
     roster
 }
 

@@ -183,8 +183,10 @@ fn every_user_of_a_table_is_found_among_any_number_of_their_other_rows() {
         written.unwrap();
         listed.extend(is_listed.then_some(user));
     }
-    let mut found = Vec::new();
-    LISTED.users(&partition.view_at(partition.position()), |user| found.push(user));
+    let view = partition.view_at(partition.position());
     listed.sort();
-    assert_eq!(found, listed);
+    assert_eq!(LISTED.users(&view, None).collect::<Vec<_>>(), listed);
+    for (place, user) in listed.iter().enumerate() {
+        assert_eq!(LISTED.users(&view, Some(user)).collect::<Vec<_>>(), listed[place + 1..]);
+    }
 }

@@ -22,6 +22,7 @@ mod worker;
 
 pub use answer::poll::SyncParams;
 pub use backend::{Backend, BorrowRoster, Live, Wants};
+pub use cache::account::IfLocked;
 pub use halyard_answer::{Body, Dialect, sliding::Request as SlidingRequest};
 pub use shared::Config;
 pub use worker::{Device, Worker};

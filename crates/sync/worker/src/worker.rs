@@ -10,7 +10,7 @@ use halyard_protocol::history::{LocateMember, MemberRoom};
 use ruma::{OwnedDeviceId, OwnedUserId, UserId};
 
 use crate::{
-    Backend, BorrowRoster, Config, Live, SyncParams,
+    Backend, BorrowRoster, Config, IfLocked, Live, SyncParams,
     answer::{attempt, poll::Poll, view::View},
     cache::user::Halt,
     follow, load,
@@ -91,14 +91,22 @@ impl<B: Backend> Worker<B> {
 
     /// Sees every login and logout that was acknowledged before the call.
     pub async fn authenticate(&self, token: AccessToken) -> Result<Device> {
+        self.authenticate_with(token, IfLocked::Refuse).await
+    }
+
+    pub async fn authenticate_with(
+        &self,
+        token: AccessToken,
+        if_locked: IfLocked,
+    ) -> Result<Device> {
         let device = reloading(|| async {
             let (user, frontier) = self.0.fenced(&token.user).await?;
             let device = user.with_account(frontier.position, |account| {
-                account.session(&token.hash).map(|device| (*device.id).to_owned())
+                account.admit(&token.hash, if_locked).map(|device| (*device.id).to_owned())
             });
             device.await
         });
-        let device = device.await?.ok_or_else(AccessToken::unknown)?;
+        let device = device.await??;
         Ok(Device { user: token.user, device })
     }
 

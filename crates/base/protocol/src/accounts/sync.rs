@@ -26,6 +26,7 @@ pub struct Account {
     pub data_changed: Position,
     /// When the user's own keys last changed.
     pub keys_changed: Position,
+    pub is_locked: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use std::{
 
 use bytes::{Bytes, BytesMut};
 use halyard_model::CommitNo;
-use ruma::OwnedUserId;
+use ruma::{OwnedUserId, UserId};
 use serde::{Serialize, de::DeserializeOwned};
 
 use super::{
@@ -189,23 +189,33 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
     }
 }
 
-impl Table<OwnedUserId, ()> {
-    /// Everyone in the table. It looks at each user who has a row in any table, so it is slow.
-    pub fn users(&self, rows: &Rows, mut take: impl FnMut(OwnedUserId)) {
-        let ([start, end], mut stepped_over) = (OF_USERS, 0);
-        let (mut scan, mut last) = (rows.range(&start, &end), Bytes::new());
-        while let Some((key, _)) = scan.next() {
-            let owner = owner_prefix(&key);
-            stepped_over = if last.starts_with(owner) { stepped_over + 1 } else { 0 };
-            if key[owner.len()..] == self.name {
-                take(decode_key(&key));
-            } else if stepped_over >= ROWS_STEPPED_OVER_MAX {
-                let wanted = [owner, &self.name].concat();
-                let next = if key < wanted { wanted } else { [owner, &[u8::MAX; 2]].concat() };
-                (scan, stepped_over) = (rows.range(&next, &end), 0);
+impl<V> Table<OwnedUserId, V> {
+    /// Everyone in the table, in order. It looks at each user who has a row in any table, so it is
+    /// slow.
+    pub fn users<'a>(
+        &self,
+        rows: &'a Rows,
+        after: Option<&UserId>,
+    ) -> impl Iterator<Item = OwnedUserId> + use<'a, V> {
+        let ([first, end], name, mut stepped_over) = (OF_USERS, self.name, 0);
+        let start = after.map(|user| Encoded::new::<OwnedUserId>(name, &user).successor());
+        let (mut scan, mut last) =
+            (rows.range(start.as_deref().unwrap_or(&first), &end), Bytes::new());
+        std::iter::from_fn(move || {
+            loop {
+                let (key, _) = scan.next()?;
+                let owner = owner_prefix(&key);
+                stepped_over = if last.starts_with(owner) { stepped_over + 1 } else { 0 };
+                if key[owner.len()..] == name {
+                    return Some(decode_key(&key));
+                } else if stepped_over >= ROWS_STEPPED_OVER_MAX {
+                    let wanted = [owner, &name].concat();
+                    let next = if key < wanted { wanted } else { [owner, &[u8::MAX; 2]].concat() };
+                    (scan, stepped_over) = (rows.range(&next, &end), 0);
+                }
+                last = key;
             }
-            last = key;
-        }
+        })
     }
 }
 

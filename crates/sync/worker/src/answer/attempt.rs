@@ -7,9 +7,7 @@ use halyard_answer::{
     TypingRooms, Update,
 };
 use halyard_budget as budget;
-use halyard_model::{
-    AccessToken, AccountData, Error, Frontier, KeyCounts, Position, Result, ToDeviceMessage,
-};
+use halyard_model::{AccountData, Error, Frontier, KeyCounts, Position, Result, ToDeviceMessage};
 use halyard_protocol::{
     At,
     accounts::{AcknowledgeToDevice, ReadToDevice},
@@ -18,7 +16,7 @@ use ruma::{DeviceId, OwnedDeviceId};
 
 use super::{poll::Poll, view::View};
 use crate::{
-    Backend,
+    Backend, IfLocked,
     cache::{
         account::{Account, DeviceState, NamedFilter, Owed},
         user::{Halt, User},
@@ -199,7 +197,7 @@ impl<B: Backend> Poll<'_, B> {
         frontier: &Frontier,
         quiet_upto: Position,
     ) -> Result<Own> {
-        let device = account.session(&self.access.hash).ok_or_else(AccessToken::unknown)?;
+        let device = account.admit(&self.access.hash, IfLocked::Refuse)?;
         let token = self.token.as_ref().map_err(Error::clone)?.as_ref();
         let since = match token.map(|token| since(token, frontier)).transpose()? {
             Some(Since::Position(position)) => Since::Position(position.max(quiet_upto)),

@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 use super::{attempt::Outcome, sliding::Sliding};
 use crate::{
-    Backend, SlidingRequest,
+    Backend, IfLocked, SlidingRequest,
     cache::user::{Halt, User},
     published::Ticket,
     shared::Shared,
@@ -144,8 +144,8 @@ impl<'a, B: Backend> Poll<'a, B> {
             && !user.has_typing_ended(&token.typing_rooms)
             && user.is_unchanged_since(token.position.max(quiet_upto), |account| {
                 account
-                    .session(&self.access.hash)
-                    .is_some_and(|device| device.has_all(cursor, filter))
+                    .admit(&self.access.hash, IfLocked::Refuse)
+                    .is_ok_and(|device| device.has_all(cursor, filter))
             })
     }
 }

@@ -6,7 +6,10 @@ use std::{
 };
 
 use halyard_answer::{DeviceTag, Filter, Settings};
-use halyard_model::{AccountChange, AccountData, KeyCounts, Position, Session, ToDeviceMessage};
+use halyard_model::{
+    AccessToken, AccountChange, AccountData, Error, KeyCounts, Position, Result, Session,
+    ToDeviceMessage,
+};
 use halyard_protocol::{At, accounts};
 use ruma::{DeviceId, OwnedDeviceId, UserId};
 use smallvec::SmallVec;
@@ -20,9 +23,17 @@ pub struct Account {
     devices: SmallVec<[DeviceState; 1]>,
     pub settings: Arc<Settings>,
     pub keys_changed: Position,
+    is_locked: bool,
     /// Every write of account data after `data_from`, oldest first.
     data: VecDeque<At<AccountData>>,
     data_from: Position,
+}
+
+/// What becomes of a request from an account that an operator has locked.
+#[derive(Clone, Copy)]
+pub enum IfLocked {
+    Refuse,
+    Admit,
 }
 
 pub struct DeviceState {
@@ -72,6 +83,7 @@ impl Account {
             devices: loaded.devices.into_iter().map(device).collect(),
             settings,
             keys_changed: loaded.keys_changed,
+            is_locked: loaded.is_locked,
             data: VecDeque::new(),
             data_from: loaded.data_changed,
         }
@@ -83,6 +95,17 @@ impl Account {
 
     pub fn session(&mut self, token_hash: &[u8; 32]) -> Option<&mut DeviceState> {
         self.devices.iter_mut().find(|device| device.token_hash == *token_hash)
+    }
+
+    /// The device that may act with this token.
+    pub fn admit(
+        &mut self,
+        token_hash: &[u8; 32],
+        if_locked: IfLocked,
+    ) -> Result<&mut DeviceState> {
+        let is_refused = self.is_locked && matches!(if_locked, IfLocked::Refuse);
+        let device = self.session(token_hash).ok_or_else(AccessToken::unknown)?;
+        if is_refused { Err(Error::locked()) } else { Ok(device) }
     }
 
     pub fn take_in(&mut self, user: &UserId, position: Position, change: &AccountChange) {
@@ -118,6 +141,7 @@ impl Account {
                 self.devices.retain(|device| *device.id != *ended)
             }
             AccountChange::KeysChanged => self.keys_changed = position,
+            AccountChange::Locked(is_locked) => self.is_locked = *is_locked,
         }
     }
 

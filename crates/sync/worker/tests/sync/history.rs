@@ -266,6 +266,7 @@ impl History {
                 }
                 AccountChange::Data(_) => account.data_changed = position,
                 AccountChange::KeysChanged => account.keys_changed = position,
+                AccountChange::Locked(is_locked) => account.is_locked = *is_locked,
             }
         }
         let data = self.data(user, now).map(|data| data.value);

@@ -1,0 +1,89 @@
+//! Gives files and thumbnails to our clients and to other homeservers.
+
+use halyard_budget::{charge, end_turn, memory_for};
+use halyard_http::{ApiResult, Client, Ctx, JsonReply, Routes, Signed};
+use halyard_model::{Error, Result};
+use ruma::{
+    ServerName,
+    api::{
+        client::authenticated_media::{
+            get_content::v1 as content, get_content_as_filename::v1 as named,
+            get_content_thumbnail::v1 as thumbnail, get_media_config::v1 as config,
+        },
+        federation::authenticated_media::{
+            get_content::v1 as our_content, get_content_thumbnail::v1 as our_thumbnail,
+        },
+    },
+};
+use serde_json::json;
+
+use crate::{
+    Media, Size,
+    file::{File, MediaId},
+    multipart, shelf,
+};
+
+pub fn routes(media: &'static Media) -> Routes {
+    let config = move |_, _: Client<config::Request>| async move {
+        Ok(JsonReply(json!({ "m.upload.size": media.limits.file_bytes })))
+    };
+    Routes::new()
+        .ruma(config)
+        .ruma_at("/_matrix/media/v3/config", config)
+        .ruma_at("/_matrix/media/r0/config", config)
+        .ruma(move |ctx, Client { user, body, .. }: Client<content::Request>| async move {
+            media.find(&ctx, user.as_str(), &body.server_name, body.media_id, None).await
+        })
+        .ruma(move |ctx, Client { user, body, .. }: Client<named::Request>| async move {
+            let file =
+                media.find(&ctx, user.as_str(), &body.server_name, body.media_id, None).await?;
+            Ok(File { label: file.label.renamed(&body.filename), ..file })
+        })
+        .ruma(move |ctx, Client { user, body, .. }: Client<thumbnail::Request>| async move {
+            let size = Size::covering(body.method, body.width.into(), body.height.into())?;
+            media.find(&ctx, user.as_str(), &body.server_name, body.media_id, size).await
+        })
+        .ruma(move |ctx: Ctx, Signed { origin, body }: Signed<our_content::Request>| async move {
+            let file = media.find(&ctx, origin.as_str(), &ctx.server_name, body.media_id, None);
+            file.await.map(multipart::wrap)
+        })
+        .ruma(move |ctx: Ctx, Signed { origin, body }: Signed<our_thumbnail::Request>| async move {
+            let size = Size::covering(body.method, body.width.into(), body.height.into())?;
+            let file = media.find(&ctx, origin.as_str(), &ctx.server_name, body.media_id, size);
+            file.await.map(multipart::wrap)
+        })
+}
+
+impl Media {
+    async fn find(
+        &self,
+        ctx: &Ctx,
+        asker: &str,
+        server: &ServerName,
+        id: String,
+        size: Option<Size>,
+    ) -> ApiResult<File> {
+        // What follows waits on other machines, and has turns of its own.
+        end_turn();
+        let id = MediaId::parse(id)?;
+        let file = match server == ctx.server_name {
+            true => self.own(asker, &id, size).await?,
+            false => self.remote.get(&ctx.peers, server, id, size).await?,
+        };
+        charge(memory_for(file.held_bytes)).await?;
+        Ok(file)
+    }
+
+    async fn own(&self, asker: &str, id: &MediaId, size: Option<Size>) -> Result<File> {
+        let shelf = self.shelf.as_ref().ok_or_else(no_such_file)?;
+        match (shelf.get(shelf::path(id, size)).await?, size) {
+            (Some(file), _) => Ok(file),
+            (None, Some(size)) => self.thumbnails.make(shelf, asker, id, size).await,
+            (None, None) => Err(no_such_file()),
+        }
+    }
+}
+
+pub fn no_such_file() -> Error {
+    Error::not_found("There is no such file")
+}

@@ -1,0 +1,153 @@
+//! A file, and how it is put to a client so that no browser runs it.
+
+use std::fmt;
+
+use axum::{
+    body::Body,
+    response::{IntoResponse, Response},
+};
+use bytes::Bytes;
+use futures::{StreamExt, stream::BoxStream};
+use halyard_http::{ApiResult, Reply};
+use halyard_model::{Error, Result};
+use http::header::{
+    CACHE_CONTROL, CONTENT_DISPOSITION, CONTENT_LENGTH, CONTENT_SECURITY_POLICY, CONTENT_TYPE,
+    HeaderName, X_CONTENT_TYPE_OPTIONS,
+};
+use ruma::http_headers::{ContentDisposition, ContentDispositionType};
+use serde::{Deserialize, Serialize};
+
+const LONGEST_TEXT_BYTES: usize = 255;
+const UNKNOWN_TYPE: &str = "application/octet-stream";
+/// The spec's list of what is safe to show in place.
+const INLINE_TYPES: &str = "text/css text/plain text/csv application/json application/ld+json \
+    image/jpeg image/gif image/png image/apng image/webp image/avif video/mp4 video/webm video/ogg \
+    video/quicktime audio/mp4 audio/webm audio/aac audio/mpeg audio/ogg audio/wave audio/wav \
+    audio/x-wav audio/x-pn-wav audio/flac audio/x-flac";
+const GUARDS: [(HeaderName, &str); 4] = [
+    (
+        CONTENT_SECURITY_POLICY,
+        "sandbox; default-src 'none'; style-src 'unsafe-inline'; media-src 'self'",
+    ),
+    (X_CONTENT_TYPE_OPTIONS, "nosniff"),
+    (HeaderName::from_static("cross-origin-resource-policy"), "cross-origin"),
+    (CACHE_CONTROL, "private, max-age=86400, immutable"),
+];
+
+/// The last part of an `mxc://` address. It is safe in a path and in a URL.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct MediaId(String);
+
+impl MediaId {
+    pub fn random() -> Self {
+        Self(format!("{:032x}", rand::random::<u128>()))
+    }
+
+    pub fn parse(text: String) -> Result<Self> {
+        let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || matches!(byte, b'-' | b'_');
+        if !(1..=LONGEST_TEXT_BYTES).contains(&text.len()) || !text.bytes().all(is_plain) {
+            return Err(Error::invalid_param("A media id is up to 255 letters, digits, - and _"));
+        }
+        Ok(Self(text))
+    }
+}
+
+impl fmt::Display for MediaId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// What a file's sender said about it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Label {
+    content_type: String,
+    name: Option<String>,
+}
+
+impl Label {
+    /// Drops a type that does not fit in a header, and cuts a long name short.
+    pub fn new(content_type: Option<&[u8]>, name: Option<&str>) -> Self {
+        // Of several types between commas, a browser takes the last.
+        let is_plain = |byte| matches!(byte, b' '..=b'~') && byte != b',';
+        let content_type = (content_type.and_then(|text| str::from_utf8(text).ok()))
+            .filter(|text| text.len() <= LONGEST_TEXT_BYTES)
+            .filter(|text| text.contains('/') && text.bytes().all(is_plain));
+        let name = name.map(|name| name[..name.floor_char_boundary(LONGEST_TEXT_BYTES)].to_owned());
+        let name = name.filter(|name| !name.is_empty());
+        Self { content_type: content_type.unwrap_or(UNKNOWN_TYPE).to_owned(), name }
+    }
+
+    pub fn renamed(self, name: &str) -> Self {
+        Self::new(Some(self.content_type.as_bytes()), Some(name))
+    }
+
+    pub fn content_type(&self) -> &str {
+        &self.content_type
+    }
+
+    pub fn disposition(&self) -> String {
+        let essence = self.content_type.split(';').next().unwrap_or_default().trim();
+        let kind = match INLINE_TYPES.split(' ').any(|safe| safe.eq_ignore_ascii_case(essence)) {
+            true => ContentDispositionType::Inline,
+            false => ContentDispositionType::Attachment,
+        };
+        ContentDisposition::new(kind).with_filename(self.name.clone()).to_string()
+    }
+}
+
+pub struct File {
+    pub label: Label,
+    pub length: u64,
+    pub pieces: BoxStream<'static, Result<Bytes>>,
+    /// How much of it is in memory at any time.
+    pub held_bytes: usize,
+}
+
+impl File {
+    pub fn whole(label: Label, bytes: Bytes) -> Self {
+        let (length, held_bytes) = (bytes.len() as u64, bytes.len());
+        Self { label, length, pieces: futures::stream::iter([Ok(bytes)]).boxed(), held_bytes }
+    }
+}
+
+impl Reply for File {
+    fn into_reply(self) -> ApiResult<Response> {
+        let headers = [
+            (CONTENT_DISPOSITION, self.label.disposition()),
+            (CONTENT_TYPE, self.label.content_type),
+            (CONTENT_LENGTH, self.length.to_string()),
+        ];
+        Ok((GUARDS, headers, Body::from_stream(self.pieces)).into_response())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_what_cannot_run_is_shown_in_place() {
+        for (given, served, disposition) in [
+            ("image/png", "image/png", "inline"),
+            ("Text/Plain; charset=utf-8", "Text/Plain; charset=utf-8", "inline"),
+            ("text/html", "text/html", "attachment"),
+            ("image/svg+xml", "image/svg+xml", "attachment"),
+            ("application/pdf", "application/pdf", "attachment"),
+            ("image/png;a=b,text/html", UNKNOWN_TYPE, "attachment"),
+            ("image/png\r\nSet-Cookie: a", UNKNOWN_TYPE, "attachment"),
+            ("", UNKNOWN_TYPE, "attachment"),
+        ] {
+            let label = Label::new(Some(given.as_bytes()), None);
+            assert_eq!((label.content_type(), &*label.disposition()), (served, disposition));
+        }
+    }
+
+    #[test]
+    fn a_name_stays_text_within_its_header() {
+        let disposition = |name: &str| Label::new(None, Some(name)).disposition();
+        assert_eq!(disposition("a\"\r\nB: c"), r#"attachment; filename="a\"B: c""#);
+        assert_eq!(disposition("é\r\n"), "attachment; filename*=utf-8''%C3%A9%0D%0A");
+        assert_eq!(disposition(&"é".repeat(200)).matches("%C3%A9").count(), 127);
+    }
+}

@@ -1,0 +1,117 @@
+//! Fetches other servers' files, and keeps the busiest in memory.
+//!
+//! A thumbnail too is asked of the file's own server, so no foreign picture is decoded here.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use halyard_budget::Budget;
+use halyard_model::{Error, Result};
+use halyard_peers::{Download, Peers, bad_answer};
+use http::HeaderValue;
+use quick_cache::{OptionsBuilder, Weighter, sync::Cache};
+use ruma::{OwnedServerName, ServerName};
+
+use crate::{
+    Size,
+    file::{File, Label, MediaId},
+    intake,
+    multipart::{self, Part},
+    turns::{PATIENCE, Turns},
+};
+
+const KEPT_BYTES: u64 = 128 << 20;
+/// An entry's key and label, and the lines around a file in an answer.
+const OVERHEAD_BYTES: u64 = 4 << 10;
+const FETCHES_AT_ONCE_A_SERVER: usize = 4;
+const LONGEST_WAIT: Duration = Duration::from_secs(150);
+
+static FETCHES: Budget = Budget::new(256 << 20, PATIENCE);
+
+type Key = (OwnedServerName, MediaId, Option<Size>);
+
+#[derive(Clone)]
+struct ByLength;
+
+impl Weighter<Key, (Label, Bytes)> for ByLength {
+    fn weight(&self, _: &Key, (_, bytes): &(Label, Bytes)) -> u64 {
+        OVERHEAD_BYTES + bytes.len() as u64
+    }
+}
+
+pub struct Remote {
+    most_bytes: u64,
+    kept: Cache<Key, (Label, Bytes), ByLength>,
+    servers: Turns,
+}
+
+impl Remote {
+    pub fn new(most_bytes: u64) -> Self {
+        let mut options = OptionsBuilder::new();
+        // One shard, since nothing larger than a shard is kept.
+        options.shards(1).weight_capacity(KEPT_BYTES).estimated_items_capacity(4096);
+        let options = options.build().expect("both capacities are set");
+        let kept = Cache::with_options(options, ByLength, Default::default(), Default::default());
+        Self { most_bytes, kept, servers: Turns::new(FETCHES_AT_ONCE_A_SERVER) }
+    }
+
+    /// All who ask at once share one fetch.
+    pub async fn get(
+        &self,
+        peers: &Peers,
+        server: &ServerName,
+        id: MediaId,
+        size: Option<Size>,
+    ) -> Result<File> {
+        let key = (server.to_owned(), id, size);
+        let fetching = self.kept.get_or_insert_async(&key, self.fetch(peers, &key));
+        // If one fetch fails, the next who waits tries again, and so on down the line.
+        let fetched = tokio::time::timeout(LONGEST_WAIT, fetching).await;
+        let (label, bytes) = fetched.map_err(|_| bad_answer(format!("{server} is too slow")))??;
+        Ok(File::whole(label, bytes))
+    }
+
+    async fn fetch(&self, peers: &Peers, (server, id, size): &Key) -> Result<(Label, Bytes)> {
+        let _turn = self.servers.take(server.as_str()).await?;
+        let (kind, query) =
+            size.map_or(("download", String::new()), |it| ("thumbnail", it.query()));
+        let uri = format!("/_matrix/federation/v1/media/{kind}/{id}{query}");
+        let answer = match peers.download(server, &uri).await {
+            Err(Error::Refused { code, .. }) if code == "M_UNRECOGNIZED" => {
+                // A server from before version 1.11 of the spec.
+                let and = if size.is_some() { '&' } else { '?' };
+                let uri =
+                    format!("/_matrix/media/v3/{kind}/{server}/{id}{query}{and}allow_remote=false");
+                return self.read(server, peers.download(server, &uri).await).await;
+            }
+            answer => answer,
+        };
+        let (envelope, body) = self.read(server, answer).await?;
+        match multipart::unwrap(envelope.content_type(), &body) {
+            // A copy if the rest is large, or the cache would hold more than it counts.
+            Some(Part::File(label, file)) if (body.len() - file.len()) as u64 > OVERHEAD_BYTES => {
+                Ok((label, Bytes::copy_from_slice(&file)))
+            }
+            Some(Part::File(label, file)) => Ok((label, file)),
+            Some(Part::Location(url)) => {
+                self.read(server, peers.download_from(server, &url).await).await
+            }
+            None => Err(bad_answer(format!("{server}'s answer holds no file"))),
+        }
+    }
+
+    async fn read(&self, server: &ServerName, answer: Result<Download>) -> Result<(Label, Bytes)> {
+        // A 503 would tell clients and proxies that this server is the one in trouble.
+        let answer =
+            answer.map_err(|error| if error.is_refusal() { error } else { bad_answer(error) });
+        let (head, mut body) = answer?.into_parts();
+        let read = intake::read(&mut body, self.most_bytes + OVERHEAD_BYTES, &FETCHES).await;
+        let (bytes, _share) = read.map_err(|error| match error {
+            Error::Refused { code, message, .. } => {
+                Error::refused(502, &code, format!("From {server}: {message}"))
+            }
+            error => error,
+        })?;
+        Ok((multipart::label(|name| head.headers.get(name).map(HeaderValue::as_bytes)), bytes))
+    }
+}

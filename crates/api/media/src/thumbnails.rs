@@ -1,0 +1,103 @@
+//! Makes a thumbnail the first time that it is asked for, and stores it.
+//!
+//! The decoding is done by a child process. A decoder that crashes or hangs on some picture then
+//! costs one thumbnail, and its memory goes when it ends.
+
+use std::{path::PathBuf, process::Stdio, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use halyard_model::{Error, Result};
+use quick_cache::sync::Cache;
+use tokio::{io::AsyncWriteExt, process::Command, sync::Semaphore, time::timeout};
+
+use crate::{
+    Size,
+    download::no_such_file,
+    file::{File, Label, MediaId},
+    picture::{MOST_PIXELS, TOO_MANY_PIXELS},
+    shelf::{self, Shelf},
+    turns::{Turns, wait_for},
+};
+
+const CHILDREN_AT_ONCE: usize = 2;
+const LONGEST_TIME: Duration = Duration::from_secs(60);
+const REFUSALS_REMEMBERED: usize = 10_000;
+
+pub struct Thumbnails {
+    askers: Turns,
+    children: Arc<Semaphore>,
+    /// Files that have none, and why.
+    refused: Cache<MediaId, Error>,
+}
+
+impl Thumbnails {
+    pub fn new() -> Self {
+        let children = Arc::new(Semaphore::new(CHILDREN_AT_ONCE));
+        Self { askers: Turns::new(1), children, refused: Cache::new(REFUSALS_REMEMBERED) }
+    }
+
+    pub async fn make(&self, shelf: &Shelf, asker: &str, id: &MediaId, size: Size) -> Result<File> {
+        let _turns = (self.askers.take(asker).await?, wait_for(self.children.clone()).await?);
+        if let Some(refusal) = self.refused.get(id) {
+            return Err(refusal);
+        }
+        // A whole room asks for a new picture at once, and one of them has made it by now.
+        let path = shelf::path(id, Some(size));
+        if let Some(made) = shelf.get(path.clone()).await? {
+            return Ok(made);
+        }
+        let original = shelf.get(shelf::path(id, None)).await?.ok_or_else(no_such_file)?;
+        let shrunk = timeout(LONGEST_TIME, shrink_in_child(original, size)).await;
+        let shrunk = shrunk.map_err(|_| Error::unavailable("the thumbnail takes too long"))?;
+        let (label, bytes) = shrunk.inspect_err(|error| {
+            if error.is_refusal() {
+                self.refused.insert(id.clone(), error.clone());
+            }
+        })?;
+        // If it cannot be stored, it is made again next time.
+        _ = shelf.put(&path, &label, bytes.clone()).await;
+        Ok(File::whole(label, bytes))
+    }
+}
+
+async fn shrink_in_child(mut original: File, size: Size) -> Result<(Label, Bytes)> {
+    let unreadable = || {
+        Error::refused(
+            400,
+            "M_UNKNOWN",
+            "Only a whole JPEG, PNG, GIF or WebP picture has thumbnails",
+        )
+    };
+    let mut piece = original.pieces.try_next().await?;
+    image::guess_format(piece.as_deref().unwrap_or_default()).map_err(|_| unreadable())?;
+
+    let failed = |error| Error::unavailable(format!("cannot make thumbnails: {error}"));
+    let mut command = Command::new(own_program().map_err(failed)?);
+    command.args(["thumbnail", &size.to_string()]).kill_on_drop(true);
+    // It serves no connections, and needs no thread for each core.
+    command.env_clear().env("TOKIO_WORKER_THREADS", "1");
+    command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
+    let mut child = command.spawn().map_err(failed)?;
+    let mut input = child.stdin.take().expect("it has a pipe");
+    while let Some(bytes) = piece {
+        input.write_all(&bytes).await.map_err(failed)?;
+        piece = original.pieces.try_next().await?;
+    }
+    drop(input);
+    let output = child.wait_with_output().await.map_err(failed)?;
+    if output.status.code() == Some(TOO_MANY_PIXELS.into()) {
+        let most = MOST_PIXELS / 1_000_000;
+        return Err(Error::too_large(format!(
+            "A picture of over {most} megapixels has no thumbnails"
+        )));
+    }
+    let format = image::guess_format(&output.stdout).ok().filter(|_| output.status.success());
+    let label = Label::new(Some(format.ok_or_else(unreadable)?.to_mime_type().as_bytes()), None);
+    Ok((label, output.stdout.into()))
+}
+
+/// On Linux, this very program even after an upgrade has replaced its file.
+fn own_program() -> std::io::Result<PathBuf> {
+    if cfg!(target_os = "linux") { Ok("/proc/self/exe".into()) } else { std::env::current_exe() }
+}

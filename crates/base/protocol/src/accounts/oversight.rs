@@ -1,0 +1,65 @@
+//! What an operator sees of accounts and does to them, and what they have uploaded.
+
+use ruma::OwnedUserId;
+use serde::{Deserialize, Serialize};
+
+use crate::request;
+
+/// The next few of one partition's accounts, in order. The list ends with an empty reply.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListAccounts {
+    pub after: Option<OwnedUserId>,
+}
+request!(Query ListAccounts -> Vec<ListedAccount> {
+    fn is_long(&self) -> bool {
+        true
+    }
+});
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListedAccount {
+    pub user: OwnedUserId,
+    pub status: AccountStatus,
+    pub devices: usize,
+    pub uploaded_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum AccountStatus {
+    Active,
+    Locked,
+    Deactivated,
+}
+
+/// A locked account keeps its sessions and rooms, and can only log out.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetLocked {
+    pub user: OwnedUserId,
+    pub is_locked: bool,
+}
+request!(Command SetLocked by user -> ());
+
+/// As [`Deactivate`](super::Deactivate), with no password. Repeating it changes nothing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeactivateAsOperator {
+    pub user: OwnedUserId,
+}
+request!(Command DeactivateAsOperator by user -> ());
+
+/// Adds to the account's total of uploads, unless that would pass `quota_bytes`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CountUpload {
+    pub user: OwnedUserId,
+    pub bytes: u64,
+    pub quota_bytes: u64,
+}
+request!(Command CountUpload by user -> ());
+
+/// Takes back a [`CountUpload`] whose file could not be stored.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RefundUpload {
+    pub user: OwnedUserId,
+    pub bytes: u64,
+}
+request!(Command RefundUpload by user -> ());

@@ -1,0 +1,253 @@
+//! Files: uploading, downloading, thumbnails, limits, and other servers' files.
+
+use std::{
+    io::Cursor,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use anyhow::{Context, Result};
+use axum::{extract::Path, http::StatusCode, routing::get};
+use halyard_sim::{Device, Launch, Method, Topology};
+use image::{GenericImageView, GrayImage, ImageFormat};
+use reqwest::{RequestBuilder, Response};
+use serde_json::{Value, json};
+use tokio::net::TcpListener;
+
+use crate::Stage;
+
+const MIB: usize = 1 << 20;
+
+/// A launch with these keys of the configuration overridden.
+fn configured(topology: Topology, keys: &[&str]) -> Launch {
+    let mut launch = Launch::new(env!("CARGO_BIN_EXE_halyard"), topology);
+    launch.wrapper.push("env".into());
+    launch.wrapper.extend(keys.iter().map(|key| format!("HALYARD__{key}")));
+    launch
+}
+
+impl Stage {
+    fn raw(&self, node: usize, method: Method, path: &str) -> Result<RequestBuilder> {
+        let url = format!("{}{path}", self.server.homeserver.urls()[node].trim_end_matches('/'));
+        Ok(reqwest::Client::builder().no_proxy().build()?.request(method, url))
+    }
+
+    async fn offer(&self, by: &Device, kind: &str, file: &[u8]) -> Result<Response> {
+        let request = self.raw(0, Method::POST, "/_matrix/media/v3/upload?filename=a%20b")?;
+        let request = request.bearer_auth(&by.access_token).header("content-type", kind);
+        Ok(request.body(file.to_vec()).send().await?)
+    }
+
+    /// The address, without `mxc://`.
+    async fn upload(&self, kind: &str, file: &[u8]) -> Result<String> {
+        let reply: Value = self.offer(&self.ann, kind, file).await?.json().await?;
+        let address = reply["content_uri"].as_str().and_then(|it| it.strip_prefix("mxc://"));
+        Ok(address.with_context(|| reply.to_string())?.to_owned())
+    }
+
+    /// By Bob, from the last sync node.
+    async fn fetch(&self, path: &str) -> Result<Response> {
+        let last = self.server.homeserver.urls().len() - 1;
+        let request = self.raw(last, Method::GET, &format!("/_matrix/client/v1/media/{path}"))?;
+        Ok(request.bearer_auth(&self.bob.access_token).send().await?)
+    }
+}
+
+async fn refusal(response: Response) -> Result<String> {
+    let status = response.status().as_u16();
+    Ok(format!("{status} {}", response.json::<Value>().await?["errcode"].as_str().unwrap_or("")))
+}
+
+fn png(width: u32, height: u32) -> Result<Vec<u8>> {
+    let mut file = Cursor::new(Vec::new());
+    GrayImage::new(width, height).write_to(&mut file, ImageFormat::Png)?;
+    Ok(file.into_inner())
+}
+
+fn noise(length: usize) -> Vec<u8> {
+    let mut bytes = vec![0; length];
+    blake3::Hasher::new().finalize_xof().fill(&mut bytes);
+    bytes
+}
+
+#[tokio::test]
+async fn a_file_outlives_a_crash_and_any_node_serves_it_to_users_alone() -> Result<()> {
+    let topology = Topology::Cluster { log: 1, store: 1, relay: 0, sync: 2 };
+    let mut stage = Stage::launch(configured(topology, &[])).await?;
+    let mut files = Vec::new();
+    for file in [Vec::new(), noise(MIB / 2), noise(3 * MIB + 1)] {
+        files.push((stage.upload("text/html", &file).await?, file));
+    }
+    stage.server.kill_all();
+    stage.server.restart().await?;
+
+    for (address, file) in &files {
+        let response = stage.fetch(&format!("download/{address}")).await?;
+        let header = |name| response.headers()[name].to_str().unwrap();
+        assert_eq!(header("content-type"), "text/html");
+        assert_eq!(header("content-disposition"), r#"attachment; filename="a b""#);
+        assert_eq!(header("x-content-type-options"), "nosniff");
+        assert!(header("content-security-policy").starts_with("sandbox; default-src 'none'"));
+        assert_eq!(response.content_length(), Some(file.len() as u64));
+        assert!(response.bytes().await? == file);
+    }
+    let address = &files[0].0;
+    let renamed = stage.fetch(&format!("download/{address}/c.txt")).await?;
+    assert_eq!(renamed.headers()["content-disposition"], "attachment; filename=c.txt");
+
+    for (method, path, expected) in [
+        (Method::GET, format!("client/v1/media/download/{address}"), "401 M_MISSING_TOKEN"),
+        (Method::GET, format!("media/v3/download/{address}"), "404 M_UNRECOGNIZED"),
+        (Method::GET, "federation/v1/media/download/a".into(), "401 M_UNAUTHORIZED"),
+        (Method::POST, "media/v3/upload".into(), "401 M_MISSING_TOKEN"),
+    ] {
+        let response = stage.raw(0, method, &format!("/_matrix/{path}"))?.send().await?;
+        assert_eq!(refusal(response).await?, expected, "{path}");
+    }
+    let longest = "a".repeat(255);
+    for (id, expected) in [
+        ("a", "404 M_NOT_FOUND"),
+        (&longest, "404 M_NOT_FOUND"),
+        ("..%2Fplan.toml", "400 M_INVALID_PARAM"),
+    ] {
+        for path in [
+            format!("download/halyard.test/{id}"),
+            format!("thumbnail/halyard.test/{id}?width=9&height=9"),
+        ] {
+            assert_eq!(refusal(stage.fetch(&path).await?).await?, expected, "{path}");
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_file_and_an_account_have_limits() -> Result<()> {
+    let keys = ["MEDIA__LARGEST_FILE_MIB=1", "MEDIA__ACCOUNT_QUOTA_MIB=3"];
+    let stage = Stage::launch(configured(Topology::Serve, &keys)).await?;
+    let config: Value = stage.fetch("config").await?.json().await?;
+    assert_eq!(config, json!({ "m.upload.size": MIB }));
+    let too_large = stage.offer(&stage.ann, "a/b", &noise(MIB + 1)).await?;
+    assert_eq!(refusal(too_large).await?, "413 M_TOO_LARGE");
+
+    let file = noise(MIB);
+    let offers = (0..6).map(|_| stage.offer(&stage.ann, "a/b", &file));
+    let answers = futures::future::try_join_all(offers).await?;
+    let mut statuses: Vec<_> = answers.iter().map(|it| it.status().as_u16()).collect();
+    statuses.sort();
+    assert_eq!(statuses, [200, 200, 200, 403, 403, 403]);
+    assert_eq!(refusal(stage.offer(&stage.ann, "a/b", &[]).await?).await?, "403 M_FORBIDDEN");
+    assert_eq!(stage.offer(&stage.bob, "a/b", &file).await?.status(), 200);
+    Ok(())
+}
+
+#[tokio::test]
+async fn pictures_have_thumbnails_and_other_files_a_reason() -> Result<()> {
+    let stage = Stage::new().await?;
+    let picture = png(1000, 500)?;
+    let address = stage.upload("image/png", &picture).await?;
+    for (query, size) in [
+        ("width=50&height=50&method=crop", (96, 96)),
+        ("width=50&height=50&method=crop", (96, 96)),
+        ("width=600&height=400", (640, 320)),
+        ("width=5000&height=5000", (1000, 500)),
+    ] {
+        let thumbnail = stage.fetch(&format!("thumbnail/{address}?{query}")).await?;
+        assert!(thumbnail.headers()["content-disposition"].to_str()?.starts_with("inline"));
+        assert_eq!(image::load_from_memory(&thumbnail.bytes().await?)?.dimensions(), size);
+    }
+    let mut huge = picture.clone();
+    huge[16..24].copy_from_slice(&[8000_u32.to_be_bytes(); 2].concat());
+    let checksum = crc32fast::hash(&huge[12..29]);
+    huge[29..33].copy_from_slice(&checksum.to_be_bytes());
+    for (file, expected) in [
+        (&huge[..], "413 M_TOO_LARGE"),
+        (&picture[..60], "400 M_UNKNOWN"),
+        (b"<svg/>", "400 M_UNKNOWN"),
+    ] {
+        let address = stage.upload("image/png", file).await?;
+        let thumbnail = stage.fetch(&format!("thumbnail/{address}?width=32&height=32")).await?;
+        assert_eq!(refusal(thumbnail).await?, expected);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn another_servers_file_is_fetched_once_and_trusted_in_nothing() -> Result<()> {
+    let listener = TcpListener::bind("127.0.0.1:0").await?;
+    let (address, asked) = (listener.local_addr()?, Arc::new(AtomicUsize::new(0)));
+    let counting = asked.clone();
+    let answer = move |Path(id): Path<String>| async move {
+        counting.fetch_add(1, Relaxed);
+        let part = match id.as_str() {
+            "page" => "Content-Type: text/html\r\nContent-Disposition: inline\r\n\r\n<p>".into(),
+            "huge" => format!("\r\n{}", "a".repeat(2 * MIB)),
+            "private" => format!("Location: https://{address}/file\r\n\r\n"),
+            "garbled" => "no header".into(),
+            "busy" => return Err((StatusCode::SERVICE_UNAVAILABLE, "{}")),
+            "old" => return Err((StatusCode::NOT_FOUND, r#"{"errcode":"M_UNRECOGNIZED"}"#)),
+            _ => return Err((StatusCode::NOT_FOUND, r#"{"errcode":"M_NOT_FOUND"}"#)),
+        };
+        let body = format!("--b\r\n\r\n{{}}\r\n--b\r\n{part}\r\n--b--");
+        Ok(([("content-type", "multipart/mixed; boundary=b")], body))
+    };
+    let router = axum::Router::new()
+        .route("/_matrix/federation/v1/media/download/{id}", get(answer))
+        .route("/_matrix/media/v3/download/odd.test/old", get("from before"));
+    tokio::spawn(axum::serve(listener, router).into_future());
+    let mut launch = configured(Topology::Serve, &["MEDIA__LARGEST_FILE_MIB=1"]);
+    launch.flags.push(format!("--peer=odd.test=http://{address}"));
+    let stage = Stage::launch(launch).await?;
+
+    let fetches = (0..8).map(|_| stage.fetch("download/odd.test/page"));
+    for page in futures::future::try_join_all(fetches).await? {
+        assert_eq!(page.headers()["content-disposition"], "attachment");
+        assert_eq!(page.text().await?, "<p>");
+    }
+    assert_eq!(asked.load(Relaxed), 1);
+    assert_eq!(stage.fetch("download/odd.test/old").await?.text().await?, "from before");
+    let private = stage.fetch("download/odd.test/private").await?.text().await?;
+    assert!(private.contains("no public HTTPS address"), "{private}");
+    for (id, expected) in [
+        ("huge", "502 M_TOO_LARGE"),
+        ("garbled", "502 M_UNKNOWN"),
+        ("busy", "502 M_UNKNOWN"),
+        ("gone", "404 M_NOT_FOUND"),
+    ] {
+        assert_eq!(
+            refusal(stage.fetch(&format!("download/odd.test/{id}")).await?).await?,
+            expected,
+            "{id}"
+        );
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn well_known_gives_the_public_url_and_never_a_guess() -> Result<()> {
+    let documents = async |stage: &Stage, host| {
+        let mut found = Vec::new();
+        for name in ["client", "server"] {
+            let request = stage.raw(0, Method::GET, &format!("/.well-known/matrix/{name}"))?;
+            found.push(request.header("host", host).send().await?.json::<Value>().await?);
+        }
+        anyhow::Ok(found)
+    };
+    let naming = |url, server| {
+        [json!({ "m.homeserver": { "base_url": url } }), json!({ "m.server": server })]
+    };
+    let stage = Stage::new().await?;
+    assert_eq!(
+        documents(&stage, "halyard.test").await?,
+        naming("https://halyard.test", "halyard.test:443")
+    );
+    assert!(documents(&stage, "localhost").await?.iter().all(|it| it["errcode"] == "M_NOT_FOUND"));
+    let keys = ["CLIENTS__PUBLIC_URL=https://m.halyard.test:444/"];
+    let stage = Stage::launch(configured(Topology::Serve, &keys)).await?;
+    assert_eq!(
+        documents(&stage, "localhost").await?,
+        naming("https://m.halyard.test:444", "m.halyard.test:444")
+    );
+    Ok(())
+}
