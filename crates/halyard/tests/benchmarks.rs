@@ -27,6 +27,9 @@ fn every_scripted_case_gets_the_answers_that_it_expects() {
         "overload",
         "neighbours",
         "mixed-transactions",
+        "mass-ban",
+        "returning",
+        "newcomers",
     ] {
         let printed = succeeded(sim(&["time", case, "--scale", "0.002"]));
         let figures: Vec<(String, f64)> = serde_json::from_slice(&printed).unwrap();

@@ -5,10 +5,13 @@
 mod backlog;
 mod beyond_memory;
 mod huge_room;
+mod mass_ban;
 mod mixed_transactions;
 mod neighbours;
+mod newcomers;
 mod old_tokens;
 mod overload;
+mod returning;
 mod slow_readers;
 mod stage;
 
@@ -47,6 +50,12 @@ enum Case {
     Neighbours,
     /// A remote server sends 300 transactions with a message and three kinds of EDU
     MixedTransactions,
+    /// Three users are banned from 300 encrypted rooms at once
+    MassBan,
+    /// 2,000 devices return with old tokens after a restart
+    Returning,
+    /// 2,000 users join a room whose history they may not see
+    Newcomers,
 }
 
 impl Args {
@@ -97,6 +106,9 @@ impl Figures {
 pub async fn run(args: &Args) -> Result<Figures> {
     match args.case {
         Case::OldTokens => old_tokens::run(args).await,
+        Case::MassBan => mass_ban::run(args).await,
+        Case::Returning => returning::run(args).await,
+        Case::Newcomers => newcomers::run(args).await,
         Case::Backlog => backlog::run(args).await,
         Case::HugeRoom => huge_room::run(args).await,
         Case::SlowReaders => slow_readers::run(args).await,

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
 
-use super::Args;
+use super::{Args, Figures};
 use crate::{
     Device, Dialect, Draft, Launch, Launched, RemoteServer, Remotes, Topology,
     client::{PREFIX, accounts::NewAccount, connection::Connection},
@@ -18,6 +18,7 @@ use crate::{
     text,
 };
 
+pub const FOUR_WORKERS: Topology = Topology::Cluster { log: 1, store: 1, relay: 0, sync: 4 };
 const AT_ONCE: usize = 128;
 const BYSTANDER_PAUSE: Duration = Duration::from_millis(20);
 
@@ -52,6 +53,22 @@ impl Stage {
             last = self.remote.build(room, join.after([last])).await?;
         }
         Ok(last)
+    }
+
+    /// Does `work`, and notes what it cost a bystander, and the workers' memory.
+    pub async fn watch<T>(
+        &self,
+        figures: &mut Figures,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let workers = self.server.nodes()?.into_iter().filter(|node| node.client_url.is_some());
+        let pids: Vec<_> = workers.map(|node| node.pid).collect();
+        let ((done, mut times), bytes) = with_peak_bytes(&pids, self.with_bystander(work)).await?;
+        times.sort_unstable();
+        figures.time("a bystander's message, p99", times[times.len() * 99 / 100]);
+        figures.times("a bystander's message", times);
+        figures.mebibytes("all workers at most", bytes);
+        Ok(done)
     }
 
     /// Does `work`, and gives how long messages took meanwhile to reach a device in another room.
@@ -115,6 +132,12 @@ pub async fn timed<T>(work: impl Future<Output = Result<T>>) -> Result<(T, Durat
 
 pub async fn public_room(creator: &Device) -> Result<String> {
     creator.create_room(json!({"preset": "public_chat"})).await
+}
+
+pub async fn encrypted_room(creator: &Device) -> Result<String> {
+    let content = json!({"algorithm": "m.megolm.v1.aes-sha2"});
+    let encryption = json!({"type": "m.room.encryption", "state_key": "", "content": content});
+    creator.create_room(json!({"preset": "public_chat", "initial_state": [encryption]})).await
 }
 
 pub struct Read {
