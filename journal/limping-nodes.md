@@ -38,7 +38,7 @@ first, outside Raft. We did not reproduce the event.
 
 ## Age
 
-Eight minutes at 500 messages a second showed no trend in latency beyond the machine's noise. The stores reached 400 MiB in 150 s,
-and gained 25 to 50 more in the next 270. The log's nodes grew from 30 to 125 MiB in seven minutes, more slowly towards the end. Each
+Eight minutes at 500 messages a second showed no trend in latency beyond the machine's noise. The stores reached 400 MiB in three minutes,
+and gained 25 to 50 more in the next five. The log's nodes grew from 30 to 125 MiB, more slowly towards the end. Each
 structure that we read in this layer has a cap, and the log's tail takes many minutes to reach its own. So a run of
 half an hour may only be watching caps fill, but we did not show that.
