@@ -90,11 +90,18 @@ class Halyard:
 
     def request(self, method, path, body=None, token=None):
         """Returns the bytes of a successful response. `path` starts after `/_matrix/client`."""
-        url = f"{self.url}/_matrix/client{urllib.parse.quote(path, safe='/?=&')}"
-        headers = {"Authorization": f"Bearer {token}"} if token else {}
-        response = POOL.request(method, url, json=body, headers=headers, retries=AFTER_503)
+        return self.exchange(method, f"/_matrix/client{path}", body, token).data
+
+    def exchange(
+        self, method: str, path: str, body: dict | bytes | None, token: str | None
+    ) -> urllib3.BaseHTTPResponse:
+        """A successful response, asked for as through a proxy at the server's name."""
+        url = self.url + urllib.parse.quote(path, safe="/?=&")
+        headers = {"Host": self.name} | ({"Authorization": f"Bearer {token}"} if token else {})
+        content = {"body" if isinstance(body, bytes) else "json": body}
+        response = POOL.request(method, url, headers=headers, retries=AFTER_503, **content)
         assert response.status == 200, f"{method} {path}: {response.status} {response.data}"
-        return response.data
+        return response
 
     def call(self, method, path, body=None, token=None):
         return json.loads(self.request(method, f"/v3{path}", body, token))

@@ -34,15 +34,21 @@ def load(uri):
 
 
 def violations(spec, calls):
-    files = [path.as_uri() for path in (spec.resolve() / "data/api/client-server").glob("*.yaml")]
+    apis = spec.resolve() / "data/api"
+    files = [*apis.glob("client-server/*.yaml"), apis / "server-server/wellknown.yaml"]
     operations = {
         f"{method.upper()} {path.strip()}": f"{uri}#/paths/{path.replace('/', '~1')}/{method}"
-        for uri in files
+        for uri in map(Path.as_uri, files)
         for path, methods in load(uri).contents["paths"].items()
         for method in methods
     }
     for call in calls:
-        operation = operations[call.endpoint.replace(" /v1/", " /")]
+        operation = operations[re.sub(r" /(v1|_matrix|\.well-known)/", " /", call.endpoint)]
+        if "Content-Disposition" in call.headers:
+            found = Registry(retrieve=load).resolver().lookup(f"{operation}/responses/200/headers")
+            missing = [name for name in found.contents if name not in call.headers]
+            yield from (f"{call.endpoint}: no {name}" for name in missing)
+            continue
         schema = {"$ref": f"{operation}/responses/200/content/application~1json/schema"}
         validator = Draft202012Validator(schema, registry=Registry(retrieve=load))
         for error in validator.iter_errors(json.loads(call.response)):

@@ -7,9 +7,10 @@ import json
 import re
 import time
 import uuid
-from dataclasses import dataclass
+from collections.abc import Mapping
+from dataclasses import dataclass, field
 
-from servers import PASSWORD
+from servers import HERE, PASSWORD
 
 LAZY = {"lazy_load_members": True}
 LAZY_SYNC = json.dumps({"room": {"state": LAZY}})
@@ -22,6 +23,7 @@ class Call:
     variant: str
     ms: float
     response: bytes
+    headers: Mapping[str, str] = field(default_factory=dict)
 
 
 class Tour:
@@ -36,13 +38,19 @@ class Tour:
         method, template = endpoint.split()
         ids = {**self.ids, "txnId": uuid.uuid4().hex, **ids}
         path = template if re.match("/v1/|/versions", template) else f"/v3{template}"
+        path = (
+            template
+            if re.match(r"/_matrix/|/\.well-known/", template)
+            else f"/_matrix/client{path}"
+        )
         path = path.format(**ids) + (query and f"?{query}")
         if body is None and method in ("POST", "PUT"):
             body = {}
         started = time.perf_counter()
-        response = self.server.request(method, path, body, token or self.owner.token)
-        self.calls.append(Call(endpoint, variant, (time.perf_counter() - started) * 1000, response))
-        return json.loads(response)
+        response = self.server.exchange(method, path, body, token or self.owner.token)
+        ms = (time.perf_counter() - started) * 1000
+        self.calls.append(Call(endpoint, variant, ms, response.data, response.headers))
+        return response.data if "Content-Disposition" in response.headers else response.json()
 
     def sync(self, variant, query, token=None):
         return self.call("GET /sync", query=query, token=token, variant=variant)["next_batch"]
@@ -54,6 +62,7 @@ class Tour:
             part()
         for part in (self.keys, self.timeline, self.state, self.membership, self.profile):
             part()
+        self.media()
         for dialect in ("", "use_state_after", "org.matrix.msc4222.use_state_after"):
             query = f"since={start}&filter={LAZY_SYNC}" + (dialect and f"&{dialect}=true")
             end = self.sync(f"after this tour {dialect}".strip(), query)
@@ -100,6 +109,20 @@ class Tour:
         self.call("POST /logout/all", token=self.register("brief")[1])
         user, token = self.register("gone")
         self.call("POST /account/deactivate", {"auth": password(user)}, token=token)
+
+    def media(self) -> None:
+        for path in ("/v1/media/config", "/_matrix/media/v3/config"):
+            self.call(f"GET {path}")
+        for name in ("client", "server"):
+            self.call(f"GET /.well-known/matrix/{name}")
+        picture = (HERE.parent / "docs/hydrogen.png").read_bytes()
+        address = self.call("POST /_matrix/media/v3/upload", picture)["content_uri"]
+        self.ids["serverName"], self.ids["mediaId"] = address.removeprefix("mxc://").split("/")
+        download = "GET /v1/media/download/{serverName}/{mediaId}"
+        assert self.call(download) == self.call(download + "/{fileName}", fileName="a") == picture
+        for variant in ("made", "stored"):
+            thumbnail = "GET /v1/media/thumbnail/{serverName}/{mediaId}"
+            self.call(thumbnail, query="width=320&height=240", variant=variant)
 
     def private_data(self):
         for scope in ("", "/rooms/{roomId}"):
@@ -215,8 +238,8 @@ class Tour:
     def profile(self):
         """On a new account: the owner's change would go on reaching rooms during later calls."""
         user, token = self.register("named")
-        for field, value in (("displayname", "Named"), ("avatar_url", "mxc://a.test/b")):
-            ids = {"userId": user, "keyName": field}
-            self.call("PUT /profile/{userId}/{keyName}", {field: value}, token=token, **ids)
+        for key, value in (("displayname", "Named"), ("avatar_url", "mxc://a.test/b")):
+            ids = {"userId": user, "keyName": key}
+            self.call("PUT /profile/{userId}/{keyName}", {key: value}, token=token, **ids)
             self.call("GET /profile/{userId}/{keyName}", **ids)
         self.call("GET /profile/{userId}", userId=user)

@@ -49,7 +49,7 @@ class Server:
         self.world.cleanup.callback(process.terminate)
         return process
 
-    async def run(self, command: list[str | Path], **environment: str) -> None:
+    async def run(self, command: list[str | Path], **environment: str) -> subprocess.Popen:
         process = self.spawn(command, **environment)
 
         async def is_up() -> bool | None:
@@ -59,6 +59,7 @@ class Server:
                     return response.ok
 
         await eventually(f"{self} is up", is_up)
+        return process
 
     def __str__(self) -> str:
         return f"{type(self).__name__} {self.name}"

@@ -68,7 +68,7 @@ async fn upload(ctx: &Ctx, media: &Media, head: Parts, body: &mut Body) -> Resul
     ctx.write_limiter.check(user.as_str())?;
     let shelf = media.shelf.as_ref().ok_or_else(|| {
         Error::forbidden(
-            "This server takes no files, because its operator has named no S3 bucket for them",
+            "This server takes no files, because its operator has named no S3 bucket or folder for them",
         )
     })?;
     let Query(Parameters { filename }) =

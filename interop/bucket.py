@@ -1,0 +1,143 @@
+"""A planned cluster keeps its files in a real S3 server: SeaweedFS's `weed`, from PATH."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import io
+import json
+import os
+import secrets
+import subprocess
+
+import aiohttp
+from PIL import Image
+
+from servers import HALYARD, Server, World
+from users import User, eventually
+
+SECRET_KEY = secrets.token_hex(20)
+
+
+class Seaweed(Server):
+    async def start(self) -> None:
+        key = {"accessKey": "halyard", "secretKey": SECRET_KEY}
+        identity = {"name": "halyard", "credentials": [key], "actions": ["Read", "Write"]}
+        (config := self.directory / "s3.json").write_text(json.dumps({"identities": [identity]}))
+        ports = {"s3.port": self.port, "s3.port.iceberg": 0}
+        for name in ("master.port", "volume.port", "filer.port", "s3.port"):
+            ports.setdefault(name, Server(self.world).port)
+            ports[f"{name}.grpc"] = Server(self.world).port
+        # By default it listens on the machine's own address.
+        command = ["weed", f"-logdir={self.directory}", "server", "-ip=127.0.0.1"]
+        command += ["-ip.bind=127.0.0.1", "-master.telemetry=false", f"-dir={self.directory}"]
+        command += ["-s3", f"-s3.config={config}", "-master.volumeSizeLimitMB=64"]
+        command += [f"-{part}.localSocket={self.directory}/{part}" for part in ("filer", "s3")]
+        self.process = self.spawn(command + [f"-{name}={port}" for name, port in ports.items()])
+        self.world.cleanup.callback(self.process.kill)
+
+        async def has_bucket() -> bool | None:
+            assert self.process.poll() is None, f"it exited; see {self.directory}/log"
+            bucket = f"http://127.0.0.1:{ports['filer.port']}/buckets/media/"
+            with contextlib.suppress(aiohttp.ClientError):
+                await self.world.http.get(f"{self.url}/status", raise_for_status=True)
+                request = self.world.http.post(bucket, skip_auto_headers=["Content-Type"])
+                async with request as response:
+                    return response.ok
+
+        await eventually("SeaweedFS is up", has_bucket)
+
+
+class Site:
+    """Two sync nodes that share nothing but the cluster and, once it is named, the bucket."""
+
+    def __init__(self, world: World) -> None:
+        self.nodes, self.folder = [Server(world), Server(world)], world.directory
+        self.plan = (
+            'server_name = "halyard.test"\npartitions = 2\nclients.open_registration = true\n'
+        )
+        for node, roles in zip(self.nodes, (["log", "store", "sync"], ["sync"]), strict=True):
+            node.name = f"node-{node.port}"
+            self.plan += f"""[[nodes]]
+                name = "{node.name}"
+                roles = {roles}
+                address = "127.0.0.1:{Server(world).port}"
+                client_listen = "127.0.0.1:{node.port}"
+                data_dir = "{node.directory}/data"
+                """
+
+    async def start(self, more: str) -> None:
+        (plan := self.folder / "plan.toml").write_text(self.plan + more)
+        await self.halyard("cluster", "plan", plan, "--out", self.folder)
+        commands = [
+            [HALYARD, "node", "--config", self.folder / f"{it.name}.toml"] for it in self.nodes
+        ]
+        self.processes = await asyncio.gather(*map(Server.run, self.nodes, commands))
+
+    async def halyard(self, *arguments: str | os.PathLike) -> str:
+        return await asyncio.to_thread(subprocess.check_output, [HALYARD, *arguments], text=True)
+
+    def kill(self) -> None:
+        for process in self.processes:
+            process.kill()
+            process.wait()
+
+
+async def ask(user: User, node: Server, path: str, file: bytes | None = None) -> tuple[int, bytes]:
+    headers = {"Authorization": f"Bearer {user.token}", "Content-Type": "image/png"}
+    method, data = ("GET", None) if file is None else ("POST", io.BytesIO(file))
+    request = node.world.http.request(
+        method, f"{node.url}/_matrix/{path}", data=data, headers=headers
+    )
+    async with request as response:
+        return response.status, await response.read()
+
+
+async def main() -> None:
+    Image.effect_noise((1600, 1200), 100).save(file := io.BytesIO(), "PNG")
+    file, upload = file.getvalue(), "media/v3/upload"
+    async with World() as world:
+        site, seaweed = Site(world), Seaweed(world)
+        first, second = site.nodes
+        await asyncio.gather(site.start(""), seaweed.start())
+        ann = await User.register(first, "ann")
+        status, body = await ask(ann, first, upload, file)
+        assert status == 403 and b"no S3 bucket" in body, body
+        print("ok     without a bucket, an upload is refused")
+
+        site.kill()
+        (world.directory / "s3.key").write_text(f"{SECRET_KEY}\n")
+        bucket = f"""[media.s3]
+            bucket = "media"
+            region = "us-east-1"
+            endpoint = "{seaweed.url}"
+            access_key_id = "halyard"
+            secret_key_file = "s3.key"
+            """
+        await site.start(bucket)
+        status, body = await ask(ann, first, upload, file)
+        assert status == 200, body
+        address = json.loads(body)["content_uri"].removeprefix("mxc://")
+        site.kill()
+        await site.start(bucket)
+        assert await ask(ann, second, f"client/v1/media/download/{address}") == (200, file)
+        for node in site.nodes:
+            _, body = await ask(
+                ann, node, f"client/v1/media/thumbnail/{address}?width=640&height=480"
+            )
+            assert Image.open(io.BytesIO(body)).size == (640, 480)
+        assert (await ask(ann, second, "client/v1/media/download/halyard.test/none"))[0] == 404
+        print("ok     one node's upload outlives a crash, and the other serves it")
+
+        seaweed.process.kill()
+        seaweed.process.wait()
+        assert (await ask(ann, first, upload, file))[0] == 503
+        assert (await ask(ann, second, f"client/v1/media/download/{address}"))[0] == 503
+        await ann.say(await ann.create("12"), "chat goes on")
+        config = world.directory / f"{first.name}.toml"
+        listed = await site.halyard("admin", "--config", config, "accounts", "list", "--json")
+        assert json.loads(listed)["uploaded_bytes"] == len(file), listed
+        print("ok     while the bucket is down, files get 503 and cost no quota")
+
+
+asyncio.run(main())
