@@ -8,11 +8,13 @@ use rand::{SeedableRng, rngs::StdRng};
 
 use super::{Actor, Oracle, oracle::deltas};
 use crate::{
-    Device, Draft, Homeserver, Pdu, RemoteServer,
-    checks::Commit,
-    play::world::World,
-    remote::{TRANSACTION_SIZE, graph::State},
+    Device, Draft, Homeserver, Pdu, RemoteServer, checks::Commit, play::world::World,
+    remote::graph::State,
 };
+
+/// Only the last of these is sent, and the server fetches the rest. Transactions of 50 must go one
+/// after another, and take minutes for a large room.
+const EVENTS_PER_BRANCH: usize = 10_000;
 
 /// The local users that belong to one forked room, apart from the workload's population.
 #[derive(Clone)]
@@ -95,18 +97,17 @@ impl Actor {
         Ok(actor)
     }
 
-    /// A user that the room has never seen. Runs of them share a server, and so a transaction.
-    pub(super) fn newcomer(&mut self, run: usize) -> String {
+    /// A user that the room has never seen.
+    pub(super) fn newcomer(&mut self) -> String {
         self.serial += 1;
-        self.servers[self.serial / run % self.servers.len()].user(&format!("u{}", self.serial))
+        self.servers[self.serial % self.servers.len()].user(&format!("u{}", self.serial))
     }
 
     /// Builds joins of new users, each on the one before.
     pub(super) fn line_of_joins(&mut self, base: &str, count: usize) -> Result<Vec<Arc<Pdu>>> {
-        let run = count.div_ceil(self.servers.len()).clamp(1, TRANSACTION_SIZE);
         let mut joins: Vec<Arc<Pdu>> = Vec::new();
         for _ in 0..count {
-            let user = self.newcomer(run);
+            let user = self.newcomer();
             let parent = joins.last().map_or(base, |join| join.id.as_str());
             joins.push(self.build(Draft::join(&user).after([parent]))?);
         }
@@ -115,12 +116,8 @@ impl Actor {
 
     /// Delivers a line of events before the run. Returns the new head.
     pub(super) async fn populate(&self, head: String, line: &[Arc<Pdu>]) -> Result<String> {
-        let same_server =
-            |a: &Arc<Pdu>, b: &Arc<Pdu>| a.sender.server_name() == b.sender.server_name();
-        let transactions =
-            line.chunk_by(same_server).flat_map(|run| run.chunks(TRANSACTION_SIZE)).collect_vec();
-        for transaction in transactions {
-            self.transmit(transaction).await?;
+        for branch in line.chunks(EVENTS_PER_BRANCH) {
+            self.transmit(&branch[branch.len() - 1..]).await?;
         }
         Ok(line.last().map_or(head, |last| last.id.to_string()))
     }

@@ -41,7 +41,7 @@ impl Actor {
     /// `base <- {a message, a join}`
     async fn side_branch(&mut self) -> Result<()> {
         let base = self.base().await?;
-        let user = self.newcomer(1);
+        let user = self.newcomer();
         self.remote(Draft::join(&user).after([&base])).await?;
         self.remote(Draft::message(&self.boss, "main line").after([&base])).await.map(drop)
     }
@@ -74,7 +74,7 @@ impl Actor {
         if let Some(device) = outsider.filter(|_| self.rng.random()) {
             self.local(&device, Draft::join(&device.user_id)).await?;
         } else {
-            let user = self.newcomer(1);
+            let user = self.newcomer();
             self.remote(Draft::join(&user).after([&base])).await?;
         }
         self.remote(Draft::join_rule(&self.boss, "invite").after([&base])).await.map(drop)
@@ -169,7 +169,7 @@ impl Actor {
 
     /// Has a newcomer join and be made moderator. Returns the user, and the event that did it.
     async fn appoint(&mut self) -> Result<(String, String)> {
-        let (base, user) = (self.merge().await?, self.newcomer(1));
+        let (base, user) = (self.merge().await?, self.newcomer());
         let join = self.remote(Draft::join(&user).after([base])).await?;
         let promotion = self.remote(self.with_moderator(Some(&user)).after([join])).await?;
         Ok((user, promotion))
