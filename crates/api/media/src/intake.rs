@@ -30,6 +30,8 @@ pub async fn read(
         let frame = frame.map_err(|_| Error::refused(400, "M_UNKNOWN", "The file is cut short"))?;
         if let Some(data) = frame.data_ref() {
             share.raise_to(bytes.len() + data.len()).await?;
+            // Pages cost nothing until written, and moving a large file would hold up the thread.
+            bytes.reserve((data.len() as u64 + body.size_hint().lower()).min(most_bytes) as usize);
             bytes.extend_from_slice(data);
         }
     }

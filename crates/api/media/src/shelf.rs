@@ -76,6 +76,8 @@ impl Shelf {
                     .with_region(region)
                     .with_access_key_id(access_key_id)
                     .with_secret_access_key(secret_key)
+                    // Hashing a large file would hold up a thread that also delivers messages.
+                    .with_unsigned_payload(true)
                     .with_retry(retry);
                 if let Some(endpoint) = endpoint {
                     bucket = bucket

@@ -3,13 +3,18 @@
 //! The decoding is done by a child process. A decoder that crashes or hangs on some picture then
 //! costs one thumbnail, and its memory goes when it ends.
 
-use std::{path::PathBuf, process::Stdio, sync::Arc, time::Duration};
+use std::{
+    io, os::unix::process::ExitStatusExt, path::PathBuf, process::Stdio, sync::Arc, time::Duration,
+};
 
 use bytes::Bytes;
 use futures::TryStreamExt;
 use halyard_model::{Error, Result};
 use quick_cache::sync::Cache;
-use tokio::{io::AsyncWriteExt, process::Command, sync::Semaphore, time::timeout};
+use rustix::process::Signal;
+use tokio::{
+    io::AsyncWriteExt, process::Command, sync::Semaphore, task::spawn_blocking, time::timeout,
+};
 
 use crate::{
     Size,
@@ -78,7 +83,9 @@ async fn shrink_in_child(mut original: File, size: Size) -> Result<(Label, Bytes
     // It serves no connections, and needs no thread for each core.
     command.env_clear().env("TOKIO_WORKER_THREADS", "1");
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
-    let mut child = command.spawn().map_err(failed)?;
+    // Starting it copies the table of this node's sockets.
+    let started = spawn_blocking(move || command.spawn()).await;
+    let mut child = started.map_err(io::Error::other).flatten().map_err(failed)?;
     let mut input = child.stdin.take().expect("it has a pipe");
     while let Some(bytes) = piece {
         input.write_all(&bytes).await.map_err(failed)?;
@@ -86,6 +93,10 @@ async fn shrink_in_child(mut original: File, size: Size) -> Result<(Label, Bytes
     }
     drop(input);
     let output = child.wait_with_output().await.map_err(failed)?;
+    let from_outside = [Signal::KILL, Signal::TERM, Signal::INT].map(|it| Some(it.as_raw()));
+    if from_outside.contains(&output.status.signal()) {
+        return Err(Error::unavailable("the making of the thumbnail was stopped"));
+    }
     if output.status.code() == Some(TOO_MANY_PIXELS.into()) {
         let most = MOST_PIXELS / 1_000_000;
         return Err(Error::too_large(format!(
@@ -98,6 +109,6 @@ async fn shrink_in_child(mut original: File, size: Size) -> Result<(Label, Bytes
 }
 
 /// On Linux, this very program even after an upgrade has replaced its file.
-fn own_program() -> std::io::Result<PathBuf> {
+fn own_program() -> io::Result<PathBuf> {
     if cfg!(target_os = "linux") { Ok("/proc/self/exe".into()) } else { std::env::current_exe() }
 }

@@ -5,7 +5,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use halyard_media::{Bucket, Limits, Place};
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -78,7 +78,11 @@ impl Media {
         let place = match self.s3.clone() {
             None => self.folder.clone().map(Place::Folder),
             Some(S3 { bucket, region, endpoint, access_key_id, secret_key_file }) => {
-                let secret_key = read_text(&secret_key_file)?.trim().to_owned();
+                // Without the path, which may be the secret itself.
+                let unread = |error: anyhow::Error| {
+                    anyhow!("cannot read `secret_key_file`: {}", error.root_cause())
+                };
+                let secret_key = read_text(&secret_key_file).map_err(unread)?.trim().to_owned();
                 ensure!(!secret_key.is_empty(), "{} is empty", secret_key_file.display());
                 let endpoint = endpoint.map(String::from);
                 Some(Place::Bucket(Bucket {

@@ -24,13 +24,25 @@ pub fn read(path: &Path) -> Result<[u8; 32]> {
 /// may be a key which was pasted into a file, or given in place of one.
 pub fn hidden(message: &str) -> String {
     const ENCODED_BYTES: usize = 44;
+    const BLANK: &str = "(a secret, which belongs in a file of its own)";
     let hide = |part: &str| match part.split_at_checked(part.len().saturating_sub(ENCODED_BYTES)) {
         Some((before, last)) if STANDARD.decode(last).is_ok_and(|bytes| bytes.len() == 32) => {
-            format!("{before}(a secret, which belongs in a file of its own)")
+            format!("{before}{BLANK}")
         }
         _ => part.to_owned(),
     };
-    message.split_inclusive('=').map(hide).collect()
+    // A bucket's secret has no fixed form, and is known by the key that it was written under.
+    let hide_line = |line: &str| match line.split_once('=') {
+        Some((key, _))
+            if ["secret_key", "secret_access_key"]
+                .iter()
+                .any(|it| key.trim_end().ends_with(it)) =>
+        {
+            format!("{key}= {BLANK}\n")
+        }
+        _ => line.split_inclusive('=').map(hide).collect(),
+    };
+    message.split_inclusive('\n').map(hide_line).collect()
 }
 
 /// Leaves an existing secret alone: replacing it would orphan the data.

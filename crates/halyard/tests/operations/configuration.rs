@@ -53,6 +53,39 @@ async fn a_secret_in_the_wrong_place_is_not_repeated() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_wrong_place_for_media_is_refused_and_a_buckets_secret_is_not_repeated() -> Result<()> {
+    let site = Site::planned(&["node-1"]).await?;
+    let good = fs::read_to_string(site.config("node-1"))?;
+    let s3 = |bucket, rest| {
+        format!(
+            "{good}[media.s3]\nbucket = '{bucket}'\nregion = 'r'\naccess_key_id = 'a'\nendpoint = 'http://127.0.0.1:1'\n{rest}"
+        )
+    };
+    for (wrong, words) in [
+        (s3("b", "secret_key = 'hush'"), "a file of its own"),
+        (s3("b", "secret_key_file = 'hush'"), "cannot read `secret_key_file`"),
+        (s3("s3://b", "secret_key_file = 'k'"), "a plain name"),
+        (s3("b", "secret_key_file = 'k'").replace("# folder", "folder"), "has both"),
+    ] {
+        fs::write(site.config("node-1"), wrong)?;
+        let refusal = start(&site).await;
+        assert!(!format!("{refusal:?}").contains("hush"));
+        assert_refused(refusal, words);
+    }
+
+    let node = |name| {
+        format!(
+            "[[nodes]]\nname = '{name}'\nroles = ['log', 'store', 'sync']\naddress = '{name}.test:1'\nclient_listen = '127.0.0.1:1'\n"
+        )
+    };
+    let plan = format!("server_name = 'a'\nmedia.folder = 'm'\n{}", node("a"));
+    assert!(toml::from_str::<Plan>(&plan)?.check().is_ok());
+    let refusal = toml::from_str::<Plan>(&(plan + &node("b")))?.check().unwrap_err();
+    assert!(refusal.to_string().contains("Name a bucket"));
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_file_saved_on_windows_reads_the_same() -> Result<()> {
     let site = Site::planned(&["node-1"]).await?;
     let (path, expected) = (site.config("node-1"), Config::load(&site.config("node-1"))?);
