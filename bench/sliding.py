@@ -172,9 +172,9 @@ async def time_polls(args: argparse.Namespace) -> None:
             assert not any(task.done() and task.result() for task in polls)
             await asyncio.sleep(0.005)
 
-    # The first of each user's devices loads the user, which is no cost of a poll.
+    # The first half loads the users and fills the allocator's gaps, which is no cost of a poll.
     polls, resident = [], []
-    for copies in (1, args.copies - 1):
+    for copies in (args.copies - args.copies // 2, args.copies // 2):
         for user in users * copies:
             for loop in DEVICES[args.dialect]:
                 polls.append(asyncio.create_task(loop(user.another(), seen)))
