@@ -10,6 +10,8 @@ use super::{ListFilter, Wants, connection::Mark, fingerprint, wants::RoomExtensi
 
 /// Of lists, and of subscriptions.
 const MOST_SELECTIONS: usize = 100;
+/// A parked poll holds its request. Element X's takes a quarter of this with 100 subscriptions.
+const HEAVIEST: usize = 64 << 10;
 
 #[derive(Debug)]
 pub struct Request {
@@ -139,6 +141,10 @@ impl Request {
         }
 
         let Extensions { account_data, e2ee, to_device, typing, .. } = extensions;
+        weight += txn_id.iter().chain(&to_device.since).map(String::len).sum::<usize>();
+        if weight > HEAVIEST {
+            return Err(Error::too_large("The lists and subscriptions ask for too much state"));
+        }
         let (account_data, e2ee, typing) = (account_data.is_on(), e2ee.is_on(), typing.is_on());
         let most_messages = to_device.is_on().then(|| to_device.limit.unwrap_or(usize::MAX).max(1));
         let marks = Vec::from_iter(subscriptions.iter().map(|subscription| subscription.mark));
@@ -204,7 +210,10 @@ mod tests {
     fn each_refusal_names_its_cause() {
         let many = Vec::from_iter((0..300).map(|n| (n.to_string(), "")));
         let lists = BTreeMap::from_iter((0..101).map(|n| (n, json!({}))));
+        let heavy =
+            BTreeMap::from_iter((0..9).map(|n| (n, json!({"required_state": many[..200]}))));
         for (body, cause) in [
+            (json!({"lists": heavy}), "too much"),
             (json!({"lists": {"a": {"ranges": [[2, 1]]}}}), "end before"),
             (json!({"lists": {"a": {"ranges": [[-1, 1]]}}}), "invalid value"),
             (json!({"lists": {"a": {"filters": {"tags": ["x"]}}}}), "tags"),

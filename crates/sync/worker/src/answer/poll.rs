@@ -143,9 +143,10 @@ impl<'a, B: Backend> Poll<'a, B> {
             && !self.shared.is_stalled.load(Relaxed)
             && !user.has_typing_ended(&token.typing_rooms)
             && user.is_unchanged_since(token.position.max(quiet_upto), |account| {
-                account
-                    .admit(&self.access.hash, IfLocked::Refuse)
-                    .is_ok_and(|device| device.has_all(cursor, filter))
+                account.admit(&self.access.hash, IfLocked::Refuse).is_ok_and(|device| {
+                    device.has_all(cursor, filter)
+                        && (self.sliding.is_none() || device.tag == token.device)
+                })
             })
     }
 }

@@ -164,17 +164,21 @@ async fn device_lists_cover_every_room_without_a_list() {
 #[tokio::test(start_paused = true)]
 async fn only_a_foreign_pos_or_lost_history_is_unknown() {
     let (world, mut ann) = with_rooms(1);
-    let worker = world.worker();
+    let (worker, mut bob) = (world.worker(), Slider::new(&world, "bob"));
+    bob.sync(&worker, &room_list(0)).await;
     ann.sync(&worker, &room_list(0)).await;
     let pos = ann.client.params.since.clone().unwrap();
     assert!(worker.tokens().parse_page(&pos, &world.lock().frontier).is_ok());
     let refusal = async |slider: &Slider, pos: &str, body: Value, cause: &str| {
         let mut slider = slider.clone();
         slider.client.params.since = Some(pos.to_owned());
+        slider.client.timeout = POLL;
+        let asked = tokio::time::Instant::now();
         let error = format!("{:?}", slider.try_sync(&worker, &body).await.unwrap_err());
+        assert!(asked.elapsed() < POLL, "the refusal waited for the timeout");
         assert!(error.contains("M_UNKNOWN_POS") && error.contains(cause), "{error}");
     };
-    refusal(&Slider::new(&world, "bob"), &pos, room_list(0), "device").await;
+    refusal(&bob, &pos, room_list(0), "device").await;
     refusal(&ann, &pos, encryption_only(&Value::Null), "conn_id").await;
     refusal(&ann, &pos[..pos.len() - 4], room_list(0), "did not issue").await;
     refusal(&ann, "5/s72594_4483", room_list(0), "did not issue").await;

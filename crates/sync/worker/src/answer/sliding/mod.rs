@@ -1,23 +1,19 @@
 //! One try at answering a sliding sync. It parks, catches up and checks in as `/sync` does.
 
+mod data;
 mod ranking;
 mod survey;
 
 use std::sync::Arc;
 
 use halyard_answer::{
-    DeviceLists, Filter, Question, Section, Settings, SettingsChange, Since, SyncToken, Tokens,
-    Update,
-    sliding::{Answer, Connection, DirectRooms, Entry, Occasion, Request, unknown_pos},
+    DeviceLists, Filter, Question, Section, Since, SyncToken, Tokens, Update,
+    sliding::{Answer, Connection, Occasion, Request, unknown_pos},
 };
 use halyard_budget as budget;
-use halyard_model::{AccountData, Frontier, Position, Result};
-use halyard_protocol::{
-    At,
-    accounts::{GetAccountData, ReadAccountData, ReadDataOf},
-};
+use halyard_model::{Position, Result};
 
-use self::survey::{Survey, Wanted};
+use self::{data::Data, survey::Survey};
 use super::{
     attempt::{Outcome, Own},
     poll::Poll,
@@ -83,19 +79,8 @@ impl<B: Backend> Poll<'_, B> {
             messages.truncate(limit);
         }
 
-        let mut data = match (last, own.data.take()) {
-            (None, _) => Vec::new(),
-            _ if !request.wants_rooms() && !request.account_data => Vec::new(),
-            (_, Some(data)) => data.into_iter().map(|value| At { position: upto, value }).collect(),
-            (Some(last), None) => Box::pin(self.data_after(user, frontier, last)).await?,
-        };
-        let mut direct = DirectRooms::default();
-        if request.lists.iter().any(|list| list.filter.is_dm.is_some()) {
-            let query =
-                GetAccountData { user: user.id.clone(), room: None, kind: "m.direct".into() };
-            let content = Box::pin(shared.read(frontier, query)).await?;
-            direct = content.as_ref().map(DirectRooms::new).unwrap_or_default();
-        }
+        let mut data = Data::since_last(shared, user, frontier, request, &mut own).await?;
+        let direct = data.direct_rooms().await?;
         let typing = user.with_rooms(upto, |rooms| {
             let (going_on, ended) = rooms.review_typing(&own.typing_rooms);
             let ended = Vec::from_iter(ended.into_iter().map(ToOwned::to_owned));
@@ -104,14 +89,10 @@ impl<B: Backend> Poll<'_, B> {
         let (mut typing_rooms, typing_ended, followed_upto) = typing.await?;
 
         let survey = Survey { shared, user, frontier, request, connection, last, direct: &direct };
-        let (mut wanted, lists) = survey.run(&data).await?;
-        if let Some(oldest) = wanted.iter().filter_map(|room| room.claims.held()).min()
-            && Some(oldest) < last
-        {
-            data = Box::pin(self.data_after(user, frontier, oldest)).await?;
-        }
-        let settings_change = last_settings_change(&data);
-        let mut account_data = news_among(data, &wanted, last.filter(|_| request.account_data));
+        let (mut wanted, lists) = survey.run(&data.written).await?;
+        data.reach_back_for(&wanted).await?;
+        let settings_change = data.last_settings_change();
+        let mut account_data = data.take_news(&wanted);
         wanted.retain(|room| room.may_have_news(settings_change.0));
         let (rooms, claims): (_, Vec<_>) = wanted.into_iter().map(|it| (it.own, it.claims)).unzip();
         let views = View::open_all(shared, user, frontier, rooms).await;
@@ -138,19 +119,7 @@ impl<B: Backend> Poll<'_, B> {
         };
         typing_ended.retain(|id| request.typing && !is_told(*id));
 
-        let whole = rooms.iter().zip(&entries).filter(|(_, it)| Entry::needs_all_account_data(it));
-        let mut whole = Vec::from_iter(whole.map(|(room, _)| Some(room.id.to_owned())));
-        whole.extend((request.account_data && !connection.has_account_data).then_some(None));
-        if !whole.is_empty() {
-            account_data.retain(|data| !whole.contains(&data.room));
-            let is_global = whole.last() == Some(&None);
-            let query = ReadDataOf { user: user.id.clone(), rooms: whole };
-            account_data.extend(Box::pin(shared.read(frontier, query)).await?);
-            if is_global {
-                Settings::add_default_push_rules(&user.id, &mut account_data);
-            }
-        }
-        account_data.sort_by(|a, b| a.room.cmp(&b.room));
+        data.complete(&mut account_data, connection, rooms.iter().zip(&entries)).await?;
 
         let mut device_lists = DeviceLists::default();
         if let Some(last) = last.filter(|_| request.e2ee) {
@@ -201,42 +170,4 @@ impl<B: Backend> Poll<'_, B> {
             _ => Ok(()),
         }
     }
-
-    async fn data_after(
-        &self,
-        user: &User,
-        frontier: &Frontier,
-        after: Position,
-    ) -> Result<Vec<At<AccountData>>> {
-        self.shared
-            .read(frontier, ReadAccountData { user: user.id.clone(), after, room: None })
-            .await
-    }
-}
-
-fn last_settings_change(data: &[At<AccountData>]) -> (Position, SettingsChange) {
-    let written = || data.iter().filter(|data| Settings::depend_on(&data.value));
-    let values = Vec::from_iter(written().map(|data| data.value.clone()));
-    (written().map(|data| data.position).max().unwrap_or_default(), SettingsChange::among(&values))
-}
-
-/// The items that are wanted, and that were written since their room was sent. Global ones were
-/// sent up to `global`.
-fn news_among(
-    data: Vec<At<AccountData>>,
-    wanted: &[Wanted],
-    global: Option<Position>,
-) -> Vec<AccountData> {
-    if data.is_empty() {
-        return Vec::new();
-    }
-    let wanting =
-        wanted.iter().filter(|room| room.is_joined && room.claims.extensions().account_data);
-    let bases: std::collections::HashMap<_, _> =
-        wanting.map(|room| (&room.own.standing.room, room.claims.base())).collect();
-    let is_news = |At { position, value }: &At<AccountData>| {
-        let base = value.room.as_ref().map_or(global, |room| *bases.get(room)?);
-        base.is_some_and(|base| *position > base)
-    };
-    data.into_iter().filter(is_news).map(|data| data.value).collect()
 }

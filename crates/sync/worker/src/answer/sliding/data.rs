@@ -1,0 +1,121 @@
+//! The account data that a sliding sync is owed. Each room's is counted from that room's own base.
+
+use std::collections::{BTreeSet, HashMap};
+
+use halyard_answer::{
+    RoomUpdate, Settings, SettingsChange,
+    sliding::{Connection, DirectRooms, Entry, Request},
+};
+use halyard_model::{AccountData, Frontier, Position, Result};
+use halyard_protocol::{
+    At,
+    accounts::{GetAccountData, ReadAccountData, ReadDataOf},
+};
+
+use super::survey::Wanted;
+use crate::{Backend, answer::attempt::Own, cache::user::User, shared::Shared};
+
+pub struct Data<'a, B> {
+    shared: &'a Shared<B>,
+    user: &'a User,
+    frontier: &'a Frontier,
+    request: &'a Request,
+    /// The position of the connection's last answer.
+    last: Option<Position>,
+    /// At least what was written since then.
+    pub written: Vec<At<AccountData>>,
+}
+
+impl<'a, B: Backend> Data<'a, B> {
+    pub async fn since_last(
+        shared: &'a Shared<B>,
+        user: &'a User,
+        frontier: &'a Frontier,
+        request: &'a Request,
+        own: &mut Own,
+    ) -> Result<Self> {
+        let last = own.since.position();
+        let mut data = Self { shared, user, frontier, request, last, written: Vec::new() };
+        match (last.filter(|_| request.wants_rooms() || request.account_data), own.data.take()) {
+            (None, _) => {}
+            (Some(_), Some(kept)) => {
+                let position = frontier.position;
+                data.written.extend(kept.into_iter().map(|value| At { position, value }));
+            }
+            (Some(last), None) => data.read_after(last).await?,
+        }
+        Ok(data)
+    }
+
+    /// Empty unless a list depends on them.
+    pub async fn direct_rooms(&self) -> Result<DirectRooms> {
+        if self.request.lists.iter().all(|list| list.filter.is_dm.is_none()) {
+            return Ok(DirectRooms::default());
+        }
+        let query =
+            GetAccountData { user: self.user.id.clone(), room: None, kind: "m.direct".into() };
+        let content = Box::pin(self.shared.read(self.frontier, query)).await?;
+        Ok(content.as_ref().map(DirectRooms::new).unwrap_or_default())
+    }
+
+    /// A room that comes back into a range was last sent before the last answer.
+    pub async fn reach_back_for(&mut self, wanted: &[Wanted<'_>]) -> Result<()> {
+        match wanted.iter().filter_map(|room| room.claims.held()).min() {
+            Some(oldest) if Some(oldest) < self.last => self.read_after(oldest).await,
+            _ => Ok(()),
+        }
+    }
+
+    pub fn last_settings_change(&self) -> (Position, SettingsChange) {
+        let written = || self.written.iter().filter(|data| Settings::depend_on(&data.value));
+        let values = Vec::from_iter(written().map(|data| data.value.clone()));
+        let last = written().map(|data| data.position).max().unwrap_or_default();
+        (last, SettingsChange::among(&values))
+    }
+
+    /// The items that are wanted, and were written since their room was sent.
+    pub fn take_news(&mut self, wanted: &[Wanted]) -> Vec<AccountData> {
+        if self.written.is_empty() {
+            return Vec::new();
+        }
+        let wanting =
+            wanted.iter().filter(|it| it.is_joined && it.claims.extensions().account_data);
+        let bases: HashMap<_, _> =
+            wanting.map(|room| (&room.own.standing.room, room.claims.base())).collect();
+        let global = self.last.filter(|_| self.request.account_data);
+        let is_news = |At { position, value }: &At<AccountData>| {
+            let base = value.room.as_ref().map_or(global, |room| *bases.get(room)?);
+            base.is_some_and(|base| *position > base)
+        };
+        self.written.drain(..).filter(is_news).map(|data| data.value).collect()
+    }
+
+    /// Adds all the data of whatever is new to the connection, and sorts `news` by room.
+    pub async fn complete<'r>(
+        &self,
+        news: &mut Vec<AccountData>,
+        connection: &Connection,
+        rooms: impl Iterator<Item = (&'r RoomUpdate<'r>, &'r Entry)>,
+    ) -> Result<()> {
+        let whole = rooms.filter(|(_, entry)| entry.needs_all_account_data());
+        let mut whole = BTreeSet::from_iter(whole.map(|(room, _)| Some(room.id.to_owned())));
+        let lacks_global = self.request.account_data && !connection.has_account_data;
+        whole.extend(lacks_global.then_some(None));
+        if !whole.is_empty() {
+            news.retain(|data| !whole.contains(&data.room));
+            let query = ReadDataOf { user: self.user.id.clone(), rooms: Vec::from_iter(whole) };
+            news.extend(Box::pin(self.shared.read(self.frontier, query)).await?);
+        }
+        if lacks_global {
+            Settings::add_default_push_rules(&self.user.id, news);
+        }
+        news.sort_by(|a, b| a.room.cmp(&b.room));
+        Ok(())
+    }
+
+    async fn read_after(&mut self, after: Position) -> Result<()> {
+        let query = ReadAccountData { user: self.user.id.clone(), after, room: None };
+        self.written = Box::pin(self.shared.read(self.frontier, query)).await?;
+        Ok(())
+    }
+}
