@@ -113,3 +113,19 @@ def test_each_part_of_a_response_follows_the_spec(
         assert (
             list(violations(spec, [Call("GET /sync", "", 0, json.dumps(as_sync).encode())])) == []
         )
+
+
+def test_an_invitee_reads_the_history_that_was_shared(
+    world: SimpleNamespace, log_in: Callable
+) -> None:
+    ann, bob = (log_in(SLIDING, world.home.register(name)) for name in ["ann", "bob"])
+    for device in (ann, bob):
+        device.ask("cross_sign")
+    room = ann.user.create_room(encrypted=True, preset="private_chat")
+    ann.sees(room, ann.user.id)
+    ann.send(room, "before bob")
+
+    ann.ask("invite", room=room, user=bob.user.id)
+    eventually("Bob is invited", lambda: bob.ask("membership", room=room) == "Invited")
+    bob.join(room)
+    eventually("Bob reads it", lambda: "before bob" in bob.ask("history", room=room))
