@@ -13,7 +13,9 @@ from enum import IntEnum, auto
 
 from layout import FleetError, Layout, Machine, Port
 
-INTERVAL_S = 0.5
+# Of all machines together, before the run starts.
+REPORTS_PER_S = 400
+SHORTEST_INTERVAL_S = 0.1
 SILENCE_S = 120
 SUMMARY_INTERVAL_S = 10
 
@@ -51,6 +53,7 @@ class Meeting:
         self.own, self.all = Progress(has_world=has_world), Progress()
         self.start: float | None = None  # Of the run, by time.monotonic().
         self._layout, self._machine = layout, machine
+        self._interval_s = max(len(layout.machines) / REPORTS_PER_S, SHORTEST_INTERVAL_S)
         self._heard_at = time.monotonic()
         self._tally = Tally(self, layout) if machine == layout.conductor else None
         threading.Thread(target=self._report, daemon=True).start()
@@ -68,14 +71,14 @@ class Meeting:
     def leave(self) -> None:
         """Stays until the others can have heard how it ended."""
         self.own.stage = Stage.GONE
-        time.sleep(2 * INTERVAL_S)
+        time.sleep(3 * self._interval_s)
         deadline = time.monotonic() + (15 if self._tally else 0)
         while self.all.stage < Stage.GONE and time.monotonic() < deadline:
             time.sleep(0.05)
 
     def _report(self) -> None:
         link = socket.socket(type=socket.SOCK_DGRAM)
-        link.settimeout(2 * INTERVAL_S)
+        link.settimeout(1)
         while True:
             try:
                 link.connect((self._layout.conductor.host, self._layout.first_port + Port.MEETING))
@@ -91,7 +94,7 @@ class Meeting:
             # Once the run has started, only its end is news.
             is_playing = self.start is not None and self.own.stage < Stage.GONE
             for _ in range(4 if is_playing else 1):
-                time.sleep(INTERVAL_S)
+                time.sleep(self._interval_s)
                 if self.own.stage == Stage.GONE:
                     break
 
