@@ -190,7 +190,7 @@ impl Homeserver {
 
     /// Repeats the very same request until some node gives a definite answer.
     pub(crate) async fn insist(&self, call: Call<'_>) -> Result<Reply> {
-        let deadline = Instant::now() + PATIENCE;
+        let mut deadline = Instant::now() + PATIENCE;
         // No error is made ahead of need: with `RUST_BACKTRACE` set, each takes a global lock.
         let mut last_failure = None;
         let mut failures = 0;
@@ -210,7 +210,11 @@ impl Homeserver {
                     let delay = pause_after_refusal(delay);
                     match &self.watcher {
                         Some(watcher) => watcher.wait_out(asked, delay).await,
-                        None => sleep(delay).await,
+                        // Set-up gives way to everything, and to its own other requests.
+                        None => {
+                            sleep(delay).await;
+                            deadline = Instant::now() + PATIENCE;
+                        }
                     }
                     last_failure = Some(Refusal(reply).into());
                     continue;

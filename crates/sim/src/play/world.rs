@@ -29,9 +29,9 @@ use crate::{
 /// How many set-up requests are under way at once, over all slices and in one.
 const SETUP_CONCURRENCY: usize = 3072;
 const SETUP_CONCURRENCY_PER_SLICE: usize = 128;
-const ACCOUNTS_PER_IMPORT: usize = 25;
+const ACCOUNTS_PER_IMPORT: usize = 100;
 /// Few enough that all their accounts fit in the partitions' queues.
-const IMPORTS_AT_ONCE: usize = 256;
+const IMPORTS_AT_ONCE: usize = 128;
 /// If all of those under way are for one room, it still answers each within a few seconds.
 const MEMBERS_PER_IMPORT: usize = 16;
 const MEMBER_IMPORTS_AT_ONCE: usize = 1024;
