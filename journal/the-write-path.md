@@ -3,6 +3,8 @@
 The goal is 20,000 events/s in two-person rooms at p99 < 100 ms, with `halyard serve` on 8 cores and fsync on
 (`workloads/pairs.toml`). **It is missed by a tenth**: 18,000/s holds, and 20,000 in some runs only. The bound is CPU.
 
+[The cost of a commit](the-cost-of-a-commit.md) has the later work.
+
 | Build | Offered, events/s | Delivered | p99, ms |
 |---|---|---|---|
 | Before this work (`b13dcb6`) | 6,000 | all | 96 |
