@@ -80,7 +80,7 @@ pub async fn claim_alias(
 }
 
 /// Whoever may set a room's canonical alias may delete any of its aliases.
-async fn moderates(services: &Services, user: &UserId, room: &RoomId) -> Result<bool> {
+pub async fn moderates(services: &Services, user: &UserId, room: &RoomId) -> Result<bool> {
     let draft = Draft {
         sender: user.to_owned(),
         kind: "m.room.canonical_alias".into(),

@@ -24,13 +24,14 @@ mod sessions;
 mod switched_off;
 mod to_device;
 
-pub use aliases::{claim_alias, resolve_alias};
+pub use aliases::{claim_alias, moderates, resolve_alias};
 pub use edus::receive_edus;
 use futures::{StreamExt, TryStreamExt, stream};
 use halyard_http::{Routes, Services};
 use halyard_model::{Error, Result};
 use halyard_protocol::Command;
 pub use reauthentication::require_password;
+pub use remote::ask as ask_server;
 use ruma::{MilliSecondsSinceUnixEpoch, UserId};
 
 /// How many commands one request may have under way at once.

@@ -3,10 +3,13 @@
 use halyard_account_api::claim_alias;
 use halyard_http::{ApiResult, Client, Ctx, Services};
 use halyard_model::{Error, Membership, Result, SignedEvent};
-use halyard_protocol::{accounts::DeleteAlias, rooms::CreateRoom};
+use halyard_protocol::{accounts::DeleteAlias, finding::SetListed, rooms::CreateRoom};
 use ruma::{
     MilliSecondsSinceUnixEpoch, OwnedRoomAliasId, OwnedRoomId, RoomId, TransactionId,
-    api::client::room::create_room::v3::{Request, Response},
+    api::client::room::{
+        Visibility,
+        create_room::v3::{Request, Response},
+    },
 };
 use serde_json::json;
 
@@ -56,6 +59,12 @@ pub async fn create_room(ctx: Ctx, request: Client<Request>) -> ApiResult<Respon
     created?;
 
     // The room exists now, so an error here would only make the client create a second one.
+    if body.visibility == Visibility::Public
+        && let Err(error) =
+            ctx.cluster.write(SetListed { room: room.clone(), is_listed: true }).await
+    {
+        tracing::warn!(%room, %error, "a new room was not listed in the directory");
+    }
     for invite in remote_invites {
         if let Err(error) = halyard_federation::invite(&ctx, &room, invite).await {
             tracing::warn!(%room, %error, "a new room's remote invite failed");
@@ -64,7 +73,7 @@ pub async fn create_room(ctx: Ctx, request: Client<Request>) -> ApiResult<Respon
     Ok(Response::new(room))
 }
 
-fn create_event(services: &Services, new_room: &NewRoom) -> Result<(OwnedRoomId, SignedEvent)> {
+pub fn create_event(services: &Services, new_room: &NewRoom) -> Result<(OwnedRoomId, SignedEvent)> {
     let id_is_hash = new_room.rules.authorization.room_create_event_id_as_room_id;
     let mut content = new_room.create_content()?;
     let chosen_id = (!id_is_hash).then(|| RoomId::new_v1(&services.server_name));

@@ -4,16 +4,22 @@ mod as_written;
 mod canonical_alias;
 mod create;
 mod deactivation;
+mod directory;
 mod ephemeral;
+mod hierarchy;
 mod import;
 mod join;
 mod membership;
 mod new_room;
 mod paging;
+mod people;
 mod reader;
 mod send;
 mod state;
+mod summary;
+mod threads;
 mod timeline;
+mod upgrade;
 
 use halyard_http::Routes;
 
@@ -24,7 +30,13 @@ pub fn routes() -> Routes {
     Routes::new()
         .ruma(create::create_room)
         .ruma(deactivation::deactivate)
+        .ruma(people::search)
+        .ruma(summary::get)
+        .ruma(threads::list)
+        .ruma(upgrade::upgrade)
+        .merge(directory::routes())
         .merge(ephemeral::routes())
+        .merge(hierarchy::routes())
         .merge(join::routes())
         .merge(membership::routes())
         .merge(send::routes())

@@ -143,7 +143,7 @@ fn gap_before(entry: &Entry) -> Option<Position> {
     (entry.gap || entry.cursor.index < 0).then_some(entry.cursor.position)
 }
 
-async fn ignored_users(reader: &Reader) -> Result<HashSet<OwnedUserId>> {
+pub async fn ignored_users(reader: &Reader) -> Result<HashSet<OwnedUserId>> {
     let accounts = reader.read_for(&reader.user, LoadAccounts { users: vec![reader.user.clone()] });
     let settings = accounts.await?.into_iter().flatten().flat_map(|account| account.settings);
     let lists = settings

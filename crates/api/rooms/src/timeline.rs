@@ -29,6 +29,7 @@ use crate::{
     as_written::AsWritten,
     paging::{LARGEST_PAGE, Relation, Walk, Walked},
     reader::{Reader, Select},
+    threads::Bundles,
 };
 
 const DEFAULT_RELATIONS: u32 = 50;
@@ -65,7 +66,7 @@ async fn messages(ctx: Ctx, request: Client<messages::Request>) -> ApiResult<mes
         .filter(|from| !from.is_empty())
         .unwrap_or_else(|| reader.print_token(walk.from));
     response.end = walked.more.then(|| reader.print_token(walked.end));
-    response.chunk = render(&reader, &walked.entries);
+    response.chunk = render(&reader, &walked.entries).await?;
     let newest = walked.entries.iter().map(|entry| entry.cursor).max();
     if let Some(newest) = newest.filter(|_| !body.filter.lazy_load_options.is_disabled()) {
         let senders = Select::Keys(senders(&walked.entries));
@@ -104,7 +105,8 @@ async fn walk_upto(reader: &Reader, walk: &Walk<'_>, filled: Option<Position>) -
 async fn event(ctx: Ctx, request: Client<event::Request>) -> ApiResult<event::Response> {
     let Client { user, device, body } = request;
     let reader = Reader::open(ctx, body.room_id, user, device).await?;
-    Ok(event::Response::new(reader.render(&reader.event(&body.event_id).await?.event.event)))
+    let entry = reader.event(&body.event_id).await?;
+    Ok(event::Response::new(render(&reader, &[entry]).await?.remove(0)))
 }
 
 async fn context(
@@ -138,12 +140,15 @@ async fn context(
     let last = later.entries.last().unwrap_or(&centre).cursor;
     let state = reader.state(state_position(last), select).await?;
 
+    let shown = [&earlier.entries[..], std::slice::from_ref(&centre), &later.entries].concat();
+    let bundles = Bundles::read(&reader, &shown).await?;
+
     let mut response = context::Response::new();
     response.start = Some(reader.print_token(earlier.end));
     response.end = Some(reader.print_token(later.end));
-    response.events_before = render(&reader, &earlier.entries);
-    response.event = Some(reader.render(&centre.event.event));
-    response.events_after = render(&reader, &later.entries);
+    response.events_before = bundles.render_all(&earlier.entries);
+    response.event = Some(bundles.render(&centre));
+    response.events_after = bundles.render_all(&later.entries);
     response.state = state.iter().map(|event| reader.render(event)).collect();
     Ok(SpeltOut(response, r#"{"events_before":[], "events_after":[], "state":[]}"#))
 }
@@ -166,7 +171,7 @@ macro_rules! relations_endpoint {
             walk.relation = Some(Relation { parent: body.event_id, rel_type, event_type });
             let walked = walk.run(&reader).await?;
 
-            let mut response = $endpoint::Response::new(render(&reader, &walked.entries));
+            let mut response = $endpoint::Response::new(render(&reader, &walked.entries).await?);
             response.next_batch = walked.more.then(|| reader.print_token(walked.end));
             response.prev_batch = body.from;
             response.recursion_depth = body.recurse.then_some(UInt::from(1_u8));
@@ -207,6 +212,6 @@ fn senders<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Vec<StateKey> {
     senders.into_iter().map(StateKey::member).collect()
 }
 
-fn render<T>(reader: &Reader, entries: &[Entry]) -> Vec<Raw<T>> {
-    entries.iter().map(|entry| reader.render(&entry.event.event)).collect()
+async fn render<T>(reader: &Reader, entries: &[Entry]) -> Result<Vec<Raw<T>>> {
+    Ok(Bundles::read(reader, entries).await?.render_all(entries))
 }

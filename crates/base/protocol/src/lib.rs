@@ -4,9 +4,11 @@
 //! of a position. Nothing here names the event graph's logic, so the sync side can depend on it.
 
 pub mod accounts;
+pub mod finding;
 pub mod forks;
 pub mod history;
 pub mod outgoing;
+pub mod relations;
 mod request;
 pub mod rooms;
 mod stamp;

@@ -2,6 +2,7 @@
 
 mod defaults;
 mod federation;
+mod finding;
 mod keys;
 mod late_writes;
 mod media;
@@ -10,6 +11,7 @@ mod private_data;
 mod profiles_and_aliases;
 mod sessions;
 mod stock_clients;
+mod threads;
 mod unread;
 
 use std::time::{Duration, Instant};
@@ -100,4 +102,9 @@ async fn upload_identity(device: &Device) -> Result<Value> {
 
 fn claim_on(device: &Device) -> Value {
     json!({ "one_time_keys": { &device.user_id: { &device.device_id: OLM } } })
+}
+
+/// One text field of each object in a list.
+fn column<'a>(list: &'a Value, field: &str) -> Vec<&'a str> {
+    list.as_array().into_iter().flatten().filter_map(|item| item[field].as_str()).collect()
 }

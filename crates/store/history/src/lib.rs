@@ -8,12 +8,14 @@ mod alerts;
 mod commit;
 mod counter;
 mod events;
+mod finding;
 mod gaps;
 mod marks;
 mod members;
 mod memo;
 mod notifying;
 mod receipts;
+mod relations;
 mod roster;
 mod state;
 mod timeline;
@@ -29,12 +31,19 @@ use ruma::ServerName;
 pub fn register(builder: &mut Builder, server_name: &ServerName) {
     let (server_name, ours) = (server_name.to_owned(), server_name.to_owned());
     let rosters = roster::Rosters::default();
+    let (describing, listing) = (ours.clone(), ours.clone());
     builder
         .room_events(commit::fill_body)
         .command(move |txn, command| receipts::set(txn, &server_name, command))
         .command(commit::note_key_change)
         .command(commit::forget)
         .query(move |view, query| Ok(rosters.read(view, &ours, query)))
+        .command(finding::set_listed)
+        .query(move |view, query| Ok(finding::read_directory(view, &listing, query)))
+        .query(finding::search_members)
+        .query(relations::read_threads)
+        .quick_query(move |view, query| Ok(finding::describe(view, &describing, query)))
+        .quick_query(relations::read_bundles)
         .quick_query(members::rooms_of)
         .quick_query(members::room_of)
         .quick_query(members::read_heroes)

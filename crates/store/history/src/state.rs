@@ -69,6 +69,16 @@ pub fn members_at<'a>(
     slots.filter(|slot| !slot.deleted).map(|slot| slot.event)
 }
 
+/// The current events of one type, which is not a member's.
+pub fn of_kind<'a>(
+    rows: &'a Rows,
+    room: &'a RoomId,
+    kind: &'a str,
+) -> impl Iterator<Item = Arc<Event>> {
+    let slots = STATE.scan_at(rows, (room, false, kind), rows.upto()).map(|row| row.value);
+    slots.filter(|slot| !slot.deleted).map(|slot| events::event(rows, room, &slot.event.id))
+}
+
 /// Writes `deltas` to state. Returns them as readers will see them: with `old` as it was stored
 /// here, and without those that change nothing.
 pub fn apply(txn: &mut Txn, room: &RoomId, deltas: Vec<Delta>) -> Vec<Delta> {

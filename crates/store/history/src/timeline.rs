@@ -9,7 +9,7 @@ use halyard_partition::{Row, Rows, Table, Txn, View};
 use halyard_protocol::history::{
     Entry, Page, ReadActivity, ReadEvent, ReadRelations, ReadTimeline,
 };
-use ruma::{OwnedEventId, OwnedRoomId, RoomId};
+use ruma::{EventId, OwnedEventId, OwnedRoomId, RoomId};
 use serde::{Deserialize, Serialize};
 
 use crate::events::{self, Place, Stored};
@@ -18,10 +18,13 @@ use crate::events::{self, Place, Stored};
 const TIMELINE: Table<(OwnedRoomId, CommitNo, i64), Run> = Table::new(18);
 /// By parent, then by `rel_type`. Each event is also listed under `ANY_RELATION`.
 const RELATIONS: Table<(OwnedRoomId, OwnedEventId, String, CommitNo, i64), Child> = Table::new(19);
+/// Each reply in a thread, with its root.
+const REPLIES: Table<(OwnedRoomId, CommitNo, i64), OwnedEventId> = Table::new(37);
 
 const IDS_PER_ROW: usize = 64;
 const PAGE_BYTES: usize = 2 << 20;
-const ANY_RELATION: &str = "";
+pub const ANY_RELATION: &str = "";
+pub const THREAD: &str = "m.thread";
 /// Longer names come only from nonsense, and would not fit in a key.
 const RELATION_BYTES_MAX: usize = 255;
 
@@ -80,6 +83,9 @@ fn add(txn: &mut Txn, room: &RoomId, mut stored: Stored) -> TimelineEvent {
         let child = Child { id: event.id.clone(), kind: event.kind.clone() };
         for rel_type in [ANY_RELATION, &rel_type] {
             RELATIONS.put(txn, (room, &event_id, rel_type, commit, index), &child);
+        }
+        if rel_type == THREAD {
+            REPLIES.put(txn, (room, commit, index), &event_id);
         }
     }
     events::put(txn, room, &stored);
@@ -166,18 +172,43 @@ pub fn read_relations(view: &View, query: ReadRelations) -> Result<Page> {
     Ok(page(view, &query.room, ids, query.backwards, query.limit))
 }
 
+/// What relates to `parent` up to commit `at`, newest first.
+pub fn children<'a>(
+    rows: &'a Rows,
+    room: &RoomId,
+    parent: &EventId,
+    rel_type: &str,
+    at: CommitNo,
+) -> impl Iterator<Item = (Place, OwnedEventId)> + use<'a> {
+    let bound = |commit| (room.to_owned(), parent.to_owned(), rel_type.to_owned(), commit);
+    let found = RELATIONS.range(rows, bound(CommitNo(0))..=bound(at)).rev();
+    let found = found.filter(|row| row.commit <= rows.upto());
+    found.map(|row| (Place { commit: row.key.3, index: row.key.4 }, row.value.id))
+}
+
+/// Replies in threads with their roots, newest first. A redacted one is still among them.
+pub fn replies_before(
+    rows: &Rows,
+    room: &RoomId,
+    before: Place,
+) -> impl Iterator<Item = (Place, OwnedEventId)> {
+    let range = (room, CommitNo(0), i64::MIN)..(room, before.commit, before.index);
+    let found = REPLIES.range(rows, range).rev().filter(|row| row.commit <= rows.upto());
+    found.map(|row| (Place { commit: row.key.1, index: row.key.2 }, row.value))
+}
+
 pub fn read_event(view: &View, query: ReadEvent) -> Result<Option<Entry>> {
     Ok(events::find(view, &query.room, &query.event).and_then(|stored| entry(view, stored)))
 }
 
 /// A cursor between commits, or past the horizon, falls at the end of the commit before it.
-fn place_of(view: &View, cursor: Cursor) -> Place {
+pub fn place_of(view: &View, cursor: Cursor) -> Place {
     let commit = view.commit_at(cursor.position);
     let inside = view.position_of(commit) == Some(cursor.position);
     Place { commit, index: if inside { cursor.index } else { i64::MAX } }
 }
 
-fn entry(view: &View, stored: Stored) -> Option<Entry> {
+pub fn entry(view: &View, stored: Stored) -> Option<Entry> {
     let position = view.position_of(stored.place.commit)?;
     let cursor = Cursor { position, index: stored.place.index };
     Some(Entry { cursor, event: stored.shown, gap: stored.gap })

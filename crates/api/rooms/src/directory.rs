@@ -1,0 +1,127 @@
+//! The room directory. Each partition lists its own rooms, and a page is merged from all of them.
+
+use std::cmp::Reverse;
+
+use halyard_account_api::{ask_server, moderates};
+use halyard_http::{ApiResult, Client, Ctx, Open, Routes, Services};
+use halyard_model::{Error, Result};
+use halyard_protocol::finding::{DescribeRoom, Rank, ReadDirectory, SetListed};
+use ruma::{
+    RoomId,
+    api::{
+        client::{
+            directory::{
+                get_public_rooms::v3 as all, get_public_rooms_filtered::v3 as filtered,
+                get_room_visibility::v3 as get, set_room_visibility::v3 as set,
+            },
+            room::Visibility,
+        },
+        federation::directory::get_public_rooms_filtered::v1 as remote,
+    },
+    directory::RoomNetwork,
+    room::RoomSummary,
+};
+
+use crate::people::search_term;
+
+const LARGEST_PAGE: u32 = 100;
+
+pub fn routes() -> Routes {
+    Routes::new().ruma(get_visibility).ruma(set_visibility).ruma(list).ruma(search)
+}
+
+pub async fn is_listed(services: &Services, room: &RoomId) -> Result<bool> {
+    let found = services.read(DescribeRoom { room: room.to_owned(), with_children: false }).await?;
+    Ok(found.ok_or_else(|| Error::not_found("There is no such room"))?.is_listed)
+}
+
+async fn get_visibility(ctx: Ctx, request: Open<get::Request>) -> ApiResult<get::Response> {
+    Ok(get::Response::new(match is_listed(&ctx, &request.body.room_id).await? {
+        true => Visibility::Public,
+        false => Visibility::Private,
+    }))
+}
+
+async fn set_visibility(ctx: Ctx, request: Client<set::Request>) -> ApiResult<set::Response> {
+    let Client { user, body: set::Request { room_id: room, visibility, .. }, .. } = request;
+    is_listed(&ctx, &room).await?;
+    let is_listed = match visibility {
+        Visibility::Public => true,
+        Visibility::Private => false,
+        _ => return Err(Error::invalid_param("`visibility` is public or private").into()),
+    };
+    if !moderates(&ctx, &user, &room).await? {
+        return Err(Error::forbidden("Only who may set a room's address may list it").into());
+    }
+    ctx.cluster.write(SetListed { room, is_listed }).await?;
+    Ok(set::Response::new())
+}
+
+async fn list(ctx: Ctx, Open { address, body }: Open<all::Request>) -> ApiResult<all::Response> {
+    ctx.write_limiter.check_address(address)?;
+    let mut request = filtered::Request::new();
+    (request.server, request.limit, request.since) = (body.server, body.limit, body.since);
+    let page = page(&ctx, request).await?;
+    let mut response = all::Response::new(page.chunk);
+    (response.next_batch, response.prev_batch) = (page.next_batch, page.prev_batch);
+    response.total_room_count_estimate = page.total_room_count_estimate;
+    Ok(response)
+}
+
+async fn search(ctx: Ctx, request: Client<filtered::Request>) -> ApiResult<filtered::Response> {
+    Ok(page(&ctx, request.body).await?)
+}
+
+async fn page(services: &Services, request: filtered::Request) -> Result<filtered::Response> {
+    let limit = request.limit.and_then(|limit| u32::try_from(limit).ok());
+    let limit = limit.filter(|limit| (1..LARGEST_PAGE).contains(limit)).unwrap_or(LARGEST_PAGE);
+    let mut response = filtered::Response::new();
+    if let Some(server) = request.server.filter(|server| *server != services.server_name) {
+        let mut asked = remote::Request::new();
+        (asked.limit, asked.since) = (Some(limit.into()), request.since);
+        (asked.filter, asked.room_network) = (request.filter, request.room_network);
+        let answer = ask_server(services, &server, asked).await?;
+        (response.next_batch, response.prev_batch) = (answer.next_batch, answer.prev_batch);
+        response.total_room_count_estimate = answer.total_room_count_estimate;
+        response.chunk = answer.chunk;
+        return Ok(response);
+    }
+    if matches!(request.room_network, RoomNetwork::ThirdParty(_)) {
+        return Ok(response);
+    }
+
+    let since = request.since.as_deref().filter(|since| !since.is_empty());
+    let (backwards, from) = since.map(parse_token).transpose()?.unzip();
+    let (backwards, is_first) = (backwards.unwrap_or(false), from.is_none());
+    let term = search_term(request.filter.generic_search_term.as_deref().unwrap_or(""))?;
+    let room_types = request.filter.room_types.iter().map(|it| it.as_str().map(Into::into));
+    let query =
+        ReadDirectory { from, backwards, limit: limit + 1, term, room_types: room_types.collect() };
+    let parts = services.cluster.read_all(&*services.feed.fresh().await?, query).await?;
+    response.total_room_count_estimate = Some(parts.iter().map(|it| it.total).sum::<u32>().into());
+
+    let mut rooms: Vec<_> = parts.into_iter().flat_map(|part| part.rooms).collect();
+    rooms.sort_unstable_by(|a, b| a.0.cmp(&b.0));
+    let surplus = rooms.len().saturating_sub(limit as usize);
+    let rooms = if backwards { &rooms[surplus..] } else { &rooms[..rooms.len() - surplus] };
+    let (has_earlier, has_later) =
+        if backwards { (surplus > 0, true) } else { (!is_first, surplus > 0) };
+    response.prev_batch = rooms.first().filter(|_| has_earlier).map(|it| print_token(true, &it.0));
+    response.next_batch = rooms.last().filter(|_| has_later).map(|it| print_token(false, &it.0));
+    let summaries = rooms.iter().filter_map(|(_, summary)| summary.parse::<RoomSummary>().ok());
+    response.chunk = summaries.map(Into::into).collect();
+    Ok(response)
+}
+
+fn print_token(backwards: bool, (Reverse(joined), room): &Rank) -> String {
+    format!("{}_{joined}_{room}", if backwards { 'b' } else { 'f' })
+}
+
+fn parse_token(text: &str) -> Result<(bool, Rank)> {
+    let parse = || {
+        let (direction, rest) = text.split_once('_').filter(|it| ["b", "f"].contains(&it.0))?;
+        let (joined, room) = rest.split_once('_')?;
+        Some((direction == "b", (Reverse(joined.parse().ok()?), room.try_into().ok()?)))
+    };
+    parse().ok_or_else(|| Error::invalid_param("`since` is not from this directory"))
+}

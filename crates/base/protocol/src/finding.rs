@@ -1,0 +1,78 @@
+//! Finding rooms and people. No query checks who is asking.
+
+use std::{cmp::Reverse, sync::Arc};
+
+use halyard_model::{Event, Json};
+use ruma::OwnedRoomId;
+use serde::{Deserialize, Serialize};
+
+use crate::request;
+
+/// Puts a room in the directory, or takes it out.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetListed {
+    pub room: OwnedRoomId,
+    pub is_listed: bool,
+}
+request!(Command SetListed by room -> ());
+
+/// `None` unless one of our users is joined, since our state may otherwise be stale.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DescribeRoom {
+    pub room: OwnedRoomId,
+    pub with_children: bool,
+}
+request!(Query DescribeRoom by room -> Option<Description>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Description {
+    /// A room summary, as the spec has it.
+    pub summary: Json,
+    pub is_listed: bool,
+    /// A space's `m.space.child` events.
+    pub children: Vec<Arc<Event>>,
+}
+
+/// A room's place in the directory: the most joined members first, then by id.
+pub type Rank = (Reverse<u32>, OwnedRoomId);
+
+/// One partition's listed rooms, the nearest to `from` first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadDirectory {
+    /// Excluded.
+    pub from: Option<Rank>,
+    pub backwards: bool,
+    pub limit: u32,
+    /// In lower case. The name, topic or canonical alias must hold it.
+    pub term: String,
+    /// Empty means any.
+    pub room_types: Vec<Option<String>>,
+}
+request!(Query ReadDirectory -> Directory {
+    fn is_long(&self) -> bool {
+        true
+    }
+});
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Directory {
+    /// With their summaries.
+    pub rooms: Vec<(Rank, Json)>,
+    /// All that the partition lists, whether they match or not.
+    pub total: u32,
+}
+
+/// The member events of up to `limit` joined users whose id or display name holds `term`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SearchMembers {
+    /// All on one partition, each with how many of its member events to look at.
+    pub rooms: Vec<(OwnedRoomId, u32)>,
+    /// In lower case.
+    pub term: String,
+    pub limit: u32,
+}
+request!(Query SearchMembers -> Vec<Arc<Event>> {
+    fn is_long(&self) -> bool {
+        true
+    }
+});

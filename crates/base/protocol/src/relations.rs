@@ -1,0 +1,54 @@
+//! Threads, and the summaries of an event's relations that are bundled with it.
+
+use halyard_model::{Cursor, Ignored, Position};
+use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId};
+use serde::{Deserialize, Serialize};
+
+use crate::{history::Entry, request};
+
+/// What relates to each of `events` up to `at`, as `reader` is to be told. Those to which nothing
+/// relates are left out.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadBundles {
+    pub room: OwnedRoomId,
+    pub events: Vec<OwnedEventId>,
+    pub at: Position,
+    pub reader: OwnedUserId,
+    pub ignored: Ignored,
+}
+request!(Query ReadBundles by room -> Vec<(OwnedEventId, Bundle)>);
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Bundle {
+    pub thread: Option<Thread>,
+    /// The newest valid edit.
+    pub edit: Option<Entry>,
+    /// Oldest first.
+    pub references: Vec<Entry>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Thread {
+    pub latest: Entry,
+    pub latest_edit: Option<Entry>,
+    pub count: u32,
+    /// The reader sent the root or a reply.
+    pub participated: bool,
+}
+
+/// The threads whose last reply up to `at` comes before a cursor, the most recently active first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadThreads {
+    pub room: OwnedRoomId,
+    pub at: Position,
+    pub before: Cursor,
+    pub limit: u32,
+}
+request!(Query ReadThreads by room -> Threads);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Threads {
+    pub roots: Vec<Entry>,
+    /// The last reply that was looked at, if there are older ones.
+    pub next: Option<Cursor>,
+}

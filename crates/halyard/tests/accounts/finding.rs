@@ -1,0 +1,147 @@
+//! People search, the room directory, summaries, spaces and upgrades.
+
+use super::*;
+
+async fn add_child(owner: &Device, space: &str, child: &str, mut content: Value) -> Result<String> {
+    content["via"] = json!([owner.user_id.split_once(':').unwrap().1]);
+    owner.set_state(space, "m.space.child", child, content).await
+}
+
+fn space() -> Value {
+    json!({ "preset": "public_chat", "creation_content": { "type": "m.space" } })
+}
+
+#[tokio::test]
+async fn people_are_found_only_by_those_who_share_a_room_with_them() -> Result<()> {
+    let stage = Stage::new().await?;
+    let (ann, bob) = (&stage.ann, &stage.bob);
+    let name = json!({ "displayname": "Émile Zed" });
+    bob.put(&format!("/profile/{}/displayname", bob.user_id), name).await?;
+    let search = async |term: &str, limit: u32| {
+        ann.post("/user_directory/search", json!({ "search_term": term, "limit": limit })).await
+    };
+    let nobody = json!({ "results": [], "limited": false });
+    assert_eq!(search("bob", 10).await?, nobody);
+    let rooms = [stage.room().await?, stage.room().await?];
+    let found = json!([{ "user_id": bob.user_id, "display_name": "Émile Zed" }]);
+    for term in ["@BOB", "émile", "zed"] {
+        assert_eq!(search(term, 10).await?["results"], found, "{term}");
+    }
+    assert_eq!(search("@", 1).await?["limited"], true);
+    bob.leave(&rooms[0]).await?;
+    ann.leave(&rooms[1]).await?;
+    assert_eq!(search("bob", 10).await?, nobody);
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_directory_pages_both_ways_and_only_moderators_change_it() -> Result<()> {
+    let stage = Stage::new().await?;
+    let (ann, bob) = (&stage.ann, &stage.bob);
+    let listed = |name: &str| ann.create_room(json!({ "visibility": "public", "name": name }));
+    let mut small = [listed("Knots").await?, listed("Sails").await?];
+    small.sort();
+    let big = &stage.room().await?;
+    let (path, public) = (format!("/directory/list/room/{big}"), json!({ "visibility": "public" }));
+    assert_eq!(attempt(bob, Method::PUT, &path, public.clone()).await?, "403 M_FORBIDDEN");
+    assert_eq!(bob.get(&path).await?["visibility"], "private");
+    ann.put(&path, public).await?;
+
+    let page =
+        async |since: &Value| bob.post("/publicRooms", json!({ "limit": 2, "since": since })).await;
+    let first = page(&Value::Null).await?;
+    assert_eq!(column(&first["chunk"], "room_id"), [big, &small[0]]);
+    let second = page(&first["next_batch"]).await?;
+    assert_eq!(column(&second["chunk"], "room_id"), [&small[1]]);
+    assert_eq!((first.get("prev_batch"), second.get("next_batch")), (None, None));
+    assert_eq!(page(&second["prev_batch"]).await?, first);
+    let filter = json!({ "filter": { "generic_search_term": "KNOT" } });
+    assert_eq!(column(&bob.post("/publicRooms", filter).await?["chunk"], "name"), ["Knots"]);
+
+    ann.put(&path, json!({ "visibility": "private" })).await?;
+    ann.leave(&small[0]).await?;
+    let open = stage.open(Method::GET, "/v3/publicRooms", None).await?;
+    assert_eq!(column(&open.body["chunk"], "room_id"), [&small[1]]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn summaries_and_spaces_show_only_rooms_that_the_asker_could_enter() -> Result<()> {
+    let stage = Stage::new().await?;
+    let (ann, bob) = (&stage.ann, &stage.bob);
+    let (top, inner) = (&*ann.create_room(space()).await?, &*ann.create_room(space()).await?);
+    let (open, secret) = (&*stage.room().await?, &*ann.create_room(json!({})).await?);
+    let allow = json!([{ "type": "m.room_membership", "room_id": top }]);
+    let restricted = &*ann.create_room(json!({})).await?;
+    let rule = json!({ "join_rule": "restricted", "allow": allow });
+    ann.set_state(restricted, "m.room.join_rules", "", rule).await?;
+    add_child(ann, top, secret, json!({})).await?;
+    add_child(ann, top, open, json!({ "order": "b", "suggested": true })).await?;
+    add_child(ann, top, inner, json!({ "order": "a" })).await?;
+    add_child(ann, inner, restricted, json!({})).await?;
+    add_child(ann, inner, top, json!({})).await?;
+
+    let path = |room: &str| format!("/_matrix/client/v1/rooms/{room}/hierarchy");
+    let walk = async |who: &Device, query: &str| who.get(&format!("{}?{query}", path(top))).await;
+    let all = [top, inner, restricted, open, secret];
+    assert_eq!(column(&walk(ann, "").await?["rooms"], "room_id"), all);
+    assert_eq!(column(&walk(bob, "").await?["rooms"], "room_id"), [top, inner, open]);
+    assert_eq!(column(&walk(bob, "suggested_only=true").await?["rooms"], "room_id"), [top, open]);
+    bob.join(top).await?;
+    assert_eq!(column(&walk(bob, "max_depth=1").await?["rooms"], "room_id"), [top, inner, open]);
+    let first = walk(bob, "limit=2").await?;
+    let rest =
+        walk(bob, &format!("limit=2&from={}", first["next_batch"].as_str().unwrap())).await?;
+    assert_eq!(column(&rest["rooms"], "room_id"), [restricted, open]);
+    assert_eq!(rest.get("next_batch"), None);
+    assert_eq!(attempt(bob, Method::GET, &path(secret), Value::Null).await?, "403 M_FORBIDDEN");
+
+    let summary = |room: &str| format!("/v1/room_summary/{room}");
+    let public = stage.open(Method::GET, &summary(open), None).await?.body;
+    assert_eq!((&public["num_joined_members"], public.get("membership")), (&json!(2), None));
+    assert_eq!(
+        outcome(&stage.open(Method::GET, &summary(restricted), None).await?),
+        "404 M_NOT_FOUND"
+    );
+    let own = |room| format!("/_matrix/client{}", summary(room));
+    assert_eq!(bob.get(&own(restricted)).await?["membership"], "leave");
+    assert_eq!(attempt(bob, Method::GET, &own(secret), Value::Null).await?, "404 M_NOT_FOUND");
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_upgrade_carries_state_bans_and_addresses_over_and_closes_the_old_room() -> Result<()> {
+    let stage = Stage::new().await?;
+    let (ann, bob) = (&stage.ann, &stage.bob);
+    let cara = stage.server.homeserver.register("cara").await?;
+    let settings = json!({
+        "visibility": "public", "room_version": "10", "name": "Deck", "room_alias_name": "deck",
+    });
+    let mut old = ann.create_room(settings).await?;
+    ann.moderate(&old, "ban", &cara.user_id).await?;
+    for version in ["12", "11"] {
+        bob.join(&old).await?;
+        let (path, to) = (format!("/rooms/{old}/upgrade"), json!({ "new_version": version }));
+        assert_eq!(attempt(bob, Method::POST, &path, to.clone()).await?, "403 M_FORBIDDEN");
+        let unknown = attempt(ann, Method::POST, &path, json!({ "new_version": "x" })).await?;
+        assert_eq!(unknown, "400 M_UNSUPPORTED_ROOM_VERSION");
+        let new = ann.post(&path, to).await?["replacement_room"].as_str().unwrap().to_owned();
+
+        let state =
+            async |room: &str, kind: &str| ann.get(&format!("/rooms/{room}/state/{kind}")).await;
+        assert_eq!(state(&old, "m.room.tombstone").await?["replacement_room"], new);
+        let create = state(&new, "m.room.create").await?;
+        assert_eq!(create["predecessor"]["room_id"], old);
+        assert_eq!(create["room_version"], version);
+        let listed = bob.get("/publicRooms").await?["chunk"].take();
+        assert_eq!(
+            (column(&listed, "room_id"), column(&listed, "name")),
+            (vec![&*new], vec!["Deck"])
+        );
+        let alias = listed[0]["canonical_alias"].as_str().unwrap().replace('#', "%23");
+        assert_eq!(bob.get(&format!("/directory/room/{alias}")).await?["room_id"], new);
+        assert!(cara.join(&new).await.is_err() && bob.say(&old, "anyone?").await.is_err());
+        old = new;
+    }
+    Ok(())
+}

@@ -1,0 +1,66 @@
+//! The list of threads, and bundled aggregations.
+
+use super::*;
+
+async fn relate(device: &Device, room: &str, rel_type: &str, parent: &str) -> Result<String> {
+    let relation = json!({ "rel_type": rel_type, "event_id": parent });
+    let content =
+        json!({ "body": "", "m.new_content": { "body": "new" }, "m.relates_to": relation });
+    device.send(room, "m.room.message", content).await
+}
+
+async fn threads(device: &Device, room: &str, query: &str) -> Result<Value> {
+    device.get(&format!("/_matrix/client/v1/rooms/{room}/threads?{query}")).await
+}
+
+async fn bundle(device: &Device, room: &str, event: &str) -> Result<Value> {
+    Ok(device.get(&format!("/rooms/{room}/event/{event}")).await?["unsigned"]["m.relations"].take())
+}
+
+#[tokio::test]
+async fn threads_are_listed_by_their_last_reply_and_bundled_for_each_reader() -> Result<()> {
+    let stage = Stage::new().await?;
+    let (ann, bob, room) = (&stage.ann, &stage.bob, &stage.room().await?);
+    let (old, new) = (&*ann.say(room, "old").await?, &*ann.say(room, "new").await?);
+    let first = relate(ann, room, "m.thread", old).await?;
+    relate(ann, room, "m.thread", new).await?;
+    let reply = relate(bob, room, "m.thread", old).await?;
+    let edit = relate(bob, room, "m.replace", &reply).await?;
+    relate(ann, room, "m.replace", &reply).await?;
+    let reference = relate(bob, room, "m.reference", old).await?;
+
+    let page = threads(bob, room, "limit=1").await?;
+    assert_eq!(column(&page["chunk"], "event_id"), [old]);
+    let from = format!("from={}", page["next_batch"].as_str().unwrap());
+    let rest = threads(bob, room, &from).await?;
+    assert_eq!((column(&rest["chunk"], "event_id"), rest.get("next_batch")), (vec![new], None));
+    let own = threads(bob, room, "include=participated").await?;
+    assert_eq!(column(&own["chunk"], "event_id"), [old]);
+
+    let bundled = bundle(bob, room, old).await?;
+    assert_eq!(bundled, page["chunk"][0]["unsigned"]["m.relations"]);
+    assert_eq!(bundled["m.reference"], json!({ "chunk": [{ "event_id": reference }] }));
+    let (thread, latest) = (&bundled["m.thread"], &bundled["m.thread"]["latest_event"]);
+    assert_eq!((&thread["count"], &latest["event_id"]), (&json!(2), &json!(reply)));
+    assert_eq!(latest["unsigned"]["m.relations"]["m.replace"]["event_id"], edit);
+    let history = bob.get(&format!("/rooms/{room}/messages?dir=b&limit=8")).await?;
+    assert_eq!(history["chunk"][7]["unsigned"]["m.relations"], bundled);
+    let context = bob.get(&format!("/rooms/{room}/context/{old}")).await?;
+    assert_eq!(context["event"]["unsigned"]["m.relations"], bundled);
+
+    let ignore = json!({ "ignored_users": { &bob.user_id: {} } });
+    ann.put(&format!("/user/{}/account_data/m.ignored_user_list", ann.user_id), ignore).await?;
+    assert_eq!(bundle(ann, room, old).await?["m.thread"]["latest_event"]["event_id"], first);
+
+    bob.put(&format!("/rooms/{room}/redact/{reply}/1"), json!({})).await?;
+    assert_eq!(column(&threads(bob, room, "").await?["chunk"], "event_id"), [new, old]);
+    bob.leave(room).await?;
+    relate(ann, room, "m.thread", old).await?;
+    assert_eq!(column(&threads(bob, room, "").await?["chunk"], "event_id"), [new, old]);
+    assert_eq!(bundle(bob, room, old).await?["m.thread"]["count"], 1);
+
+    let stranger = stage.server.homeserver.register("cara").await?;
+    let path = format!("/_matrix/client/v1/rooms/{room}/threads");
+    assert_eq!(attempt(&stranger, Method::GET, &path, Value::Null).await?, "403 M_FORBIDDEN");
+    Ok(())
+}

@@ -1,0 +1,139 @@
+//! The room directory, room summaries and the search for members. All read current state, so a
+//! commit has no index to keep for them.
+
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
+
+use halyard_model::{Event, Json, Membership, Result, StateKey};
+use halyard_partition::{Table, Txn, View};
+use halyard_protocol::finding::{
+    DescribeRoom, Description, Directory, Rank, ReadDirectory, SearchMembers, SetListed,
+};
+use ruma::{
+    OwnedRoomId, RoomId, ServerName,
+    room::{JoinRule, JoinRuleSummary, RoomSummary, RoomType},
+};
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+
+use crate::{events, members, state, totals};
+
+/// Keyed by text, so that a partition's rooms lie together.
+const LISTED: Table<(String,), ()> = Table::new(38).undoable();
+
+const MOST_CHILDREN: usize = 1000;
+/// Of a name or topic in a summary.
+const MOST_CHARACTERS: usize = 1000;
+
+pub fn set_listed(txn: &mut Txn, SetListed { room, is_listed }: SetListed) -> Result<()> {
+    txn.in_order(&["listed"])?;
+    match is_listed {
+        true => LISTED.put(txn, (room.as_str(),), &()),
+        false => LISTED.delete(txn, (room.as_str(),)),
+    }
+    Ok(())
+}
+
+pub fn describe(view: &View, ours: &ServerName, query: DescribeRoom) -> Option<Description> {
+    let room = &query.room;
+    let summary = is_resident(view, ours, room).then(|| summarise(view, room))?;
+    let mut children = Vec::new();
+    if query.with_children && summary.room_type == Some(RoomType::Space) {
+        let all = state::of_kind(view, room, "m.space.child").take_while(|_| view.has_time());
+        let has_servers = |child: &Arc<Event>| content(child)["via"][0].is_string();
+        children.extend(all.filter(has_servers).take(MOST_CHILDREN));
+    }
+    let is_listed = LISTED.contains(view, (room.as_str(),));
+    Some(Description { summary: Json::of(&summary), is_listed, children })
+}
+
+pub fn read_directory(view: &View, ours: &ServerName, query: ReadDirectory) -> Directory {
+    let rooms = LISTED.scan(view, ()).filter_map(|row| OwnedRoomId::try_from(row.key.0).ok());
+    let rooms = rooms.filter(|room| is_resident(view, ours, room));
+    let mut ranks: Vec<Rank> = rooms.map(|room| (Reverse(joined(view, &room)), room)).collect();
+    let total = ranks.len() as u32;
+    if let Some(from) = &query.from {
+        ranks.retain(|rank| if query.backwards { rank < from } else { rank > from });
+    }
+    ranks.sort_unstable();
+    if query.backwards {
+        ranks.reverse();
+    }
+    let matching = ranks.into_iter().filter_map(|rank| {
+        let summary = summarise(view, &rank.1);
+        matches(&summary, &query).then(|| (rank, Json::of(&summary)))
+    });
+    Directory { rooms: matching.take(query.limit as usize).collect(), total }
+}
+
+pub fn search_members(view: &View, query: SearchMembers) -> Result<Vec<Arc<Event>>> {
+    let has_term = |text: &str| text.to_lowercase().contains(&query.term);
+    let mut found = BTreeMap::new();
+    for (room, most) in &query.rooms {
+        let members = state::members_at(view, room, view.upto());
+        let joined = members.filter(|member| member.membership == Some(Membership::Join));
+        for member in joined.take(*most as usize) {
+            if found.len() >= query.limit as usize {
+                return Ok(found.into_values().collect());
+            }
+            // A join's sender is its member.
+            if found.contains_key(&member.sender) {
+                continue;
+            }
+            let event = events::event(view, room, &member.id);
+            let has_name = || content(&event)["displayname"].as_str().is_some_and(has_term);
+            if has_term(member.sender.as_str()) || has_name() {
+                found.insert(member.sender, event);
+            }
+        }
+    }
+    Ok(found.into_values().collect())
+}
+
+fn matches(summary: &RoomSummary, query: &ReadDirectory) -> bool {
+    let alias = summary.canonical_alias.as_ref().map(|alias| alias.as_str());
+    let texts = [Some(""), summary.name.as_deref(), summary.topic.as_deref(), alias];
+    let kind = summary.room_type.as_ref().map(ToString::to_string);
+    texts.into_iter().flatten().any(|text| text.to_lowercase().contains(&query.term))
+        && (query.room_types.is_empty() || query.room_types.contains(&kind))
+}
+
+fn is_resident(view: &View, ours: &ServerName, room: &RoomId) -> bool {
+    members::servers(view, room).iter().any(|server| server == ours)
+}
+
+fn joined(view: &View, room: &RoomId) -> u32 {
+    totals::stamped_at(view, room, view.upto()).1.joined
+}
+
+fn content(event: &Event) -> Value {
+    event.content.parse().unwrap_or_default()
+}
+
+/// Members write state freely, so a field of the wrong shape counts as absent.
+fn summarise(view: &View, room: &RoomId) -> RoomSummary {
+    fn field<T: DeserializeOwned>(content: &Value, name: &str) -> Option<T> {
+        let text = content[name].as_str().filter(|text| !text.is_empty())?;
+        serde_json::from_value(String::from_iter(text.chars().take(MOST_CHARACTERS)).into()).ok()
+    }
+    let state = |kind| {
+        let event = state::event_at(view, room, &StateKey::new(kind, ""), view.upto());
+        event.map_or(Value::Null, |event| content(&event))
+    };
+    let rule = serde_json::from_str::<JoinRule>(&state("m.room.join_rules").to_string());
+    let mut summary = RoomSummary::new(
+        room.to_owned(),
+        rule.map_or(JoinRuleSummary::Invite, Into::into),
+        state("m.room.guest_access")["guest_access"] == "can_join",
+        joined(view, room).into(),
+        state("m.room.history_visibility")["history_visibility"] == "world_readable",
+    );
+    let create = state("m.room.create");
+    summary.room_type = field(&create, "type");
+    summary.room_version = field(&create, "room_version");
+    summary.name = field(&state("m.room.name"), "name");
+    summary.topic = field(&state("m.room.topic"), "topic");
+    summary.canonical_alias = field(&state("m.room.canonical_alias"), "alias");
+    summary.avatar_url = field(&state("m.room.avatar"), "url");
+    summary.encryption = field(&state("m.room.encryption"), "algorithm");
+    summary
+}

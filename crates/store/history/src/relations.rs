@@ -1,0 +1,112 @@
+//! Threads and bundles. Both are worked out from the index of relations when they are read.
+
+use std::collections::HashMap;
+
+use halyard_model::{CommitNo, Cursor, Event, Result};
+use halyard_partition::View;
+use halyard_protocol::{
+    history::Entry,
+    relations::{Bundle, ReadBundles, ReadThreads, Thread, Threads},
+};
+use ruma::EventId;
+use serde_json::Value;
+
+use crate::{
+    events,
+    timeline::{self, ANY_RELATION, THREAD},
+};
+
+/// Of each kind for one event, and of a room's replies for one page of its threads.
+const MOST_SCANNED: usize = 10_000;
+const MOST_REFERENCES: usize = 100;
+const PAGE_BYTES: usize = 2 << 20;
+
+pub fn read_threads(view: &View, query: ReadThreads) -> Result<Threads> {
+    let (room, at) = (&query.room, view.commit_at(query.at));
+    let before = timeline::place_of(view, query.before.min(Cursor::end_of(query.at)));
+    let (mut threads, mut newest, mut bytes) = (Threads::default(), HashMap::new(), 0);
+    let mut last = None;
+    for (scanned, (place, root)) in timeline::replies_before(view, room, before).enumerate() {
+        let is_full = threads.roots.len() >= query.limit as usize || bytes >= PAGE_BYTES;
+        if is_full || scanned == MOST_SCANNED {
+            threads.next = last;
+            break;
+        }
+        last =
+            view.position_of(place.commit).map(|position| Cursor { position, index: place.index });
+        let find = || Some(timeline::children(view, room, &root, THREAD, at).next()?.0);
+        if *newest.entry(root.clone()).or_insert_with(find) == Some(place)
+            && let Some(root) = events::find(view, room, &root)
+        {
+            bytes += root.shown.event.bytes();
+            threads.roots.extend(timeline::entry(view, root));
+        }
+    }
+    Ok(threads)
+}
+
+pub fn read_bundles(view: &View, query: ReadBundles) -> Result<Vec<(ruma::OwnedEventId, Bundle)>> {
+    let bundler = Bundler { view, at: view.commit_at(query.at), query: &query };
+    let ids = query.events.iter().take_while(|_| view.has_time());
+    Ok(ids.filter_map(|id| Some((id.clone(), bundler.bundle(id)?))).collect())
+}
+
+struct Bundler<'a> {
+    view: &'a View,
+    at: CommitNo,
+    query: &'a ReadBundles,
+}
+
+impl Bundler<'_> {
+    fn bundle(&self, id: &EventId) -> Option<Bundle> {
+        timeline::children(self.view, &self.query.room, id, ANY_RELATION, self.at).next()?;
+        let parent = events::find(self.view, &self.query.room, id)?.shown.event;
+        let mut references: Vec<_> =
+            self.children(id, "m.reference").take(MOST_REFERENCES).collect();
+        references.reverse();
+        let bundle = Bundle { thread: self.thread(&parent), edit: self.edit(&parent), references };
+        (parent.state_key.is_none() && bundle != Bundle::default()).then_some(bundle)
+    }
+
+    /// Newest first.
+    fn children(&self, parent: &EventId, rel_type: &str) -> impl Iterator<Item = Entry> {
+        let (view, room) = (self.view, &self.query.room);
+        timeline::children(view, room, parent, rel_type, self.at)
+            .take(MOST_SCANNED)
+            .take_while(|_| view.has_time())
+            .filter_map(move |(_, id)| timeline::entry(view, events::indexed(view, room, &id)))
+            .filter(|child| !self.query.ignored.contains(&child.event.event.sender))
+    }
+
+    fn thread(&self, root: &Event) -> Option<Thread> {
+        // An event that relates to another cannot start a thread.
+        if timeline::relation(root).is_some() {
+            return None;
+        }
+        let is_own = |event: &Event| event.sender == self.query.reader;
+        let mut replies = self.children(&root.id, THREAD);
+        let latest = replies.next()?;
+        let (mut count, mut participated) = (1, is_own(root) || is_own(&latest.event.event));
+        for reply in replies {
+            count += 1;
+            participated |= is_own(&reply.event.event);
+        }
+        Some(Thread { latest_edit: self.edit(&latest.event.event), latest, count, participated })
+    }
+
+    fn edit(&self, original: &Event) -> Option<Entry> {
+        let is_edit = timeline::relation(original).is_some_and(|it| it.rel_type == "m.replace");
+        if is_edit || original.unsigned.redacted_because.is_some() {
+            return None;
+        }
+        let is_valid = |edit: &Event| {
+            let has_content =
+                || edit.content.parse::<Value>().is_ok_and(|it| it["m.new_content"].is_object());
+            (&edit.sender, &edit.kind, &edit.state_key) == (&original.sender, &original.kind, &None)
+                && (edit.kind == "m.room.encrypted" || has_content())
+        };
+        self.children(&original.id, "m.replace")
+            .filter(|edit| is_valid(&edit.event.event))
+            .max_by_key(|edit| (edit.event.event.origin_server_ts, edit.event.event.id.clone()))
+    }
+}
