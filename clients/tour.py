@@ -63,6 +63,8 @@ class Tour:
         for part in (self.keys, self.timeline, self.state, self.membership, self.profile):
             part()
         self.media()
+        self.finding()
+        self.pushers()
         for dialect in ("", "use_state_after", "org.matrix.msc4222.use_state_after"):
             query = f"since={start}&filter={LAZY_SYNC}" + (dialect and f"&{dialect}=true")
             end = self.sync(f"after this tour {dialect}".strip(), query)
@@ -83,12 +85,11 @@ class Tour:
         return answer["user_id"], answer["access_token"]
 
     def basics(self):
-        for name in ("versions", "capabilities", "login", "pushers", "joined_rooms"):
+        for name in ("versions", "capabilities", "login", "joined_rooms"):
             self.call(f"GET /{name}")
         self.call("GET /account/3pid")
         self.call("GET /register/available", query="username=nobody")
         self.call("GET /v1/register/m.login.registration_token/validity", query="token=none")
-        self.call("POST /pushers/set", {"kind": None, "app_id": "app", "pushkey": "key"})
         self.call("PUT /presence/{userId}/status", {"presence": "online"})
         self.call("GET /presence/{userId}/status")
 
@@ -123,6 +124,34 @@ class Tour:
         for variant in ("made", "stored"):
             thumbnail = "GET /v1/media/thumbnail/{serverName}/{mediaId}"
             self.call(thumbnail, query="width=320&height=240", variant=variant)
+
+    def pushers(self) -> None:
+        """On an account in no room, so that nothing is ever pushed."""
+        token = self.register("pushed")[1]
+        ids = {"app_id": "app", "pushkey": self.unique}
+        names = {"app_display_name": "App", "device_display_name": "Phone", "lang": "en"}
+        data = {"url": "https://push.test/_matrix/push/v1/notify"}
+        self.call("POST /pushers/set", {**ids, **names, "kind": "http", "data": data}, token=token)
+        self.call("GET /pushers", token=token)
+        self.call("POST /pushers/set", {**ids, "kind": None}, token=token, variant="a deletion")
+
+    def finding(self) -> None:
+        self.call("GET /v1/rooms/{roomId}/threads")
+        self.call("POST /user_directory/search", {"search_term": "owner"})
+        self.call("PUT /directory/list/room/{roomId}", {"visibility": "public"})
+        self.call("GET /directory/list/room/{roomId}")
+        self.call("GET /publicRooms")
+        self.call("POST /publicRooms", {"filter": {"generic_search_term": self.unique}})
+        self.call("GET /v1/room_summary/{roomIdOrAlias}")
+        link = {"via": [self.server.name]}
+        child = {"type": "m.space.child", "state_key": self.ids["roomId"], "content": link}
+        space = self.owner.create_room(
+            False, creation_content={"type": "m.space"}, initial_state=[child]
+        )
+        self.call("GET /v1/rooms/{roomId}/hierarchy", roomId=space)
+        new = self.call("POST /rooms/{roomId}/upgrade", {"new_version": "12"}, roomId=space)
+        for room in (space, new["replacement_room"]):
+            self.owner.call("POST", f"/rooms/{room}/leave", {})
 
     def private_data(self):
         for scope in ("", "/rooms/{roomId}"):

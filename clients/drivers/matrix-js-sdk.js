@@ -38,6 +38,17 @@ await serve(
       await crypto.outgoingRequestsManager.doProcessOutgoingRequests();
       return (await client.sendTextMessage(room, body)).event_id;
     },
+    chat_with: async ({ name }) => {
+      const { results } = await client.searchUserDirectory({ term: name });
+      const content = { algorithm: "m.megolm.v1.aes-sha2" };
+      const created = await client.createRoom({
+        is_direct: true,
+        preset: "trusted_private_chat",
+        invite: results.map((person) => person.user_id),
+        initial_state: [{ type: "m.room.encryption", state_key: "", content }],
+      });
+      return created.room_id;
+    },
     members: ({ room }) => members.get(room) ?? [],
     messages: ({ room }) => {
       const events = client.getRoom(room)?.getLiveTimeline().getEvents() ?? [];

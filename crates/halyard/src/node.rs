@@ -135,6 +135,7 @@ impl Node {
             if let Some(address) = node.client_listen {
                 let media = config.media.open().context("cannot open the store for media")?;
                 let services = self.start_worker(cluster.clone(), feed)?;
+                halyard_push::start(services.clone());
                 self.vitals.services.get_or_init(|| services.clone());
                 let listener = halyard_server::listen(address)
                     .with_context(|| format!("cannot listen for clients on {address}"))?;

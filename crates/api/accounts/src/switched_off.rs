@@ -1,4 +1,4 @@
-//! Presence, push gateways, peeking and third-party ids are not offered. Clients ask anyway, and
+//! Presence, peeking and third-party ids are not offered. Clients ask anyway, and
 //! some show an error or hang on a 404, so these answer that there is nothing, or refuse.
 
 use halyard_http::{ApiResult, Client, Ctx, JsonReply, Routes};
@@ -8,7 +8,6 @@ use ruma::{
         account::get_3pids,
         peeking::get_current_state,
         presence::{get_presence, set_presence},
-        push::{get_pushers, set_pusher},
     },
     presence::PresenceState,
 };
@@ -17,13 +16,7 @@ use serde_json::{Value, json};
 use crate::check_own;
 
 pub fn routes() -> Routes {
-    Routes::new()
-        .ruma(get_presence)
-        .ruma(set_presence)
-        .ruma(get_pushers)
-        .ruma(set_pusher)
-        .ruma(peek)
-        .ruma(get_third_party_ids)
+    Routes::new().ruma(get_presence).ruma(set_presence).ruma(peek).ruma(get_third_party_ids)
 }
 
 async fn get_presence(
@@ -39,23 +32,6 @@ async fn set_presence(
 ) -> ApiResult<set_presence::v3::Response> {
     check_own(&user, &body.user_id)?;
     Ok(set_presence::v3::Response::new())
-}
-
-async fn get_pushers(
-    _: Ctx,
-    _: Client<get_pushers::v3::Request>,
-) -> ApiResult<get_pushers::v3::Response> {
-    Ok(get_pushers::v3::Response::new(Vec::new()))
-}
-
-async fn set_pusher(
-    _: Ctx,
-    Client { body, .. }: Client<set_pusher::v3::Request>,
-) -> ApiResult<set_pusher::v3::Response> {
-    match body.action {
-        set_pusher::v3::PusherAction::Delete(_) => Ok(set_pusher::v3::Response::new()),
-        _ => Err(Error::forbidden("This server sends no push notifications").into()),
-    }
 }
 
 async fn peek(

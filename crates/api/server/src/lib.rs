@@ -37,6 +37,7 @@ fn routes() -> Routes {
     about::routes()
         .ruma(sync::key_changes)
         .merge(halyard_account_api::routes())
+        .merge(halyard_push::routes())
         .merge(halyard_room_api::routes())
         .merge(halyard_federation::routes())
 }

@@ -8,6 +8,7 @@ pub mod finding;
 pub mod forks;
 pub mod history;
 pub mod outgoing;
+pub mod push;
 pub mod relations;
 mod request;
 pub mod rooms;

@@ -1,5 +1,7 @@
 //! Carries one signed request to a server name, within limits of time and size.
 
+mod gateways;
+
 use std::{collections::HashMap, error::Error as _, path::Path, sync::Arc, time::Duration};
 
 use bytes::Bytes;

@@ -9,6 +9,7 @@ mod media;
 mod oversight;
 mod private_data;
 mod profiles_and_aliases;
+mod push;
 mod sessions;
 mod stock_clients;
 mod threads;

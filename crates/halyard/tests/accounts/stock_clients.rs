@@ -21,21 +21,12 @@ async fn empty_fields_that_clients_read_are_spelt_out() -> Result<()> {
 }
 
 #[tokio::test]
-async fn previews_and_new_pushers_are_refused() -> Result<()> {
+async fn previews_are_refused() -> Result<()> {
     let stage = Stage::new().await?;
     let Stage { ann, bob, .. } = &stage;
     let room = ann.create_room(json!({ "preset": "public_chat" })).await?;
     let preview = format!("/rooms/{room}/initialSync?limit=20");
     assert_eq!(attempt(bob, Method::GET, &preview, Value::Null).await?, "403 M_FORBIDDEN");
-
-    let pusher = json!({
-        "kind": "http", "app_id": "app", "pushkey": "key", "lang": "en",
-        "app_display_name": "App", "device_display_name": "Phone",
-        "data": { "url": "http://127.0.0.1/_matrix/push/v1/notify" },
-    });
-    assert_eq!(attempt(ann, Method::POST, "/pushers/set", pusher).await?, "403 M_FORBIDDEN");
-    let deletion = json!({ "kind": null, "app_id": "app", "pushkey": "key" });
-    assert_eq!(attempt(ann, Method::POST, "/pushers/set", deletion).await?, "200");
     Ok(())
 }
 

@@ -9,7 +9,7 @@ use ruma::{DeviceId, OwnedDeviceId, UserId};
 
 use crate::{
     accounts::require_unchanged,
-    device_keys, inbox, pre_keys,
+    device_keys, inbox, pre_keys, pushers,
     tables::{DEVICE_LISTS, DEVICES, DeviceRow, KEY_COUNTS, SESSIONS},
 };
 
@@ -107,6 +107,7 @@ pub fn delete(txn: &mut Txn, user: &UserId, which: Devices) -> Result<()> {
         KEY_COUNTS.delete(txn, (user, &device));
         pre_keys::clear(txn, user, &device);
         inbox::clear(txn, user, &device);
+        pushers::clear(txn, user, &device);
         txn.publish_account(user, AccountChange::SessionEnded(device));
     }
     if !had_keys.is_empty() {

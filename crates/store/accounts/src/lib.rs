@@ -20,6 +20,7 @@ mod introductions;
 mod likeness;
 mod oversight;
 mod pre_keys;
+mod pushers;
 mod registration_tokens;
 mod signed;
 mod tables;
@@ -46,6 +47,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
     likeness::register(builder);
     oversight::register(builder);
     pre_keys::register(builder);
+    pushers::register(builder);
     registration_tokens::register(builder);
 }
 

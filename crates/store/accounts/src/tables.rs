@@ -5,6 +5,7 @@
 use halyard_model::{CommitNo, Json, KeyCounts};
 use halyard_partition::{Recent, Table};
 use halyard_protocol::accounts::{Backup, Credentials, PreKey, Profile, SigningKeys};
+use halyard_protocol::push::Pusher;
 use ruma::{
     OwnedDeviceId as Device, OwnedRoomAliasId as Alias, OwnedRoomId as Room, OwnedUserId as User,
 };
@@ -15,6 +16,8 @@ type KeyName = String;
 type DataKind = String;
 /// Empty for global account data.
 type DataRoom = String;
+type AppId = String;
+type PushKey = String;
 type BackupVersion = u64;
 
 pub const ACCOUNTS: Table<User, AccountRow> = Table::new(112).undoable();
@@ -71,6 +74,10 @@ pub const REGISTRATION_TOKENS: Table<String, TokenRow> = Table::new(162).undoabl
 pub const ADMITTED: Table<(String, User), ()> = Table::new(163);
 /// How many requests besides the first share an admission. No row means none.
 pub const SHARERS: Table<(String, User), u64> = Table::new(164);
+
+pub const PUSHERS: Table<(User, AppId, PushKey), Pusher> = Table::new(170).undoable();
+/// The same pushers, all of a partition's together.
+pub const PUSH_KEYS: Table<(AppId, PushKey, User), ()> = Table::new(171).undoable();
 
 #[derive(Serialize, Deserialize)]
 pub struct AccountRow {

@@ -1,0 +1,81 @@
+//! Setting and listing pushers.
+
+use halyard_http::{ApiResult, Client, Ctx, JsonReply, Routes, Services};
+use halyard_model::{Error, Json, Result};
+use halyard_protocol::push::{FindPushers, ListPushers, Pusher, PusherId, SetPusher};
+use ruma::{
+    MilliSecondsSinceUnixEpoch, OwnedUserId,
+    api::client::push::{
+        PusherIds, PusherKind,
+        get_pushers::v3 as get,
+        set_pusher::v3::{self as set, PusherAction},
+    },
+};
+use serde_json::{Value, json};
+
+const LONGEST_APP_ID: usize = 64;
+const LONGEST_KEY: usize = 512;
+const SETTINGS_BYTES: usize = 8 << 10;
+
+pub fn routes() -> Routes {
+    Routes::new().ruma(list).ruma(set)
+}
+
+async fn list(ctx: Ctx, request: Client<get::Request>) -> ApiResult<JsonReply<Value>> {
+    let pushers = ctx.read(ListPushers { user: request.user }).await?;
+    let pushers: Vec<_> = pushers.iter().map(|pusher| pusher.settings.to_raw()).collect();
+    Ok(JsonReply(json!({ "pushers": pushers })))
+}
+
+async fn set(ctx: Ctx, request: Client<set::Request>) -> ApiResult<set::Response> {
+    let Client { user, device, body } = request;
+    let post = match body.action {
+        PusherAction::Post(post) => post,
+        PusherAction::Delete(ids) => {
+            ctx.cluster.write(SetPusher { id: id_of(user, ids)?, pusher: None }).await?;
+            return Ok(set::Response::new());
+        }
+        _ => return Err(Error::invalid_param("A pusher is set or deleted").into()),
+    };
+    let PusherKind::Http(data) = &post.pusher.kind else {
+        return Err(Error::invalid_param("Only pushers of the kind `http` are served").into());
+    };
+    ctx.peers.check_gateway(&data.url)?;
+    let (settings, id) = (Json::of(&post.pusher), id_of(user, post.pusher.ids)?);
+    if settings.as_str().len() > SETTINGS_BYTES {
+        return Err(Error::too_large(format!("A pusher has at most {SETTINGS_BYTES} bytes")).into());
+    }
+    let (now, set_ts) =
+        (ctx.feed.current().position, MilliSecondsSinceUnixEpoch::now().get().into());
+    let pusher = Some(Pusher { device, settings, set_ts, since: now, cursor: now });
+    ctx.cluster.write(SetPusher { id: id.clone(), pusher }).await?;
+    if !post.append {
+        take_from_others(&ctx, id).await?;
+    }
+    Ok(set::Response::new())
+}
+
+fn id_of(
+    user: OwnedUserId,
+    PusherIds { app_id: app, pushkey: key, .. }: PusherIds,
+) -> Result<PusherId> {
+    if app.chars().count() > LONGEST_APP_ID || key.len() > LONGEST_KEY {
+        return Err(Error::invalid_param(format!(
+            "`app_id` has at most {LONGEST_APP_ID} characters, and `pushkey` {LONGEST_KEY} bytes"
+        )));
+    }
+    Ok(PusherId { user, app, key })
+}
+
+/// A phone that has changed hands must not show its last owner's messages.
+async fn take_from_others(
+    services: &Services,
+    PusherId { user, app, key }: PusherId,
+) -> Result<()> {
+    let frontier = services.feed.current();
+    let found = services.cluster.read_all(&frontier, FindPushers::WithKey { app, key }).await?;
+    for id in found.into_iter().flatten().filter(|other| other.user != user) {
+        services.cluster.write(SetPusher { id, pusher: None }).await?;
+    }
+    Ok(())
+}

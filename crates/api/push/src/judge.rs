@@ -1,0 +1,156 @@
+//! Puts events to a user's push rules, and words the notifications. No IO happens here.
+
+use std::sync::Arc;
+
+use futures::executor::block_on;
+use halyard_answer::render_event;
+use halyard_model::{AccountData, Event, MEMBER, StateKey};
+use ruma::{
+    OwnedRoomId, OwnedUserId, UserId,
+    events::room::power_levels::{RoomPowerLevels, RoomPowerLevelsEventContent},
+    push::{Action, PushConditionRoomCtx, Ruleset},
+    serde::Raw,
+};
+use serde_json::{Map, Value, json};
+
+/// The state that a [`Scene`] for these events needs.
+pub fn keys(user: &UserId, events: &[Arc<Event>]) -> Vec<StateKey> {
+    let kinds = ["m.room.create", "m.room.power_levels", "m.room.name", "m.room.canonical_alias"];
+    let members = events.iter().map(|event| &*event.sender).chain([user]).map(StateKey::member);
+    let mut keys: Vec<_> = members.chain(kinds.map(|kind| StateKey::new(kind, ""))).collect();
+    keys.sort_unstable();
+    keys.dedup();
+    keys
+}
+
+pub struct Scene {
+    pub user: OwnedUserId,
+    pub room: OwnedRoomId,
+    pub joined: u32,
+    /// The user's push rules and ignore list.
+    pub settings: Vec<AccountData>,
+    pub state: Vec<Arc<Event>>,
+}
+
+pub struct Notification {
+    ids: Map<String, Value>,
+    /// What a pusher with the format `event_id_only` is not told.
+    details: Map<String, Value>,
+    tweaks: Map<String, Value>,
+}
+
+impl Scene {
+    pub fn judge(&self, events: &[Arc<Event>]) -> Vec<Notification> {
+        let stored = self.setting("m.push_rules")["global"].to_string();
+        let rules =
+            serde_json::from_str(&stored).unwrap_or_else(|_| Ruleset::server_default(&self.user));
+        let ignored = self.setting("m.ignored_user_list");
+        let name = self.content(MEMBER, self.user.as_str())["displayname"].take();
+        let name = name.as_str().unwrap_or(self.user.localpart()).to_owned();
+        let mut context = PushConditionRoomCtx::new(
+            self.room.clone(),
+            self.joined.into(),
+            self.user.clone(),
+            name,
+        );
+        context.power_levels = self.power_levels().map(Into::into);
+
+        let heard =
+            events.iter().filter(|it| ignored["ignored_users"].get(it.sender.as_str()).is_none());
+        let judged = heard.filter_map(|event| {
+            let raw = Raw::<Value>::from_json(render_event(event, Some(&self.room), None));
+            let actions = block_on(rules.get_actions(&raw, &context));
+            actions.iter().any(Action::should_notify).then(|| self.word(event, actions))
+        });
+        judged.collect()
+    }
+
+    fn word(&self, event: &Event, actions: &[Action]) -> Notification {
+        let tweaks = actions.iter().filter_map(|action| {
+            let action = json!(action);
+            let value = action.get("value").cloned().unwrap_or(true.into());
+            Some((action["set_tweak"].as_str()?.to_owned(), value))
+        });
+        let is_urgent = event.kind == "m.room.encrypted"
+            || actions.iter().any(|action| action.is_highlight() || action.sound().is_some());
+        let ids = json!({
+            "event_id": event.id,
+            "room_id": self.room,
+            "prio": if is_urgent { "high" } else { "low" },
+        });
+        let is_target =
+            (event.kind == MEMBER).then(|| event.state_key.as_deref() == Some(self.user.as_str()));
+        let mut details = json!({
+            "type": event.kind,
+            "sender": event.sender,
+            "content": event.content.to_raw(),
+            "user_is_target": is_target,
+            "sender_display_name": self.content(MEMBER, event.sender.as_str())["displayname"].as_str(),
+            "room_name": self.content("m.room.name", "")["name"].as_str(),
+        });
+        details["room_alias"] = self.content("m.room.canonical_alias", "")["alias"].as_str().into();
+        Notification { ids: fields(ids), details: fields(details), tweaks: tweaks.collect() }
+    }
+
+    fn setting(&self, kind: &str) -> Value {
+        let found = self.settings.iter().find(|data| data.room.is_none() && data.kind == kind);
+        found.and_then(|data| data.content.parse().ok()).unwrap_or_default()
+    }
+
+    fn find(&self, kind: &str, key: &str) -> Option<&Arc<Event>> {
+        self.state
+            .iter()
+            .find(|event| event.kind == kind && event.state_key.as_deref() == Some(key))
+    }
+
+    fn content(&self, kind: &str, key: &str) -> Value {
+        let content = self.find(kind, key).and_then(|event| event.content.parse::<Value>().ok());
+        content.filter(Value::is_object).unwrap_or(json!({}))
+    }
+
+    fn power_levels(&self) -> Option<RoomPowerLevels> {
+        let (create, content) =
+            (self.find("m.room.create", "")?, self.content("m.room.create", ""));
+        let rules = halyard_identity::rules_of(&content["room_version"].as_str()?.try_into().ok()?);
+        let others =
+            serde_json::from_value::<Vec<OwnedUserId>>(content["additional_creators"].clone());
+        let rules = rules.ok()?.authorization;
+        let others = others.ok().filter(|_| rules.additional_room_creators).unwrap_or_default();
+        let levels = self.find("m.room.power_levels", "");
+        let levels =
+            levels.and_then(|event| event.content.parse::<RoomPowerLevelsEventContent>().ok());
+        Some(RoomPowerLevels::new(
+            levels.into(),
+            &rules,
+            others.into_iter().chain([create.sender.clone()]),
+        ))
+    }
+}
+
+impl Notification {
+    /// The request to the gateway of a pusher with these settings.
+    pub fn body(&self, pusher: &Value, set_ts: u64) -> Value {
+        let mut data = fields(pusher["data"].clone());
+        data.remove("url");
+        let mut notification = self.ids.clone();
+        if pusher["data"]["format"] != "event_id_only" {
+            notification.extend(self.details.clone());
+        }
+        let device = json!({
+            "app_id": pusher["app_id"],
+            "pushkey": pusher["pushkey"],
+            "pushkey_ts": set_ts / 1000,
+            "data": data,
+            "tweaks": self.tweaks,
+        });
+        notification.insert("devices".into(), json!([device]));
+        json!({ "notification": notification })
+    }
+}
+
+/// An object's fields that are not null.
+fn fields(object: Value) -> Map<String, Value> {
+    let Value::Object(mut fields) = object else { return Map::new() };
+    fields.retain(|_, value| !value.is_null());
+    fields
+}

@@ -1,0 +1,116 @@
+//! The pushers that this node serves, and what each has yet to look at. No IO happens here.
+
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
+
+use halyard_cluster::Update;
+use halyard_model::{Frontier, Hint, Record};
+use halyard_protocol::push::PusherId;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+/// What may have changed since a pusher's last round.
+#[derive(Default)]
+pub struct Due {
+    pub pusher: bool,
+    pub memberships: bool,
+    pub rooms: HashSet<Hint>,
+}
+
+#[derive(Default)]
+pub struct Watcher {
+    /// Changed only under the registry's lock, so that it is whole up to the registry's frontier.
+    due: Mutex<Due>,
+    hints: Mutex<HashSet<Hint>>,
+    pub wake: Notify,
+}
+
+impl Watcher {
+    fn note(&self, change: impl FnOnce(&mut Due)) {
+        change(&mut self.due.lock());
+        self.wake.notify_one();
+    }
+}
+
+pub struct Registry {
+    /// How far the records have been noted.
+    frontier: Arc<Frontier>,
+    pub watchers: HashMap<PusherId, Arc<Watcher>>,
+    /// By their users and their rooms.
+    by_hint: HashMap<Hint, Vec<Arc<Watcher>>>,
+}
+
+impl Registry {
+    pub fn new(frontier: Arc<Frontier>) -> Self {
+        Self { frontier, watchers: HashMap::new(), by_hint: HashMap::new() }
+    }
+
+    /// Returns the watcher if it is new, and so needs a task.
+    pub fn announce(&mut self, id: &PusherId) -> Option<Arc<Watcher>> {
+        let is_new = !self.watchers.contains_key(id);
+        let watcher = self.watchers.entry(id.clone()).or_default();
+        watcher.note(|due| due.pusher = true);
+        is_new.then(|| watcher.clone())
+    }
+
+    /// Returns false, and keeps it, if it has been announced since its task last looked.
+    pub fn retire(&mut self, id: &PusherId, watcher: &Arc<Watcher>) -> bool {
+        if std::mem::take(&mut watcher.due.lock().pusher) {
+            return false;
+        }
+        self.remove(id);
+        true
+    }
+
+    pub fn remove(&mut self, id: &PusherId) {
+        if let Some(watcher) = self.watchers.remove(id) {
+            self.watch(&watcher, HashSet::new());
+        }
+    }
+
+    /// Each new hint is due, since its records up to now went unnoted.
+    pub fn watch(&mut self, watcher: &Arc<Watcher>, hints: HashSet<Hint>) {
+        let mut known = watcher.hints.lock();
+        for gone in known.difference(&hints) {
+            let others = self.by_hint.entry(*gone).or_default();
+            others.retain(|other| !Arc::ptr_eq(other, watcher));
+            if others.is_empty() {
+                self.by_hint.remove(gone);
+            }
+        }
+        for new in hints.difference(&known) {
+            self.by_hint.entry(*new).or_default().push(watcher.clone());
+            watcher.note(|due| _ = due.rooms.insert(*new));
+        }
+        *known = hints;
+    }
+
+    /// All that is due up to the frontier.
+    pub fn take(&self, watcher: &Watcher) -> (Due, Arc<Frontier>) {
+        (std::mem::take(&mut watcher.due.lock()), self.frontier.clone())
+    }
+
+    pub fn take_in(&mut self, update: Update) {
+        let batch = match update {
+            Update::Batch(batch) => batch,
+            Update::Restart(frontier) => {
+                for watcher in self.watchers.values() {
+                    let rooms = watcher.hints.lock().clone();
+                    watcher.note(|due| *due = Due { pusher: true, memberships: true, rooms });
+                }
+                return self.frontier = frontier;
+            }
+        };
+        let watching = |hint| self.by_hint.get(&hint).into_iter().flatten();
+        for record in batch.records() {
+            let Record::Commit(record) = record else { continue };
+            let Some(room) = record.room else { continue };
+            watching(room).for_each(|it| it.note(|due| _ = due.rooms.insert(room)));
+            let members = record.users.iter().flat_map(|user| watching(*user));
+            members.for_each(|it| it.note(|due| due.memberships = true));
+        }
+        self.frontier = batch.frontier_after;
+    }
+}

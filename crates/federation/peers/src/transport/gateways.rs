@@ -1,0 +1,51 @@
+//! Push gateways. A client picks the URL, so it is held to the rule for other servers' addresses.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use halyard_model::{Error, Json, Result};
+use http::header::CONTENT_TYPE;
+use reqwest::{Client, Url};
+use ruma::{OwnedServerName, ServerName};
+
+use super::{Transport, read_body, succeed};
+use crate::{Peers, address::permits};
+
+const PATH: &str = "/_matrix/push/v1/notify";
+const PATIENCE: Duration = Duration::from_secs(15);
+const ANSWER_BYTES: usize = 64 << 10;
+
+impl Transport {
+    /// A gateway whose host is a listed peer is reached at the operator's URL for it.
+    fn gateway(&self, url: &str) -> Result<(&Client, OwnedServerName, Url)> {
+        let refusal = || {
+            Error::invalid_param(format!("`url` must be https://HOST{PATH}, at a public address"))
+        };
+        let url = Url::parse(url).ok().filter(|url| url.scheme() == "https" && url.path() == PATH);
+        let url = url.ok_or_else(refusal)?;
+        let name = ServerName::parse(url.authority()).map_err(|_| refusal())?;
+        match self.listed.get(&name) {
+            Some(base) => {
+                let url = format!("{}{PATH}", base.as_str().trim_end_matches('/'));
+                Ok((&self.trusting, name, Url::parse(&url).map_err(|_| refusal())?))
+            }
+            None if permits(self.guard, &url) => Ok((&self.by_port, name, url)),
+            None => Err(refusal()),
+        }
+    }
+}
+
+impl Peers {
+    /// A host name passes here. Its addresses are checked at each connection.
+    pub fn check_gateway(&self, url: &str) -> Result<()> {
+        self.0.transport.gateway(url).map(drop)
+    }
+
+    /// The body of the gateway's answer.
+    pub async fn notify_gateway(&self, url: &str, body: &Json) -> Result<Bytes> {
+        let (client, name, url) = self.0.transport.gateway(url)?;
+        let request = client.post(url).header(CONTENT_TYPE, "application/json");
+        let response = succeed(&name, request.body(body.as_str().to_owned()).timeout(PATIENCE));
+        Ok(read_body(response.await?, ANSWER_BYTES).await?.into_body())
+    }
+}

@@ -1,0 +1,188 @@
+//! Push, to a gateway on loopback that the operator has listed as a peer.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::SeqCst},
+};
+
+use axum::{Json, Router, http::StatusCode, routing::post};
+use tokio::{net::TcpListener, sync::mpsc, time::timeout};
+
+use super::*;
+
+const PATH: &str = "/_matrix/push/v1/notify";
+
+struct Gateway {
+    taken: mpsc::UnboundedReceiver<Value>,
+    is_down: Arc<AtomicBool>,
+}
+
+impl Gateway {
+    /// It rejects the key `stale`.
+    async fn with_stage(topology: Topology) -> Result<(Self, Stage)> {
+        let ((take, taken), is_down) =
+            (mpsc::unbounded_channel(), Arc::new(AtomicBool::new(false)));
+        let fails = is_down.clone();
+        let notify = async move |Json(mut body): Json<Value>| {
+            if fails.load(SeqCst) {
+                return Err(StatusCode::INTERNAL_SERVER_ERROR);
+            }
+            _ = take.send(body["notification"].take());
+            Ok(Json(json!({ "rejected": ["stale"] })))
+        };
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let mut launch = Launch::new(env!("CARGO_BIN_EXE_halyard"), topology);
+        launch.flags.push(format!("--peer=push.test=http://{}", listener.local_addr()?));
+        tokio::spawn(axum::serve(listener, Router::new().route(PATH, post(notify))).into_future());
+        Ok((Self { taken, is_down }, Stage::launch(launch).await?))
+    }
+
+    async fn next(&mut self) -> Result<Value> {
+        Ok(timeout(Duration::from_secs(60), self.taken.recv()).await?.unwrap())
+    }
+}
+
+fn pusher(key: &str) -> Value {
+    json!({
+        "kind": "http", "app_id": "app", "pushkey": key, "lang": "en",
+        "app_display_name": "App", "device_display_name": "Phone",
+        "data": { "url": format!("https://push.test{PATH}"), "own": 1 },
+    })
+}
+
+async fn keys_of(device: &Device) -> Result<Vec<String>> {
+    Ok(column(&device.get("/pushers").await?["pushers"], "pushkey")
+        .into_iter()
+        .map(Into::into)
+        .collect())
+}
+
+async fn mention(from: &Device, room: &str, mentions: Value) -> Result<String> {
+    let content = json!({ "msgtype": "m.text", "body": "look", "m.mentions": mentions });
+    from.send(room, "m.room.message", content).await
+}
+
+#[tokio::test]
+async fn a_mention_and_an_invite_are_pushed_and_a_muted_room_is_not() -> Result<()> {
+    let (mut gateway, stage) = Gateway::with_stage(Topology::Serve).await?;
+    let (ann, bob) = (&stage.ann, &stage.bob);
+    let (muted, quiet) = (&stage.room().await?, &stage.room().await?);
+    let him = json!({ "user_ids": [bob.user_id] });
+    mention(ann, quiet, him.clone()).await?;
+    let conditions = json!([{ "kind": "event_match", "key": "room_id", "pattern": muted }]);
+    bob.put("/pushrules/global/override/mute", json!({ "conditions": conditions, "actions": [] }))
+        .await?;
+    bob.put(&format!("/pushrules/global/room/{quiet}"), json!({ "actions": [] })).await?;
+    bob.post("/pushers/set", pusher("phone")).await?;
+    assert_eq!(bob.get("/pushers").await?["pushers"], json!([pusher("phone")]));
+
+    mention(ann, muted, him.clone()).await?;
+    ann.say(quiet, "chatter").await?;
+    mention(bob, quiet, him.clone()).await?;
+    let event = mention(ann, quiet, him).await?;
+    let pushed = gateway.next().await?;
+    assert_eq!((&pushed["event_id"], &pushed["content"]["body"]), (&json!(event), &json!("look")));
+    let device = &pushed["devices"][0];
+    assert_eq!(device["tweaks"], json!({ "highlight": true, "sound": "default" }));
+    assert_eq!((&device["pushkey"], &device["data"]), (&json!("phone"), &json!({ "own": 1 })));
+    let event = mention(ann, quiet, json!({ "room": true })).await?;
+    assert_eq!(gateway.next().await?["event_id"], event);
+
+    let mut discreet = pusher("phone");
+    discreet["data"]["format"] = "event_id_only".into();
+    bob.post("/pushers/set", discreet).await?;
+    let new = &ann.create_room(json!({ "invite": [bob.user_id] })).await?;
+    ann.say(new, "before he joins").await?;
+    let pushed = gateway.next().await?;
+    assert_eq!((&pushed["room_id"], pushed.get("sender")), (&json!(new), None));
+    bob.join(new).await?;
+    let event = ann.say(new, "welcome").await?;
+    assert_eq!(gateway.next().await?["event_id"], event);
+    bob.leave(new).await?;
+    ann.say(new, "after he left").await?;
+    let event = mention(ann, quiet, json!({ "room": true })).await?;
+    assert_eq!(gateway.next().await?["event_id"], event);
+    Ok(())
+}
+
+#[tokio::test]
+async fn pushes_outlast_a_gateway_that_is_down_and_a_crash() -> Result<()> {
+    let (mut gateway, mut stage) = Gateway::with_stage(Topology::Serve).await?;
+    let room = &stage.room().await?;
+    stage.bob.post("/pushers/set", pusher("phone")).await?;
+    gateway.is_down.store(true, SeqCst);
+    let mut events = Vec::new();
+    for _ in 0..25 {
+        events.push(stage.ann.say(room, "hello").await?);
+    }
+    stage.server.kill_all();
+    stage.server.restart().await?;
+    gateway.is_down.store(false, SeqCst);
+    for event in events {
+        assert_eq!(gateway.next().await?["event_id"], event);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn another_worker_takes_over_the_pushers_of_one_that_dies() -> Result<()> {
+    let topology = Topology::Cluster { log: 1, store: 1, relay: 0, sync: 2 };
+    let (mut gateway, stage) = Gateway::with_stage(topology).await?;
+    let (room, mut waiting) = (&stage.room().await?, std::collections::BTreeSet::new());
+    for name in (0..8).map(|number| format!("user{number}")) {
+        let user = stage.server.homeserver.register(&name).await?;
+        user.join(room).await?;
+        user.post("/pushers/set", pusher(&name)).await?;
+        waiting.insert(name);
+    }
+    gateway.is_down.store(true, SeqCst);
+    let event = stage.ann.say(room, "hello").await?;
+    let worker = stage.server.nodes()?.into_iter().rfind(|node| node.client_url.is_some()).unwrap();
+    // Stopped, so that the supervisor does not bring it back.
+    keys::signal(&worker, nix::sys::signal::SIGSTOP)?;
+    gateway.is_down.store(false, SeqCst);
+    while !waiting.is_empty() {
+        let pushed = gateway.next().await?;
+        assert_eq!(pushed["event_id"], event);
+        waiting.remove(pushed["devices"][0]["pushkey"].as_str().unwrap());
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_pusher_ends_with_its_session_its_phone_or_its_key() -> Result<()> {
+    let (mut gateway, stage) = Gateway::with_stage(Topology::Serve).await?;
+    let (ann, bob, room) = (&stage.ann, &stage.bob, &stage.room().await?);
+    let own = TcpListener::bind("127.0.0.1:0").await?.local_addr()?;
+    for url in [
+        format!("https://{own}{PATH}"),
+        format!("http://push.test{PATH}"),
+        "https://push.test/".into(),
+    ] {
+        let mut unlisted = pusher("phone");
+        unlisted["data"]["url"] = url.into();
+        assert_eq!(
+            attempt(bob, Method::POST, "/pushers/set", unlisted).await?,
+            "400 M_INVALID_PARAM"
+        );
+    }
+
+    ann.post("/pushers/set", pusher("phone")).await?;
+    bob.post("/pushers/set", pusher("phone")).await?;
+    assert_eq!(keys_of(ann).await?, [""; 0]);
+    bob.post("/pushers/set", json!({ "kind": null, "app_id": "app", "pushkey": "phone" })).await?;
+    bob.post("/pushers/set", pusher("stale")).await?;
+    ann.say(room, "hello").await?;
+    assert_eq!(gateway.next().await?["devices"][0]["pushkey"], "stale");
+    eventually("the key is dropped", async || Ok(keys_of(bob).await?.is_empty())).await?;
+
+    let login =
+        stage.open(Method::POST, "/v3/login", Some(password_of("bob", Device::PASSWORD))).await?;
+    let mut tablet = bob.clone();
+    tablet.access_token = login.body["access_token"].as_str().unwrap().into();
+    tablet.post("/pushers/set", pusher("tablet")).await?;
+    assert_eq!(keys_of(bob).await?, ["tablet"]);
+    tablet.post("/logout", json!({})).await?;
+    assert_eq!(keys_of(bob).await?, [""; 0]);
+    Ok(())
+}

@@ -1,0 +1,107 @@
+//! Pushers and their cursors. Only a client's request or a push that was sent writes here.
+
+use halyard_cluster::Cluster;
+use halyard_model::{Error, Result};
+use halyard_partition::{Builder, Job, Txn, View};
+use halyard_protocol::push::{
+    AdvancePusher, FindPushers, ListPushers, Pusher, PusherChanged, PusherId, ReadPusher,
+    SetPusher, push_owner, push_slot,
+};
+use ruma::{DeviceId, UserId};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    devices,
+    tables::{PUSH_KEYS, PUSHERS},
+};
+
+const MAX_PUSHERS: usize = 20;
+
+/// Spares the sync nodes watching for pushers.
+#[derive(Clone, Serialize, Deserialize)]
+struct AnnouncePusher(PusherId);
+
+impl Job for AnnouncePusher {
+    const NAME: &'static str = "AnnouncePusher";
+    const RUNS_APART: bool = true;
+}
+
+pub fn register(builder: &mut Builder) {
+    builder
+        .command(set)
+        .command(advance)
+        .job(announce)
+        .quick_query(|view, ReadPusher { id }| Ok(PUSHERS.get(view, (id.user, id.app, id.key))))
+        .quick_query(|view, ListPushers { user }| {
+            Ok(PUSHERS.scan(view, (user,)).map(|row| row.value).collect())
+        })
+        .quick_query(find);
+}
+
+fn set(txn: &mut Txn, SetPusher { id, pusher }: SetPusher) -> Result<()> {
+    let key = (&id.user, &id.app, &id.key);
+    txn.in_order(&["pusher", &id.app, &id.key])?;
+    let Some(pusher) = pusher else {
+        delete(txn, id);
+        return Ok(());
+    };
+    devices::find(txn, &id.user, &pusher.device)?;
+    if let Some(Pusher { since, cursor, .. }) = PUSHERS.get(txn, key) {
+        PUSHERS.put(txn, key, &Pusher { since, cursor, ..pusher });
+        return Ok(());
+    }
+    if PUSHERS.scan(txn, (&id.user,)).count() >= MAX_PUSHERS {
+        let message = format!("An account has at most {MAX_PUSHERS} pushers. Delete some first");
+        return Err(Error::forbidden(message));
+    }
+    PUSHERS.put(txn, key, &pusher);
+    PUSH_KEYS.put(txn, (&id.app, &id.key, &id.user), &());
+    txn.enqueue(&AnnouncePusher(id));
+    Ok(())
+}
+
+fn delete(txn: &mut Txn, id: PusherId) {
+    if PUSHERS.contains(txn, (&id.user, &id.app, &id.key)) {
+        PUSHERS.delete(txn, (&id.user, &id.app, &id.key));
+        PUSH_KEYS.delete(txn, (&id.app, &id.key, &id.user));
+        txn.enqueue(&AnnouncePusher(id));
+    }
+}
+
+/// Deletes those that a device has set.
+pub fn clear(txn: &mut Txn, user: &UserId, device: &DeviceId) {
+    let own = PUSHERS.scan(txn, (user,)).filter(|row| row.value.device == device);
+    for (user, app, key) in Vec::from_iter(own.map(|row| row.key)) {
+        delete(txn, PusherId { user, app, key });
+    }
+}
+
+fn advance(txn: &mut Txn, AdvancePusher { id, since, cursor }: AdvancePusher) -> Result<()> {
+    let key = (&id.user, &id.app, &id.key);
+    if let Some(pusher) = PUSHERS.get(txn, key).filter(|pusher| pusher.since == since) {
+        PUSHERS.put(txn, key, &Pusher { cursor, ..pusher });
+    }
+    Ok(())
+}
+
+fn find(view: &View, query: FindPushers) -> Result<Vec<PusherId>> {
+    let keys: Vec<_> = match query {
+        FindPushers::InSlots(slots) => {
+            let all = PUSH_KEYS.scan(view, ()).map(|row| row.key);
+            all.filter(|(_, _, user)| slots.contains(&push_slot(user))).collect()
+        }
+        FindPushers::WithKey { app, key } => {
+            PUSH_KEYS.scan(view, (app, key)).map(|row| row.key).collect()
+        }
+    };
+    Ok(keys.into_iter().map(|(app, key, user)| PusherId { user, app, key }).collect())
+}
+
+async fn announce(cluster: Cluster, AnnouncePusher(id): AnnouncePusher) -> Result<()> {
+    let map = cluster.map();
+    let owner = push_owner(&map, push_slot(&id.user));
+    let (_, owner) = owner.ok_or_else(|| Error::unavailable("no sync node is up"))?;
+    let call = cluster.network().call(&owner.address, PusherChanged(id));
+    let reply = tokio::time::timeout(std::time::Duration::from_secs(5), call).await;
+    reply.map_err(Error::unavailable)?.map_err(Error::unavailable)?
+}

@@ -1,0 +1,39 @@
+# Push, off the path of a message
+
+**Problem.** Phones need a push for each event that their user's rules pick. A plain message writes no row for each
+member, and that had to stay so. A server with no pushers was to do no work for an event.
+
+The options were weighed on paper. Only the chosen one was built.
+
+| Option | Verdict |
+|---|---|
+| The room's commit queues a row for each member with a pusher | A message would cost by the size of its room, and the room's partition does not have the rules |
+| Each pusher runs `/sync` inside the worker, and its token is the cursor | The least code. But a sync acknowledges to-device messages, which the real device would then never get |
+| One task for each room, which judges all its members | Shares the reads in a large room. It needs a cursor for each room and pusher, or one dead gateway holds up a room |
+| **One task for each pusher, woken by thin records, with one stored position** | Chosen. A gateway delays only itself. It costs reads for each pusher and event: two to five |
+
+The third is the next step if large rooms with many phones load the stores. Its cost under load has not been measured.
+
+## How a node hears of a new pusher
+
+The first idea was a special hint in the commit's thin record. Every node would then read every record for push, with or
+without pushers. Instead the commit leaves a job, which calls the slot's owner until it succeeds. The owner passes the fence
+before it checks that the slot is its own, so a later owner's list has the pusher. A node lists its slots' pushers when the slots
+change, or when it has skipped a version of the map. It follows the records only while it has a pusher.
+
+## The cursor
+
+It is stored within 2 s of a push. If events were judged and none was pushed, it is stored within a minute: otherwise a
+failover would judge old events by newer rules, and unmuting a room would push its past.
+
+## Private gateways
+
+No new setting. A peer listed by the operator is already the one exception to the rule on private addresses, so a gateway
+is listed the same way.
+
+## Threads
+
+A reply writes one more row, under its place in the room. `/threads` walks those backwards and keeps each that is its
+root's newest as of the reader's position. One row for each thread would make the walk shorter, but could not answer for
+a reader who has left. The first version looked at each root only once, and lost a thread whose last reply was redacted.
+Counts are not stored, because they differ by whom the reader ignores.
