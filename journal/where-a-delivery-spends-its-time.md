@@ -144,3 +144,52 @@ machine), all 942 devices that had to reconnect were answered again within 130 m
 initial sync takes about 1.2 s, a hundred times as long. But that ran without giving way. On one core (one run each),
 messages then had a p99 of 3,031 ms. Now it yields between rooms and renders off the async thread: 326 ms, while the
 initial sync's median went from 1.1 s to 2.5. [Cold loads](cold-loads.md) have a page of their own.
+
+## Against a bare long poll
+
+The goal was 60% of the rate of a long poll that parses and stores nothing. **On loopback it is missed.** Each ran pinned to
+one core with 7,500 polls parked, on a machine with a load of 50 to 100. The worker had rooms of 15, lazy members and gzip,
+and also took the 280 writes a second.
+
+| CPU for each response, µs | At 4,300 to 4,700 a second | Under all that we could offer |
+|---|---|---|
+| The bare poll (one run) | 29 | 10.5 |
+| Before | 90, 94, 93 | about 45 (one run) |
+| After | 81, 79, 79 | about 50 (one run) |
+
+That is 36% at a steady rate, and about a fifth in bursts. The last column does not compare the builds: the worker was never
+full, and the second also refused 9,000 writes. "After" includes the change by which writes ask no store, too, so the gain is
+not all from what follows, and we did not time these apart:
+
+- A room finds a follower by a number, where it hashed the user's id.
+- A user's rooms are searched by hints that lie side by side, where each step read and hashed a room's id.
+- An account holds its first device in place, and accounts share the default settings.
+
+Half of what remains is the kernel. Tokio is 9%, the worker 7%, the allocator 5%, links to other nodes 5%, the answer 4%,
+parsing 3% and tokens 2%. Unread counts and memory budgets have no function above 0.4%.
+
+| Not built | Why |
+|---|---|
+| A runtime without a pool, on one core | The pool's scheduler is about 1%, and a heavy answer could no longer move the other tasks to another thread |
+| Dropping the typing of rooms that nobody here follows | A device that moves here would miss notices. We estimate it at under 1% of a core at Tern's peak |
+| Fewer allocations for a request | We estimate 3% |
+| One loop that reads, answers and writes every socket, with no task for each | It is what is left to try, and would take the 12% of Tokio and nested futures at most |
+
+### Pauses and timers
+
+A sweep cloned a list of all rooms and locked each, every 2 s. A room now lists itself when it takes a commit or loses a
+follower, and is visited once, 30 s later. The table of open files is grown before any thread starts. The checks for a stalled
+log and for overdue typing wait for their cause. An idle worker woke 81 times a second before, and 55 after.
+
+### The hold, by itself
+
+The hold begins at 4,096 users, so a room of 4,095 shows the same wake-up without it. Runs alternated, with 15 wake-ups each.
+
+| ms | Without | With |
+|---|---|---|
+| Eight cores, median | 66, 54, 38 | 65, 49, 37 |
+| Eight cores, p99 | 134, 128, 93 | 120, 82, 77 |
+| One core, median | 91, 83, 128 | 65, 73, 66 |
+| One core, p99 | 193, 205, 281 | 187, 324, 169 |
+
+It won eleven of the twelve pairs, on a noisy machine, so it stays.
