@@ -23,6 +23,8 @@ pub struct Add {
     /// Rows to write besides.
     pub ballast: u64,
     pub gated: bool,
+    /// Who pays for its time.
+    pub payer: Option<OwnedUserId>,
     pub refused: bool,
     /// Finds nothing to change.
     pub idle: bool,
@@ -44,6 +46,7 @@ pub fn add(name: &str) -> Add {
         counter,
         ballast: 0,
         gated: false,
+        payer: None,
         refused: false,
         idle: false,
         then: None,
@@ -92,6 +95,9 @@ fn count_of(rows: &Rows, counter: &UserId) -> u64 {
 }
 
 fn decide(txn: &mut Txn, add: Add) -> Result<u64> {
+    if let Some(payer) = &add.payer {
+        txn.need_time_for(payer)?;
+    }
     if add.gated || add.ballast > 0 {
         txn.need_time()?;
     }

@@ -195,3 +195,20 @@ async fn a_stuck_job_that_runs_apart_holds_up_no_other() {
     assert_eq!(rig.insist(3, add("bob")).await.1, 2);
     assert!(counters::STUCK.load(std::sync::atomic::Ordering::SeqCst) > 0);
 }
+
+#[tokio::test]
+#[expect(clippy::await_holding_lock, reason = "the gate is meant to block other threads")]
+async fn one_payers_slow_commands_for_many_owners_delay_nobody_else() {
+    let (_alone, rig) = (PROCESS.write().await, Rig::start().await);
+    rig.insist(1, add("first")).await;
+    let closed = GATE.write();
+    let mut writes = tokio::task::JoinSet::new();
+    for room in 0..300 {
+        let (client, payer) = (rig.client.clone(), Some(counter("ann")));
+        let command = Add { gated: true, payer, ..add(&format!("room{room}")) };
+        writes.spawn(async move { client.write(command).await });
+    }
+    assert!(soon(writes.join_next()).await.unwrap().unwrap().is_err());
+    assert_eq!(soon(rig.insist(2, Add { ballast: 1, ..add("forked") })).await.1, 1);
+    drop(closed);
+}
