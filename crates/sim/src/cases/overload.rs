@@ -20,6 +20,8 @@ use crate::{Device, Dialect, Method, Topology, text};
 
 const ROOMS: usize = 400;
 const SECONDS: usize = 60;
+/// Enough that batches are full while the capacity is measured.
+const AT_ONCE_EACH: usize = 3;
 const PATIENCE: Duration = Duration::from_secs(10);
 
 struct Pair {
@@ -130,7 +132,7 @@ async fn follow(reader: Device, pair: Arc<Pair>) -> Result<()> {
     }
 }
 
-/// Each sender sends its next message when the last has been answered.
+/// Each sender sends another message whenever one has been answered.
 async fn without_pause(pairs: &[Arc<Pair>], time: Duration) -> Vec<Sent> {
     let end = Instant::now() + time;
     let keep_sending = |pair: Arc<Pair>| async move {
@@ -140,7 +142,8 @@ async fn without_pause(pairs: &[Arc<Pair>], time: Duration) -> Vec<Sent> {
         }
         sent
     };
-    let senders: JoinSet<_> = pairs.iter().cloned().map(keep_sending).collect();
+    let senders = pairs.iter().cycle().take(AT_ONCE_EACH * pairs.len());
+    let senders: JoinSet<_> = senders.cloned().map(keep_sending).collect();
     senders.join_all().await.into_iter().flatten().collect()
 }
 
