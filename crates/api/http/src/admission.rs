@@ -1,13 +1,12 @@
-//! What a request claims of the node, once its sender is known.
+//! What a request claims of the node.
 
 use std::any::TypeId;
 
 use halyard_budget::{Access, Claim, Party, overloaded, work_of};
 use halyard_model::Result;
 use http::Method;
-use ruma::api::{
-    IncomingRequest,
-    client::{read_marker::set_read_marker, receipt::create_receipt, typing::create_typing_event},
+use ruma::api::client::{
+    read_marker::set_read_marker, receipt::create_receipt, typing::create_typing_event,
 };
 
 use crate::{Connection, Incoming, Limiter};
@@ -26,26 +25,33 @@ pub(crate) fn is_signal<R: 'static>() -> bool {
 }
 
 impl Incoming {
-    /// Waits for the request's turn. A write also counts against `rate`, by its size.
-    pub(crate) async fn admit<R: IncomingRequest + 'static>(
-        &self,
-        sender: &str,
-        rate: Option<&Limiter>,
-    ) -> Result<()> {
+    /// Waits for the request's turn at the node's gate.
+    pub(crate) async fn admit<R: 'static>(&self, party: Party) -> Result<()> {
         if self.is_repeat {
             return Ok(());
         }
-        let work = work_of(self.parsed_bytes);
-        let access = if R::METHOD == Method::GET { Access::Read } else { Access::Write };
-        if let (Access::Write, Some(rate)) = (access, rate) {
-            rate.check_many(sender, work / WORK_PER_REQUEST)?;
+        let claim = Claim { party, work: work_of(self.parsed_bytes), gives_way: is_signal::<R>() };
+        self.unless_abandoned(halyard_budget::admit(claim).await?)
+    }
+
+    /// Waits for its turn among its sender's. A write also counts against `rate`, by its size.
+    pub(crate) async fn take_share(&self, sender: &str, rate: Option<&Limiter>) -> Result<()> {
+        if self.is_repeat {
+            return Ok(());
         }
-        let claim = Claim { party: Party::named(sender), work, gives_way: is_signal::<R>() };
-        let has_waited = halyard_budget::admit(claim, access).await?;
+        let is_read = matches!(*self.request.method(), Method::GET | Method::HEAD);
+        if let Some(rate) = rate.filter(|_| !is_read) {
+            rate.check_many(sender, work_of(self.parsed_bytes) / WORK_PER_REQUEST)?;
+        }
+        let access = if is_read { Access::Read } else { Access::Write };
+        self.unless_abandoned(halyard_budget::take_share(Party::named(sender), access).await?)
+    }
+
+    fn unless_abandoned(&self, has_waited: bool) -> Result<()> {
         let connection = self.request.extensions().get::<Connection>();
-        if has_waited && connection.is_some_and(|connection| connection.has_ended()) {
-            return Err(overloaded());
+        match has_waited && connection.is_some_and(|connection| connection.has_ended()) {
+            true => Err(overloaded()),
+            false => Ok(()),
         }
-        Ok(())
     }
 }

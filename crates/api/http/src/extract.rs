@@ -6,6 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use halyard_budget::Party;
 use halyard_identity::{MAX_NESTING, RESERVED_KEY, holds_reserved_key, nests_too_deeply};
 use halyard_model::{AccessToken, Error, Result};
 use halyard_worker::{Device, IfLocked};
@@ -151,12 +152,13 @@ impl<R: IncomingRequest + Send + 'static> Extract for Client<R> {
 
     async fn extract(services: &Services, incoming: Incoming) -> ApiResult<Self> {
         let token = incoming.access_token()?;
+        incoming.admit::<R>(Party::named(token.hash)).await?;
         let logouts =
             [TypeId::of::<logout::v3::Request>(), TypeId::of::<logout_all::v3::Request>()];
         let if_locked =
             if logouts.contains(&TypeId::of::<R>()) { IfLocked::Admit } else { IfLocked::Refuse };
         let Device { user, device } = services.worker.authenticate_with(token, if_locked).await?;
-        incoming.admit::<R>(user.as_str(), Some(&services.write_limiter)).await?;
+        incoming.take_share(user.as_str(), Some(&services.write_limiter)).await?;
         Ok(Self { user, device, body: incoming.decode_from_client()? })
     }
 }

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use halyard_budget::Party;
 use halyard_identity::without_reserved_keys;
 use ruma::{OwnedServerName, api::IncomingRequest};
 
@@ -21,7 +22,8 @@ impl<R: IncomingRequest + Send + 'static> Extract for Signed<R> {
         let origin = services.peers.verify_request(&incoming.request).await?;
         // Only now, or anyone could spend another server's allowance.
         services.server_limiter.check(origin.as_str())?;
-        incoming.admit::<R>(origin.as_str(), None).await?;
+        incoming.admit::<R>(Party::named(&origin)).await?;
+        incoming.take_share(origin.as_str(), None).await?;
         if let Cow::Owned(renamed) = without_reserved_keys(incoming.request.body()) {
             *incoming.request.body_mut() = renamed.into();
         }

@@ -1,11 +1,13 @@
-//! A request's way into this node: its party's window, and then the node's gate.
+//! A request's way into this node: the node's gate, and then its sender's window.
+//!
+//! The gate comes before the fence and the check of the token, so that a refusal costs little.
 
 use std::sync::LazyLock;
 
 use halyard_model::Result;
 use tokio::sync::OwnedSemaphorePermit;
 
-use crate::{Claim, Gate, Pass, party::Present, tab};
+use crate::{Claim, Gate, Party, Pass, party::Present, tab};
 
 /// An ordinary message, as [parsed](crate::parsed_size).
 const BYTES_PER_WORK: usize = 4 << 10;
@@ -14,8 +16,7 @@ static REQUESTS: LazyLock<Gate> = LazyLock::new(Gate::default);
 
 pub(crate) struct Admitted {
     pass: Pass<'static>,
-    _room: Option<OwnedSemaphorePermit>,
-    _party: Present,
+    _window: Option<(Option<OwnedSemaphorePermit>, Present)>,
 }
 
 impl Admitted {
@@ -38,17 +39,32 @@ pub enum Access {
 }
 
 /// Lets the request go on until [`end_turn`](crate::end_turn), and returns whether it had to wait.
-/// Its party must be authenticated, or anyone could spend another's share.
-pub async fn admit(claim: Claim, access: Access) -> Result<bool> {
-    tab::answer_for(claim.party);
-    let party = Present::new(claim.party);
+/// The claim's party must be one that nobody else can name, or they could spend its share.
+pub async fn admit(claim: Claim) -> Result<bool> {
+    let pass = REQUESTS.enter(claim).await?;
+    let has_waited = pass.has_waited;
+    tab::hold(Box::new(Admitted { pass, _window: None }));
+    Ok(has_waited)
+}
+
+/// Counts an admitted request against its authenticated sender, and returns whether it had to wait.
+pub async fn take_share(sender: Party, access: Access) -> Result<bool> {
+    tab::answer_for(sender);
+    let Some(mut admitted) = tab::take_admitted() else { return Ok(false) };
+    let (claim, party) = (admitted.pass.claim, Present::new(sender));
     let window = match access {
         Access::Read => &party.allotment().reads,
         Access::Write => &party.allotment().writes,
     };
-    let (room, has_waited) = window.enter(claim.work).await?;
-    let pass = REQUESTS.enter(claim).await?;
-    let has_waited = has_waited || pass.has_waited;
-    tab::hold(Admitted { pass, _room: room, _party: party });
-    Ok(has_waited)
+    let mut room = window.try_enter(claim.work);
+    let must_wait = room.is_none();
+    if must_wait {
+        // Waiting for one's own requests keeps nobody else out.
+        drop(admitted);
+        room = Box::pin(window.enter(claim.work)).await?;
+        admitted = Box::new(Admitted { pass: REQUESTS.enter(claim).await?, _window: None });
+    }
+    admitted._window = Some((room, party));
+    tab::hold(admitted);
+    Ok(must_wait)
 }

@@ -37,7 +37,7 @@ impl Default for Gate {
 /// The work is under way until this is dropped.
 pub struct Pass<'a> {
     gate: &'a Gate,
-    claim: Claim,
+    pub(crate) claim: Claim,
     started: Started,
     pub has_waited: bool,
 }

@@ -14,7 +14,7 @@ mod party;
 mod queue;
 mod tab;
 
-pub use admission::{Access, admit, work_of};
+pub use admission::{Access, admit, take_share, work_of};
 pub use budget::{Budget, Share};
 pub use gate::{Claim, Gate, Pass, overloaded};
 pub use json::parsed_size;

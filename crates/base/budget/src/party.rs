@@ -2,7 +2,7 @@
 
 use std::{
     collections::HashMap,
-    hash::{BuildHasher, RandomState},
+    hash::{BuildHasher, Hash, RandomState},
     sync::{Arc, LazyLock},
     time::Duration,
 };
@@ -24,12 +24,12 @@ const READ_WORK: u32 = WINDOW / 16;
 const LONGEST_AT_HEAD: Duration = Duration::from_millis(500);
 const LARGE_ANSWERS: usize = 4;
 
-/// An account, a room or another server. Nobody can choose a name that collides with another's.
+/// A device, an account, a room or another server. Nobody can choose a name that collides with another's.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Party(pub(crate) u64);
 
 impl Party {
-    pub fn named(name: &str) -> Self {
+    pub fn named(name: impl Hash) -> Self {
         static KEY: LazyLock<RandomState> = LazyLock::new(RandomState::new);
         Self(KEY.hash_one(name))
     }
@@ -88,19 +88,19 @@ impl Window {
         Self { room, least_work, head: Default::default() }
     }
 
-    /// The room to hold while the work is done, and whether that had to be waited for.
-    pub async fn enter(&self, work: u32) -> Result<(Option<OwnedSemaphorePermit>, bool)> {
-        let work = work.clamp(self.least_work, WINDOW);
-        if let Ok(_head) = self.head.try_lock()
-            && let Ok(room) = self.room.clone().try_acquire_many_owned(work)
-        {
-            return Ok((Some(room), false));
-        }
+    /// The room to hold while the work is done, unless that must be waited for.
+    pub fn try_enter(&self, work: u32) -> Option<OwnedSemaphorePermit> {
+        let _head = self.head.try_lock().ok()?;
+        self.room.clone().try_acquire_many_owned(work.clamp(self.least_work, WINDOW)).ok()
+    }
+
+    /// `None` if the work is to go ahead without room.
+    pub async fn enter(&self, work: u32) -> Result<Option<OwnedSemaphorePermit>> {
+        let room = self.room.clone().acquire_many_owned(work.clamp(self.least_work, WINDOW));
         let waiting = async {
             let _head = self.head.lock().await;
-            let room = timeout(LONGEST_AT_HEAD, self.room.clone().acquire_many_owned(work)).await;
-            (room.ok().and_then(|room| room.ok()), true)
+            timeout(LONGEST_AT_HEAD, room).await.ok()?.ok()
         };
-        Box::pin(timeout(PATIENCE, waiting)).await.map_err(|_| overloaded())
+        timeout(PATIENCE, waiting).await.map_err(|_| overloaded())
     }
 }

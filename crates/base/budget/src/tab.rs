@@ -131,13 +131,17 @@ pub fn answer_for(party: Party) {
     _ = TAB.try_with(|tab| tab.party.set(Some(party)));
 }
 
-pub(crate) fn hold(admitted: Admitted) {
-    _ = TAB.try_with(|tab| tab.admitted.set(Some(Box::new(admitted))));
+pub(crate) fn hold(admitted: Box<Admitted>) {
+    _ = TAB.try_with(|tab| tab.admitted.set(Some(admitted)));
+}
+
+pub(crate) fn take_admitted() -> Option<Box<Admitted>> {
+    TAB.try_with(|tab| tab.admitted.take()).ok()?
 }
 
 /// The work that was [admitted](crate::admit) is done, though its answer may be unsent.
 pub fn end_turn() {
-    if let Ok(Some(admitted)) = TAB.try_with(|tab| tab.admitted.take()) {
+    if let Some(admitted) = take_admitted() {
         admitted.end(charged());
     }
 }

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use tokio::time::{sleep, sleep_until};
 
 use super::*;
-use crate::{Access, admit, charge, on_a_tab};
+use crate::{Access, admit, charge, on_a_tab, take_share};
 
 const CAPACITY: u32 = 1000;
 const MS: Duration = Duration::from_millis(1);
@@ -26,7 +26,7 @@ struct Outcome {
 }
 
 fn user(nth: u32) -> Claim {
-    Claim { party: Party::named(&nth.to_string()), work: 1, gives_way: false }
+    Claim { party: Party::named(nth), work: 1, gives_way: false }
 }
 
 impl Node {
@@ -151,7 +151,8 @@ async fn one_partys_heavy_requests_go_one_at_a_time_and_others_pass_them() {
         let (claim, began) =
             (Claim { party: Party::named(name), work, gives_way: false }, Instant::now());
         let request = async {
-            admit(claim, Access::Write).await.unwrap();
+            admit(claim).await.unwrap();
+            take_share(claim.party, Access::Write).await.unwrap();
             charge(bytes).await.unwrap();
             sleep(100 * MS).await;
         };
