@@ -65,10 +65,10 @@ impl Stage {
         self.sync(&format!("since={}&timeout={timeout_ms}", self.since), "1.1", "")
     }
 
-    /// Makes a timeline of 12 MB, which is more than sockets hold, and gives the query for it.
+    /// Makes a timeline of 4 MB, which one answer holds and sockets do not, and gives the query for it.
     async fn fill_room(&self) -> Result<&'static str> {
         for _ in 0..200 {
-            self.ann.say(&self.room, &"x".repeat(60_000)).await?;
+            self.ann.say(&self.room, &"x".repeat(20_000)).await?;
         }
         Ok("filter=%7B%22room%22:%7B%22timeline%22:%7B%22limit%22:200%7D%7D%7D")
     }
