@@ -134,7 +134,9 @@ async fn announce_likeness(finder: Whereabouts, user: OwnedUserId) -> Result<()>
         return Ok(());
     };
     let rooms = finder.rooms_of(&frontier, &user, likeness::replaces(&likeness)).await?;
-    let shows = rooms.into_iter().map(|room| likeness::show(cluster, room.room, &user, &likeness));
+    let shows = rooms
+        .into_iter()
+        .map(|room| likeness::show(cluster, &frontier, room.room, &user, &likeness));
     write_each(shows.collect()).await
 }
 

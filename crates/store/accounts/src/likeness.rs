@@ -65,7 +65,9 @@ async fn check_newcomers(cluster: Cluster, job: CheckNewcomers) -> Result<()> {
     due.retain(
         |(user, now)| !matches!(now, Likeness::Profile(now) if now.value == job.shown[user]),
     );
-    let shows = due.iter().map(|(user, likeness)| show(&cluster, job.room.clone(), user, likeness));
+    let shows = due
+        .iter()
+        .map(|(user, likeness)| show(&cluster, &frontier, job.room.clone(), user, likeness));
     write_each(shows.collect()).await
 }
 
@@ -98,6 +100,7 @@ pub fn replaces(likeness: &Likeness) -> &'static [Membership] {
 /// replaces neither a newer profile nor a name that the user has since set for this room.
 pub async fn show(
     cluster: &Cluster,
+    read_at: &Frontier,
     room: OwnedRoomId,
     user: &UserId,
     likeness: &Likeness,
@@ -108,7 +111,7 @@ pub async fn show(
             let mut content = json!(profile.value);
             content.as_object_mut().expect("it is a struct").retain(|_, value| !value.is_null());
             content["membership"] = "join".into();
-            (content, Some(Stamp::of_job(profile.position)))
+            (content, Some(Stamp::of_job(profile.position, read_at)))
         }
     };
     let draft = Draft {

@@ -120,7 +120,10 @@ pub fn save_progress(txn: &mut Txn, save: SaveProgress) -> Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use halyard_partition::testing::MemoryPartition;
+    use std::sync::Arc;
+
+    use halyard_model::Frontier;
+    use halyard_partition::{Stamping, testing::MemoryPartition};
     use halyard_protocol::Stamp;
 
     use super::*;
@@ -131,9 +134,11 @@ mod tests {
         let (owner, destinations) = ("@ann:hs.test", vec![ruma::owned_server_name!("far.test")]);
         let queue = QueueEdu { owner: owner.into(), destinations, edu: Json::empty_object() };
         let is_queued = |job: Option<u64>| {
-            let stamp = job.map(|commit| Stamp::of_commit(CommitNo(commit)));
+            let log = Arc::new(Frontier::new(Default::default(), Arc::default()));
+            let stamp = job.map(|commit| Stamp::of_commit(CommitNo(commit), &log));
+            let stamping = || stamp.map(|stamp| Stamping::new(stamp, log.clone(), Arc::default()));
             store
-                .transact(owner, |txn| txn.stamped(stamp, |txn| queue_edu(txn, queue.clone())))
+                .transact(owner, |txn| txn.stamped(stamping(), |txn| queue_edu(txn, queue.clone())))
                 .is_ok()
         };
         let jobs = [Some(1), Some(2), Some(2), Some(1), None];

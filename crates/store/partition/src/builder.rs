@@ -29,7 +29,7 @@ pub trait Job: Portable {
 
 pub(crate) type Decide<C> = Arc<dyn Fn(&mut Txn, C) -> Result<<C as Command>::Reply> + Send + Sync>;
 pub(crate) type Answer<Q> = Arc<dyn Fn(&View, Q) -> Result<<Q as Query>::Reply> + Send + Sync>;
-type RunJob = Box<dyn Fn(Cluster, CommitNo, &[u8]) -> BoxFuture<'static, Result<()>> + Send + Sync>;
+type RunJob = Box<dyn Fn(Cluster, Stamp, &[u8]) -> BoxFuture<'static, Result<()>> + Send + Sync>;
 type FillRoom = fn(&Rows, CommitNo, &mut RoomCommit);
 
 #[derive(Default)]
@@ -103,9 +103,8 @@ impl Builder {
         &mut self,
         run: impl Fn(Cluster, J) -> F + Send + Sync + 'static,
     ) -> &mut Self {
-        let run = move |cluster, commit, job: &[u8]| {
-            let stamp = J::IS_STAMPED.then(|| Stamp::of_commit(commit));
-            stamped(stamp, run(cluster, decode(job))).boxed()
+        let run = move |cluster, stamp, job: &[u8]| {
+            stamped(J::IS_STAMPED.then_some(stamp), run(cluster, decode(job))).boxed()
         };
         self.jobs.insert(J::NAME, Box::new(run));
         self

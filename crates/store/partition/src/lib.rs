@@ -23,6 +23,7 @@ mod view;
 
 pub use builder::{Builder, Job};
 pub use engine::{Store, progress};
+pub use order::Stamping;
 pub use rows::{AsKey, Key, Recent, Row, Rows, StartsWith, THIS_COMMIT, Table, Versioned};
 pub use txn::Txn;
 pub use view::View;

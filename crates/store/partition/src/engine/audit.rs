@@ -18,8 +18,8 @@ use halyard_cluster::{
     Cluster,
     admin::{Audit, Loss},
 };
-use halyard_model::{CommitNo, Error, Frontier, Horizon, Result};
-use halyard_protocol::Declined;
+use halyard_model::{CommitNo, Era, Error, Frontier, Horizon, Ordered, Position, Result};
+use halyard_protocol::{Declined, Stamp};
 use parking_lot::RwLock;
 use tokio::{
     sync::mpsc,
@@ -27,7 +27,7 @@ use tokio::{
 };
 
 use super::{Store, hosting::Hosted, turns::Task};
-use crate::{THIS_COMMIT, ledger::HEAD, positions};
+use crate::{Stamping, THIS_COMMIT, ledger::HEAD, positions};
 
 /// For a reader or an operator, who can then ask another node.
 const LOG_WAIT: Duration = Duration::from_secs(2);
@@ -39,12 +39,21 @@ const PAUSE_AFTER_LOSS: Duration = Duration::from_millis(500);
 pub(super) struct Findings {
     /// The newest commit that this node, when it led, was told has a position.
     ordered: AtomicU64,
+    /// The log's last answer to this node, when it led.
+    told: RwLock<Arc<Ordered>>,
     latest: RwLock<Option<Result<Arc<Frontier>, Loss>>>,
 }
 
 impl Findings {
-    pub fn note_ordered(&self, commit: CommitNo) {
-        self.ordered.fetch_max(commit.0, Relaxed);
+    pub fn note_ordered(&self, ordered: &Arc<Ordered>) {
+        self.ordered.fetch_max(ordered.commit.0, Relaxed);
+        *self.told.write() = ordered.clone();
+    }
+
+    /// The log at the last audit, unless that found a loss.
+    pub fn log(&self) -> Result<Arc<Frontier>> {
+        let log = self.latest.read().clone().and_then(Result::ok);
+        log.ok_or_else(|| Error::unavailable("the partition does not agree with the log"))
     }
 }
 
@@ -95,9 +104,27 @@ impl Hosted {
 
     /// Waits until this replica can answer as of `horizon`.
     pub async fn reach_horizon(&self, store: &Store, horizon: &Horizon) -> Result<(), Declined> {
+        self.audit_if_unknown(store, horizon.era, horizon.position).await?;
+        self.reach(horizon.ordered.commit).await
+    }
+
+    /// Call when the command's turn has come, since a later one may have shown a newer era.
+    pub fn stamping(&self, stamp: Stamp) -> Result<Stamping> {
+        let log = self.findings.log()?;
+        let (audited, told) = (log.horizon(self.id).ordered, self.findings.told.read().clone());
+        Ok(Stamping::new(stamp, log, if told.commit > audited.commit { told } else { audited }))
+    }
+
+    /// Afterwards an era that the findings do not admit is lost, and not merely new.
+    pub async fn audit_if_unknown(
+        &self,
+        store: &Store,
+        era: Era,
+        position: Position,
+    ) -> Result<(), Declined> {
         let is_audited = matches!(
             &*self.findings.latest.read(),
-            Some(Ok(frontier)) if frontier.admits(horizon.era, horizon.position)
+            Some(Ok(frontier)) if frontier.admits(era, position)
         );
         if !is_audited {
             self.reach(CommitNo(0)).await?;
@@ -107,7 +134,7 @@ impl Hosted {
                 Ok(Err(_)) | Err(_) => return Err(self.elsewhere()),
             }
         }
-        self.reach(horizon.ordered.commit).await
+        Ok(())
     }
 
     /// Returns once a new leader may decide. While it knows that it may not, it refuses `tasks`.

@@ -10,7 +10,8 @@ use std::{
 };
 
 use bytes::Bytes;
-use halyard_model::CommitNo;
+use halyard_model::{CommitNo, Frontier, Result};
+use halyard_protocol::Stamp;
 use tokio::task::JoinSet;
 
 use super::{Store, turns::Caller};
@@ -54,7 +55,14 @@ impl Jobs {
     }
 
     /// Starts `owner`'s jobs, as far as the commit `ordered`.
-    pub fn start(&mut self, store: &Store, owner: Arc<str>, rows: &Rows, ordered: CommitNo) {
+    pub fn start(
+        &mut self,
+        store: &Store,
+        owner: Arc<str>,
+        rows: &Rows,
+        ordered: CommitNo,
+        log: Result<Arc<Frontier>>,
+    ) {
         let queued = JOBS.range(rows, (&*owner, CommitNo(0))..=(&*owner, ordered));
         let jobs: Vec<_> = queued.take(JOBS_PER_RUN).collect();
         let mut held = self.held.remove(&owner).unwrap_or_default();
@@ -65,7 +73,7 @@ impl Jobs {
         if !jobs.is_empty() {
             self.held.insert(owner.clone(), held);
             let store = store.clone();
-            self.running.spawn(async move { (owner, run(&store, jobs).await) });
+            self.running.spawn(async move { (owner, run(&store, jobs, log).await) });
         }
     }
 
@@ -77,10 +85,18 @@ impl Jobs {
     }
 }
 
-async fn run(store: &Store, jobs: Vec<Row<(String, CommitNo, u32), QueuedJob>>) -> Vec<Change> {
+async fn run(
+    store: &Store,
+    jobs: Vec<Row<(String, CommitNo, u32), QueuedJob>>,
+    log: Result<Arc<Frontier>>,
+) -> Vec<Change> {
     let mut deletions = Vec::new();
     for Row { key, value: QueuedJob { name, job }, .. } in jobs {
-        match store.0.builder.jobs[name.as_str()](store.0.cluster.clone(), key.1, &job).await {
+        let attempt = async {
+            let stamp = Stamp::of_commit(key.1, &*log.clone()?);
+            store.0.builder.jobs[name.as_str()](store.0.cluster.clone(), stamp, &job).await
+        };
+        match attempt.await {
             Ok(()) => {}
             Err(error) if error.is_refusal() => tracing::warn!(name, %error, "a job was refused"),
             Err(error) => {

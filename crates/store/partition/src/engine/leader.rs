@@ -147,7 +147,7 @@ impl<'a> Leader<'a> {
             }
             Some(ordered) = self.outbox.advance() => {
                 let ordered = ordered.or(Err("the log has lost commits"))?;
-                self.hosted.findings.note_ordered(ordered.commit);
+                self.hosted.findings.note_ordered(&ordered);
                 self.pipeline.record(&ordered.unrecorded);
             }
             Some(decided) = self.deciding_slowly.next() => self.conclude(decided),
@@ -170,7 +170,8 @@ impl<'a> Leader<'a> {
     fn work(&mut self) {
         if let Some(owner) = self.jobs.take_due() {
             let rows = self.rows(&owner);
-            self.jobs.start(self.store, owner, &rows, self.outbox.ordered);
+            let log = self.hosted.findings.log();
+            self.jobs.start(self.store, owner, &rows, self.outbox.ordered, log);
         }
         let Some(task) = self.turns.begin() else { return };
         if self.store.0.host.disk().is_full() {

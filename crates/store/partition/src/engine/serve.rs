@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use halyard_budget::{Budget, Claim, Party, Share};
 use halyard_model::Error;
-use halyard_protocol::{Allowance, Command, Declined, Measured, Query, Read, Write};
+use halyard_protocol::{Allowance, Command, Declined, Measured, Query, Read, Stamp, Write};
 use serde::Serialize;
 use tokio::sync::oneshot;
 
@@ -32,12 +32,14 @@ pub(crate) fn serve_command<C: Command>(store: &Store) {
     let (serving, decide) = (store.clone(), store.0.builder.handler::<Decide<C>>(C::NAME));
     let took = metrics::histogram!("halyard_partition_command_seconds", "command" => C::NAME);
     store.0.cluster.network().on(move |write: Write<C>| {
-        let (hosted, decide, took) =
-            (serving.hosted(write.partition), decide.clone(), took.clone());
+        let (store, decide, took) = (serving.clone(), decide.clone(), took.clone());
         async move {
-            let (hosted, started) = (hosted?, Instant::now());
+            let (hosted, started) = (store.hosted(write.partition)?, Instant::now());
             if hosted.inbox.read().is_none() {
                 return Err(hosted.elsewhere());
+            }
+            if let Some((era, position)) = write.stamp.and_then(Stamp::seen) {
+                hosted.audit_if_unknown(&store, era, position).await?;
             }
             let party = Party::named(write.command.owner());
             let pass = hosted.gate.enter(Claim { party, work: 1, gives_way: C::GIVES_WAY }).await;
@@ -46,13 +48,17 @@ pub(crate) fn serve_command<C: Command>(store: &Store) {
                 hosted.unanswered.try_acquire().map_err(|_| Declined::Failed(overloaded()))?;
             let Write { request, settles, stamp, command, .. } = write;
             let (caller, reply) = oneshot::channel();
+            let stamp = stamp.map(|stamp| (stamp, hosted.clone()));
             let task = Task {
                 owner: command.owner().into(),
                 request,
                 tells_repeats: command.tells_repeats(),
                 settles,
                 decide: Box::new(move |txn| {
-                    txn.stamped(stamp, |txn| Ok(encode(&decide(txn, command.clone())?)))
+                    let stamping = stamp.as_ref().map(|(stamp, hosted)| hosted.stamping(*stamp));
+                    txn.stamped(stamping.transpose()?, |txn| {
+                        Ok(encode(&decide(txn, command.clone())?))
+                    })
                 }),
                 caller,
             };

@@ -2,6 +2,7 @@
 
 mod counters;
 mod rig;
+mod stamps;
 
 use std::time::{Duration, Instant};
 

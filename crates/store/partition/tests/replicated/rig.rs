@@ -1,6 +1,6 @@
 //! One log node and three replicas of one partition, each with a runtime of its own to drop.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 
 use halyard_cluster::{Cluster, Seeds};
 use halyard_log::Bootstrap;
@@ -53,6 +53,14 @@ impl Rig {
 
     pub fn restart(&mut self, name: &str) {
         self.running.insert(name.to_owned(), launch(&self.bootstrap, &self.dir, name));
+    }
+
+    pub fn data_of(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    pub fn address_of(&self, name: &str) -> &str {
+        &self.bootstrap.nodes[name].address
     }
 
     /// Puts a node in the leader's place that keeps the writes it gets and leaves them in doubt.
@@ -160,6 +168,7 @@ fn launch(bootstrap: &Bootstrap, dir: &TempDir, name: &str) -> (Runtime, Network
             let seeds = Seeds { log, ..Seeds::default() };
             let mut builder = Store::builder();
             counters::register(&mut builder);
+            crate::stamps::register(&mut builder);
             builder.start(&host, &Cluster::join(network, seeds, name, node).await);
         }
     });
