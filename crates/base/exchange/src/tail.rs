@@ -164,3 +164,6 @@ fn packet_of<'a>(mut kept: impl Iterator<Item = &'a Kept>) -> (Vec<Run>, usize) 
     }
     (runs, bytes)
 }
+
+#[cfg(test)]
+mod tests;
