@@ -21,6 +21,8 @@ use crate::{
 const CHECK_EVERY: Duration = Duration::from_millis(200);
 /// No ask of the node's own has this number.
 const TRIAL: u64 = 0;
+/// Nor this one, of a trial that waits for the log's disks.
+const SLOW_TRIAL: u64 = u64::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LineId(u64);
@@ -102,7 +104,7 @@ impl Hub {
 
     /// Returns the number of the [`Action::Answered`] to wait for, or `None` if too much is waiting.
     pub fn ask(&mut self, records: Vec<Record>, parcels: Vec<Parcel>, now: Instant) -> Option<u64> {
-        self.uplink.add(records, parcels, now)
+        self.uplink.add(Up { records, parcels, ..Up::default() }, now)
     }
 
     /// Each call with `true` is undone by one with `false`.
@@ -134,7 +136,7 @@ impl Hub {
 
     pub fn receive_up(&mut self, line: LineId, up: Up, now: Instant) {
         let Some(reader) = self.readers.get_mut(&line) else { return };
-        let pass_up = |up: Up| self.uplink.add(up.records, up.parcels, now);
+        let pass_up = |up| self.uplink.add(up, now);
         if (up.reads_feed && self.duty == Duty::AskOnly) || reader.receive(up, pass_up).is_none() {
             self.readers.remove(&line);
             self.actions.push(Action::Close(line));
@@ -148,7 +150,7 @@ impl Hub {
             self.search.hear_of_leader(&leader);
         }
         if self.search.line.as_ref().is_none_or(|(own, _)| *own != line) {
-            return self.end_trial(line, down.answers.iter().any(|it| it.mark.is_some()), now);
+            return self.hear_trial(line, down.answers.first(), now);
         }
         self.line.received_bytes = down.sent_bytes;
         self.parcels.keep(down.parcels);
@@ -167,18 +169,19 @@ impl Hub {
         }
     }
 
-    fn end_trial(&mut self, line: LineId, has_passed: bool, now: Instant) {
-        if !has_passed {
+    fn hear_trial(&mut self, line: LineId, answer: Option<&Answer>, now: Instant) {
+        let Some(answer) = answer.filter(|it| it.mark.is_some()) else {
             self.search.closed(line, now);
-            self.actions.push(Action::Close(line));
+            return self.actions.push(Action::Close(line));
+        };
+        if answer.number == SLOW_TRIAL {
+            // The same sync may have answered the node's own line. One more trip lets that arrive.
+            self.actions.push(Action::Up(line, self.trial(false)));
         } else if self.search.answered(line, self.need(), now) {
             self.line = LineState::default();
             let reads_feed = self.follows();
-            let again = self.uplink.send_again(now).map(|ask| {
-                let (number, records) = (ask.number, ask.records.clone());
-                Action::Up(line, Up { number, records, reads_feed, ..Up::default() })
-            });
-            self.actions.extend(again);
+            let again = self.uplink.send_again(now).map(|ask| Up { reads_feed, ..ask.packet() });
+            self.actions.extend(again.map(|up| Action::Up(line, up)));
         }
     }
 
@@ -205,10 +208,10 @@ impl Hub {
             && (!self.line.is_following
                 || self.line.received_bytes >= self.line.confirmed_bytes + WINDOW_BYTES / 4);
         if self.follows() && owes_source {
-            self.uplink.add(Vec::new(), Vec::new(), now);
+            self.uplink.add(Up::default(), now);
             self.send_ask(tail, now);
         } else if self.check_due().is_some_and(|due| due <= now) {
-            self.uplink.add(Vec::new(), Vec::new(), now);
+            self.uplink.add(Up::default(), now);
         }
         if self.ask_due().is_some_and(|due| due <= now) {
             self.send_ask(tail, now);
@@ -258,12 +261,14 @@ impl Hub {
             (reads_feed, self.line.received_bytes);
         let mut wants = self.wants.take_changes();
         wants.retain(|_| source.kind == SourceKind::Node);
-        let (number, records, received_bytes) =
-            (ask.number, ask.records.clone(), self.line.received_bytes);
-        let has_fences = ask.has_fences;
-        let up =
-            Up { number, records, has_fences, parcels, reads_feed, follow, wants, received_bytes };
+        let received_bytes = self.line.received_bytes;
+        let up = Up { parcels, reads_feed, follow, wants, received_bytes, ..ask.packet() };
         self.actions.push(Action::Up(*line, up));
+    }
+
+    fn trial(&self, needs_round: bool) -> Up {
+        let number = if needs_round { SLOW_TRIAL } else { TRIAL };
+        Up { number, needs_round, reads_feed: self.follows(), ..Up::default() }
     }
 
     fn open_trials(&mut self, now: Instant) {
@@ -271,7 +276,9 @@ impl Hub {
             && let Some(source) = self.search.poll(self.need(), line, now)
         {
             self.last_line += 1;
-            let trial = Up { number: TRIAL, reads_feed: self.follows(), ..Up::default() };
+            // Or slow disks would make every other source seem faster than the present one.
+            let needs_round = self.search.line.is_some() && self.uplink.waits_for_round();
+            let trial = self.trial(needs_round);
             self.actions.extend([Action::Open(line, source), Action::Up(line, trial)]);
         }
         self.actions.extend(self.search.dropped.drain(..).map(Action::Close));

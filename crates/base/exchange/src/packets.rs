@@ -45,6 +45,8 @@ pub struct Up {
     pub records: Vec<Record>,
     /// Some of its callers need only a mark, which the quorum may [send ahead](Down::ahead).
     pub has_fences: bool,
+    /// Some of its callers need the whole round, with the disks' syncs before it.
+    pub(crate) needs_round: bool,
     pub(crate) parcels: Vec<Parcel>,
     /// The answer is of use only from a source whose feed has reached it.
     pub(crate) reads_feed: bool,
@@ -53,6 +55,13 @@ pub struct Up {
     pub(crate) wants: Vec<(Hint, bool)>,
     /// The last [`Down::sent_bytes`] that arrived.
     pub(crate) received_bytes: usize,
+}
+
+impl Up {
+    /// Whether a mark that is sent ahead answers it.
+    pub(crate) fn is_fence(&self) -> bool {
+        self.records.is_empty() && !self.needs_round
+    }
 }
 
 /// Begins the feed on a line.

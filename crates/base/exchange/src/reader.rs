@@ -49,7 +49,7 @@ impl Reader {
             (up.number, named_in(&up.records), self.follow.is_some());
         self.asks.push_back(Passed {
             number,
-            is_fence: up.records.is_empty(),
+            is_fence: up.is_fence(),
             part_of: pass_up(up)?,
             named,
             is_following,

@@ -121,8 +121,10 @@ impl Search {
                 .max(is_late.then(|| *began + SPARES_AFTER))
                 .max(failed.get(&source.address).copied())
         };
+        // A line to the quorum has no connection to break, and a second would skip its queue.
+        let may_help = |it: &&Source| it.kind != SourceKind::Quorum || !self.is_on(it);
         let sources = self.first_choice().into_iter().chain(&self.sources).filter(is_untried);
-        sources.map(|source| (due(source), source)).min_by_key(|(due, _)| *due)
+        sources.filter(may_help).map(|source| (due(source), source)).min_by_key(|(due, _)| *due)
     }
 
     /// Returns a source to which the caller must open `line` as a trial.

@@ -12,7 +12,10 @@ use std::{
 
 use halyard_model::{Parcel, Record};
 
-use crate::{packets::bytes_of, parcels::Cargo};
+use crate::{
+    packets::{Up, bytes_of},
+    parcels::Cargo,
+};
 
 /// A busy line carries one ask in this time. A small machine pays for packets, not for their size.
 const GATHER: Duration = Duration::from_millis(4);
@@ -23,14 +26,21 @@ const HELD_BYTES: usize = 16 << 20;
 pub const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 
 pub struct Ask {
-    pub number: u64,
-    pub records: Vec<Record>,
+    number: u64,
+    records: Vec<Record>,
     /// When its first caller came.
     pub began: Instant,
-    /// One of its callers brought no records.
-    pub has_fences: bool,
+    has_fences: bool,
+    needs_round: bool,
     callers: usize,
     bytes: usize,
+}
+
+impl Ask {
+    pub fn packet(&self) -> Up {
+        let Self { number, has_fences, needs_round, .. } = *self;
+        Up { number, records: self.records.clone(), has_fences, needs_round, ..Up::default() }
+    }
 }
 
 pub struct Uplink {
@@ -57,22 +67,24 @@ impl Uplink {
         }
     }
 
-    /// Returns the number of the ask that will carry these, or `None` if too much is waiting.
-    pub fn add(&mut self, records: Vec<Record>, parcels: Vec<Parcel>, now: Instant) -> Option<u64> {
-        let bytes = bytes_of(&records);
+    /// Returns the number of the ask that `up` becomes part of, or `None` if too much is waiting.
+    pub fn add(&mut self, up: Up, now: Instant) -> Option<u64> {
+        let bytes = bytes_of(&up.records);
         if bytes > 0 && self.held_bytes > HELD_BYTES {
             return None;
         }
         let ask = self.gathering.get_or_insert_with(|| {
             self.last_number += 1;
-            let (number, records) = (self.last_number, Vec::new());
-            Ask { number, records, began: now, has_fences: false, callers: 0, bytes: 0 }
+            let (records, has_fences, needs_round, callers, bytes) = Default::default();
+            let number = self.last_number;
+            Ask { number, records, began: now, has_fences, needs_round, callers, bytes }
         });
-        ask.has_fences |= records.is_empty();
-        ask.records.extend(records);
+        ask.has_fences |= up.is_fence();
+        ask.needs_round |= !up.is_fence();
+        ask.records.extend(up.records);
         (ask.callers, ask.bytes) = (ask.callers + 1, ask.bytes + bytes);
         self.held_bytes += bytes;
-        self.cargo.extend(parcels);
+        self.cargo.extend(up.parcels);
         Some(ask.number)
     }
 
@@ -87,6 +99,11 @@ impl Uplink {
     /// When the oldest unanswered ask left.
     pub fn waiting_since(&self) -> Option<Instant> {
         self.unanswered.front().map(|(_, sent)| *sent)
+    }
+
+    /// Whether the oldest unanswered ask has to wait for the log's disks.
+    pub fn waits_for_round(&self) -> bool {
+        self.unanswered.front().is_some_and(|(ask, _)| ask.needs_round)
     }
 
     /// When the ask that is gathering should leave.

@@ -20,6 +20,8 @@ pub struct Judge {
     /// Each counts from when its node was last away, if that is later.
     pub slowest_write: Duration,
     pub slowest_delivery: Duration,
+    /// How long each took.
+    pub fences: Vec<Duration>,
     pub pushed: usize,
     pub fetched: usize,
     pub reloads: usize,
@@ -40,6 +42,7 @@ impl Judge {
             records: Vec::new(),
             slowest_write: Duration::ZERO,
             slowest_delivery: Duration::ZERO,
+            fences: Vec::new(),
             pushed: 0,
             fetched: 0,
             reloads: 0,

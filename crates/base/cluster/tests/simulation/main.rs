@@ -6,6 +6,7 @@
 mod faults;
 mod judge;
 mod network;
+mod quorum;
 mod world;
 
 use std::time::Duration;
@@ -13,10 +14,11 @@ use std::time::Duration;
 use faults::Faults;
 use world::{Shape, World};
 
-const SMALL: Shape = Shape { relays: 0, stores: 3, workers: 3, commits_per_s: 200.0 };
-const FLAT: Shape = Shape { relays: 4, stores: 6, workers: 12, commits_per_s: 200.0 };
-const TREE: Shape = Shape { relays: 20, stores: 6, workers: 30, commits_per_s: 100.0 };
-const LARGE: Shape = Shape { relays: 90, stores: 207, workers: 700, commits_per_s: 20.0 };
+const SYNC: Duration = Duration::from_millis(1);
+const SMALL: Shape = Shape { relays: 0, stores: 3, workers: 3, commits_per_s: 200.0, sync: SYNC };
+const FLAT: Shape = Shape { relays: 4, stores: 6, workers: 12, ..SMALL };
+const TREE: Shape = Shape { relays: 20, stores: 6, workers: 30, commits_per_s: 100.0, ..SMALL };
+const LARGE: Shape = Shape { relays: 90, stores: 207, workers: 700, commits_per_s: 20.0, ..SMALL };
 
 fn play(shape: Shape, faults: Faults, seconds: u64, seed: u64) -> judge::Judge {
     println!("seed {seed}, {faults:?}, {shape:?}");
@@ -48,6 +50,40 @@ fn no_single_failure_holds_up_a_write_or_a_delivery_for_long() {
 fn overlapping_failures_cost_time_and_never_a_right_answer() {
     for seed in 100..112 {
         play([SMALL, FLAT, TREE][seed as usize % 3], Faults::Overlapping, 20, seed);
+    }
+}
+
+#[test]
+fn fences_do_not_wait_for_the_logs_disks() {
+    let sync = Duration::from_millis(100);
+    // A fence does wait on a line that it shares with records, as at a parent of a store's relay.
+    for (shape, percent) in [(SMALL, 95), (TREE, 60)] {
+        let mut fences = play(Shape { sync, ..shape }, Faults::None, 4, 1).fences;
+        fences.sort();
+        let took = fences[fences.len() * percent / 100];
+        assert!(took < sync / 4, "{took:?}");
+    }
+}
+
+#[test]
+fn a_mark_sent_ahead_is_fresh_whatever_fails() {
+    for seed in 200..206 {
+        let shape = [SMALL, FLAT, TREE][seed as usize % 3];
+        play(Shape { sync: Duration::from_millis(60), ..shape }, Faults::Overlapping, 10, seed);
+    }
+}
+
+/// An empty ask is quick on any other line, which must not make a writer leave its own.
+#[test]
+fn slow_disks_make_no_writer_wander() {
+    for sync in [400, 700, 1500].map(Duration::from_millis) {
+        for shape in [SMALL, FLAT, TREE] {
+            for commits_per_s in [2.0, 50.0] {
+                let judge = play(Shape { sync, commits_per_s, ..shape }, Faults::None, 8, 1);
+                // A lost packet may rightly make it move once.
+                assert!(judge.slowest_write < 2 * sync + Duration::from_millis(300), "{judge}");
+            }
+        }
     }
 }
 

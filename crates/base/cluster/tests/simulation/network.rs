@@ -29,6 +29,8 @@ pub struct Wire {
     pub nodes: [(usize, u32); 2],
     pub lines: [Option<LineId>; 2],
     pub kind: SourceKind,
+    /// When the quorum answers the last ask on this line.
+    pub rounds_end: Time,
     /// When the last packet to each end arrives.
     arrivals: [Time; 2],
 }
@@ -42,7 +44,8 @@ pub struct Network {
 
 impl Network {
     pub fn open(&mut self, nodes: [(usize, u32); 2], line: LineId, kind: SourceKind) -> usize {
-        self.wires.push(Wire { nodes, lines: [Some(line), None], kind, arrivals: <_>::default() });
+        let (rounds_end, arrivals) = Default::default();
+        self.wires.push(Wire { nodes, lines: [Some(line), None], kind, rounds_end, arrivals });
         self.wires.len() - 1
     }
 

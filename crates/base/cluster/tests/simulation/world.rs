@@ -7,9 +7,7 @@ use std::{
 };
 
 use halyard_cluster::topology;
-use halyard_exchange::{
-    Action, Answer, Down, Duty, Hub, LineId, Mark, Source, SourceKind, Tail, Up,
-};
+use halyard_exchange::{Action, Answer, Duty, Hub, LineId, Mark, Source, SourceKind, Tail, Up};
 use halyard_model::{
     ClusterMap, CommitNo, CommitRecord, Epoch, Frontier, Hint, Parcel, ParcelId, PartitionId,
     Placement, Position, Record, Role,
@@ -22,10 +20,9 @@ use crate::{
     network::{End, Network, Packet, Time},
 };
 
-const LOGS: usize = 3;
+pub const LOGS: usize = 3;
 /// Each worker wants a third of the rooms.
 const ROOMS: u32 = 30;
-const ROUND: Duration = Duration::from_micros(2500);
 const WARM_UP: Duration = Duration::from_secs(1);
 /// With no new failure, by the end of this every node must have everything.
 const SETTLING: Duration = Duration::from_secs(6);
@@ -36,6 +33,8 @@ pub struct Shape {
     pub stores: usize,
     pub workers: usize,
     pub commits_per_s: f64,
+    /// How long an entry takes to reach the disks of a quorum.
+    pub sync: Duration,
 }
 
 pub enum Event {
@@ -46,6 +45,8 @@ pub enum Event {
     Arrive(usize, End, Packet),
     Shared(usize, Vec<Parcel>),
     EndRound(usize, Up),
+    /// A bare round trip has ended, for the ask with this number.
+    EndFence(usize, u64),
 }
 
 pub struct Node {
@@ -54,13 +55,13 @@ pub struct Node {
     pub away_until: Time,
     life: u32,
     is_dead: bool,
-    tail: Tail,
+    pub tail: Tail,
     wires: BTreeMap<LineId, (usize, End)>,
     wakes_at: Option<Time>,
     /// How far a worker has read.
     read: Option<Mark>,
-    /// By the ask's number: the log's position when a fence was asked for.
-    fences: BTreeMap<u64, Position>,
+    /// By the ask's number: when a fence was asked for, and the log's position then.
+    fences: BTreeMap<u64, (Time, Position)>,
     /// A store's commits that it does not know to be ordered. They outlast a crash.
     outbox: VecDeque<(CommitRecord, Time)>,
     last_commit: CommitNo,
@@ -74,9 +75,9 @@ pub struct World {
     pub rng: StdRng,
     pub now: Time,
     began: Instant,
-    shape: Shape,
+    pub shape: Shape,
     names: Vec<String>,
-    judge: Judge,
+    pub judge: Judge,
     direct_readers: Vec<usize>,
     events: BTreeMap<(Time, u64), Event>,
     scheduled: u64,
@@ -166,7 +167,9 @@ impl World {
             Event::Commit => return self.commit(),
             Event::Wake(node) | Event::Shared(node, _) => *node,
             Event::Arrive(wire, end, _) => self.network.wires[*wire].nodes[*end as usize].0,
-            Event::EndRound(wire, _) => self.network.wires[*wire].nodes[0].0,
+            Event::EndRound(wire, _) | Event::EndFence(wire, _) => {
+                self.network.wires[*wire].nodes[0].0
+            }
         };
         let Node { away_until, is_dead, .. } = self.nodes[index];
         if away_until > self.now {
@@ -186,6 +189,7 @@ impl World {
             Event::Shared(_, parcels) => self.nodes[index].hub.receive_share(parcels),
             Event::Arrive(wire, end, packet) => self.receive(index, wire, end, packet),
             Event::EndRound(wire, ask) => self.end_round(index, wire, ask),
+            Event::EndFence(wire, number) => self.end_fence(index, wire, number),
             _ => drop(self.nodes[index].wakes_at.take_if(|at| *at <= self.now)),
         }
         self.poll(index);
@@ -226,15 +230,6 @@ impl World {
         self.schedule(self.now, Event::Wake(index));
     }
 
-    fn elect(&mut self) {
-        let up: Vec<_> = (0..LOGS).filter(|log| self.nodes[*log].away_until <= self.now).collect();
-        if up.len() <= LOGS / 2 {
-            return self.schedule(self.now + Duration::from_millis(100), Event::Elect);
-        }
-        self.leader = Some(up[self.rng.random_range(0..up.len())]);
-        (0..LOGS).for_each(|log| self.schedule(self.now, Event::Wake(log)));
-    }
-
     /// A store commits, and a worker fences.
     fn commit(&mut self) {
         let wait = -self.rng.random_range(f64::EPSILON..1.0).ln() / self.shape.commits_per_s;
@@ -260,14 +255,14 @@ impl World {
         }
         if let Some(worker) = Some(&mut self.nodes[worker]).filter(is_up) {
             let number = worker.hub.ask(Vec::new(), Vec::new(), now).unwrap();
-            worker.fences.insert(number, self.judge.frontier.position);
+            worker.fences.insert(number, (self.now, self.judge.frontier.position));
         }
         [LOGS + partition, worker]
             .into_iter()
             .for_each(|node| self.schedule(self.now, Event::Wake(node)));
     }
 
-    fn send(&mut self, wire: usize, from: End, packet: Packet) {
+    pub fn send(&mut self, wire: usize, from: End, packet: Packet) {
         let to = if from == End::Opener { End::Acceptor } else { End::Opener };
         let at = self.network.arrival_on(wire, to, self.now, &mut self.rng);
         self.schedule(at, Event::Arrive(wire, to, packet));
@@ -278,9 +273,7 @@ impl World {
         let ends = &mut self.network.wires[wire];
         let line = ends.lines[end as usize].filter(|_| ends.nodes[end as usize].1 == node.life);
         match (packet, line) {
-            (Packet::Up(ask), _) if ends.kind == SourceKind::Quorum => {
-                self.schedule(self.now + ROUND, Event::EndRound(wire, ask));
-            }
+            (Packet::Up(ask), _) if ends.kind == SourceKind::Quorum => self.begin_round(wire, ask),
             (Packet::Open(SourceKind::Quorum), _) => {}
             (Packet::Open(_), _) => {
                 let line = node.hub.accept();
@@ -297,32 +290,6 @@ impl World {
             }
             (_, None) => {}
         }
-    }
-
-    fn end_round(&mut self, index: usize, wire: usize, ask: Up) {
-        if self.leader != Some(index) {
-            return self.send(wire, End::Acceptor, Packet::Close);
-        }
-        let partitions = Ok(self.judge.order(ask.records, self.now));
-        let mark = Some(Mark::from(&*self.judge.frontier));
-        let down = Down::from(Answer { number: ask.number, mark, partitions });
-        self.send(wire, End::Acceptor, Packet::Down(down));
-        (0..LOGS).for_each(|log| self.schedule(self.now + ROUND, Event::Wake(log)));
-    }
-
-    /// What Raft does for a node of the log.
-    fn replicate(&mut self, index: usize) {
-        let (Node { hub, tail, .. }, Judge { frontier, runs, .. }) =
-            (&mut self.nodes[index], &self.judge);
-        if tail.mark().is_none() {
-            tail.restart(frontier.clone());
-        }
-        let new = &runs[runs.partition_point(|(before, _)| *before < tail.frontier.position)..];
-        tail.extend(new.iter().map(|(_, run)| run.clone()).collect(), frontier.clone());
-        let kind = if self.leader == Some(index) { SourceKind::Quorum } else { SourceKind::Log };
-        let leader =
-            self.leader.map(|at| Source { address: at.to_string(), kind, is_spare: false });
-        hub.set_sources(leader.into_iter().collect());
     }
 
     fn poll(&mut self, index: usize) {
@@ -385,8 +352,9 @@ impl World {
 
     fn answered(&mut self, index: usize, Answer { number, mark, partitions }: Answer) {
         let node = &mut self.nodes[index];
-        if let Some((asked_at, mark)) = node.fences.remove(&number).zip(mark) {
-            assert!(mark.position >= asked_at, "a fence missed what was ordered before it");
+        if let Some(((asked, ordered), mark)) = node.fences.remove(&number).zip(mark) {
+            assert!(mark.position >= ordered, "a fence missed what was ordered before it");
+            self.judge.fences.push(self.now - asked);
         }
         let Ok(partitions) = partitions else {
             return node.append(Vec::new(), self.began + self.now);
