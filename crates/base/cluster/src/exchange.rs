@@ -27,6 +27,7 @@ static TO_LOG: Dialogue<Up, Down> = Dialogue::new("exchange.Log", QUEUED_BYTES);
 pub static TO_QUORUM: Dialogue<Up, Down> = Dialogue::new("exchange.Quorum", QUEUED_BYTES);
 /// Between attempts at a log that answers, and refuses.
 const REFUSED_PAUSE: Duration = Duration::from_millis(100);
+const STOPPING: &str = "this node is stopping";
 
 pub type SharedTail = watch::Sender<Tail>;
 
@@ -50,6 +51,7 @@ struct State {
     accepted: Vec<(LineId, Line<Down>)>,
     ended: Vec<LineId>,
     share_with: Option<Vec<String>>,
+    has_stopped: bool,
 }
 
 pub(crate) fn now() -> std::time::Instant {
@@ -69,6 +71,7 @@ impl Exchange {
             accepted: Vec::new(),
             ended: Vec::new(),
             share_with: None,
+            has_stopped: false,
         });
         let (network, stirred) = (network.clone(), Notify::new());
         let exchange = Self(Arc::new(Shared { network, tail, state, stirred }));
@@ -76,7 +79,8 @@ impl Exchange {
         if duty != Duty::Log {
             Sharing::serve(&exchange.0.network, exchange.clone());
         }
-        exchange.0.network.spawn(exchange.clone().run());
+        let stopping = Stopping(exchange.clone());
+        exchange.0.network.spawn(async move { stopping.0.run().await });
         exchange
     }
 
@@ -115,8 +119,7 @@ impl Exchange {
         let began = Instant::now();
         loop {
             let answering = self.join_ask(records.clone(), std::mem::take(&mut parcels))?;
-            let answer =
-                answering.await.map_err(|_| Error::unavailable("this node is stopping"))?;
+            let answer = answering.await.map_err(|_| Error::unavailable(STOPPING))?;
             match take(&answer) {
                 Some(taken) => return Ok(taken),
                 None if began.elapsed() < GIVE_UP_AFTER - REFUSED_PAUSE => {
@@ -131,7 +134,10 @@ impl Exchange {
     }
 
     fn join_ask(&self, records: Vec<Record>, parcels: Vec<Parcel>) -> Result<Answering> {
-        let State { hub, callers, .. } = &mut *self.0.state.lock();
+        let State { hub, callers, has_stopped, .. } = &mut *self.0.state.lock();
+        if *has_stopped {
+            return Err(Error::unavailable(STOPPING));
+        }
         let number = hub.ask(records, parcels, now());
         let number = number.ok_or(Error::Overloaded { retry_after_ms: 1000 })?;
         let (_, answering) = callers.entry(number).or_insert_with(|| {
@@ -187,12 +193,11 @@ impl Exchange {
     }
 
     /// The one task that uses the lines. It holds no lock meanwhile, since they may call back.
-    async fn run(self) {
+    async fn run(&self) {
         let (mut ups, mut downs) = (FxHashMap::default(), FxHashMap::default());
         let mut sharing = Sharing::new(self.0.network.clone());
         let mut tail = self.0.tail.subscribe();
         let mut alarm = std::pin::pin!(sleep(Duration::ZERO));
-        let _stopping = Stopping(&self);
         loop {
             let (actions, ended, deadline, share_with) = {
                 let (state, now) = (&mut *self.0.state.lock(), now());
@@ -241,11 +246,28 @@ impl Exchange {
     }
 }
 
-/// Fails the callers that are waiting when the node stops.
-struct Stopping<'a>(&'a Exchange);
+/// Fails the callers that are waiting when the node stops, and all later ones.
+struct Stopping(Exchange);
 
-impl Drop for Stopping<'_> {
+impl Drop for Stopping {
     fn drop(&mut self) {
-        self.0.0.state.lock().callers.clear();
+        let mut state = self.0.0.state.lock();
+        state.has_stopped = true;
+        state.callers.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn asks_fail_when_the_node_stops_and_afterwards() {
+        let network = Network::new(&[0; 32], "alone");
+        let exchange = Exchange::start(&network, Duty::AskOnly, empty_tail());
+        let fence = || exchange.ask(Vec::new(), Vec::new(), |answer| answer.mark);
+        let stop = sleep(GIVE_UP_AFTER / 2).map(|()| network.close());
+        assert_eq!(tokio::join!(fence(), stop).0, Err(Error::unavailable(STOPPING)));
+        assert_eq!(fence().now_or_never(), Some(Err(Error::unavailable(STOPPING))));
     }
 }
