@@ -67,10 +67,9 @@ impl<T> Drop for Line<T> {
         match &self.0 {
             Way::Local(listener) => listener(None),
             Way::Remote { lines, id, .. } => {
-                let listener = lines.listeners.lock().remove(id);
-                if listener.is_some() {
-                    _ = lines.outbox.signal(&Header::Close { id: *id });
-                }
+                // Even without a listener: an end that declines a line has none yet.
+                let _listener = lines.listeners.lock().remove(id);
+                _ = lines.outbox.signal(&Header::Close { id: *id });
             }
         }
     }
@@ -99,6 +98,10 @@ impl Lines {
             Ok(())
         };
         self.listeners.lock().insert(id, Box::new(decoding));
+    }
+
+    pub fn are_open(&self) -> bool {
+        !self.listeners.lock().is_empty()
     }
 
     pub fn hear(&self, id: u64, encoded: &[u8]) -> Result<(), WireError> {

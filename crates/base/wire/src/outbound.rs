@@ -241,7 +241,7 @@ impl Connection {
     }
 
     async fn watch_silence(&self) -> Result<(), WireError> {
-        while timeout(IDLE_LIMIT, self.in_use.notified()).await.is_ok() {
+        while timeout(IDLE_LIMIT, self.in_use.notified()).await.is_ok() || self.lines.are_open() {
             loop {
                 sleep(TICK).await;
                 if !self.count_silence()? {
