@@ -42,7 +42,7 @@ enum Command {
         /// What happens to each seed's cluster
         #[arg(long, value_enum, default_value_t = Ordeal::Faults)]
         ordeal: Ordeal,
-        /// Give each cluster seven relays, so that they form a tree
+        /// Give each cluster 18 relays, so that they form a tree
         #[arg(long)]
         tree: bool,
     },

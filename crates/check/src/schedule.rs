@@ -20,8 +20,8 @@ const A_WHILE: Duration = Duration::from_secs(6);
 const TOLERABLE_LAG_MS: u64 = 20;
 /// Round trips of 300 to 600 ms, at which a node looks dead about half the time.
 const HEAVY_LAG_MS: u64 = 150;
-/// Four that the log's leader serves, and three below those.
-const TREE: usize = 7;
+/// Twelve that the log's leader serves, and six below those, of which the stores use three.
+const TREE: usize = 18;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Role {
