@@ -27,14 +27,17 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 pub async fn run(remote: &Remote, is_accepted: bool) -> Result<()> {
     let mut survey = remote.survey().await?;
+    let mut lost = lost::history(remote, &survey).await;
+    // Only a partition's leader can tell of a loss, and it may just be changing.
+    let seems_well = lost.is_empty() && stuck_groups(&survey).is_empty() && !survey.is_sealed;
     let is_in_doubt =
         |group| awaited(&survey, group).next().is_some() && survey.leader(group).is_some();
-    if survey.groups().any(|(group, ..)| is_in_doubt(group)) {
+    if seems_well || survey.groups().any(|(group, ..)| is_in_doubt(group)) {
         sleep(STEP_DOWN_TIME).await;
         survey = remote.survey().await?;
+        lost = lost::history(remote, &survey).await;
     }
     let stuck = stuck_groups(&survey);
-    let lost = lost::history(remote, &survey).await;
     ensure!(
         !stuck.is_empty() || !lost.is_empty() || survey.is_sealed,
         "no group is waiting; there is nothing to force"

@@ -106,7 +106,15 @@ pub async fn run(Args { config, dir, command }: Args) -> Result<()> {
             println!("{node} takes its share again.");
         }
         Command::Remove { node } => {
-            remote()?.ask_log(Request::Remove(node.clone())).await?;
+            let remote = remote()?;
+            let was_listed = remote.ask_log(Request::Status).await?.map.nodes.contains_key(&node);
+            if let Err(error) = remote.ask_log(Request::Remove(node.clone())).await {
+                // A request that was sent twice is refused for what its first copy did.
+                let map = &remote.ask_log(Request::Status).await?.map;
+                if !was_listed || map.nodes.contains_key(&node) {
+                    return Err(error);
+                }
+            }
             println!("{node} is no longer in the cluster's map.");
         }
         Command::Accounts(command) => accounts::run(&remote()?, command).await?,
