@@ -233,10 +233,18 @@ mod tests {
         let worker = Node::new("worker", [Role::Sync]);
         let choices = |map: &ClusterMap| -> Vec<_> {
             let workers = (0..500).map(|n| relays_for(map, &format!("sync-{n}"), &worker));
+            let store = Node::new("store", [Role::Store]);
+            let stores = (0..100).map(|n| relays_for(map, &format!("store-{n}"), &store));
             let relays = map.nodes.iter().map(|(name, node)| relays_for(map, name, node));
-            workers.chain(relays).filter_map(|relays| relays.into_iter().next()).collect()
+            workers
+                .chain(stores)
+                .chain(relays)
+                .filter_map(|relays| relays.into_iter().next())
+                .collect()
         };
-        for (relays, dead) in [(4, "node-002"), (60, "node-002"), (60, "node-005")] {
+        for (relays, dead) in
+            [(4, "node-002"), (60, "node-002"), (60, "node-005"), (60, "node-055")]
+        {
             let mut map = map_of(Role::Relay, relays);
             let before = choices(&map);
             assert_eq!(before.iter().unique().count(), relays);

@@ -171,10 +171,15 @@ async fn an_old_name_never_returns_to_a_room() -> Result<()> {
     let profile = format!("/profile/{user}/displayname");
     let rename = |name: &str| ann.put(&profile, json!({ "displayname": name }));
     let expect = async |rooms: &[String], due: &str| {
-        // This is answered once the account's jobs are done.
-        ann.put(&format!("/devices/{}", ann.device_id), json!({})).await?;
         for room in rooms {
             assert_eq!(ann.get(&path(room.clone())).await?["displayname"], due, "in {room}");
+        }
+        anyhow::Ok(())
+    };
+    let await_rename = async |rooms: &[String], due: &str| {
+        for room in rooms {
+            let shows = async || Ok(ann.get(&path(room.clone())).await?["displayname"] == due);
+            eventually("the rename to reach every room", shows).await?;
         }
         anyhow::Ok(())
     };
@@ -189,7 +194,7 @@ async fn an_old_name_never_returns_to_a_room() -> Result<()> {
         let nickname = json!({ "membership": "join", "displayname": "nickname" });
         let name = async |room: &String| ann.put(&path(room.clone()), nickname.clone()).await;
         try_join_all(nicknamed.iter().map(name)).await?;
-        expect(others, &second).await?;
+        await_rename(others, &second).await?;
         drop(paused);
         s.server.settle().await?;
         expect(others, &second).await?;

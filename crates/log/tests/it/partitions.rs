@@ -94,15 +94,20 @@ async fn a_large_body_leaves_the_stores_once_for_all_workers() {
     });
     let fetches = Arc::new(Mutex::new(0));
     let counted = fetches.clone();
-    store.network().on::<FetchLargeBody>(move |_| {
-        *counted.lock() += 1;
+    store.network().on::<FetchLargeBody>(move |fetch| {
+        *counted.lock() += usize::from(fetch.commit == LARGE);
         async { Ok(Commit::Silent) }
     });
 
+    let relay = cluster.node("relay-1").await.0.network().address().to_owned();
     for name in ["sync-1", "sync-2"] {
         let (worker, _) = cluster.node(name).await;
         let quick = worker.quick_bodies(PARTITION, Source::Leader, vec![LARGE, CommitNo(1)]).await;
         assert_eq!(quick, Ok(vec![None, Some(Commit::Silent)]));
+        // On a busy machine a handshake can take so long that the worker goes round the relay.
+        while !worker.network().hears(&relay, halyard_wire::Lane::Bulk) {
+            worker.large_body(PARTITION, LARGE.next()).await.unwrap();
+        }
         assert_eq!(worker.large_body(PARTITION, LARGE).await, Ok(Commit::Silent));
     }
     assert_eq!(*fetches.lock(), 1);

@@ -36,7 +36,7 @@ fn mistakes_are_refused_with_their_line() {
         ("messages_per_s = 1000", "messages_per_s = -1", "line 15", "from 0 to"),
         ("messages_per_s = 1000", "messages_per_s = nan", "line 15", "from 0 to"),
         ("count = 500", "count = 0", "line 12", "nonzero"),
-        ("\"classic\"", "\"sliding\"", "line 9", "unknown variant"),
+        ("\"classic\"", "\"gliding\"", "line 9", "unknown variant"),
         ("members = 100", "members = 1001", "line 11", "more members than"),
         ("skew = 1", "forks = {}", "line 11", "`remotes.servers`"),
         ("start = \"serve\"", "urls = [\"localhost\"]", "line 3", "http://"),
