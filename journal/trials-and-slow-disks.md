@@ -11,7 +11,7 @@ commits a second and no relays, a store's commit was still unacknowledged 6 s af
 |---|---|
 | As it was | Never acknowledged |
 | A trial waits for the round if the node's oldest ask does, and the leader opens no second line to its own quorum | 858 ms without relays, 1,626 ms with four |
-| Also one more trip on the trial before moving | Within the test's bound: two syncs and 300 ms, for syncs of 400 to 1,500 ms |
+| Also one more trip on the trial before moving | 419 ms without relays, 493 ms with four |
 
 The wrong guess was that the first change would do. A late trial ends with the same sync as the node's own ask, so it looks quick,
 and wins whenever its path is shorter. A fixed wait of 40 ms before moving would have added that to every failover; one more
@@ -19,5 +19,6 @@ trip adds a few ms. Taking answers from abandoned lines was not built: it would 
 
 **Cost.** While disks are slow, a store's trial through a workers' relay holds up that relay's fences for one sync.
 
-**Left.** A fence waits behind records on a line that carries both. With 20 relays and syncs of 100 ms, about a quarter of the
+**Left.** A line holds 64 unanswered asks, which is 256 ms of a busy one. With syncs of 700 ms, 50 commits a second and 20 relays, the
+slowest write took 2.1 s. A fence waits behind records on a line that carries both. With 20 relays and syncs of 100 ms, about a quarter of the
 fences did, because the stores' relays hang below parents that also serve workers' relays.
