@@ -52,6 +52,31 @@ A job lists the user's rooms once, and so missed a join in flight.
 | Note the join at the account first | A second commit before every join, and notes to expire |
 | **The join's commit holds a job that reads the account** | Chosen. Each side looks after it has a position, so the second sees the first. It costs a read and a silent commit after the answer |
 
+## When the log's history breaks
+
+The drill of a forced recovery once showed account data going back to a write that had been retried across the recovery.
+A new epoch can give out positions again, so a stamp passed any stamp of another epoch. Epochs are random, and the rule held
+in both directions: an attempt still on its way from the old epoch passed the newer write. The same rule missed jobs and a
+log rolled back within one epoch. There a lost position let a stray in, or kept a key shut until the log had caught up.
+
+| Option | Verdict |
+|---|---|
+| Number the epochs | A lost log, or two restores of one backup, give one number twice. It does nothing for a rolled-back log |
+| Leap the positions in a new epoch | The same |
+| Let any current stamp pass a lost one | A job that runs again has a current era and an old change, and would undo a name set for one room |
+| **Refuse a stamp whose era the log does not admit, and pass one that has seen the last write's commit** | Chosen |
+
+The partition asks the log about an era that it does not know, as it does for reads, and checks again in the command's turn.
+A job of a lost era gets an error that makes it run again, because a refusal would drop it. Seeing the commit is no new proof in
+an unbroken history, where a commit lies after its stamp, so it costs a lookup only on the way to a refusal.
+
+## A long wait for the stamp
+
+Under the check's flood, two writes landed over later ones, 6.7 s or more after they were sent. Their clients had moved on
+after 4 s and left the connections open. The 2 s were counted from the stamp, and a request now waits for admission and for
+its sender's share before that. So they count from its arrival, and a request that has waited longer gets the stamp that it
+would have had before the wait. That is unfenced, but a lower stamp can only be refused more often.
+
 ## Requests of several writes
 
 A new room's alias was claimed first, and stayed if the room never came. Now an alias counts only once its room exists.

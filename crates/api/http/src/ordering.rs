@@ -39,16 +39,21 @@ pub(crate) async fn handle_in_order<X: Extract, R, Handling: Future<Output = Api
     handle: impl Fn(X) -> Handling,
 ) -> ApiResult<R> {
     let connection = incoming.request.extensions().get::<Connection>().copied();
+    let arrived = Instant::now();
+    let may_have_left = || arrived.elapsed() > SURELY_WAITING;
     for _ in 0..MAX_ROUNDS {
+        // A stamp from after a long wait for its turn would outrank what the client sent meanwhile.
+        let before_turn = Stamp::of_request(&services.feed.current());
         let extracted = X::extract(services, incoming.clone()).await?;
-        let (stamp, began) = (Stamp::of_request(&services.feed.current()), Instant::now());
+        let fenced = Stamp::of_request(&services.feed.current());
+        let stamp = if may_have_left() { before_turn } else { fenced };
         let has_hung_up = connection.is_some_and(Connection::has_ended);
         let stamp = if has_hung_up { Stamp::ABANDONED } else { stamp };
         let outcome = stamped(Some(stamp), handle(extracted)).await;
         let Err(ApiError::Standard(error)) = &outcome else { return outcome };
         match Disorder::of(error) {
             None => return outcome,
-            Some(Disorder::Overtaken) if has_hung_up || began.elapsed() > SURELY_WAITING => break,
+            Some(Disorder::Overtaken) if has_hung_up || may_have_left() => break,
             Some(_) => incoming.is_repeat = true,
         }
     }

@@ -152,6 +152,23 @@ async fn a_write_that_was_given_up_on_never_lands_over_a_later_one() -> Result<(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_write_that_waited_long_for_its_stamp_never_lands_over_a_later_one() -> Result<()> {
+    let s = cluster().await?;
+    let path = format!("/user/{}/account_data/slow", s.ann.user_id);
+    let settings = [Setting { path, pointer: "/v", body: json!({ "v": "" }) }];
+
+    // The first worker has yet to look up Ann's session, and the connection stays open.
+    let stores = Paused::new(&s, "store", 0..3)?;
+    let early = settings[0].begin(&s, "given up on").await?;
+    sleep(Duration::from_secs(3)).await;
+    let worker = Paused::new(&s, "sync", 0..1)?;
+    drop(stores);
+    set_all(&s, &settings, "later").await?;
+    drop(worker);
+    expect_all(&s, &settings, vec![early], "later").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn writes_that_race_for_one_key_are_all_taken() -> Result<()> {
     let s = cluster().await?;
     for setting in Setting::of_each_kind(&s).await?.iter().take(6) {
