@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use futures::future::{try_join, try_join_all};
+use futures::{
+    TryFutureExt,
+    future::{try_join, try_join_all},
+};
 use halyard_http::Services;
 use halyard_model::{Error, Result};
 use halyard_protocol::accounts::NoteRemoteKeys;
@@ -40,15 +43,21 @@ pub async fn receive_edus(services: &Services, origin: &ServerName, edus: Vec<Ed
     try_join(to_device::deliver(services, batches), notes).await.map(drop)
 }
 
-/// Announcing new keys needs every partition. While one is down, it is enough that any other has
-/// taken on the job, so that the rest of what the server sends is not held up.
+/// Announcing new keys needs every partition. While one has no majority, it is enough that any
+/// other has taken on the job, so that the rest of what the server sends is not held up.
 async fn note_keys(services: &Services, user: OwnedUserId) -> Result<()> {
-    for attempt in 0..QUEUES_TRIED {
-        let is_awaited = attempt == 0;
-        let queue = if is_awaited { user.to_string() } else { format!("{user}/{attempt}") };
-        let noting =
-            services.cluster.write(NoteRemoteKeys { queue, user: user.clone(), is_awaited });
-        if let Ok(noted) = timeout(PATIENCE, noting).await {
+    let note = |queue, is_awaited| {
+        services.cluster.write(NoteRemoteKeys { queue, user: user.clone(), is_awaited })
+    };
+    // Slowness alone is no outage: a sync after our answer must still show the change.
+    let mut maps = services.cluster.watch_map();
+    tokio::select! {
+        biased;
+        Ok(()) = maps.wait_for(|map| !map.has_majorities()).map_ok(drop) => {}
+        announced = note(user.to_string(), true) => return announced,
+    }
+    for queue in 0..QUEUES_TRIED {
+        if let Ok(noted) = timeout(PATIENCE, note(format!("{user}/{queue}"), false)).await {
             return noted;
         }
     }
