@@ -3,7 +3,10 @@
 //! A token stands for some number of acts. If an act was under way while it was issued, either
 //! number will do.
 
-use std::ops::{Range, RangeInclusive};
+use std::{
+    iter::successors,
+    ops::{Range, RangeInclusive},
+};
 
 use itertools::{Itertools, iproduct};
 use serde_json::{Value, json};
@@ -310,9 +313,27 @@ impl Scene<'_> {
         let Some(act) = last(self.owed().start).or(last(self.upto)) else { return Ok(()) };
         let span = Span { start: self.club.acts[act].span.start, end: self.view.span.end };
         let is_judged = self.record.is_calm(span) && self.admits("ephemeral", self.event(act));
-        let held = shown.unwrap_or(typed(self.owed().start));
+        let held = shown.unwrap_or(typed(self.owed().start) && !self.was_kept_from_typing());
         require!(!is_judged || held == now, Fresh, "holds typing: {held}");
         Ok(())
+    }
+
+    /// Whether the client shows nobody typing, and the filter of the answer that gave its token
+    /// kept any notice from it.
+    fn was_kept_from_typing(&self) -> bool {
+        let (room, views) = (&self.club.room, &self.club.views);
+        let earlier = |view: &View| Some(&views[view.since?]);
+        let hides = |View { filter, .. }: &View| {
+            let notice = json!({"type": "m.typing"});
+            !admits_room(&filter["room"], room)
+                || !admits(&filter["room"]["ephemeral"], room, &notice)
+        };
+        let last_told = successors(earlier(self.view), |view| earlier(view)).find_map(|view| {
+            let shown = events(&view.body["rooms"][JOIN][room]["ephemeral"]);
+            shown.iter().find(|event| event["type"] == "m.typing")
+        });
+        earlier(self.view).is_some_and(hides)
+            && last_told.is_none_or(|told| told["content"]["user_ids"] == json!([]))
     }
 
     /// Notifications and highlights. Sending an event reads all before it.

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use halyard_sim::{Method, Reply, escape, sliding};
+use itertools::Itertools;
 use rand::{RngExt, seq::IndexedRandom};
 use serde_json::{Value, json};
 use tokio::{
@@ -188,6 +189,13 @@ impl Poller {
         };
         (answer.reset, answer.distrusts_keys) = (starts_again, starts_again);
         answer.rooms.iter_mut().for_each(|room| room.limited |= starts_again);
+        if starts_again {
+            // The list is whole, so a room that it lacks is one that the user is no longer in.
+            let answers = self.reader.polls.iter().filter_map(Poll::answer);
+            let known = answers.flat_map(|answer| &answer.changes).map(|(key, _)| key);
+            let own = known.filter(|key| key.kind == MEMBER && key.name == self.reader.user);
+            answer.changes.splice(..0, own.unique().map(|key| (key.clone(), None)));
+        }
         Outcome::Answered(answer)
     }
 

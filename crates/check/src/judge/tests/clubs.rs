@@ -229,6 +229,21 @@ fn the_end_of_a_typing_notice_is_shown_unless_a_worker_may_have_forgotten_it() {
 }
 
 #[test]
+fn the_end_of_a_typing_notice_is_owed_only_if_its_start_was_shown() {
+    let case = Case::new(VIC, (READ + 1, STOPPED_TYPING), JOIN, Value::Null);
+    let hide = |r: &mut Record| r.clubs[0].views[0].filter = json!({"room": {"rooms": ["!other"]}});
+    assert_eq!(case.broken(hide), []);
+    let shown_before = |r: &mut Record| {
+        let mut first = r.clubs[0].views[0].clone();
+        first.body["rooms"][JOIN][ROOM]["ephemeral"] = listing(&[12]);
+        r.clubs[0].views.push(first);
+        r.clubs[0].views[0].since = Some(2);
+        hide(r);
+    };
+    assert_eq!(case.broken(shown_before), [Fresh]);
+}
+
+#[test]
 fn a_ban_shows_nothing_later_and_ends_tracking() {
     let part = json!({"timeline": listing(&[14]), "state_after": listing(&[14])});
     let case = Case::new(VIC, (STOPPED_TYPING, BANNED), LEAVE, part)
