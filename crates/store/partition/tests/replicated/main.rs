@@ -26,8 +26,14 @@ async fn a_hot_owner_is_decided_in_turn_and_read_as_of_any_position() {
     let (_shared, rig) = (PROCESS.read().await, Rig::start().await);
     rig.insist(1, add("hot")).await;
     let early = rig.client.frontier().await.unwrap();
-    let counts = join_all((0..500).map(|_| rig.client.write(add("hot")))).await;
-    let mut counts: Vec<_> = counts.into_iter().map(Result::unwrap).collect();
+    // On a busy machine some are not admitted, and those must have no effect.
+    let write = async |_| loop {
+        match rig.client.write(add("hot")).await {
+            Err(Error::Overloaded { .. }) => tokio::time::sleep(Duration::from_millis(250)).await,
+            count => return count.unwrap(),
+        }
+    };
+    let mut counts = join_all((0..500).map(write)).await;
     counts.sort();
     assert!(counts.into_iter().eq(2..=501));
     assert_eq!(rig.count("hot").await, (501, 0));
