@@ -19,6 +19,10 @@ use crate::{
 
 /// A node that follows the feed asks at least this often, to know that it is in touch with the log.
 const CHECK_EVERY: Duration = Duration::from_millis(200);
+/// A busy line carries one ask in this time. A small machine pays for packets, not for their size.
+const GATHER: Duration = Duration::from_millis(4);
+/// For the log's rounds and the workers' asks. Each costs a relay one packet for every worker.
+const GATHER_AT_RELAYS: Duration = Duration::from_millis(8);
 /// No ask of the node's own has this number.
 const TRIAL: u64 = 0;
 /// Nor this one, of a trial that waits for the log's disks.
@@ -242,8 +246,14 @@ impl Hub {
 
     fn ask_due(&self) -> Option<Instant> {
         let source = self.source()?;
-        // A line within the node costs no packet, and its other end gathers anyway.
-        self.uplink.due(source.address != self.address || source.kind == SourceKind::Quorum)
+        let gather = match (self.duty, source.kind) {
+            (Duty::Log, _) if self.readers.values().any(Reader::is_relay) => GATHER_AT_RELAYS,
+            (Duty::Work, SourceKind::Node) => GATHER_AT_RELAYS,
+            // A line within the node costs no packet, and its other end gathers anyway.
+            (_, SourceKind::Log) if source.address == self.address => Duration::ZERO,
+            _ => GATHER,
+        };
+        self.uplink.due(gather)
     }
 
     fn send_ask(&mut self, tail: &Tail, now: Instant) {

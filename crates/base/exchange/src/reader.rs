@@ -94,8 +94,12 @@ impl Reader {
         })
     }
 
-    fn wants(&self, commit: &CommitRecord) -> bool {
+    pub fn is_relay(&self) -> bool {
         self.follow.as_ref().is_some_and(|follow| follow.wants_all)
+    }
+
+    fn wants(&self, commit: &CommitRecord) -> bool {
+        self.is_relay()
             || commit.room.iter().chain(&commit.users).any(|hint| self.wanted.contains(hint))
     }
 

@@ -17,8 +17,6 @@ use crate::{
     parcels::Cargo,
 };
 
-/// A busy line carries one ask in this time. A small machine pays for packets, not for their size.
-const GATHER: Duration = Duration::from_millis(4);
 /// After an ask of no more callers than this, the next need only wait for its answer.
 const FEW_CALLERS: usize = 3;
 const MOST_UNANSWERED: usize = 64;
@@ -107,10 +105,10 @@ impl Uplink {
     }
 
     /// When the ask that is gathering should leave.
-    pub fn due(&self, gathers: bool) -> Option<Instant> {
+    pub fn due(&self, gather: Duration) -> Option<Instant> {
         let ask = self.gathering.as_ref().filter(|_| self.unanswered.len() < MOST_UNANSWERED)?;
         let is_busy = self.was_crowded || !self.unanswered.is_empty();
-        Some(if gathers && is_busy { self.last_sent + GATHER } else { ask.began })
+        Some(if is_busy { self.last_sent + gather } else { ask.began })
     }
 
     pub fn send(&mut self, now: Instant) -> Option<(&Ask, Vec<Parcel>)> {

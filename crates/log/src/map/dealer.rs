@@ -18,6 +18,8 @@ const ROUND: Duration = Duration::from_millis(2500);
 const AT_EASE: f32 = 0.5;
 /// How far above the mean a worker must be to give shards up.
 const MARGIN: f32 = 0.1;
+/// When all are this busy on average, none has room, and the cold loads of a move only add work.
+const ALL_BUSY: f32 = 0.8;
 /// Beyond this a worker has more work than shows, and is taken to have `BEYOND_FULL`.
 const FULL: f32 = 0.95;
 const BEYOND_FULL: f32 = 1.2;
@@ -126,6 +128,9 @@ impl<'a> Round<'a> {
 
     fn play(mut self, loading: &BTreeSet<String>) {
         self.deal_unheld();
+        if self.mean > ALL_BUSY {
+            return;
+        }
         let too_busy = AT_EASE.max(self.mean + MARGIN);
         for giver in 0..self.hands.len() {
             let Hand { name, busy, .. } = &self.hands[giver];
