@@ -58,7 +58,10 @@ async fn note_keys(services: &Services, user: OwnedUserId) -> Result<()> {
     }
     for queue in 0..QUEUES_TRIED {
         if let Ok(noted) = timeout(PATIENCE, note(format!("{user}/{queue}"), false)).await {
-            return noted;
+            noted?;
+            // It may have got through because the outage has ended, which the map shows later.
+            let ends = timeout(PATIENCE, maps.wait_for(|map| map.has_majorities())).await.is_ok();
+            return if ends { note(user.to_string(), true).await } else { Ok(()) };
         }
     }
     Err(Error::unavailable("no partition could note a change of keys"))
