@@ -1,0 +1,132 @@
+# Journal
+
+One entry for each design decision: the problem, the options with their numbers, the wrong guesses, and the choice. An entry
+is true of the build that it was written for. [The docs](../docs/architecture.md) describe today's, and this index says what
+became of each decision.
+
+## The log and the cluster
+
+| Entry | Decision | Today |
+|---|---|---|
+| [One thin log](one-thin-log.md) | One log orders thin records, and partitions hold the bodies | Stands |
+| [Pushing bodies through one exchange](pushing-bodies-through-one-exchange.md) | Appends, fences, the feed and bodies share one line towards the log | Stands |
+| [Trials and slow disks](trials-and-slow-disks.md) | How a node tries other sources when its line is slow | Stands |
+| [How bodies reach workers](how-bodies-reach-workers.md) | Workers fetch bodies, and small ones of large rooms ride in the log | **Replaced** by [the exchange]. Only large or missing bodies are fetched |
+| [One packet for each feed packet](one-packet-for-each-feed-packet.md) | The feed sets a cadence for the whole tree | **Replaced** by [the exchange] |
+| [How long batches wait](how-long-batches-wait.md) | A batcher at each hop, overlapping after 8 ms | **Replaced** towards the log by [the exchange]. Stands for calls to stores |
+| [The feed](the-feed.md) | Readers pull records, from a tail in memory, through a tree of relays | **In part.** The tail and the tree stand. [The exchange] pushes, and has twelve relays at the top |
+| [A crowd at the log](a-crowd-at-the-log.md) | Nodes start through relays, the map travels as changes, and elections back off | Stands, with twelve top relays for four |
+| [Dealing out relays](dealing-out-relays.md) | By the number in a node's name | Stands. Stores now have a fifth of the relays to themselves |
+| [Calls between nodes](calls-between-nodes.md) | Calls share packets, and pings tell slow from dead | Stands, corrected by the next |
+| [Congestion control](congestion-control.md) | A gap between packets that follows the queueing delay | Stands. [What an entry costs](what-an-entry-costs.md#gaps-between-packets) bounds the gap |
+| [Finding the node that answers](finding-the-node-that-answers.md) | One routine retries and hedges every call | **In part.** Appends, fences and the feed now go by [the exchange] |
+| [Going round a broken link](going-round-a-broken-link.md) | Any node passes on a call | Stands |
+| [Placing replicas](placing-replicas.md) | How replicas are rebuilt and evened out | Stands |
+| [Dealing shards by load](dealing-shards-by-load.md) | A map of shards follows how busy workers are | Stands |
+| [One layout for local clusters](one-layout-for-local-clusters.md) | `serve`, `cluster up` and real clusters share one configuration | Stands |
+| [Watching without shared clocks](watching-without-shared-clocks.md) | Each latency is timed on one node | Stands |
+
+[the exchange]: pushing-bodies-through-one-exchange.md
+
+## Replicas, disks and recovery
+
+| Entry | Decision | Today |
+|---|---|---|
+| [Leading a group](leading-a-group.md) | Election timing and handing over | Stands, with the heartbeats of the next |
+| [What an entry costs](what-an-entry-costs.md) | Fewer Raft entries on a busy node, and one timer for all its replicas | Stands |
+| [Limping nodes](limping-nodes.md) | A leader that runs late hands over | Stands |
+| [One disk for many groups](one-disk-for-many-groups.md) | One database and one writing thread | **In part.** It stands for Raft's logs. The next replaced it for rows |
+| [Rows without a journal](rows-without-a-journal.md) | A tree for each group's rows, recovered from its Raft log | Stands. [The cost of a commit](the-cost-of-a-commit.md) changed its buffer and merges |
+| [Surviving an old disk](surviving-an-old-disk.md) | A starting replica asks its peers before it votes | Stands |
+| [Auditing partitions against the log](auditing-partitions-against-the-log.md) | A group whose disks all went back refuses | Stands |
+| [Noticing a rolled-back log](noticing-a-rolled-back-log.md) | A token names its era | Stands |
+| [Forcing recovery](forcing-recovery.md) | Seal the log, and go on in a new generation and epoch | Stands |
+| [A backup at one position](a-backup-at-one-position.md) | Writes are held briefly while all partitions reach it | Stands |
+
+## Writes and stores
+
+| Entry | Decision | Today |
+|---|---|---|
+| [Deciding ahead of replication](deciding-ahead-of-replication.md) | A command is decided on top of pending ones | Stands |
+| [The write path](the-write-path.md) | The steps that made writes cheaper | Stands. The next has the later work and figures |
+| [The cost of a commit](the-cost-of-a-commit.md) | Cheaper rows, and signing only for other servers | Stands |
+| [Large commits in pieces](large-commits-in-pieces.md) | A large commit does not stall its partition | Stands |
+| [Confirming a sender's token](confirming-a-senders-token.md) | Behind relays, ask the account's leader and not the fence | **Replaced** by the next |
+| [A write asks no store](a-write-asks-no-store.md) | After the fence, the worker's memory answers | Stands |
+| [Late writes](late-writes.md) | Stamps keep a user's writes to a key in order | Stands |
+| [The last late writes](the-last-late-writes.md) | The same for the graph, and for writes through other servers | Stands |
+| [Rows as of a position](rows-as-of-a-position.md) | Each row is stamped with its commit | Stands |
+| [Positions ride along](positions-ride-along.md) | A read carries the positions that its partition has not recorded | Stands |
+| [Taking commits back](taking-commits-back.md) | Plain tables are read as of a position too | Stands |
+| [Account retries and reads](account-retries-and-reads.md) | What a repeat means for keys, to-device messages and imports | **In part.** [Taking commits back](taking-commits-back.md) replaced its reads of the newest rows |
+| [Key changes reach rooms through jobs](key-changes-reach-rooms-through-jobs.md) | A commit in each encrypted room | Stands |
+| [Joining in bulk](joining-in-bulk.md) | Many local joins in one commit | Stands |
+| [Locking an account](locking-an-account.md) | A lock keeps devices and keys | Stands |
+
+## Sync
+
+| Entry | Decision | Today |
+|---|---|---|
+| [What clients keep](what-clients-keep.md) | Answers that are right for clients which only merge | Stands, extended by the next |
+| [Every change reaches the device](every-change-reaches-the-device.md) | Device lists, invites, redactions and typing between any two tokens | Stands |
+| [Counting unread events](counting-unread-events.md) | No row for each member | Stands |
+| [A connection in its `pos`](a-connection-in-its-pos.md) | No server stores a sliding sync connection | Stands |
+| [Answers wait for their own bodies](answers-wait-for-their-own-bodies.md) | A missing body holds back only its users | Stands |
+| [Parking polls outside `hyper`](parking-polls-outside-hyper.md) | A parked poll holds no buffers | Stands |
+| [Parking without a fence](parking-without-a-fence.md) | A poll parks first, and needs a fence only to answer | Stands |
+| [Letting typing wait](letting-typing-wait.md) | In larger rooms, typing and receipts wait 500 ms for a message | Stands. [A write asks no store](a-write-asks-no-store.md) removed its reads |
+| [What a worker shares](what-a-worker-shares.md) | Reads and renderings serve many responses | Stands, extended by the next |
+| [Sharing reads between tokens](sharing-reads-between-tokens.md) | Different old tokens share reads | Stands |
+| [Cold loads](cold-loads.md) | Rosters, and batched loads of users | Stands |
+| [Catching up after a restart](catching-up-after-a-restart.md) | 64 catch-ups at a time, and 4,096 writes in a cluster | **In part.** [Admitting by delay](admitting-by-delay.md) replaced the cap on writes |
+| [What a worker does for others](what-a-worker-does-for-others.md) | One user's trouble does not hold up the rest | Stands |
+| [Where a delivery spends its time](where-a-delivery-spends-its-time.md) | The steps that made a response cheaper | Stands |
+
+## Rooms and federation
+
+| Entry | Decision | Today |
+|---|---|---|
+| [Resolution costs what differs](resolution-costs-what-differs.md) | Resolve only the keys and auth chains that differ | Stands. The next replaced the call to ruma |
+| [Agreeing with Synapse](agreeing-with-synapse.md) | Auth rules and a resolver of our own | Stands |
+| [Judging a branch in one commit](judging-a-branch-in-one-commit.md) | Soft failure inside a large batch | Stands |
+| [Fetching a branch](fetching-a-branch.md) | The sync node walks back, and fetches state where it cannot | Stands. That state is now only [a claim](claimed-state.md) |
+| [Claimed state](claimed-state.md) | No server's word is taken for a room's state | Stands |
+| [What a departed server reads](what-a-departed-server-reads.md) | Only what we held when it left | Stands |
+| [Filling gaps in a timeline](filling-gaps-in-a-timeline.md) | Paging back fetches into any gap | Stands |
+| [Invites that overtake](invites-that-overtake.md) | An early invite is held | Stands |
+| [One queue for all peers](one-queue-for-all-peers.md) | One row for each commit, and a cursor for each server | Stands |
+
+## Limits, media and push
+
+| Entry | Decision | Today |
+|---|---|---|
+| [A budget for request bodies](a-budget-for-request-bodies.md) | All large bodies share one budget | Stands |
+| [A budget for answers](a-budget-for-answers.md) | So do large answers | Stands |
+| [Admitting by delay](admitting-by-delay.md) | Gates follow queueing delay, with fair shares | Stands |
+| [Files beside the cluster](files-beside-the-cluster.md) | Media is in a folder or a bucket | Stands |
+| [Push](push.md) | A cursor for each pusher, off a message's path | Stands |
+
+## Testing
+
+| Entry | Decision | Today |
+|---|---|---|
+| [Judging Exact from outside](judging-exact-from-outside.md) | An oracle, and a window for each response | Stands |
+| [Counting every delivery](counting-every-delivery.md) | Count on all devices, and audit some | Stands |
+| [Playing on many machines](playing-on-many-machines.md) | One script, and a saved world | Stands |
+| [The fault check](fault-check.md) | A second judge, written from the promises | Stands |
+| [A dishonest peer](a-dishonest-peer.md) | A seeded liar judges Wary | Stands |
+| [Real clients fork two clusters](real-clients-fork-two-clusters.md) | Each side of a fork is a real server | Stands |
+| [Splitting from Synapse](splitting-from-synapse.md) | Netsplits against other software | Stands. [Agreeing with Synapse](agreeing-with-synapse.md) found what they missed |
+| [Fuzzing by damaging valid input](fuzzing-by-damaging-valid-input.md) | Edits to valid input, not random bytes | Stands |
+
+## Records
+
+These hold measurements and findings, for the builds that they name. [Performance](../docs/performance.md) has the current figures.
+
+| Entry | Holds |
+|---|---|
+| [The baseline](baseline.md) | The first build that worked end to end |
+| [Review findings](review-findings.md) | What reading the server as a hostile user and peer found |
+| [Climbing to Tern](climbing-to-tern.md) | Release 0.1.0 on up to a thousand machines |
+| [The fault check's runs](fault-check-runs-of-0.1.0.md) | The runs behind release 0.1.0 |
+| [The roofline](the-roofline.md) | What a write and a delivery cost in 0.1.0, and what they could |
