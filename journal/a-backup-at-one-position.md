@@ -48,3 +48,15 @@ use the budget up. The wait is now outside the budget, and a test imports with n
 The same restore's log showed 18 foundings for 17 groups. The founder dropped its seed in the write that adopted the rows,
 and switched to those rows only after the sync. A peer that asked in between saw neither seed nor history, and founded
 the group from its own seed. The seed is now dropped after the switch.
+
+## Figures
+
+Measured with `cluster up`'s eight processes and 16 partitions, while `halyard admin accounts import` made 60,000
+accounts and then after it (dev profile, one run, on a 32-core virtual machine at a load average of about 85):
+
+| | Result |
+|---|---|
+| Writes held, in ten backups during about 3,200 account creations a second | 16 to 58 ms |
+| `backup` of 60,000 accounts, 19 MiB, while idle | 0.5 s, with writes held for 5 ms |
+| `restore` of 60,000 accounts into all six data directories | 2.3 s |
+| From the next start until the status is in order | 1.7 s |

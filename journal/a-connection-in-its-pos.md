@@ -65,6 +65,8 @@ three or four cores. The worker's part was about 50 ms. A quiet machine was not 
 
 Synapse took 81 to 105 ms warm and 499 ms after a restart, for an account of 1,000 rooms, where Halyard took 2 ms and 20 to
 28 ms. It made about four rooms a second, so the account of 20,000 was not built there.
+With 40 users in one room, a delivery took it 15 ms of CPU in `/sync`, 12 ms in sliding sync and 16 ms with the second
+connection, as one process and without its PostgreSQL.
 
 ## What the tests found
 

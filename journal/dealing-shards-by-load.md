@@ -50,3 +50,15 @@ which workers had reported first. Readers now ignore an empty map, and the first
 **Fresh broke for typing**, once simulated devices went back to a restarted worker as they do behind HAProxy. That worker had
 not seen one typist start, so it took the end of that notice for no change, and the device kept showing it beside another.
 For its first two minutes a worker now counts any ending as a change.
+
+## A failed worker behind HAProxy
+
+This was measured while HAProxy still routed by hash.
+
+From a worker's failure until all 24 polling devices held the next message, in one run of
+`cargo test -p halyard --test haproxy -- --nocapture` (HAProxy 2.6, dev profile, a busy 32-core virtual machine):
+
+| The worker is | Time | Its clients see |
+|---|---|---|
+| Killed | 0.05 s | Nothing, or a failed write |
+| Hung | 1.3 s | The same |

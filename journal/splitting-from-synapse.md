@@ -31,3 +31,18 @@ fault of ours.
 
 Two servers never showed the one fetching bug that we had, because it needs wide merges. The mesh of 40 did: see
 [fetching-a-branch.md](fetching-a-branch.md).
+
+## Federation's figures for release 0.1.0
+
+From a 32-core machine that other work kept at a load of 50 to 125, so the times are pessimistic. The handshakes ran on a
+debug build, and the rest on release builds. The last four rows are from an earlier commit.
+
+| What | Result |
+|---|---|
+| `interop/run handshakes`, Synapse 1.167.1 | 72 of 72 pass |
+| `interop/run splits --seeds 100 --at-once 5` | No disagreement, after 5,777 changes in 200 rooms |
+| `interop/run mesh` | All agree in each of 3 rounds; about 4 s from healing until every server has every event |
+| `interop/run mesh --rate 80`, seeds 1 to 3 | All agree in all 9 rounds; 9 to 18 s, with the machine at a load of 250 or more |
+| Joining a simulated room of 80,000 members from 35 servers, on `cluster up` | 15 s, while writes to other rooms take 90 ms at p99 (20 ms without it) |
+| A fetched branch of 20,000 joins in that room | 3 to 6 s |
+| Sending 200 events/s to each of 39 simulated servers, on `serve` | 0.9 cores more than with no other server |
