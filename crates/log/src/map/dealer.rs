@@ -16,6 +16,9 @@ use halyard_model::{ClusterMap, Role, Shard};
 const ROUND: Duration = Duration::from_millis(2500);
 /// A worker that is less busy has no queue to speak of.
 const AT_EASE: f32 = 0.5;
+/// Only a worker that is busier gives shards up. Waking costs a small machine so much that it is
+/// half busy at a fraction of what it can carry, and its reports are noisy.
+const STRAINED: f32 = 0.85;
 /// How far above the mean a worker must be to give shards up.
 const MARGIN: f32 = 0.1;
 /// When all are this busy on average, none has room, and the cold loads of a move only add work.
@@ -82,7 +85,7 @@ impl Dealer {
         });
         let hand = |name: &String| {
             let shards = self.map.holdings.get(name).cloned().unwrap_or_default();
-            let busy = reports.get(name).map(|[earlier, later]| (earlier + later) / 2.0);
+            let busy = reports.get(name).map(|[earlier, later]| earlier.min(*later));
             Hand { name: name.clone(), had: shards.len(), shards, busy, per_shard: 0.0 }
         };
         let mut hands: Vec<_> = workers.map(|(name, _)| hand(name)).collect();
@@ -131,7 +134,7 @@ impl<'a> Round<'a> {
         if self.mean > ALL_BUSY {
             return;
         }
-        let too_busy = AT_EASE.max(self.mean + MARGIN);
+        let too_busy = STRAINED.max(self.mean + MARGIN);
         for giver in 0..self.hands.len() {
             let Hand { name, busy, .. } = &self.hands[giver];
             if busy.is_some_and(|busy| busy > too_busy) && !loading.contains(name) {

@@ -1,26 +1,29 @@
 //! One slice's accounts and rooms on the server, and how they are set up.
 
 use std::{
+    collections::HashSet,
     sync::{Arc, OnceLock, atomic::AtomicBool},
     time::{Duration, Instant},
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use serde_json::{Value, json};
+use tokio::time::sleep;
 
 use super::{
     saved::{SavedWorld, Session},
     stats::Stats,
 };
 use crate::{
-    Device, Homeserver, MEMBER,
+    Device, Homeserver, MEMBER, Method,
     checks::{Commit, Fact, Follower, Role, RoomRecord, Stream, is_guest},
     client::accounts::NewAccount,
     clock::Micros,
+    homeserver::{is_transient, pause_after_refusal},
     report::Outcome,
     text,
     workload::Plan,
@@ -176,7 +179,8 @@ impl World {
         self.plan.group_of(room).forks.is_none().then(|| self.plan.member(room, 0))
     }
 
-    pub async fn create_room(&self, room: usize, creator: &Device) -> Result<()> {
+    /// Returns whether an attempt got no definite answer, and so may have made a second room.
+    pub async fn create_room(&self, room: usize, creator: &Device) -> Result<bool> {
         let group = self.plan.group_of(room);
         let mut state = Vec::new();
         let mut set = |kind: &str, content: Value| {
@@ -195,6 +199,17 @@ impl World {
         if !self.plan.members(room).all(|account| self.plan.owns(account)) {
             settings["room_alias_name"] = format!("{}-{room}", self.name).into();
         }
+        loop {
+            match creator.request_once(Method::POST, "/createRoom", Some(&settings)).await {
+                Ok(reply) if reply.status == 429 => sleep(pause_after_refusal(None)).await,
+                Ok(reply) if !is_transient(reply.status) => {
+                    let id = reply.ok()?["room_id"].as_str().context("no room_id")?.to_owned();
+                    self.rooms[room].id.get_or_init(|| id);
+                    return Ok(false);
+                }
+                _ => break,
+            }
+        }
         let id = match creator.create_room(settings).await {
             // An attempt whose answer was lost has made the room.
             Err(error) if format!("{error:#}").contains("M_ROOM_IN_USE") => {
@@ -203,13 +218,25 @@ impl World {
             created => created?,
         };
         self.rooms[room].id.get_or_init(|| id);
-        Ok(())
+        Ok(true)
     }
 
     pub async fn create_plain_rooms(&self) -> Result<()> {
-        let ours = (0..self.rooms.len())
-            .filter_map(|room| Some(self.create_room(room, self.session(self.creator(room)?)?)));
-        each(&self.plan, ours).await.map(drop)
+        let ours = (0..self.rooms.len()).filter_map(|room| {
+            let creator = self.session(self.creator(room)?)?;
+            Some(async move { Ok(self.create_room(room, creator).await?.then_some(creator)) })
+        });
+        let in_doubt = each(&self.plan, ours).await?;
+        let known: HashSet<_> = self.rooms.iter().filter_map(|room| room.id.get()).collect();
+        for creator in in_doubt.into_iter().flatten() {
+            let mut joined = creator.get("/joined_rooms").await?;
+            for room in serde_json::from_value::<Vec<String>>(joined["joined_rooms"].take())? {
+                if !known.contains(&room) {
+                    creator.leave(&room).await?;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// This slice's members of every room, as room and account.
