@@ -50,5 +50,11 @@ fence, and wait only if their own room has a state event in the transaction, whi
 transactions have no EDUs, and each still takes a fence, a read, the check of signatures and a commit in series.
 
 A remote user's new keys were noted by a command that waited for its job, which asks every partition. Not waiting at all
-would have let a sync after the acknowledgement miss them. So the first attempt waits, for 1.5 s, and later ones leave the
-job with any partition that answers.
+would have let a sync after the acknowledgement miss them. We tried a first attempt that waited for 1.5 s, and later ones
+that left the job with any partition that answered, so that an outage would not hold up the rest of what that server sends.
+
+That was taken back. Any delay of 1.5 s passed for an outage, so we acknowledged early only while the map showed a
+partition without a majority, then waited again when the outage was ending, and gave Fresh an exception. The fault check's
+`no-quorum` ordeal (seed 1) still found Fresh and Exact broken, and rightly: the change was acknowledged, and a later sync
+lacked it. An outage may cost time but never a right answer, so the command waits for its job again, and the exception is
+gone. The price is that such a transaction gets 503 until every partition has a majority, and its server's later ones wait.

@@ -95,14 +95,6 @@ impl ClusterMap {
         (0..self.partitions.len() as u16).map(PartitionId)
     }
 
-    /// Whether most of each partition's replicas are on nodes that count as live.
-    pub fn has_majorities(&self) -> bool {
-        let is_live = |name: &&String| self.nodes.get(*name).is_some_and(|node| node.live);
-        let has_majority =
-            |it: &Placement| it.replicas.iter().filter(is_live).count() > it.replicas.len() / 2;
-        self.partitions.iter().all(has_majority)
-    }
-
     /// The node of this role that `key` belongs to. When a node comes or goes, only its own keys
     /// move. Two nodes can disagree for a moment, so ownership must never be needed for safety.
     pub fn owner_among(&self, role: Role, key: &str) -> Option<(&str, &Node)> {

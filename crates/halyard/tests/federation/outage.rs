@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use halyard_sim::{Dialect, Topology};
+use halyard_sim::{Dialect, Method, Topology};
 use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
@@ -16,7 +16,7 @@ use crate::{FAY, Stage};
 const PATIENCE: Duration = Duration::from_secs(60);
 
 #[tokio::test]
-async fn new_keys_are_taken_in_during_an_outage_and_announced_after_it() -> Result<()> {
+async fn new_keys_get_503_in_an_outage_and_are_announced_once_accepted() -> Result<()> {
     let stage = Stage::start(Topology::Cluster { log: 1, store: 6, relay: 0, sync: 1 }).await?;
     let encryption = json!({ "algorithm": "m.megolm.v1.aes-sha2" });
     stage.alice.set_state(&stage.room, "m.room.encryption", "", encryption).await?;
@@ -27,15 +27,22 @@ async fn new_keys_are_taken_in_during_an_outage_and_announced_after_it() -> Resu
     let signal_all =
         |signal| stores.clone().try_for_each(|it| kill(Pid::from_raw(it.pid as i32), signal));
 
-    signal_all(Signal::SIGSTOP)?;
     let update = json!({ "user_id": FAY, "device_id": "NEW", "stream_id": 1, "prev_id": [] });
     let edu = json!({ "edu_type": "m.device_list_update", "content": update });
-    let taken = timeout(PATIENCE, stage.far.transaction(Vec::new(), vec![edu])).await;
+    let body =
+        json!({ "origin": stage.far.name(), "origin_server_ts": 1, "pdus": [], "edus": [edu] });
+    let path = "/_matrix/federation/v1/send/keys";
+    let signed = stage.far.authorization(&Method::PUT, path, Some(&body))?;
+    let url = format!("{}{path}", stage.server.homeserver.urls()[0].trim_end_matches('/'));
+    let client = reqwest::Client::builder().no_proxy().build()?;
+    let once = client.put(url).header("authorization", signed).body(body.to_string());
+
+    signal_all(Signal::SIGSTOP)?;
+    let refused = timeout(PATIENCE, once.send()).await;
     signal_all(Signal::SIGCONT)?;
-    taken??;
-    let announced = async {
-        while syncer.poll(PATIENCE).await?["device_lists"]["changed"] != json!([FAY]) {}
-        Ok(())
-    };
-    timeout(PATIENCE, announced).await?
+    assert_eq!(refused??.status(), 503);
+
+    stage.far.request(Method::PUT, "/v1/send/keys", Some(&body)).await?.ok()?;
+    assert_eq!(syncer.sync().await?["device_lists"]["changed"], json!([FAY]));
+    Ok(())
 }

@@ -19,11 +19,8 @@ use crate::{
 pub fn register(builder: &mut Builder) {
     builder
         .command(upload)
-        .command(|txn, NoteRemoteKeys { user, is_awaited, .. }| {
-            txn.enqueue(&AnnounceKeys { user, edus: Vec::new() });
-            if is_awaited {
-                txn.await_jobs();
-            }
+        .command(|txn, NoteRemoteKeys { user }| {
+            txn.enqueue_awaited(&AnnounceKeys { user, edus: Vec::new() });
             Ok(())
         })
         .quick_query(|view, ReadKeys { users, with_names }| {

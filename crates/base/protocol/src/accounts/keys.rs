@@ -97,10 +97,6 @@ request!(Query AddOwnSignatures in Bulk by user -> Vec<(OwnedUserId, Json)>);
 /// Another server said that its user's keys changed. Each of their encrypted rooms will be told.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NoteRemoteKeys {
-    /// Any name, which picks the partition that announces it.
-    pub queue: String,
     pub user: OwnedUserId,
-    /// The reply waits until it has been announced.
-    pub is_awaited: bool,
 }
-request!(Command NoteRemoteKeys by queue -> ());
+request!(Command NoteRemoteKeys by user -> ());
