@@ -111,7 +111,7 @@ look too gloomy. We took that as reason enough for the whole population, on as m
 240,000 devices for 820 s on 28 cores. Server and simulator needed 21 of them. **Prompt was broken 195 times**, all in
 the ten minutes of peak load. In the slice whose log we have, they fell between 305 and 380 s, inside two minutes in
 which we were compiling on the same cores and none was idle. The five kills that followed broke nothing. The same workload and seed
-on 32 cores, with no such build, [kept every promise](../docs/performance.md#four-tenths-of-the-target-on-one-machine), and its slowest
+on 32 cores, with no such build, [kept every promise](figures-of-0.1.0.md#four-tenths-of-the-target-on-one-machine), and its slowest
 delivery outside the forked rooms took 285 ms in those ten minutes, against 10 s.
 
 An earlier run at a quarter broke it once, during the restart, with the simulator itself over 5 s late. It had 15,000
@@ -173,7 +173,7 @@ a like load did not collapse even without the fix, so only a large one could tes
 ### 271 machines: 3 log, 24 relays, 81 stores, 133 workers
 
 A day later the same kind of machine was over twice as fast: an idle send took 8 ms where it had taken 22. So the gain
-from here on is mostly not ours. At 0.27 the median host was 38% used, and [every trial passed](../docs/performance.md#the-trials).
+from here on is mostly not ours. At 0.27 the median host was 38% used, and [every trial passed](figures-of-0.1.0.md#the-trials).
 It took three times its load with a p99 of 110.
 
 We had expected the relays and the log's leader to saturate first at full size. So we appended 23,000 further typing records
@@ -214,7 +214,7 @@ We stopped it after three minutes, with no promise broken, to keep the means for
 ### 1,000 machines: 3 log, 90 relays, 280 stores, 497 workers
 
 The other 130 were simulators. The nodes started together, and the whole population [held its peak for ten minutes and went
-through every trial](../docs/performance.md#many-machines). No answer was wrong. What missed:
+through every trial](figures-of-0.1.0.md#many-machines). No answer was wrong. What missed:
 
 | Seen | Cause, as far as we know it |
 |---|---|
