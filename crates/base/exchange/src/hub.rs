@@ -21,10 +21,8 @@ use crate::{
 const CHECK_EVERY: Duration = Duration::from_millis(200);
 /// A busy line carries one ask in this time. A small machine pays for packets, not for their size.
 const GATHER: Duration = Duration::from_millis(4);
-/// Behind relays, each ask and each round costs a relay or the log's leader a packet for every reader.
+/// For the log's rounds and the workers' asks. Each costs a relay one packet for every worker.
 const GATHER_AT_RELAYS: Duration = Duration::from_millis(8);
-/// While rounds take less, a log that feeds relays sends no mark ahead of them.
-const QUICK_ROUND: Duration = Duration::from_millis(50);
 /// No ask of the node's own has this number.
 const TRIAL: u64 = 0;
 /// Nor this one, of a trial that waits for the log's disks.
@@ -75,7 +73,6 @@ pub struct Hub {
 #[derive(Default)]
 struct LineState {
     is_following: bool,
-    has_quick_rounds: bool,
     received_bytes: usize,
     confirmed_bytes: usize,
 }
@@ -169,9 +166,6 @@ impl Hub {
         }
         for answer in down.answers {
             let Some(ask) = self.uplink.answered(answer.number) else { continue };
-            if !ask.records.is_empty() {
-                self.line.has_quick_rounds = now - ask.began < QUICK_ROUND;
-            }
             if let Some(mark) = answer.mark {
                 tail.confirm(mark, ask.began, now);
             }
@@ -253,8 +247,8 @@ impl Hub {
     fn ask_due(&self) -> Option<Instant> {
         let source = self.source()?;
         let gather = match (self.duty, source.kind) {
-            _ if self.feeds_relays() => GATHER_AT_RELAYS,
-            (Duty::Work, SourceKind::Node) | (Duty::Relay, _) => GATHER_AT_RELAYS,
+            (Duty::Log, _) if self.readers.values().any(Reader::is_relay) => GATHER_AT_RELAYS,
+            (Duty::Work, SourceKind::Node) => GATHER_AT_RELAYS,
             // A line within the node costs no packet, and its other end gathers anyway.
             (_, SourceKind::Log) if source.address == self.address => Duration::ZERO,
             _ => GATHER,
@@ -262,12 +256,7 @@ impl Hub {
         self.uplink.due(gather)
     }
 
-    fn feeds_relays(&self) -> bool {
-        self.duty == Duty::Log && self.readers.values().any(Reader::is_relay)
-    }
-
     fn send_ask(&mut self, tail: &Tail, now: Instant) {
-        let spares_packets = self.feeds_relays() && self.line.has_quick_rounds;
         let (reads_feed, wants_all) = (self.follows(), self.duty == Duty::Relay);
         let Some((line, source)) = &self.search.line else { return };
         let Some((ask, mut parcels)) = self.uplink.send(now) else { return };
@@ -283,9 +272,7 @@ impl Hub {
         let mut wants = self.wants.take_changes();
         wants.retain(|_| source.kind == SourceKind::Node);
         let received_bytes = self.line.received_bytes;
-        let mut up = Up { parcels, reads_feed, follow, wants, received_bytes, ..ask.packet() };
-        // A mark sent ahead doubles the packets of the log's leader, for little gain here.
-        up.has_fences &= !spares_packets;
+        let up = Up { parcels, reads_feed, follow, wants, received_bytes, ..ask.packet() };
         self.actions.push(Action::Up(*line, up));
     }
 

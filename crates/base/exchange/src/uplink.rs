@@ -25,7 +25,7 @@ pub const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 
 pub struct Ask {
     number: u64,
-    pub records: Vec<Record>,
+    records: Vec<Record>,
     /// When its first caller came.
     pub began: Instant,
     has_fences: bool,
