@@ -247,6 +247,8 @@ impl Hub {
     fn ask_due(&self) -> Option<Instant> {
         let source = self.source()?;
         let gather = match (self.duty, source.kind) {
+            // A lone reader is the log's own process, or has gathered already.
+            (Duty::Log, _) if self.readers.len() == 1 => Duration::ZERO,
             (Duty::Log, _) if self.readers.values().any(Reader::is_relay) => GATHER_AT_RELAYS,
             (Duty::Work, SourceKind::Node) => GATHER_AT_RELAYS,
             // A line within the node costs no packet, and its other end gathers anyway.
