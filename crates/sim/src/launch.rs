@@ -196,7 +196,7 @@ impl Launched {
 
     /// Waits until `halyard admin status` shows nothing amiss.
     pub async fn settle(&self) -> Result<()> {
-        let mut status = tokio::process::Command::new(&self.launch.executable);
+        let mut status = tokio::process::Command::from(self.halyard());
         status.args(["admin", "--dir"]).arg(self.data_dir());
         status.args(["status", "--wait", &PATIENCE.as_secs().to_string()]);
         let told = status.kill_on_drop(true).output().await?;
@@ -204,11 +204,18 @@ impl Launched {
         Ok(())
     }
 
-    fn command(&self, dir: &Path) -> Command {
-        let Launch { executable, topology, server_name, flags, wrapper, .. } = &self.launch;
+    /// The wrapper may swap in another build, which only its own `admin` can talk to.
+    fn halyard(&self) -> Command {
+        let Launch { executable, wrapper, .. } = &self.launch;
         let mut words = wrapper.iter().map(Path::new).chain([executable.as_path()]);
         let mut command = Command::new(words.next().expect("the executable is always there"));
         command.args(words);
+        command
+    }
+
+    fn command(&self, dir: &Path) -> Command {
+        let Launch { topology, server_name, flags, .. } = &self.launch;
+        let mut command = self.halyard();
         match topology {
             Topology::Serve => command.args(["serve", "--data"]).arg(dir),
             Topology::Cluster { log, store, relay, sync } => {
