@@ -10,6 +10,7 @@ became of each decision.
 |---|---|---|
 | [One thin log](one-thin-log.md) | One log orders thin records, and partitions hold the bodies | Stands |
 | [Pushing bodies through one exchange](pushing-bodies-through-one-exchange.md) | Appends, fences, the feed and bodies share one line towards the log | Stands |
+| [Gathering in one process](gathering-in-one-process.md) | A log with one reader does not gather | Stands |
 | [Trials and slow disks](trials-and-slow-disks.md) | How a node tries other sources when its line is slow | Stands |
 | [How bodies reach workers](how-bodies-reach-workers.md) | Workers fetch bodies, and small ones of large rooms ride in the log | **Replaced** by [the exchange]. Only large or missing bodies are fetched |
 | [One packet for each feed packet](one-packet-for-each-feed-packet.md) | The feed sets a cadence for the whole tree | **Replaced** by [the exchange] |
@@ -130,3 +131,4 @@ These hold measurements and findings, for the builds that they name. [Performanc
 | [Climbing to Tern](climbing-to-tern.md) | Release 0.1.0 on up to a thousand machines |
 | [The fault check's runs](fault-check-runs-of-0.1.0.md) | The runs behind release 0.1.0 |
 | [The roofline](the-roofline.md) | What a write and a delivery cost in 0.1.0, and what they could |
+| [The figures of 0.1.0](figures-of-0.1.0.md) | Every measurement behind that release |
