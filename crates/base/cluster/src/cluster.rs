@@ -85,11 +85,6 @@ impl Cluster {
         self.0.links.map.borrow().clone()
     }
 
-    /// Whether this node reaches the log through relays.
-    pub fn has_relays(&self) -> bool {
-        self.0.links.has_relays()
-    }
-
     pub fn watch_map(&self) -> watch::Receiver<Arc<ClusterMap>> {
         self.0.links.map.subscribe()
     }
