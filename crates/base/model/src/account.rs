@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use ruma::{OwnedDeviceId, OwnedRoomId, OwnedUserId};
 use serde::{Deserialize, Serialize};
 
-use crate::Json;
+use crate::{CommitRecord, Hint, Json};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AccountCommit {
@@ -25,6 +25,30 @@ pub enum AccountChange {
     KeysChanged,
     /// An operator has locked the account, or unlocked it.
     Locked(bool),
+}
+
+impl AccountChange {
+    pub fn bears_on_sessions(&self) -> bool {
+        match self {
+            Self::SessionStarted(_) | Self::SessionEnded(_) | Self::Locked(_) => true,
+            Self::Data(_) | Self::ToDevice(..) | Self::KeyCounts(..) | Self::KeysChanged => false,
+        }
+    }
+}
+
+impl AccountCommit {
+    /// For its record, which names the user twice if a token of theirs may have ceased to work.
+    pub fn named(&self) -> Vec<Hint> {
+        let is_twice = self.changes.iter().any(AccountChange::bears_on_sessions);
+        vec![Hint::of(self.user.as_str()); 1 + usize::from(is_twice)]
+    }
+}
+
+impl CommitRecord {
+    /// See [`AccountCommit::named`].
+    pub fn sessions_changed(&self) -> Option<Hint> {
+        self.users.get(1).copied().filter(|_| self.room.is_none())
+    }
 }
 
 /// Tags, read markers, push rules and the ignore list are account data too.

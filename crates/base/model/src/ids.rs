@@ -75,13 +75,17 @@ impl Hint {
     pub fn of(id: &str) -> Self {
         Self(xxh3_64(id.as_bytes()) as u32)
     }
+
+    pub fn shard(self) -> Shard {
+        Shard((self.0 % u32::from(Shard::COUNT)) as u16)
+    }
 }
 
 impl Shard {
     pub const COUNT: u16 = 4096;
 
     pub fn of(user: &ruma::UserId) -> Self {
-        Self((Hint::of(user.as_str()).0 % u32::from(Self::COUNT)) as u16)
+        Hint::of(user.as_str()).shard()
     }
 }
 

@@ -1,4 +1,5 @@
-//! Which local users may have a room on a partition, in about two bytes each.
+//! Which local users may have a room on a partition, and which of its rooms may have other
+//! servers, in about two bytes each.
 
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -9,7 +10,7 @@ use crate::Hint;
 /// one needless partition for every 16 million entries in all rosters together.
 const BITS_DROPPED: u32 = 8;
 
-/// A set of users that only grows. Like a hint, it says only "maybe".
+/// A set that only grows. Like a hint, it says only "maybe".
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Roster(RoaringBitmap);
 

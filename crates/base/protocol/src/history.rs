@@ -32,7 +32,8 @@ request!(Query RoomsOf -> Vec<Vec<MemberRoom>> {
     }
 });
 
-/// At least those local users who ever had a membership on the partition that is asked.
+/// At least those local users who ever had a membership on the partition that is asked, and the
+/// rooms in which a remote user had one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadRoster {
     pub partition: PartitionId,
@@ -75,8 +76,6 @@ pub struct MemberRoom {
     pub unread: Option<Unread>,
     /// The room's totals, with a position since which the room has not changed.
     pub latest: At<RoomTotals>,
-    /// Users of another server than this user's are joined.
-    pub is_federated: bool,
 }
 
 impl MemberRoom {

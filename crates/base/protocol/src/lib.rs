@@ -13,6 +13,7 @@ pub mod relations;
 mod request;
 pub mod rooms;
 mod stamp;
+pub mod writers;
 
 pub use request::*;
 pub use stamp::{Disorder, Stamp};

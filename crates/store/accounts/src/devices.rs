@@ -1,23 +1,28 @@
 //! A device exists exactly as long as it has a session. Its keys and inbox go when it does.
 
-use halyard_model::{AccountChange, Error, Result};
+use halyard_model::{AccountChange, Error, Result, Session};
 use halyard_partition::{Builder, Rows, Txn};
-use halyard_protocol::accounts::{
-    DeleteDevices, DeviceInfo, Devices, ListDevices, Login, RenameDevice,
+use halyard_protocol::{
+    accounts::{DeleteDevices, DeviceInfo, Devices, ListDevices, Login, RenameDevice},
+    writers::{Pass, ReadPasses},
 };
 use ruma::{DeviceId, OwnedDeviceId, UserId};
 
 use crate::{
     accounts::require_unchanged,
     device_keys, inbox, pre_keys, pushers,
-    tables::{DEVICE_LISTS, DEVICES, DeviceRow, KEY_COUNTS, SESSIONS},
+    tables::{ACCOUNTS, DEVICE_LISTS, DEVICES, DeviceRow, KEY_COUNTS, LOCKED, SESSIONS},
 };
 
 const MAX_DEVICES: usize = 1000;
 const LISTED_DEVICES_MAX: usize = 16;
 
 pub fn register(builder: &mut Builder) {
+    let index = builder.shard_index();
     builder
+        .query(move |view, ReadPasses(shards)| {
+            Ok(index.users(view, &shards).iter().flat_map(|user| passes(view, user)).collect())
+        })
         .command(|txn, DeleteDevices { user, checked, devices }| {
             require_unchanged(txn, &user, checked)?;
             delete(txn, &user, devices)
@@ -31,6 +36,12 @@ pub fn register(builder: &mut Builder) {
             });
             Ok(devices.collect())
         });
+}
+
+fn passes(rows: &Rows, user: &UserId) -> impl Iterator<Item = Pass> {
+    let may_act = ACCOUNTS.contains(rows, user) && !LOCKED.contains(rows, user);
+    let sessions = may_act.then(|| SESSIONS.scan(rows, (user,))).into_iter().flatten();
+    sessions.map(move |row| Pass::new(user, Session { device: row.key.1, token_hash: row.value }))
 }
 
 pub fn find(rows: &Rows, user: &UserId, device: &DeviceId) -> Result<DeviceRow> {

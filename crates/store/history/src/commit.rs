@@ -60,6 +60,7 @@ pub fn commit(
     }
     let mut moves: Vec<_> = body.deltas.iter().filter_map(Move::of).collect();
     members::apply(txn, room, &moves, &mut body.totals);
+    let has_remote_newcomer = moves.iter().any(|it| it.from.is_none() && !is_local(&it.user));
     moves.retain(|change| is_local(&change.user));
 
     let joined = moves.iter().filter(|change| change.gain(Membership::Join) > 0);
@@ -94,8 +95,10 @@ pub fn commit(
     body.sender = lone_sender(&body)
         .and_then(|user| memo.member_event(user, || member_event(txn, room, user, THIS_COMMIT)));
     if !(body.timeline.is_empty() && body.deltas.is_empty() && body.redacted.is_empty()) {
-        let users = moves.iter().map(|change| Hint::of(change.user.as_str())).collect();
-        publish(txn, before, body, users);
+        let users = moves.iter().map(|change| change.user.as_str());
+        // Workers' rosters then hold the room.
+        let named = users.chain(has_remote_newcomer.then_some(room.as_str()));
+        publish(txn, before, body, named.map(Hint::of).collect());
     }
 }
 

@@ -9,6 +9,7 @@ use halyard_partition::{Rows, THIS_COMMIT, Table, Txn, Versioned, View};
 use halyard_protocol::{
     At,
     history::{MemberRoom, ReadHeroes, ReadServers, RoomOf, RoomsOf},
+    writers::Seat,
 };
 use ruma::{OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, ServerName, UserId};
 use serde::{Deserialize, Serialize};
@@ -141,13 +142,27 @@ pub fn servers(rows: &Rows, room: &RoomId) -> Vec<OwnedServerName> {
     SERVERS.get(rows, room).unwrap_or_default()
 }
 
-/// At least those of a server's users who ever had a membership on this partition.
+/// At least those of a server's users who ever had a membership on this partition, and the rooms in
+/// which anyone else had one.
 pub fn roster(rows: &Rows, server: &ServerName) -> Roster {
     let mut roster = Roster::default();
     for user in HAS_STANDINGS.users(rows, None) {
-        roster.extend((user.server_name() == server).then(|| Hint::of(user.as_str())));
+        if user.server_name() == server {
+            roster.extend([Hint::of(user.as_str())]);
+        } else {
+            roster.extend(STANDINGS.scan(rows, (&user,)).map(|row| Hint::of(row.key.1.as_str())));
+        }
     }
     roster
+}
+
+pub fn seats(view: &View, user: &UserId) -> impl Iterator<Item = Seat> {
+    let rows = HAS_STANDINGS.contains(view, user).then(|| STANDINGS.scan(view, (user,)));
+    rows.into_iter().flatten().filter_map(move |row| {
+        let changes = Standing::read((row.commit, row.value)).changes;
+        let (_, membership) = changes.into_iter().rfind(|(commit, _)| *commit <= view.upto())?;
+        (membership == Some(Membership::Join)).then(|| Seat::new(user, &row.key.1))
+    })
 }
 
 /// Whether the user ever had a membership.
@@ -222,6 +237,5 @@ fn member_room(
             .and_then(|forgot| view.at(forgot))
             .is_some_and(|forgot| forgot.position > last.position);
     let latest = view.at(totals::stamped_at(view, &room, view.upto()))?;
-    let is_federated = servers(view, &room).iter().any(|server| server != user.server_name());
-    Some(MemberRoom { room, memberships, forgotten, unread: None, latest, is_federated })
+    Some(MemberRoom { room, memberships, forgotten, unread: None, latest })
 }

@@ -8,7 +8,7 @@ use halyard_model::{Commit, CommitNo, Error, Result, RoomCommit};
 use halyard_protocol::{Command, Portable, Query, Stamp};
 
 use crate::{
-    Rows, Txn, View,
+    Rows, ShardIndex, Txn, View,
     engine::{Store, serve_command, serve_query},
     ledger::Summary,
     rows::decode,
@@ -37,6 +37,7 @@ pub struct Builder {
     handlers: HashMap<&'static str, Box<dyn Any + Send + Sync>>,
     pub(crate) jobs: HashMap<&'static str, RunJob>,
     fill_room: Option<FillRoom>,
+    shard_index: Arc<ShardIndex>,
     /// Each puts one command or query on the network.
     pub(crate) mounts: Vec<fn(&Store)>,
 }
@@ -115,6 +116,10 @@ impl Builder {
     pub fn room_events(&mut self, fill: FillRoom) -> &mut Self {
         self.fill_room = Some(fill);
         self
+    }
+
+    pub fn shard_index(&self) -> Arc<ShardIndex> {
+        self.shard_index.clone()
     }
 
     fn register<H: Any + Send + Sync>(&mut self, name: &'static str, handler: H) -> &mut Self {

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Table, positions,
-    rows::{Change, Packed, Stamped, Written, encode},
+    rows::{Change, Packed, Stamped, Written, decode, encode},
     staging::{DEFERRED, Piece, Staged},
     txn::Draft,
 };
@@ -63,7 +63,13 @@ impl Summary {
     }
 
     pub fn record(&self, partition: PartitionId, commit: CommitNo) -> CommitRecord {
-        let Notice { room, users, outgoing } = self.notice.clone();
+        let Notice { room, mut users, outgoing } = self.notice.clone();
+        // From the body, since a notice of disk format 2 does not say whether sessions changed.
+        if room.is_none()
+            && let Commit::Account(body) = decode(&self.outline)
+        {
+            users = body.named();
+        }
         CommitRecord {
             partition,
             commit,

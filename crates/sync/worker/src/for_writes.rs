@@ -1,15 +1,15 @@
 //! What a write must know of its room. The request has passed the fence.
 //!
-//! The worker knows all this for a user who syncs here. It waits for no load and no body, which
-//! may need other partitions: what is not at hand is read from the room's own.
+//! The worker mostly knows all this. It waits for no load and no body, which may need other
+//! partitions: what is not at hand is read from the room's own.
 
 use std::sync::Arc;
 
 use futures::FutureExt;
 use halyard_model::{Membership, Position, Result};
 use halyard_protocol::{
-    At,
-    history::{ReadEvent, ReadServers, RoomOf},
+    history::{ReadEvent, RoomOf},
+    writers::Seat,
 };
 use ruma::{EventId, RoomId, UserId};
 
@@ -25,23 +25,22 @@ impl<B: Backend> Worker<B> {
         if let Some(known) = known {
             return Ok(known);
         }
+        let seat = Seat::new(user, room);
+        if self.0.directory.read().writers.has_seat(&seat) {
+            return Ok(true);
+        }
         let query = RoomOf { room: room.to_owned(), user: user.to_owned() };
         let own = Box::pin(self.0.read(&frontier, query)).await?;
-        Ok(own.and_then(|own| own.membership()) == Some(Membership::Join))
+        let is_joined = own.and_then(|own| own.membership()) == Some(Membership::Join);
+        if is_joined {
+            self.0.note_writers(&frontier, |writers| writers.add_seat(frontier.position, seat));
+        }
+        Ok(is_joined)
     }
 
-    /// False only if the server of `user` is alone in the room.
-    pub async fn may_be_federated(&self, user: &UserId, room: &RoomId) -> Result<bool> {
-        let (frontier, followed) = (self.0.published.now().clone(), self.followed(room));
-        let position = frontier.position;
-        if let Some(known) = followed.as_ref().and_then(|room| room.may_be_federated(position)) {
-            return Ok(known);
-        }
-        let query = ReadServers { room: room.to_owned() };
-        let servers = Box::pin(self.0.read(&frontier, query)).await?;
-        let value = servers.iter().any(|server| server != user.server_name());
-        followed.inspect(|room| room.note_federated(At { position, value }));
-        Ok(value)
+    /// False only if our server is alone in the room.
+    pub async fn may_be_federated(&self, _: &UserId, room: &RoomId) -> Result<bool> {
+        Ok(self.0.directory.read().rosters.may_be_federated(room))
     }
 
     pub async fn has_event(&self, room: &RoomId, event: &EventId) -> Result<bool> {

@@ -6,11 +6,11 @@ use std::sync::{
 };
 
 use halyard_answer::Tokens;
-use halyard_model::{Epoch, Error, Frontier, Result};
+use halyard_model::{Epoch, Error, Frontier, Result, Shard};
 use halyard_protocol::{Owned, Query};
 use metrics::{Counter, Gauge, Histogram, counter, gauge, histogram};
 use parking_lot::RwLock;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, Semaphore, mpsc};
 
 use crate::{
     Backend,
@@ -73,9 +73,14 @@ pub struct Shared<B> {
     /// By partition.
     pub misses: Vec<Misses>,
     pub rosters_fetched: Notify,
+    /// Those whose writers are to be read.
+    pub opened_shards: mpsc::Sender<Shard>,
     /// Someone is typing.
     pub typed: Notify,
 }
+
+/// What the tasks that load are to work off.
+pub type Queues = (Vec<Unserved>, mpsc::Receiver<Shard>);
 
 /// The metrics of busy paths, which are looked up once.
 pub struct Counters {
@@ -89,10 +94,11 @@ pub struct Counters {
 }
 
 impl<B: Backend> Shared<B> {
-    pub fn new(backend: B, frontier: Arc<Frontier>, config: Config) -> (Arc<Self>, Vec<Unserved>) {
+    pub fn new(backend: B, frontier: Arc<Frontier>, config: Config) -> (Arc<Self>, Queues) {
         let (misses, unserved) = frontier.map.partition_ids().map(Misses::new).unzip();
         let catch_up_reads =
             frontier.map.partition_ids().map(|_| Semaphore::new(CATCH_UP_READS_AT_ONCE)).collect();
+        let (opened_shards, unread) = mpsc::channel(Shard::COUNT.into());
         let aging = Arc::new(Aging::default());
         let shared = Arc::new(Shared {
             directory: RwLock::new(Directory::new(
@@ -121,9 +127,10 @@ impl<B: Backend> Shared<B> {
             },
             misses,
             rosters_fetched: Notify::new(),
+            opened_shards,
             typed: Notify::new(),
         });
-        (shared, unserved)
+        (shared, (unserved, unread))
     }
 
     pub fn tokens(&self) -> &Tokens {

@@ -5,8 +5,11 @@ use std::{pin::Pin, sync::Arc};
 use futures::{Stream, stream};
 use halyard_answer::{Body, DeviceLists, Since, Tokens};
 use halyard_cluster::{Cluster, Feed, Update};
-use halyard_model::{AccessToken, Frontier, Result, Roster};
-use halyard_protocol::history::{LocateMember, MemberRoom};
+use halyard_model::{AccessToken, Frontier, Result, Roster, Session};
+use halyard_protocol::{
+    history::{LocateMember, MemberRoom},
+    writers::Pass,
+};
 use ruma::{OwnedDeviceId, OwnedUserId, UserId};
 
 use crate::{
@@ -99,15 +102,31 @@ impl<B: Backend> Worker<B> {
         token: AccessToken,
         if_locked: IfLocked,
     ) -> Result<Device> {
-        let device = reloading(|| async {
-            let (user, frontier) = self.0.fenced(&token.user).await?;
-            let device = user.with_account(frontier.position, |account| {
-                account.admit(&token.hash, if_locked).map(|device| (*device.id).to_owned())
-            });
-            device.await
+        self.0.pass_fence().await?;
+        let known = self.0.directory.read().writers.device(&token);
+        let device = match known {
+            Some(device) => device,
+            None => Box::pin(reloading(|| self.look_up_device(&token, if_locked))).await?,
+        };
+        Ok(Device { user: token.user, device })
+    }
+
+    async fn look_up_device(
+        &self,
+        token: &AccessToken,
+        if_locked: IfLocked,
+    ) -> Result<OwnedDeviceId, Halt> {
+        let (user, frontier) = (self.0.user(&token.user)?, self.0.published.now().clone());
+        let device = user.with_account(frontier.position, |account| {
+            account.admit(&token.hash, if_locked).map(|device| (*device.id).to_owned())
         });
         let device = device.await??;
-        Ok(Device { user: token.user, device })
+        if matches!(if_locked, IfLocked::Refuse) {
+            let session = Session { device: device.clone(), token_hash: token.hash };
+            let pass = Pass::new(&token.user, session);
+            self.0.note_writers(&frontier, |writers| writers.add_pass(frontier.position, pass));
+        }
+        Ok(device)
     }
 
     /// For a device that has been answered to wait on, before its next request is read.

@@ -1,5 +1,9 @@
 use halyard_accounts::{AnnounceProfile, LeaveRooms};
-use halyard_protocol::accounts::*;
+use halyard_model::{AccountData, Json, PartitionId, Shard};
+use halyard_protocol::{
+    accounts::*,
+    writers::{ReadPasses, Shards},
+};
 
 use super::*;
 
@@ -123,4 +127,30 @@ fn an_alias_is_deleted_only_by_its_maker_or_its_own_rooms_moderator() {
     assert_eq!(refusal(store.write(powerless)), "M_FORBIDDEN");
     store.write(delete).unwrap();
     assert_eq!(store.read(ListAliases { room }), Ok(vec![]));
+}
+
+#[test]
+fn passes_are_read_as_of_the_horizon_and_a_record_tells_of_each_change_to_them() {
+    let mut store = with_devices(&["PHONE", "TABLET"]);
+    let first = store.position();
+    let devices = Devices::These(vec!["TABLET".into()]);
+    store.write(DeleteDevices { user: ann(), checked: None, devices }).unwrap();
+    store
+        .write(StartSession { user: ann(), checked: checked(), login: login("PHONE", 7) })
+        .unwrap();
+    let data =
+        AccountData { room: None, kind: "k".into(), content: Json::of(&serde_json::json!({})) };
+    store.write(SetAccountData { user: ann(), data }).unwrap();
+    store.write(SetLocked { user: ann(), is_locked: true }).unwrap();
+
+    let tokens = |position| {
+        let shards = Shards { partition: PartitionId(0), shards: vec![Shard::of(&ann())] };
+        let passes = store.read_at(position, ReadPasses(shards)).unwrap();
+        Vec::from_iter(passes.iter().map(|pass| pass.token[0]))
+    };
+    let commits = store.commits(first).into_iter();
+    let steps = commits.map(|(at, record, _)| (record.sessions_changed().is_some(), tokens(at)));
+    assert_eq!(tokens(first), [0, 0]);
+    let wanted = [(true, vec![0]), (true, vec![7]), (false, vec![7]), (true, vec![])];
+    assert_eq!(Vec::from_iter(steps), wanted);
 }

@@ -1,7 +1,10 @@
 //! The set of a partition's local members.
 
-use halyard_model::{Epoch, Hint, PartitionId, Position};
-use halyard_protocol::history::ReadRoster;
+use halyard_model::{Epoch, Hint, PartitionId, Position, Shard};
+use halyard_protocol::{
+    history::ReadRoster,
+    writers::{ReadSeats, Seat, Shards},
+};
 
 use crate::room::*;
 
@@ -23,4 +26,28 @@ fn a_roster_that_is_brought_forward_holds_the_same_local_members_as_a_new_scan()
     assert_eq!(listed(&room, first, 1), ["ann"], "the rows are not scanned again");
     assert_eq!(listed(&room, last, 1), ["ann", "bob", "cara"]);
     assert_eq!(listed(&room, last, 2), ["ann", "bob", "cara"]);
+}
+
+#[test]
+fn a_roster_holds_a_room_once_it_has_had_a_remote_user() {
+    let mut room = Room::with(&["ann"]);
+    let is_held = |room: &Room, epoch| {
+        let query = ReadRoster { partition: PartitionId(0), epoch: Epoch(epoch) };
+        room.0.read(query).unwrap().may_hold(Hint::of(room_id().as_str()))
+    };
+    assert!(!is_held(&room, 1));
+    room.send([member("joined", "eve:there", "join")]);
+    assert!(is_held(&room, 1) && is_held(&room, 2));
+}
+
+#[test]
+fn seats_are_those_of_the_shards_local_members_as_of_the_horizon() {
+    let mut room = Room::with(&["ann", "bob", "dan", "eve:there"]);
+    let before = room.send([member("invited", "cara", "invite")]);
+    let after = room.send([member("left", "ann", "leave"), member("came", "cara", "join")]);
+    let shards = ["ann", "bob", "cara", "eve:there"].map(|name| Shard::of(&user(name))).to_vec();
+    let query = ReadSeats(Shards { partition: PartitionId(0), shards });
+    let seats = |names: [&str; 2]| Ok(names.map(|it| Seat::new(&user(it), &room_id())).to_vec());
+    assert_eq!(room.0.read_at(before, query.clone()), seats(["ann", "bob"]));
+    assert_eq!(room.0.read_at(after, query), seats(["bob", "cara"]));
 }

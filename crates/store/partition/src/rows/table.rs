@@ -219,6 +219,26 @@ impl<V> Table<OwnedUserId, V> {
     }
 }
 
+impl Rows {
+    /// Everyone who has a row in any table, in order.
+    pub(crate) fn all_users(&self) -> impl Iterator<Item = OwnedUserId> {
+        let [first, end] = OF_USERS;
+        let (mut scan, mut last) = (self.range(&first, &end), Bytes::new());
+        std::iter::from_fn(move || {
+            for stepped_over in 0.. {
+                let (key, _) = scan.next()?;
+                if !last.starts_with(owner_prefix(&key)) {
+                    last = key;
+                    break;
+                } else if stepped_over >= ROWS_STEPPED_OVER_MAX {
+                    scan = self.range(&[owner_prefix(&key), &[u8::MAX; 2]].concat(), &end);
+                }
+            }
+            Some(decode_key(&last[..owner_prefix(&last).len() + size_of::<TableName>()]))
+        })
+    }
+}
+
 impl<K: Key> Table<K, ()> {
     /// Puts a row that any owner may put and none deletes. It says only "maybe", since a large
     /// commit shows it early, and even if that commit never happens.

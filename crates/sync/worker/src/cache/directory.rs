@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use super::{
     aging::Aging, counting::Counted, recent::Recent, room::Room, rosters::Rosters, typing::Typists,
-    user::User,
+    user::User, writers::Writers,
 };
 use crate::Wants;
 
@@ -28,6 +28,7 @@ pub struct Directory {
     pub rooms: ByHint<Room>,
     pub typists: Typists,
     pub rosters: Rosters,
+    pub writers: Writers,
     aging: Arc<Aging<Room>>,
     /// The newest record of any room whose hint falls in each bucket.
     touched: Box<[Position]>,
@@ -38,15 +39,14 @@ pub struct Known {
     pub as_of: Position,
     pub latest: At<RoomTotals>,
     pub unread: Option<Unread>,
-    pub is_federated: Option<bool>,
 }
 
 impl Directory {
     pub fn new(routed: Arc<Frontier>, wants: Wants, aging: Arc<Aging<Room>>) -> Self {
         let touched = vec![routed.position; TOUCH_BUCKETS].into();
         let (users, rooms) = (ByHint(<_>::default(), wants.clone()), ByHint(<_>::default(), wants));
-        let rosters = Rosters::new(routed.clone());
-        Self { routed, users, rooms, typists: Typists::new(), rosters, aging, touched }
+        let (rosters, writers) = (Rosters::new(routed.clone()), Writers::new(routed.position));
+        Self { routed, users, rooms, typists: Typists::new(), rosters, writers, aging, touched }
     }
 
     pub fn user(&self, id: &UserId) -> Option<Arc<User>> {
@@ -95,9 +95,6 @@ impl Directory {
             self.rooms.insert(id.as_str(), room.clone());
             room
         });
-        if let Some(value) = known.is_federated {
-            room.note_federated(At { position: known.as_of, value });
-        }
         let unread = known.unread.filter(|_| is_current);
         let counted = unread.map(|unread| Counted { position: known.as_of, unread, ignored: None });
         room.add_follower(user, place, counted);

@@ -66,9 +66,9 @@ impl Memberships {
         rooms.sort_by_cached_key(|own| Hint::of(own.value.room.as_str()));
         let mut all = Self { rooms: Vec::with_capacity(rooms.len()), ..Self::default() };
         for At { position: as_of, value } in rooms {
-            let MemberRoom { room, memberships, unread, latest, is_federated, .. } = value;
+            let MemberRoom { room, memberships, unread, latest, .. } = value;
             let place = all.add(Standing { room, memberships: memberships.into() });
-            let known = Known { as_of, latest, unread, is_federated: Some(is_federated) };
+            let known = Known { as_of, latest, unread };
             all.follow_if_joined(user, directory, place, known);
         }
         all
@@ -94,7 +94,7 @@ impl Memberships {
             let position = step.position;
             Arc::make_mut(standing).memberships.push(At { position, value });
             let latest = At { position, value: commit.totals };
-            let known = Known { as_of: position, latest, unread: None, is_federated: None };
+            let known = Known { as_of: position, latest, unread: None };
             self.follow_if_joined(user, directory, place, known);
         }
     }

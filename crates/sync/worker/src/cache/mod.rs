@@ -15,3 +15,4 @@ pub mod room;
 pub mod rosters;
 pub mod typing;
 pub mod user;
+pub mod writers;

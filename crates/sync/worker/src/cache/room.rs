@@ -6,7 +6,6 @@ use std::sync::{
 };
 
 use halyard_model::Position;
-use halyard_protocol::At;
 use parking_lot::Mutex;
 use ruma::{OwnedRoomId, UserId};
 use rustc_hash::FxHashMap;
@@ -38,8 +37,6 @@ struct State {
     recent: Arc<Recent>,
     countable: Countable,
     typing: Typing,
-    /// Whether other servers were in the room when that was last read.
-    federated: Option<At<bool>>,
     /// By the user's serial.
     followers: FxHashMap<u64, Follower>,
     /// The last period in which the room was listed for a sweep, and in which a follower went.
@@ -86,7 +83,6 @@ impl Room {
                 countable: Countable::new(recent.from),
                 recent,
                 typing,
-                federated: None,
                 followers,
                 listed: 0,
                 left: 0,
@@ -136,21 +132,6 @@ impl Room {
 
     fn joined(&self) -> Option<u32> {
         Some(self.state.lock().recent.totals(Position(u64::MAX))?.joined)
-    }
-
-    pub fn note_federated(&self, read: At<bool>) {
-        let known = &mut self.state.lock().federated;
-        if known.as_ref().is_none_or(|known| known.position < read.position) {
-            *known = Some(read);
-        }
-    }
-
-    /// False only if no other server is in the room at `at`. `None` if that must be read.
-    pub fn may_be_federated(&self, at: Position) -> Option<bool> {
-        let State { federated, pending, recent, .. } = &*self.state.lock();
-        let known = federated.as_ref()?;
-        let still_holds = || pending.is_settled(at) && recent.versions(at).state <= known.position;
-        (known.value || still_holds()).then_some(known.value)
     }
 
     pub fn recent(&self) -> Arc<Recent> {

@@ -1,13 +1,14 @@
 //! Which partitions may hold each user's rooms, so that a load asks only those.
 //!
 //! A partition's roster is fetched once. From then on the log keeps it whole, because a commit's
-//! record names every local user whose membership it changes.
+//! record names every local user whose membership it changes, and its room if that gains a remote user.
 
 use std::sync::Arc;
 
 use halyard_answer::Few;
 use halyard_model::{CommitNo, CommitRecord, Frontier, Hint, PartitionId, Roster};
 use rand::seq::SliceRandom;
+use ruma::RoomId;
 
 pub struct Rosters {
     /// Where this worker began to read the log.
@@ -31,6 +32,13 @@ impl Rosters {
         if record.room.is_some() {
             self.by_partition[usize::from(record.partition.0)].extend(record.users.iter().copied());
         }
+    }
+
+    /// False only if no user of another server ever had a membership in the room.
+    pub fn may_be_federated(&self, room: &RoomId) -> bool {
+        let partition = self.since.map.partition_of(room.as_str());
+        self.missing.contains(&partition)
+            || self.by_partition[usize::from(partition.0)].may_hold(Hint::of(room.as_str()))
     }
 
     /// `None` until every roster is whole.

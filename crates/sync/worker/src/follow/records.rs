@@ -159,6 +159,7 @@ fn route(directory: &mut Directory, batch: &Batch) -> Routed {
         match record {
             Record::Commit(record) => {
                 directory.rosters.take_in(record);
+                directory.writers.take_in(position, record);
                 let about_room = record.room.is_some();
                 let rooms =
                     record.room.map(|hint| directory.touch(hint, position)).unwrap_or_default();

@@ -4,6 +4,7 @@ mod batches;
 mod filters;
 mod rosters;
 mod users;
+mod writers;
 
 use std::sync::Arc;
 
@@ -11,9 +12,13 @@ pub use batches::{PATIENCE, pause_after_failure};
 pub use rosters::{fetch_missing, lend_roster};
 pub use users::rooms_of;
 
-use crate::{Backend, cache::misses::Unserved, shared::Shared};
+use crate::{
+    Backend,
+    shared::{Queues, Shared},
+};
 
-pub fn start<B: Backend>(shared: &Arc<Shared<B>>, unserved: Vec<Unserved>) {
+pub fn start<B: Backend>(shared: &Arc<Shared<B>>, (unserved, opened_shards): Queues) {
     unserved.into_iter().for_each(|queues| queues.serve(shared));
+    shared.backend.run(writers::read_ahead(shared.clone(), opened_shards));
     shared.backend.run(fetch_missing(shared.clone()));
 }

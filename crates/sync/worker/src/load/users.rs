@@ -5,7 +5,7 @@
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use futures::future::try_join_all;
-use halyard_model::{AccountData, Error, Frontier, PartitionId, Position, Result};
+use halyard_model::{AccountData, Error, Frontier, PartitionId, Position, Result, Shard};
 use halyard_protocol::{
     At,
     accounts::{LoadAccounts, ReadAccountData},
@@ -86,6 +86,9 @@ async fn account<B>(shared: Arc<Shared<B>>, user: Arc<User>) {
     match shared.misses[usize::from(partition.0)].accounts.ask(user.id.clone()).await {
         // An account that does not exist yet may do so by the time that a request's fence passes.
         Ok(At { position, value }) => {
+            if value.as_ref().is_some_and(|account| !account.devices.is_empty()) {
+                shared.serve_shard(Shard::of(&user.id));
+            }
             user.load_account(&shared.directory, At { position, value: value.unwrap_or_default() });
         }
         Err(error) => give_up(&shared, &user, error),

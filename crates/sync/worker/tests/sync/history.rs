@@ -1,9 +1,13 @@
 //! Every commit so far, and the store's queries answered from them by plain scans.
 
-use std::{any::Any, collections::BTreeMap, sync::Arc};
+use std::{
+    any::Any,
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use halyard_model::*;
-use halyard_protocol::{At, Query, accounts::*, history::*};
+use halyard_protocol::{At, Query, accounts::*, history::*, writers::*};
 use ruma::{OwnedDeviceId, OwnedUserId, RoomId, UserId};
 
 #[derive(Default)]
@@ -67,7 +71,7 @@ impl History {
             bodies.filter(|body| frontier.map.partition_of(body.room.as_str()) == partition)
         };
         let rooms_of = |user: &OwnedUserId| {
-            let here: std::collections::BTreeSet<_> = here().map(|body| &body.room).collect();
+            let here: BTreeSet<_> = here().map(|body| &body.room).collect();
             here.into_iter().filter_map(|room| self.member_room(room, user, now)).collect()
         };
         dispatch! {
@@ -77,6 +81,23 @@ impl History {
                 let deltas = here().flat_map(|body| &body.deltas);
                 roster.extend(deltas.map(|delta| Hint::of(&delta.key.key)));
                 Arc::new(roster)
+            },
+            ReadPasses: |ReadPasses(Shards { shards, .. })| {
+                let users = self.commits.iter().filter_map(|commit| match &commit.value {
+                    Commit::Account(body) if shards.contains(&Shard::of(&body.user)) => Some(&body.user),
+                    _ => None,
+                });
+                let here = users.filter(|user| frontier.map.partition_of(user.as_str()) == partition);
+                let accounts = BTreeSet::from_iter(here).into_iter().map(|it| (it, self.account(it, now)));
+                let open = accounts.filter(|(_, account)| !account.is_locked);
+                open.flat_map(|(user, it)| it.devices.into_iter().map(|it| Pass::new(user, it.session))).collect()
+            },
+            ReadSeats: |ReadSeats(Shards { shards, .. })| {
+                let rooms = BTreeSet::from_iter(here().map(|body| &body.room)).into_iter();
+                let state = rooms.flat_map(|room| self.state(room, now).into_iter().map(move |it| (room, it)));
+                let joined = state.filter(|(_, (_, event))| event.membership == Some(Membership::Join));
+                let seats = joined.map(|(room, (key, _))| Seat::new(&UserId::parse(key.key).unwrap(), room));
+                seats.filter(|seat| shards.contains(&seat.user.shard())).collect()
             },
             RoomOf: |query| self.member_room(&query.room, &query.user, now),
             CountUnread: |query| self.unread(&query.room, &query.user, &query.ignored, now),
@@ -136,8 +157,8 @@ impl History {
         let (position, last) = self.of_room(room, now).last()?;
         let latest = At { position, value: last.totals };
         let unread = Some(self.unread(room, user, &Ignored::new(), now));
-        let (room, forgotten, is_federated) = (room.to_owned(), false, false);
-        Some(MemberRoom { room, memberships, forgotten, unread, latest, is_federated })
+        let (room, forgotten) = (room.to_owned(), false);
+        Some(MemberRoom { room, memberships, forgotten, unread, latest })
     }
 
     /// These histories have no threads, and their redactions withdraw nothing.

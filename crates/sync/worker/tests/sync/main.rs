@@ -15,3 +15,4 @@ mod slider;
 mod sliding;
 mod sliding_exact;
 mod world;
+mod writers;

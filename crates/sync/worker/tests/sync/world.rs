@@ -12,7 +12,11 @@ use std::{
 use futures::channel::mpsc;
 use halyard_cluster::{Batch, Update};
 use halyard_model::*;
-use halyard_protocol::{At, Query, accounts::AcknowledgeToDevice};
+use halyard_protocol::{
+    At, Query,
+    accounts::AcknowledgeToDevice,
+    writers::{ReadPasses, ReadSeats},
+};
 use halyard_worker::{Backend, BorrowRoster, Config, Worker};
 use parking_lot::{Mutex, MutexGuard};
 use ruma::{OwnedRoomId, OwnedUserId};
@@ -48,6 +52,8 @@ pub struct Inner {
     /// How long the next reads and fetches take, last first. Later ones take no time.
     pub delays_ms: Vec<u64>,
     pub large_body_delay: Duration,
+    /// How long a read of passes or seats takes, which counts as no other does. `None` fails it.
+    pub read_ahead_delay: Option<Duration>,
     pub reads: Vec<&'static str>,
     pub bodies_fetched: usize,
     /// As behind relays.
@@ -138,6 +144,7 @@ impl World {
             refusals: 0,
             delays_ms: Vec::new(),
             large_body_delay: Duration::ZERO,
+            read_ahead_delay: None,
             reads: Vec::new(),
             bodies_fetched: 0,
             carries_bodies: false,
@@ -187,9 +194,8 @@ impl World {
 
     pub fn change_account(&self, name: &str, change: AccountChange) {
         let user = user(name);
-        let body =
-            Commit::Account(Arc::new(AccountCommit { user: user.clone(), changes: vec![change] }));
-        self.lock().commit(user.as_str(), None, vec![Hint::of(user.as_str())], body);
+        let body = Arc::new(AccountCommit { user: user.clone(), changes: vec![change] });
+        self.lock().commit(user.as_str(), None, body.named(), Commit::Account(body));
     }
 
     pub fn send(&self, name: &str, events: impl IntoIterator<Item = Arc<Event>>) {
@@ -349,6 +355,12 @@ impl Backend for World {
         partition: PartitionId,
         query: Q,
     ) -> Result<Q::Reply> {
+        if [ReadPasses::NAME, ReadSeats::NAME].contains(&Q::NAME) {
+            let delay =
+                self.lock().read_ahead_delay.ok_or(Error::unavailable("not in this test"))?;
+            sleep(delay).await;
+            return Ok(self.lock().history.answer(frontier, partition, &query));
+        }
         self.lock().reading += 1;
         let reached = self.reach(partition).await;
         let mut inner = self.lock();

@@ -1,0 +1,72 @@
+//! Reads the passes and seats of each shard that this worker begins to serve.
+//!
+//! Nobody waits for it, so it asks one partition at a time, and rests longer when stores are slow.
+
+use std::{sync::Arc, time::Duration};
+
+use halyard_model::{Frontier, PartitionId, Result, Shard};
+use halyard_protocol::writers::{ReadPasses, ReadSeats, Shards};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep},
+};
+
+use crate::{Backend, cache::writers::Writers, shared::Shared};
+
+const SHARDS_AT_ONCE: usize = 16;
+const REST: Duration = Duration::from_millis(100);
+
+pub async fn read_ahead<B: Backend>(shared: Arc<Shared<B>>, mut opened: mpsc::Receiver<Shard>) {
+    let partitions: Vec<_> = shared.published.now().map.partition_ids().collect();
+    let mut unread = vec![Vec::new(); partitions.len()];
+    // Workers that start together must not all ask the same store.
+    let first = rand::random_range(0..partitions.len());
+    for &partition in partitions.iter().cycle().skip(first) {
+        let mut new = Vec::new();
+        if !opened.is_empty() || unread.iter().all(Vec::is_empty) {
+            opened.recv_many(&mut new, Shard::COUNT.into()).await;
+        }
+        for shards in &mut unread {
+            new.iter().for_each(|new| shards.extend((!shards.contains(new)).then_some(*new)));
+        }
+        let shards = &mut unread[usize::from(partition.0)];
+        let count = shards.len().min(SHARDS_AT_ONCE);
+        if count > 0 {
+            let started = Instant::now();
+            match read(&shared, partition, &shards[..count]).await {
+                Err(error) if !error.is_refusal() => tracing::debug!(%error, "cannot read ahead"),
+                _ => drop(shards.drain(..count)),
+            }
+            sleep(REST + started.elapsed()).await;
+        }
+    }
+}
+
+async fn read<B: Backend>(shared: &Shared<B>, at: PartitionId, shards: &[Shard]) -> Result<()> {
+    let wanted = Shards { partition: at, shards: shards.to_vec() };
+    let frontier = shared.published.now().clone();
+    let passes = shared.backend.read(&frontier, at, ReadPasses(wanted.clone())).await?;
+    let seats = shared.backend.read(&frontier, at, ReadSeats(wanted)).await?;
+    shared.note_writers(&frontier, |writers| {
+        passes.into_iter().for_each(|pass| writers.add_pass(frontier.position, pass));
+        seats.into_iter().for_each(|seat| writers.add_seat(frontier.position, seat));
+        metrics::gauge!("halyard_sync_writers_bytes").set(writers.bytes() as f64);
+    });
+    Ok(())
+}
+
+impl<B> Shared<B> {
+    pub fn serve_shard(&self, shard: Shard) {
+        if self.directory.write().writers.open(shard) {
+            _ = self.opened_shards.try_send(shard);
+        }
+    }
+
+    /// For what was true as of `frontier`. Does nothing if that history has since been lost.
+    pub fn note_writers(&self, frontier: &Frontier, note: impl FnOnce(&mut Writers)) {
+        let mut directory = self.directory.write();
+        if directory.routed.admits(frontier.era(), frontier.position) {
+            note(&mut directory.writers);
+        }
+    }
+}
