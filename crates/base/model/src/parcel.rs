@@ -1,6 +1,9 @@
 //! Small bodies, which travel to workers while the log orders their records.
 
+use std::sync::{Arc, OnceLock};
+
 use bytes::Bytes;
+use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 
 use crate::Commit;
@@ -8,11 +11,58 @@ use crate::Commit;
 /// A larger body is fetched by those who need it.
 const BODY_BYTES_MAX: usize = 32 << 10;
 
-/// A body, which stays encoded until a worker needs it.
+/// A body that is encoded when it first leaves its store's process, and stays so until a worker
+/// needs it. A worker in that same process shares the store's copy.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Parcel {
     pub id: ParcelId,
-    encoded: Bytes,
+    contents: Contents,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "Bytes", into = "Bytes")]
+enum Contents {
+    Original(Arc<Original>),
+    Encoded(Bytes),
+}
+
+#[derive(Debug)]
+struct Original {
+    body: Commit,
+    encoded_bytes: usize,
+    encoded: OnceLock<Bytes>,
+}
+
+impl From<Bytes> for Contents {
+    fn from(encoded: Bytes) -> Self {
+        Self::Encoded(encoded)
+    }
+}
+
+impl From<Contents> for Bytes {
+    fn from(contents: Contents) -> Self {
+        contents.encoded().clone()
+    }
+}
+
+impl PartialEq for Contents {
+    fn eq(&self, other: &Self) -> bool {
+        self.encoded() == other.encoded()
+    }
+}
+
+impl Eq for Contents {}
+
+impl Contents {
+    fn encoded(&self) -> &Bytes {
+        match self {
+            Self::Encoded(encoded) => encoded,
+            Self::Original(original) => original.encoded.get_or_init(|| {
+                let room = Vec::with_capacity(original.encoded_bytes);
+                postcard::to_extend(&original.body, room).expect("a body can be encoded").into()
+            }),
+        }
+    }
 }
 
 /// Random, because a commit's number can be used again after lost history.
@@ -43,17 +93,50 @@ impl Parcel {
         if matches!(body, Commit::Silent) || least_bytes > BODY_BYTES_MAX {
             return None;
         }
-        let encoded = postcard::to_extend(body, Vec::with_capacity(2 * least_bytes));
-        let encoded = encoded.expect("a body can be encoded");
-        (encoded.len() <= BODY_BYTES_MAX).then(|| Self { id, encoded: encoded.into() })
+        let encoded_bytes = postcard::serialize_with_flavor(body, Size::default());
+        let encoded_bytes = encoded_bytes.expect("a body can be encoded");
+        let original = Original { body: body.clone(), encoded_bytes, encoded: OnceLock::new() };
+        (encoded_bytes <= BODY_BYTES_MAX)
+            .then(|| Self { id, contents: Contents::Original(Arc::new(original)) })
     }
 
     pub fn body(&self) -> Commit {
-        postcard::from_bytes(&self.encoded).expect("a parcel is an encoded body")
+        match &self.contents {
+            Contents::Original(original) => original.body.clone(),
+            Contents::Encoded(encoded) => {
+                postcard::from_bytes(encoded).expect("a parcel is an encoded body")
+            }
+        }
     }
 
-    /// Roughly the memory that it takes.
+    /// Roughly what it takes in a packet, and in memory once it has travelled.
     pub fn bytes(&self) -> usize {
-        2 * size_of::<Self>() + self.encoded.len()
+        let length = match &self.contents {
+            Contents::Original(original) => original.encoded_bytes,
+            Contents::Encoded(encoded) => encoded.len(),
+        };
+        2 * size_of::<Self>() + length
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ruma::owned_user_id;
+
+    use super::*;
+    use crate::{AccountChange, AccountCommit};
+
+    #[test]
+    fn a_body_is_shared_within_a_process_and_the_same_beyond_it() {
+        let changes = vec![AccountChange::KeysChanged];
+        let account = Arc::new(AccountCommit { user: owned_user_id!("@ann:a"), changes });
+        let body = Commit::Account(account.clone());
+        let parcel = Parcel::of(&body, 0, ParcelId(1)).unwrap();
+        assert!(matches!(parcel.body(), Commit::Account(same) if Arc::ptr_eq(&same, &account)));
+
+        let sent = postcard::to_stdvec(&parcel).unwrap();
+        let received: Parcel = postcard::from_bytes(&sent).unwrap();
+        assert_eq!((received.body(), received.bytes()), (body, parcel.bytes()));
+        assert_eq!(postcard::to_stdvec(&received).unwrap(), sent);
     }
 }
