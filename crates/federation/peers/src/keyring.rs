@@ -11,9 +11,15 @@ use halyard_protocol::outgoing::{ReadServerKeys, SaveServerKeys, ServerKey};
 use quick_cache::sync::Cache;
 use ruma::{
     OwnedServerName, ServerName,
-    api::federation::discovery::{get_remote_server_keys_batch, get_server_keys},
+    api::federation::discovery::{
+        ServerSigningKeys, get_remote_server_keys_batch, get_server_keys,
+    },
+    serde::Raw,
 };
-use tokio::{sync::OnceCell, time::Instant};
+use tokio::{
+    sync::OnceCell,
+    time::{Instant, timeout},
+};
 
 use crate::{
     Limits, Peers, SERVERS_REMEMBERED, back_off, bad_answer, entry,
@@ -27,6 +33,8 @@ const REFETCH_AFTER: Duration = Duration::from_secs(1);
 /// While a server has been out of reach for less than this, whatever needs its keys is put off.
 /// After that it is taken for dead, so that it holds up nobody who relays its events.
 const PATIENCE: Duration = Duration::from_secs(120);
+/// Our keys are published from memory if the archive takes longer.
+const OWN_KEYS_WITHIN: Duration = Duration::from_secs(1);
 
 /// Where keys outlive a node's memory.
 pub trait KeyArchive: Send + Sync + 'static {
@@ -47,10 +55,23 @@ impl KeyArchive for Cluster {
     }
 }
 
+/// Archives the keys in a document that another server published under our name. From now on they
+/// vouch only for its past events. Returns their ids.
+pub async fn adopt_keys(
+    archive: &impl KeyArchive,
+    us: &ServerName,
+    document: &Raw<ServerSigningKeys>,
+) -> Result<Vec<String>> {
+    let former = keys::retire(keys::published(us, document, now_ms())?, now_ms());
+    let ids = former.iter().map(|key| key.id.clone()).collect();
+    archive.save(us.into(), keys::extend(archive.load(us.into()).await?, former)).await?;
+    Ok(ids)
+}
+
 pub struct Keyring {
     archive: Box<dyn KeyArchive>,
     servers: Cache<OwnedServerName, Arc<Known>>,
-    own: OnceCell<Arc<[ServerKey]>>,
+    own: OnceCell<parking_lot::Mutex<Arc<[ServerKey]>>>,
     notaries: Vec<OwnedServerName>,
 }
 
@@ -78,9 +99,24 @@ impl Keyring {
 }
 
 impl Peers {
-    /// Our key, and the ones that it replaced. A key is archived before anyone is told of it, so
-    /// changing the configured key is all that a rotation takes.
+    /// Our key, and the ones that it replaced.
     pub async fn own_keys(&self) -> Result<Arc<[ServerKey]>> {
+        let held = self.own_keys_held().await?.lock().clone();
+        let newest = timeout(OWN_KEYS_WITHIN, self.reload_own_keys()).await;
+        Ok(newest.ok().and_then(Result::ok).unwrap_or(held))
+    }
+
+    /// An operator may have [adopted](adopt_keys) more.
+    async fn reload_own_keys(&self) -> Result<Arc<[ServerKey]>> {
+        let archived = self.0.keyring.archive.load(self.identity().server_name.clone()).await?;
+        let mut held = self.own_keys_held().await?.lock();
+        *held = keys::extend(held.to_vec(), archived).into();
+        Ok(held.clone())
+    }
+
+    /// A key is archived before anyone is told of it, so changing the configured key is all that a
+    /// rotation takes.
+    async fn own_keys_held(&self) -> Result<&parking_lot::Mutex<Arc<[ServerKey]>>> {
         let Keyring { archive, own, .. } = &self.0.keyring;
         let load = || async {
             let us = &self.identity().server_name;
@@ -89,9 +125,9 @@ impl Peers {
             if all != archived {
                 archive.save(us.clone(), all.clone()).await?;
             }
-            Ok(all.into())
+            Ok(parking_lot::Mutex::new(all.into()))
         };
-        own.get_or_try_init(load).await.cloned()
+        own.get_or_try_init(load).await
     }
 
     /// The server's keys, refreshed if they do not meet every need. They still may not.
@@ -101,7 +137,8 @@ impl Peers {
         needs: &[Need],
     ) -> Result<Arc<[ServerKey]>> {
         if self.identity().is_ours(server) {
-            return self.own_keys().await;
+            let held = self.own_keys_held().await?.lock().clone();
+            return if all_met(needs, &held) { Ok(held) } else { self.reload_own_keys().await };
         }
         let known = entry(&self.0.keyring.servers, server);
         let held = || known.keys.lock().clone();

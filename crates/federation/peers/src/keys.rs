@@ -56,6 +56,14 @@ pub fn rotate(mut known: Vec<ServerKey>, current: ServerKey, now_ms: u64) -> Vec
     merge(&known, vec![current])
 }
 
+/// A server's keys once it has stopped. It may have signed events after it last published them.
+pub fn retire(mut keys: Vec<ServerKey>, now_ms: u64) -> Vec<ServerKey> {
+    for key in keys.iter_mut().filter(|key| !key.retired) {
+        (key.valid_until_ms, key.retired) = (now_ms, true);
+    }
+    keys
+}
+
 /// Whether `signer` has signed `document` with one of `keys`.
 pub fn is_signed(
     document: &Raw<ServerSigningKeys>,

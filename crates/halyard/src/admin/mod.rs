@@ -8,6 +8,7 @@ mod accounts;
 mod backup;
 mod calls;
 mod force;
+mod former_keys;
 mod lost;
 mod remote;
 mod status;
@@ -58,6 +59,11 @@ enum Command {
     /// Create, list, lock and deactivate accounts, reset passwords, and issue registration tokens
     #[command(subcommand)]
     Accounts(accounts::Command),
+    /// Accept the past events of the homeserver that had this name before
+    AdoptKeys {
+        /// What it gave at /_matrix/key/v2/server
+        file: PathBuf,
+    },
     /// Copy a running cluster's data, as of one position, into a new folder
     Backup { folder: PathBuf },
     /// Check that a backup is whole; this needs no cluster
@@ -118,6 +124,7 @@ pub async fn run(Args { config, dir, command }: Args) -> Result<()> {
             println!("{node} is no longer in the cluster's map.");
         }
         Command::Accounts(command) => accounts::run(&remote()?, command).await?,
+        Command::AdoptKeys { file } => former_keys::adopt(&remote()?, &file).await?,
         Command::Backup { folder } => backup::create(&remote()?, &folder).await?,
         Command::Verify { folder } => println!("{} is whole.", backup::Backup::open(&folder)?),
         Command::Restore { folder } => {

@@ -8,6 +8,7 @@ mod outage;
 mod receiving;
 mod sending;
 mod serving;
+mod taking_over;
 
 use std::time::Duration;
 

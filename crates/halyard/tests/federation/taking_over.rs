@@ -1,0 +1,86 @@
+//! Halyard takes over the name of another homeserver, whose users are in federated rooms.
+
+use std::process::{Command, Output};
+
+use anyhow::Result;
+use halyard_sim::{Dialect, Draft, Launch, Launched, Method, Remotes, Topology, escape};
+use serde_json::{Value, json};
+
+use crate::{FAY, eventually};
+
+const HALYARD: &str = env!("CARGO_BIN_EXE_halyard");
+const ALICE: &str = "@alice:halyard.test";
+const BOB: &str = "@bob:halyard.test";
+
+async fn published(url: &str) -> Result<Value> {
+    let client = reqwest::Client::builder().no_proxy().build()?;
+    let response = client.get(format!("{url}/_matrix/key/v2/server")).send().await?;
+    Ok(serde_json::from_str(&response.text().await?)?)
+}
+
+fn adopt(server: &Launched, document: &Value) -> Result<Output> {
+    let file = server.data_dir().join("former.json");
+    std::fs::write(&file, document.to_string())?;
+    let mut admin = Command::new(HALYARD);
+    Ok(admin
+        .args(["admin", "--dir"])
+        .arg(server.data_dir())
+        .arg("adopt-keys")
+        .arg(file)
+        .output()?)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn users_rejoin_their_rooms_once_the_former_servers_keys_are_adopted() -> Result<()> {
+    let remotes = Remotes::start(&["far.test", "halyard.test"]).await?;
+    let [far, former] = [0, 1].map(|index| remotes.servers()[index].clone());
+    let keys = published(&former.url()).await?;
+    let made_here = former.create_room(ALICE, "12", "public")?;
+    far.build(&made_here, Draft::join(FAY)).await?;
+    let private = far.create_room(FAY, "10", "invite")?;
+    far.build(&private, Draft::member(FAY, ALICE, "invite")).await?;
+    former.build(&private, Draft::join(ALICE)).await?;
+    former.build(&made_here, Draft::join(BOB)).await?;
+    let rooms = [made_here, private];
+    for room in &rooms {
+        former.build(room, Draft::message(ALICE, "before")).await?;
+    }
+    former.set_offline(true);
+
+    let mut server = Launch::new(HALYARD, Topology::Serve).start(&remotes).await?;
+    let alice = server.homeserver.register("alice").await?;
+    let url = server.homeserver.urls().remove(0);
+    let mut forged = keys.clone();
+    forged["valid_until_ts"] = 1.into();
+    for wrong in [forged, published(&far.url()).await?, json!("ed25519 a_key secret")] {
+        let refusal = String::from_utf8(adopt(&server, &wrong)?.stderr)?;
+        assert!(refusal.contains("must hold what halyard.test gave at"), "{refusal}");
+    }
+    assert_eq!(published(&url).await?["old_verify_keys"], json!({}));
+    let join = format!("/join/{}?via=far.test", escape(&rooms[0]));
+    assert_eq!(alice.request(Method::POST, &join, Some(&json!({}))).await?.status, 502);
+
+    assert!(adopt(&server, &keys)?.status.success());
+    let (id, key) = keys["verify_keys"].as_object().unwrap().iter().next().unwrap();
+    for room in &rooms {
+        alice.join_via(room, far.name()).await?;
+        let said = alice.say(room, "after").await?;
+        let has_it = || far.received_pdus().iter().any(|pdu| pdu.id == said);
+        eventually("the far server hears her", has_it).await?;
+        let page = alice.get(&format!("/rooms/{}/messages?dir=b&limit=50", escape(room))).await?;
+        let events = page["chunk"].as_array().into_iter().flatten();
+        let bodies = Vec::from_iter(events.filter_map(|event| event["content"]["body"].as_str()));
+        assert_eq!(bodies, ["after", "before"]);
+        assert_eq!(published(&url).await?["old_verify_keys"][id]["key"], key["key"]);
+        server.restart().await?;
+    }
+
+    // The room's state came with Alice's join, and Bob is in it.
+    let mut syncer = server.homeserver.register("bob").await?.syncer(Dialect::StateAfter, false);
+    syncer.sync().await?;
+    assert!(syncer.view.membership(&rooms[0], BOB).is_some_and(|it| it == "join"));
+
+    let late = former.build(&rooms[1], Draft::message(ALICE, "with the retired key")).await?;
+    assert!(far.deliver(&rooms[1], &[late]).await.is_err());
+    Ok(())
+}
