@@ -18,6 +18,7 @@ use super::{
     lost,
     remote::{Remote, Survey},
 };
+use crate::config::Cluster;
 
 const WAIT_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -54,6 +55,8 @@ struct GroupReport {
     replicas: BTreeMap<String, ReplicaReport>,
     /// Its members are not yet the ones that it should have.
     moving: bool,
+    /// It has fewer replicas than the configured nodes are to hold.
+    short: bool,
 }
 
 #[derive(Serialize)]
@@ -73,7 +76,10 @@ pub async fn show(
     let deadline = Instant::now() + wait.unwrap_or_default();
     let report = loop {
         let report = match remote.survey().await {
-            Ok(survey) => Ok(Report::of(&survey, expected, lost::history(remote, &survey).await)),
+            Ok(survey) => {
+                let lost = lost::history(remote, &survey).await;
+                Ok(Report::of(&survey, &remote.config.cluster, expected, lost))
+            }
             Err(error) => Err(error),
         };
         if report.as_ref().is_ok_and(|it| it.problems.is_empty()) || Instant::now() >= deadline {
@@ -90,8 +96,8 @@ pub async fn show(
 }
 
 impl Report {
-    fn of(survey: &Survey, expected: &[String], lost: Vec<String>) -> Self {
-        let groups: Vec<_> = survey.groups().map(|it| GroupReport::of(survey, it)).collect();
+    fn of(survey: &Survey, planned: &Cluster, expected: &[String], lost: Vec<String>) -> Self {
+        let groups = survey.groups().map(|it| GroupReport::of(survey, planned, it)).collect_vec();
         let nodes: Vec<_> =
             survey.nodes.keys().map(|name| NodeReport::of(survey, name, &groups)).collect();
 
@@ -174,11 +180,19 @@ impl NodeReport {
 }
 
 impl GroupReport {
-    fn of(survey: &Survey, (group, role, placement): (GroupId, Role, &Placement)) -> Self {
+    fn of(
+        survey: &Survey,
+        planned: &Cluster,
+        (group, role, placement): (GroupId, Role, &Placement),
+    ) -> Self {
         let statuses: BTreeMap<_, _> = survey.replicas(group).collect();
         let replica = |node: &String| (node.clone(), ReplicaReport::of(statuses.get(&**node)));
         let leader = survey.leader(group);
         let able = survey.map.nodes.values().filter(|node| node.serves(role)).count();
+        // Counted and not named, since a node's file may still list one that has been replaced.
+        let planned = if role == Role::Log { &planned.log } else { &planned.first_stores };
+        let stays = |name: &&String| survey.map.nodes.get(*name).is_none_or(|it| !it.draining);
+        let copies = planned.keys().filter(stays).count().min(halyard_log::COPIES);
         let is_as_wanted = |status: &Status| {
             status.learners.is_empty()
                 && status.voters.iter().eq(placement.replicas.iter().sorted())
@@ -191,6 +205,7 @@ impl GroupReport {
             moving: placement.moving
                 || placement.replicas.len() < able.min(halyard_log::COPIES)
                 || leader.is_some_and(|leader| !is_as_wanted(statuses[leader])),
+            short: placement.replicas.len() < copies,
         }
     }
 
@@ -203,6 +218,8 @@ impl GroupReport {
             Some("without a leader".into())
         } else if self.moving {
             Some("moving".into())
+        } else if self.short {
+            Some("short of copies until more of the configured nodes have started".into())
         } else {
             let is_whole = self.replicas.values().all(|replica| replica.phase == "ready");
             (!is_whole).then(|| "short of a ready replica".into())

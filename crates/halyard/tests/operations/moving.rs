@@ -1,11 +1,11 @@
-//! Nodes that come back at other addresses, and a first plan with a log node to spare.
+//! Plans that change: other addresses, more machines, and a log node to spare.
 
 use anyhow::Result;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::{
     load::Load,
-    site::{LOGS, STORES, SYNCS, Site},
+    site::{LOGS, STORES, SYNCS, Site, assert_refused, halyard, output},
 };
 
 #[tokio::test]
@@ -26,5 +26,29 @@ async fn a_first_plan_with_four_log_nodes_has_a_spare() -> Result<()> {
     let status = site.settle().await?;
     let members = status["groups"][0]["replicas"].as_object().into_iter().flat_map(|it| it.keys());
     assert_eq!(json!(Vec::from_iter(members)), json!(LOGS));
+    Ok(())
+}
+
+#[tokio::test]
+async fn one_machine_that_grows_to_three_is_in_order_only_with_three_copies() -> Result<()> {
+    let mut site = Site::of(&["node-1"]).await?;
+    site.stop("node-1").await?;
+    site.replan(&["node-2", "node-3"], &[]).await?;
+    // As on the first machine, which has only its own file.
+    let config = site.config("node-1");
+    let status = async |seconds: &str| {
+        let arguments = ["status", "--json", "--wait", seconds];
+        output(halyard().args(["admin", "--config"]).arg(&config).args(arguments), "").await
+    };
+    site.start(&["node-1"])?;
+    site.until("status", "Not in order:\n- node-2 has not joined").await?;
+    site.until("accounts registration-token", "").await?;
+    assert_refused(status("2").await, "short of copies");
+
+    site.start(&["node-2", "node-3"])?;
+    let grown: Value = serde_json::from_str(&status("180").await?)?;
+    for group in grown["groups"].as_array().unwrap() {
+        assert_eq!(group["replicas"].as_object().unwrap().len(), 3, "{group}");
+    }
     Ok(())
 }
