@@ -8,7 +8,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from servers import HERE, PASSWORD, SLIDING, TARGET, Halyard, Link, Program, eventually
+from servers import HERE, PASSWORD, SLIDING, TARGET, Gateway, Halyard, Link, Program, eventually
 
 NODE = HERE / "node_modules/.bin/node"
 MATRIX_SDK = TARGET / "matrix-sdk/debug/matrix-sdk-driver"
@@ -86,13 +86,14 @@ def world(tmp_path_factory):
         remote = Program(TARGET / "debug/examples/remotes", "remote.test")
         running.callback(remote.stop)
         running.callback(home.stop)
-        peers = [*remote.greeting["peers"], Link(away, flowing).peer]
+        gateway = Gateway()
+        peers = [*remote.greeting["peers"], Link(away, flowing).peer, gateway.peer]
         home.start(tmp_path_factory.mktemp("home"), peers)
         running.callback(away.stop)
         small = ["--log=1", "--store=1", "--sync=1"]
         away.start(tmp_path_factory.mktemp("away"), [Link(home, flowing).peer], *small)
         remote.ask("connect", server_name=home.name, url=home.url)
-        yield SimpleNamespace(home=home, away=away, remote=remote, split=split)
+        yield SimpleNamespace(home=home, away=away, remote=remote, gateway=gateway, split=split)
 
 
 @pytest.fixture

@@ -34,6 +34,10 @@ def eventually(what, probe):
     return value
 
 
+def escaped(path: str) -> str:
+    return urllib.parse.quote(path, safe="/?=&")
+
+
 class Program:
     """A child process that greets with one line of JSON, then answers one line with one line."""
 
@@ -90,14 +94,16 @@ class Halyard:
 
     def request(self, method, path, body=None, token=None):
         """Returns the bytes of a successful response. `path` starts after `/_matrix/client`."""
-        return self.exchange(method, f"/_matrix/client{path}", body, token).data
+        return self.exchange(
+            method, f"/_matrix/client{path}", body, token and f"Bearer {token}"
+        ).data
 
     def exchange(
-        self, method: str, path: str, body: dict | bytes | None, token: str | None
+        self, method: str, path: str, body: dict | bytes | None, authorization: str | None
     ) -> urllib3.BaseHTTPResponse:
         """A successful response, asked for as through a proxy at the server's name."""
-        url = self.url + urllib.parse.quote(path, safe="/?=&")
-        headers = {"Host": self.name} | ({"Authorization": f"Bearer {token}"} if token else {})
+        url = self.url + escaped(path)
+        headers = {"Host": self.name} | ({"Authorization": authorization} if authorization else {})
         content = {"body" if isinstance(body, bytes) else "json": body}
         response = POOL.request(method, url, headers=headers, retries=AFTER_503, **content)
         assert response.status == 200, f"{method} {path}: {response.status} {response.data}"
@@ -168,4 +174,24 @@ class Link(ThreadingHTTPServer):
 
         super().__init__(("127.0.0.1", 0), Forward)
         self.peer = f"{to.name}=http://127.0.0.1:{self.server_port}"
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+
+
+class Gateway(ThreadingHTTPServer):
+    """A push gateway, which keeps the requests that it takes."""
+
+    URL = "https://push.test/_matrix/push/v1/notify"
+
+    def __init__(self) -> None:
+        self.taken = taken = []
+
+        class Take(BaseHTTPRequestHandler):
+            def do_POST(self) -> None:
+                taken.append(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
+                self.send_response(200)
+                self.end_headers()
+                self.wfile.write(b'{"rejected": []}')
+
+        super().__init__(("127.0.0.1", 0), Take)
+        self.peer = f"push.test=http://127.0.0.1:{self.server_port}"
         threading.Thread(target=self.serve_forever, daemon=True).start()

@@ -1,18 +1,25 @@
 """The endpoints that the docs list are served, and with `--spec`, answer as its schemas say."""
 
+import email
 import json
 import re
+from collections.abc import Iterator
 from functools import cache
 from pathlib import Path
+from types import SimpleNamespace
 from urllib.parse import unquote, urlparse
 
+import pytest
 import yaml
 from jsonschema import Draft202012Validator
 from referencing import Registry
 from referencing.jsonschema import DRAFT202012
 
-from servers import HERE
-from tour import Call, Tour
+from servers import HERE, Gateway, eventually
+from tour import FEDERATION, Call, Tour
+
+FOR_SERVERS = ("media/download/{mediaId}", "media/thumbnail/{mediaId}", "hierarchy/{roomId}")
+JSON_SCHEMA = "content/application~1json/schema"
 
 
 def documented():
@@ -33,26 +40,49 @@ def load(uri):
     return DRAFT202012.create_resource({**contents, "$id": uri})
 
 
-def violations(spec, calls):
-    apis = spec.resolve() / "data/api"
-    files = [*apis.glob("client-server/*.yaml"), apis / "server-server/wellknown.yaml"]
-    operations = {
+def operations(spec: Path, *patterns: str) -> dict[str, str]:
+    """Where the spec describes each endpoint of these files."""
+    files = (file for each in patterns for file in (spec.resolve() / "data/api").glob(each))
+    return {
         f"{method.upper()} {path.strip()}": f"{uri}#/paths/{path.replace('/', '~1')}/{method}"
         for uri in map(Path.as_uri, files)
         for path, methods in load(uri).contents["paths"].items()
         for method in methods
     }
+
+
+def misfits(schema: str, value: object) -> Iterator[str]:
+    validator = Draft202012Validator({"$ref": schema}, registry=Registry(retrieve=load))
+    return (f"{it.json_path}: {it.message[:200]}" for it in validator.iter_errors(value))
+
+
+def check_parts(call: Call) -> None:
+    """The spec gives the form of a file between servers in words, and not as a schema."""
+    head = f"Content-Type: {call.headers['Content-Type']}\r\n\r\n"
+    whole = email.message_from_bytes(head.encode() + call.response)
+    assert (whole.get_content_type(), whole.defects) == ("multipart/mixed", [])
+    about, file = whole.get_payload()
+    assert (about["Content-Type"], json.loads(about.get_payload())) == ("application/json", {})
+    assert file["Content-Type"] and file["Content-Disposition"] and file.get_payload()
+
+
+def violations(spec, calls):
+    usual = operations(spec, "client-server/*.yaml", "server-server/wellknown.yaml")
+    for_servers = operations(spec, "server-server/*.yaml")
     for call in calls:
-        operation = operations[re.sub(r" /(v1|_matrix|\.well-known)/", " /", call.endpoint)]
+        if FEDERATION in call.endpoint:
+            operation = for_servers[call.endpoint.replace(FEDERATION, "")]
+        else:
+            operation = usual[re.sub(r" /(v1|_matrix|\.well-known)/", " /", call.endpoint)]
         if "Content-Disposition" in call.headers:
             found = Registry(retrieve=load).resolver().lookup(f"{operation}/responses/200/headers")
             missing = [name for name in found.contents if name not in call.headers]
             yield from (f"{call.endpoint}: no {name}" for name in missing)
             continue
-        schema = {"$ref": f"{operation}/responses/200/content/application~1json/schema"}
-        validator = Draft202012Validator(schema, registry=Registry(retrieve=load))
-        for error in validator.iter_errors(json.loads(call.response)):
-            yield f"{call.endpoint} {call.variant}: {error.json_path}: {error.message[:200]}"
+        for misfit in misfits(
+            f"{operation}/responses/200/{JSON_SCHEMA}", json.loads(call.response)
+        ):
+            yield f"{call.endpoint} {call.variant}: {misfit}"
 
 
 def sync_with_a_tombstone(world, owner, room):
@@ -72,10 +102,35 @@ def sync_with_a_tombstone(world, owner, room):
 def test_each_documented_endpoint_answers(world, pytestconfig):
     owner = world.home.register("owner")
     room = owner.create_room(encrypted=True)
-    calls = [*Tour(owner, room).take(), sync_with_a_tombstone(world, owner, room)]
-    assert {call.endpoint for call in calls} == documented()
+    calls = [*Tour(owner, room, world.remote).take(), sync_with_a_tombstone(world, owner, room)]
+    for_servers = {f"GET {FEDERATION}/{path}" for path in FOR_SERVERS}
+    assert {call.endpoint for call in calls} == documented() | for_servers
+    for call in calls:
+        if f"{FEDERATION}/media/" in call.endpoint:
+            check_parts(call)
 
     if spec := pytestconfig.option.spec:
         assert sorted(set(violations(spec, calls))) == []
         broken = Call("GET /sync", "", 0, b'{"next_batch": "", "account_data": {"events": [{}]}}')
         assert list(violations(spec, [broken])), "the schemas' references were not followed"
+
+
+def test_a_gateways_endpoint_is_called(world: SimpleNamespace, pytestconfig: pytest.Config) -> None:
+    ann, bob = world.home.register("ann"), world.home.register("bob")
+    names = {"app_id": "app", "app_display_name": "App", "device_display_name": "Phone"}
+    for key, more in (("full", {}), ("brief", {"format": "event_id_only"})):
+        pusher = {
+            "kind": "http",
+            "pushkey": key,
+            "lang": "en",
+            "data": {"url": Gateway.URL, **more},
+        }
+        bob.call("POST", "/pushers/set", names | pusher)
+    room, taken = ann.create_room(False, name="Ours", invite=[bob.id]), world.gateway.taken
+    eventually("both pushers have sent the invite", lambda: len(taken) == 2)
+    assert [each["notification"]["room_id"] for each in taken] == [room, room]
+
+    if spec := pytestconfig.option.spec:
+        operation = operations(spec, "push-gateway/*.yaml")["POST /notify"]
+        for request in taken:
+            assert list(misfits(f"{operation}/requestBody/{JSON_SCHEMA}", request)) == []

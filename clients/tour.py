@@ -1,5 +1,6 @@
 """Calls every client endpoint that Halyard serves, successfully, and records each response.
 
+It also asks for files and spaces as another homeserver.
 An endpoint is named as in the spec. The tour leaves its account and room as it can take them again.
 """
 
@@ -10,10 +11,11 @@ import uuid
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 
-from servers import HERE, PASSWORD
+from servers import HERE, PASSWORD, Gateway, escaped
 
 LAZY = {"lazy_load_members": True}
 LAZY_SYNC = json.dumps({"room": {"state": LAZY}})
+FEDERATION = "/_matrix/federation/v1"
 OLM = "signed_curve25519"
 
 
@@ -27,10 +29,10 @@ class Call:
 
 
 class Tour:
-    """`owner` made `room`, which is public and encrypted."""
+    """`owner` made `room`, which is public and encrypted. `remote` signs for `remote.test`."""
 
-    def __init__(self, owner, room):
-        self.owner, self.server, self.calls = owner, owner.server, []
+    def __init__(self, owner, room, remote):
+        self.owner, self.server, self.remote, self.calls = owner, owner.server, remote, []
         self.unique = uuid.uuid4().hex[:8]
         self.ids = {"userId": owner.id, "roomId": room, "roomIdOrAlias": room}
 
@@ -46,8 +48,11 @@ class Tour:
         path = path.format(**ids) + (query and f"?{query}")
         if body is None and method in ("POST", "PUT"):
             body = {}
+        authorization = f"Bearer {token or self.owner.token}"
+        if path.startswith(FEDERATION):
+            authorization = self.remote.ask("authorize", server="remote.test", path=escaped(path))
         started = time.perf_counter()
-        response = self.server.exchange(method, path, body, token or self.owner.token)
+        response = self.server.exchange(method, path, body, authorization)
         ms = (time.perf_counter() - started) * 1000
         self.calls.append(Call(endpoint, variant, ms, response.data, response.headers))
         return response.data if "Content-Disposition" in response.headers else response.json()
@@ -123,14 +128,18 @@ class Tour:
         assert self.call(download) == self.call(download + "/{fileName}", fileName="a") == picture
         for variant in ("made", "stored"):
             thumbnail = "GET /v1/media/thumbnail/{serverName}/{mediaId}"
-            self.call(thumbnail, query="width=320&height=240", variant=variant)
+            small = self.call(thumbnail, query="width=320&height=240", variant=variant)
+        assert picture in self.call(f"GET {FEDERATION}/media/download/{{mediaId}}")
+        thumbnail = f"GET {FEDERATION}/media/thumbnail/{{mediaId}}"
+        assert small in self.call(thumbnail, query="width=320&height=240", variant="stored")
+        self.call(thumbnail, query="width=96&height=96&method=crop", variant="made")
 
     def pushers(self) -> None:
         """On an account in no room, so that nothing is ever pushed."""
         token = self.register("pushed")[1]
         ids = {"app_id": "app", "pushkey": self.unique}
         names = {"app_display_name": "App", "device_display_name": "Phone", "lang": "en"}
-        data = {"url": "https://push.test/_matrix/push/v1/notify"}
+        data = {"url": Gateway.URL}
         self.call("POST /pushers/set", {**ids, **names, "kind": "http", "data": data}, token=token)
         self.call("GET /pushers", token=token)
         self.call("POST /pushers/set", {**ids, "kind": None}, token=token, variant="a deletion")
@@ -149,6 +158,7 @@ class Tour:
             False, creation_content={"type": "m.space"}, initial_state=[child]
         )
         self.call("GET /v1/rooms/{roomId}/hierarchy", roomId=space)
+        self.call(f"GET {FEDERATION}/hierarchy/{{roomId}}", roomId=space)
         new = self.call("POST /rooms/{roomId}/upgrade", {"new_version": "12"}, roomId=space)
         for room in (space, new["replacement_room"]):
             self.owner.call("POST", f"/rooms/{room}/leave", {})

@@ -68,6 +68,11 @@ enum Command {
         path: String,
         body: Value,
     },
+    /// Gives the `Authorization` header of a `GET`, for a path from the root.
+    Authorize {
+        server: String,
+        path: String,
+    },
     /// Gives the `pdus` and `edus` that a server has received.
     Received {
         server: String,
@@ -105,6 +110,9 @@ async fn obey(remotes: &Remotes, line: &str) -> Result<Value> {
         Command::Answer { server, path, body } => {
             remotes.get(&server)?.answer(&path, body);
             Value::Null
+        }
+        Command::Authorize { server, path } => {
+            remotes.get(&server)?.authorization(&http::Method::GET, &path, None)?.into()
         }
         Command::Received { server } => {
             let server = remotes.get(&server)?;
