@@ -30,6 +30,10 @@ fn every_scripted_case_gets_the_answers_that_it_expects() {
         "mass-ban",
         "returning",
         "newcomers",
+        "join-flood",
+        "store-outage",
+        "log-outage",
+        "pushers",
     ] {
         let printed = succeeded(sim(&["time", case, "--scale", "0.002"]));
         let figures: Vec<(String, f64)> = serde_json::from_slice(&printed).unwrap();

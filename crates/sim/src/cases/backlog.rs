@@ -15,7 +15,7 @@ const MESSAGES: usize = 10_000;
 const MESSAGE_BYTES: usize = 700;
 
 pub async fn run(args: &Args) -> Result<Figures> {
-    let stage = Stage::open(args, Topology::Serve).await?;
+    let stage = Stage::open(args, Topology::CLUSTER).await?;
     let (member, sender) = (stage.account("member".into()).await?, stage.remote.user("sender"));
     let mut figures = Figures::default();
     for (name, count) in [("one room", 1), ("50 rooms", 50)] {
@@ -41,9 +41,11 @@ pub async fn run(args: &Args) -> Result<Figures> {
             }
             Ok(())
         };
-        let (((), took), bystander) = stage.with_bystander(timed(sending)).await?;
-        figures.add(format!("{name}, events/s"), backlog.len() as f64 / took.as_secs_f64());
-        figures.times(&format!("{name}, a bystander's message"), bystander);
+        let mut part = Figures::default();
+        let ((), took) = stage.watch(&mut part, timed(sending)).await?;
+        part.add("events/s", backlog.len() as f64 / took.as_secs_f64());
+        part.time("a new message behind it all", took);
+        figures.nest(name, part);
 
         let synced = sync(&member, Some(&since)).await?.body;
         for (room, latest) in &rooms {

@@ -15,7 +15,8 @@ use rand::distr::{Alphanumeric, SampleString};
 
 use super::{
     Args, Figures,
-    stage::{Stage, all, check_latest, public_room, read, room_path, sync, timed, with_peak_bytes},
+    stage::{Stage, all, check_latest, public_room, read, room_path, sync, timed},
+    watching::with_peak_bytes,
 };
 use crate::{Topology, escape};
 

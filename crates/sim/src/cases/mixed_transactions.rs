@@ -1,6 +1,8 @@
 //! A remote server sends transactions that each hold a message, a typing notice, a receipt and a
 //! to-device message, in turn with a local user's messages.
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
 use serde_json::json;
 
@@ -14,6 +16,15 @@ const TRANSACTIONS: usize = 300;
 
 pub async fn run(args: &Args) -> Result<Figures> {
     let stage = Stage::open(args, Topology::CLUSTER).await?;
+    let mut figures = Figures::default();
+    let (remote, local) = stage.watch(&mut figures, in_turn(args, &stage)).await?;
+    figures.spread("a transaction", remote);
+    figures.spread("a local message", local);
+    Ok(figures)
+}
+
+/// Gives the times of the transactions, and of the local messages.
+async fn in_turn(args: &Args, stage: &Stage) -> Result<(Vec<Duration>, Vec<Duration>)> {
     let (member, sender) = (stage.account("member".into()).await?, stage.remote.user("sender"));
     let (room, own_room) = (public_room(&member).await?, public_room(&member).await?);
     let mut latest = stage.remote.join(&room, &sender).await?;
@@ -43,8 +54,5 @@ pub async fn run(args: &Args) -> Result<Figures> {
         since = token(&synced)?;
         local.push(timed(member.say(&own_room, "Hi")).await?.1);
     }
-    let mut figures = Figures::default();
-    figures.spread("a transaction", remote);
-    figures.spread("a local message", local);
-    Ok(figures)
+    Ok((remote, local))
 }

@@ -10,10 +10,13 @@ mod mixed_transactions;
 mod neighbours;
 mod newcomers;
 mod old_tokens;
+mod outage;
 mod overload;
+mod pushers;
 mod returning;
 mod slow_readers;
 mod stage;
+mod watching;
 
 use std::time::Duration;
 
@@ -56,6 +59,14 @@ enum Case {
     Returning,
     /// 2,000 users join a room whose history they may not see
     Newcomers,
+    /// 2,000 users join a busy room, in which 500 members poll
+    JoinFlood,
+    /// Three of six stores die and a worker restarts, while 1,000 devices chat
+    StoreOutage,
+    /// One of five log nodes is dead and a second restarts, while 200 devices chat
+    LogOutage,
+    /// Ten messages a second are pushed to each of a room's 200 members
+    Pushers,
 }
 
 impl Args {
@@ -76,6 +87,11 @@ pub struct Figures(pub Vec<(String, f64)>);
 impl Figures {
     fn add(&mut self, name: impl Into<String>, value: f64) {
         self.0.push((name.into(), value));
+    }
+
+    /// Adds the figures of one part of a case.
+    fn nest(&mut self, part: &str, Self(figures): Self) {
+        figures.into_iter().for_each(|(name, value)| self.add(format!("{part}, {name}"), value));
     }
 
     fn time(&mut self, name: &str, took: Duration) {
@@ -108,7 +124,11 @@ pub async fn run(args: &Args) -> Result<Figures> {
         Case::OldTokens => old_tokens::run(args).await,
         Case::MassBan => mass_ban::run(args).await,
         Case::Returning => returning::run(args).await,
-        Case::Newcomers => newcomers::run(args).await,
+        Case::Newcomers => newcomers::hidden_history(args).await,
+        Case::JoinFlood => newcomers::busy_room(args).await,
+        Case::StoreOutage => outage::of_stores(args).await,
+        Case::LogOutage => outage::of_the_log(args).await,
+        Case::Pushers => pushers::run(args).await,
         Case::Backlog => backlog::run(args).await,
         Case::HugeRoom => huge_room::run(args).await,
         Case::SlowReaders => slow_readers::run(args).await,

@@ -1,5 +1,5 @@
-//! One account or server floods a cluster with costly requests, one kind after another, while a
-//! bystander chats. The flooder keeps many requests under way, and waits out each 429.
+//! One account or server floods a cluster with costly requests, one kind after another, while
+//! bystanders chat. The flooder keeps many requests under way, and waits out each 429.
 
 use std::time::Duration;
 
@@ -93,9 +93,11 @@ impl Floods<'_> {
         };
         let flood = try_join_all((0..self.args.scaled(AT_ONCE)).map(repeat));
         let flooding = async { timeout(time, flood).await.unwrap_or(Ok(Vec::new())) };
-        let (_, bystander) = self.stage.with_bystander(flooding).await?;
-        self.figures.add(format!("{name}, served/s"), f64::from(served.get()) / time.as_secs_f64());
-        self.figures.spread(&format!("{name}, a bystander's message"), bystander);
+        let (stage, mut figures) = (self.stage, Figures::default());
+        let (_, forked) = stage.with_forked_bystander(stage.watch(&mut figures, flooding)).await?;
+        figures.waits("a message in a forked room", forked);
+        figures.add("served/s", f64::from(served.get()) / time.as_secs_f64());
+        self.figures.nest(name, figures);
         Ok(())
     }
 }

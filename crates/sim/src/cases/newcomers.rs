@@ -1,10 +1,11 @@
-//! Thousands join a room whose history they may not see, while its members keep polling.
+//! Thousands join a room while its members keep polling.
 
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use serde_json::json;
+use tokio::time::sleep;
 
 use super::{
     Args, Figures,
@@ -13,15 +14,25 @@ use super::{
 use crate::{Device, Dialect};
 
 const NEWCOMERS: usize = 2000;
-const MEMBERS: usize = 100;
+const SPEAKERS: usize = 20;
 
-pub async fn run(args: &Args) -> Result<Figures> {
+pub async fn hidden_history(args: &Args) -> Result<Figures> {
+    run(args, 100, 0).await
+}
+
+/// Each message has the members' answers look for its sender among all the joins.
+pub async fn busy_room(args: &Args) -> Result<Figures> {
+    run(args, 500, SPEAKERS).await
+}
+
+/// Each of the `speakers` sends a message a second.
+async fn run(args: &Args, members: usize, speakers: usize) -> Result<Figures> {
     let stage = Stage::open(args, FOUR_WORKERS).await?;
     let host = stage.account("host".into()).await?;
     let room = public_room(&host).await?;
     let hidden = json!({"history_visibility": "joined"});
     host.set_state(&room, "m.room.history_visibility", "", hidden).await?;
-    let members = stage.accounts("member", args.shrunk(MEMBERS)).await?;
+    let members = stage.accounts("member", args.shrunk(members)).await?;
     all(members.len(), |nth| members[nth].join(&room)).await?;
     let secret = host.say(&room, "Before they came").await?;
     let newcomers = stage.accounts("newcomer", args.scaled(NEWCOMERS)).await?;
@@ -40,7 +51,19 @@ pub async fn run(args: &Args) -> Result<Figures> {
     let follow =
         |(nth, member): (usize, &Device)| until_all_are_in(member.via(nth), &room, everyone);
     let following = try_join_all(members.iter().enumerate().map(follow));
-    let arriving = async { tokio::try_join!(timed(all(newcomers.len(), arrive)), following) };
+    let speak = async |member: &Device| -> Result<()> {
+        loop {
+            sleep(Duration::from_secs_f64(rand::random_range(0.0..2.0))).await;
+            member.say(&room, "Hello").await?;
+        }
+    };
+    let speaking = try_join_all(members.iter().take(speakers).map(speak));
+    let arriving = async {
+        tokio::select! {
+            done = try_join(timed(all(newcomers.len(), arrive)), following) => done,
+            Err(error) = speaking => Err(error),
+        }
+    };
     let mut figures = Figures::default();
     let ((syncs, took), _) = stage.watch(&mut figures, arriving).await?;
     figures.add("joins/s", newcomers.len() as f64 / took.as_secs_f64());
@@ -54,9 +77,9 @@ async fn until_all_are_in(member: Device, room: &str, everyone: usize) -> Result
     let mut syncer = member.syncer(Dialect::StateAfter, true);
     loop {
         let synced = syncer.poll(Duration::from_secs(60)).await?;
-        let count = &synced["rooms"]["join"][room]["summary"]["m.joined_member_count"];
-        ensure!(count.is_u64(), "a member hears of no more joins");
-        if *count == everyone {
+        let section = &synced["rooms"]["join"][room];
+        ensure!(section.is_object(), "a member hears of no more joins");
+        if section["summary"]["m.joined_member_count"] == everyone {
             return Ok(());
         }
     }

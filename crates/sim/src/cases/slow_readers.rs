@@ -9,7 +9,8 @@ use serde_json::Value;
 
 use super::{
     Args, Figures,
-    stage::{Stage, all, public_room, sync, sync_path, token, with_peak_bytes},
+    stage::{Stage, all, public_room, sync, sync_path, token},
+    watching::with_peak_bytes,
 };
 use crate::{
     Device, Topology,

@@ -1,26 +1,20 @@
-//! What the cases share: a server, accounts, timed reads, and a bystander.
+//! What the cases share: a server, accounts and timed reads.
 
-use std::{
-    pin::pin,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
 
-use super::{Args, Figures};
+use super::Args;
 use crate::{
     Device, Dialect, Draft, Launch, Launched, RemoteServer, Remotes, Topology,
     client::{PREFIX, accounts::NewAccount, connection::Connection},
-    clock, escape,
-    play::Meter,
-    text,
+    clock, escape, text,
 };
 
 pub const FOUR_WORKERS: Topology = Topology::Cluster { log: 1, store: 1, relay: 0, sync: 4 };
 const AT_ONCE: usize = 128;
-const BYSTANDER_PAUSE: Duration = Duration::from_millis(20);
 
 pub struct Stage {
     pub server: Launched,
@@ -30,9 +24,14 @@ pub struct Stage {
 
 impl Stage {
     pub async fn open(args: &Args, topology: Topology) -> Result<Self> {
+        Self::with_flags(args, topology, Vec::new()).await
+    }
+
+    pub async fn with_flags(args: &Args, topology: Topology, flags: Vec<String>) -> Result<Self> {
         let remotes = Remotes::start(&["remote.test"]).await?;
         let mut launch = Launch::new(std::env::current_exe()?, topology);
         launch.wrapper.clone_from(&args.wrapper);
+        launch.flags = flags;
         let server = launch.start(&remotes).await?;
         Ok(Self { server, remote: remotes.servers()[0].clone(), _remotes: remotes })
     }
@@ -53,67 +52,6 @@ impl Stage {
             last = self.remote.build(room, join.after([last])).await?;
         }
         Ok(last)
-    }
-
-    /// Does `work`, and notes what it cost a bystander, and the workers' memory.
-    pub async fn watch<T>(
-        &self,
-        figures: &mut Figures,
-        work: impl Future<Output = Result<T>>,
-    ) -> Result<T> {
-        let workers = self.server.nodes()?.into_iter().filter(|node| node.client_url.is_some());
-        let pids: Vec<_> = workers.map(|node| node.pid).collect();
-        let ((done, mut times), bytes) = with_peak_bytes(&pids, self.with_bystander(work)).await?;
-        times.sort_unstable();
-        figures.time("a bystander's message, p99", times[times.len() * 99 / 100]);
-        figures.times("a bystander's message", times);
-        figures.mebibytes("all workers at most", bytes);
-        Ok(done)
-    }
-
-    /// Does `work`, and gives how long messages took meanwhile to reach a device in another room.
-    pub async fn with_bystander<T>(
-        &self,
-        work: impl Future<Output = Result<T>>,
-    ) -> Result<(T, Vec<Duration>)> {
-        let device = self.account(format!("bystander-{:x}", rand::random::<u32>())).await?;
-        let room = public_room(&device).await?;
-        let mut since = token(&sync(&device, None).await?.body)?;
-        let (stop, mut stopped) = tokio::sync::oneshot::channel::<()>();
-        // On a task of its own, so that the time which `work` spends computing is not counted.
-        let watching = tokio::spawn(async move {
-            let mut times = Vec::new();
-            loop {
-                let began = Instant::now();
-                let message = device.say(&room, "Is anyone there?").await?;
-                let synced = sync(&device, Some(&since)).await?.body;
-                times.push(began.elapsed());
-                check_latest(&synced, &room, &message)?;
-                since = token(&synced)?;
-                if tokio::time::timeout(BYSTANDER_PAUSE, &mut stopped).await.is_ok() {
-                    return anyhow::Ok(times);
-                }
-            }
-        });
-        let done = work.await?;
-        drop(stop);
-        Ok((done, watching.await??))
-    }
-}
-
-/// Does `work`, and gives the most memory that these processes held meanwhile.
-pub async fn with_peak_bytes<T>(
-    pids: &[u32],
-    work: impl Future<Output = Result<T>>,
-) -> Result<(T, u64)> {
-    let (mut meter, mut work) = (Meter::default(), pin!(work));
-    let mut samples = tokio::time::interval(Duration::from_millis(100));
-    loop {
-        tokio::select! {
-            biased;
-            _ = samples.tick() => meter.sample(pids.iter().map(|&pid| (pid, None)).collect())?,
-            done = &mut work => return Ok((done?, meter.peak_bytes)),
-        };
     }
 }
 
