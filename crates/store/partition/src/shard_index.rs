@@ -38,7 +38,10 @@ impl ShardIndex {
         slot.take_if(|old| old.made.elapsed() > LIFETIME || view.upto().0 > 2 * old.upto.0);
         let listed = slot.get_or_insert_with(|| Listed::scan(view));
         let lists = shards.iter().filter_map(|shard| listed.by_shard.get(usize::from(shard.0)));
-        lists.flat_map(|ids| ids.split_terminator('\0').flat_map(UserId::parse)).collect()
+        let users = lists.flat_map(|ids| ids.split_terminator('\0').flat_map(UserId::parse));
+        let users = users.collect();
+        slot.take_if(|_| view.is_cut_short());
+        users
     }
 }
 
