@@ -34,10 +34,27 @@ the use returns with the last refund, and a winner, or a request in doubt, never
 
 ## Typing
 
-A worker now looks at the socket just before it hands a notice to the log. That leaves the notice that is already on its
-way. The log's leader could refuse a notice whose sender had not seen that user's last one in the room, with the seen
-position in place of the random id. It would have to say so through the relays' merged appends, so that a waiting client's
-notice is tried again. That is not built.
+The first fix had the worker look at the socket just before it handed a notice to the log. That left the notice that was
+already on its way, and the one whose client gave up without closing its connection.
+
+| Option | Verdict |
+|---|---|
+| Keep a stamp in the room's partition | A store's read and commit for each notice |
+| Let each worker drop a late notice as it reads the feed | A worker that started later would decide otherwise, and the sender would not hear of it |
+| The leader keeps the highest stamp, and drops a lower one silently | On an idle log the early and the later notice have one position. Either may come first, so the loser must be told |
+| A fixed table of hashed slots in place of a map | Shorter, but a collision sends an innocent notice round again |
+| **The leader refuses a notice whose sender had not seen that user's last one in the room, and says so in its answer** | Chosen |
+
+Typing is now stamped like any write, and the stamp takes the place of the notice's random id, whose only use was to drop a
+second copy. A copy has not seen itself, so the same rule drops it. The set of ids and the extra look at the socket are deleted.
+A refusal travels in the answer that the ask gets anyway, so a notice that does not race costs no further packet.
+
+A new leader knows no typists. It takes only stamps of its own era, whose senders had seen all that came before, so nothing
+is replicated. The stored record has one number for both era and position, hence the mask in `Seen`.
+
+A worker's ending of overdue typing carries the position that the worker had reached. So one of many workers' endings is
+taken, as before, and none lands over a newer notice, which it could before. Another server's notice is offered again when it is
+refused. It has no stamp of its own, and stays in order only because that server sends one transaction at a time.
 
 ## Counts that change unseen
 

@@ -129,7 +129,7 @@ proptest! {
         let (room, user) = (owned_room_id!("!room:here"), owned_user_id!("@ann:here"));
         // Noise alone seldom gets past an id, so it follows part of a message that has some.
         let after = |start: Vec<u8>| [&start[..kept.index(start.len() + 1)], &noise].concat();
-        let typing = Record::Typing(TypingRecord { room: room.clone(), user, timeout_ms: 1, id: 1, outgoing: true });
+        let typing = Record::Typing(TypingRecord::new(room.clone(), user, 1));
         prop_assert!(decodes_soundly::<Record>(&after(postcard::to_stdvec(&typing)?)));
         prop_assert!(decodes_soundly::<Commit>(&after(postcard::to_stdvec(&(0, &room))?)));
         let write = after(postcard::to_stdvec(&(0, 0, &room))?);

@@ -12,9 +12,12 @@ use std::{
     time::Duration,
 };
 
-use futures::{FutureExt, future::BoxFuture};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, ready},
+};
 use halyard_cluster::SharedTail;
-use halyard_exchange::Partitions;
+use halyard_exchange::{Partitions, Refused};
 use halyard_model::{Epoch, Error, Frontier, Record};
 use halyard_protocol::Declined;
 use halyard_replica::{Group, Leadership, ProposeError};
@@ -76,26 +79,41 @@ impl Leader {
 
     /// One exchange with a quorum, which orders `records` after those of earlier calls. An entry
     /// that it commits proves leadership as a bare round trip does, so it is also a fence.
-    pub fn append(self: &Arc<Self>, mut records: Vec<Record>) -> Round {
-        let notices = self.notices.lock().admit(&mut records);
-        let begin = || {
-            let leadership = self.leadership()?;
-            if self.is_suspended() {
-                return Err(Sealed.into());
-            }
-            records.splice(..0, self.opening(leadership));
-            Ok((!records.is_empty()).then(|| self.propose(leadership, Entry::Append(records))))
+    pub fn order(self: &Arc<Self>, mut records: Vec<Record>) -> (Round, Refused) {
+        let leadership = match self.leadership() {
+            Ok(_) if self.is_suspended() => Err(Sealed.into()),
+            other => other,
         };
-        let (proposed, leader): (Result<_, Declined>, _) = (begin(), self.clone());
-        let round = async move {
-            let partitions = match proposed? {
-                Some(proposed) => proposed.await?,
-                None => leader.confirm().await.map(|()| Partitions::new())?,
-            };
-            leader.notices.lock().remember(notices);
-            Ok(partitions)
+        let leadership = match leadership {
+            Ok(leadership) => leadership,
+            Err(declined) => return (ready(Err(declined)).boxed(), Refused::new()),
         };
-        round.boxed()
+        let (opening, leader) = (self.opening(leadership), self.clone());
+        let log = opening.is_none().then(|| self.frontier());
+        let (typists, refused) = self.notices.lock().admit(&mut records, log.as_deref());
+        records.splice(..0, opening);
+        if records.is_empty() {
+            let confirmed = async move { leader.confirm().await.map(|()| Partitions::new()) };
+            return (confirmed.boxed(), refused);
+        }
+        let round = self.propose(leadership, Entry::Append(records));
+        if typists.is_empty() {
+            return (round, refused);
+        }
+        // In a task of its own, since these typists are refused until it ends.
+        let era = log.map(|log| log.era());
+        let settled = tokio::spawn(async move {
+            let outcome = round.await;
+            leader.notices.lock().settle(typists, era, &leader.frontier());
+            outcome
+        });
+        let stopped = |_| Err(Declined::Elsewhere { leader: None });
+        (settled.map(move |outcome| outcome.unwrap_or_else(stopped)).boxed(), refused)
+    }
+
+    /// For records that are no typing notices, which are never refused.
+    pub fn append(self: &Arc<Self>, records: Vec<Record>) -> Round {
+        self.order(records).0
     }
 
     /// The record that comes before whatever else a leadership orders, until the log has it.

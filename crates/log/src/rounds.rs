@@ -84,7 +84,8 @@ async fn fence_ahead(leader: Arc<Leader>, number: u64) -> Option<Down> {
 
 fn round(leader: &Arc<Leader>, ask: Up) -> impl Future<Output = Option<Answer>> + use<> {
     leader.group.expect_entry_soon();
-    let (number, appending, leader) = (ask.number, leader.append(ask.records), leader.clone());
+    let (appending, refused) = leader.order(ask.records);
+    let (number, leader) = (ask.number, leader.clone());
     async move {
         let appended = appending.await;
         let mark = leader.fence_after(&appended).await.ok().map(|at| Mark::from(&*at));
@@ -93,6 +94,6 @@ fn round(leader: &Arc<Leader>, ask: Up) -> impl Future<Output = Option<Answer>> 
             Err(Declined::Failed(error)) => Err(error),
             Err(Declined::Elsewhere { .. }) => return None,
         };
-        Some(Answer { number, mark, partitions })
+        Some(Answer { number, mark, partitions, refused })
     }
 }

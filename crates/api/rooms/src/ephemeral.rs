@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use halyard_http::{ApiResult, Client, Connection, Ctx, Extract, Incoming, Routes, Services};
-use halyard_model::{AccountData, Error, Json, Receipt, Record, Result, TypingRecord};
+use halyard_http::{ApiResult, Client, Ctx, Extract, Incoming, Routes, Services};
+use halyard_model::{AccountData, Error, Json, Receipt, Result, TypingRecord};
 use halyard_protocol::{accounts::SetAccountData, history::SetReceipt};
 use ruma::{
     EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, RoomId, UserId,
@@ -24,11 +24,12 @@ pub fn routes() -> Routes {
 }
 
 /// The spec lets a notice leave out its timeout, and `ruma` does not.
-struct TypingNotice(Client<typing::Request>, Option<Connection>);
+struct TypingNotice(Client<typing::Request>);
 
 impl Extract for TypingNotice {
     type Request = typing::Request;
     const BODY_LIMIT: usize = 4 << 10;
+    const IS_ORDERED: bool = true;
 
     async fn extract(services: &Services, mut incoming: Incoming) -> ApiResult<Self> {
         if let Ok(mut notice @ Value::Object(_)) = serde_json::from_slice(incoming.request.body())
@@ -37,13 +38,12 @@ impl Extract for TypingNotice {
             notice["timeout"] = DEFAULT_TYPING_MS.into();
             *incoming.request.body_mut() = notice.to_string().into();
         }
-        let connection = incoming.request.extensions().get().copied();
-        Ok(Self(Client::extract(services, incoming).await?, connection))
+        Ok(Self(Client::extract(services, incoming).await?))
     }
 }
 
 async fn typing(ctx: Ctx, request: TypingNotice) -> ApiResult<typing::Response> {
-    let TypingNotice(Client { user, body, .. }, connection) = request;
+    let TypingNotice(Client { user, body, .. }) = request;
     if body.user_id != user {
         return Err(Error::forbidden("You cannot type for another user").into());
     }
@@ -55,11 +55,7 @@ async fn typing(ctx: Ctx, request: TypingNotice) -> ApiResult<typing::Response> 
         Typing::No => 0,
     };
     let record = TypingRecord { outgoing, ..TypingRecord::new(body.room_id, user, timeout_ms) };
-    // The log takes notices as they come, and the client may have sent a later one by now.
-    if connection.is_some_and(Connection::has_ended) {
-        return Err(Error::unavailable("the client has hung up").into());
-    }
-    ctx.cluster.append(vec![Record::Typing(record)], Vec::new()).await?;
+    ctx.cluster.write_typing(record).await?;
     Ok(typing::Response::new())
 }
 

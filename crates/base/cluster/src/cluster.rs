@@ -6,9 +6,10 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use halyard_exchange::{Mark, Partitions};
 use halyard_model::{
-    ClusterMap, Commit, CommitNo, Error, Frontier, Node, Parcel, PartitionId, Record, Result,
+    ClusterMap, Commit, CommitNo, Error, Frontier, Node, Parcel, PartitionId, Record, Result, Seen,
+    TypingRecord,
 };
-use halyard_protocol::{Command, Owned, Query, Write};
+use halyard_protocol::{Command, Disorder, Owned, Query, Stamp, Write};
 use halyard_wire::Network;
 use tokio::sync::watch;
 
@@ -156,6 +157,29 @@ impl Cluster {
     /// calls may reach the log in either order. `parcels` go ahead to the workers that want them.
     pub async fn append(&self, records: Vec<Record>, parcels: Vec<Parcel>) -> Result<Partitions> {
         self.0.links.exchange.ask(records, parcels, |answer| answer.partitions.clone().ok()).await
+    }
+
+    /// Returns the notices that the log refused, since they had not seen their typist's last one.
+    pub async fn offer_typing(&self, mut notices: Vec<TypingRecord>) -> Result<Vec<TypingRecord>> {
+        let records = notices.iter().cloned().map(Record::Typing).collect();
+        let refused = self.0.links.exchange.ask(records, Vec::new(), |answer| {
+            answer.partitions.is_ok().then(|| answer.refused.clone())
+        });
+        let refused = refused.await?;
+        notices.retain(|notice| refused.contains(&notice.digest()));
+        Ok(notices)
+    }
+
+    /// Orders a request's notice by its stamp, as [`write`](Self::write) does a command.
+    pub async fn write_typing(&self, notice: TypingRecord) -> Result<()> {
+        let Some((era, position)) = stamps::current().and_then(Stamp::seen) else {
+            return Disorder::Overtaken.refuse();
+        };
+        let notice = TypingRecord { seen: Seen::new(era, position), ..notice };
+        match self.offer_typing(vec![notice]).await?.is_empty() {
+            true => Ok(()),
+            false => Disorder::Overtaken.refuse(),
+        }
     }
 
     /// A position at or after everything that was ordered before this call.

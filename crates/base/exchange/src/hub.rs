@@ -206,7 +206,7 @@ impl Hub {
     pub fn poll(&mut self, tail: &Tail, now: Instant) -> Vec<Action> {
         while let Some(number) = self.uplink.give_up(now) {
             let partitions = Err(Error::unavailable("cannot reach the log"));
-            self.hand_out(Answer { number, mark: None, partitions });
+            self.hand_out(Answer::new(number, None, partitions));
         }
         let owes_source = self.search.line.is_some()
             && (!self.line.is_following

@@ -24,7 +24,7 @@ mod tail;
 mod uplink;
 
 pub use hub::{Action, Duty, Hub, LineId};
-pub use packets::{Answer, Down, Mark, Partitions, Run, Up, named_in};
+pub use packets::{Answer, Down, Mark, Partitions, Refused, Run, Up, named_in};
 pub use search::{Source, SourceKind};
 pub use tail::{Kept, Tail};
 pub use uplink::GIVE_UP_AFTER;

@@ -1,7 +1,7 @@
 //! What travels on a line.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, HashSet},
     sync::Arc,
 };
 
@@ -13,6 +13,9 @@ pub type Run = Arc<[Record]>;
 
 /// How far the log has ordered some partitions.
 pub type Partitions = BTreeMap<PartitionId, Arc<Ordered>>;
+
+/// The [digests](halyard_model::TypingRecord::digest) of typing notices that the log did not take.
+pub type Refused = HashSet<u64>;
 
 /// A position, and the history that it belongs to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,6 +117,14 @@ pub struct Answer {
     pub mark: Option<Mark>,
     /// Every partition that the records named, whether or not they were taken.
     pub partitions: Result<Partitions>,
+    /// Seldom any, so it may include those of other readers.
+    pub refused: Refused,
+}
+
+impl Answer {
+    pub fn new(number: u64, mark: Option<Mark>, partitions: Result<Partitions>) -> Self {
+        Self { number, mark, partitions, refused: Refused::new() }
+    }
 }
 
 pub fn named_in(records: &[Record]) -> BTreeSet<PartitionId> {

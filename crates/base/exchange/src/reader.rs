@@ -64,15 +64,16 @@ impl Reader {
             let partitions = answer.partitions.as_ref().map_err(Clone::clone).map(|all| {
                 ask.named.iter().filter_map(|id| Some((*id, all.get(id)?.clone()))).collect()
             });
-            ask.answer = Some(Answer { number: ask.number, mark: answer.mark, partitions });
+            let refused = answer.refused.clone();
+            ask.answer =
+                Some(Answer { number: ask.number, mark: answer.mark, partitions, refused });
         }
     }
 
     /// Answers the asks that need nothing but the mark of one of this node's.
     pub fn share_ahead(&mut self, number: u64, mark: Mark) {
         for ask in self.asks.iter_mut().filter(|ask| ask.part_of == number && ask.is_fence) {
-            let partitions = Ok(Partitions::new());
-            ask.answer = Some(Answer { number: ask.number, mark: Some(mark), partitions });
+            ask.answer = Some(Answer::new(ask.number, Some(mark), Ok(Partitions::new())));
         }
     }
 
@@ -163,7 +164,7 @@ mod tests {
         assert!(answered(&mut reader).is_empty(), "that round began before the asks came");
         reader.share_ahead(7, mark);
         assert_eq!(answered(&mut reader), [1]);
-        reader.share_in(&Answer { number: 7, mark: Some(mark), partitions: Ok(Partitions::new()) });
+        reader.share_in(&Answer::new(7, Some(mark), Ok(Partitions::new())));
         assert_eq!(answered(&mut reader), [2, 3]);
     }
 }

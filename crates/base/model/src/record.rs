@@ -4,8 +4,9 @@ use std::{num::NonZeroU32, sync::Arc};
 
 use ruma::{OwnedRoomId, OwnedUserId};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{CommitNo, Hint, MapChange, ParcelId, PartitionId};
+use crate::{CommitNo, Era, Frontier, Hint, MapChange, ParcelId, PartitionId, Position};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Record {
@@ -38,14 +39,48 @@ pub struct TypingRecord {
     pub user: OwnedUserId,
     /// How long the user counts as typing; 0 means that they stopped.
     pub timeout_ms: u32,
-    /// Random. It tells the log a second copy from a second notice, and is 0 once ordered.
-    pub id: u64,
+    /// The log takes a notice only if this is at or after the user's last one in the room.
+    pub seen: Seen,
     /// The user is local, and other homeservers are in the room.
     pub outgoing: bool,
 }
 
 impl TypingRecord {
     pub fn new(room: OwnedRoomId, user: OwnedUserId, timeout_ms: u32) -> Self {
-        Self { room, user, timeout_ms, id: rand::random(), outgoing: false }
+        Self { room, user, timeout_ms, seen: Seen::default(), outgoing: false }
+    }
+
+    pub fn having_seen(self, log: &Frontier) -> Self {
+        Self { seen: Seen::new(log.era(), log.position), ..self }
+    }
+
+    /// A hash of the room and the user.
+    pub fn typist(&self) -> u64 {
+        xxh3_64_with_seed(self.user.as_bytes(), xxh3_64(self.room.as_bytes()))
+    }
+
+    /// A hash of what it says.
+    pub fn digest(&self) -> u64 {
+        self.typist() ^ u64::from(self.timeout_ms)
+    }
+}
+
+/// A position and its era, in the one number that a stored notice has room for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seen(u64);
+
+impl Seen {
+    pub fn new(era: Era, position: Position) -> Self {
+        Self(position.0 ^ Self::mask(era))
+    }
+
+    /// The position, unless it is of another era than `log` is now in.
+    pub fn in_era_of(self, log: &Frontier) -> Option<Position> {
+        Some(Position(self.0 ^ Self::mask(log.era()))).filter(|seen| *seen <= log.position)
+    }
+
+    /// An epoch's eras differ in their low half. Moved up, a wrong one gives a position far ahead.
+    fn mask(era: Era) -> u64 {
+        era.0.rotate_left(u32::BITS)
     }
 }

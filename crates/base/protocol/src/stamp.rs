@@ -55,6 +55,11 @@ impl Disorder {
             _ => None,
         }
     }
+
+    pub fn refuse(self) -> Result<()> {
+        let code = if self == Self::Tied { TIED } else { OVERTAKEN };
+        Err(Error::refused(503, code, "A later write may have set this value"))
+    }
 }
 
 impl Stamp {
@@ -97,7 +102,7 @@ impl Stamp {
             _ if self.seen().is_none_or(|(era, position)| log.admits(era, position)) => Ok(()),
             // A job that is refused is dropped, and this one must run again.
             Origin::Job { .. } => Err(Error::unavailable("the job began in another era")),
-            _ => refuse(OVERTAKEN),
+            _ => Disorder::Overtaken.refuse(),
         }
     }
 
@@ -111,26 +116,25 @@ impl Stamp {
         let Self { position, origin } =
             last.unwrap_or(Self { position: Position(0), origin: Origin::BareJob });
         match (self.origin, origin) {
-            (Origin::Abandoned, _) => refuse(OVERTAKEN),
+            (Origin::Abandoned, _) => Disorder::Overtaken.refuse(),
             _ if self.position > position => Ok(()),
             // A commit lies before its own stamp only if the log lost both, and ordered it again.
             _ if landed().is_some_and(|landed| self.position >= landed) => Ok(()),
-            _ if self.position < position => refuse(OVERTAKEN),
+            _ if self.position < position => Disorder::Overtaken.refuse(),
             (_, Origin::Job { .. } | Origin::BareJob) => Ok(()),
             (
                 Origin::Request { process, count, .. },
                 Origin::Request { process: other, count: counted, .. },
-            ) if process == other => (count >= counted).then_some(()).map_or(refuse(OVERTAKEN), Ok),
+            ) if process == other => match count >= counted {
+                true => Ok(()),
+                false => Disorder::Overtaken.refuse(),
+            },
             (Origin::Request { ms, .. }, Origin::Request { ms: other, .. }) if ms >= other => {
-                refuse(TIED)
+                Disorder::Tied.refuse()
             }
-            _ => refuse(OVERTAKEN),
+            _ => Disorder::Overtaken.refuse(),
         }
     }
-}
-
-fn refuse(code: &str) -> Result<()> {
-    Err(Error::refused(503, code, "A later write may have set this value"))
 }
 
 #[cfg(test)]

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use halyard_http::Services;
-use halyard_model::{Frontier, Membership, Receipt, Record, Result, StateKey, TypingRecord};
+use halyard_model::{Error, Frontier, Membership, Receipt, Result, StateKey, TypingRecord};
 use halyard_protocol::history::SetReceipt;
 use ruma::{
     OwnedRoomId, OwnedUserId, RoomId, ServerName, UserId,
@@ -16,6 +16,7 @@ use crate::{fetch::unless_refused, room::state_at};
 
 /// The EDU does not say for how long, and its sender repeats it.
 const TYPING_MS: u32 = 60_000;
+const TYPING_OFFERS: usize = 8;
 const MAX_RECEIPTS: usize = 5000;
 /// In one room. More would stand in front of its messages.
 const RECEIPTS_AT_ONCE: usize = 128;
@@ -82,12 +83,12 @@ pub async fn into_room(
         let keys = typing.keys().map(StateKey::member).collect();
         let members = state_at(services, frontier, room, Some(keys)).await?;
         let joined = members.iter().filter(|member| member.membership == Some(Membership::Join));
-        let records = joined.filter_map(|member| {
+        let notices = joined.filter_map(|member| {
             let user = UserId::parse(member.state_key.as_deref()?).ok()?;
             let timeout_ms = if *typing.get(&user)? { TYPING_MS } else { 0 };
-            Some(Record::Typing(TypingRecord::new(room.to_owned(), user, timeout_ms)))
+            Some(TypingRecord::new(room.to_owned(), user, timeout_ms).having_seen(frontier))
         });
-        services.cluster.append(records.collect(), Vec::new()).await.map(drop)
+        order_typing(services, notices.collect()).await
     };
     let set = async |receipt: Receipt| {
         let command = SetReceipt { room: room.to_owned(), receipt };
@@ -96,4 +97,17 @@ pub async fn into_room(
     let receipts: Vec<_> = receipts.into_values().map(set).collect();
     let receipts = stream::iter(receipts).buffer_unordered(RECEIPTS_AT_ONCE).try_collect::<()>();
     futures::try_join!(typing, receipts).map(drop)
+}
+
+/// A notice is refused if it races with the end of the last one, or with a new leader of the log.
+async fn order_typing(services: &Services, mut notices: Vec<TypingRecord>) -> Result<()> {
+    for _ in 0..TYPING_OFFERS {
+        let refused = services.cluster.offer_typing(notices).await?;
+        if refused.is_empty() {
+            return Ok(());
+        }
+        let log = services.feed.fresh().await?;
+        notices = refused.into_iter().map(|notice| notice.having_seen(&log)).collect();
+    }
+    Err(Error::unavailable("other notices of these users keep coming first"))
 }

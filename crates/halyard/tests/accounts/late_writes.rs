@@ -265,6 +265,31 @@ async fn typing_and_forgetting_that_were_given_up_on_do_not_undo_what_followed()
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn typing_that_is_held_up_for_long_never_lands_over_a_later_notice() -> Result<()> {
+    let s = cluster().await?;
+    let (ann, bob) = (s.ann.via(1), s.bob.via(1));
+    let room = bob.create_room(json!({ "preset": "public_chat" })).await?;
+    ann.join(&room).await?;
+    let path = format!("/rooms/{room}/typing/{}", ann.user_id);
+
+    // The connection stays open, so nothing tells the first worker that she has moved on.
+    let stores = Paused::new(&s, "store", 0..3)?;
+    let mut early = begin(&s, Method::PUT, &path, &json!({ "typing": false })).await?;
+    sleep(Duration::from_secs(3)).await;
+    let worker = Paused::new(&s, "sync", 0..1)?;
+    drop(stores);
+    ann.put(&path, json!({ "typing": true, "timeout": 120_000 })).await?;
+    drop(worker);
+    early.read_to_end(&mut Vec::new()).await?;
+    let ephemeral = &sync(&bob, &Value::Null).await?["rooms"]["join"][&room]["ephemeral"];
+    assert_eq!(ephemeral["events"][0]["content"]["user_ids"], json!([ann.user_id]));
+
+    // Notices whose clients wait are all taken, also when they race.
+    let race = async |n: usize| s.ann.via(n).put(&path, json!({ "typing": n % 4 < 2 })).await;
+    try_join_all((0..8).map(race)).await.map(drop)
+}
+
 /// Ann posts the `early` step, whose answer from the other server is held at `verb` until she has
 /// posted the `later` ones. Returns the early step's status.
 async fn overtake(s: &Stage, verb: &str, early: &str, later: &[&str], body: Value) -> Result<u16> {

@@ -58,7 +58,7 @@ fn a_record_with_a_parcel_and_one_whose_body_rode_in_it() {
 #[test]
 fn a_typing_notice() {
     let notice = TypingRecord::new(owned_room_id!("!r:a"), owned_user_id!("@ann:a"), 9);
-    let record = Record::Typing(TypingRecord { id: 0, outgoing: true, ..notice });
+    let record = Record::Typing(TypingRecord { outgoing: true, ..notice });
     assert_reads_as(b"\x01\x04!r:a\x06@ann:a\t\x00\x01", record);
 }
 

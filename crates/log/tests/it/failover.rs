@@ -23,22 +23,35 @@ async fn the_log_survives_the_death_and_return_of_its_leader() {
 }
 
 #[tokio::test]
-async fn a_late_copy_of_a_typing_notice_is_not_ordered() {
-    let cluster = TestCluster::with_relays().await;
+async fn a_typing_notice_never_lands_over_a_later_one_under_any_leader() {
+    let mut cluster = TestCluster::with_relays().await;
     let (worker, _) = cluster.node("sync-1").await;
-    let (room, user) = ("!room:test".parse().unwrap(), "@ann:test".parse().unwrap());
-    let typing = TypingRecord::new(room, user, 1000);
-    let stopped = TypingRecord::new(typing.room.clone(), typing.user.clone(), 0);
-    let order = async |notice: &TypingRecord| {
-        worker.append(vec![Record::Typing(notice.clone())], Vec::new()).await.unwrap();
-        let frontier = worker.frontier().await.unwrap();
-        // Each change of the map takes a position too.
-        frontier.position.0 - frontier.map.version
+    let notice = async |timeout_ms| {
+        let (room, user) = ("!room:test".parse().unwrap(), "@ann:test".parse().unwrap());
+        TypingRecord::new(room, user, timeout_ms).having_seen(&worker.frontier().await.unwrap())
     };
-    let first = order(&typing).await;
-    let second = order(&stopped).await;
-    assert!(second > first);
-    assert_eq!(order(&typing).await, second);
+    let is_ordered = async |notice: &TypingRecord| {
+        // Each change of the map takes a position too.
+        let count = async || worker.frontier().await.map(|it| it.position.0 - it.map.version);
+        let before = count().await.unwrap();
+        let is_taken = worker.offer_typing(vec![notice.clone()]).await.unwrap().is_empty();
+        assert_eq!(count().await.unwrap(), before + u64::from(is_taken));
+        is_taken
+    };
+
+    let (late, stopped) = (notice(1000).await, notice(0).await);
+    assert!(is_ordered(&stopped).await);
+    assert!(!is_ordered(&late).await);
+    let again = notice(1000).await;
+    assert!(is_ordered(&again).await);
+    assert!(!is_ordered(&stopped).await, "a second copy");
+
+    // The next leader has heard of none of them.
+    let leader = cluster.log_leader().await;
+    cluster.kill(&leader);
+    let under_next_leader = notice(0).await;
+    assert!(!is_ordered(&late).await && !is_ordered(&again).await);
+    assert!(is_ordered(&under_next_leader).await);
 }
 
 #[tokio::test]

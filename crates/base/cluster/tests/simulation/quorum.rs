@@ -48,7 +48,7 @@ impl World {
         }
         let partitions = Ok(self.judge.order(ask.records, self.now));
         let mark = Some(Mark::from(&*self.judge.frontier));
-        let down = Down::from(Answer { number: ask.number, mark, partitions });
+        let down = Down::from(Answer::new(ask.number, mark, partitions));
         self.send(wire, End::Acceptor, Packet::Down(down));
         (0..LOGS).for_each(|log| self.schedule(self.now + ROUND_TRIP, Event::Wake(log)));
     }

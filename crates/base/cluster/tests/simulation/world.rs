@@ -350,7 +350,7 @@ impl World {
         }
     }
 
-    fn answered(&mut self, index: usize, Answer { number, mark, partitions }: Answer) {
+    fn answered(&mut self, index: usize, Answer { number, mark, partitions, .. }: Answer) {
         let node = &mut self.nodes[index];
         if let Some(((asked, ordered), mark)) = node.fences.remove(&number).zip(mark) {
             assert!(mark.position >= ordered, "a fence missed what was ordered before it");

@@ -32,8 +32,6 @@ pub struct Typists {
 pub struct Typist {
     user: OwnedUserId,
     until: Instant,
-    /// Of their latest notice.
-    position: Position,
     outgoing: bool,
 }
 
@@ -65,7 +63,7 @@ impl Typists {
         let began = Instant::now().min(ordered_after + ORDINARY_AGE);
         let until = began + Duration::from_millis((*timeout_ms).into()).min(LONGEST_TIMEOUT);
         let list = self.active.entry(room.clone()).or_insert(At { position, value: Few::new() });
-        let typist = Typist { user: user.clone(), until, position, outgoing: *outgoing };
+        let typist = Typist { user: user.clone(), until, outgoing: *outgoing };
         if let Some(known) = list.value.iter_mut().find(|known| known.user == *user) {
             // Answers may have left them out since their time ran out.
             let had_ended = std::mem::replace(known, typist).if_still_typing().is_none();
@@ -120,10 +118,9 @@ impl Typist {
         (Instant::now() < self.until).then_some(&self.user)
     }
 
-    /// Every worker makes the same record, so that the log keeps one.
     fn ending(&self, room: &RoomId) -> TypingRecord {
-        let (room, user) = (room.to_owned(), self.user.clone());
-        TypingRecord { room, user, timeout_ms: 0, id: self.position.0, outgoing: self.outgoing }
+        let ending = TypingRecord::new(room.to_owned(), self.user.clone(), 0);
+        TypingRecord { outgoing: self.outgoing, ..ending }
     }
 }
 
@@ -147,7 +144,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn of_many_workers_few_end_typing_that_none_follows_and_all_alike() {
+    async fn of_many_workers_few_end_typing_that_none_follows() {
         const WORKERS: usize = 400;
         let typing = TypingRecord::new(owned_room_id!("!r:a"), owned_user_id!("@ann:a"), 1000);
         let mut typists = Typists::new();
@@ -159,12 +156,6 @@ mod tests {
             sweeps.flat_map(|_| typists.overdue(WORKERS, |_| is_followed)).collect::<Vec<_>>()
         };
         assert!((30..300).contains(&endings(false).len()));
-        let followed = endings(true);
-        assert_eq!(followed.len(), 100 * WORKERS);
-        assert!(followed.iter().all(|ending| *ending == followed[0]));
-
-        typists.take_in(&typing, Position(2), Instant::now());
-        tokio::time::advance(Duration::from_secs(1)).await;
-        assert_ne!(typists.overdue(WORKERS, |_| true)[0].id, followed[0].id);
+        assert_eq!(endings(true).len(), 100 * WORKERS);
     }
 }
