@@ -58,7 +58,11 @@ pub async fn serve(listener: TcpListener, vitals: Vitals, monitor: Monitor, impo
         halyard_room_api::import_members(node.serving_clients()?, members).await
     };
     let imports = importer.router(vitals.cluster.clone()).route("/members", admin_post(members));
-    let router = monitor.router(imports);
+    let node = vitals.clone();
+    let rooms = move |rooms| async move {
+        halyard_room_api::import_rooms(node.serving_clients()?, rooms).await
+    };
+    let router = monitor.router(imports.route("/rooms", admin_post(rooms)));
     let health = move || async move {
         match vitals.is_healthy() {
             true => (StatusCode::OK, "ok\n"),

@@ -71,7 +71,9 @@ pub async fn claim_alias(
     creator: &UserId,
 ) -> Result<()> {
     let mut replaces = None;
-    if let Some((unmade, false)) = look_up(services, alias).await? {
+    if let Some((unmade, false)) = look_up(services, alias).await?
+        && unmade != room
+    {
         let is_abandoned = services.cluster.write(AbandonRoom { room: unmade.clone() }).await?;
         replaces = is_abandoned.then_some(unmade);
     }

@@ -7,7 +7,6 @@
 use std::sync::{Arc, OnceLock};
 
 use axum::Router;
-use futures::{StreamExt, TryStreamExt, stream};
 use halyard_cluster::Cluster;
 use halyard_http::admin_post;
 use halyard_model::{Error, Result};
@@ -17,7 +16,7 @@ use ruma::{DeviceId, OwnedDeviceId, OwnedServerName, OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};
 use serde_json::{json, value::RawValue};
 
-use crate::{FAN_OUT, passwords, registration::new_user_id, sessions::login_with_secret};
+use crate::{passwords, registration::new_user_id, sessions::login_with_secret};
 
 pub const MAX_BATCH: usize = 1000;
 
@@ -76,16 +75,16 @@ impl Importer {
         cluster: &Cluster,
         entries: Vec<Result<Entry>>,
     ) -> Result<Vec<Result<Imported>>> {
-        let import = |entry: Result<Entry>| async move {
+        let mut commands = Vec::new();
+        let prepare = |entry: Result<Entry>| {
             let (command, imported) = self.prepare(entry?)?;
-            cluster.write(command).await.map(|()| imported)
+            commands.push(command);
+            Ok(imported)
         };
-        let outcomes = stream::iter(entries).map(import).buffered(FAN_OUT);
-        let outcomes = outcomes.map(|outcome| match outcome {
-            Err(error) if !error.is_refusal() => Err(error),
-            definite => Ok(definite),
-        });
-        outcomes.try_collect().await
+        let prepared: Vec<Result<_>> = entries.into_iter().map(prepare).collect();
+        let mut outcomes = cluster.import(commands).await?.into_iter();
+        let mut conclude = |imported| outcomes.next().expect("each has one").map(|()| imported);
+        Ok(prepared.into_iter().map(|each| each.and_then(&mut conclude)).collect())
     }
 
     fn prepare(&self, entry: Entry) -> Result<(ImportAccount, Imported)> {

@@ -5,7 +5,7 @@ use halyard_http::{ApiResult, Client, Ctx, Services};
 use halyard_model::{Error, Membership, Result, SignedEvent};
 use halyard_protocol::{accounts::DeleteAlias, finding::SetListed, rooms::CreateRoom};
 use ruma::{
-    MilliSecondsSinceUnixEpoch, OwnedRoomAliasId, OwnedRoomId, RoomId, TransactionId,
+    MilliSecondsSinceUnixEpoch, OwnedRoomId, RoomId,
     api::client::room::{
         Visibility,
         create_room::v3::{Request, Response},
@@ -19,11 +19,7 @@ pub async fn create_room(ctx: Ctx, request: Client<Request>) -> ApiResult<Respon
     let Client { user, body, .. } = request;
     let new_room = NewRoom::new(&body, &user)?;
     let (room, create) = create_event(&ctx, &new_room)?;
-    let alias = body.room_alias_name.as_ref().map(|name| {
-        OwnedRoomAliasId::try_from(format!("#{name}:{}", ctx.server_name))
-            .map_err(|error| Error::invalid_param(format!("room_alias_name: {error}")))
-    });
-    let alias = alias.transpose()?;
+    let alias = new_room.alias(&ctx.server_name)?;
 
     let join = MemberChange::own(&user, Membership::Join, None).draft(&ctx).await?;
     let mut drafts = new_room.drafts(join.content, alias.as_deref())?;
@@ -74,19 +70,33 @@ pub async fn create_room(ctx: Ctx, request: Client<Request>) -> ApiResult<Respon
 }
 
 pub fn create_event(services: &Services, new_room: &NewRoom) -> Result<(OwnedRoomId, SignedEvent)> {
+    let nonce = RoomId::new_v1(&services.server_name);
+    let nonce = nonce.strip_sigil().split(':').next().unwrap_or_default();
+    create_event_from(services, new_room, nonce, MilliSecondsSinceUnixEpoch::now())
+}
+
+/// The same arguments give the same room id.
+pub fn create_event_from(
+    services: &Services,
+    new_room: &NewRoom,
+    nonce: &str,
+    at: MilliSecondsSinceUnixEpoch,
+) -> Result<(OwnedRoomId, SignedEvent)> {
     let id_is_hash = new_room.rules.authorization.room_create_event_id_as_room_id;
     let mut content = new_room.create_content()?;
-    let chosen_id = (!id_is_hash).then(|| RoomId::new_v1(&services.server_name));
+    let chosen_id =
+        (!id_is_hash).then(|| RoomId::parse(format!("!{nonce}:{}", services.server_name)));
+    let chosen_id = chosen_id.transpose().map_err(Error::invalid_param)?;
     if id_is_hash {
         // Otherwise two rooms made by one user in one millisecond would share an id.
-        content.insert("org.halyard.nonce".into(), json!(TransactionId::new()));
+        content.insert("org.halyard.nonce".into(), json!(nonce));
     }
     let mut event = json!({
         "type": "m.room.create",
         "state_key": "",
         "sender": new_room.creator,
         "content": content,
-        "origin_server_ts": MilliSecondsSinceUnixEpoch::now(),
+        "origin_server_ts": at,
         "depth": 1,
         "prev_events": [],
         "auth_events": [],

@@ -1,22 +1,32 @@
-//! Joins many local users to a room in one commit, for `POST /members` on the admin listener.
+//! Makes many rooms, or joins many local users to one: `POST /rooms` and `POST /members` on the
+//! admin listener.
 
-use futures::{StreamExt, TryStreamExt, stream};
+use std::collections::HashMap;
+
+use futures::future::join_all;
+use halyard_account_api::claim_alias;
 use halyard_http::Ctx;
 use halyard_model::{Error, Membership, Result};
 use halyard_protocol::{
-    accounts::{Profile, ReadCredentials},
-    rooms::{Draft, SendEvents},
+    accounts::{Likeness, ReadLikenesses, ResolveAlias},
+    rooms::{Draft, ImportRoom, SendEvents},
 };
-use ruma::{OwnedRoomId, OwnedRoomOrAliasId, OwnedUserId};
+use ruma::{
+    MilliSecondsSinceUnixEpoch, OwnedRoomId, OwnedRoomOrAliasId, OwnedUserId, RoomAliasId, RoomId,
+    UserId,
+    api::{
+        IncomingRequestExt,
+        client::room::{Visibility, create_room::v3::Request},
+    },
+};
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 
-use crate::{
-    join::locate,
-    membership::{MemberChange, profile_of},
-};
+use crate::{create::create_event_from, join::locate, membership::MemberChange, new_room::NewRoom};
 
 const MAX_USERS: usize = 1000;
-const PROFILES_AT_ONCE: usize = 64;
+/// As many as in any other room's id.
+const NONCE_CHARACTERS: usize = 18;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -30,30 +40,118 @@ pub struct Joined {
     room_id: OwnedRoomId,
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Rooms {
+    rooms: Vec<Entry>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Entry {
+    /// With the creator and the time it decides the room's id, so that a repeat makes no second room.
+    key: String,
+    creator: OwnedUserId,
+    created_ts: MilliSecondsSinceUnixEpoch,
+    /// The body of `createRoom`.
+    #[serde(default)]
+    settings: serde_json::Map<String, Value>,
+    #[serde(default)]
+    members: Vec<OwnedUserId>,
+}
+
 /// Each join is the user's own, and must pass the room's rules. If one is refused, none happens.
 pub async fn import_members(ctx: Ctx, Members { room, users }: Members) -> Result<Joined> {
-    if users.len() > MAX_USERS {
-        return Err(Error::too_large(format!("A batch has at most {MAX_USERS} users")));
-    }
-    if let Some(user) = users.iter().find(|user| !ctx.is_local(user)) {
-        return Err(Error::invalid_param(format!("{user} is not a user of {}", ctx.server_name)));
-    }
-    let ctx = &ctx;
-    let drafts = stream::iter(users).map(|user| join_of(ctx, user));
-    let drafts = drafts.buffered(PROFILES_AT_ONCE).try_collect();
-    let ((room, _), drafts) = futures::try_join!(locate(ctx, room, Vec::new()), drafts)?;
+    let accounts = Accounts::read(&ctx, users.clone());
+    let ((room, _), accounts) = futures::try_join!(locate(&ctx, room, Vec::new()), accounts)?;
+    let drafts = users.iter().map(|user| accounts.join_of(&ctx, user)).collect::<Result<_>>()?;
     ctx.cluster.write(SendEvents { room: room.clone(), drafts }).await?;
     Ok(Joined { room_id: room })
 }
 
-/// A deactivated account could never leave again. It has no profile, so few users need two reads.
-async fn join_of(ctx: &Ctx, user: OwnedUserId) -> Result<Draft> {
-    let profile = profile_of(ctx, &user).await?;
-    if profile == Profile::default() {
-        let credentials = ctx.read(ReadCredentials { user: user.clone() }).await?;
-        if credentials.is_some_and(|credentials| credentials.deactivated) {
-            return Err(Error::forbidden(format!("{user} is deactivated")));
+/// Gives each entry's room or refusal, in order. A room is made with its members, or not at all.
+pub async fn import_rooms(ctx: Ctx, Rooms { rooms }: Rooms) -> Result<Value> {
+    let users = rooms.iter().flat_map(|room| room.members.iter().chain([&room.creator]));
+    let accounts = Accounts::read(&ctx, users.cloned().collect()).await?;
+    let (mut ids, mut commands) = (Vec::new(), Vec::new());
+    for prepared in join_all(rooms.iter().map(|room| prepare(&ctx, &accounts, room))).await {
+        ids.push(prepared.as_ref().map(|command| command.room.clone()).map_err(Error::clone));
+        commands.extend(prepared);
+    }
+    let mut outcomes = ctx.cluster.import(commands).await?.into_iter();
+    let mut conclude = |id| outcomes.next().expect("each has one").map(|()| id);
+    let outcomes = ids.into_iter().map(|id| match id.and_then(&mut conclude) {
+        Ok(id) => Ok(json!({ "room_id": id })),
+        Err(Error::Refused { code, message, .. }) => {
+            Ok(json!({ "errcode": code, "error": message }))
+        }
+        Err(other) => Err(other),
+    });
+    Ok(json!({ "rooms": outcomes.collect::<Result<Vec<_>>>()? }))
+}
+
+async fn prepare(ctx: &Ctx, accounts: &Accounts, entry: &Entry) -> Result<ImportRoom> {
+    let Entry { key, creator, created_ts, settings, members } = entry;
+    let body = serde_json::to_vec(settings).map_err(Error::bad_json)?;
+    let request = http::Request::post("/").body(&body[..]).map_err(Error::bad_json)?;
+    let request = Request::try_from_http_request(request, &[]).map_err(Error::bad_json)?;
+    if !request.invite.is_empty() || request.visibility == Visibility::Public {
+        return Err(Error::invalid_param("An import neither invites nor lists a room"));
+    }
+    let new_room = NewRoom::new(&request, creator)?;
+    // A user's id holds no space, so no two entries give the same text.
+    let nonce = blake3::hash(format!("{creator} {} {key}", created_ts.get()).as_bytes()).to_hex();
+    let (room, create) =
+        create_event_from(ctx, &new_room, &nonce[..NONCE_CHARACTERS], *created_ts)?;
+    let alias = new_room.alias(&ctx.server_name)?;
+    let mut drafts = new_room.drafts(accounts.join_of(ctx, creator)?.content, alias.as_deref())?;
+    for member in members {
+        drafts.push(accounts.join_of(ctx, member)?);
+    }
+    if let Some(alias) = alias {
+        claim_again(ctx, &alias, &room, creator).await?;
+    }
+    Ok(ImportRoom { room, version: new_room.version, create, drafts })
+}
+
+/// An earlier attempt may have claimed the alias for the same room.
+async fn claim_again(ctx: &Ctx, alias: &RoomAliasId, room: &RoomId, user: &UserId) -> Result<()> {
+    match claim_alias(ctx, alias, room, user).await {
+        Err(Error::Refused { status: 409, message, .. }) => {
+            let named = ctx.read(ResolveAlias { alias: alias.to_owned() }).await?;
+            let is_ours = named.is_some_and(|(named, _)| named == room);
+            is_ours.then_some(()).ok_or_else(|| Error::refused(400, "M_ROOM_IN_USE", message))
+        }
+        other => other,
+    }
+}
+
+struct Accounts(HashMap<OwnedUserId, Option<Likeness>>);
+
+impl Accounts {
+    async fn read(ctx: &Ctx, users: Vec<OwnedUserId>) -> Result<Self> {
+        if users.len() > MAX_USERS {
+            return Err(Error::too_large(format!("A batch has at most {MAX_USERS} users")));
+        }
+        let frontier = ctx.feed.fresh().await?;
+        let read =
+            ctx.cluster.read_each(&frontier, users.clone(), |users| ReadLikenesses { users });
+        Ok(Self(users.into_iter().zip(read.await?).collect()))
+    }
+
+    fn join_of(&self, ctx: &Ctx, user: &UserId) -> Result<Draft> {
+        if !ctx.is_local(user) {
+            return Err(Error::invalid_param(format!(
+                "{user} is not a user of {}",
+                ctx.server_name
+            )));
+        }
+        let join = MemberChange::own(user, Membership::Join, None);
+        match &self.0[user] {
+            Some(Likeness::Profile(profile)) => Ok(join.draft_with(profile.value.clone())),
+            // It could never leave again.
+            Some(Likeness::Deactivated) => Err(Error::forbidden(format!("{user} is deactivated"))),
+            None => Err(Error::not_found(format!("There is no user {user}"))),
         }
     }
-    Ok(MemberChange::own(&user, Membership::Join, None).draft_with(profile))
 }

@@ -23,7 +23,7 @@ mod upgrade;
 
 use halyard_http::Routes;
 
-pub use import::import_members;
+pub use import::{import_members, import_rooms};
 pub use new_room::DEFAULT_VERSION;
 
 pub fn routes() -> Routes {

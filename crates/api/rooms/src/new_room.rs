@@ -5,7 +5,7 @@
 use halyard_model::{Error, Json, MEMBER, Result};
 use halyard_protocol::rooms::Draft;
 use ruma::{
-    OwnedUserId, RoomAliasId, RoomVersionId, UserId,
+    OwnedRoomAliasId, OwnedUserId, RoomAliasId, RoomVersionId, ServerName, UserId,
     api::client::room::{
         Visibility,
         create_room::v3::{Request, RoomPreset},
@@ -48,6 +48,12 @@ impl<'a> NewRoom<'a> {
             return Err(Error::too_large(message));
         }
         Ok(Self { request, creator, version, rules })
+    }
+
+    pub fn alias(&self, server: &ServerName) -> Result<Option<OwnedRoomAliasId>> {
+        let name = self.request.room_alias_name.as_ref();
+        let alias = name.map(|name| OwnedRoomAliasId::try_from(format!("#{name}:{server}")));
+        alias.transpose().map_err(|error| Error::invalid_param(format!("room_alias_name: {error}")))
     }
 
     pub fn create_content(&self) -> Result<JsonObject> {

@@ -34,14 +34,14 @@ impl<I: Send + 'static, O: Clone + Send + 'static> Batcher<I, O> {
         max_inputs: usize,
         send: impl Fn(Vec<I>) -> Sending + Send + 'static,
     ) -> Self {
-        Self::spaced(network, max_inputs, Duration::ZERO, send)
+        Self::spaced(network, max_inputs, |_| Duration::ZERO, send)
     }
 
-    /// Batches leave at least `gap` apart.
+    /// After a batch of so many inputs, the next waits for at least `gap`.
     pub fn spaced<Sending: Future<Output = Result<O>> + Send + 'static>(
         network: &Network,
         max_inputs: usize,
-        gap: Duration,
+        gap: fn(usize) -> Duration,
         send: impl Fn(Vec<I>) -> Sending + Send + 'static,
     ) -> Self {
         let (queue, mut queued) = mpsc::channel::<(I, oneshot::Sender<_>)>(MAX_WAITING);
@@ -53,7 +53,7 @@ impl<I: Send + 'static, O: Clone + Send + 'static> Batcher<I, O> {
                 if inputs.is_empty() {
                     continue;
                 }
-                let sending = send(inputs);
+                let (gap, sending) = (gap(inputs.len()), send(inputs));
                 under_way.spawn(async move {
                     let output = sending.await;
                     for caller in callers {

@@ -6,6 +6,7 @@
 pub mod admin;
 mod batcher;
 mod bodies;
+mod bulk;
 pub mod calls;
 mod cluster;
 mod exchange;

@@ -45,14 +45,19 @@ pub struct Presence {
 impl Presence {
     pub fn new(links: Arc<Links>) -> Arc<Self> {
         let owned = links.clone();
-        let reports = Batcher::spaced(&links.network, usize::MAX, REPORTS_GATHER, move |reports| {
-            let (links, reports) = (owned.clone(), itertools::concat(reports));
-            async move {
-                let news = links.ask_log(heartbeat(&links, reports)).await?;
-                take_in(&links, news);
-                Ok(())
-            }
-        });
+        let reports = Batcher::spaced(
+            &links.network,
+            usize::MAX,
+            |_| REPORTS_GATHER,
+            move |reports| {
+                let (links, reports) = (owned.clone(), itertools::concat(reports));
+                async move {
+                    let news = links.ask_log(heartbeat(&links, reports)).await?;
+                    take_in(&links, news);
+                    Ok(())
+                }
+            },
+        );
         Arc::new(Self { links, reports, leading: Mutex::default(), busy: Mutex::default() })
     }
 

@@ -31,6 +31,11 @@ pub trait Command: Owned + Portable {
     }
 }
 
+/// A command that comes in [`Imports`]. Its own rows must make any repeat harmless, however late.
+pub trait Import: Owned + Portable {
+    const NAME: &'static str;
+}
+
 /// A query that is not [`Owned`] is put to the partitions that its caller picks.
 pub trait Query: Portable {
     const NAME: &'static str;
@@ -56,6 +61,16 @@ pub trait Query: Portable {
 /// Declares a [`Command`] or [`Query`]: `request!(Command Send by room -> OwnedEventId)`.
 #[macro_export]
 macro_rules! request {
+    (Import $name:ident by $owner:ident) => {
+        impl $crate::Import for $name {
+            const NAME: &'static str = concat!("Command.", stringify!($name));
+        }
+        impl $crate::Owned for $name {
+            fn owner(&self) -> &str {
+                self.$owner.as_ref()
+            }
+        }
+    };
     ($kind:ident $name:ident $(in $lane:ident)? $(by $owner:ident)? -> $reply:ty $({ $($item:item)* })?) => {
         impl $crate::$kind for $name {
             const NAME: &'static str = concat!(stringify!($kind), ".", stringify!($name));
@@ -105,6 +120,20 @@ impl<C: Command> Message for Write<C> {
     const LANE: Lane = C::LANE;
     /// Sent only once every commit that the command made or read has a position.
     type Reply = Result<C::Reply, Declined>;
+}
+
+/// Commands of many owners in one call. Each takes its owner's turn, and is a commit of its own.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Imports<C> {
+    pub partition: PartitionId,
+    pub commands: Vec<C>,
+}
+
+impl<C: Import> Message for Imports<C> {
+    const NAME: &'static str = C::NAME;
+    const LANE: Lane = Lane::Bulk;
+    /// Each command's success or refusal, once all have positions.
+    type Reply = Result<Vec<Result<(), Error>>, Declined>;
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -27,6 +27,16 @@ pub struct CreateRoom {
 }
 request!(Command CreateRoom by room -> ());
 
+/// As [`CreateRoom`], but succeeds without a change if the room exists.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ImportRoom {
+    pub room: OwnedRoomId,
+    pub version: RoomVersionId,
+    pub create: SignedEvent,
+    pub drafts: Vec<Draft>,
+}
+request!(Import ImportRoom by room);
+
 /// Makes sure that a room will never be created, and replies false if it has been.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AbandonRoom {
@@ -61,7 +71,7 @@ pub struct SendEvents {
     pub room: OwnedRoomId,
     pub drafts: Vec<Draft>,
 }
-request!(Command SendEvents by room -> () {
+request!(Command SendEvents in Bulk by room -> () {
     const GIVES_WAY: bool = true;
 });
 

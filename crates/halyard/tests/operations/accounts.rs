@@ -10,9 +10,9 @@ use tokio::time::timeout;
 use crate::site::{SERVER, Site, assert_refused, halyard, output};
 
 /// Of [`Device::PASSWORD`], made by libxcrypt.
-const BCRYPT_HASH: &str = "$2b$04$lPBKxCNJ/c1hfHMT9OQ.2.rpcB9cdYtCsw4ivnYxmVob88csexyky";
+pub const BCRYPT_HASH: &str = "$2b$04$lPBKxCNJ/c1hfHMT9OQ.2.rpcB9cdYtCsw4ivnYxmVob88csexyky";
 
-async fn closed_site() -> Result<Site> {
+pub async fn closed_site() -> Result<Site> {
     let mut site = Site::planned(&["node-1"]).await?;
     let config = fs::read_to_string(site.config("node-1"))?;
     fs::write(site.config("node-1"), config.replace("open_registration = true", ""))?;
@@ -81,18 +81,18 @@ async fn an_exported_table_imports_without_its_header_and_no_error_shows_a_hash(
 }
 
 /// The admin listener's URL and password.
-async fn admin_listener(site: &Site) -> Result<[String; 2]> {
+pub async fn admin_listener(site: &Site) -> Result<[String; 2]> {
     let printed = site.admin("page").await?;
     Ok(["url: ", "password: "].map(|label| {
         printed.lines().find_map(|line| line.strip_prefix(label)).expect("it is printed").into()
     }))
 }
 
-async fn import(admin: &[String; 2], accounts: &Value) -> Result<(u16, Value)> {
+pub async fn import(admin: &[String; 2], accounts: &Value) -> Result<(u16, Value)> {
     post(admin, "accounts", json!({ "accounts": accounts })).await
 }
 
-async fn post([url, password]: &[String; 2], path: &str, body: Value) -> Result<(u16, Value)> {
+pub async fn post([url, password]: &[String; 2], path: &str, body: Value) -> Result<(u16, Value)> {
     let client = reqwest::Client::builder().no_proxy().build()?;
     let request = client.post(format!("{url}{path}")).basic_auth("admin", Some(password));
     let response = request.json(&body).send().await?;

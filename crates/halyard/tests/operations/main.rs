@@ -5,6 +5,7 @@ mod backups;
 mod configuration;
 mod folders;
 mod forcing;
+mod imported_rooms;
 mod load;
 mod lost_history;
 mod moving;

@@ -116,6 +116,18 @@ impl Homeserver {
         accounts.iter().map(devices_of).collect()
     }
 
+    /// Takes entries of the admin API's `POST /rooms`, and gives the rooms' ids.
+    pub(crate) async fn import_rooms(&self, rooms: Vec<Value>) -> Result<Vec<String>> {
+        let admin = self.admin.as_ref().context("rooms are imported only with `--admin`")?;
+        let (count, body) = (rooms.len(), json!({"rooms": rooms}));
+        let reply =
+            admin.listeners.demand(post("/rooms", Some(&admin.authorization), &body)).await?;
+        let rooms = reply["rooms"].as_array().filter(|rooms| rooms.len() == count);
+        let id =
+            |room| text(room, "room_id").with_context(|| format!("a room was refused: {room}"));
+        rooms.context("the admin API left rooms out")?.iter().map(id).collect()
+    }
+
     /// Joins local users through the admin API, and gives the room's id.
     pub(crate) async fn import_members(&self, room: &str, users: &[String]) -> Result<String> {
         let admin = self.admin.as_ref().context("members are imported only with `--admin`")?;

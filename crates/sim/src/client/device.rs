@@ -81,6 +81,14 @@ impl Device {
         text(&self.post("/createRoom", settings).await?, "room_id")
     }
 
+    /// For `settings` that claim this alias. An attempt whose answer was lost may have made the room.
+    pub(crate) async fn create_or_join(&self, settings: Value, alias: &str) -> Result<String> {
+        match self.create_room(settings).await {
+            Err(error) if format!("{error:#}").contains("M_ROOM_IN_USE") => self.join(alias).await,
+            created => created,
+        }
+    }
+
     /// Returns the event's id.
     pub async fn send(&self, room: &str, kind: &str, content: Value) -> Result<String> {
         let path = format!("/rooms/{}/send/{kind}/{:x}", escape(room), rand::random::<u64>());

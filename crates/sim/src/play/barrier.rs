@@ -32,6 +32,7 @@ impl Barrier {
             return Ok(Self { slice, meeting: None });
         }
         let device = homeserver.register(&format!("{name}-slice-{}", slice.index)).await?;
+        let alias = format!("#{name}:{}", homeserver.name());
         if slice.is_first() {
             let anyone_may_arrive = json!({"state_default": 0});
             let settings = json!({
@@ -39,9 +40,8 @@ impl Barrier {
                 "room_alias_name": name,
                 "power_level_content_override": anyone_may_arrive,
             });
-            device.create_room(settings).await?;
+            device.create_or_join(settings, &alias).await?;
         }
-        let alias = format!("#{name}:{}", homeserver.name());
         await_found(&device, &format!("/directory/room/{}", escape(&alias))).await?;
         let room = device.join(&alias).await?;
         Ok(Self { slice, meeting: Some((device, room)) })

@@ -2,6 +2,7 @@
 
 mod barrier;
 mod forks;
+mod founding;
 mod guests;
 mod meter;
 mod peers;
@@ -79,6 +80,7 @@ pub async fn save_world(plan: Plan, args: &RunArgs, file: &Path) -> Result<()> {
     let barrier = Barrier::new(&homeserver, &format!("{name}-world"), plan.slice).await?;
     say(began, "Making accounts");
     let world = World::register(plan, &name, homeserver).await?;
+    barrier.meet("registered").await?;
     say(began, "Creating rooms");
     world.create_plain_rooms().await?;
     barrier.meet("created").await?;
@@ -255,6 +257,9 @@ impl Conductor<'_> {
     /// Returns the forked rooms' actors, each with its room and its cast.
     async fn build_rooms(&self) -> Result<Vec<(usize, Cast, Actor)>> {
         let world = &self.world;
+        if !self.is_set_up {
+            self.barrier.meet("registered").await?;
+        }
         self.say("Creating and joining rooms");
         let forked =
             if world.plan.slice.is_first() { world.plan.forked_rooms() } else { Vec::new() };

@@ -1,29 +1,24 @@
 //! One slice's accounts and rooms on the server, and how they are set up.
 
 use std::{
-    collections::HashSet,
     sync::{Arc, OnceLock, atomic::AtomicBool},
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use parking_lot::Mutex;
-use rand::seq::SliceRandom;
-use serde_json::{Value, json};
-use tokio::time::sleep;
 
 use super::{
     saved::{SavedWorld, Session},
     stats::Stats,
 };
 use crate::{
-    Device, Homeserver, MEMBER, Method,
+    Device, Homeserver, MEMBER,
     checks::{Commit, Fact, Follower, Role, RoomRecord, Stream, is_guest},
     client::accounts::NewAccount,
     clock::Micros,
-    homeserver::{is_transient, pause_after_refusal},
     report::Outcome,
     text,
     workload::Plan,
@@ -32,12 +27,7 @@ use crate::{
 /// How many set-up requests are under way at once, over all slices and in one.
 const SETUP_CONCURRENCY: usize = 3072;
 const SETUP_CONCURRENCY_PER_SLICE: usize = 128;
-const ACCOUNTS_PER_IMPORT: usize = 100;
-/// Few enough that all their accounts fit in the partitions' queues.
-const IMPORTS_AT_ONCE: usize = 128;
-/// If all of those under way are for one room, it still answers each within a few seconds.
-const MEMBERS_PER_IMPORT: usize = 16;
-const MEMBER_IMPORTS_AT_ONCE: usize = 1024;
+const ACCOUNTS_PER_IMPORT: usize = 500;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 
 pub struct Account {
@@ -48,7 +38,7 @@ pub struct Account {
 
 pub struct Room {
     /// Known only if this slice has a member in the room.
-    id: OnceLock<String>,
+    pub id: OnceLock<String>,
     pub record: Arc<RoomRecord>,
     /// A message for receipts to point at, and when it was acknowledged.
     pub latest: Mutex<Option<(String, Micros)>>,
@@ -79,7 +69,12 @@ pub async fn each<T>(
     each_within(SETUP_CONCURRENCY, plan, jobs).await
 }
 
-async fn each_within<T>(
+/// Over all slices. More workers stand for a larger cluster, and keep each import to about a second.
+pub fn imports_at_once(homeserver: &Homeserver) -> usize {
+    (homeserver.urls().len() * 3 / 2).max(12)
+}
+
+pub async fn each_within<T>(
     in_all_slices: usize,
     plan: &Plan,
     jobs: impl IntoIterator<Item = impl Future<Output = Result<T>>>,
@@ -88,7 +83,8 @@ async fn each_within<T>(
         .into_iter()
         .enumerate()
         .map(|(index, job)| async move { anyhow::Ok((index, job.await?)) });
-    let concurrency = (in_all_slices / plan.slice.count).clamp(1, SETUP_CONCURRENCY_PER_SLICE);
+    let concurrency =
+        in_all_slices.div_ceil(plan.slice.count).clamp(1, SETUP_CONCURRENCY_PER_SLICE);
     let mut running = stream::iter(numbered).buffer_unordered(concurrency);
     let (mut done, mut reported) = (Vec::new(), Instant::now());
     while let Some(result) = running.try_next().await? {
@@ -110,7 +106,7 @@ impl World {
             has_password: plan.population().passwords,
         });
         let (batch, at_once) = match homeserver.admin {
-            Some(_) => (ACCOUNTS_PER_IMPORT, IMPORTS_AT_ONCE),
+            Some(_) => (ACCOUNTS_PER_IMPORT, imports_at_once(&homeserver)),
             None => (1, SETUP_CONCURRENCY),
         };
         let batches = wanted.batching(|wanted| {
@@ -174,106 +170,10 @@ impl World {
         format!("@{}-{account}:{}", self.name, self.homeserver.name())
     }
 
-    /// A plain room is made by its first member, and a forked one by the first slice.
-    fn creator(&self, room: usize) -> Option<usize> {
-        self.plan.group_of(room).forks.is_none().then(|| self.plan.member(room, 0))
-    }
-
-    /// Returns whether an attempt got no definite answer, and so may have made a second room.
-    pub async fn create_room(&self, room: usize, creator: &Device) -> Result<bool> {
-        let group = self.plan.group_of(room);
-        let mut state = Vec::new();
-        let mut set = |kind: &str, content: Value| {
-            state.push(json!({"type": kind, "state_key": "", "content": content}));
-        };
-        if group.encrypted {
-            set("m.room.encryption", json!({"algorithm": "m.megolm.v1.aes-sha2"}));
-        }
-        if self.plan.has_private_history(room) {
-            set("m.room.history_visibility", json!({"history_visibility": "joined"}));
-        }
-        let version = group.versions[room % group.versions.len()];
-        let mut settings =
-            json!({"preset": "public_chat", "room_version": version, "initial_state": state});
-        // Other slices find the room by its alias.
-        if !self.plan.members(room).all(|account| self.plan.owns(account)) {
-            settings["room_alias_name"] = format!("{}-{room}", self.name).into();
-        }
-        loop {
-            match creator.request_once(Method::POST, "/createRoom", Some(&settings)).await {
-                Ok(reply) if reply.status == 429 => sleep(pause_after_refusal(None)).await,
-                Ok(reply) if !is_transient(reply.status) => {
-                    let id = reply.ok()?["room_id"].as_str().context("no room_id")?.to_owned();
-                    self.rooms[room].id.get_or_init(|| id);
-                    return Ok(false);
-                }
-                _ => break,
-            }
-        }
-        let id = match creator.create_room(settings).await {
-            // An attempt whose answer was lost has made the room.
-            Err(error) if format!("{error:#}").contains("M_ROOM_IN_USE") => {
-                creator.join(&format!("#{}-{room}:{}", self.name, self.homeserver.name())).await?
-            }
-            created => created?,
-        };
-        self.rooms[room].id.get_or_init(|| id);
-        Ok(true)
-    }
-
-    pub async fn create_plain_rooms(&self) -> Result<()> {
-        let ours = (0..self.rooms.len()).filter_map(|room| {
-            let creator = self.session(self.creator(room)?)?;
-            Some(async move { Ok(self.create_room(room, creator).await?.then_some(creator)) })
-        });
-        let in_doubt = each(&self.plan, ours).await?;
-        let known: HashSet<_> = self.rooms.iter().filter_map(|room| room.id.get()).collect();
-        for creator in in_doubt.into_iter().flatten() {
-            let mut joined = creator.get("/joined_rooms").await?;
-            for room in serde_json::from_value::<Vec<String>>(joined["joined_rooms"].take())? {
-                if !known.contains(&room) {
-                    creator.leave(&room).await?;
-                }
-            }
-        }
-        Ok(())
-    }
-
     /// This slice's members of every room, as room and account.
-    fn memberships(&self) -> impl Iterator<Item = (usize, usize)> {
+    pub fn memberships(&self) -> impl Iterator<Item = (usize, usize)> {
         let members = |room| self.plan.members(room).map(move |account| (room, account));
         (0..self.rooms.len()).flat_map(members).filter(|&(_, account)| self.plan.owns(account))
-    }
-
-    /// Joins this slice's members to the forked rooms, or else to the plain ones.
-    pub async fn join_rooms(&self, forked: bool) -> Result<()> {
-        let is_imported = self.homeserver.admin.is_some() && !forked;
-        let join = async |(room, accounts): (usize, Vec<usize>)| {
-            let alias = || format!("#{}-{room}:{}", self.name, self.homeserver.name());
-            let name = self.rooms[room].id.get().cloned().unwrap_or_else(alias);
-            let id = if is_imported {
-                let users = accounts.into_iter().map(|account| self.user_id(account));
-                self.homeserver.import_members(&name, &users.collect_vec()).await?
-            } else {
-                self.session(accounts[0]).expect("it is this slice's").join(&name).await?
-            };
-            self.rooms[room].id.get_or_init(|| id);
-            Ok(())
-        };
-        let is_due = |&(room, account): &(usize, usize)| {
-            self.creator(room).is_none() == forked && self.creator(room) != Some(account)
-        };
-        let (size, at_once) = match is_imported {
-            true => (MEMBERS_PER_IMPORT, MEMBER_IMPORTS_AT_ONCE),
-            false => (1, SETUP_CONCURRENCY),
-        };
-        let mut joins = Vec::new();
-        for (room, accounts) in self.memberships().filter(is_due).into_group_map() {
-            joins.extend(accounts.chunks(size).map(|batch| (room, batch.to_vec())));
-        }
-        // A room takes its joins one at a time, so those under way are spread over many rooms.
-        joins.shuffle(&mut rand::rng());
-        each_within(at_once, &self.plan, joins.into_iter().map(join)).await.map(drop)
     }
 
     /// A plain room's state never changes, its guest apart, so its history is one version: what `/state` says.

@@ -24,7 +24,7 @@ use crate::{
 pub fn register(builder: &mut Builder) {
     builder
         .command(create)
-        .command(import)
+        .import(import)
         .command(start_session)
         .command(set_password)
         .command(set_profile)

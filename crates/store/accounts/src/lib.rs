@@ -18,6 +18,7 @@ mod devices;
 mod inbox;
 mod introductions;
 mod likeness;
+mod newcomers;
 mod oversight;
 mod pre_keys;
 mod pushers;

@@ -6,6 +6,7 @@
 use std::{
     cell::LazyCell,
     collections::{HashMap, HashSet},
+    sync::Arc,
 };
 
 use halyard_cluster::{Cluster, stamped};
@@ -20,7 +21,7 @@ use ruma::{OwnedRoomId, OwnedUserId, RoomId, ServerName, UserId};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use crate::announcements::write_each;
+use crate::{announcements::write_each, newcomers::Rounds};
 
 /// Local users have joined or knocked, showing these profiles.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -34,7 +35,8 @@ impl Job for CheckNewcomers {
 }
 
 pub fn register(builder: &mut Builder) {
-    builder.job(check_newcomers);
+    let rounds = Arc::new(Rounds::default());
+    builder.job(move |cluster, job| check_newcomers(rounds.clone(), cluster, job));
 }
 
 /// For each of a room's commits. An old event that resolution brings back is left as it is.
@@ -59,9 +61,8 @@ pub fn note_newcomers(
     }
 }
 
-async fn check_newcomers(cluster: Cluster, job: CheckNewcomers) -> Result<()> {
-    let frontier = cluster.frontier().await?;
-    let mut due = read(&cluster, &frontier, job.shown.keys().cloned().collect()).await?;
+async fn check_newcomers(rounds: Arc<Rounds>, cluster: Cluster, job: CheckNewcomers) -> Result<()> {
+    let (frontier, mut due) = rounds.read(&cluster, job.shown.keys().cloned().collect()).await?;
     due.retain(
         |(user, now)| !matches!(now, Likeness::Profile(now) if now.value == job.shown[user]),
     );
@@ -76,15 +77,8 @@ pub async fn read(
     frontier: &Frontier,
     users: Vec<OwnedUserId>,
 ) -> Result<Vec<(OwnedUserId, Likeness)>> {
-    let mut by_partition = HashMap::<_, Vec<_>>::new();
-    for user in users {
-        by_partition.entry(frontier.map.partition_of(user.as_str())).or_default().push(user);
-    }
-    let reads = by_partition.into_iter().map(async |(partition, users)| -> Result<_> {
-        let query = ReadLikenesses { users: users.clone() };
-        Ok(users.into_iter().zip(cluster.read_partition(frontier, partition, query).await?))
-    });
-    let found = futures::future::try_join_all(reads).await?.into_iter().flatten();
+    let found = cluster.read_each(frontier, users.clone(), |users| ReadLikenesses { users });
+    let found = users.into_iter().zip(found.await?);
     Ok(found.filter_map(|(user, likeness)| Some((user, likeness?))).collect())
 }
 

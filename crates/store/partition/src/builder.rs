@@ -5,11 +5,11 @@ use std::{any::Any, collections::HashMap, sync::Arc};
 use futures::{FutureExt, future::BoxFuture};
 use halyard_cluster::{Cluster, stamped};
 use halyard_model::{Commit, CommitNo, Error, Result, RoomCommit};
-use halyard_protocol::{Command, Portable, Query, Stamp};
+use halyard_protocol::{Command, Import, Portable, Query, Stamp};
 
 use crate::{
     Rows, ShardIndex, Txn, View,
-    engine::{Store, serve_command, serve_query},
+    engine::{Store, serve_command, serve_imports, serve_query},
     ledger::Summary,
     rows::decode,
     txn::Pace,
@@ -28,6 +28,7 @@ pub trait Job: Portable {
 }
 
 pub(crate) type Decide<C> = Arc<dyn Fn(&mut Txn, C) -> Result<<C as Command>::Reply> + Send + Sync>;
+pub(crate) type DecideImport<C> = Arc<dyn Fn(&mut Txn, C) -> Result<()> + Send + Sync>;
 pub(crate) type Answer<Q> = Arc<dyn Fn(&View, Q) -> Result<<Q as Query>::Reply> + Send + Sync>;
 type RunJob = Box<dyn Fn(Cluster, Stamp, &[u8]) -> BoxFuture<'static, Result<()>> + Send + Sync>;
 type FillRoom = fn(&Rows, CommitNo, &mut RoomCommit);
@@ -51,6 +52,15 @@ impl Builder {
     ) -> &mut Self {
         self.mounts.push(serve_command::<C>);
         self.register::<Decide<C>>(C::NAME, Arc::new(decide))
+    }
+
+    /// As [`Self::command`].
+    pub fn import<C: Import>(
+        &mut self,
+        decide: impl Fn(&mut Txn, C) -> Result<()> + Send + Sync + 'static,
+    ) -> &mut Self {
+        self.mounts.push(serve_imports::<C>);
+        self.register::<DecideImport<C>>(C::NAME, Arc::new(decide))
     }
 
     /// For a command that always needs time.

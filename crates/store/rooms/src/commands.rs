@@ -4,15 +4,15 @@ use halyard_graph::{Graph, Head, Server};
 use halyard_model::{Error, Json, Result};
 use halyard_partition::Txn;
 use halyard_protocol::rooms::{
-    CreateRoom, Draft, PrepareEvent, ReceiveEvents, Received, RecordMembership, SendEvent,
-    SendEvents, Source,
+    CreateRoom, Draft, ImportRoom, PrepareEvent, ReceiveEvents, Received, RecordMembership,
+    SendEvent, SendEvents, Source,
 };
 use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, RoomVersionId};
 use serde_json::Value;
 
 use crate::{
     creation, invites, order,
-    tables::TRANSACTIONS,
+    tables::{HEADS, TRANSACTIONS},
     turn::{Turn, unknown_room},
 };
 
@@ -34,6 +34,14 @@ pub fn create_room(server: &Server, txn: &mut Txn, command: CreateRoom) -> Resul
         graph.create(&create)?;
         send_all(graph, &drafts)
     })
+}
+
+pub fn import_room(server: &Server, txn: &mut Txn, command: ImportRoom) -> Result<()> {
+    let ImportRoom { room, version, create, drafts } = command;
+    if HEADS.get(txn, (&room,)).is_some_and(|head| head.has_state()) {
+        return Ok(());
+    }
+    create_room(server, txn, CreateRoom { room, version, create, drafts })
 }
 
 pub fn send_event(server: &Server, txn: &mut Txn, command: SendEvent) -> Result<OwnedEventId> {

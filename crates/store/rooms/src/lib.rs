@@ -24,6 +24,7 @@ pub fn register(builder: &mut Builder, server: Server) {
     invites::register(builder);
     builder
         .command(command(&server, commands::create_room))
+        .import(command(&server, commands::import_room))
         .command(creation::abandon)
         .command(order::check)
         .command(command(&server, commands::send_event))

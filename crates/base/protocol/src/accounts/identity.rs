@@ -27,9 +27,7 @@ pub struct ImportAccount {
     pub password_hash: Option<String>,
     pub logins: Vec<Login>,
 }
-request!(Command ImportAccount by user -> () {
-    const GIVES_WAY: bool = true;
-});
+request!(Import ImportAccount by user);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Login {

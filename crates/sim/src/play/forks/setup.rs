@@ -6,7 +6,7 @@ use anyhow::Result;
 use itertools::Itertools;
 use rand::{SeedableRng, rngs::StdRng};
 
-use super::{Actor, Oracle, oracle::deltas};
+use super::{Actor, CHEAP_STATE_KEYS, Oracle, oracle::deltas};
 use crate::{
     Device, Draft, Homeserver, Pdu, RemoteServer, checks::Commit, play::world::World,
     remote::graph::State,
@@ -27,7 +27,7 @@ impl Cast {
     /// Registers them and has the admin create the room.
     pub async fn open_room(world: &World, homeserver: &Homeserver, room: usize) -> Result<Self> {
         let admin = homeserver.register(&format!("{}-admin-{room}", world.name)).await?;
-        world.create_room(room, &admin).await?;
+        world.create_forked_room(room, &admin).await?;
         let mut exposed = Vec::new();
         for nth in 0..world.plan.group_of(room).forks.as_ref().map_or(0, |forks| forks.exposed) {
             let device =
@@ -60,8 +60,15 @@ impl Actor {
             .take(count)
             .cloned()
             .collect_vec();
-        for server in &servers {
-            server.join(room, &server.user("boss")).await?;
+        // Each handshake carries the room's whole state, so in a large room only one is made.
+        let is_large = world.plan.rooms[index].size > CHEAP_STATE_KEYS;
+        let (shaking_hands, others) = servers.split_at(if is_large { 1 } else { servers.len() });
+        let mut latest = String::new();
+        for server in shaking_hands {
+            latest = server.join(room, &server.user("boss")).await?;
+        }
+        for server in others {
+            latest = server.send(room, Draft::join(&server.user("boss")).after([latest])).await?;
         }
         let boss = servers[0].user("boss");
         let head = cast.admin.set_power(room, &[(&boss, 100)]).await?;

@@ -29,7 +29,7 @@ use halyard_cluster::Cluster;
 use halyard_replica::Host;
 pub use machine::progress;
 use parking_lot::RwLock;
-pub(crate) use serve::{serve_command, serve_query};
+pub(crate) use serve::{serve_command, serve_imports, serve_query};
 
 use self::{bodies::BodyCache, hosting::Hosted, threads::Threads};
 use crate::{Builder, memo::MemoCache};

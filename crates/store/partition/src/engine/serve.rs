@@ -2,16 +2,23 @@
 
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use halyard_budget::{Budget, Claim, Party, Share};
 use halyard_model::Error;
-use halyard_protocol::{Allowance, Command, Declined, Measured, Query, Read, Stamp, Write};
+use halyard_protocol::{
+    Allowance, Command, Declined, Import, Imports, Measured, Query, Read, Stamp, Write,
+    new_request_id,
+};
 use serde::Serialize;
-use tokio::sync::oneshot;
+use tokio::sync::{
+    mpsc::UnboundedSender,
+    oneshot::{self, error::RecvError},
+};
 
-use super::{Store, turns::Task};
+use super::{Store, hosting::Hosted, turns::Task};
 use crate::{
     View,
-    builder::{Answer, Decide},
+    builder::{Answer, Decide, DecideImport},
     rows::{decode, encode},
     txn::Pace,
 };
@@ -62,17 +69,72 @@ pub(crate) fn serve_command<C: Command>(store: &Store) {
                 }),
                 caller,
             };
-            let taken = hosted.inbox.read().as_ref().is_some_and(|inbox| inbox.send(task).is_ok());
-            if !taken {
-                return Err(hosted.elsewhere());
-            }
-            // Not `Elsewhere`, which would tell the caller that nothing happened.
-            let in_doubt = |_| Err(Error::unavailable("the leader changed during the write"));
+            hand_over(&hosted, [task])?;
             let encoded = reply.await.unwrap_or_else(in_doubt).map_err(Declined::Failed)?;
             took.record(started.elapsed());
             Ok(decode(&encoded))
         }
     });
+}
+
+pub(crate) fn serve_imports<C: Import>(store: &Store) {
+    let (serving, decide) = (store.clone(), store.0.builder.handler::<DecideImport<C>>(C::NAME));
+    let took = metrics::histogram!("halyard_partition_command_seconds", "command" => C::NAME);
+    store.0.cluster.network().on(move |Imports { partition, commands }: Imports<C>| {
+        let (store, decide, took) = (serving.clone(), decide.clone(), took.clone());
+        async move {
+            let (hosted, started) = (store.hosted(partition)?, Instant::now());
+            if hosted.inbox.read().is_none() {
+                return Err(hosted.elsewhere());
+            }
+            let work = commands.len() as u32;
+            let claim = Claim { party: Party::named(C::NAME), work, gives_way: true };
+            let _pass =
+                hosted.gate.enter(claim).await.map_err(|_| Declined::Failed(overloaded()))?;
+            // Half of the places stay for other commands.
+            let admitted = hosted.unanswered.try_acquire_many(work).ok();
+            let _admitted = admitted
+                .filter(|_| hosted.unanswered.available_permits() >= hosted.writers())
+                .ok_or_else(|| Declined::Failed(overloaded()))?;
+            let task = |command: C| {
+                let ((caller, reply), decide) = (oneshot::channel(), decide.clone());
+                let task = Task {
+                    owner: command.owner().into(),
+                    request: new_request_id(),
+                    tells_repeats: true,
+                    settles: false,
+                    decide: Box::new(move |txn| {
+                        decide(txn, command.clone()).map(|()| Bytes::new())
+                    }),
+                    caller,
+                };
+                (task, reply)
+            };
+            let (tasks, replies): (Vec<_>, Vec<_>) = commands.into_iter().map(task).unzip();
+            hand_over(&hosted, tasks)?;
+            let mut outcomes = Vec::new();
+            for reply in replies {
+                match reply.await.unwrap_or_else(in_doubt) {
+                    Err(error) if !error.is_refusal() => return Err(Declined::Failed(error)),
+                    outcome => outcomes.push(outcome.map(drop)),
+                }
+            }
+            took.record(started.elapsed());
+            Ok(outcomes)
+        }
+    });
+}
+
+fn hand_over(hosted: &Hosted, tasks: impl IntoIterator<Item = Task>) -> Result<(), Declined> {
+    let mut tasks = tasks.into_iter();
+    let send_all = |inbox: &UnboundedSender<_>| tasks.all(|task| inbox.send(task).is_ok());
+    let is_taken = hosted.inbox.read().as_ref().is_some_and(send_all);
+    is_taken.then_some(()).ok_or_else(|| hosted.elsewhere())
+}
+
+/// Not `Elsewhere`, which would tell the caller that nothing happened.
+fn in_doubt(_: RecvError) -> Result<Bytes, Error> {
+    Err(Error::unavailable("the leader changed during the write"))
 }
 
 pub(crate) fn serve_query<Q: Query>(store: &Store, pace: Pace) {

@@ -1,0 +1,189 @@
+//! Makes rooms and joins their members: as clients do, or in batches through the admin API.
+
+use std::{cmp::Reverse, collections::HashSet};
+
+use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
+use rand::seq::SliceRandom;
+use serde_json::{Value, json};
+use tokio::time::sleep;
+
+use super::world::{World, each, each_within, imports_at_once};
+use crate::{
+    Device, Method, clock, escape,
+    homeserver::{is_transient, pause_after_refusal},
+    text,
+};
+
+const EVENTS_PER_IMPORT: usize = 500;
+const EVENTS_OF_AN_EMPTY_ROOM: usize = 6;
+/// A commit of so many fits in one Raft entry, so the room decides the next while it is replicated.
+const MEMBERS_PER_COMMIT: usize = 150;
+const COMMITS_AT_ONCE: usize = 8;
+
+impl World {
+    /// A plain room is made by its first member, and a forked one by the first slice.
+    pub fn creator(&self, room: usize) -> Option<usize> {
+        self.plan.group_of(room).forks.is_none().then(|| self.plan.member(room, 0))
+    }
+
+    fn alias(&self, room: usize) -> String {
+        format!("#{}-{room}:{}", self.name, self.homeserver.name())
+    }
+
+    /// The body of `createRoom`.
+    fn settings(&self, room: usize) -> Value {
+        let group = self.plan.group_of(room);
+        let mut state = Vec::new();
+        let mut set = |kind: &str, content: Value| {
+            state.push(json!({"type": kind, "state_key": "", "content": content}));
+        };
+        if group.encrypted {
+            set("m.room.encryption", json!({"algorithm": "m.megolm.v1.aes-sha2"}));
+        }
+        if self.plan.has_private_history(room) {
+            set("m.room.history_visibility", json!({"history_visibility": "joined"}));
+        }
+        let version = group.versions[room % group.versions.len()];
+        let mut settings =
+            json!({"preset": "public_chat", "room_version": version, "initial_state": state});
+        // Other slices find the room by its alias.
+        if !self.plan.members(room).all(|account| self.plan.owns(account)) {
+            settings["room_alias_name"] = format!("{}-{room}", self.name).into();
+        }
+        settings
+    }
+
+    /// Every slice must have made its accounts, since an import joins all of a room's members.
+    pub async fn create_forked_room(&self, room: usize, creator: &Device) -> Result<()> {
+        match self.homeserver.admin {
+            Some(_) => self.import(vec![(room, creator)]).await,
+            None => self.create_as_client(room, creator).await.map(drop),
+        }
+    }
+
+    /// As [`Self::create_forked_room`].
+    pub async fn create_plain_rooms(&self) -> Result<()> {
+        let ours = (0..self.rooms.len())
+            .filter_map(|room| Some((room, self.session(self.creator(room)?)?)));
+        match self.homeserver.admin {
+            Some(_) => self.import_all(ours.collect()).await,
+            None => self.create_all_as_clients(ours.collect()).await,
+        }
+    }
+
+    /// A room takes its joins in turn, so the largest start first, and hold up no others.
+    async fn import_all(&self, mut rooms: Vec<(usize, &Device)>) -> Result<()> {
+        let size = |&(room, _): &(usize, _)| self.plan.rooms[room].size;
+        rooms.sort_by_key(|room| Reverse(size(room)));
+        let small = rooms.split_off(rooms.partition_point(|room| size(room) > MEMBERS_PER_COMMIT));
+        let (mut batches, mut events) = (Vec::<Vec<_>>::new(), EVENTS_PER_IMPORT);
+        for room in small {
+            if events >= EVENTS_PER_IMPORT {
+                batches.push(Vec::new());
+                events = 0;
+            }
+            events += EVENTS_OF_AN_EMPTY_ROOM + size(&room);
+            batches.last_mut().expect("one was added").push(room);
+        }
+        let import = |batches: Vec<_>, at_once| {
+            each_within(at_once, &self.plan, batches.into_iter().map(|batch| self.import(batch)))
+        };
+        let (large, at_once) =
+            (rooms.into_iter().map(|room| vec![room]), imports_at_once(&self.homeserver));
+        tokio::try_join!(import(large.collect(), at_once / 3), import(batches, at_once)).map(drop)
+    }
+
+    /// The server makes one room for an entry, however often it is sent.
+    async fn import(&self, rooms: Vec<(usize, &Device)>) -> Result<()> {
+        let members = |room| {
+            let others = self.plan.members(room).filter(move |&it| self.creator(room) != Some(it));
+            others.map(|account| self.user_id(account))
+        };
+        let entries = rooms.iter().map(|&(room, creator)| {
+            json!({
+                "key": room.to_string(),
+                "creator": creator.user_id,
+                "created_ts": clock::now() / 1000,
+                "settings": self.settings(room),
+                "members": members(room).take(MEMBERS_PER_COMMIT).collect_vec(),
+            })
+        });
+        let ids = self.homeserver.import_rooms(entries.collect()).await?;
+        for ((room, _), id) in rooms.into_iter().zip(ids) {
+            let rest = members(room).skip(MEMBERS_PER_COMMIT).collect_vec();
+            let joins = rest.chunks(MEMBERS_PER_COMMIT);
+            let joins = joins.map(|users| self.homeserver.import_members(&id, users)).collect_vec();
+            stream::iter(joins).buffer_unordered(COMMITS_AT_ONCE).try_collect::<Vec<_>>().await?;
+            self.rooms[room].id.get_or_init(|| id);
+        }
+        Ok(())
+    }
+
+    async fn create_all_as_clients(&self, rooms: Vec<(usize, &Device)>) -> Result<()> {
+        let creations = rooms.into_iter().map(async |(room, creator)| {
+            Ok(self.create_as_client(room, creator).await?.then_some(creator))
+        });
+        let in_doubt = each(&self.plan, creations).await?;
+        let known: HashSet<_> = self.rooms.iter().filter_map(|room| room.id.get()).collect();
+        for creator in in_doubt.into_iter().flatten() {
+            let mut joined = creator.get("/joined_rooms").await?;
+            for room in serde_json::from_value::<Vec<String>>(joined["joined_rooms"].take())? {
+                if !known.contains(&room) {
+                    creator.leave(&room).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether an attempt got no definite answer, and so may have made a second room.
+    async fn create_as_client(&self, room: usize, creator: &Device) -> Result<bool> {
+        let settings = self.settings(room);
+        loop {
+            match creator.request_once(Method::POST, "/createRoom", Some(&settings)).await {
+                Ok(reply) if reply.status == 429 => sleep(pause_after_refusal(None)).await,
+                Ok(reply) if !is_transient(reply.status) => {
+                    let id = reply.ok()?["room_id"].as_str().context("no room_id")?.to_owned();
+                    self.rooms[room].id.get_or_init(|| id);
+                    return Ok(false);
+                }
+                _ => break,
+            }
+        }
+        let id = creator.create_or_join(settings, &self.alias(room)).await?;
+        self.rooms[room].id.get_or_init(|| id);
+        Ok(true)
+    }
+
+    /// Joins this slice's members to the forked rooms, or else to the plain ones. If an import has
+    /// joined them, this only finds the rooms that other slices made.
+    pub async fn join_rooms(&self, forked: bool) -> Result<()> {
+        let is_imported = self.homeserver.admin.is_some();
+        let join = async |(room, account): (usize, usize)| {
+            let device = self.session(account).expect("it is this slice's");
+            let name = self.rooms[room].id.get().cloned().unwrap_or_else(|| self.alias(room));
+            let id = match is_imported {
+                true => text(
+                    &device.get(&format!("/directory/room/{}", escape(&name))).await?,
+                    "room_id",
+                )?,
+                false => device.join(&name).await?,
+            };
+            self.rooms[room].id.get_or_init(|| id);
+            Ok(())
+        };
+        let is_due = |&(room, account): &(usize, usize)| {
+            self.creator(room).is_none() == forked && self.creator(room) != Some(account)
+        };
+        let mut joins = self.memberships().filter(is_due).collect_vec();
+        if is_imported {
+            joins.retain(|&(room, _)| self.rooms[room].id.get().is_none());
+            joins.dedup_by_key(|(room, _)| *room);
+        }
+        // A room takes its joins one at a time, so those under way are spread over many rooms.
+        joins.shuffle(&mut rand::rng());
+        each(&self.plan, joins.into_iter().map(join)).await.map(drop)
+    }
+}
