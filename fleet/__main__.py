@@ -30,12 +30,19 @@ def parse() -> argparse.Namespace:
         help="play only these loads, such as 0.5x30,1x120, with no faults and no large changes",
     )
     planning.add_argument(
+        "--trials",
+        type=float,
+        metavar="LOAD",
+        help="the steps replace only the first phase, and the others follow at this load",
+    )
+    planning.add_argument("--devices", type=int, help="in place of the workload's, before --scale")
+    planning.add_argument(
         "--slow",
         type=prepare.slowing,
         action="append",
         default=[],
-        metavar="ROLE:SHARE@SECONDS",
-        help="from then on these machines share each core with a busy loop, such as sync:0.1@60",
+        metavar="ROLE:SHARE@FROM[-TO]",
+        help="in these seconds they share each core with a busy loop, such as sync:0.1@60-90",
     )
 
     command = commands.add_parser("run", parents=[planning], help="do it all, over ssh")

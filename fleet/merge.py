@@ -105,10 +105,12 @@ def merge(args: Namespace) -> int:
     if missing := records[0].summary["machines"] - len(records):
         notes.append(f"the output of {missing} machines is missing")
     phases = [phase_of(records, *phase) for phase in records[0].summary["phases"]]
-    text = "\n".join([*map(usage_table, phases), *notes, "", text])
+    steps = [phase_of(records, *step) for record in records for step in record.summary["steps"]]
+    text = "\n".join([steps_table(steps), *map(usage_table, phases), *notes, "", text])
+    report |= {"usage": phases, "steps": steps, "notes": notes}
     (args.report / "report.txt").write_text(text)
-    (args.report / "report.json").write_text(json.dumps(report | {"usage": phases, "notes": notes}))
-    (args.report / "metrics.txt").write_text("\n".join(map(metrics_table, phases)))
+    (args.report / "report.json").write_text(json.dumps(report))
+    (args.report / "metrics.txt").write_text("\n".join(map(metrics_table, phases + steps)))
     print(text, end="")
     return 0 if report["passed"] else 1
 
@@ -139,7 +141,19 @@ def phase_of(records: list[Record], name: str, from_s: float, to_s: float) -> di
             roles[role][key] = max(roles[role][key], value) if is_most else roles[role][key] + value
         for key, value in record.metrics(from_s, to_s).items():
             metrics[role][key] += value
-    return {"name": name, "roles": roles, "machines": machines, "metrics": metrics}
+    figures = {"roles": roles, "machines": machines, "metrics": metrics}
+    return {"name": name, "seconds": to_s - from_s} | figures
+
+
+def steps_table(steps: list[dict[str, Any]]) -> str:
+    roles = sorted({role for step in steps for role in step["roles"]})
+    title = "Steps, and our seconds of CPU"
+    lines = [f"{title:<44}{'seconds':>9}" + "".join(f"{role:>9}" for role in roles)]
+    for step in steps:
+        cores = [step["roles"].get(role, {}).get("process_cores", 0) for role in roles]
+        used = "".join(f"{each * step['seconds']:>9.0f}" for each in cores)
+        lines.append(f"{step['name']:<44}{step['seconds']:>9.1f}{used}")
+    return "\n".join(lines) + "\n"
 
 
 def usage_table(phase: dict[str, Any]) -> str:

@@ -18,8 +18,10 @@ from meeting import say
 DOWN_S = 5
 ALL_DOWN_S = 1
 STOP_WAIT_S = 20
-# Ends with its parent, however that ends.
-BUSY_LOOP = "import os\nparent = os.getppid()\nwhile os.getppid() == parent: sum(range(10_000))"
+# Ends after the seconds given, or with its parent, however that ends.
+BUSY_LOOP = """import os, sys, time
+parent, end = os.getppid(), time.monotonic() + float(sys.argv[1])
+while os.getppid() == parent and time.monotonic() < end: sum(range(10_000))"""
 
 
 class Node:
@@ -83,7 +85,7 @@ class Node:
         if not self._is_victim(fault.get("kill") or fault["slow"], fault.get("share", 0)):
             return False
         if "slow" in fault:
-            loop = [sys.executable, "-c", BUSY_LOOP]
+            loop = [sys.executable, "-c", BUSY_LOOP, str(fault["for_s"])]
             self._rivals += [subprocess.Popen(loop) for _ in os.sched_getaffinity(0)]
             return True
         say(f"Killing the node at {fault['at_s']} s")

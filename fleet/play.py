@@ -18,6 +18,7 @@ import time
 import tomllib
 from argparse import Namespace
 from collections.abc import Callable
+from itertools import pairwise
 from pathlib import Path
 
 from layout import SERVER_NAME, SIMULATOR, FleetError, Layout, Machine, Port
@@ -76,6 +77,7 @@ class Part:
         self.keeps_world = any(map(machine.has, ("log", "store", SIMULATOR)))
         self.meeting = Meeting(layout, machine, self.world.exists() or not self.keeps_world)
         self.notes: list[str] = []
+        self.began: list[tuple[str, float]] = []  # The steps outside the run, by time.monotonic().
 
     def play(self) -> None:
         for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
@@ -85,12 +87,14 @@ class Part:
             self.reach(Stage.PRESENT)
             if not self.meeting.all.has_world:
                 self.make_world()
+            self.begin("Starting on a copy of the world")
             self.start_from_world()
             self.reach(Stage.UP)
             self.settle()
             self.reach(Stage.SETTLED)
             self.run()
             self.reach(Stage.PLAYED)
+            self.begin("Done")
         except Exception as error:
             self.meeting.fail(str(error))
             self.notes += filter(None, [self.meeting.own.failure])
@@ -106,6 +110,7 @@ class Part:
         for old in [*self.data.glob("world-*"), self.data / "live"]:
             shutil.rmtree(old, ignore_errors=True)
         (self.data / "live").mkdir()
+        self.begin("Starting empty")
         self.start_empty()
         self.reach(Stage.UP_EMPTY)
         self.settle()
@@ -116,6 +121,9 @@ class Part:
         # No node starts again before the last has stopped, so the copies are of one history.
         self.reach(Stage.STOPPED)
         (self.data / "live").rename(self.world)
+
+    def begin(self, step: str) -> None:
+        self.began.append((step, time.monotonic()))
 
     def reach(self, stage: Stage) -> None:
         self.meeting.own.stage = stage
@@ -131,6 +139,9 @@ class Part:
     def summarise(self) -> None:
         starts = self.workload.get("phases") or [{"name": "the run", "at_s": 0}]
         ends = [phase["at_s"] for phase in starts[1:]] + [self.workload["duration_s"]]
+        start = self.meeting.start
+        is_conductor = self.machine == self.layout.conductor
+        began = [(step, at - start) for step, at in self.began] if start and is_conductor else []
         summary = {
             "name": self.machine.name,
             "host": self.machine.host,
@@ -139,6 +150,7 @@ class Part:
             "machines": len(self.layout.machines),
             "start": self.meeting.start,
             "phases": [[it["name"], it["at_s"], end] for it, end in zip(starts, ends, strict=True)],
+            "steps": [[step, at, end] for (step, at), (_, end) in pairwise(began)],
             "notes": self.notes,
         }
         (self.out / SUMMARY).write_text(json.dumps(summary))
@@ -278,6 +290,8 @@ class SlicePart(Part):
     def echo(self, process: subprocess.Popen[str]) -> None:
         for line in process.stderr or ():
             say(line.rstrip())
+            if step := re.match(r" *[\d.]+ s  ([A-Z].*?)(?: for .*)?$", line):
+                self.begin(step[1])
             start = re.search(r"Playing for .* from Unix time ([\d.]+)", line)
             if start and self.machine == self.layout.conductor:
                 self.meeting.start = time.monotonic() + float(start[1]) - time.time()

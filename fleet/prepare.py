@@ -41,10 +41,11 @@ def steps(text: str) -> list[tuple[float, float]]:
 
 
 def slowing(text: str) -> Table:
-    found = re.fullmatch(rf"({'|'.join(NODE_ROLES)}):(1|0|0?\.\d+)@(\d+)", text)
+    found = re.fullmatch(rf"({'|'.join(NODE_ROLES)}):(1|0|0?\.\d+)@(\d+)(?:-(\d+))?", text)
     if not found:
         raise ArgumentTypeError("expected a role, a share and a time, such as sync:0.1@60")
-    return {"slow": found[1], "share": float(found[2]), "at_s": int(found[3])}
+    lasts_s = int(found[4]) - int(found[3]) if found[4] else math.inf
+    return {"slow": found[1], "share": float(found[2]), "at_s": int(found[3]), "for_s": lasts_s}
 
 
 def prepare(args: Namespace) -> int:
@@ -53,7 +54,11 @@ def prepare(args: Namespace) -> int:
         workload = tomllib.loads(args.workload.read_text())
     except tomllib.TOMLDecodeError as error:
         raise FleetError(f"{args.workload}: {error}") from error
-    if args.steps:
+    if args.devices is not None:
+        workload.setdefault("population", {})["devices"] = args.devices
+    if args.trials is not None:
+        put_steps_first(workload, args.steps or [], args.trials)
+    elif args.steps:
         keep_only_steps(workload, args.steps)
     remotes = workload.setdefault("remotes", {})
     remotes["listen"] = layout.address(layout.conductor.listens_on, Port.REMOTES)
@@ -94,12 +99,40 @@ def halyard(args: Namespace, *words: str | Path) -> str:
     return done.stdout
 
 
-def keep_only_steps(workload: Table, loads: list[tuple[float, float]]) -> None:
-    workload.update(duration_s=0.0, phases=[], faults=[])
+def as_phases(loads: list[tuple[float, float]]) -> tuple[list[Table], float]:
+    """Also gives their length."""
+    phases, at_s = [], 0.0
     for load, seconds in loads:
-        at_s = workload["duration_s"]
-        workload["phases"].append({"name": f"{load:g} from {at_s:g} s", "at_s": at_s, "load": load})
-        workload["duration_s"] += seconds
+        phases.append({"name": f"{load:g} from {at_s:g} s", "at_s": at_s, "load": load})
+        at_s += seconds
+    return phases, at_s
+
+
+def put_steps_first(workload: Table, loads: list[tuple[float, float]], later_load: float) -> None:
+    """Whatever has a time after the first phase keeps its place in its own."""
+    phases, length = as_phases(loads)
+    later, rooms = workload.get("phases", [])[1:], workload.get("rooms", [])
+    if not later:
+        raise FleetError("--trials needs a workload with more than one phase")
+    end = later[0]["at_s"]
+
+    def moved(at_s: float) -> float:
+        if at_s < end:
+            raise FleetError(f"the steps would replace what happens at {at_s} s")
+        return at_s - end + length
+
+    bulk = [change for group in rooms for change in group.get("forks", {}).get("bulk", [])]
+    for timed in [*later, *workload.get("faults", []), *bulk]:
+        timed["at_s"] = moved(timed["at_s"])
+    for group in rooms:
+        group["messages_at_s"] = [moved(at_s) for at_s in group.get("messages_at_s", [])]
+    workload["duration_s"] = moved(workload["duration_s"])
+    workload["phases"] = phases + [phase | {"load": later_load} for phase in later]
+
+
+def keep_only_steps(workload: Table, loads: list[tuple[float, float]]) -> None:
+    phases, length = as_phases(loads)
+    workload.update(duration_s=length, phases=phases, faults=[])
     for group in workload.get("rooms", []):
         group.pop("messages_at_s", None)
         if group.get("forks", {}).pop("bulk", None):

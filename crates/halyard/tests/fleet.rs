@@ -26,18 +26,23 @@ fn play(folder: &Path, hosts: &str, flags: &[&str]) -> (String, Value) {
 fn a_world_is_made_once_and_played_with_faults_and_then_with_fewer_workers() {
     let folder = tempfile::tempdir().unwrap();
     let smoke = include_str!("../../../workloads/smoke.toml");
-    let smoke = smoke.replace("duration_s = 10", "duration_s = 4");
-    let workload = format!("prompt_s = 25\nfaults = [{{ at_s = 1, kill = \"sync\" }}]\n{smoke}");
+    let smoke = smoke.replace("duration_s = 10", "duration_s = 103");
+    let trial = "phases = [{ at_s = 0, name = 'peak' }, { at_s = 100, name = 'trial' }]
+        faults = [{ at_s = 100, kill = 'sync' }]";
+    let workload = format!("prompt_s = 25\n{trial}\n{smoke}");
     fs::write(folder.path().join("workload.toml"), workload).unwrap();
     let [high, low] = (std::process::id() as u16).to_be_bytes();
     let net = format!("127.{}.{low}", high | 1);
     let hosts = format!("log+store {net}.1\nsim {net}.2 {net}.3\nsync {net}.4");
 
-    let (printed, report) = play(folder.path(), &format!("{hosts} {net}.5"), &[]);
+    let (printed, report) =
+        play(folder.path(), &format!("{hosts} {net}.5"), &["--steps=1x1", "--trials=1"]);
     assert!(printed.contains("Making accounts"), "{printed}");
     assert!(report["notes"][0].as_str().unwrap().starts_with("sync-1 was killed"), "{report}");
-    assert_eq!(report["usage"][0]["roles"]["sync"]["machines"], 2.0);
-    assert!(report["usage"][0]["roles"]["log+store"]["process_cores"].as_f64() > Some(0.0));
+    assert_eq!(report["headlines"][1]["phase"], "trial");
+    assert_eq!(report["counters"]["compared_devices"], report["counters"]["devices"]);
+    assert_eq!(report["usage"][1]["roles"]["sync"]["machines"], 2.0);
+    assert!(report["usage"][1]["roles"]["log+store"]["process_cores"].as_f64() > Some(0.0));
 
     let (printed, again) = play(folder.path(), &hosts, &["--steps=2x1"]);
     assert!(!printed.contains("Making accounts"), "{printed}");

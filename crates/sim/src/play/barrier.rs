@@ -15,8 +15,10 @@ use crate::{
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// Time for every slice to notice that the last one has arrived.
-const HEAD_START: Micros = 2_000_000;
+/// All slices ask one store, which must also take its part in the set-up.
+const POLL_INTERVAL_PER_SLICE: Duration = Duration::from_millis(5);
+/// Time for every slice to notice that the last one has arrived, beyond one interval.
+const HEAD_START: Micros = 1_500_000;
 const GO: &str = "org.halyard.sim.go";
 const ARRIVAL: &str = "org.halyard.sim.arrival";
 
@@ -42,7 +44,7 @@ impl Barrier {
             });
             device.create_or_join(settings, &alias).await?;
         }
-        await_found(&device, &format!("/directory/room/{}", escape(&alias))).await?;
+        await_found(&device, slice, &format!("/directory/room/{}", escape(&alias))).await?;
         let room = device.join(&alias).await?;
         Ok(Self { slice, meeting: Some((device, room)) })
     }
@@ -58,23 +60,29 @@ impl Barrier {
             {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
-            let at_ms = (clock::now() + HEAD_START) / 1000;
+            let at_ms =
+                (clock::now() + interval(self.slice).as_micros() as Micros + HEAD_START) / 1000;
             device.set_state(room, GO, stage, json!({"at_ms": at_ms})).await?;
         } else {
             let key = self.slice.index.to_string();
             device.set_state(room, ARRIVAL, &key, json!({"stage": stage})).await?;
         }
         let go =
-            await_found(device, &format!("/rooms/{}/state/{GO}/{stage}", escape(room))).await?;
+            await_found(device, self.slice, &format!("/rooms/{}/state/{GO}/{stage}", escape(room)))
+                .await?;
         Ok(go["at_ms"].as_u64().context("the first slice named no time")? * 1000)
     }
 }
 
-async fn await_found(device: &Device, path: &str) -> Result<Value> {
+fn interval(slice: Slice) -> Duration {
+    POLL_INTERVAL.max(POLL_INTERVAL_PER_SLICE * slice.count as u32)
+}
+
+async fn await_found(device: &Device, slice: Slice, path: &str) -> Result<Value> {
     loop {
         match device.get(path).await {
             Err(error) if Refusal::status_of(&error) == Some(404) => {
-                tokio::time::sleep(POLL_INTERVAL).await
+                tokio::time::sleep(interval(slice)).await
             }
             found => return found,
         }

@@ -97,6 +97,7 @@ impl Poller {
         }
         let mut findings = Findings::default();
         self.follower.finish(&mut findings);
+        self.world.stats.local().count(Counter::ComparedDevices, 1);
         self.report(findings);
         Ok(())
     }
@@ -228,7 +229,8 @@ impl Poller {
                     stats.time(series, from, timing.head, timing.end);
                 }
                 let (from, bytes) = (commit.unwrap_or(scheduled), answer.wire_bytes as u64);
-                let transfer = Transfer::of_one(self.link.worker, bytes, from, timing.end);
+                let transfer =
+                    Transfer::of_one(self.link.worker, bytes, [from, timing.head, timing.end]);
                 self.world.stats.transferred(self.world.plan.label(series), transfer);
             }
             deliveries += usize::from(!matches!(series, Series::Signal | Series::Membership));

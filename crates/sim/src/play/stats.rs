@@ -156,6 +156,11 @@ impl Stats {
         let played = self.start.get().map_or(0, |&start| clock::now().saturating_sub(start));
         outcome.seconds = seconds(played);
         outcome.link_mb_s = plan.workload.link_mb_s.0;
+        let largest = plan.rooms.iter().filter(|room| room.rank == 0).map(|room| {
+            let forks = plan.group(room.group).forks.as_ref();
+            room.size + forks.map_or(0, |forks| forks.remote_members)
+        });
+        outcome.largest_rooms = largest.collect();
         outcome.phases.extend(plan.phases().map(|(phase, length)| PhaseTotals {
             name: phase.name.clone(),
             seconds: (seconds(played) - phase.at_s.0).clamp(0.0, length),

@@ -1,5 +1,6 @@
 //! What a run found: an [`Outcome`] that can be saved and merged, and the [`Report`] made from it.
 
+mod headlines;
 mod phase;
 mod plot;
 mod summary;
@@ -26,6 +27,8 @@ const EXAMPLES_KEPT: usize = 5;
 #[serde(rename_all = "snake_case")]
 pub enum Counter {
     Devices,
+    /// Devices that were caught up after the last write, and compared with what they were owed.
+    ComparedDevices,
     Writes,
     /// Typing, receipts and markers that were not sent, because they would have changed nothing.
     SkippedWrites,
@@ -139,6 +142,8 @@ pub struct Outcome {
     pub seconds: f64,
     pub counters: Counters,
     pub phases: Vec<PhaseTotals>,
+    /// By group, its largest room's members, remote ones included.
+    pub largest_rooms: Vec<usize>,
     pub most_tips: usize,
     pub violations: BTreeMap<Promise, Breaches>,
     /// Slices that failed or were stopped, and so skipped the last checks.

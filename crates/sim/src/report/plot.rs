@@ -19,7 +19,7 @@ impl Report {
         page.fill(&WHITE)?;
         let (top, bottom) = page.split_vertically(SIZE.1 / 2);
 
-        let delivered = self.latencies.0.iter().filter(|row| {
+        let delivered = self.latencies.rows.iter().filter(|row| {
             matches!(
                 row.series,
                 Series::Delivery { .. } | Series::ToDevice | Series::Signal | Series::Lateness

@@ -6,8 +6,8 @@ use itertools::Itertools;
 use serde::Serialize;
 
 use super::{
-    Breaches, Counter, Counters, Outcome, RoleUsage, Second, ServerUsage, phase::PhaseReport,
-    table::Table, transfer::TransferReport,
+    Breaches, Counter, Counters, Outcome, RoleUsage, Second, ServerUsage, headlines::Headlines,
+    phase::PhaseReport, table::Table, transfer::TransferReport,
 };
 use crate::checks::Promise;
 
@@ -25,6 +25,7 @@ pub struct Report {
     most_tips: usize,
     pub(super) latencies: Table,
     phases: Vec<PhaseReport>,
+    headlines: Headlines,
     bulk_changes: BTreeMap<String, TransferReport>,
     pub(super) by_second: BTreeMap<u64, Second>,
     server: Option<ServerCost>,
@@ -71,6 +72,7 @@ impl Report {
             server: outcome.server.as_ref().map(cost),
             simulator_cpu_us_per_delivery: outcome.simulator_cpu_s * 1e6 / deliveries,
             phases: PhaseReport::all(&outcome),
+            headlines: Headlines::new(&outcome),
             bulk_changes: (outcome.transfers.into_iter())
                 .map(|(change, transfer)| (change, transfer.report(outcome.link_mb_s)))
                 .collect(),
@@ -122,6 +124,13 @@ impl fmt::Display for Report {
             }
         }
         writeln!(f, "Simulator: {:.1} µs a delivery", self.simulator_cpu_us_per_delivery)?;
+        write!(f, "\n{}", self.headlines)?;
+        let [compared, devices] = [Counter::ComparedDevices, Counter::Devices]
+            .map(|counter| self.counters.get(&counter).copied().unwrap_or_default());
+        writeln!(f, "The closing comparison ran on {compared} of {devices} devices.")?;
+        if self.warnings.is_empty() {
+            writeln!(f, "The simulator was neither late nor saturated.")?;
+        }
         for warning in &self.warnings {
             writeln!(f, "Do not trust these latencies: {warning}.")?;
         }

@@ -12,7 +12,13 @@ use crate::workload::Series;
 const LATE_P99_MS: f64 = 10.0;
 
 #[derive(Serialize)]
-pub(super) struct Table(pub Vec<Row>);
+#[serde(transparent)]
+pub(super) struct Table {
+    pub rows: Vec<Row>,
+    /// The lateness of the slice that was latest, in its worst phase.
+    #[serde(skip)]
+    pub latest_slice_p99_ms: Option<f64>,
+}
 
 #[derive(Serialize)]
 pub(super) struct Row {
@@ -25,8 +31,8 @@ pub(super) struct Row {
     count: u64,
     p50_ms: f64,
     p90_ms: f64,
-    p99_ms: f64,
-    max_ms: f64,
+    pub p99_ms: f64,
+    pub max_ms: f64,
     first_byte_max_ms: f64,
 }
 
@@ -64,11 +70,15 @@ impl Row {
 impl Table {
     pub fn new<'a>(parts: impl IntoIterator<Item = &'a Latencies>) -> Self {
         let parts = parts.into_iter().sorted_by_key(|part| part.series).collect_vec();
-        Self(parts.chunk_by(|a, b| a.series == b.series).map(Row::new).collect())
+        let lateness = parts.iter().filter(|part| part.series == Series::Lateness);
+        Self {
+            latest_slice_p99_ms: lateness.map(|part| Row::new(&[part]).p99_ms).reduce(f64::max),
+            rows: parts.chunk_by(|a, b| a.series == b.series).map(Row::new).collect(),
+        }
     }
 
     pub fn lateness_warning(&self) -> Option<String> {
-        let Row { p99_ms, .. } = self.0.iter().find(|row| row.series == Series::Lateness)?;
+        let Row { p99_ms, .. } = self.rows.iter().find(|row| row.series == Series::Lateness)?;
         (*p99_ms > LATE_P99_MS).then(|| format!("the simulator was late, by {p99_ms:.0} ms at p99"))
     }
 }
@@ -78,7 +88,7 @@ impl fmt::Display for Table {
         let titles =
             ["count", "p50", "p90", "p99", "max", "1st byte"].map(|title| format!("{title:>9}"));
         writeln!(f, "{:<36} {}", "Milliseconds", titles.join(" "))?;
-        for row in &self.0 {
+        for row in &self.rows {
             let times = [row.p50_ms, row.p90_ms, row.p99_ms, row.max_ms, row.first_byte_max_ms];
             let times = times.map(|ms| format!("{ms:>9.1}")).join(" ");
             writeln!(f, "{:<36} {:>9} {times}", row.name, row.count)?;

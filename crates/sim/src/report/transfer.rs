@@ -14,6 +14,7 @@ pub struct Transfer {
     most_in_a_slice: u64,
     /// The latest moment known to be before the commit.
     from: Micros,
+    last_began: Micros,
     until: Micros,
 }
 
@@ -24,12 +25,19 @@ pub(super) struct TransferReport {
     busiest_slice_mb: f64,
     link_mb_s: f64,
     wire_s: f64,
+    last_began_s: f64,
     took_s: f64,
 }
 
 impl Transfer {
-    pub fn of_one(worker: usize, bytes: u64, from: Micros, until: Micros) -> Self {
-        Self { by_worker: [(worker, bytes)].into(), most_in_a_slice: bytes, from, until }
+    pub fn of_one(worker: usize, bytes: u64, [from, last_began, until]: [Micros; 3]) -> Self {
+        Self {
+            by_worker: [(worker, bytes)].into(),
+            most_in_a_slice: bytes,
+            from,
+            last_began,
+            until,
+        }
     }
 
     pub fn add_in_slice(&mut self, mut more: Self) {
@@ -42,6 +50,7 @@ impl Transfer {
             *self.by_worker.entry(worker).or_default() += bytes;
         }
         self.most_in_a_slice = self.most_in_a_slice.max(more.most_in_a_slice);
+        self.last_began = self.last_began.max(more.last_began);
         (self.from, self.until) = (self.from.max(more.from), self.until.max(more.until));
     }
 
@@ -54,6 +63,7 @@ impl Transfer {
             busiest_slice_mb: mb(self.most_in_a_slice),
             link_mb_s,
             wire_s: mb(busiest_worker.max(self.most_in_a_slice)) / link_mb_s,
+            last_began_s: seconds(self.last_began.saturating_sub(self.from)),
             took_s: seconds(self.until.saturating_sub(self.from)),
         }
     }
@@ -61,12 +71,21 @@ impl Transfer {
 
 impl fmt::Display for TransferReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { mb, busiest_worker_mb, busiest_slice_mb, link_mb_s, wire_s, took_s } = self;
+        let Self {
+            mb,
+            busiest_worker_mb,
+            busiest_slice_mb,
+            link_mb_s,
+            wire_s,
+            last_began_s,
+            took_s,
+        } = self;
         write!(
             f,
             "{mb:.1} MB, at most {busiest_worker_mb:.1} from a worker and {busiest_slice_mb:.1} to a \
-             slice.\n  A link of {link_mb_s} MB/s needs {wire_s:.3} s. The last response ended \
-             {took_s:.3} s after the commit, which is {:.1} times that.",
+             slice.\n  A link of {link_mb_s} MB/s needs {wire_s:.3} s. The last response began \
+             {last_began_s:.3} s after the commit, and the last ended after {took_s:.3} s, which is \
+             {:.1} times the link's.",
             took_s / wire_s
         )
     }
@@ -78,11 +97,12 @@ mod tests {
 
     #[test]
     fn the_wire_time_is_the_busiest_links_and_the_run_counts_from_the_commit() {
-        let mut first = Transfer::of_one(0, 3_000_000, 2_000_000, 3_000_000);
-        first.add_in_slice(Transfer::of_one(1, 1_000_000, 2_000_000, 4_000_000));
+        let mut first = Transfer::of_one(0, 3_000_000, [2_000_000, 2_500_000, 3_000_000]);
+        first.add_in_slice(Transfer::of_one(1, 1_000_000, [2_000_000, 3_500_000, 4_000_000]));
         assert_eq!(first.report(2.0).wire_s, 2.0);
-        first.add_slice(Transfer::of_one(0, 3_000_000, 1_000_000, 5_000_000));
+        first.add_slice(Transfer::of_one(0, 3_000_000, [1_000_000, 3_000_000, 5_000_000]));
         let report = first.report(2.0);
         assert_eq!((report.mb, report.wire_s, report.took_s), (7.0, 3.0, 3.0));
+        assert_eq!(report.last_began_s, 1.5);
     }
 }
