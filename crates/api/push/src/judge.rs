@@ -13,22 +13,39 @@ use ruma::{
 };
 use serde_json::{Map, Value, json};
 
-/// The state that a [`Scene`] for these events needs.
-pub fn keys(user: &UserId, events: &[Arc<Event>]) -> Vec<StateKey> {
+/// The state that a [`Scene`] for these events needs, besides its user's member event.
+pub fn keys(events: &[Arc<Event>]) -> Vec<StateKey> {
     let kinds = ["m.room.create", "m.room.power_levels", "m.room.name", "m.room.canonical_alias"];
-    let members = events.iter().map(|event| &*event.sender).chain([user]).map(StateKey::member);
+    let members = events.iter().map(|event| &*event.sender).map(StateKey::member);
     let mut keys: Vec<_> = members.chain(kinds.map(|kind| StateKey::new(kind, ""))).collect();
     keys.sort_unstable();
     keys.dedup();
     keys
 }
 
+pub struct Rules {
+    ruleset: Ruleset,
+    ignored: Value,
+}
+
+impl Rules {
+    pub fn new(user: &UserId, settings: &[AccountData]) -> Self {
+        let setting = |kind: &str| -> Value {
+            let found = settings.iter().find(|data| data.room.is_none() && data.kind == kind);
+            found.and_then(|data| data.content.parse().ok()).unwrap_or_default()
+        };
+        let stored = setting("m.push_rules")["global"].to_string();
+        let ruleset =
+            serde_json::from_str(&stored).unwrap_or_else(|_| Ruleset::server_default(user));
+        Self { ruleset, ignored: setting("m.ignored_user_list") }
+    }
+}
+
 pub struct Scene {
     pub user: OwnedUserId,
     pub room: OwnedRoomId,
     pub joined: u32,
-    /// The user's push rules and ignore list.
-    pub settings: Vec<AccountData>,
+    pub rules: Arc<Rules>,
     pub state: Vec<Arc<Event>>,
 }
 
@@ -41,10 +58,7 @@ pub struct Notification {
 
 impl Scene {
     pub fn judge(&self, events: &[Arc<Event>]) -> Vec<Notification> {
-        let stored = self.setting("m.push_rules")["global"].to_string();
-        let rules =
-            serde_json::from_str(&stored).unwrap_or_else(|_| Ruleset::server_default(&self.user));
-        let ignored = self.setting("m.ignored_user_list");
+        let Rules { ruleset, ignored } = &*self.rules;
         let name = self.content(MEMBER, self.user.as_str())["displayname"].take();
         let name = name.as_str().unwrap_or(self.user.localpart()).to_owned();
         let mut context = PushConditionRoomCtx::new(
@@ -59,7 +73,7 @@ impl Scene {
             events.iter().filter(|it| ignored["ignored_users"].get(it.sender.as_str()).is_none());
         let judged = heard.filter_map(|event| {
             let raw = Raw::<Value>::from_json(render_event(event, Some(&self.room), None));
-            let actions = block_on(rules.get_actions(&raw, &context));
+            let actions = block_on(ruleset.get_actions(&raw, &context));
             actions.iter().any(Action::should_notify).then(|| self.word(event, actions))
         });
         judged.collect()
@@ -90,11 +104,6 @@ impl Scene {
         });
         details["room_alias"] = self.content("m.room.canonical_alias", "")["alias"].as_str().into();
         Notification { ids: fields(ids), details: fields(details), tweaks: tweaks.collect() }
-    }
-
-    fn setting(&self, kind: &str) -> Value {
-        let found = self.settings.iter().find(|data| data.room.is_none() && data.kind == kind);
-        found.and_then(|data| data.content.parse().ok()).unwrap_or_default()
     }
 
     fn find(&self, kind: &str, key: &str) -> Option<&Arc<Event>> {

@@ -7,6 +7,7 @@
 mod endpoints;
 mod judge;
 mod pusher;
+mod recall;
 mod registry;
 mod slots;
 

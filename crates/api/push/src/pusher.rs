@@ -1,12 +1,13 @@
 //! One pusher's task: it reads the rooms that are due, pushes, and moves its cursor.
 
-use std::{collections::HashSet, sync::Arc, time::Duration};
+use std::{collections::HashSet, convert::identity, sync::Arc, time::Duration};
 
 use halyard_answer::Viewer;
 use halyard_model::{Cursor, Event, Frontier, Hint, Json, Membership, Position, Result, StateKey};
 use halyard_protocol::{
+    At,
     accounts::LoadAccounts,
-    history::{Entry, MemberRoom, ReadState, ReadTimeline, RoomOf},
+    history::{Entry, ReadChanges, ReadState, ReadTimeline},
     push::{AdvancePusher, PusherId, ReadPusher, SetPusher},
 };
 use ruma::{MilliSecondsSinceUnixEpoch, OwnedRoomId};
@@ -14,8 +15,8 @@ use serde_json::Value;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{
-    judge::{self, Notification, Scene},
-    registry::Watcher,
+    judge::{self, Notification, Rules, Scene},
+    registry::{DueRooms, Span, Watcher},
     slots::{RETRY_PAUSE, Shared},
 };
 
@@ -34,8 +35,18 @@ struct Task<'a> {
     since: Position,
     cursor: Position,
     /// Those that the user is in or invited to, or was after the cursor.
-    rooms: Vec<(Hint, OwnedRoomId)>,
+    rooms: Vec<Arc<Watched>>,
+    /// The user's member events have not changed since.
+    memberships_since: Position,
+    /// Nor has their account.
+    account_since: Position,
     save_by: Option<Instant>,
+}
+
+struct Watched {
+    hint: Hint,
+    room: OwnedRoomId,
+    memberships: Vec<At<Option<Membership>>>,
 }
 
 pub async fn serve(shared: Arc<Shared>, id: PusherId, watcher: Arc<Watcher>) {
@@ -61,39 +72,58 @@ impl<'a> Task<'a> {
         drop(turn);
         // A forced recovery may have taken the log back.
         let cursor = stored.cursor.min(shared.ctx.feed.current().position);
-        let (since, rooms) = (stored.since, Vec::new());
-        let mut task = Self { shared, id, watcher, since, cursor, rooms, save_by: None };
-        // From here on, no change of the user's rooms goes unnoted.
-        shared.registry.lock().watch(watcher, HashSet::from([Hint::of(id.user.as_str())]));
-        let mut due = task.load_rooms().await?;
+        // From here on, no change of the user's rooms or account goes unnoted.
+        let noted =
+            shared.registry.lock().watch(watcher, HashSet::from([Hint::of(id.user.as_str())]));
+        let mut task = Self {
+            shared,
+            id,
+            watcher,
+            since: stored.since,
+            cursor,
+            rooms: Vec::new(),
+            memberships_since: noted,
+            account_since: noted,
+            save_by: None,
+        };
+        let mut due = DueRooms::default();
+        task.load_rooms(&mut due).await?;
         while task.round(&mut due).await? {
             task.rest().await;
         }
         Ok(true)
     }
 
-    /// Returns the rooms that were not watched before.
-    async fn load_rooms(&mut self) -> Result<HashSet<Hint>> {
+    /// Adds to `due` the rooms that were not watched before.
+    async fn load_rooms(&mut self, due: &mut DueRooms) -> Result<()> {
         let _turn = self.shared.reading.acquire().await;
         let mut rooms = self.shared.ctx.worker.rooms_of(&self.id.user).await?;
         rooms.retain(|room| {
             matches!(room.membership(), Some(Membership::Join | Membership::Invite))
                 || room.memberships.last().is_some_and(|last| last.position > self.cursor)
         });
-        let known: HashSet<_> = self.rooms.drain(..).map(|(hint, _)| hint).collect();
-        self.rooms.extend(rooms.into_iter().map(|it| (Hint::of(it.room.as_str()), it.room)));
-        let hints = self.rooms.iter().map(|(hint, _)| *hint);
+        let known: HashSet<_> = self.rooms.drain(..).map(|it| it.hint).collect();
+        self.rooms.extend(rooms.into_iter().map(|it| {
+            let hint = Hint::of(it.room.as_str());
+            Arc::new(Watched { hint, room: it.room, memberships: it.memberships })
+        }));
+        let hints = self.rooms.iter().map(|it| it.hint);
         let watched = hints.clone().chain([Hint::of(self.id.user.as_str())]).collect();
         self.shared.registry.lock().watch(self.watcher, watched);
-        Ok(hints.filter(|hint| !known.contains(hint)).collect())
+        hints.filter(|hint| !known.contains(hint)).for_each(|hint| due.add(hint, Span::ALL));
+        Ok(())
     }
 
     /// Returns false once the pusher is gone. `rooms` keeps what is due until it has been read.
-    async fn round(&mut self, rooms: &mut HashSet<Hint>) -> Result<bool> {
+    async fn round(&mut self, rooms: &mut DueRooms) -> Result<bool> {
         let (due, frontier) = self.shared.registry.lock().take(self.watcher);
-        rooms.extend(due.rooms);
+        due.rooms.0.into_iter().for_each(|(room, span)| rooms.add(room, span));
+        if due.account {
+            self.account_since = frontier.position;
+        }
         if due.memberships {
-            rooms.extend(self.load_rooms().await?);
+            self.memberships_since = frontier.position;
+            self.load_rooms(rooms).await?;
         }
         if due.pusher && self.current().await?.is_none() {
             return Ok(false);
@@ -101,12 +131,14 @@ impl<'a> Task<'a> {
         if frontier.position <= self.cursor {
             return Ok(true);
         }
-        let due_rooms = self.rooms.iter().filter(|(hint, _)| rooms.contains(hint));
-        for room in Vec::from_iter(due_rooms.map(|(_, room)| room.clone())) {
-            let mut after = Some(Cursor::end_of(self.cursor));
+        let due_rooms =
+            self.rooms.iter().filter_map(|it| Some((*rooms.0.get(&it.hint)?, it.clone())));
+        for (span, room) in Vec::from_iter(due_rooms) {
+            let upto = span.upto.min(frontier.position);
+            let mut after = Some(Cursor::end_of(span.after.max(self.cursor)));
             while let Some(from) = after {
                 let notifications;
-                (notifications, after) = self.read_page(&frontier, &room, from).await?;
+                (notifications, after) = self.read_page(&frontier, &room, (from, upto)).await?;
                 for notification in notifications {
                     if !self.push(&notification).await? {
                         return Ok(false);
@@ -114,7 +146,7 @@ impl<'a> Task<'a> {
                 }
             }
         }
-        rooms.clear();
+        rooms.0.clear();
         self.cursor = frontier.position;
         Ok(true)
     }
@@ -147,49 +179,54 @@ impl<'a> Task<'a> {
         Ok(stored.map(|pusher| (pusher.settings.parse().unwrap_or_default(), pusher.set_ts)))
     }
 
-    /// What to push of a room's next events, and where to go on if there are more.
+    /// What to push of a room's next events up to `upto`, and where to go on if there are more.
     async fn read_page(
         &mut self,
         frontier: &Frontier,
-        room: &OwnedRoomId,
-        after: Cursor,
+        Watched { room, memberships, .. }: &Watched,
+        (after, upto): (Cursor, Position),
     ) -> Result<(Vec<Notification>, Option<Cursor>)> {
         let (shared, user) = (self.shared, &self.id.user);
-        let (cluster, _turn) = (&shared.ctx.cluster, shared.reading.acquire().await);
-        let standing = cluster.read(frontier, RoomOf { room: room.clone(), user: user.clone() });
-        let Some(standing) = standing.await? else { return Ok((Vec::new(), None)) };
-        let viewer = Viewer { user, memberships: &standing.memberships };
-        let state = |keys| {
-            let (room, at) = (room.clone(), frontier.position);
-            let query =
-                ReadState { room, at, non_members: false, members: false, keys, deleted: false };
-            cluster.read(frontier, query)
+        let (recall, _turn) = (&shared.recall, shared.reading.acquire().await);
+        let viewer = Viewer { user, memberships }.upto(frontier.position);
+        let state = |at, keys| {
+            let query = ReadState {
+                room: room.clone(),
+                at,
+                non_members: false,
+                members: false,
+                keys,
+                deleted: false,
+            };
+            recall.read((frontier, at), room.as_str(), query, |state| state.events)
         };
+        let own_member = || state(self.memberships_since, vec![StateKey::member(user)]);
 
         let (mut events, mut next) = (Vec::new(), None);
-        if viewer.first_join().is_some() {
-            let (before, limit) = (Cursor::end_of(frontier.position), EVENTS_A_PAGE);
-            let joined = stay_after(&standing, after.position).map(Cursor::start_of);
-            let after = after.max(joined.unwrap_or(before));
-            let query = ReadTimeline { room: room.clone(), after, before, backwards: false, limit };
-            let page = if after < before {
-                cluster.read(frontier, query).await?
-            } else {
-                Default::default()
+        let joined = stay_after(viewer, after.position).map(Cursor::start_of);
+        let before = Cursor::end_of(upto);
+        if let Some(after) = joined.map(|it| it.max(after)).filter(|after| *after < before) {
+            let query = ReadTimeline {
+                room: room.clone(),
+                after,
+                before,
+                backwards: false,
+                limit: EVENTS_A_PAGE,
             };
+            let page = recall.read((frontier, upto), room.as_str(), query, identity).await?;
             next = page.entries.last().filter(|_| page.more).map(|last| last.cursor);
-            let is_news = |entry: &Entry| {
+            let is_news = |entry: &&Entry| {
                 !entry.event.backfill
                     && viewer.membership_at(entry.cursor.position) == Some(Membership::Join)
                     && viewer.can_see(entry)
             };
-            events.extend(page.entries.into_iter().filter(is_news).map(|entry| entry.event.event));
+            events.extend(page.entries.iter().filter(is_news).map(|it| it.event.event.clone()));
         }
-        let is_invited = standing.memberships.last().is_some_and(|last| {
+        let is_invited = viewer.memberships.last().is_some_and(|last| {
             last.value == Some(Membership::Invite) && last.position > self.cursor
         });
         if is_invited && next.is_none() {
-            events.extend(state(vec![StateKey::member(user)]).await?.events);
+            events.extend(own_member().await?.iter().cloned());
         }
         let now = u64::from(MilliSecondsSinceUnixEpoch::now().get());
         events.retain(|event: &Arc<Event>| {
@@ -201,17 +238,18 @@ impl<'a> Task<'a> {
             return Ok((Vec::new(), next));
         }
 
-        let partition = frontier.map.partition_of(user.as_str());
-        let account =
-            cluster.read_partition(frontier, partition, LoadAccounts { users: vec![user.clone()] });
-        let (accounts, state) = futures::try_join!(account, state(judge::keys(user, &events)))?;
-        let scene = Scene {
-            user: user.clone(),
-            room: room.clone(),
-            joined: standing.latest.value.joined,
-            settings: accounts.into_iter().flatten().flat_map(|account| account.settings).collect(),
-            state: state.events,
-        };
+        let account = LoadAccounts { users: vec![user.clone()] };
+        let rules = recall.read((frontier, self.account_since), user.as_str(), account, |found| {
+            let settings = found.into_iter().flatten().flat_map(|account| account.settings);
+            Rules::new(user, &Vec::from_iter(settings))
+        });
+        let totals = ReadChanges { room: room.clone(), after: upto, upto };
+        let totals = recall.read((frontier, upto), room.as_str(), totals, |it| it.totals);
+        let (rules, totals, own, state) =
+            futures::try_join!(rules, totals, own_member(), state(upto, judge::keys(&events)))?;
+        let state = own.iter().chain(&*state).cloned().collect();
+        let scene =
+            Scene { user: user.clone(), room: room.clone(), joined: totals.joined, rules, state };
         self.save_within(SAVE_SILENT_WITHIN);
         // A user's own patterns may take long.
         let judging = tokio::task::spawn_blocking(move || scene.judge(&events));
@@ -253,8 +291,8 @@ impl<'a> Task<'a> {
 }
 
 /// The first position from `from` on at which the user is joined.
-fn stay_after(standing: &MemberRoom, from: Position) -> Option<Position> {
-    let changes = &standing.memberships;
+fn stay_after(viewer: Viewer, from: Position) -> Option<Position> {
+    let changes = viewer.memberships;
     let current = changes.partition_point(|change| change.position <= from).saturating_sub(1);
     let join = changes[current..].iter().find(|change| change.value == Some(Membership::Join))?;
     Some(join.position.max(from))

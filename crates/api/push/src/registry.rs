@@ -6,7 +6,7 @@ use std::{
 };
 
 use halyard_cluster::Update;
-use halyard_model::{Frontier, Hint, Record};
+use halyard_model::{Frontier, Hint, Position, Record};
 use halyard_protocol::push::PusherId;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -15,8 +15,31 @@ use tokio::sync::Notify;
 #[derive(Default)]
 pub struct Due {
     pub pusher: bool,
+    pub account: bool,
     pub memberships: bool,
-    pub rooms: HashSet<Hint>,
+    pub rooms: DueRooms,
+}
+
+/// It holds all of a room's commits that are due. Pushers who are level have the same, whatever
+/// their other rooms do, and so share their reads.
+#[derive(Clone, Copy)]
+pub struct Span {
+    pub after: Position,
+    pub upto: Position,
+}
+
+impl Span {
+    pub const ALL: Self = Self { after: Position(0), upto: Position(u64::MAX) };
+}
+
+#[derive(Default)]
+pub struct DueRooms(pub HashMap<Hint, Span>);
+
+impl DueRooms {
+    pub fn add(&mut self, room: Hint, Span { after, upto }: Span) {
+        let span = self.0.entry(room).or_insert(Span { after, upto });
+        *span = Span { after: span.after.min(after), upto: span.upto.max(upto) };
+    }
 }
 
 #[derive(Default)]
@@ -70,8 +93,8 @@ impl Registry {
         }
     }
 
-    /// Each new hint is due, since its records up to now went unnoted.
-    pub fn watch(&mut self, watcher: &Arc<Watcher>, hints: HashSet<Hint>) {
+    /// Each new hint is due, since its records up to now went unnoted. Returns how far that is.
+    pub fn watch(&mut self, watcher: &Arc<Watcher>, hints: HashSet<Hint>) -> Position {
         let mut known = watcher.hints.lock();
         for gone in known.difference(&hints) {
             let others = self.by_hint.entry(*gone).or_default();
@@ -82,9 +105,10 @@ impl Registry {
         }
         for new in hints.difference(&known) {
             self.by_hint.entry(*new).or_default().push(watcher.clone());
-            watcher.note(|due| _ = due.rooms.insert(*new));
+            watcher.note(|due| due.rooms.add(*new, Span::ALL));
         }
         *known = hints;
+        self.frontier.position
     }
 
     /// All that is due up to the frontier.
@@ -97,19 +121,27 @@ impl Registry {
             Update::Batch(batch) => batch,
             Update::Restart(frontier) => {
                 for watcher in self.watchers.values() {
-                    let rooms = watcher.hints.lock().clone();
-                    watcher.note(|due| *due = Due { pusher: true, memberships: true, rooms });
+                    let rooms = watcher.hints.lock().iter().map(|it| (*it, Span::ALL)).collect();
+                    let rooms = DueRooms(rooms);
+                    watcher.note(|due| {
+                        *due = Due { pusher: true, account: true, memberships: true, rooms }
+                    });
                 }
                 return self.frontier = frontier;
             }
         };
         let watching = |hint| self.by_hint.get(&hint).into_iter().flatten();
-        for record in batch.records() {
+        for (upto, record) in batch.positioned() {
             let Record::Commit(record) = record else { continue };
-            let Some(room) = record.room else { continue };
-            watching(room).for_each(|it| it.note(|due| _ = due.rooms.insert(room)));
-            let members = record.users.iter().flat_map(|user| watching(*user));
-            members.for_each(|it| it.note(|due| due.memberships = true));
+            let named = record.users.iter().flat_map(|user| watching(*user));
+            let Some(room) = record.room else {
+                // No wake-up: it matters only once a room is due.
+                named.for_each(|it| it.due.lock().account = true);
+                continue;
+            };
+            let span = Span { after: upto.previous(), upto };
+            watching(room).for_each(|it| it.note(|due| due.rooms.add(room, span)));
+            named.for_each(|it| it.note(|due| due.memberships = true));
         }
         self.frontier = batch.frontier_after;
     }

@@ -15,6 +15,7 @@ use tokio::{
 
 use crate::{
     pusher,
+    recall::Recall,
     registry::{Registry, Watcher},
 };
 
@@ -27,6 +28,7 @@ pub const RETRY_PAUSE: Duration = Duration::from_secs(1);
 pub struct Shared {
     pub ctx: Ctx,
     pub registry: Mutex<Registry>,
+    pub recall: Recall,
     pub reading: Semaphore,
     pub sending: Semaphore,
     /// Locked before the registry. Dropping a set ends its task.
@@ -39,6 +41,7 @@ pub fn start(ctx: Ctx) {
     let network = ctx.cluster.network().clone();
     let shared = Arc::new(Shared {
         registry: Mutex::new(Registry::new(ctx.feed.current())),
+        recall: Recall::new(ctx.cluster.clone()),
         ctx,
         reading: Semaphore::new(READING_AT_ONCE),
         sending: Semaphore::new(SENDING_AT_ONCE),

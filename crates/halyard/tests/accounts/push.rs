@@ -186,3 +186,27 @@ async fn a_pusher_ends_with_its_session_its_phone_or_its_key() -> Result<()> {
     assert_eq!(keys_of(bob).await?, [""; 0]);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_pusher_follows_changes_of_its_users_rules_and_name() -> Result<()> {
+    let (mut gateway, stage) = Gateway::with_stage(Topology::Serve).await?;
+    let (ann, bob) = (&stage.ann, &stage.bob);
+    let (room, other) = (&stage.room().await?, &stage.room().await?);
+    bob.post("/pushers/set", pusher("phone")).await?;
+    let event = ann.say(room, "hello").await?;
+    assert_eq!(gateway.next().await?["event_id"], event);
+
+    bob.put(&format!("/pushrules/global/room/{room}"), json!({ "actions": [] })).await?;
+    let named =
+        json!({ "conditions": [{ "kind": "contains_display_name" }], "actions": ["notify"] });
+    bob.put("/pushrules/global/override/named", named).await?;
+    ann.say(room, "muted, Robert").await?;
+    let event = ann.say(other, "not muted").await?;
+    assert_eq!(gateway.next().await?["event_id"], event);
+
+    let renamed = json!({ "membership": "join", "displayname": "Robert" });
+    bob.set_state(room, "m.room.member", &bob.user_id, renamed).await?;
+    let event = ann.say(room, "now, Robert").await?;
+    assert_eq!(gateway.next().await?["event_id"], event);
+    Ok(())
+}
