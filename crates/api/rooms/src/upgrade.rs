@@ -7,7 +7,7 @@ use halyard_http::{ApiResult, Client, Ctx, Services};
 use halyard_model::{Event, Json, MEMBER, Membership, Result};
 use halyard_protocol::{
     accounts::{CreateAlias, ListAliases},
-    finding::SetListed,
+    finding::{ReadBans, SetListed},
     rooms::{CreateRoom, Draft, PrepareEvent, SendEvents},
 };
 use ruma::{
@@ -64,7 +64,11 @@ pub async fn upgrade(ctx: Ctx, request: Client<Request>) -> ApiResult<Response> 
     ctx.cluster.write(trial).await?;
 
     let reader = Reader::open(ctx.clone(), old.clone(), user.clone(), device).await?;
-    let state = reader.state(None, Select::All).await?;
+    let (mut state, bans) = futures::try_join!(
+        reader.state(None, Select::NonMembersAnd(Vec::new())),
+        reader.read(ReadBans { room: old.clone() }),
+    )?;
+    state.extend(bans);
     let outranks = rules.explicitly_privilege_room_creators;
     let others = if outranks { &body.additional_creators[..] } else { &[] };
     let creators: Vec<&UserId> = others.iter().map(|it| &**it).chain([&*user]).collect();

@@ -76,3 +76,14 @@ request!(Query SearchMembers -> Vec<Arc<Event>> {
         true
     }
 });
+
+/// The member events of a room's banned users, without the cost of reading everyone else's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadBans {
+    pub room: OwnedRoomId,
+}
+request!(Query ReadBans by room -> Vec<Arc<Event>> {
+    fn is_long(&self) -> bool {
+        true
+    }
+});

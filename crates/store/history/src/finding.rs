@@ -6,7 +6,7 @@ use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 use halyard_model::{Event, Json, Membership, Result, StateKey};
 use halyard_partition::{Table, Txn, View};
 use halyard_protocol::finding::{
-    DescribeRoom, Description, Directory, Rank, ReadDirectory, SearchMembers, SetListed,
+    DescribeRoom, Description, Directory, Rank, ReadBans, ReadDirectory, SearchMembers, SetListed,
 };
 use ruma::{
     OwnedRoomId, RoomId, ServerName,
@@ -87,6 +87,12 @@ pub fn search_members(view: &View, query: SearchMembers) -> Result<Vec<Arc<Event
         }
     }
     Ok(found.into_values().collect())
+}
+
+pub fn read_bans(view: &View, ReadBans { room }: ReadBans) -> Result<Vec<Arc<Event>>> {
+    let members = state::members_at(view, &room, view.upto());
+    let banned = members.filter(|member| member.membership == Some(Membership::Ban));
+    Ok(banned.map(|member| events::event(view, &room, &member.id)).collect())
 }
 
 fn matches(summary: &RoomSummary, query: &ReadDirectory) -> bool {

@@ -48,6 +48,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
         .command(finding::set_listed)
         .query(move |view, query| Ok(finding::read_directory(view, &listing, query)))
         .query(finding::search_members)
+        .query(finding::read_bans)
         .query(relations::read_threads)
         .quick_query(move |view, query| Ok(finding::describe(view, &describing, query)))
         .quick_query(relations::read_bundles)
