@@ -10,7 +10,7 @@ use std::{
 
 use tokio::{
     sync::{Notify, futures::Notified},
-    time::{Instant, Sleep, sleep},
+    time::{Instant, Sleep},
 };
 
 /// Tells connections that the node is stopping. Asking takes no lock.
@@ -36,17 +36,17 @@ impl Drain {
 /// Starting or stopping a timer takes a lock that all threads share, and most waits end early. So
 /// the timer is left running, and is moved on only if it goes off too soon.
 pub struct Alarm<'a> {
-    timer: Pin<Box<Sleep>>,
+    timer: Pin<&'a mut Sleep>,
     drain: &'a Drain,
     /// Polled once, so that the drain wakes this task.
     _waker: Pin<Box<Notified<'a>>>,
 }
 
 impl<'a> Alarm<'a> {
-    pub async fn new(drain: &'a Drain) -> Self {
+    pub async fn new(drain: &'a Drain, timer: Pin<&'a mut Sleep>) -> Self {
         let mut waker = Box::pin(drain.begun.notified());
         _ = futures::poll!(&mut waker);
-        Self { timer: Box::pin(sleep(Duration::MAX)), drain, _waker: waker }
+        Self { timer, drain, _waker: waker }
     }
 
     /// The time runs from this call.
@@ -72,14 +72,17 @@ impl<'a> Alarm<'a> {
 
 #[cfg(test)]
 mod tests {
-    use tokio::time::timeout;
+    use std::pin::pin;
+
+    use tokio::time::{sleep, timeout};
 
     use super::*;
 
     #[tokio::test(start_paused = true)]
     async fn each_wait_lasts_its_own_time_whatever_was_abandoned_before() {
         let (drain, seconds) = (Drain::default(), Duration::from_secs);
-        let mut alarm = Alarm::new(&drain).await;
+        let timer = pin!(sleep(Duration::MAX));
+        let mut alarm = Alarm::new(&drain, timer).await;
         for (abandoned, wait) in [(30, 75), (75, 30), (30, 30), (30, 0)] {
             assert!(timeout(seconds(1), alarm.after(seconds(abandoned))).await.is_err());
             let started = Instant::now();

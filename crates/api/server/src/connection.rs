@@ -7,10 +7,10 @@ use std::{io, pin::pin, time::Duration};
 
 use axum::Router;
 use halyard_budget as budget;
-use halyard_http::{ApiError, Ctx, PeerAddress, Refusal, Shortcuts, Tally};
+use halyard_http::{ApiError, Call, Ctx, PeerAddress, Refusal, Shortcuts, Tally};
 use halyard_model::{Error, Result};
 use halyard_worker::Body;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     alarm::{Alarm, Drain},
@@ -19,8 +19,8 @@ use crate::{
     routed,
     sliding::Bodies,
     slow::{SlowReaders, unshared},
-    socket::Socket,
-    sync::Asked,
+    socket::{Sent, Socket},
+    sync::{Asked, SyncRequest},
 };
 
 /// How long a connection may sit between requests, or take to send a request's head.
@@ -38,70 +38,102 @@ pub struct Server {
     pub sliding_bodies: Bodies,
 }
 
-pub async fn converse(server: &Server, mut socket: Socket, peer: PeerAddress) -> io::Result<()> {
-    let mut alarm = Alarm::new(&server.drain).await;
+/// All but a poll is boxed, because a connection's task is as large as its largest state.
+pub async fn converse(server: &Server, socket: &mut Socket, peer: PeerAddress) -> io::Result<()> {
+    let timer = pin!(sleep(Duration::MAX));
+    let mut alarm = Alarm::new(&server.drain, timer).await;
     loop {
-        let head = tokio::select! {
-            biased;
-            head = read_head(&mut socket, &server.shortcuts) => head?,
-            () = alarm.after(IDLE_TIMEOUT) => return Ok(()),
-        };
-        let goes_on = match head {
-            Ok(Head::Sync(mut request, length)) => {
-                socket.consume(length);
-                if let Some(length) = request.body_length {
-                    let receiving = server.sliding_bodies.receive(&mut socket, length as usize);
-                    let body = Some(Box::pin(timeout(IDLE_TIMEOUT, receiving)).await??);
-                    request.asked = request.asked.and_then(|mut asked| {
-                        asked.params.sliding = body.transpose()?;
-                        Ok(asked)
-                    });
+        let mut request = {
+            let head = tokio::select! {
+                biased;
+                head = read_head(socket, &server.shortcuts) => head?,
+                () = alarm.after(IDLE_TIMEOUT) => return Ok(()),
+            };
+            match head {
+                Ok(Head::Sync(request, length)) => {
+                    socket.consume(length);
+                    request
                 }
-                let arrived = Instant::now();
-                let answer = tokio::select! {
-                    biased;
-                    answer = sync(&server.ctx, &request.asked, &mut alarm) => answer,
-                    () = socket.hung_up() => return Ok(()),
-                };
-                let closes = request.closes || server.drain.has_begun();
-                let response = match answer {
-                    Ok(body) => Response::ok(body, closes),
-                    Err(error) => Response::refusal(refusal(error, arrived).await, closes),
-                };
-                let slides = request.body_length.is_some();
-                (if slides { &server.sliding_syncs } else { &server.syncs }).count(response.status);
-                send(server, &mut socket, &response).await?;
-                drop(response);
-                budget::release();
-                server.ctx.worker.give_way().await;
-                !closes
-            }
-            Ok(Head::Frequent(call, length)) => {
-                socket.consume(length);
-                let answer = call.answer(&server.ctx, socket.connection()).await;
-                budget::release();
-                let closes = server.drain.has_begun();
-                let response = match answer {
-                    Ok(body) => Response::ok(plain(body), closes),
-                    Err(refusal) => Response::refusal(refusal, closes),
-                };
-                socket.send(&response).await?;
-                !closes
-            }
-            Ok(Head::Other(length)) => {
-                let length = length.filter(|_| !server.drain.has_begun());
-                let goes_on = Box::pin(routed::serve(server, &mut socket, peer, length)).await?;
-                budget::release();
-                goes_on
-            }
-            Err(error) => {
-                return Box::pin(socket.turn_away(refusal(error, Instant::now()).await)).await;
+                Ok(Head::Frequent(call, length)) => {
+                    socket.consume(length);
+                    match Box::pin(answer_frequent(server, socket, call)).await? {
+                        true => continue,
+                        false => return Ok(()),
+                    }
+                }
+                Ok(Head::Other(length)) => {
+                    let length = length.filter(|_| !server.drain.has_begun());
+                    let goes_on = Box::pin(routed::serve(server, socket, peer, length)).await?;
+                    budget::release();
+                    match goes_on {
+                        true => continue,
+                        false => return Ok(()),
+                    }
+                }
+                Err(error) => {
+                    let refusal = refusal(error, Instant::now()).await;
+                    return Box::pin(socket.turn_away(refusal)).await;
+                }
             }
         };
-        if !goes_on {
+        if request.body_length.is_some() {
+            Box::pin(receive_sliding_body(server, socket, &mut request)).await?;
+        }
+        let arrived = Instant::now();
+        let answer = tokio::select! {
+            biased;
+            answer = sync(&server.ctx, &request.asked, &mut alarm) => answer,
+            () = socket.hung_up() => return Ok(()),
+        };
+        let closes = request.closes || server.drain.has_begun();
+        let response = match answer {
+            Ok(body) => Response::ok(body, closes),
+            Err(error) => Response::refusal(refusal(error, arrived).await, closes),
+        };
+        let slides = request.body_length.is_some();
+        (if slides { &server.sliding_syncs } else { &server.syncs }).count(response.status);
+        match socket.send_at_once(&response)? {
+            Sent::All => drop(response),
+            Sent::Only(bytes) => Box::pin(send_rest(server, socket, response, bytes)).await?,
+        }
+        budget::release();
+        server.ctx.worker.give_way().await;
+        if closes {
             return Ok(());
         }
     }
+}
+
+/// Returns whether another request may follow.
+async fn answer_frequent(
+    server: &Server,
+    socket: &mut Socket,
+    call: Box<Call<'_>>,
+) -> io::Result<bool> {
+    let answer = call.answer(&server.ctx, socket.connection()).await;
+    budget::release();
+    let closes = server.drain.has_begun();
+    let response = match answer {
+        Ok(body) => Response::ok(plain(body), closes),
+        Err(refusal) => Response::refusal(refusal, closes),
+    };
+    socket.send(&response).await?;
+    Ok(!closes)
+}
+
+async fn receive_sliding_body(
+    server: &Server,
+    socket: &mut Socket,
+    request: &mut SyncRequest,
+) -> io::Result<()> {
+    let length = request.body_length.unwrap_or_default() as usize;
+    let body = timeout(IDLE_TIMEOUT, server.sliding_bodies.receive(socket, length)).await??;
+    match (body, &mut request.asked) {
+        (Ok(body), Ok(asked)) => asked.params.sliding = Some(body),
+        (Err(error), asked @ Ok(_)) => *asked = Err(error),
+        (_, Err(_)) => {}
+    }
+    Ok(())
 }
 
 async fn read_head<'a>(
@@ -126,16 +158,20 @@ async fn sync(ctx: &Ctx, asked: &Result<Asked>, alarm: &mut Alarm<'_>) -> Result
     asked.answer(ctx, pin!(alarm.after(asked.timeout))).await
 }
 
-/// Boxed, as is all that is rare, because a connection's task is as large as its largest state.
 fn refusal(error: Error, arrived: Instant) -> impl Future<Output = Refusal> {
     budget::release();
     Box::pin(ApiError::from(error).into_refusal(arrived))
 }
 
-async fn send(server: &Server, socket: &mut Socket, response: &Response) -> io::Result<()> {
+async fn send_rest(
+    server: &Server,
+    socket: &mut Socket,
+    response: Response,
+    sent: usize,
+) -> io::Result<()> {
     tokio::select! {
         biased;
-        sent = socket.send(response) => sent,
+        sent = socket.send_after(&response, sent) => sent,
         error = server.slow_readers.overflow(|| unshared(&response.body.pieces)) => Err(error),
     }
 }

@@ -8,12 +8,14 @@ mod alarm;
 mod connection;
 mod head;
 mod listener;
+mod query;
 mod response;
 mod routed;
 mod shards;
 mod sliding;
 mod slow;
 mod socket;
+mod spare;
 mod sync;
 mod well_known;
 

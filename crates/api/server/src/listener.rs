@@ -72,9 +72,9 @@ pub async fn serve(
         match accepted {
             Ok((stream, peer)) if connections.len() < files - reserved => {
                 let server = server.clone();
+                let (mut socket, peer) = (Socket::new(stream), PeerAddress(peer.ip()));
                 connections.spawn(async move {
-                    let (socket, peer) = (Socket::new(stream), PeerAddress(peer.ip()));
-                    if let Err(error) = with_tab(pin!(converse(&server, socket, peer))).await {
+                    if let Err(error) = with_tab(pin!(converse(&server, &mut socket, peer))).await {
                         tracing::debug!(%error, "a client's connection ended");
                     }
                 });
@@ -83,7 +83,7 @@ pub async fn serve(
                 let full = Error::Overloaded { retry_after_ms: TURN_AWAY_RETRY_MS };
                 let refusal = ApiError::from(full).into_refusal(Instant::now()).await;
                 if refusals.len() < reserved / 4 {
-                    refusals.spawn(Socket::new(stream).turn_away(refusal));
+                    refusals.spawn(async { Socket::new(stream).turn_away(refusal).await });
                 }
             }
             Err(error) => {

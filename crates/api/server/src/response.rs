@@ -1,8 +1,8 @@
 //! The responses that go to a socket without passing through `hyper`.
 
-use std::io::Write;
+use std::fmt::Write;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use halyard_http::Refusal;
 use halyard_worker::Body;
 use http::StatusCode;
@@ -31,11 +31,11 @@ impl Response {
         Self { status, retry_after_s, body: plain(body.to_string().into()), closes }
     }
 
-    /// The head and a short body in one buffer, or the head and the pieces of a long body.
-    pub fn encode(&self) -> (Vec<u8>, &[Bytes]) {
+    /// Writes the head and a short body, or writes the head and returns the pieces of a long body.
+    pub fn encode(&self, head: &mut BytesMut) -> &[Bytes] {
         let length: usize = self.body.pieces.iter().map(Bytes::len).sum();
         let is_short = length <= LONGEST_COPIED_BODY;
-        let mut head = Vec::with_capacity(HEAD_CAPACITY + if is_short { length } else { 0 });
+        head.reserve(HEAD_CAPACITY + if is_short { length } else { 0 });
         let mut digits = itoa::Buffer::new();
         let parts = [
             "HTTP/1.1 ",
@@ -54,9 +54,9 @@ impl Response {
         }
         head.extend_from_slice(b"\r\n\r\n");
         if !is_short {
-            return (head, &self.body.pieces);
+            return &self.body.pieces;
         }
         self.body.pieces.iter().for_each(|piece| head.extend_from_slice(piece));
-        (head, &[])
+        &[]
     }
 }

@@ -11,14 +11,13 @@ use std::{
 
 use bytes::{Buf, BytesMut};
 use halyard_http::{Connection, Refusal};
-use smallvec::SmallVec;
 use tokio::{
     io::{AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::TcpStream,
     time::{Sleep, sleep, timeout},
 };
 
-use crate::response::Response;
+use crate::{response::Response, spare};
 
 /// A client that takes no bytes for this long is dropped, with its hold on the response.
 const WRITE_PATIENCE: Duration = Duration::from_secs(60);
@@ -31,6 +30,12 @@ pub struct Socket {
     stream: TcpStream,
     unread: BytesMut,
     stalled: Option<Pin<Box<Sleep>>>,
+}
+
+pub enum Sent {
+    All,
+    /// This many bytes.
+    Only(usize),
 }
 
 impl Socket {
@@ -52,7 +57,7 @@ impl Socket {
     pub fn consume(&mut self, bytes: usize) {
         self.unread.advance(bytes);
         if self.unread.is_empty() {
-            self.unread = BytesMut::new();
+            spare::give_back(std::mem::take(&mut self.unread));
         }
     }
 
@@ -63,6 +68,9 @@ impl Socket {
 
     pub fn poll_receive(&mut self, cx: &mut Context<'_>, room: usize) -> Poll<io::Result<()>> {
         ready!(self.stream.poll_read_ready(cx))?;
+        if self.unread.is_empty() {
+            self.unread = spare::take();
+        }
         self.unread.reserve(room);
         let read = pin!(self.stream.read_buf(&mut self.unread)).poll(cx);
         self.consume(0);
@@ -81,9 +89,33 @@ impl Socket {
     }
 
     pub async fn send(&mut self, response: &Response) -> io::Result<()> {
-        let (start, rest) = response.encode();
-        let pieces = std::iter::once(&start[..]).chain(rest.iter().map(|piece| &piece[..]));
-        let mut slices: SmallVec<[_; 2]> = pieces.map(IoSlice::new).collect();
+        match self.send_at_once(response)? {
+            Sent::All => Ok(()),
+            Sent::Only(bytes) => Box::pin(self.send_after(response, bytes)).await,
+        }
+    }
+
+    /// Sends what the kernel takes of a short response without waiting, which is usually all.
+    pub fn send_at_once(&mut self, response: &Response) -> io::Result<Sent> {
+        let mut start = spare::take();
+        let sent = match response.encode(&mut start) {
+            [] => match self.stream.try_write(&start) {
+                Ok(bytes) if bytes == start.len() => Sent::All,
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => Sent::Only(0),
+                written => Sent::Only(written?),
+            },
+            _ => Sent::Only(0),
+        };
+        spare::give_back(start);
+        Ok(sent)
+    }
+
+    /// Sends all but the first `sent` bytes.
+    pub async fn send_after(&mut self, response: &Response, sent: usize) -> io::Result<()> {
+        let mut start = BytesMut::new();
+        let rest = response.encode(&mut start);
+        let pieces = std::iter::once(&start[sent..]).chain(rest.iter().map(|piece| &piece[..]));
+        let mut slices: Vec<_> = pieces.map(IoSlice::new).collect();
         let mut rest = &mut slices[..];
         while !rest.is_empty() {
             let written = poll_fn(|cx| self.poll_write(cx, rest)).await?;
@@ -93,7 +125,7 @@ impl Socket {
     }
 
     /// Reads on after answering, because closing on unread bytes would reset the connection.
-    pub async fn turn_away(mut self, refusal: Refusal) -> io::Result<()> {
+    pub async fn turn_away(&mut self, refusal: Refusal) -> io::Result<()> {
         let turning_away = async {
             self.send(&Response::refusal(refusal, true)).await?;
             self.stream.shutdown().await?;

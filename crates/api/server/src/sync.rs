@@ -9,7 +9,10 @@ use halyard_model::{AccessToken, Error, Result};
 use halyard_worker::{Body, SyncParams};
 use ruma::api::client::keys::get_key_changes::v3 as key_changes;
 
-use crate::head::Headers;
+use crate::{
+    head::Headers,
+    query::{Parameter, parameters},
+};
 
 const LONGEST_POLL: Duration = Duration::from_secs(600);
 
@@ -47,18 +50,16 @@ impl Asked {
     ) -> Result<Self> {
         let access = access_token(authorization, query)?;
         let (mut params, mut timeout_ms) = (SyncParams { gzip, ..SyncParams::default() }, 0);
-        for (name, text) in form_urlencoded::parse(query.as_bytes()) {
-            match &*name {
-                "timeout" => timeout_ms = value(&name, &text)?,
-                "pos" if slides => params.since = Some(text.into_owned()),
+        for parameter in parameters(query) {
+            match &*parameter.name() {
+                "timeout" => timeout_ms = value(parameter)?,
+                "pos" if slides => params.since = Some(parameter.value().into_owned()),
                 _ if slides => {}
-                "since" => params.since = Some(text.into_owned()),
-                "filter" => params.filter = Some(text.into_owned()),
-                "full_state" => params.full_state = value(&name, &text)?,
-                "use_state_after" => params.dialect.stable = value(&name, &text)?,
-                "org.matrix.msc4222.use_state_after" => {
-                    params.dialect.unstable = value(&name, &text)?;
-                }
+                "since" => params.since = Some(parameter.value().into_owned()),
+                "filter" => params.filter = Some(parameter.shared_value()),
+                "full_state" => params.full_state = value(parameter)?,
+                "use_state_after" => params.dialect.stable = value(parameter)?,
+                "org.matrix.msc4222.use_state_after" => params.dialect.unstable = value(parameter)?,
                 _ => {}
             }
         }
@@ -89,8 +90,9 @@ impl Asked {
     }
 }
 
-fn value<T: FromStr<Err: std::error::Error>>(name: &str, text: &str) -> Result<T> {
-    text.parse().map_err(|error| Error::invalid_param(format!("The parameter {name}: {error}")))
+fn value<T: FromStr<Err: std::error::Error>>(parameter: Parameter) -> Result<T> {
+    let invalid = |error| format!("The parameter {}: {error}", parameter.name());
+    parameter.value().parse().map_err(|error| Error::invalid_param(invalid(error)))
 }
 
 /// The `device_lists` that a sync between the two tokens would carry.

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use crc32fast::Hasher;
 use flate2::{Compression, write::DeflateEncoder};
 
-use crate::json::JsonText;
+use crate::{Few, json::JsonText};
 
 const GZIP_HEADER: [u8; 10] = [0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0xff];
 const LAST_EMPTY_BLOCK: [u8; 2] = [3, 0];
@@ -26,7 +26,7 @@ const PIECE_CAPACITY: usize = 80 << 10;
 /// The pieces of a response, to be sent one after the other.
 #[derive(Debug)]
 pub struct Body {
-    pub pieces: Vec<Bytes>,
+    pub pieces: Few<Bytes>,
     /// The pieces make a gzip stream, and otherwise plain JSON.
     pub gzip: bool,
 }
@@ -101,7 +101,11 @@ impl Writer {
         };
         let length = self.spliced.iter().map(length_of).sum::<usize>() + self.text.len();
         let gzip = accepts_gzip && length >= WORTH_DEFLATING;
-        let mut pieces = Vec::with_capacity(self.spliced.len() + 1);
+        let mut pieces = Few::with_capacity(self.spliced.len() + 1);
+        if !gzip && self.spliced.is_empty() {
+            pieces.push(self.text.into());
+            return Body { pieces, gzip };
+        }
         let mut crc = Hasher::new();
         if gzip {
             pieces.push(Bytes::from_static(&GZIP_HEADER));

@@ -47,7 +47,7 @@ impl Response<'_> {
     pub fn render(&self, mut update: Update, accepts_gzip: bool) -> Body {
         let mut out = Writer::with_capacity(256 + ROOM_BYTES * update.rooms.len());
         out.object(|out| {
-            out.field("next_batch").plain(&self.tokens.print_sync(&self.next_batch));
+            out.field("next_batch").quoted(|out| self.tokens.write_sync(out, &self.next_batch));
             if self.question.since == Since::LostEpoch {
                 out.field("org.halyard.reset").raw("true");
             }
@@ -111,7 +111,7 @@ impl Response<'_> {
             out.field("limited").value(&timeline.limited);
             let first = shown.clone().next();
             let start = first.map_or(timeline.end, |first| PageToken::before(first.entry.cursor));
-            out.field("prev_batch").plain(&self.tokens.print_page(start, self.frontier));
+            out.field("prev_batch").quoted(|out| self.tokens.write_page(out, start, self.frontier));
         });
         if trusts_timeline {
             for event in shown.map(|placed| &placed.shown.event) {

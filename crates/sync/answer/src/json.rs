@@ -21,9 +21,14 @@ pub(crate) trait JsonText: Sized {
 
     /// Writes a string that needs no escaping.
     fn plain(&mut self, text: &str) {
-        self.raw("\"");
-        self.raw(text);
-        self.raw("\"");
+        self.quoted(|out| out.extend_from_slice(text.as_bytes()));
+    }
+
+    /// The same, for one that `write` makes.
+    fn quoted(&mut self, write: impl FnOnce(&mut Vec<u8>)) {
+        self.text().push(b'"');
+        write(self.text());
+        self.text().push(b'"');
     }
 
     /// Starts an array's next element.
@@ -37,7 +42,7 @@ pub(crate) trait JsonText: Sized {
     /// Starts a member whose name needs no escaping.
     fn field(&mut self, name: &'static str) -> &mut Self {
         self.element().plain(name);
-        self.raw(":");
+        self.text().push(b':');
         self
     }
 

@@ -87,8 +87,12 @@ impl Tokens {
     }
 
     pub fn print_sync(&self, token: &SyncToken) -> String {
+        text_of(|out| self.write_sync(out, token))
+    }
+
+    pub(crate) fn write_sync(&self, out: &mut Vec<u8>, token: &SyncToken) {
         let fields = [token.era.0, token.position.0, token.to_device, token.device.0];
-        self.print(SYNC, fields, token.typing_rooms.hints())
+        self.write(out, SYNC, fields, token.typing_rooms.hints());
     }
 
     pub fn parse_sync(&self, text: &str) -> Result<SyncToken> {
@@ -118,8 +122,13 @@ impl Tokens {
     }
 
     pub fn print_page(&self, token: PageToken, frontier: &Frontier) -> String {
+        text_of(|out| self.write_page(out, token, frontier))
+    }
+
+    pub(crate) fn write_page(&self, out: &mut Vec<u8>, token: PageToken, frontier: &Frontier) {
         let Cursor { position, index } = token.0;
-        self.print(PAGE, [frontier.era_at(position).0, position.0, index.cast_unsigned(), 0], &[])
+        let fields = [frontier.era_at(position).0, position.0, index.cast_unsigned(), 0];
+        self.write(out, PAGE, fields, &[]);
     }
 
     /// Reads a pagination token, or a sync token as the point after all that it covers.
@@ -139,14 +148,14 @@ impl Tokens {
         Ok(PageToken(cursor))
     }
 
-    fn print(&self, kind: char, fields: Fields, hints: &[Hint]) -> String {
+    fn write(&self, out: &mut Vec<u8>, kind: char, fields: Fields, hints: &[Hint]) {
         let mut bytes = Bytes::from_slice(fields.map(u64::to_be_bytes).as_flattened());
-        bytes.extend(hints.iter().flat_map(|hint| hint.0.to_be_bytes()));
+        hints.iter().for_each(|hint| bytes.extend_from_slice(&hint.0.to_be_bytes()));
         bytes.extend_from_slice(&self.checksum(kind, &bytes));
-        let mut text = String::with_capacity(64);
-        text.extend([kind, VERSION]);
-        URL_SAFE_NO_PAD.encode_string(bytes, &mut text);
-        text
+        out.extend([kind as u8, VERSION as u8]);
+        let start = out.len();
+        out.resize(start + (4 * bytes.len()).div_ceil(3), 0);
+        URL_SAFE_NO_PAD.encode_slice(bytes, &mut out[start..]).expect("there is room");
     }
 
     fn parse(&self, kind: char, text: &str) -> Result<(Fields, TypingRooms)> {
@@ -179,6 +188,12 @@ impl Tokens {
         all.extend_from_slice(signed);
         blake3::keyed_hash(&self.key, &all).as_bytes().as_chunks().0[0]
     }
+}
+
+fn text_of(write: impl FnOnce(&mut Vec<u8>)) -> String {
+    let mut text = Vec::new();
+    write(&mut text);
+    String::from_utf8(text).expect("a token is ASCII")
 }
 
 fn number(bytes: &[u8], index: usize) -> u64 {

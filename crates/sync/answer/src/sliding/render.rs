@@ -93,7 +93,7 @@ impl Answer<'_> {
         out.field("limited").value(&timeline.limited);
         let cursors = timeline.events.iter().map(|placed| placed.entry.cursor);
         let start = cursors.clone().next().map_or(timeline.end, PageToken::before);
-        out.field("prev_batch").plain(&self.tokens.print_page(start, self.frontier));
+        out.field("prev_batch").quoted(|out| self.tokens.write_page(out, start, self.frontier));
         let live = cursors.filter(|it| since.position().is_some_and(|last| it.position > last));
         out.field("num_live").value(&live.count());
     }

@@ -31,7 +31,7 @@ pub struct SyncParams {
     pub since: Option<String>,
     pub sliding: Option<Arc<SlidingRequest>>,
     /// A stored filter's id, or a filter's JSON.
-    pub filter: Option<String>,
+    pub filter: Option<Arc<str>>,
     pub full_state: bool,
     pub dialect: Dialect,
     /// The client accepts gzip.
@@ -40,13 +40,13 @@ pub struct SyncParams {
 
 impl SyncParams {
     pub(crate) fn filter(&self) -> Option<&str> {
-        given(&self.filter)
+        given(self.filter.as_deref())
     }
 }
 
 /// Some clients send a parameter empty instead of leaving it out.
-fn given(parameter: &Option<String>) -> Option<&str> {
-    parameter.as_deref().filter(|text| !text.is_empty())
+fn given(parameter: Option<&str>) -> Option<&str> {
+    parameter.filter(|text| !text.is_empty())
 }
 
 pub(crate) struct Poll<'a, B> {
@@ -67,7 +67,7 @@ impl<'a, B: Backend> Poll<'a, B> {
         access: &'a AccessToken,
         params: &'a SyncParams,
     ) -> Self {
-        let (tokens, since) = (shared.tokens(), given(&params.since));
+        let (tokens, since) = (shared.tokens(), given(params.since.as_deref()));
         let (sliding, token) = match &params.sliding {
             Some(request) => {
                 let (sliding, token) = Sliding::new(tokens, request.clone(), since);

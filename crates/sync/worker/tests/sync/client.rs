@@ -41,7 +41,7 @@ impl Client {
     }
 
     pub fn filtered(mut self, filter: Value) -> Self {
-        self.params.filter = Some(filter.to_string());
+        self.params.filter = Some(filter.to_string().into());
         self
     }
 

@@ -116,7 +116,7 @@ async fn filters_hide_events_without_hiding_state_or_waking_the_poll() {
         json!({"not_types": ["x.*"], "not_senders": [user("cara")], "contains_url": false});
     let filter = json!({"room": {"timeline": timeline, "not_rooms": [room("o")], "state": {"not_types": ["y"]}}});
     world.lock().history.filters.insert("1".to_owned(), Json::of(&filter));
-    ann.params.filter = Some("1".to_owned());
+    ann.params.filter = Some("1".into());
     let poll = ann.park(&worker).await;
     world.send("o", [member("ann", "join")]);
     let hidden =

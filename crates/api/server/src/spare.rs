@@ -1,0 +1,26 @@
+//! One buffer for each thread, for bytes on their way from or to a socket.
+//!
+//! A new buffer would be cold in the processor's caches, and a parked poll must hold none.
+
+use std::cell::Cell;
+
+use bytes::BytesMut;
+
+const LARGEST_KEPT: usize = 16 << 10;
+
+thread_local! {
+    static SPARE: Cell<Option<BytesMut>> = const { Cell::new(None) };
+}
+
+/// An empty buffer.
+pub fn take() -> BytesMut {
+    SPARE.take().unwrap_or_default()
+}
+
+pub fn give_back(mut buffer: BytesMut) {
+    buffer.clear();
+    // What has been consumed from its front counts too.
+    if !buffer.try_reclaim(LARGEST_KEPT + 1) && buffer.try_reclaim(1) {
+        SPARE.set(Some(buffer));
+    }
+}
