@@ -21,12 +21,14 @@ use crate::{
 const CHECK_EVERY: Duration = Duration::from_millis(200);
 /// A busy line carries one ask in this time. A small machine pays for packets, not for their size.
 const GATHER: Duration = Duration::from_millis(4);
-/// For the log's rounds and the workers' asks. Each costs a relay one packet for every worker.
+/// Behind relays, each ask and each round costs a relay or the log's leader a packet for every reader.
 const GATHER_AT_RELAYS: Duration = Duration::from_millis(8);
-/// No ask of the node's own has this number.
-const TRIAL: u64 = 0;
-/// Nor this one, of a trial that waits for the log's disks.
-const SLOW_TRIAL: u64 = u64::MAX;
+/// While rounds take less, a log that feeds relays sends no mark ahead of them.
+const QUICK_ROUND: Duration = Duration::from_millis(50);
+/// The asks of a trial. No ask of the node's own has these numbers.
+const FIRST_TRIP: u64 = 0;
+const TRIP_WITH_DISKS: u64 = u64::MAX - 1;
+const LAST_TRIP: u64 = u64::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LineId(u64);
@@ -73,6 +75,7 @@ pub struct Hub {
 #[derive(Default)]
 struct LineState {
     is_following: bool,
+    has_quick_rounds: bool,
     received_bytes: usize,
     confirmed_bytes: usize,
 }
@@ -166,6 +169,9 @@ impl Hub {
         }
         for answer in down.answers {
             let Some(ask) = self.uplink.answered(answer.number) else { continue };
+            if ask.needs_round {
+                self.line.has_quick_rounds = now - ask.began < QUICK_ROUND;
+            }
             if let Some(mark) = answer.mark {
                 tail.confirm(mark, ask.began, now);
             }
@@ -178,9 +184,12 @@ impl Hub {
             self.search.closed(line, now);
             return self.actions.push(Action::Close(line));
         };
-        if answer.number == SLOW_TRIAL {
+        if answer.number == FIRST_TRIP && self.source().is_some() && self.uplink.awaits_round() {
+            // Or slow disks would make every other source seem faster than the present one.
+            self.actions.push(Action::Up(line, self.trial(TRIP_WITH_DISKS)));
+        } else if answer.number == TRIP_WITH_DISKS {
             // The same sync may have answered the node's own line. One more trip lets that arrive.
-            self.actions.push(Action::Up(line, self.trial(false)));
+            self.actions.push(Action::Up(line, self.trial(LAST_TRIP)));
         } else if self.search.answered(line, self.need(), now) {
             self.line = LineState::default();
             let reads_feed = self.follows();
@@ -224,8 +233,13 @@ impl Hub {
         let source =
             self.source().filter(|it| self.duty == Duty::Log && it.kind == SourceKind::Log);
         let leader = source.map(|leader| leader.address.clone());
+        // The leader's tail grows a moment before the round's answer comes. They share one packet.
+        let is_answer_near = self.source().is_some_and(|it| it.kind == SourceKind::Quorum)
+            && self.line.has_quick_rounds
+            && self.uplink.awaits_round()
+            && !self.actions.iter().any(|action| matches!(action, Action::Answered(_)));
         for (line, reader) in &mut self.readers {
-            while let Some(down) = reader.next_packet(tail, &self.parcels) {
+            while let Some(down) = reader.next_packet(tail, &self.parcels, is_answer_near) {
                 self.actions.push(Action::Down(*line, Down { leader: leader.clone(), ..down }));
             }
         }
@@ -249,8 +263,8 @@ impl Hub {
         let gather = match (self.duty, source.kind) {
             // A lone reader is the log's own process, or has gathered already.
             (Duty::Log, _) if self.readers.len() == 1 => Duration::ZERO,
-            (Duty::Log, _) if self.readers.values().any(Reader::is_relay) => GATHER_AT_RELAYS,
-            (Duty::Work, SourceKind::Node) => GATHER_AT_RELAYS,
+            _ if self.is_log_of_relays() => GATHER_AT_RELAYS,
+            (Duty::Work, SourceKind::Node) | (Duty::Relay, _) => GATHER_AT_RELAYS,
             // A line within the node costs no packet, and its other end gathers anyway.
             (_, SourceKind::Log) if source.address == self.address => Duration::ZERO,
             _ => GATHER,
@@ -258,7 +272,13 @@ impl Hub {
         self.uplink.due(gather)
     }
 
+    fn is_log_of_relays(&self) -> bool {
+        self.duty == Duty::Log && self.readers.values().any(Reader::is_relay)
+    }
+
     fn send_ask(&mut self, tail: &Tail, now: Instant) {
+        // A mark sent ahead doubles the packets of the log's leader and of every relay.
+        let sends_ahead = !(self.line.has_quick_rounds && self.is_log_of_relays());
         let (reads_feed, wants_all) = (self.follows(), self.duty == Duty::Relay);
         let Some((line, source)) = &self.search.line else { return };
         let Some((ask, mut parcels)) = self.uplink.send(now) else { return };
@@ -274,12 +294,13 @@ impl Hub {
         let mut wants = self.wants.take_changes();
         wants.retain(|_| source.kind == SourceKind::Node);
         let received_bytes = self.line.received_bytes;
-        let up = Up { parcels, reads_feed, follow, wants, received_bytes, ..ask.packet() };
+        let mut up = Up { parcels, reads_feed, follow, wants, received_bytes, ..ask.packet() };
+        up.has_fences &= sends_ahead;
         self.actions.push(Action::Up(*line, up));
     }
 
-    fn trial(&self, needs_round: bool) -> Up {
-        let number = if needs_round { SLOW_TRIAL } else { TRIAL };
+    fn trial(&self, number: u64) -> Up {
+        let needs_round = number == TRIP_WITH_DISKS;
         Up { number, needs_round, reads_feed: self.follows(), ..Up::default() }
     }
 
@@ -288,9 +309,7 @@ impl Hub {
             && let Some(source) = self.search.poll(self.need(), line, now)
         {
             self.last_line += 1;
-            // Or slow disks would make every other source seem faster than the present one.
-            let needs_round = self.search.line.is_some() && self.uplink.waits_for_round();
-            let trial = self.trial(needs_round);
+            let trial = self.trial(FIRST_TRIP);
             self.actions.extend([Action::Open(line, source), Action::Up(line, trial)]);
         }
         self.actions.extend(self.search.dropped.drain(..).map(Action::Close));

@@ -77,8 +77,17 @@ impl Reader {
         }
     }
 
-    pub fn next_packet(&mut self, tail: &Tail, parcels: &Parcels) -> Option<Down> {
+    /// While `feed_waits`, it leaves only with an answer.
+    pub fn next_packet(
+        &mut self,
+        tail: &Tail,
+        parcels: &Parcels,
+        feed_waits: bool,
+    ) -> Option<Down> {
         let answers = self.take_answers(tail);
+        if feed_waits && answers.is_empty() {
+            return None;
+        }
         let (feed, mut cargo) = (self.next_stretch(tail), Cargo::default());
         if let Some(Stretch::After(_, runs)) = &feed {
             let wanted = commits(runs).filter(|commit| self.wants(commit));

@@ -19,7 +19,8 @@ use crate::{
 
 /// After an ask of no more callers than this, the next need only wait for its answer.
 const FEW_CALLERS: usize = 3;
-const MOST_UNANSWERED: usize = 64;
+/// Asks get rarer as they pile up, so that a slow log gets less work and none waits for a whole sync.
+const GATHER_PER_UNANSWERED: Duration = Duration::from_millis(1);
 const HELD_BYTES: usize = 16 << 20;
 pub const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 
@@ -29,7 +30,7 @@ pub struct Ask {
     /// When its first caller came.
     pub began: Instant,
     has_fences: bool,
-    needs_round: bool,
+    pub needs_round: bool,
     callers: usize,
     bytes: usize,
 }
@@ -99,14 +100,15 @@ impl Uplink {
         self.unanswered.front().map(|(_, sent)| *sent)
     }
 
-    /// Whether the oldest unanswered ask has to wait for the log's disks.
-    pub fn waits_for_round(&self) -> bool {
-        self.unanswered.front().is_some_and(|(ask, _)| ask.needs_round)
+    /// Whether an unanswered ask has to wait for the log's disks.
+    pub fn awaits_round(&self) -> bool {
+        self.unanswered.iter().any(|(ask, _)| ask.needs_round)
     }
 
     /// When the ask that is gathering should leave.
     pub fn due(&self, gather: Duration) -> Option<Instant> {
-        let ask = self.gathering.as_ref().filter(|_| self.unanswered.len() < MOST_UNANSWERED)?;
+        let ask = self.gathering.as_ref()?;
+        let gather = gather.max(GATHER_PER_UNANSWERED * self.unanswered.len() as u32);
         let is_busy = self.was_crowded || !self.unanswered.is_empty();
         Some(if is_busy { self.last_sent + gather } else { ask.began })
     }
