@@ -9,6 +9,7 @@ use std::{
 use halyard_model::{Error, Hint, Parcel, ParcelId, Record};
 
 use crate::{
+    pace::Pace,
     packets::{Answer, Down, Follow, Up},
     parcels::{Parcels, Wants},
     reader::{Reader, WINDOW_BYTES},
@@ -19,10 +20,8 @@ use crate::{
 
 /// A node that follows the feed asks at least this often, to know that it is in touch with the log.
 const CHECK_EVERY: Duration = Duration::from_millis(200);
-/// A busy line carries one ask in this time. A small machine pays for packets, not for their size.
-const GATHER: Duration = Duration::from_millis(4);
-/// Behind relays, each ask and each round costs a relay or the log's leader a packet for every reader.
-const GATHER_AT_RELAYS: Duration = Duration::from_millis(8);
+/// A node that passes asks on for others in trouble must not make the tree seem ever higher.
+const MOST_HEIGHT: u8 = 4;
 /// While rounds take less, a log that feeds relays sends no mark ahead of them.
 const QUICK_ROUND: Duration = Duration::from_millis(50);
 /// The asks of a trial. No ask of the node's own has these numbers.
@@ -76,6 +75,7 @@ pub struct Hub {
 struct LineState {
     is_following: bool,
     has_quick_rounds: bool,
+    signal: Option<Instant>,
     received_bytes: usize,
     confirmed_bytes: usize,
 }
@@ -160,6 +160,7 @@ impl Hub {
             return self.hear_trial(line, down.answers.first(), now);
         }
         self.line.received_bytes = down.sent_bytes;
+        self.line.signal.get_or_insert(now);
         self.parcels.keep(down.parcels);
         if let Some(stretch) = down.feed {
             tail.take(stretch, now);
@@ -260,16 +261,24 @@ impl Hub {
 
     fn ask_due(&self) -> Option<Instant> {
         let source = self.source()?;
-        let gather = match (self.duty, source.kind) {
+        self.uplink.due(match (self.duty, source.kind) {
             // A lone reader is the log's own process, or has gathered already.
-            (Duty::Log, _) if self.readers.len() == 1 => Duration::ZERO,
-            _ if self.is_log_of_relays() => GATHER_AT_RELAYS,
-            (Duty::Work, SourceKind::Node) | (Duty::Relay, _) => GATHER_AT_RELAYS,
+            (Duty::Log, _) if self.readers.len() == 1 => Pace::AtOnce,
+            _ if self.is_log_of_relays() => self.wave(),
+            (Duty::Work, SourceKind::Node) | (Duty::Relay, _) => self.wave(),
             // A line within the node costs no packet, and its other end gathers anyway.
-            (_, SourceKind::Log) if source.address == self.address => Duration::ZERO,
-            _ => GATHER,
-        };
-        self.uplink.due(gather)
+            (_, SourceKind::Log) if source.address == self.address => Pace::AtOnce,
+            _ => Pace::Timer,
+        })
+    }
+
+    fn wave(&self) -> Pace {
+        Pace::Wave { height: self.height(), signal: self.line.signal }
+    }
+
+    fn height(&self) -> u8 {
+        let above = |reader: &Reader| reader.height.min(MOST_HEIGHT - 1) + 1;
+        self.readers.values().map(above).max().unwrap_or(0)
     }
 
     fn is_log_of_relays(&self) -> bool {
@@ -295,6 +304,7 @@ impl Hub {
         wants.retain(|_| source.kind == SourceKind::Node);
         let received_bytes = self.line.received_bytes;
         let mut up = Up { parcels, reads_feed, follow, wants, received_bytes, ..ask.packet() };
+        (up.height, self.line.signal) = (self.height(), None);
         up.has_fences &= sends_ahead;
         self.actions.push(Action::Up(*line, up));
     }

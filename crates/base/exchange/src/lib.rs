@@ -16,6 +16,7 @@
 //! never reach the log: the last node before it hands them sideways to the log's other readers.
 
 mod hub;
+mod pace;
 mod packets;
 mod parcels;
 mod reader;

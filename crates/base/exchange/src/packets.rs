@@ -54,6 +54,8 @@ pub struct Up {
     /// The answer is of use only from a source whose feed has reached it.
     pub(crate) reads_feed: bool,
     pub(crate) follow: Option<Follow>,
+    /// How many levels of readers are below the asker.
+    pub(crate) height: u8,
     /// Rooms and users whose bodies the reader has begun, or ceased, to want.
     pub(crate) wants: Vec<(Hint, bool)>,
     /// The last [`Down::sent_bytes`] that arrived.

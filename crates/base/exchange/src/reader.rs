@@ -17,6 +17,7 @@ pub const WINDOW_BYTES: usize = 4 << 20;
 #[derive(Default)]
 pub struct Reader {
     asks: VecDeque<Passed>,
+    pub height: u8,
     reads_feed: bool,
     follow: Option<Follow>,
     /// The tail has reached a fence that began after the reader gave its mark. Until then, a mark
@@ -41,6 +42,7 @@ impl Reader {
     /// `pass_up` returns the number of this node's ask that takes the packet's records.
     pub fn receive(&mut self, mut up: Up, pass_up: impl FnOnce(Up) -> Option<u64>) -> Option<()> {
         (self.reads_feed, self.received_bytes) = (up.reads_feed, up.received_bytes);
+        self.height = up.height;
         self.follow = up.follow.take().or(self.follow.take());
         for (hint, is_wanted) in up.wants.drain(..) {
             _ = if is_wanted { self.wanted.insert(hint) } else { self.wanted.remove(&hint) };

@@ -13,14 +13,14 @@ use std::{
 use halyard_model::{Parcel, Record};
 
 use crate::{
+    pace::Pace,
     packets::{Up, bytes_of},
     parcels::Cargo,
 };
 
-/// After an ask of no more callers than this, the next need only wait for its answer.
-const FEW_CALLERS: usize = 3;
 /// Asks get rarer as they pile up, so that a slow log gets less work and none waits for a whole sync.
 const GATHER_PER_UNANSWERED: Duration = Duration::from_millis(1);
+const FREE_UNANSWERED: usize = 4;
 const HELD_BYTES: usize = 16 << 20;
 pub const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 
@@ -49,7 +49,7 @@ pub struct Uplink {
     unanswered: VecDeque<(Ask, Instant)>,
     last_number: u64,
     last_sent: Instant,
-    was_crowded: bool,
+    last_callers: usize,
     held_bytes: usize,
 }
 
@@ -61,7 +61,7 @@ impl Uplink {
             unanswered: VecDeque::new(),
             last_number: 0,
             last_sent: now,
-            was_crowded: false,
+            last_callers: 0,
             held_bytes: 0,
         }
     }
@@ -106,16 +106,19 @@ impl Uplink {
     }
 
     /// When the ask that is gathering should leave.
-    pub fn due(&self, gather: Duration) -> Option<Instant> {
+    pub fn due(&self, pace: Pace) -> Option<Instant> {
         let ask = self.gathering.as_ref()?;
-        let gather = gather.max(GATHER_PER_UNANSWERED * self.unanswered.len() as u32);
-        let is_busy = self.was_crowded || !self.unanswered.is_empty();
-        Some(if is_busy { self.last_sent + gather } else { ask.began })
+        if self.last_callers <= pace.few_callers() && self.unanswered.is_empty() {
+            return Some(ask.began);
+        }
+        let backlog =
+            GATHER_PER_UNANSWERED * self.unanswered.len().saturating_sub(FREE_UNANSWERED) as u32;
+        Some(pace.next_after(self.last_sent).max(self.last_sent + backlog))
     }
 
     pub fn send(&mut self, now: Instant) -> Option<(&Ask, Vec<Parcel>)> {
         let ask = self.gathering.take()?;
-        (self.last_sent, self.was_crowded) = (now, ask.callers > FEW_CALLERS);
+        (self.last_sent, self.last_callers) = (now, ask.callers);
         self.unanswered.push_back((ask, now));
         Some((&self.unanswered.back()?.0, take(&mut self.cargo).parcels))
     }

@@ -12,6 +12,7 @@ use std::{
 
 use bytes::{Buf, BytesMut};
 use parking_lot::Mutex;
+use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Serialize};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
@@ -100,31 +101,43 @@ pub fn encode_within(
     body: &impl Serialize,
     limit: usize,
 ) -> Result<Vec<u8>, WireError> {
-    let mut frame = Capped { bytes: Vec::with_capacity(256), room: Some(limit) };
-    frame.bytes.extend([0; LENGTH_BYTES]);
-    let written = postcard::to_io(&(header, body), &mut frame).map(drop);
-    let length = limit - frame.room.ok_or(WireError::TooLarge(limit))?;
-    written?;
-    frame.bytes[..LENGTH_BYTES].copy_from_slice(&(length as u32).to_be_bytes());
-    Ok(frame.bytes)
+    let mut frame = Vec::with_capacity(256);
+    frame.extend([0; LENGTH_BYTES]);
+    let capped = Capped { bytes: frame, most: limit.saturating_add(LENGTH_BYTES) };
+    let mut frame =
+        postcard::serialize_with_flavor(&(header, body), capped).map_err(|error| match error {
+            postcard::Error::SerializeBufferFull => WireError::TooLarge(limit),
+            other => other.into(),
+        })?;
+    let length = (frame.len() - LENGTH_BYTES) as u32;
+    frame[..LENGTH_BYTES].copy_from_slice(&length.to_be_bytes());
+    Ok(frame)
 }
 
 struct Capped {
     bytes: Vec<u8>,
-    /// `None` once a write did not fit.
-    room: Option<usize>,
+    most: usize,
 }
 
-impl io::Write for Capped {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.room = self.room.and_then(|room| room.checked_sub(bytes.len()));
-        self.room.ok_or(io::ErrorKind::StorageFull)?;
+impl Flavor for Capped {
+    type Output = Vec<u8>;
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        if self.bytes.len() + bytes.len() > self.most {
+            return Err(postcard::Error::SerializeBufferFull);
+        }
         self.bytes.extend_from_slice(bytes);
-        Ok(bytes.len())
+        Ok(())
     }
 
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.try_extend(&[byte])
+    }
+
+    fn finalize(self) -> postcard::Result<Vec<u8>> {
+        Ok(self.bytes)
     }
 }
 
@@ -141,7 +154,7 @@ struct Queue {
     /// How many of them are parts.
     parts: usize,
     congestion: Congestion,
-    /// A ping or a pong is among the frames.
+    /// A ping, a pong or a line's message is among the frames.
     is_hurried: bool,
     /// A ping is unanswered, so a further packet would only queue behind it.
     awaits_pong: bool,
@@ -213,12 +226,17 @@ impl Outbox {
     pub fn signal(&self, header: &Header) -> Result<(), WireError> {
         self.push_within(&encode(header, &())?, 2 * MAX_QUEUED_BYTES + MAX_FRAME_BYTES)?;
         if matches!(header, Header::Ping | Header::Pong) {
-            let mut queue = self.queue.lock();
-            queue.is_hurried = !queue.frames.is_empty();
-            queue.awaits_pong = matches!(header, Header::Ping);
-            self.released.notify_one();
+            self.queue.lock().awaits_pong = matches!(header, Header::Ping);
+            self.hurry();
         }
         Ok(())
+    }
+
+    /// Has the frames leave ahead of other work, since their sender has gathered them already.
+    pub fn hurry(&self) {
+        let mut queue = self.queue.lock();
+        queue.is_hurried = !queue.frames.is_empty();
+        self.released.notify_one();
     }
 
     /// Takes in the stamp of a packet from the other end.
@@ -258,7 +276,9 @@ impl Outbox {
             self.filled.notified().await;
             self.wait_out_gap(written).await;
             // Tasks that are ready to run get to add their frames to this write.
-            tokio::task::yield_now().await;
+            if !self.queue.lock().is_hurried {
+                tokio::task::yield_now().await;
+            }
             let (stamp, parts) = {
                 let mut queue = self.queue.lock();
                 std::mem::swap(&mut writing, &mut queue.frames);

@@ -56,6 +56,7 @@ impl<T: Said> Line<T> {
                 lines
                     .outbox
                     .push_within(&encode(&Header::Say { id: *id }, &message)?, *queued_bytes)?;
+                lines.outbox.hurry();
             }
         }
         Ok(())
