@@ -6,3 +6,4 @@ mod state;
 mod timeline;
 mod unread;
 mod unread_model;
+mod unread_truth;

@@ -10,11 +10,14 @@ use halyard_model::*;
 use halyard_protocol::{At, Query, accounts::*, history::*, writers::*};
 use ruma::{OwnedDeviceId, OwnedUserId, RoomId, UserId};
 
+use crate::counter::Counter;
+
 #[derive(Default)]
 pub struct History {
     pub commits: Vec<At<Commit>>,
     pub filters: BTreeMap<String, Json>,
     pub acknowledged: BTreeMap<OwnedDeviceId, u64>,
+    pub counter: Option<Counter>,
 }
 
 fn all_at<T: Clone>(position: Position, values: &[T]) -> impl Iterator<Item = At<T>> {
@@ -161,8 +164,11 @@ impl History {
         Some(MemberRoom { room, memberships, forgotten, unread, latest })
     }
 
-    /// These histories have no threads, and their redactions withdraw nothing.
+    /// Without a counter, histories have no threads, and their redactions withdraw nothing.
     pub fn unread(&self, room: &RoomId, user: &UserId, ignored: &Ignored, now: Position) -> Unread {
+        if let Some(counter) = &self.counter {
+            return counter.unread(room, user, ignored, now);
+        }
         let commits = || self.of_room(room, now).map(|(_, commit)| commit);
         let mut marks = commits().flat_map(|commit| &commit.read_marks);
         let mark = marks.rfind(|(reader, _)| reader == user);

@@ -4,6 +4,7 @@
 mod accounts;
 mod client;
 mod costs;
+mod counter;
 mod exact;
 mod faults;
 mod history;
@@ -14,5 +15,8 @@ mod rooms;
 mod slider;
 mod sliding;
 mod sliding_exact;
+mod truth;
+#[path = "../../../../store/history/tests/history/unread_truth.rs"]
+mod unread_truth;
 mod world;
 mod writers;

@@ -257,6 +257,9 @@ impl World {
             totals,
         };
         adjust(&mut body);
+        if let Some(counter) = &mut inner.history.counter {
+            counter.count(&mut body, now.next());
+        }
         inner.commit(
             room.as_str(),
             Some(Hint::of(room.as_str())),
