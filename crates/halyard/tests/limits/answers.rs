@@ -10,6 +10,8 @@ use crate::serve_under;
 /// Workers and the store in processes of their own.
 const APART: Topology = Topology::Cluster { log: 1, store: 1, relay: 0, sync: 2 };
 const EVENT_BYTES: usize = 60_000;
+/// Together they pass 128 MiB, the most that one message between nodes holds.
+const LARGE_EVENTS: usize = 2300;
 
 async fn cluster() -> Result<Launched> {
     let remotes = Remotes::start(&["far.test"]).await?;
@@ -48,29 +50,41 @@ async fn account_data_of_140_mb_reaches_an_initial_sync_on_a_cluster() -> Result
 }
 
 #[tokio::test]
-async fn state_and_backups_that_need_a_larger_allowance_come_whole() -> Result<()> {
+async fn state_of_138_mb_reaches_an_initial_sync_on_a_cluster() -> Result<()> {
     let server = cluster().await?;
     let ann = server.homeserver.register("ann").await?;
     let (room, filler) = (ann.create_room(json!({})).await?, "x".repeat(EVENT_BYTES));
     let set =
         async |n: usize| ann.set_state(&room, "big", &n.to_string(), json!({"a": filler})).await;
-    repeat(80, set).await?;
+    repeat(LARGE_EVENTS, set).await?;
     let mut syncer = ann.via(1).syncer(Dialect::StateAfter, false);
     syncer.sync().await?;
     syncer.check_state(&room).await?;
-    assert_eq!(ann.state(&room).await?.iter().filter(|event| event["type"] == "big").count(), 80);
+    let state = syncer.view.rooms[&room].state.keys();
+    assert_eq!(state.filter(|(kind, _)| kind == "big").count(), LARGE_EVENTS);
+    Ok(())
+}
 
+#[tokio::test]
+async fn a_key_backup_of_138_mb_is_restored_whole_on_a_cluster() -> Result<()> {
+    const KEYS_A_REQUEST: usize = 50;
+    let server = cluster().await?;
+    let ann = server.homeserver.register("ann").await?;
     let algorithm = json!({"algorithm": "m.megolm_backup.v1.curve25519-aes-sha2", "auth_data": {}});
     ann.post("/room_keys/version", algorithm).await?;
     let key = json!({
         "first_message_index": 0, "forwarded_count": 0, "is_verified": true,
-        "session_data": {"ciphertext": filler},
+        "session_data": {"ciphertext": "x".repeat(EVENT_BYTES)},
     });
-    let path = |n| format!("/room_keys/keys/{}/{n}?version=1", escape(&room));
-    repeat(80, async |n| ann.put(&path(n), key.clone()).await).await?;
+    let upload = async |request: usize| {
+        let sessions = (0..KEYS_A_REQUEST).map(|n| (format!("{request}.{n}"), key.clone()));
+        ann.put("/room_keys/keys/!r:a?version=1", json!({"sessions": Value::from_iter(sessions)}))
+            .await
+    };
+    repeat(LARGE_EVENTS / KEYS_A_REQUEST, upload).await?;
     let restored = ann.get("/room_keys/keys?version=1").await?;
-    let sessions = restored["rooms"][&room]["sessions"].as_object().context("no sessions")?;
-    assert!(sessions.len() == 80 && sessions.values().all(|restored| *restored == key));
+    let sessions = restored["rooms"]["!r:a"]["sessions"].as_object().context("no sessions")?;
+    assert!(sessions.len() == LARGE_EVENTS && sessions.values().all(|restored| *restored == key));
     Ok(())
 }
 

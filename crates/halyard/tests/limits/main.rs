@@ -1,6 +1,7 @@
 //! Every limit in `docs/limits.md`, met from outside.
 
 mod answers;
+mod filters;
 mod flood;
 mod raw;
 mod sizes;

@@ -2,13 +2,15 @@
 
 use std::{fs, os::unix::fs::PermissionsExt};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use halyard::config::{Config, plan::Plan};
+use tokio::time::timeout;
 
-use crate::site::{SERVER, Site, assert_refused, output, terminate};
+use crate::site::{PATIENCE, SERVER, Site, assert_refused, output, terminate};
 
 async fn start(site: &Site) -> Result<String> {
-    output(&mut site.node_command("node-1"), "").await
+    let ended = timeout(PATIENCE, output(&mut site.node_command("node-1"), "")).await;
+    ended.context("the node took its configuration, and runs")?
 }
 
 #[tokio::test]
