@@ -25,17 +25,17 @@ impl Session {
     /// Consecutive seeds take each main procedure in turn. The seed also chooses the nodes.
     pub(crate) async fn drill(&mut self, seed: usize) -> Result<()> {
         let is_main = matches!(self.ordeal, Ordeal::Drill | Ordeal::Meddled);
-        let turn = if is_main { seed / 4 } else { seed };
-        let (role, rank) = ([Role::Store, Role::Log][turn % 2], turn / 2);
+        let nth = if is_main { seed / 4 } else { seed };
+        let (role, rank) = ([Role::Store, Role::Log][nth % 2], nth / 2);
         match (self.ordeal, seed % 4) {
             (Ordeal::Grow, _) => self.grow().await,
             (Ordeal::ForceOld, _) => self.force_with_old_disk(role, rank).await,
             (Ordeal::Overload, _) => self.overload().await,
-            (Ordeal::Trimmed, _) => self.outlast_the_logs(turn).await,
-            (Ordeal::NoQuorum, _) => self.lose_quorum(turn).await,
+            (Ordeal::Trimmed, _) => self.outlast_the_logs(nth).await,
+            (Ordeal::NoQuorum, _) => self.lose_quorum(nth).await,
             (Ordeal::Move, _) => self.back_up_and_restore().await,
             (Ordeal::Return, _) => self.force_recovery(role, rank).await,
-            (Ordeal::Upgrade | Ordeal::Balanced, _) | (_, 0) => self.restart_all(turn).await,
+            (Ordeal::Upgrade | Ordeal::Balanced, _) | (_, 0) => self.restart_all(nth).await,
             (_, 1) => self.replace(role, rank).await,
             (_, 2) => self.back_up_and_restore().await,
             _ => self.force_recovery(role, rank).await,
@@ -254,11 +254,11 @@ impl Session {
         Ok(())
     }
 
-    async fn lose_quorum(&mut self, turn: usize) -> Result<()> {
+    async fn lose_quorum(&mut self, nth: usize) -> Result<()> {
         self.workload.add_loners().await;
-        let kind = [Kind::Kill, Kind::Pause, Kind::Isolate][turn % 3];
-        let mut episode = Episode::of(kind, Role::Store, turn, WITHOUT_QUORUM);
-        episode.faults.extend(Episode::of(kind, Role::Store, turn + 1, WITHOUT_QUORUM).faults);
+        let kind = [Kind::Kill, Kind::Pause, Kind::Isolate][nth % 3];
+        let mut episode = Episode::of(kind, Role::Store, nth, WITHOUT_QUORUM);
+        episode.faults.extend(Episode::of(kind, Role::Store, nth + 1, WITHOUT_QUORUM).faults);
         let start = self.workload.now();
         self.suffer(&episode).await?;
         let span = Span { start, end: start + WITHOUT_QUORUM.as_micros() as Micros };

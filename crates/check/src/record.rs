@@ -61,8 +61,8 @@ pub struct Record {
     pub echoes: Vec<Notice>,
     pub logins: Vec<Login>,
     pub readers: Vec<Reader>,
-    pub looks: Vec<Look>,
-    pub clubs: Vec<Club>,
+    pub reads_at_tokens: Vec<ReadAtToken>,
+    pub transcripts: Vec<Transcript>,
     pub probes: Vec<Probe>,
     pub federation: Federation,
     /// The labels of each room's messages by `/messages`, oldest first, after the last write.
@@ -252,7 +252,7 @@ pub struct Login {
 
 /// What a reader was told of a room at one of its tokens. A refusal tells it nothing.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Look {
+pub struct ReadAtToken {
     pub user: String,
     pub room: String,
     pub token: String,
@@ -263,7 +263,7 @@ pub struct Look {
     pub messages: Vec<String>,
 }
 
-/// One look at what an errand's acknowledged writes led to.
+/// One read of what a read-back's acknowledged writes led to.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Probe {
     pub promise: Promise,
@@ -273,9 +273,9 @@ pub struct Probe {
     pub at: Micros,
 }
 
-/// A room of two fresh accounts, in which one thing happens at a time.
+/// All that two fresh accounts did and were answered, in a room where one thing happens at a time.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub struct Club {
+pub struct Transcript {
     pub room: String,
     /// Made the room, and stays in it.
     pub host: String,
@@ -304,7 +304,7 @@ pub enum Place {
     AccountData,
 }
 
-/// A sync of one of a club's accounts, with its whole answer.
+/// A sync of one of a transcript's accounts, with its whole answer.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct View {
     pub user: String,
@@ -318,7 +318,7 @@ pub struct View {
     pub body: Value,
 }
 
-impl Club {
+impl Transcript {
     /// After this many acts.
     pub fn membership(&self, user: &str, count: usize) -> &str {
         let last = self.acts[..count].iter().rfind(|act| act.event["state_key"] == user);

@@ -1,16 +1,15 @@
 //! Judges a record against the promises in `docs/promises.md`. No IO happens here.
 
-mod clubs;
 mod containment;
 mod device_lists;
 mod federation;
 mod filters;
 mod history;
 mod logins;
-mod looks;
 mod notes;
 mod one_time_keys;
 mod polls;
+mod reads_at_tokens;
 mod restore;
 #[cfg(test)]
 mod tests;
@@ -18,6 +17,7 @@ mod timelines;
 mod timing;
 mod typing;
 mod values;
+mod whole_answers;
 
 use std::fmt;
 
@@ -112,7 +112,10 @@ pub fn judge(record: &Record) -> Verdict {
             judge_answers(&restore::survivors(record, restore), &mut verdict);
         }
     }
-    record.clubs.iter().for_each(|club| clubs::judge(record, club, &mut verdict));
+    record
+        .transcripts
+        .iter()
+        .for_each(|transcript| whole_answers::judge(record, transcript, &mut verdict));
     for probe in record.probes.iter().filter(|probe| !probe.allowed.contains(&probe.found)) {
         verdict.broken(probe.promise, format!("{probe:?}"));
     }

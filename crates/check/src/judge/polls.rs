@@ -10,8 +10,8 @@ use itertools::iproduct;
 use super::{
     Promise, Verdict,
     device_lists::{self, Fetched},
-    looks,
     notes::{Inbox, Notes},
+    reads_at_tokens,
     timelines::{Cursors, Timelines},
     values::{Held, Values},
 };
@@ -90,11 +90,11 @@ pub fn judge(record: &Record, verdict: &mut Verdict) {
             device_lists::judge(case, &record.key_changes, &mut client.fetched);
             clients.insert(index, client);
         }
-        for look in record.looks.iter().filter(|look| look.user == reader.user) {
-            let gave_token = |poll: &Poll| poll.answer().is_some_and(|a| a.token == look.token);
+        for read in record.reads_at_tokens.iter().filter(|read| read.user == reader.user) {
+            let gave_token = |poll: &Poll| poll.answer().is_some_and(|a| a.token == read.token);
             let Some(index) = reader.polls.iter().position(gave_token) else { continue };
             let then = (reader, reader.polls[index].span, &clients[&index].held);
-            looks::judge((record, &values), then, look, verdict);
+            reads_at_tokens::judge((record, &values), then, read, verdict);
         }
     }
     record.readings.iter().for_each(|reading| values.judge_reading(reading, verdict));

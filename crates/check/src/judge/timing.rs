@@ -78,13 +78,19 @@ pub fn judge(record: &Record, verdict: &mut Verdict) {
             measure(record, verdict, Delay::Wake, span, format_args!("{}'s logout", login.user));
         }
     }
-    for club in &record.clubs {
-        for view in &club.views {
-            let Some(Act { event, span, .. }) = view.awaits.map(|act| &club.acts[act]) else {
+    for transcript in &record.transcripts {
+        for view in &transcript.views {
+            let Some(Act { event, span, .. }) = view.awaits.map(|act| &transcript.acts[act]) else {
                 continue;
             };
             let span = Span { start: span.end.min(view.span.end), end: view.span.end };
-            measure(record, verdict, Delay::Wake, span, format_args!("{event} in {}", club.room));
+            measure(
+                record,
+                verdict,
+                Delay::Wake,
+                span,
+                format_args!("{event} in {}", transcript.room),
+            );
         }
     }
     for reader in &record.readers {

@@ -6,27 +6,28 @@
 //! | Four visitors | Join and leave busy rooms, at times by invitation. History is for members only |
 //! | Two pawns | Are kicked from the forked rooms and invited to them, on branches that resolution then drops |
 //! | Five hermits | Poll one quiet room each, where no other traffic can hide a missed wake-up. In one, a remote server leaves gaps |
-//! | A listener | Polls a quiet room of a crowd, who type and send receipts |
+//! | A listener | Polls a quiet room of 24 typists, who also send receipts |
 //! | Four hasty readers | Poll with short timeouts, each time on another worker, just as a write is acknowledged |
-//! | 400 silent users | Make the crowd's room and the hasty readers' big |
-//! | A lurker | Is in the crowd's room and the hasty readers', filters out the first, and reads nothing |
+//! | 400 silent users | Make the typists' room and the hasty readers' big |
+//! | A lurker | Is in the typists' room and the hasty readers', filters out the first, and reads nothing |
 //! | A host and a guest, anew every few seconds | Knock, ban, mention, redact, read and type, one thing at a time, and sync with random filters |
 //! | Two remote servers, of which one keeps going offline | Are in some of the rooms, and talk on branches of their own in one |
 //! | A tinkerer | Changes a profile, a push rule and the like, and reads them back |
-//! | An errand runner, with new accounts each time | Races for names and aliases, changes passwords, joins remote rooms and the like, and looks at the result |
+//! | A writer who reads back, with new accounts each time | Races for names and aliases, changes passwords, joins remote rooms and the like, and reads the result |
 //! | An operator | Imports accounts, whose devices are used and logged out |
 
 mod caller;
-mod clubs;
-mod errands;
+mod containment;
 mod exports;
 mod imports;
-mod looks;
+mod limits;
+mod read_backs;
 mod readers;
+mod reads_at_tokens;
 mod remote;
 mod run;
 mod settings;
-mod throngs;
+mod whole_answers;
 mod writers;
 
 use std::{
@@ -58,7 +59,7 @@ const PLAIN_ROOMS: usize = 6;
 const FORKED_ROOM_VERSIONS: [&str; 2] = ["11", "12"];
 
 /// More than 20, so that typing and receipts may wait.
-const CROWD: usize = 24;
+const TYPISTS: usize = 24;
 const BURYING_SENDERS: usize = 16;
 /// Well over the 4,096 deliveries after which only its age protects a retry.
 const BURYING_NOTES: usize = 4800;
@@ -95,22 +96,22 @@ impl Workload {
         let members = register(server, "member", 2 * DIALECTS.len(), seed).await?;
         let visitors = register(server, "visitor", DIALECTS.len(), seed).await?;
         let hermits = register(server, "hermit", 5, seed).await?;
-        let crowd = register(server, "crowd", CROWD, seed).await?;
+        let typists = register(server, "typist", TYPISTS, seed).await?;
         let hasty = register(server, "hasty", DIALECTS.len(), seed).await?;
         let pawns = register(server, "pawn", 2, seed).await?;
         let lurker = server.register(&format!("lurker.{seed}")).await?;
-        let (crowded, hurried) =
-            (create_room(&crowd, "12").await?, create_room(&hasty, "12").await?);
-        try_join_all([&crowded, &hurried].map(|room| lurker.join(room))).await?;
-        admin.fill(&[&crowded, &hurried], seed).await?;
-        let lobby = create_room(&crowd[1..2], "12").await?;
+        let (typed_in, hurried) =
+            (create_room(&typists, "12").await?, create_room(&hasty, "12").await?);
+        try_join_all([&typed_in, &hurried].map(|room| lurker.join(room))).await?;
+        admin.fill(&[&typed_in, &hurried], seed).await?;
+        let lobby = create_room(&typists[1..2], "12").await?;
         let versions =
             FORKED_ROOM_VERSIONS.iter().cycle().take(FORKED_ROOM_VERSIONS.len() + PLAIN_ROOMS);
         let busy = try_join_all(versions.map(|version| create_room(&members, version))).await?;
         let quiet = try_join_all(hermits.chunks(1).map(|hermit| create_room(hermit, "12"))).await?;
         let (forked, plain) = busy.split_at(FORKED_ROOM_VERSIONS.len());
         let flaky = &remotes.servers()[1];
-        for (server, room) in [(remote, &crowded), (flaky, &forked[0]), (flaky, &plain[0])] {
+        for (server, room) in [(remote, &typed_in), (flaky, &forked[0]), (flaky, &plain[0])] {
             server.join(room, &server.user("admin")).await?;
         }
         let before_gaps = remote.join(&quiet[0], &remote.user("admin")).await?;
@@ -128,7 +129,7 @@ impl Workload {
             Arc::new(run::Shared::new(Record { began_unix_ms, versions, ..Record::default() }));
         let rooms = iproduct!(&members[..1], &busy).chain(hermits.iter().zip(&quiet));
         let rooms =
-            rooms.chain([(&crowd[0], &crowded), (&hasty[0], &hurried), (&crowd[1], &lobby)]);
+            rooms.chain([(&typists[0], &typed_in), (&hasty[0], &hurried), (&typists[1], &lobby)]);
         let mut load = Self {
             run,
             next_seed: seed << 16,
@@ -139,28 +140,28 @@ impl Workload {
             admin: admin.clone(),
             seed,
             key_owner: members[0].clone(),
-            listener: crowd[0].clone(),
+            listener: typists[0].clone(),
             remotes: remotes.servers().to_vec(),
         };
-        load.address(remote, &[&forked[0], &forked[1], &crowded, &hurried, &quiet[0]]);
+        load.address(remote, &[&forked[0], &forked[1], &typed_in, &hurried, &quiet[0]]);
         load.address(flaky, &[&forked[0], &plain[0], &hurried]);
         for (member, (lazy, section)) in members.iter().zip(iproduct!([false, true], DIALECTS)) {
             let tokens = load.read(member, section, lazy, &busy).await;
             if !lazy {
-                load.write(member, |caller| looks::looks(caller, tokens, busy.clone()));
+                load.write(member, |caller| reads_at_tokens::run(caller, tokens, busy.clone()));
             }
         }
-        for (turn, (visitor, section)) in visitors.iter().zip(DIALECTS).enumerate() {
+        for (nth, (visitor, section)) in visitors.iter().zip(DIALECTS).enumerate() {
             let tokens = load.read(visitor, section, false, &[]).await;
             let mut rooms = plain.to_vec();
-            rooms.rotate_left(turn);
-            load.write(visitor, |caller| looks::looks(caller, tokens, rooms[..2].to_vec()));
+            rooms.rotate_left(nth);
+            load.write(visitor, |caller| reads_at_tokens::run(caller, tokens, rooms[..2].to_vec()));
             load.write(visitor, |caller| {
                 writers::visits(caller, members[0].clone(), rooms[0].clone())
             });
         }
-        for (turn, pawn) in (seed as usize..).zip(&pawns) {
-            load.read(pawn, DIALECTS[turn % DIALECTS.len()], false, &[]).await;
+        for (nth, pawn) in (seed as usize..).zip(&pawns) {
+            load.read(pawn, DIALECTS[nth % DIALECTS.len()], false, &[]).await;
         }
         for (hermit, room, section) in izip!(&hermits, &quiet, DIALECTS.iter().cycle()) {
             load.read(hermit, section, false, from_ref(room)).await;
@@ -171,19 +172,21 @@ impl Workload {
         for (hermit, room) in hermits.iter().zip(quiet).skip(1) {
             load.write(hermit, |caller| writers::messages(caller, room, 2500));
         }
-        load.read(&crowd[0], DIALECTS[0], false, from_ref(&crowded)).await;
+        load.read(&typists[0], DIALECTS[0], false, from_ref(&typed_in)).await;
         let poller = Poller::new(load.caller(&lurker), DIALECTS[0], false, from_ref(&hurried));
-        load.readers.spawn(poller.lurking(&crowded).run());
-        load.write(&crowd[0], |caller| writers::murmurs(caller, crowd[1..].to_vec(), crowded));
+        load.readers.spawn(poller.lurking(&typed_in).run());
+        load.write(&typists[0], |caller| writers::murmurs(caller, typists[1..].to_vec(), typed_in));
         load.hurry(&hasty, &hurried);
         for (member, room) in [(&members[1], &busy[0]), (&hasty[0], &hurried)] {
             load.write(member, |caller| writers::key_changes(caller, room.clone()));
         }
-        load.write(&members[0], |caller| clubs::clubs(caller, admin.clone(), seed));
+        load.write(&members[0], |caller| whole_answers::transcripts(caller, admin.clone(), seed));
         load.write(&members[0], |caller| settings::settings(caller, admin.clone(), seed).map(drop));
-        load.write(&members[0], |caller| errands::run(caller, admin.clone(), remote.clone(), seed));
-        load.write(&members[0], |caller| errands::late_writes(caller, admin.clone(), seed));
-        load.write(&members[0], |caller| errands::lapses(caller, admin.clone(), seed));
+        load.write(&members[0], |caller| {
+            read_backs::run(caller, admin.clone(), remote.clone(), seed)
+        });
+        load.write(&members[0], |caller| read_backs::late_writes(caller, admin.clone(), seed));
+        load.write(&members[0], |caller| read_backs::lapses(caller, admin.clone(), seed));
         load.write(&members[0], |caller| imports::imports(caller, admin, lobby, seed));
         load.write(&members[0], |caller| exports::collect(caller, remotes.servers().to_vec()));
         for (server, tip) in branches {
@@ -289,7 +292,7 @@ impl Workload {
         section: &'static str,
         lazy: bool,
         rooms: &[String],
-    ) -> looks::Tokens {
+    ) -> reads_at_tokens::Tokens {
         let mut poller = Poller::new(self.caller(device), section, lazy, rooms);
         poller.poll(Duration::ZERO).await;
         let tokens = poller.tokens.clone();
@@ -308,7 +311,7 @@ impl Workload {
         backup.end = backup.end.min(at);
         record.restore = Some(Box::new(Restore { backup, is_one_position, at, before }));
         record.logins.iter_mut().for_each(|login| login.uses.clear());
-        record.looks.clear();
+        record.reads_at_tokens.clear();
         record.readings.clear();
         record.federation = Federation::default();
     }

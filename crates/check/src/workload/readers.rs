@@ -14,7 +14,7 @@ use tokio::{
 use super::{
     PATIENCE,
     caller::{Attempt, Caller, RETRY_PAUSE, Request, SILENCE},
-    looks::Tokens,
+    reads_at_tokens::Tokens,
 };
 use crate::record::{
     Answer, Entry, Key, MEMBER, Outcome, Poll, Reader, RoomAnswer, Span, TIMELINE_LIMIT, events,

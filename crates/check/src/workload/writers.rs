@@ -122,9 +122,9 @@ async fn mark_read(caller: &mut Caller, message: usize) {
     set(caller, (key, Some(&event)), (Method::POST, path, json!({}))).await;
 }
 
-/// Each of a crowd in turn speaks, sends a receipt and types, with silence after the last two.
-pub async fn murmurs(mut caller: Caller, crowd: Vec<Device>, room: String) {
-    for device in crowd {
+/// Each in turn speaks, sends a receipt and types, with silence after the last two.
+pub async fn murmurs(mut caller: Caller, typists: Vec<Device>, room: String) {
+    for device in typists {
         let user = device.user_id.clone();
         caller.device = device;
         let message = say(&mut caller, &room).await;

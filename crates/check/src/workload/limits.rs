@@ -1,4 +1,4 @@
-//! Further clients for some ordeals: loners who need few partitions, a crowd, ballast, and a flood.
+//! Load that tests a cluster at its limits: a crowd of devices, long logs, and a flood of writes.
 
 use std::{slice::from_ref, time::Duration};
 
@@ -10,14 +10,13 @@ use tokio::time::Instant;
 
 use super::{
     Workload,
-    caller::{Attempt, Caller, Request, SILENCE},
+    caller::{Attempt, Caller, SILENCE},
     create_room,
     readers::{DIALECTS, Poller},
     writers::{message, messages},
 };
-use crate::record::{Message, NEVER, Notice, Span};
+use crate::record::{Message, NEVER, Span};
 
-const LONERS: usize = 24;
 /// How many of a crowd are imported, joined or first synced at once.
 const ARRIVALS: usize = 250;
 const BALLAST_WRITERS: usize = 4;
@@ -28,25 +27,6 @@ const FLOODERS: usize = 4000;
 const FLOOD: Duration = Duration::from_secs(8);
 
 impl Workload {
-    /// Each has a room to itself, and stays on one worker. Returns once all have synced there.
-    pub async fn add_loners(&mut self) {
-        let callers = [(); LONERS].map(|()| self.caller(&self.key_owner.clone()));
-        let (admin, seed) = (&self.admin, self.seed);
-        let arrivals = callers.map(async |mut caller| {
-            caller.device = admin.newcomer(&mut caller, seed).await?;
-            let created = caller.write(Method::POST, "/createRoom", &json!({})).await;
-            let room = created.replies.last()?.body["room_id"].as_str()?.to_owned();
-            caller.restlessness = 0.0;
-            let mut loner = Loner { caller, room, since: String::new() };
-            loner.echo().await.map(|()| loner)
-        });
-        for mut loner in join_all(arrivals).await.into_iter().flatten() {
-            self.writers.spawn(async move {
-                while loner.caller.pause(300).await && loner.echo().await.is_some() {}
-            });
-        }
-    }
-
     /// Devices that poll as any other reader does, in one quiet room. They keep to one worker
     /// until it fails, and then all move to the next.
     pub async fn add_crowd(&mut self, size: usize) -> Result<()> {
@@ -100,37 +80,6 @@ impl Workload {
         let flooders = (0..FLOODERS).map(|_| flood(self.caller(&member), room.clone(), until));
         let flooders = join_all(flooders.map(tokio::spawn));
         async { flooders.await.into_iter().map(|count| count.expect("it does not panic")).sum() }
-    }
-}
-
-struct Loner {
-    caller: Caller,
-    room: String,
-    since: String,
-}
-
-impl Loner {
-    /// Says something, and syncs until that comes back.
-    async fn echo(&mut self) -> Option<()> {
-        let Self { caller, room, since } = self;
-        let (start, label) = (caller.run.now(), caller.run.label());
-        let (mut writer, write) = (caller.beside(), message(&caller.device, room, &label));
-        let heard = async {
-            loop {
-                let path = format!("/sync?timeout=3000{since}");
-                let request = Request::new(&caller.device, Method::GET, &path, None);
-                // A repeat of the same request has all that the first answer had.
-                let body = caller.demand(&request, &[200]).await.replies.pop()?.body;
-                *since = format!("&since={}", escape(body["next_batch"].as_str()?));
-                if body.to_string().contains(&format!("\"{label}\"")) {
-                    return Some(());
-                }
-            }
-        };
-        let (heard, _) = tokio::join!(heard, writer.demand(&write, &[200]));
-        let (user, span) = (caller.device.user_id.clone(), Span { start, end: caller.run.now() });
-        caller.run.record().echoes.push(Notice { room: room.clone(), user, span });
-        heard
     }
 }
 

@@ -1,4 +1,4 @@
-//! A club's true answers pass, and each doctored one fails.
+//! A transcript's true answers pass, and each doctored one fails.
 //!
 //! Ann is the host and Vic the guest. Act N takes the first 10 ms of the Nth 100 ms.
 
@@ -100,7 +100,7 @@ impl Case {
             |((place, event), n): (_, u64)| Act { place, event, span: span(100 * n, 100 * n + 10) };
         // As a reset, the view that gave the token is not judged itself.
         let (span, body) = (before(self.since), json!({"org.halyard.reset": true}));
-        let club = Club {
+        let transcript = Transcript {
             room: ROOM.into(),
             host: ANN.into(),
             guest: VIC.into(),
@@ -109,7 +109,7 @@ impl Case {
             views: vec![View { span, body, since: None, ..self.view.clone() }, self.view.clone()],
         };
         broken_by(|r| {
-            r.clubs.push(club);
+            r.transcripts.push(transcript);
             doctor(r);
         })
     }
@@ -157,7 +157,7 @@ fn a_join_shows_whole_state_and_the_history_that_is_visible() {
     ]);
     let earlier = case.with("part/timeline", listing(&[4, 5]));
     for visibility in ["invited", "shared"] {
-        assert_eq!(earlier.broken(|r| r.clubs[0].visibility = visibility.into()), []);
+        assert_eq!(earlier.broken(|r| r.transcripts[0].visibility = visibility.into()), []);
     }
 }
 
@@ -231,13 +231,14 @@ fn the_end_of_a_typing_notice_is_shown_unless_a_worker_may_have_forgotten_it() {
 #[test]
 fn the_end_of_a_typing_notice_is_owed_only_if_its_start_was_shown() {
     let case = Case::new(VIC, (READ + 1, STOPPED_TYPING), JOIN, Value::Null);
-    let hide = |r: &mut Record| r.clubs[0].views[0].filter = json!({"room": {"rooms": ["!other"]}});
+    let hide =
+        |r: &mut Record| r.transcripts[0].views[0].filter = json!({"room": {"rooms": ["!other"]}});
     assert_eq!(case.broken(hide), []);
     let shown_before = |r: &mut Record| {
-        let mut first = r.clubs[0].views[0].clone();
+        let mut first = r.transcripts[0].views[0].clone();
         first.body["rooms"][JOIN][ROOM]["ephemeral"] = listing(&[12]);
-        r.clubs[0].views.push(first);
-        r.clubs[0].views[0].since = Some(2);
+        r.transcripts[0].views.push(first);
+        r.transcripts[0].views[0].since = Some(2);
         hide(r);
     };
     assert_eq!(case.broken(shown_before), [Fresh]);
@@ -256,7 +257,7 @@ fn a_ban_shows_nothing_later_and_ends_tracking() {
         (Fresh, "body/device_lists", Value::Null),
     ]);
     let late = |r: &mut Record| {
-        let view = &mut r.clubs[0].views[1];
+        let view = &mut r.transcripts[0].views[1];
         (view.awaits, view.span.end) = (Some(14), 4 * SECOND);
     };
     assert_eq!(case.broken(late), [Prompt]);

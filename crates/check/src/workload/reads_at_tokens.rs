@@ -11,11 +11,11 @@ use super::{
     caller::{Caller, Request},
     readers::{entry, label},
 };
-use crate::record::{JOIN, Look, NEVER, Span};
+use crate::record::{JOIN, NEVER, ReadAtToken, Span};
 
 pub type Tokens = Arc<Mutex<Vec<String>>>;
 
-pub async fn looks(mut caller: Caller, tokens: Tokens, rooms: Vec<String>) {
+pub async fn run(mut caller: Caller, tokens: Tokens, rooms: Vec<String>) {
     while caller.pause(500).await {
         let token = tokens.lock().choose(&mut caller.rng).cloned();
         let Some((token, room)) = token.zip(rooms.choose(&mut caller.rng)) else { return };
@@ -31,7 +31,7 @@ pub async fn looks(mut caller: Caller, tokens: Tokens, rooms: Vec<String>) {
         };
         let memberships = members.iter().filter_map(|event| entry(room, event));
         let joins = memberships.filter(|(_, value)| value.as_deref() == Some(JOIN));
-        let look = Look {
+        let read = ReadAtToken {
             user: caller.device.user_id.clone(),
             room: room.clone(),
             token,
@@ -39,7 +39,7 @@ pub async fn looks(mut caller: Caller, tokens: Tokens, rooms: Vec<String>) {
             joined: joins.map(|(key, _)| key.name).collect(),
             messages: page.iter().filter_map(label).collect(),
         };
-        caller.run.record().looks.push(look);
+        caller.run.record().reads_at_tokens.push(read);
     }
 }
 

@@ -1,4 +1,4 @@
-//! Judges a club's answers in full, by `docs/sync.md` and the specification.
+//! Judges a transcript's answers in full, by `docs/sync.md` and the specification.
 //!
 //! A token stands for some number of acts. If an act was under way while it was issued, either
 //! number will do.
@@ -17,7 +17,8 @@ use super::{
     filters::{admits, admits_room},
 };
 use crate::record::{
-    Club, INVITE, JOIN, LEAVE, MESSAGE, PRIVATE_RECEIPT, Place, Record, Span, View, events, fields,
+    INVITE, JOIN, LEAVE, MESSAGE, PRIVATE_RECEIPT, Place, Record, Span, Transcript, View, events,
+    fields,
 };
 
 const DEFAULT_LIMIT: u64 = 10;
@@ -32,34 +33,34 @@ macro_rules! require {
     };
 }
 
-pub fn judge(record: &Record, club: &Club, verdict: &mut Verdict) {
+pub fn judge(record: &Record, transcript: &Transcript, verdict: &mut Verdict) {
     // The polling readers' resets are judged, and these follow no other rules.
-    let views = club.views.iter().enumerate();
+    let views = transcript.views.iter().enumerate();
     for (index, view) in views.filter(|(_, view)| view.body["org.halyard.reset"] != true) {
         let sinces = match view.since {
-            Some(since) => counts(club, club.views[since].span).map(Some).collect(),
+            Some(since) => counts(transcript, transcript.views[since].span).map(Some).collect(),
             None => vec![None],
         };
-        let scenes = iproduct!(sinces, counts(club, view.span));
+        let scenes = iproduct!(sinces, counts(transcript, view.span));
         let scenes = scenes.filter(|&(since, upto)| since <= Some(upto));
         let findings =
-            scenes.map(|(since, upto)| Scene { record, club, view, since, upto }.judge());
+            scenes.map(|(since, upto)| Scene { record, transcript, view, since, upto }.judge());
         if let Some(Err((promise, evidence))) = findings.reduce(Finding::or) {
-            verdict.broken(promise, format!("view {index} of {}: {evidence}", club.room));
+            verdict.broken(promise, format!("view {index} of {}: {evidence}", transcript.room));
         }
     }
 }
 
 /// How many acts a token of this time can stand for.
-fn counts(club: &Club, span: Span) -> RangeInclusive<usize> {
-    let acknowledged = club.acts.partition_point(|act| act.span.end < span.start);
-    acknowledged..=club.acts.iter().take_while(|act| act.span.start <= span.end).count()
+fn counts(transcript: &Transcript, span: Span) -> RangeInclusive<usize> {
+    let acknowledged = transcript.acts.partition_point(|act| act.span.end < span.start);
+    acknowledged..=transcript.acts.iter().take_while(|act| act.span.start <= span.end).count()
 }
 
 /// An answer, and a guess at what its two tokens stand for. Acts go by their index.
 struct Scene<'a> {
     record: &'a Record,
-    club: &'a Club,
+    transcript: &'a Transcript,
     view: &'a View,
     since: Option<usize>,
     upto: usize,
@@ -71,7 +72,7 @@ impl Scene<'_> {
         let View { body, filter, .. } = self.view;
         self.account_data(Place::AccountData, self.news(), body, filter)?;
         self.section()?;
-        if !admits_room(&filter["room"], &self.club.room) {
+        if !admits_room(&filter["room"], &self.transcript.room) {
             return Ok(());
         }
         match self.now() {
@@ -90,15 +91,15 @@ impl Scene<'_> {
     }
 
     fn event(&self, act: usize) -> &Value {
-        &self.club.acts[act].event
+        &self.transcript.acts[act].event
     }
 
     fn acts(&self, place: Place, range: Range<usize>) -> impl DoubleEndedIterator<Item = usize> {
-        range.filter(move |&act| self.club.acts[act].place == place)
+        range.filter(move |&act| self.transcript.acts[act].place == place)
     }
 
     fn membership(&self, count: usize) -> &str {
-        self.club.membership(&self.view.user, count)
+        self.transcript.membership(&self.view.user, count)
     }
 
     /// The section that the room belongs in.
@@ -125,11 +126,11 @@ impl Scene<'_> {
     }
 
     fn part(&self) -> &Value {
-        &self.view.body["rooms"][self.now()][&self.club.room]
+        &self.view.body["rooms"][self.now()][&self.transcript.room]
     }
 
     fn admits(&self, part: &str, event: &Value) -> bool {
-        admits(&self.view.filter["room"][part], &self.club.room, event)
+        admits(&self.view.filter["room"][part], &self.transcript.room, event)
     }
 
     /// The act behind an event. Those that made the room have none.
@@ -137,7 +138,7 @@ impl Scene<'_> {
         let same = |act, pointer| {
             event.pointer(pointer).is_some_and(|own| self.event(act).pointer(pointer) == Some(own))
         };
-        (0..self.club.acts.len())
+        (0..self.transcript.acts.len())
             .find(|&act| same(act, "/content/reason") || same(act, "/event_id"))
     }
 
@@ -158,10 +159,10 @@ impl Scene<'_> {
         };
         // An initial sync may tell of a removal unasked.
         let was_removed = moved.is_some_and(|act| self.event(act)["sender"] != *user);
-        let is_admitted = admits_room(&filter["room"], &self.club.room);
+        let is_admitted = admits_room(&filter["room"], &self.transcript.room);
         let is_allowed = is_admitted && (is_due || was_removed || now == JOIN);
         for (section, rooms) in fields(&body["rooms"]) {
-            let is_listed = !rooms[&self.club.room].is_null();
+            let is_listed = !rooms[&self.transcript.room].is_null();
             require!(!is_listed || is_allowed && section == now, Private, "is in `{section}`");
         }
         require!(!(is_admitted && is_due && self.part().is_null()), Fresh, "is not in `{now}`");
@@ -187,8 +188,8 @@ impl Scene<'_> {
         let joins_later = || (act..=self.upto).any(|count| self.membership(count) == JOIN);
         self.event(act)["state_key"] == self.view.user
             || self.membership(act) == JOIN
-            || self.club.visibility == "invited" && self.membership(act) == INVITE
-            || self.club.visibility == "shared" && joins_later()
+            || self.transcript.visibility == "invited" && self.membership(act) == INVITE
+            || self.transcript.visibility == "shared" && joins_later()
     }
 
     fn timeline(&self) -> Finding {
@@ -269,13 +270,13 @@ impl Scene<'_> {
         holder: &Value,
         filter: &Value,
     ) -> Finding {
-        let is_admitted = |event| admits(&filter["account_data"], &self.club.room, event);
+        let is_admitted = |event| admits(&filter["account_data"], &self.transcript.room, event);
         let shown = events(&holder["account_data"]);
         require!(shown.iter().all(is_admitted), Private, "the filter excludes some of {shown:?}");
         let newest = |range| self.acts(place, range).next_back();
         let due = newest(owed).filter(|&act| is_admitted(self.event(act)));
         let shown = shown.iter().find_map(|event| self.act_of(event));
-        if self.view.user == self.club.host {
+        if self.view.user == self.transcript.host {
             require!(shown.is_none(), Private, "shows the guest's account data");
         } else if shown.or(due).is_some() {
             require!(shown == newest(0..self.upto), Fresh, "account data {shown:?}, not {due:?}");
@@ -291,7 +292,7 @@ impl Scene<'_> {
 
     fn receipts(&self) -> Finding {
         let shown = self.ephemeral("m.receipt")?.unwrap_or(&Value::Null);
-        let is_host = self.view.user == self.club.host;
+        let is_host = self.view.user == self.transcript.host;
         let leaks = is_host && fields(shown).any(|(_, kinds)| !kinds[PRIVATE_RECEIPT].is_null());
         require!(!leaks, Private, "shows a private receipt");
         let receipts = self.acts(Place::Receipt, self.owed()).rev().map(|act| self.event(act));
@@ -311,7 +312,7 @@ impl Scene<'_> {
         let (shown, now) = (self.ephemeral("m.typing")?.map(is_typing), typed(self.upto));
         require!(now || shown != Some(true), Fresh, "shows a typing notice that has ended");
         let Some(act) = last(self.owed().start).or(last(self.upto)) else { return Ok(()) };
-        let span = Span { start: self.club.acts[act].span.start, end: self.view.span.end };
+        let span = Span { start: self.transcript.acts[act].span.start, end: self.view.span.end };
         let is_judged = self.record.is_calm(span) && self.admits("ephemeral", self.event(act));
         let held = shown.unwrap_or(typed(self.owed().start) && !self.was_kept_from_typing());
         require!(!is_judged || held == now, Fresh, "holds typing: {held}");
@@ -321,7 +322,7 @@ impl Scene<'_> {
     /// Whether the client shows nobody typing, and the filter of the answer that gave its token
     /// kept any notice from it.
     fn was_kept_from_typing(&self) -> bool {
-        let (room, views) = (&self.club.room, &self.club.views);
+        let (room, views) = (&self.transcript.room, &self.transcript.views);
         let earlier = |view: &View| Some(&views[view.since?]);
         let hides = |View { filter, .. }: &View| {
             let notice = json!({"type": "m.typing"});
@@ -338,7 +339,7 @@ impl Scene<'_> {
 
     /// Notifications and highlights. Sending an event reads all before it.
     fn counts(&self, upto: usize) -> [usize; 2] {
-        let guest = json!(self.club.guest);
+        let guest = json!(self.transcript.guest);
         let sent =
             self.acts(Place::Timeline, 0..upto).rfind(|&act| self.event(act)["sender"] == guest);
         let receipt = self.acts(Place::Receipt, 0..upto).next_back();
@@ -356,7 +357,7 @@ impl Scene<'_> {
     }
 
     fn unread(&self) -> Finding {
-        if self.view.user == self.club.host {
+        if self.view.user == self.transcript.host {
             return Ok(());
         }
         let (shown, due) = (&self.part()["unread_notifications"], self.counts(self.upto));
@@ -372,11 +373,11 @@ impl Scene<'_> {
 
     /// The host tracks a guest who is joined or invited, and a joined guest tracks the host.
     fn device_lists(&self) -> Finding {
-        let (Some(since), Club { host, guest, .. }) = (self.since, self.club) else {
+        let (Some(since), Transcript { host, guest, .. }) = (self.since, self.transcript) else {
             return Ok(());
         };
         let other = if self.view.user == *host { guest } else { host };
-        let tracks = |count| match self.club.membership(guest, count) {
+        let tracks = |count| match self.transcript.membership(guest, count) {
             JOIN => Some(true),
             INVITE => (other == guest).then_some(true),
             _ => Some(false),

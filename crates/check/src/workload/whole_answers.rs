@@ -1,7 +1,7 @@
 //! A host and a guest do one random thing after another, and both sync after each.
 //!
 //! Nothing else happens to them, so the judge knows each answer in full, whatever its filter. An
-//! attempt that may land late closes the club, and new accounts open the next.
+//! attempt that may land late ends the transcript, and new accounts begin the next.
 
 use std::time::Duration;
 
@@ -17,8 +17,8 @@ use super::{
     room_settings,
 };
 use crate::record::{
-    Act, Club, INVITE, JOIN, KNOCK, Key, LEAVE, MEMBER, MESSAGE, Micros, PRIVATE_RECEIPT, Place,
-    SECOND, Span, View,
+    Act, INVITE, JOIN, KNOCK, Key, LEAVE, MEMBER, MESSAGE, Micros, PRIVATE_RECEIPT, Place, SECOND,
+    Span, Transcript, View,
 };
 
 const ACTS: usize = 40;
@@ -33,7 +33,7 @@ struct Meeting {
     caller: Caller,
     host: Device,
     guest: Device,
-    club: Club,
+    transcript: Transcript,
 }
 
 /// A write, and what it must show as.
@@ -45,11 +45,11 @@ struct Deed {
     has_id: bool,
 }
 
-pub async fn clubs(mut caller: Caller, admin: Admin, seed: u64) {
+pub async fn transcripts(mut caller: Caller, admin: Admin, seed: u64) {
     while caller.pause(100).await {
         let Some(mut meeting) = Meeting::open(caller.another(), &admin, seed).await else { return };
         meeting.hold().await;
-        caller.run.record().clubs.push(meeting.club);
+        caller.run.record().transcripts.push(meeting.transcript);
     }
 }
 
@@ -63,19 +63,19 @@ impl Meeting {
             room_settings(["10", "11", "12"].choose(&mut caller.rng)?, visibility, KNOCK);
         caller.device = host.clone();
         let created = caller.write(Method::POST, "/createRoom", &settings).await;
-        let club = Club {
+        let transcript = Transcript {
             room: created.replies.last()?.body["room_id"].as_str()?.into(),
             host: host.user_id.clone(),
             guest: guest.user_id.clone(),
             visibility: visibility.into(),
-            ..Club::default()
+            ..Transcript::default()
         };
-        Some(Self { caller, host, guest, club })
+        Some(Self { caller, host, guest, transcript })
     }
 
     async fn hold(&mut self) -> Option<()> {
-        self.look().await?;
-        while self.club.acts.len() < ACTS && self.caller.pause(80).await {
+        self.sync_both().await?;
+        while self.transcript.acts.len() < ACTS && self.caller.pause(80).await {
             let Some(deed) = self.draw() else { continue };
             let is_brief = deed.event["timeout"] == BRIEF_TYPING / 1000;
             let is_settled = self.act(deed).await?;
@@ -83,7 +83,7 @@ impl Meeting {
                 is_settled.then_some(())?;
                 self.let_typing_lapse().await?;
             }
-            self.look().await?;
+            self.sync_both().await?;
             is_settled.then_some(())?;
         }
         Some(())
@@ -102,14 +102,14 @@ impl Meeting {
         };
         let (written, parked) = tokio::join!(write, parked);
         event["event_id"] = written.replies.last()?.body["event_id"].clone();
-        self.club.acts.push(Act { place, event, span: written.span });
-        self.club.views.extend(parked);
+        self.transcript.acts.push(Act { place, event, span: written.span });
+        self.transcript.views.extend(parked);
         Some(has_id || written.doubtful == 0)
     }
 
     async fn let_typing_lapse(&mut self) -> Option<()> {
-        let typed = self.club.acts.last()?.span;
-        self.view(self.guest.clone(), json!({}), self.newest(&self.club.guest)).await?;
+        let typed = self.transcript.acts.last()?.span;
+        self.view(self.guest.clone(), json!({}), self.newest(&self.transcript.guest)).await?;
         let is_shown = self.caller.run.now() + LAPSE_MARGIN < typed.start + BRIEF_TYPING;
         let parked = self.park(is_shown).await;
         let span = Span {
@@ -118,15 +118,15 @@ impl Meeting {
         };
         sleep(Duration::from_micros(span.end.saturating_sub(self.caller.run.now()))).await;
         let event = json!({"type": "m.typing", "content": {"user_ids": []}});
-        self.club.acts.push(Act { place: Place::Typing, event, span });
-        self.club.views.extend(parked);
+        self.transcript.acts.push(Act { place: Place::Typing, event, span });
+        self.transcript.views.extend(parked);
         Some(())
     }
 
     /// The guest's poll, for the next act to wake.
     fn park(&mut self, is_wanted: bool) -> impl Future<Output = Option<View>> + use<> {
-        let (mut caller, since) = (self.caller.another(), self.newest(&self.club.guest));
-        let (token, awaits) = (self.token(since), Some(self.club.acts.len()));
+        let (mut caller, since) = (self.caller.another(), self.newest(&self.transcript.guest));
+        let (token, awaits) = (self.token(since), Some(self.transcript.acts.len()));
         caller.device = self.guest.clone();
         async move {
             is_wanted.then_some(())?;
@@ -136,12 +136,12 @@ impl Meeting {
     }
 
     /// Each syncs from its newest token without a filter, and from any token with a random one.
-    async fn look(&mut self) -> Option<()> {
+    async fn sync_both(&mut self) -> Option<()> {
         for device in [self.guest.clone(), self.host.clone()] {
-            let own = self.club.views.iter().positions(|view| view.user == device.user_id);
+            let own = self.transcript.views.iter().positions(|view| view.user == device.user_id);
             let earlier = own.map(Some).chain([None]).collect_vec();
             let (newest, rng) = (self.newest(&device.user_id), &mut self.caller.rng);
-            let (since, filter) = (*earlier.choose(rng)?, random_filter(&self.club, rng));
+            let (since, filter) = (*earlier.choose(rng)?, random_filter(&self.transcript, rng));
             self.view(device.clone(), filter, since).await?;
             self.view(device, json!({}), newest).await?;
         }
@@ -158,21 +158,21 @@ impl Meeting {
         }
         let query = format!("filter={}{}", escape(&named), self.token(since));
         let view = sync(&mut self.caller, &query).await?;
-        self.club.views.push(View { filter, since, ..view });
+        self.transcript.views.push(View { filter, since, ..view });
         Some(())
     }
 
     fn newest(&self, user: &str) -> Option<usize> {
-        self.club.views.iter().rposition(|view| view.user == user)
+        self.transcript.views.iter().rposition(|view| view.user == user)
     }
 
     fn token(&self, since: Option<usize>) -> String {
-        let token = since.and_then(|view| self.club.views[view].body["next_batch"].as_str());
+        let token = since.and_then(|view| self.transcript.views[view].body["next_batch"].as_str());
         token.map(|token| format!("&since={}", escape(token))).unwrap_or_default()
     }
 
     fn is_joined(&self) -> bool {
-        self.club.membership(&self.club.guest, self.club.acts.len()) == JOIN
+        self.transcript.membership(&self.transcript.guest, self.transcript.acts.len()) == JOIN
     }
 
     /// Gives nothing if what it drew cannot be done now.
@@ -194,33 +194,35 @@ impl Meeting {
     fn deed(&self, by: &Device, place: Place, mut event: Value, path: &str, body: &Value) -> Deed {
         let is_post = event["type"] == MEMBER || place == Place::Receipt;
         let method = if is_post { Method::POST } else { Method::PUT };
-        let path = path.replace("ROOM", &escape(&self.club.room));
+        let path = path.replace("ROOM", &escape(&self.transcript.room));
         let has_id = place == Place::Timeline && event["state_key"].is_null();
         event["sender"] = json!(by.user_id);
         Deed { place, event, request: Request::new(by, method, &path, Some(body)), has_id }
     }
 
     fn move_guest(&mut self, label: &str) -> Option<Deed> {
-        let verbs: &[&str] = match self.club.membership(&self.club.guest, self.club.acts.len()) {
-            LEAVE => &[KNOCK, KNOCK, INVITE, INVITE, "ban"],
-            KNOCK => &[INVITE, INVITE, INVITE, LEAVE, "kick"],
-            INVITE => &[JOIN, JOIN, JOIN, JOIN, LEAVE, "kick"],
-            JOIN => &[LEAVE, "kick", "ban"],
-            _ => &["unban"],
-        };
+        let verbs: &[&str] =
+            match self.transcript.membership(&self.transcript.guest, self.transcript.acts.len()) {
+                LEAVE => &[KNOCK, KNOCK, INVITE, INVITE, "ban"],
+                KNOCK => &[INVITE, INVITE, INVITE, LEAVE, "kick"],
+                INVITE => &[JOIN, JOIN, JOIN, JOIN, LEAVE, "kick"],
+                JOIN => &[LEAVE, "kick", "ban"],
+                _ => &["unban"],
+            };
         let verb = *verbs.choose(&mut self.caller.rng)?;
         let membership = if ["kick", "unban"].contains(&verb) { LEAVE } else { verb };
         let by = if [KNOCK, JOIN, LEAVE].contains(&verb) { &self.guest } else { &self.host };
         let path = if verb == KNOCK { "/knock/ROOM".into() } else { format!("/rooms/ROOM/{verb}") };
         let content = json!({"membership": membership, "reason": label});
-        let event = json!({"type": MEMBER, "state_key": self.club.guest, "content": content});
-        let body = json!({"user_id": self.club.guest, "reason": label});
+        let event = json!({"type": MEMBER, "state_key": self.transcript.guest, "content": content});
+        let body = json!({"user_id": self.transcript.guest, "reason": label});
         Some(self.deed(by, Place::Timeline, event, &path, &body))
     }
 
     fn message(&mut self, by: &Device, label: &str) -> Option<Deed> {
         let rng = &mut self.caller.rng;
-        let mentions = [json!({}), json!({"user_ids": [self.club.guest]}), json!({"room": true})];
+        let mentions =
+            [json!({}), json!({"user_ids": [self.transcript.guest]}), json!({"room": true})];
         let mut content = json!({"msgtype": "m.text", "body": "", "reason": label});
         let kind = if rng.random_bool(0.8) { MESSAGE } else { "org.halyard.aside" };
         if kind == MESSAGE {
@@ -235,7 +237,7 @@ impl Meeting {
     }
 
     fn redaction(&mut self, label: &str) -> Option<Deed> {
-        let acts = &self.club.acts;
+        let acts = &self.transcript.acts;
         let messages = acts.iter().filter(|act| act.event["type"] == MESSAGE).collect_vec();
         let id = messages.choose(&mut self.caller.rng)?.event["event_id"].as_str()?;
         let (content, path) =
@@ -254,7 +256,7 @@ impl Meeting {
 
     /// For a message that came after the guest's join and last receipt.
     fn receipt(&mut self) -> Option<Deed> {
-        let recent = self.club.acts.iter().rev();
+        let recent = self.transcript.acts.iter().rev();
         let unread =
             recent.take_while(|act| act.place != Place::Receipt && act.event["type"] != MEMBER);
         let unread = unread.filter(|act| act.event["type"] == MESSAGE).collect_vec();
@@ -267,13 +269,13 @@ impl Meeting {
 
     /// Stops, or starts for a second or for as long as is allowed.
     fn typing(&mut self) -> Option<Deed> {
-        let last = self.club.acts.iter().rfind(|act| act.place == Place::Typing);
+        let last = self.transcript.acts.iter().rfind(|act| act.place == Place::Typing);
         let starts = last.is_none_or(|act| act.event["content"]["user_ids"] == json!([]));
         let is_brief = starts && self.caller.rng.random_bool(0.3);
         let timeout = if is_brief { BRIEF_TYPING / 1000 } else { 120_000 };
-        let content = json!({"user_ids": Vec::from_iter(starts.then_some(&self.club.host))});
+        let content = json!({"user_ids": Vec::from_iter(starts.then_some(&self.transcript.host))});
         let event = json!({"type": "m.typing", "timeout": timeout, "content": content});
-        let path = format!("/rooms/ROOM/typing/{}", escape(&self.club.host));
+        let path = format!("/rooms/ROOM/typing/{}", escape(&self.transcript.host));
         let body = json!({"typing": starts, "timeout": timeout});
         Some(self.deed(&self.host, Place::Typing, event, &path, &body))
     }
@@ -281,7 +283,8 @@ impl Meeting {
     fn account_data(&mut self, label: &str) -> Option<Deed> {
         let places = [(Place::RoomData, "/rooms/ROOM"), (Place::AccountData, "")];
         let (place, scope) = *places.choose(&mut self.caller.rng)?;
-        let path = format!("/user/{}{scope}/account_data/{}", escape(&self.club.guest), Key::STATE);
+        let path =
+            format!("/user/{}{scope}/account_data/{}", escape(&self.transcript.guest), Key::STATE);
         let content = json!({"reason": label});
         let event = json!({"type": Key::STATE, "content": content});
         Some(self.deed(&self.guest, place, event, &path, &content))
@@ -298,7 +301,7 @@ async fn sync(caller: &mut Caller, query: &str) -> Option<View> {
     Some(View { user, filter, state_after, since: None, awaits: None, span, body })
 }
 
-fn random_filter(Club { room, host, guest, .. }: &Club, rng: &mut impl Rng) -> Value {
+fn random_filter(Transcript { room, host, guest, .. }: &Transcript, rng: &mut impl Rng) -> Value {
     let clauses = [
         ("event_fields", json!(["type", "sender", "state_key", "event_id", "content", "unsigned"])),
         ("account_data.not_types", json!(["org.*"])),

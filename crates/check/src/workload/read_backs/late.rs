@@ -12,12 +12,12 @@ const HANGING_UP: Duration = Duration::from_millis(100);
 pub async fn late_writes(mut caller: Caller, admin: Admin, seed: u64) {
     caller.restlessness = 1.0;
     while caller.pause(100).await {
-        let Some(mut errand) = Errand::begin(caller.beside(), &admin, seed).await else { return };
-        errand.write_over_late_writes().await;
+        let Some(mut story) = ReadBack::begin(caller.beside(), &admin, seed).await else { return };
+        story.write_over_late_writes().await;
     }
 }
 
-impl Errand {
+impl ReadBack {
     async fn write_over_late_writes(&mut self) -> Option<()> {
         let (host, guest) = (self.host.clone(), self.guest.clone());
         let user = escape(&guest.user_id);
@@ -48,7 +48,7 @@ impl Errand {
         for (by, path, due) in
             [(&guest, data, "kept"), (&guest, member, "nick"), (&host, shown, "third")]
         {
-            let found = self.look(by, &path).await?.body["displayname"].take();
+            let found = self.get(by, &path).await?.body["displayname"].take();
             self.expect(Once, &format!("{path}, after later writes"), found, due);
         }
         Some(())

@@ -1,6 +1,6 @@
 //! Short stories, one after another, for the promises that polls cannot show.
 //!
-//! Each has new accounts and goes to another worker for every request, so it knows what each look
+//! Each has new accounts and goes to another worker for every request, so it knows what each read
 //! must find.
 
 mod late;
@@ -16,9 +16,9 @@ use tokio::time::{Instant, sleep};
 use super::{
     Admin, PATIENCE,
     caller::{Caller, Request, Written},
-    clubs::{BRIEF_TYPING, LAPSE_MARGIN},
     imports::silent_users,
     remote::deliver,
+    whole_answers::{BRIEF_TYPING, LAPSE_MARGIN},
 };
 use crate::{
     SERVER_NAME,
@@ -26,13 +26,13 @@ use crate::{
     record::{JOIN, Key, LEAVE, MEMBER, MESSAGE, NEVER, Probe, events},
 };
 
-const ERRANDS: u64 = 8;
+const STORIES: u64 = 8;
 const PASSWORDS: [&str; 2] = ["the first password", "the second password"];
 const NEW_PASSWORD: &str = "the third password";
 /// Any Ed25519 public key.
 const MASTER_KEY: &str = "11qYAYKxCrfVS/7TyWQHOg7hcvPapiMlrwIaaPcHURo";
 
-struct Errand {
+struct ReadBack {
     caller: Caller,
     /// Has made the room, which is public.
     host: Device,
@@ -42,20 +42,20 @@ struct Errand {
 
 pub async fn run(mut caller: Caller, admin: Admin, remote: RemoteServer, seed: u64) {
     caller.restlessness = 1.0;
-    for turn in seed.. {
+    for nth in seed.. {
         if !caller.pause(300).await {
             return;
         }
-        let Some(mut errand) = Errand::begin(caller.beside(), &admin, seed).await else { return };
-        match turn % ERRANDS {
-            0 => errand.race_for_name(seed).await,
-            1 => errand.race_for_alias().await,
-            2 => errand.rename().await,
-            3 => errand.publish_keys().await,
-            4 => errand.join_in_bulk(&admin, seed).await,
-            5 => errand.join_remote_room(&remote).await,
-            6 => errand.mute_and_relate().await,
-            _ => errand.present_wrong_tokens().await,
+        let Some(mut story) = ReadBack::begin(caller.beside(), &admin, seed).await else { return };
+        match nth % STORIES {
+            0 => story.race_for_name(seed).await,
+            1 => story.race_for_alias().await,
+            2 => story.rename().await,
+            3 => story.publish_keys().await,
+            4 => story.join_in_bulk(&admin, seed).await,
+            5 => story.join_remote_room(&remote).await,
+            6 => story.mute_and_relate().await,
+            _ => story.present_wrong_tokens().await,
         };
     }
 }
@@ -64,18 +64,18 @@ pub async fn run(mut caller: Caller, admin: Admin, remote: RemoteServer, seed: u
 pub async fn lapses(mut caller: Caller, admin: Admin, seed: u64) {
     caller.restlessness = 1.0;
     while caller.pause(100).await {
-        let Some(mut errand) = Errand::begin(caller.beside(), &admin, seed).await else { return };
-        while caller.run.is_writing() && errand.let_typing_lapse().await.is_some() {}
+        let Some(mut story) = ReadBack::begin(caller.beside(), &admin, seed).await else { return };
+        while caller.run.is_writing() && story.let_typing_lapse().await.is_some() {}
     }
 }
 
-impl Errand {
+impl ReadBack {
     async fn begin(mut caller: Caller, admin: &Admin, seed: u64) -> Option<Self> {
         let (host, guest) =
             admin.newcomers(&mut caller, seed, 2).await?.into_iter().next_tuple()?;
-        let mut errand = Self { caller, host: host.clone(), guest, room: String::new() };
-        errand.room = errand.create_room(&host).await?;
-        Some(errand)
+        let mut story = Self { caller, host: host.clone(), guest, room: String::new() };
+        story.room = story.create_room(&host).await?;
+        Some(story)
     }
 
     /// Of two registrations of one name, exactly one counts. Its owner goes on with the account.
@@ -104,7 +104,7 @@ impl Errand {
         let body = json!({"new_password": NEW_PASSWORD, "auth": credentials(user, old)});
         // A retry is refused if an earlier attempt took effect.
         self.ask(device, Method::POST, "/account/password", body, &[200, 401, 403]).await?;
-        let stale = self.look(&other, "/account/whoami").await?;
+        let stale = self.get(&other, "/account/whoami").await?;
         self.expect(Private, "a session from before a new password", stale.status, 401);
         for (promise, password, opens) in [(Private, old, false), (Durable, NEW_PASSWORD, true)] {
             let session = self.log_in(user, password).await?;
@@ -118,11 +118,11 @@ impl Errand {
         self.join(device).await?;
         let body = json!({"auth": credentials(user, NEW_PASSWORD)});
         self.ask(device, Method::POST, "/account/deactivate", body, &[200, 401, 403]).await?;
-        let stale = self.look(device, "/account/whoami").await?;
+        let stale = self.get(device, "/account/whoami").await?;
         self.expect(Private, "a deactivated account's session", stale.status, 401);
         let name = user[1..].split_once(':')?.0;
         let free =
-            self.look(&self.host.clone(), &format!("/register/available?username={name}")).await?;
+            self.get(&self.host.clone(), &format!("/register/available?username={name}")).await?;
         self.expect(Once, "a deactivated name", free.body["errcode"].clone(), "M_USER_IN_USE");
         self.await_member(user, "membership", LEAVE).await
     }
@@ -135,11 +135,11 @@ impl Errand {
         let requests = [0, 1]
             .map(|n| self.request(&owners[n], Method::PUT, &path, json!({"room_id": rooms[n]})));
         let winners = self.race(requests, 409).await?;
-        let found = self.look(&owners[0], &path).await?.body["room_id"].take();
+        let found = self.get(&owners[0], &path).await?.body["room_id"].take();
         let allowed = winners.into_iter().map(|winner| json!(rooms[winner])).collect();
         self.probe(Once, format!("the room of {alias}"), found.clone(), allowed);
         for (owner, room) in owners.iter().zip(rooms) {
-            let listed = self.look(owner, &format!("/rooms/{}/aliases", escape(&room))).await?;
+            let listed = self.get(owner, &format!("/rooms/{}/aliases", escape(&room))).await?;
             let due = Vec::from_iter((found == room).then_some(&*alias));
             self.expect(Fresh, "a room's aliases", listed.body["aliases"].clone(), due);
         }
@@ -200,7 +200,7 @@ impl Errand {
         let joining = admin.join(&mut self.caller, &self.room, users.iter().collect());
         let (mut parked, joined) = tokio::join!(poller.demand(&poll, &[200]), joining);
         self.expect(Exact, "the answer to an import of members", joined?.status, 200);
-        let answers = [parked.replies.pop()?, self.look(&host, &path).await?];
+        let answers = [parked.replies.pop()?, self.get(&host, &path).await?];
         let [early, late] = answers.map(|answer| {
             let state = events(&answer.body["rooms"][JOIN][&self.room]["state_after"]);
             state.iter().filter(|event| event["sender"] != host.user_id).count()
@@ -223,7 +223,7 @@ impl Errand {
         let path = format!("/join/<room>?via={}", remote.name());
         self.write(&guest, Method::POST, &path, json!({})).await?;
         let path = format!("/sync?use_state_after=true&since={since}");
-        let joined = self.look(&guest, &path).await?.body;
+        let joined = self.get(&guest, &path).await?.body;
         let state = events(&joined["rooms"][JOIN][&self.room]["state_after"]);
         let members = state.iter().filter(|event| event["type"] == MEMBER);
         let members =
@@ -234,7 +234,7 @@ impl Errand {
         let (_, delivered) = deliver(&self.caller.run, remote, &self.room, from_ref(&id)).await;
         let refusal = delivered.err().map(|error| format!("{error:#}"));
         self.expect(Durable, "the refusal of a remote room's message", refusal, Value::Null);
-        let later = self.look(&guest, &path).await?.body;
+        let later = self.get(&guest, &path).await?.body;
         let timeline = events(&later["rooms"][JOIN][&self.room]["timeline"]);
         let count = timeline.iter().filter(|event| event["event_id"] == id).count();
         self.expect(Fresh, "the copies of a remote room's message", count, 1);
@@ -260,10 +260,10 @@ impl Errand {
             (format!("/_matrix/client/v1/rooms/<room>/relations/{one}"), "/chunk/0/event_id"),
         ];
         for (path, pointer) in reads {
-            let found = self.look(&guest, &path).await?.body.pointer(pointer).cloned();
+            let found = self.get(&guest, &path).await?.body.pointer(pointer).cloned();
             self.expect(Fresh, &path, found, second["event_id"].clone());
         }
-        let synced = self.look(&guest, "/sync").await?.body;
+        let synced = self.get(&guest, "/sync").await?.body;
         let unread = &synced["rooms"][JOIN][&self.room]["unread_notifications"];
         self.expect(Exact, "a muted room's count", unread["notification_count"].clone(), 0);
         Some(())
@@ -278,10 +278,10 @@ impl Errand {
                 .await?;
         }
         let foreign = self.token(&host).await?;
-        let refused = self.look(&guest, &format!("/sync?since={foreign}A")).await?;
+        let refused = self.get(&guest, &format!("/sync?since={foreign}A")).await?;
         self.expect(Monotonic, "the answer to a damaged token", refused.status, 400);
-        self.look(&guest, &format!("/sync?since={foreign}")).await?;
-        let notes = events(&self.look(&guest, "/sync").await?.body["to_device"]).len();
+        self.get(&guest, &format!("/sync?since={foreign}")).await?;
+        let notes = events(&self.get(&guest, "/sync").await?.body["to_device"]).len();
         self.expect(Durable, "the notes left after another device's token", notes, 1);
         Some(())
     }
@@ -294,7 +294,7 @@ impl Errand {
         let request = self.request(&host, Method::PUT, &path, body);
         (self.caller.demand(&request, &[200]).await.doubtful == 0).then_some(())?;
         sleep(Duration::from_micros(BRIEF_TYPING + LAPSE_MARGIN)).await;
-        let synced = self.look(&host, "/sync").await?.body;
+        let synced = self.get(&host, "/sync").await?.body;
         let mut shown = events(&synced["rooms"][JOIN][&self.room]["ephemeral"]).iter();
         let is_shown = shown.any(|event| event["content"]["user_ids"] == json!([host.user_id]));
         self.expect(Fresh, "whether a notice that ran out is shown", is_shown, false);
@@ -306,7 +306,7 @@ impl Errand {
         let path = format!("/rooms/<room>/state/{MEMBER}/{}", escape(user));
         let (host, deadline) = (self.host.clone(), Instant::now() + PATIENCE);
         loop {
-            let found = self.look(&host, &path).await?.body[field].take();
+            let found = self.get(&host, &path).await?.body[field].take();
             if found == due || Instant::now() > deadline {
                 self.expect(Durable, &format!("{user}'s {field}"), found, due);
                 return Some(());
@@ -351,7 +351,7 @@ impl Errand {
 
     /// From an initial sync, ready for a query.
     async fn token(&mut self, device: &Device) -> Option<String> {
-        self.look(device, "/sync").await?.body["next_batch"].as_str().map(escape)
+        self.get(device, "/sync").await?.body["next_batch"].as_str().map(escape)
     }
 
     fn request(&self, by: &Device, method: Method, path: &str, body: Value) -> Request {
@@ -382,7 +382,7 @@ impl Errand {
         Some(self.ask(by, method, path, body, &[200]).await?.body)
     }
 
-    async fn look(&mut self, by: &Device, path: &str) -> Option<Reply> {
+    async fn get(&mut self, by: &Device, path: &str) -> Option<Reply> {
         self.ask(by, Method::GET, path, Value::Null, &[200, 400, 401, 403, 404]).await
     }
 
@@ -393,7 +393,7 @@ impl Errand {
         found: impl Into<Value>,
         due: impl Into<Value>,
     ) {
-        let subject = format!("{subject}, in the errand of {}", self.host.user_id);
+        let subject = format!("{subject}, in the read-back of {}", self.host.user_id);
         self.probe(promise, subject, found.into(), vec![due.into()]);
     }
 
