@@ -54,8 +54,8 @@ pub struct Report {
     pub node: Node,
     /// The partitions that it leads, each with the names of its voters.
     pub leading: BTreeMap<PartitionId, Vec<String>>,
-    /// The share of the time in which it lately had work, if it serves clients.
-    pub busy: Option<f32>,
+    /// How long its work has lately waited for a thread, if it serves clients.
+    pub delay: Option<std::time::Duration>,
 }
 
 /// Asks a relay for a large body, which it fetches and compresses once for all who want it.

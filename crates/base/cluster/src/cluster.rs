@@ -21,7 +21,7 @@ use crate::{
     presence::Presence,
     reads,
     route::Answer,
-    shards::{BusyMeter, GetShards, ShardMap},
+    shards::{GetShards, ShardMap},
     stamps,
 };
 
@@ -202,9 +202,9 @@ impl Cluster {
         };
     }
 
-    /// From now on this node says how busy it is, and is dealt shards.
+    /// From now on this node reports its queueing delay, and is dealt shards.
     pub fn report_serving_clients(&self) {
-        *self.0.presence.busy.lock() = Some(BusyMeter::start());
+        self.0.presence.report_delay();
     }
 
     pub async fn shards(&self) -> Result<Arc<ShardMap>> {

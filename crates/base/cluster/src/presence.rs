@@ -1,6 +1,10 @@
 //! Keeps this node in the map, its copy of the map new, and its standby connections open.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use futures::future::join_all;
 use halyard_model::PartitionId;
@@ -13,7 +17,7 @@ use crate::{
     Batcher,
     calls::{Heartbeat, MapNews, Report},
     links::Links,
-    shards::BusyMeter,
+    shards::DelayMeter,
 };
 
 const HEARTBEAT_EVERY: Duration = Duration::from_millis(500);
@@ -39,7 +43,7 @@ pub struct Presence {
     pub links: Arc<Links>,
     pub reports: Batcher<Vec<Report>, ()>,
     pub leading: Mutex<BTreeMap<PartitionId, Vec<String>>>,
-    pub busy: Mutex<Option<BusyMeter>>,
+    delay: OnceLock<Arc<DelayMeter>>,
 }
 
 impl Presence {
@@ -58,7 +62,11 @@ impl Presence {
                 }
             },
         );
-        Arc::new(Self { links, reports, leading: Mutex::default(), busy: Mutex::default() })
+        Arc::new(Self { links, reports, leading: Mutex::default(), delay: OnceLock::new() })
+    }
+
+    pub fn report_delay(&self) {
+        self.links.network.spawn(self.delay.get_or_init(Arc::default).clone().run());
     }
 
     /// Returns once the map shows this node as live, and keeps it so until the network closes.
@@ -124,7 +132,7 @@ impl Presence {
             name: name.clone(),
             node: node.clone(),
             leading: self.leading.lock().clone(),
-            busy: self.busy.lock().as_mut().map(BusyMeter::read),
+            delay: self.delay.get().map(|meter| meter.read()),
         }]
     }
 }

@@ -1,17 +1,23 @@
-//! Which worker each shard's requests should go to, and how busy this worker is.
+//! Which worker each shard's requests should go to, and how long work waits on this worker.
 //!
 //! Any worker answers any user, so the map is advice to load balancers, and soft state.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    task::{Context, Poll},
+    time::Duration,
+};
 
 use halyard_model::Shard;
 use halyard_protocol::Declined;
 use halyard_wire::Message;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::{runtime::Handle, time::Instant};
+use tokio::time::{Instant, sleep_until};
 
-/// A shorter stretch says little, because a thread adds up its time only now and then.
-const SHORTEST_READING: Duration = Duration::from_millis(250);
+/// It divides no other period, so probes do not keep meeting the same work.
+const PROBE_EVERY: Duration = Duration::from_millis(47);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ShardMap {
@@ -30,34 +36,59 @@ impl Message for GetShards {
     type Reply = Result<Arc<ShardMap>, Declined>;
 }
 
-/// Measures the share of the time in which the runtime's threads have work. Time that the machine
-/// gives to others meanwhile counts, so a slow or a shared machine is busier with the same load.
-pub struct BusyMeter {
-    read_at: Instant,
-    worked: Duration,
-    share: f32,
-}
+/// Measures how long work that is ready waits for this worker's threads. Time that the machine gives
+/// to others counts, and waits for other nodes do not.
+#[derive(Default)]
+pub struct DelayMeter(Mutex<(Duration, u32)>);
 
-impl BusyMeter {
-    pub fn start() -> Self {
-        Self { read_at: Instant::now(), worked: worked_per_thread(), share: 0.0 }
-    }
-
-    pub fn read(&mut self) -> f32 {
-        let elapsed = self.read_at.elapsed();
-        if elapsed >= SHORTEST_READING {
-            let earlier = std::mem::replace(self, Self::start());
-            self.share =
-                self.worked.saturating_sub(earlier.worked).div_duration_f32(elapsed).min(1.0);
-            metrics::gauge!("halyard_sync_busy_ratio").set(self.share);
+impl DelayMeter {
+    pub async fn run(self: Arc<Self>) {
+        loop {
+            let due = Instant::now() + PROBE_EVERY;
+            sleep_until(due).await;
+            go_to_the_back().await;
+            let (sum, count) = &mut *self.0.lock();
+            (*sum, *count) = (*sum + due.elapsed(), *count + 1);
         }
-        self.share
+    }
+
+    /// The mean since the last reading. If no probe has ended, the present one is at least that late.
+    pub fn read(&self) -> Duration {
+        let (sum, count) = std::mem::take(&mut *self.0.lock());
+        let delay = sum.checked_div(count).unwrap_or(PROBE_EVERY);
+        metrics::gauge!("halyard_sync_queueing_seconds").set(delay);
+        delay
     }
 }
 
-fn worked_per_thread() -> Duration {
-    let runtime = Handle::current().metrics();
-    let threads = 0..runtime.num_workers();
-    let worked: Duration = threads.map(|thread| runtime.worker_total_busy_duration(thread)).sum();
-    worked / runtime.num_workers() as u32
+/// A task that a timer has woken may run ahead of the queue. One that wakes itself does not.
+async fn go_to_the_back() {
+    let mut has_queued = false;
+    let queue = |context: &mut Context| match std::mem::replace(&mut has_queued, true) {
+        true => Poll::Ready(()),
+        false => {
+            context.waker().wake_by_ref();
+            Poll::Pending
+        }
+    };
+    std::future::poll_fn(queue).await;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn the_delay_includes_the_wait_behind_other_tasks() {
+        let meter = Arc::<DelayMeter>::default();
+        tokio::spawn(meter.clone().run());
+        let work = async || {
+            for _ in 0..4 {
+                std::thread::sleep(PROBE_EVERY / 20);
+                go_to_the_back().await;
+            }
+        };
+        futures::future::join_all((0..40).map(|_| tokio::spawn(work()))).await;
+        assert!(meter.0.lock().1 > 0 && meter.read() >= PROBE_EVERY);
+    }
 }

@@ -1,7 +1,7 @@
-//! Deals the shards to the workers, so that none is much busier than the rest.
+//! Deals the shards to the workers, and takes some from a worker whose users wait.
 //!
-//! A move costs its users a cold load, so shards move only for a clear gain. A shard is taken to
-//! cost its holder's mean, which is more than leaving it saves: moves fall short, and never swing.
+//! A move costs its users a cold load, which delays the taker and loads the stores. So shards move
+//! only from a worker that stays late while others are not, a few to each taker, and on a budget.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,58 +11,74 @@ use std::{
 
 use halyard_cluster::shards::ShardMap;
 use halyard_model::{ClusterMap, Role, Shard};
+use itertools::Itertools;
 
-/// Time for the balancers to hear of a move, for devices to follow, and for the load to show.
-const ROUND: Duration = Duration::from_millis(2500);
-/// A worker that is less busy has no queue to speak of.
-const AT_EASE: f32 = 0.5;
-/// Only a worker that is busier gives shards up. Waking costs a small machine so much that it is
-/// half busy at a fraction of what it can carry, and its reports are noisy.
-const STRAINED: f32 = 0.85;
-/// How far above the mean a worker must be to give shards up.
-const MARGIN: f32 = 0.1;
-/// When all are this busy on average, none has room, and the cold loads of a move only add work.
-const ALL_BUSY: f32 = 0.8;
-/// Beyond this a worker has more work than shows, and is taken to have `BEYOND_FULL`.
-const FULL: f32 = 0.95;
-const BEYOND_FULL: f32 = 1.2;
-/// Below this a worker's time is mostly overhead, and says little about what a shard costs it.
-const NEARLY_IDLE: f32 = 0.2;
+/// Time for the balancers to hear of a move, and for devices to follow.
+const ROUND: Duration = Duration::from_secs(2);
+/// A request queues several times, and its p99 is several times the mean.
+const LATE: Duration = Duration::from_millis(15);
+/// A worker must be late in so many reports in a row, so that a stall moves nothing.
+const REPORTS: usize = 4;
+/// A late worker's delay is also over this many times that of a quarter of the workers.
+const CONTRAST: u32 = 3;
+/// A taker is loading its new users for so many rounds, so its delay says nothing.
+const LOADING_ROUNDS: u64 = 2;
+/// A giver takes nothing for so many rounds.
+const RESTING_ROUNDS: u64 = 60;
 /// Of an even share. The most bounds a worker's open files, and the least keeps it measured.
 const MOST_SHARE: f32 = 1.5;
 const LEAST_SHARE: f32 = 0.125;
-/// The work that may be evened out in one round, as a share of what all workers could do.
-const EVENING_BUDGET: f32 = 0.05;
+const TAKEN_IN_A_ROUND: f32 = 0.125;
+/// The budget, in the shards of a tenth of the workers, or of one. It lasts for those to halve.
+const MOVES_IN_A_ROUND: f32 = 0.4;
+const MOVES_SAVED: f32 = 0.75;
+const MOVES_EARNED: f32 = 0.02;
 
 #[derive(Default)]
 pub struct Dealer {
     map: Arc<ShardMap>,
-    /// Each worker's last two reports in this round.
-    busy: BTreeMap<String, [f32; 2]>,
-    /// Those who took shards in the last round, and are still loading their users.
-    loading: BTreeSet<String>,
+    workers: BTreeMap<String, Worker>,
+    round: u64,
     since_round: Duration,
+    /// The part of `MOVES_SAVED` that has not been earned again.
+    spent: f32,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Worker {
+    /// Its last reports, newest first.
+    delays: [Duration; REPORTS],
+    is_heard: bool,
+    loads_until: u64,
+    rests_until: u64,
+    /// It came without shards, and has neither got an even share nor been late since.
+    is_new: bool,
 }
 
 struct Hand {
     name: String,
+    worker: Worker,
     shards: Vec<Shard>,
-    /// `None` if it has not reported. It then neither gives nor takes.
-    busy: Option<f32>,
-    per_shard: f32,
     had: usize,
 }
 
 impl Hand {
-    fn busy_with(&self, more: f32) -> Option<f32> {
-        Some(self.busy? + (self.shards.len() as f32 + more - self.had as f32) * self.per_shard)
+    /// A worker that was not heard in this round has none, and neither gives nor takes.
+    fn delays(&self) -> Option<[Duration; REPORTS]> {
+        self.worker.is_heard.then_some(self.worker.delays)
+    }
+
+    /// By its last two reports, so that one stall does not count.
+    fn is_at_ease(&self) -> bool {
+        self.delays().is_some_and(|[last, before, ..]| last.min(before) <= LATE)
     }
 }
 
 impl Dealer {
-    pub fn hear(&mut self, worker: &str, busy: f32) {
-        let reports = self.busy.entry(worker.to_owned()).or_insert([busy; 2]);
-        *reports = [reports[1], busy];
+    pub fn hear(&mut self, worker: &str, delay: Duration) {
+        let worker = self.workers.entry(worker.to_owned()).or_default();
+        worker.delays.rotate_right(1);
+        (worker.delays[0], worker.is_heard) = (delay, true);
     }
 
     pub fn map_or_newer(&mut self, known: Arc<ShardMap>) -> Arc<ShardMap> {
@@ -78,30 +94,37 @@ impl Dealer {
         if self.since_round < ROUND {
             return;
         }
-        self.since_round = Duration::ZERO;
-        let reports = std::mem::take(&mut self.busy);
+        (self.round, self.since_round) = (self.round + 1, Duration::ZERO);
+        let known = std::mem::take(&mut self.workers);
         let workers = nodes.nodes.iter().filter(|(name, node)| {
             node.roles.contains(&Role::Sync) && !node.draining && !is_lost(name)
         });
         let hand = |name: &String| {
             let shards = self.map.holdings.get(name).cloned().unwrap_or_default();
-            let busy = reports.get(name).map(|[earlier, later]| earlier.min(*later));
-            Hand { name: name.clone(), had: shards.len(), shards, busy, per_shard: 0.0 }
+            let worker = known.get(name).copied().unwrap_or_default();
+            Hand { name: name.clone(), worker, had: shards.len(), shards }
         };
         let mut hands: Vec<_> = workers.map(|(name, _)| hand(name)).collect();
-        if hands.iter().all(|hand| hand.busy.is_none()) {
+        if !hands.iter().any(|hand| hand.worker.is_heard) {
             return;
         } else if self.map.holdings.is_empty() {
             // Whoever is up first, so that after a restart of everything most shards stay put.
             let turns = (0..hands.len()).cycle().zip(0..Shard::COUNT);
             turns.for_each(|(hand, shard)| hands[hand].shards.push(Shard(shard)));
         } else {
-            hands.retain(|hand| hand.busy.is_some() || hand.had > 0);
-            Round::new(&mut hands).play(&self.loading);
+            hands.retain(|hand| hand.worker.is_heard || hand.had > 0);
+            let even_share = f32::from(Shard::COUNT) / hands.len() as f32;
+            Round { hands: &mut hands, number: self.round, even_share }.play(&mut self.spent);
         }
-        let takers = hands.iter().filter(|hand| hand.shards.len() > hand.had);
-        self.loading = takers.map(|hand| hand.name.clone()).collect();
-        let holdings = hands.into_iter().map(|hand| (hand.name, hand.shards)).collect();
+        let mut holdings = BTreeMap::new();
+        for Hand { name, mut worker, shards, had } in hands {
+            worker.is_heard = false;
+            if shards.len() > had {
+                worker.loads_until = self.round + LOADING_ROUNDS + 1;
+            }
+            self.workers.insert(name.clone(), worker);
+            holdings.insert(name, shards);
+        }
         if holdings != self.map.holdings {
             self.map = Arc::new(ShardMap { version: self.map.version + 1, holdings });
         }
@@ -110,96 +133,104 @@ impl Dealer {
 
 struct Round<'a> {
     hands: &'a mut [Hand],
-    mean: f32,
+    number: u64,
     even_share: f32,
 }
 
-impl<'a> Round<'a> {
-    fn new(hands: &'a mut [Hand]) -> Self {
-        let reports = || hands.iter().filter_map(|hand| hand.busy);
-        let mean = reports().sum::<f32>() / reports().count() as f32;
-        let even_share = f32::from(Shard::COUNT) / hands.len() as f32;
-        for hand in &mut *hands {
-            hand.busy = hand.busy.map(|busy| if busy > FULL { BEYOND_FULL } else { busy });
-            hand.per_shard = match hand.busy {
-                Some(busy) if busy > NEARLY_IDLE && hand.had > 0 => busy / hand.had as f32,
-                _ => mean / even_share,
-            };
-        }
-        Self { hands, mean, even_share }
-    }
-
-    fn play(mut self, loading: &BTreeSet<String>) {
+impl Round<'_> {
+    fn play(mut self, spent: &mut f32) {
+        self.hands.iter_mut().for_each(|hand| hand.worker.is_new |= hand.had == 0);
         self.deal_unheld();
-        if self.mean > ALL_BUSY {
-            return;
-        }
-        let too_busy = STRAINED.max(self.mean + MARGIN);
-        for giver in 0..self.hands.len() {
-            let Hand { name, busy, .. } = &self.hands[giver];
-            if busy.is_some_and(|busy| busy > too_busy) && !loading.contains(name) {
-                self.relieve(giver);
-            }
-        }
-        self.even_out();
+        let tenth = self.even_share.max(f32::from(Shard::COUNT) / 10.0);
+        *spent = (*spent - MOVES_EARNED).max(0.0);
+        let moved = self.relieve((MOVES_IN_A_ROUND.min(MOVES_SAVED - *spent) * tenth) as usize);
+        *spent += moved as f32 / tenth;
+        self.fill_new((MOVES_IN_A_ROUND * tenth) as usize - moved);
     }
 
     fn deal_unheld(&mut self) {
         let held: BTreeSet<_> = self.hands.iter().flat_map(|hand| &hand.shards).copied().collect();
         for shard in (0..Shard::COUNT).map(Shard).filter(|shard| !held.contains(shard)) {
-            let fewest = self.least(|hand| hand.busy.map(|_| hand.shards.len() as f32));
-            let taker = self.least_busy_taker(AT_EASE).or(fewest).expect("a worker has reported");
-            self.hands[taker].shards.push(shard);
+            let taker = self.least(|hand| {
+                let is_spared = !hand.is_at_ease() || self.rests(hand);
+                hand.delays().map(|_| (self.is_full(hand), is_spared, hand.shards.len()))
+            });
+            self.hands[taker.expect("a worker was heard")].shards.push(shard);
         }
     }
 
-    fn relieve(&mut self, giver: usize) {
-        let level = (AT_EASE - MARGIN / 2.0).max(self.mean + MARGIN / 4.0);
-        while let Some(taker) = self.least_busy_taker(0.0) {
-            let (from, to) = (&self.hands[giver], &self.hands[taker]);
-            let can_spare = from.shards.len() as f32 - 1.0 >= self.even_share * LEAST_SHARE;
-            let helps =
-                to.busy_with(1.0) <= from.busy_with(-1.0).map(|busy| busy.min(FULL - MARGIN));
-            if !(can_spare && helps && from.busy_with(0.0) > Some(level)) {
-                return;
-            }
-            self.pass(giver, taker);
-        }
-    }
-
-    /// Gives a worker that is new, back or well again its even share, as far as it stays at ease.
-    fn even_out(&mut self) {
-        let limit = (AT_EASE - MARGIN).max(self.mean - MARGIN / 4.0);
-        let mut budget = EVENING_BUDGET * self.hands.len() as f32;
-        while budget >= 0.0 {
-            let count = |hand: &Hand| hand.busy.map(|_| hand.shards.len() as f32);
-            let has_room = |hand: &Hand| hand.busy_with(1.0) < Some(limit);
-            let taker = self.least(|hand| count(hand).filter(|_| has_room(hand)));
-            let Some((taker, giver)) = taker.zip(self.least(|hand| Some(-count(hand)?))) else {
-                return;
-            };
-            let [has, gives] = [taker, giver].map(|index| self.hands[index].shards.len());
-            if has as f32 >= self.even_share || gives <= has + 1 {
-                return;
-            }
-            budget -= self.hands[giver].per_shard;
-            self.pass(giver, taker);
-        }
-    }
-
-    /// Among those that are less busy than `alike`, the one with the fewest shards.
-    fn least_busy_taker(&self, alike: f32) -> Option<usize> {
-        let rank = |hand: &Hand| {
-            let share = (hand.shards.len() + 1) as f32 / self.even_share;
-            let busy = hand.busy_with(1.0).filter(|_| share <= MOST_SHARE)?;
-            Some(busy.max(alike) + share * 1e-3)
+    /// Returns how many shards moved.
+    fn relieve(&mut self, budget: usize) -> usize {
+        // Each report is set against its peers' of that time, since a large room delays them all.
+        let late: [Duration; REPORTS] = std::array::from_fn(|nth| {
+            let delays = self.hands.iter().filter_map(|hand| Some(hand.delays()?[nth]));
+            let delays = delays.sorted().collect_vec();
+            LATE.max(CONTRAST * delays[delays.len() / 4])
+        });
+        let percent_of_late = |hand: &Hand| {
+            let percent =
+                |(delay, late): (Duration, _)| (100 * delay).div_duration_f32(late) as u64;
+            Some(hand.delays()?.into_iter().zip(late).map(percent))
         };
-        self.least(rank)
+        for moved in 0..budget {
+            let giver =
+                self.least(|hand| {
+                    let lasting = percent_of_late(hand)?.min().filter(|percent| *percent > 100)?;
+                        let is_mild = lasting <= 200;
+                    let step = hand.had.div_ceil(if is_mild { 8 } else { 3 });
+                    let given = hand.had.checked_sub(hand.shards.len())?;
+                    let can_spare = hand.shards.len() as f32 - 1.0 >= self.even_share * LEAST_SHARE;
+                    (can_spare && given < step && self.number >= hand.worker.loads_until)
+                        .then_some((is_mild, given, std::cmp::Reverse(lasting)))
+                });
+            let taker = self.least(|hand| {
+                let mean = percent_of_late(hand)?.sum::<u64>() / REPORTS as u64;
+                let taken = hand.shards.len().checked_sub(hand.had)?;
+                let has_room = (taken as f32) < self.even_share * TAKEN_IN_A_ROUND;
+                let may_take = hand.is_at_ease() && !self.is_full(hand) && !self.rests(hand);
+                (mean <= 50 && has_room && may_take).then_some((taken, mean))
+            });
+            let Some((giver, taker)) = giver.zip(taker) else { return moved };
+            let worker = &mut self.hands[giver].worker;
+            (worker.rests_until, worker.is_new) = (self.number + RESTING_ROUNDS, false);
+            self.pass(giver, taker);
+        }
+        budget
     }
 
-    fn least(&self, rank: impl Fn(&Hand) -> Option<f32>) -> Option<usize> {
-        let ranks = self.hands.iter().enumerate().filter_map(|(at, hand)| Some((at, rank(hand)?)));
-        ranks.min_by(|a, b| a.1.total_cmp(&b.1)).map(|(at, _)| at)
+    fn fill_new(&mut self, budget: usize) {
+        for _ in 0..budget {
+            let taker = self.least(|hand| {
+                (hand.worker.is_new && hand.is_at_ease()).then_some(hand.shards.len())
+            });
+            let giver = self.least(|hand| hand.delays().map(|_| -(hand.shards.len() as i32)));
+            match giver.zip(taker) {
+                Some((giver, taker))
+                    if self.hands[taker].shards.len() < self.even_share as usize =>
+                {
+                    if self.hands[giver].shards.len() > self.hands[taker].shards.len() + 1 {
+                        self.pass(giver, taker);
+                    }
+                }
+                _ => break,
+            }
+        }
+        for hand in &mut *self.hands {
+            hand.worker.is_new &= hand.shards.len() < self.even_share as usize;
+        }
+    }
+
+    fn is_full(&self, hand: &Hand) -> bool {
+        (hand.shards.len() + 1) as f32 > self.even_share * MOST_SHARE
+    }
+
+    fn rests(&self, hand: &Hand) -> bool {
+        self.number < hand.worker.rests_until
+    }
+
+    fn least<R: Ord>(&self, rank: impl Fn(&Hand) -> Option<R>) -> Option<usize> {
+        let ranks = self.hands.iter().enumerate().filter_map(|(at, hand)| Some((rank(hand)?, at)));
+        ranks.min().map(|(_, at)| at)
     }
 
     fn pass(&mut self, giver: usize, taker: usize) {

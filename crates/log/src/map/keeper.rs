@@ -46,7 +46,7 @@ impl Keeper {
         let map = self.map();
         let mut liveness = self.liveness.lock();
         for report in heartbeat.reports {
-            report.busy.inspect(|&busy| self.dealer.lock().hear(&report.name, busy));
+            report.delay.inspect(|&delay| self.dealer.lock().hear(&report.name, delay));
             liveness.hear(&map, report);
         }
         Ok(MapNews::since(heartbeat.map_version, &self.leader.tail.borrow()))

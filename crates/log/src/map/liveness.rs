@@ -79,7 +79,7 @@ mod tests {
 
     fn report(name: &str, address: &str) -> Report {
         let node = Node::new(address, [Role::Store]);
-        Report { name: name.into(), node, leading: BTreeMap::new(), busy: None }
+        Report { name: name.into(), node, leading: BTreeMap::new(), delay: None }
     }
 
     fn after_hearing(address: &str) -> (Liveness, ClusterMap) {

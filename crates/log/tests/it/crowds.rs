@@ -69,7 +69,7 @@ async fn a_stream_of_reports_goes_upward_in_ten_calls_a_second() {
     for n in 0..200 {
         let node = Node::new("", [Role::Sync]);
         let report =
-            Report { name: format!("sync-{n}"), node, leading: BTreeMap::new(), busy: None };
+            Report { name: format!("sync-{n}"), node, leading: BTreeMap::new(), delay: None };
         let relay = relay.clone();
         reporting.spawn(async move { relay.report(vec![report]).await.unwrap() });
         tokio::time::sleep(std::time::Duration::from_millis(2)).await;

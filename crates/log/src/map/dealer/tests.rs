@@ -1,16 +1,42 @@
+//! The dealer against modelled workers, with cold loads, stalls and bursts.
+
+use std::collections::VecDeque;
+
 use halyard_model::Node;
-use itertools::Itertools;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use super::*;
 
+/// Between a worker's reports, in seconds.
+const STEP: f32 = 0.5;
+/// The steps that balancers and devices take to follow a map.
+const FOLLOWING: usize = 3;
 const OVERHEAD: f32 = 0.1;
+/// Loading a shard's users costs as much as serving them for so many seconds.
+const COLD_LOAD: f32 = 3.0;
+/// A device has one request at a time, which bounds a worker's queue. In seconds.
+const LONGEST_QUEUE: f32 = 0.5;
+/// The mean delay of a worker whose users have a p99 of about 200 ms.
+const TOLERABLE: f32 = 0.03;
+const SEEDS: std::ops::Range<u64> = 0..5;
 
-/// Workers of given speeds, and shards of uneven weight. A worker of speed 0 is lost.
+#[derive(Default)]
+struct Machine {
+    /// 0 if it is lost.
+    speed: f32,
+    /// Of the shards that it serves.
+    weight: f32,
+    cold: f32,
+    queue: f32,
+    /// Without stalls and bursts.
+    delay: f32,
+}
+
 struct Model {
     dealer: Dealer,
     nodes: ClusterMap,
-    speeds: BTreeMap<String, f32>,
+    machines: BTreeMap<String, Machine>,
+    maps: VecDeque<Arc<ShardMap>>,
     weights: Vec<f32>,
     /// What an even share adds to a worker of speed 1.
     load: f32,
@@ -18,51 +44,65 @@ struct Model {
 }
 
 impl Model {
-    fn new(workers: usize, load: f32) -> Self {
-        let mut rng = StdRng::seed_from_u64(1);
+    fn new(seed: u64, workers: usize, load: f32) -> Self {
+        let mut rng = StdRng::seed_from_u64(seed);
         let weights = (0..Shard::COUNT).map(|_| rng.random_range(0.5..1.5)).collect();
-        let (dealer, nodes, speeds) = Default::default();
-        let mut model = Self { dealer, nodes, speeds, weights, load: 0.0, rng };
+        let (dealer, nodes, machines, maps) = Default::default();
+        let mut model = Self { dealer, nodes, machines, maps, weights, load: 0.0, rng };
         (0..workers).for_each(|worker| model.set_speed(worker, 1.0));
-        model.rounds(1);
+        model.seconds(10);
         model.load = load;
-        model.rounds(1);
         model
     }
 
     fn set_speed(&mut self, worker: usize, speed: f32) {
         self.nodes.nodes.insert(worker.to_string(), Node::new("", [Role::Sync]));
-        self.speeds.insert(worker.to_string(), speed);
+        self.machines.entry(worker.to_string()).or_default().speed = speed;
     }
 
     fn shards(&self, worker: impl ToString) -> &[Shard] {
         self.dealer.map.holdings.get(&worker.to_string()).map_or(&[], Vec::as_slice)
     }
 
-    fn demand(&self, worker: &str) -> f32 {
-        let weight: f32 = self.shards(worker).iter().map(|it| self.weights[it.0 as usize]).sum();
-        let share = weight * self.speeds.len() as f32 / f32::from(Shard::COUNT);
-        (OVERHEAD + self.load * share) / self.speeds[worker]
+    fn worst_delay(&self) -> f32 {
+        self.machines.values().map(|machine| machine.delay).fold(0.0, f32::max)
     }
 
-    fn live(&self) -> Vec<String> {
-        self.speeds.keys().filter(|name| self.speeds[*name] > 0.0).cloned().collect()
-    }
-
-    fn most_demand(&self) -> f32 {
-        self.live().iter().map(|worker| self.demand(worker)).fold(0.0, f32::max)
+    fn step(&mut self) {
+        self.maps.push_front(self.dealer.map.clone());
+        self.maps.truncate(FOLLOWING);
+        let followed = &self.maps.back().unwrap().holdings;
+        let per_weight = self.load * self.machines.len() as f32 / f32::from(Shard::COUNT);
+        // A large room wakes polls on every worker.
+        let burst = if self.rng.random_bool(0.15) { 0.04 } else { 0.0 };
+        for (name, it) in self.machines.iter_mut().filter(|(_, it)| it.speed > 0.0) {
+            let shards = followed.get(name).into_iter().flatten();
+            let weight: f32 = shards.map(|shard| self.weights[shard.0 as usize]).sum();
+            it.cold += (weight - it.weight).max(0.0) * per_weight * COLD_LOAD;
+            it.weight = weight;
+            it.cold /= 2.0;
+            let demand = OVERHEAD + weight * per_weight * self.rng.random_range(0.9..1.1);
+            let busy = (demand + it.cold / STEP) / it.speed;
+            it.queue = (it.queue + (busy - 1.0) * STEP).clamp(0.0, LONGEST_QUEUE);
+            it.delay = it.queue + 0.002 / (1.0 - busy.min(0.95));
+            let stall =
+                if self.rng.random_bool(0.05) { self.rng.random_range(0.0..0.06) } else { 0.0 };
+            let delay = (it.delay + burst / it.speed) * self.rng.random_range(0.6..1.4) + stall;
+            self.dealer.hear(name, Duration::from_secs_f32(delay));
+        }
+        let is_lost = |name: &str| self.machines[name].speed == 0.0;
+        self.dealer.tick(Duration::from_secs_f32(STEP), &self.nodes, is_lost);
     }
 
     /// Returns how many shards moved.
-    fn rounds(&mut self, count: usize) -> usize {
+    fn seconds(&mut self, count: usize) -> usize {
         let mut moved = 0;
-        for _ in 0..count {
+        for _ in 0..2 * count {
             let before = self.dealer.map.clone();
-            for worker in self.live() {
-                let busy = self.demand(&worker) + self.rng.random_range(-0.03..0.03);
-                self.dealer.hear(&worker, busy.min(1.0));
+            self.step();
+            if before.version == self.dealer.map.version {
+                continue;
             }
-            self.dealer.tick(ROUND, &self.nodes, |name| self.speeds[name] == 0.0);
             for (worker, shards) in &before.holdings {
                 let kept: BTreeSet<_> = self.shards(worker).iter().collect();
                 moved += shards.iter().filter(|shard| !kept.contains(shard)).count();
@@ -75,70 +115,90 @@ impl Model {
 }
 
 #[test]
-fn equal_workers_get_equal_shares_and_keep_them_at_any_load() {
-    for load in [0.0, 0.3, 0.6, 2.0] {
-        let mut model = Model::new(80, load);
+fn nothing_moves_while_nobody_is_late_or_all_are() {
+    for (seed, load) in SEEDS.cartesian_product([0.0, 0.6, 2.0]) {
+        let mut model = Model::new(seed, 80, load);
         assert!((0..80).all(|worker| (51..=52).contains(&model.shards(worker).len())), "{load}");
-        assert_eq!(model.rounds(30), 0, "{load}");
+        assert_eq!(model.seconds(40), 0, "{seed}, {load}");
     }
 }
 
 #[test]
-fn slow_workers_are_relieved_within_two_rounds_and_get_their_share_back_when_well() {
-    let mut model = Model::new(80, 0.6);
-    (0..8).for_each(|worker| model.set_speed(worker, 0.5));
-    assert!(model.most_demand() > 1.3);
-    let moved = model.rounds(2);
-    assert!(model.most_demand() < 0.9 && moved < 300, "{} after {moved}", model.most_demand());
-    model.rounds(4);
-    assert!(model.rounds(50) < 20);
-
-    (0..8).for_each(|worker| model.set_speed(worker, 1.0));
-    model.rounds(6);
-    assert!((0..8).all(|worker| model.shards(worker).len() >= 45));
+fn a_tenth_at_half_speed_is_relieved_within_ten_seconds_and_stays_so() {
+    for (seed, workers) in SEEDS.cartesian_product([10, 80, 250]) {
+        let mut model = Model::new(seed, workers, 0.55);
+        (0..seed).for_each(|_| model.step());
+        (0..workers / 10).for_each(|worker| model.set_speed(worker, 0.5));
+        model.seconds(2);
+        assert!(model.worst_delay() > 0.2);
+        model.seconds(8);
+        assert!(model.worst_delay() < TOLERABLE, "{seed}, {workers}: {}", model.worst_delay());
+        let kept: usize = (0..workers / 10).map(|worker| model.shards(worker).len()).sum();
+        assert!(kept > 100, "{kept}");
+        model.seconds(10);
+        let moved = model.seconds(140);
+        assert!(moved < 80 && model.worst_delay() < TOLERABLE, "{seed}, {workers}: {moved}");
+    }
 }
 
 #[test]
 fn machines_that_differ_twofold_settle() {
-    for (workers, most) in [(2, 0.85), (20, 0.85), (80, 0.85), (500, 0.95)] {
-        let mut model = Model::new(workers, 0.6);
+    for (seed, workers) in SEEDS.cartesian_product([2, 20, 80, 250]) {
+        let mut model = Model::new(seed, workers, 0.6);
         for worker in 0..workers {
             model.set_speed(worker, 0.67 + 0.66 * worker as f32 / (workers - 1) as f32);
         }
-        model.rounds(8);
-        assert!(model.most_demand() < most, "{workers}: {}", model.most_demand());
-        let moved = model.rounds(20);
-        assert!(moved < 80, "{workers}: {moved}");
+        model.seconds(40);
+        let moved = model.seconds(20);
+        let worst = model.worst_delay();
+        assert!(moved < 60 && worst < 0.05, "{seed}, {workers}: {moved}, {worst}");
     }
 }
 
 #[test]
+fn whatever_workers_report_the_moves_keep_to_their_budget() {
+    let mut model = Model::new(0, 80, 0.5);
+    let mut churn = |seconds: usize| -> usize {
+        let spell = |_| {
+            for worker in 0..80 {
+                let speed = if model.rng.random_bool(0.2) { 0.3 } else { 1.0 };
+                model.set_speed(worker, speed);
+            }
+            model.seconds(4)
+        };
+        (0..seconds / 4).map(spell).sum()
+    };
+    let (first, next) = (churn(40), churn(40));
+    assert!((300..480).contains(&first) && next < 170, "{first}, {next}");
+}
+
+#[test]
 fn only_the_shards_of_a_lost_or_drained_worker_move_and_a_new_one_is_filled() {
-    let mut model = Model::new(8, 0.2);
+    let mut model = Model::new(0, 8, 0.2);
     model.set_speed(0, 0.0);
     model.nodes.nodes.get_mut("1").unwrap().draining = true;
-    assert_eq!(model.rounds(3), 1024);
+    assert_eq!(model.seconds(6), 1024);
     assert!(model.shards(0).is_empty() && model.shards(1).is_empty());
     model.set_speed(8, 1.0);
-    assert!(model.rounds(3) <= 586);
-    assert!(model.shards(8).len() >= 585);
+    assert_eq!(model.seconds(20), 585);
+    assert_eq!(model.shards(8).len(), 585);
 }
 
 #[test]
 fn the_first_deal_does_not_depend_on_who_is_up_first() {
-    let model = Model::new(5, 0.2);
+    let model = Model::new(0, 5, 0.2);
     let mut dealer = Dealer::default();
-    dealer.hear("3", 1.0);
+    dealer.hear("3", Duration::from_secs(1));
     dealer.tick(ROUND, &model.nodes, |_| false);
     assert_eq!(dealer.map, model.dealer.map);
 }
 
 #[test]
 fn a_silent_worker_keeps_its_shards_and_a_new_leader_carries_on_from_a_workers_copy() {
-    let model = Model::new(2, 0.2);
+    let model = Model::new(0, 2, 0.2);
     let mut dealer = Dealer::default();
     assert_eq!(dealer.map_or_newer(model.dealer.map.clone()), model.dealer.map);
-    dealer.hear("0", 0.1);
+    dealer.hear("0", Duration::ZERO);
     dealer.tick(ROUND, &model.nodes, |_| false);
     assert_eq!(dealer.map_or_newer(Arc::default()), model.dealer.map);
 }
