@@ -36,6 +36,7 @@ const MOVES_EARNED: f32 = 0.02;
 
 #[derive(Default)]
 pub struct Dealer {
+    /// Its version is 0 until somebody has asked for it. Till then a move costs nothing.
     map: Arc<ShardMap>,
     workers: BTreeMap<String, Worker>,
     round: u64,
@@ -84,21 +85,26 @@ impl Dealer {
     pub fn map_or_newer(&mut self, known: Arc<ShardMap>) -> Arc<ShardMap> {
         if known.version > self.map.version {
             self.map = known;
+        } else if self.map.version == 0 && !self.map.holdings.is_empty() {
+            Arc::make_mut(&mut self.map).version = 1;
         }
         self.map.clone()
     }
 
     /// A worker that is down keeps its shards until it is lost. Balancers go round it meanwhile.
     pub fn tick(&mut self, elapsed: Duration, nodes: &ClusterMap, is_lost: impl Fn(&str) -> bool) {
+        let workers = nodes.nodes.iter().filter(|(name, node)| {
+            node.roles.contains(&Role::Sync) && !node.draining && !is_lost(name)
+        });
+        if self.map.version == 0 {
+            return self.deal_afresh(workers.map(|(name, _)| name));
+        }
         self.since_round += elapsed;
         if self.since_round < ROUND {
             return;
         }
         (self.round, self.since_round) = (self.round + 1, Duration::ZERO);
         let known = std::mem::take(&mut self.workers);
-        let workers = nodes.nodes.iter().filter(|(name, node)| {
-            node.roles.contains(&Role::Sync) && !node.draining && !is_lost(name)
-        });
         let hand = |name: &String| {
             let shards = self.map.holdings.get(name).cloned().unwrap_or_default();
             let worker = known.get(name).copied().unwrap_or_default();
@@ -107,15 +113,10 @@ impl Dealer {
         let mut hands: Vec<_> = workers.map(|(name, _)| hand(name)).collect();
         if !hands.iter().any(|hand| hand.worker.is_heard) {
             return;
-        } else if self.map.holdings.is_empty() {
-            // Whoever is up first, so that after a restart of everything most shards stay put.
-            let turns = (0..hands.len()).cycle().zip(0..Shard::COUNT);
-            turns.for_each(|(hand, shard)| hands[hand].shards.push(Shard(shard)));
-        } else {
-            hands.retain(|hand| hand.worker.is_heard || hand.had > 0);
-            let even_share = f32::from(Shard::COUNT) / hands.len() as f32;
-            Round { hands: &mut hands, number: self.round, even_share }.play(&mut self.spent);
         }
+        hands.retain(|hand| hand.worker.is_heard || hand.had > 0);
+        let even_share = f32::from(Shard::COUNT) / hands.len() as f32;
+        Round { hands: &mut hands, number: self.round, even_share }.play(&mut self.spent);
         let mut holdings = BTreeMap::new();
         for Hand { name, mut worker, shards, had } in hands {
             worker.is_heard = false;
@@ -128,6 +129,16 @@ impl Dealer {
         if holdings != self.map.holdings {
             self.map = Arc::new(ShardMap { version: self.map.version + 1, holdings });
         }
+    }
+
+    /// Gives each listed worker one range, whoever is up first. So most shards stay put after a
+    /// restart of everything, and a balancer that serves a range of shards needs few workers.
+    fn deal_afresh<'a>(&mut self, workers: impl Iterator<Item = &'a String>) {
+        let workers = workers.sorted_by_key(|name| (name.len(), *name)).collect_vec();
+        let start = |nth| (nth * usize::from(Shard::COUNT) / workers.len()) as u16;
+        let range = |nth| (start(nth)..start(nth + 1)).map(Shard).collect();
+        let holdings = workers.iter().enumerate().map(|(nth, name)| ((*name).clone(), range(nth)));
+        self.map = Arc::new(ShardMap { version: 0, holdings: holdings.collect() });
     }
 }
 
@@ -172,23 +183,22 @@ impl Round<'_> {
                 |(delay, late): (Duration, _)| (100 * delay).div_duration_f32(late) as u64;
             Some(hand.delays()?.into_iter().zip(late).map(percent))
         };
+        // The ranks stay the same, so shards go in runs.
         for moved in 0..budget {
-            let giver =
-                self.least(|hand| {
-                    let lasting = percent_of_late(hand)?.min().filter(|percent| *percent > 100)?;
-                        let is_mild = lasting <= 200;
-                    let step = hand.had.div_ceil(if is_mild { 8 } else { 3 });
-                    let given = hand.had.checked_sub(hand.shards.len())?;
-                    let can_spare = hand.shards.len() as f32 - 1.0 >= self.even_share * LEAST_SHARE;
-                    (can_spare && given < step && self.number >= hand.worker.loads_until)
-                        .then_some((is_mild, given, std::cmp::Reverse(lasting)))
-                });
+            let giver = self.least(|hand| {
+                let lasting = percent_of_late(hand)?.min().filter(|percent| *percent > 100)?;
+                let step = hand.had.div_ceil(if lasting > 200 { 3 } else { 8 });
+                let given = hand.had.checked_sub(hand.shards.len())?;
+                let can_spare = hand.shards.len() as f32 - 1.0 >= self.even_share * LEAST_SHARE;
+                (can_spare && given < step && self.number >= hand.worker.loads_until)
+                    .then_some(std::cmp::Reverse(lasting))
+            });
             let taker = self.least(|hand| {
                 let mean = percent_of_late(hand)?.sum::<u64>() / REPORTS as u64;
                 let taken = hand.shards.len().checked_sub(hand.had)?;
                 let has_room = (taken as f32) < self.even_share * TAKEN_IN_A_ROUND;
                 let may_take = hand.is_at_ease() && !self.is_full(hand) && !self.rests(hand);
-                (mean <= 50 && has_room && may_take).then_some((taken, mean))
+                (mean <= 50 && has_room && may_take).then_some(mean)
             });
             let Some((giver, taker)) = giver.zip(taker) else { return moved };
             let worker = &mut self.hands[giver].worker;

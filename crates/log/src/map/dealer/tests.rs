@@ -50,6 +50,8 @@ impl Model {
         let (dealer, nodes, machines, maps) = Default::default();
         let mut model = Self { dealer, nodes, machines, maps, weights, load: 0.0, rng };
         (0..workers).for_each(|worker| model.set_speed(worker, 1.0));
+        model.step();
+        model.dealer.map_or_newer(Arc::default());
         model.seconds(10);
         model.load = load;
         model
@@ -185,12 +187,17 @@ fn only_the_shards_of_a_lost_or_drained_worker_move_and_a_new_one_is_filled() {
 }
 
 #[test]
-fn the_first_deal_does_not_depend_on_who_is_up_first() {
-    let model = Model::new(0, 5, 0.2);
+fn until_the_map_is_asked_for_each_listed_worker_has_one_range_in_the_order_of_their_numbers() {
+    let (few, many) = (Model::new(0, 5, 0.2), Model::new(0, 16, 0.2));
     let mut dealer = Dealer::default();
+    dealer.tick(ROUND, &few.nodes, |_| false);
     dealer.hear("3", Duration::from_secs(1));
-    dealer.tick(ROUND, &model.nodes, |_| false);
-    assert_eq!(dealer.map, model.dealer.map);
+    dealer.tick(ROUND, &many.nodes, |_| false);
+    let map = dealer.map_or_newer(Arc::default());
+    for worker in 0..16 {
+        let shards = map.holdings[&worker.to_string()].iter().map(|shard| shard.0);
+        assert!(shards.eq(256 * worker..256 * (worker + 1)));
+    }
 }
 
 #[test]
