@@ -49,7 +49,7 @@ async fn typing(ctx: Ctx, request: TypingNotice) -> ApiResult<typing::Response> 
     }
     ctx.require_joined(&body.room_id, &user).await?;
     // The few nodes that send to other servers then need not look up every room with a typist.
-    let outgoing = ctx.worker.may_be_federated(&user, &body.room_id).await?;
+    let outgoing = ctx.worker.may_be_federated(&body.room_id);
     let timeout_ms = match body.state {
         Typing::Yes(typing) => typing.timeout.min(LONGEST_TYPING).as_millis() as u32,
         Typing::No => 0,

@@ -4,6 +4,7 @@
 //! [`Response::render`] writes an update as `/v3/sync` and reads nothing.
 //! [`sliding`] does the same for sliding sync, on the same updates of rooms.
 
+mod ahead;
 mod body;
 mod classic;
 mod device_lists;

@@ -4,7 +4,7 @@
 //! between them, or current state if the client has none to apply them to. It is never inferred
 //! from timeline events, so side branches count and extra tips cost nothing.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, pin::pin, sync::Arc};
 
 use halyard_model::{AccountData, Cursor, MEMBER, Membership, Position, Result};
 use halyard_protocol::At;
@@ -12,7 +12,7 @@ use ruma::RoomId;
 
 use crate::{
     Few, Filter, Joined, Merged, Question, RoomSource, Selection, SettingsChange, Shown, Since,
-    Summary, Timeline, list::Item, start::state_at_start,
+    Summary, Timeline, ahead::reading_ahead, list::Item, start::state_at_start,
 };
 
 /// Each takes a read, and an ignored user can send any number.
@@ -64,7 +64,9 @@ pub(crate) async fn room_update<'a>(
     let own = question.viewer(room).memberships.last();
     let Some(own) = own.filter(|_| question.filter.allows_room(room.id())) else { return Ok(None) };
     let section = match own.value {
-        Some(Membership::Join) => joined(question, room, data, change).await?,
+        Some(Membership::Join) => {
+            reading_ahead(question, room, pin!(joined(question, room, data, change))).await?
+        }
         _ if question.is_news(own.position) || question.full_state => {
             Box::pin(outside(question, room, data)).await?
         }

@@ -39,8 +39,8 @@ impl<B: Backend> Worker<B> {
     }
 
     /// False only if our server is alone in the room.
-    pub async fn may_be_federated(&self, _: &UserId, room: &RoomId) -> Result<bool> {
-        Ok(self.0.directory.read().rosters.may_be_federated(room))
+    pub fn may_be_federated(&self, room: &RoomId) -> bool {
+        self.0.directory.read().rosters.may_be_federated(room)
     }
 
     pub async fn has_event(&self, room: &RoomId, event: &EventId) -> Result<bool> {

@@ -161,13 +161,17 @@ impl<'a, B: Backend> View<'a, B> {
         let keys = users.iter().map(StateKey::member).collect();
         let (read, _) =
             self.read_state(ReadState { keys, deleted: true, ..self.state_query(at) }).await?;
-        for user in users {
-            let member = read.get((MEMBER, &user)).cloned();
-            if let (Some(key), Some(member)) = (self.key(Fact::Member(at, user.into())), member) {
+        self.remember_members(at, read.items());
+        Ok(read)
+    }
+
+    fn remember_members(&self, at: Position, members: &[Arc<Shown>]) {
+        for member in members {
+            let user = member.event.state_key.as_deref().unwrap_or_default();
+            if let Some(key) = self.key(Fact::Member(at, user.into())) {
                 self.shared.memo.insert(key, member.clone(), member.weight());
             }
         }
-        Ok(read)
     }
 
     async fn gather_members(
@@ -336,6 +340,7 @@ impl<B: Backend> RoomSource for View<'_, B> {
         let read = || async move {
             let heroes = self.read(ReadHeroes { room: self.room(), at }).await?;
             let heroes: Vec<_> = heroes.into_iter().map(Shown::new).collect();
+            self.remember_members(at, &heroes);
             let weight = heroes.iter().map(|hero| hero.weight()).sum();
             Ok((Arc::new(heroes), weight))
         };

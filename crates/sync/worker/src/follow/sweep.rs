@@ -103,6 +103,8 @@ async fn bound_memory<B>(shared: &Shared<B>) {
         }
         sweep_users(shared, aged).await;
         metrics::gauge!("halyard_sync_rooms").set(shared.directory.read().rooms.count() as f64);
+        let writers = shared.directory.read().writers.bytes();
+        metrics::gauge!("halyard_sync_writers_bytes").set(writers as f64);
         metrics::gauge!("halyard_sync_recent_bytes").set(shared.aging.weight() as f64);
     }
 }

@@ -50,7 +50,6 @@ async fn read<B: Backend>(shared: &Shared<B>, at: PartitionId, shards: &[Shard])
     shared.note_writers(&frontier, |writers| {
         passes.into_iter().for_each(|pass| writers.add_pass(frontier.position, pass));
         seats.into_iter().for_each(|seat| writers.add_seat(frontier.position, seat));
-        metrics::gauge!("halyard_sync_writers_bytes").set(writers.bytes() as f64);
     });
     Ok(())
 }

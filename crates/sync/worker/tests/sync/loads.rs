@@ -140,3 +140,23 @@ async fn a_sync_is_refused_and_not_answered_in_part_while_a_roster_is_missing() 
     ann.sync(&worker).await;
     assert_eq!(ann.rooms.len(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_small_cold_room_takes_one_round_trip_with_or_without_a_token() {
+    let world = World::new();
+    world.send("r", [member("ann", "join"), member("bob", "join")]);
+    let mut ann = Client::new(&world, "ann");
+    ann.params.filter =
+        Some(json!({"room": {"state": {"lazy_load_members": true}}}).to_string().into());
+    // Besides the account and its list of rooms. A token's update also needs the sender.
+    for trips in [1, 2] {
+        world.send("r", [message("bob", "hello")]);
+        let worker = world.worker();
+        sleep(Duration::from_secs(1)).await;
+        world.lock().delays_ms = vec![100; 20];
+        let began = tokio::time::Instant::now();
+        ann.sync(&worker).await;
+        assert_eq!(began.elapsed().as_millis() / 100, 2 + trips, "{:?}", world.lock().reads);
+        world.lock().delays_ms.clear();
+    }
+}
