@@ -10,9 +10,9 @@ use serde_json::json;
 
 use super::{
     Figures,
-    stage::{Stage, check_latest, public_room, sync, token},
+    stage::{Stage, check_latest, public_room},
 };
-use crate::{Device, Draft, MEMBER, RemoteServer, play::Meter};
+use crate::{Device, Dialect, Draft, MEMBER, RemoteServer, Syncer, play::Meter};
 
 const PAUSE: Duration = Duration::from_millis(20);
 
@@ -20,24 +20,24 @@ const PAUSE: Duration = Duration::from_millis(20);
 pub struct Bystander {
     device: Device,
     room: String,
-    since: String,
+    syncer: Syncer,
 }
 
 impl Bystander {
     pub async fn new(device: Device) -> Result<Self> {
         let room = public_room(&device).await?;
-        let since = token(&sync(&device, None).await?.body)?;
-        Ok(Self { device, room, since })
+        let mut syncer = device.syncer(Dialect::StateAfter, true).with_limit(10);
+        syncer.sync().await?;
+        Ok(Self { device, room, syncer })
     }
 
-    /// How long a message takes to come back.
+    /// How long a message takes to come back, with any refusals and retries.
     pub async fn chat(&mut self) -> Result<Duration> {
         let began = Instant::now();
         let message = self.device.say(&self.room, "Is anyone there?").await?;
-        let synced = sync(&self.device, Some(&self.since)).await?.body;
+        let synced = self.syncer.sync().await?;
         let took = began.elapsed();
         check_latest(&synced, &self.room, &message)?;
-        self.since = token(&synced)?;
         Ok(took)
     }
 }
