@@ -72,7 +72,8 @@ impl<M: Machine> Group<M> {
     /// For a leader with several writers. It should gather their writes into one entry until the
     /// instant returned, and followers may not learn of commits before then.
     pub fn keep_to_beat(&self) -> Instant {
-        self.0.replica.pace.keep_to_beat(self.0.replica.pulse.is_busy())
+        let Replica { pace, pulse, members, .. } = &*self.0.replica;
+        pace.keep_to_beat(pulse, members.borrow().wanted.len() > 1)
     }
 
     /// For a group whose followers serve no reads. They learn of a commit with the next entry, if

@@ -89,6 +89,7 @@ impl Replica {
             network,
             pulse,
             allegiance: Arc::new(Mutex::new(Allegiance::to(storage.term()))),
+            pace: storage.log.pace.clone(),
             storage,
             members: watch::Sender::new(members),
             phase: watch::Sender::new(Phase::Waiting(Vec::new())),
@@ -97,7 +98,6 @@ impl Replica {
             incoming: tokio::sync::Mutex::new(None),
             opening: watch::Sender::new(None),
             reopen: Notify::new(),
-            pace: Pace::default(),
             closing: CancellationToken::new(),
             stop: CancellationToken::new(),
         }

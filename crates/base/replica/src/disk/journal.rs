@@ -65,7 +65,7 @@ pub fn check(database: &Path, cut_off: &Path) -> io::Result<Result<u64, String>>
 }
 
 /// Oldest first.
-fn list(database: &Path) -> io::Result<Vec<PathBuf>> {
+pub fn list(database: &Path) -> io::Result<Vec<PathBuf>> {
     let mut journals = Vec::new();
     for file in fs::read_dir(database)? {
         let path = file?.path();

@@ -7,17 +7,19 @@
 
 mod buffer;
 mod chores;
+mod company;
 mod directory;
 mod expiry;
 mod forest;
 mod health;
 mod journal;
+mod runway;
 mod tiers;
 mod tree;
 mod view;
 mod writer;
 
-use std::{collections::BTreeSet, io, path::PathBuf, sync::Arc};
+use std::{collections::BTreeSet, io, path::PathBuf, sync::Arc, time::Instant};
 
 use fjall::{
     CompressionType, Database, Keyspace, KeyspaceCreateOptions, OwnedWriteBatch, PersistMode,
@@ -35,6 +37,7 @@ use self::{
     directory::{Directory, SyncCount},
     forest::{Forest, large_values},
     health::{Health, open_error},
+    runway::Runway,
     writer::Writer,
 };
 use crate::types::{GroupId, decode};
@@ -144,8 +147,9 @@ impl Disk {
             forest.all().iter().try_for_each(Tree::verify).map_err(|error| failed(error.into()))
         })?;
 
+        let runway = Runway::new(directory.database());
         Ok(Self(Arc::new(Shared {
-            writer: Writer::start(db.clone(), raft.clone(), health.clone(), syncs)?,
+            writer: Writer::start(db.clone(), raft.clone(), health.clone(), syncs, runway)?,
             forest,
             raft,
             db,
@@ -234,12 +238,15 @@ impl Disk {
     }
 
     /// Writes happen in the order of these calls. `done` runs on the writer's thread, after a sync.
-    pub(crate) fn submit(
+    /// `next` is when the group will have more, if it keeps to a beat.
+    pub(crate) fn submit_entries(
         &self,
+        group: GroupId,
+        next: Option<Instant>,
         batch: OwnedWriteBatch,
         done: impl FnOnce(io::Result<()>) + Send + 'static,
     ) {
-        self.0.writer.submit(batch, Box::new(done));
+        self.0.writer.submit_entries(group, next, batch, Box::new(done));
     }
 
     /// For a write that a crash may undo. It costs no wake-up, and goes with the next of any other.
@@ -253,7 +260,7 @@ impl Disk {
         batch: OwnedWriteBatch,
     ) -> impl Future<Output = io::Result<()>> + use<> {
         let (done, outcome) = tokio::sync::oneshot::channel();
-        self.submit(batch, move |result| drop(done.send(result)));
+        self.0.writer.submit(batch, Box::new(move |result| drop(done.send(result))));
         async move { outcome.await.map_err(io::Error::other)? }
     }
 }

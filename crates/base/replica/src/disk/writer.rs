@@ -13,17 +13,13 @@ use std::{
 };
 
 use fjall::{Database, Keyspace, OwnedWriteBatch, PersistMode, Snapshot};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
-use super::{Kind, directory::SyncCount, health::Health};
-use crate::types::encode;
+use super::{Kind, company::Company, directory::SyncCount, health::Health, runway::Runway};
+use crate::types::{GroupId, encode};
 
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
-/// A sync costs a small machine a third of a millisecond of CPU. So for a while after one has been
-/// shared, each waits a moment for company. A lone writer's never do.
-const GATHERING: Duration = Duration::from_millis(1);
-const SHARED_LATELY: Duration = Duration::from_millis(50);
 
 type Done = Box<dyn FnOnce(io::Result<()>) + Send>;
 
@@ -37,6 +33,7 @@ pub struct Writer {
     // Bounded by its callers: each awaits its write, or is within a group's budget of proposals.
     jobs: mpsc::Sender<Job>,
     snapshot: Arc<RwLock<Arc<Snapshot>>>,
+    company: Arc<Mutex<Company>>,
     thread: Option<JoinHandle<()>>,
 }
 
@@ -46,18 +43,42 @@ impl Writer {
         raft: Keyspace,
         health: Arc<Health>,
         syncs: SyncCount,
+        runway: Runway,
     ) -> io::Result<Self> {
         health.measure_space();
         let (jobs, queue) = mpsc::channel();
         let snapshot = Arc::new(RwLock::new(Arc::new(db.snapshot())));
-        let rounds = Rounds { db, raft, health, syncs, snapshot: snapshot.clone() };
+        let company = Arc::<Mutex<Company>>::default();
+        let rounds = Rounds {
+            db,
+            raft,
+            health,
+            syncs,
+            runway,
+            snapshot: snapshot.clone(),
+            company: company.clone(),
+        };
         let thread = thread::Builder::new().name("disk".into()).spawn(move || rounds.run(queue))?;
-        Ok(Self { jobs, snapshot, thread: Some(thread) })
+        Ok(Self { jobs, snapshot, company, thread: Some(thread) })
     }
 
     pub fn submit(&self, batch: OwnedWriteBatch, done: Done) {
         self.send(Job::Write(batch, Some(done)));
         self.wake();
+    }
+
+    pub fn submit_entries(
+        &self,
+        group: GroupId,
+        next: Option<Instant>,
+        batch: OwnedWriteBatch,
+        done: Done,
+    ) {
+        // Sent first, so that a deadline which has not passed by the next line is still heeded.
+        self.send(Job::Write(batch, Some(done)));
+        if !self.company.lock().arrives(group, next, Instant::now()) {
+            self.wake();
+        }
     }
 
     pub fn submit_unhurried(&self, batch: OwnedWriteBatch) {
@@ -91,20 +112,24 @@ struct Rounds {
     raft: Keyspace,
     health: Arc<Health>,
     syncs: SyncCount,
+    runway: Runway,
     snapshot: Arc<RwLock<Arc<Snapshot>>>,
+    company: Arc<Mutex<Company>>,
 }
 
 impl Rounds {
     fn run(mut self, queue: mpsc::Receiver<Job>) {
         let sync_seconds = metrics::histogram!("halyard_disk_sync_seconds");
         let mut space_checked = Instant::now();
-        let mut shared_at: Option<Instant> = None;
+        let mut gathered = Instant::now();
         let (mut stopping, mut is_idle) = (false, false);
         while !stopping {
-            thread::park_timeout(if is_idle { IDLE_CHECK_INTERVAL } else { SPACE_CHECK_INTERVAL });
-            if shared_at.is_some_and(|at| at.elapsed() < SHARED_LATELY) {
-                thread::sleep(GATHERING);
-            }
+            let check = if is_idle { IDLE_CHECK_INTERVAL } else { SPACE_CHECK_INTERVAL };
+            let deadline = self.company.lock().deadline(gathered);
+            let patience =
+                deadline.map_or(check, |at| at.saturating_duration_since(Instant::now()));
+            thread::park_timeout(patience.min(check));
+            gathered = Instant::now();
             // Gathered first, so that a steady stream of writes cannot put off the sync.
             let jobs: Vec<Job> = queue.try_iter().collect();
             is_idle = jobs.is_empty();
@@ -130,8 +155,8 @@ impl Rounds {
                 let started = Instant::now();
                 self.sync();
                 sync_seconds.record(started.elapsed());
-                shared_at = (synced.len() > 1).then_some(started).or(shared_at);
                 synced.into_iter().for_each(|done| done(self.health.status()));
+                self.runway.keep_ahead();
             }
             if space_checked.elapsed() >= SPACE_CHECK_INTERVAL {
                 self.health.measure_space();

@@ -78,8 +78,12 @@ fn failed(error: impl Display) -> Refusal {
     Refusal::Failed(error.to_string())
 }
 
-async fn append(host: Arc<Replicas>, Append(to, mut request): Append) -> Result<Appended, Refusal> {
+async fn append(
+    host: Arc<Replicas>,
+    Append(to, mut request, cue): Append,
+) -> Result<Appended, Refusal> {
     let (replica, raft) = led(&host, to, &request.vote)?;
+    replica.pace.follow(cue, &replica.pulse);
     let has_data = |entry: &Entry| matches!(entry.payload, EntryPayload::Normal(_));
     if replica.disk.space() == Space::Exhausted && request.entries.iter().any(has_data) {
         return Err(Refusal::DiskFull);

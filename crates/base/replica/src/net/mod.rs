@@ -20,6 +20,7 @@ pub use self::{
     peer::Peers,
 };
 use crate::{
+    pace::Cue,
     recovery::Report,
     storage::Piece,
     types::{GroupId, LogId, ReplicaId, Types, Vote},
@@ -62,7 +63,7 @@ pub struct Probe {
 pub struct ListPartitions;
 
 #[derive(Serialize, Deserialize)]
-struct Append(To, AppendEntriesRequest<Types>);
+struct Append(To, AppendEntriesRequest<Types>, Cue);
 
 /// In the other lane, so that heartbeats do not queue behind it.
 #[derive(Serialize, Deserialize)]

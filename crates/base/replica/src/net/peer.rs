@@ -23,7 +23,7 @@ use super::{
 use crate::{
     disk::{View, blocking},
     generation::Allegiance,
-    pace::Pace,
+    pace::{Pace, Pulse},
     replica::Replica,
     storage::{Pieces, SnapshotRows},
     types::{GroupId, Member, Members, ReplicaId, Types, Vote, entry_bytes},
@@ -43,13 +43,21 @@ pub struct Peers {
     members: watch::Receiver<Members>,
     allegiance: Arc<Mutex<Allegiance>>,
     pace: Pace,
+    pulse: Arc<Pulse>,
 }
 
 impl Peers {
     pub fn new(replica: &Replica) -> Self {
         let (network, members) = (replica.network.clone(), replica.members.subscribe());
         let (allegiance, pace) = (replica.allegiance.clone(), replica.pace.clone());
-        Self { group: replica.group, network, members, allegiance, pace }
+        Self {
+            group: replica.group,
+            network,
+            members,
+            allegiance,
+            pace,
+            pulse: replica.pulse.clone(),
+        }
     }
 }
 
@@ -132,7 +140,7 @@ impl RaftNetworkV2<Types> for Peer {
         _: RPCOption,
     ) -> Answer {
         let bytes: usize = request.entries.iter().map(entry_bytes).sum();
-        let append = Append(self.to, request);
+        let append = Append(self.to, request, self.peers.pace.cue(&self.peers.pulse));
         let appended = match bytes {
             0 => self.call(append, SMALL_CALL_TIMEOUT).await?,
             1..LARGE_APPEND_BYTES => self.call(append, DATA_CALL_TIMEOUT).await?,

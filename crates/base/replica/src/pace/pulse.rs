@@ -4,21 +4,12 @@
 //! and with it a wake-up and one packet to each peer. How late the ticks come shows whether the
 //! node limps.
 
-use std::{
-    collections::VecDeque,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::{Duration, SystemTime},
-};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tokio::{
-    runtime::Handle,
-    sync::Notify,
-    time::{Instant, sleep_until},
-};
+use tokio::{runtime::Handle, sync::Notify, time::sleep_until};
+
+use super::clock::Clock;
 
 pub const TICK: Duration = Duration::from_millis(100);
 /// Most of so many ticks must be late, so that a few stalls change nothing.
@@ -26,31 +17,24 @@ const TICKS_JUDGED: usize = 9;
 /// A limp is remembered for so many ticks, so that a node must stay well to lead again.
 const TICKS_REMEMBERED: usize = 100;
 
-/// The next multiple of `period` on the wall clock, so that nodes whose clocks agree act together.
-/// Nothing but cost depends on that.
-pub fn next_multiple(period: Duration) -> Instant {
-    let since_epoch = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    let into_period = Duration::from_nanos_u128(since_epoch.as_nanos() % period.as_nanos());
-    Instant::now() + (period - into_period)
-}
-
 #[derive(Default)]
 pub struct Pulse {
+    pub clock: Clock,
     ticked: Notify,
     lateness: Mutex<Lateness>,
-    is_busy: AtomicBool,
+    load: Mutex<f32>,
 }
 
 impl Pulse {
     pub async fn run(self: Arc<Self>) {
         let (mut worked, mut load) = (work_so_far(), Duration::ZERO);
         loop {
-            let due = next_multiple(TICK);
+            let due = self.clock.next_multiple(TICK);
             sleep_until(due).await;
             self.lateness.lock().note(due.elapsed());
             let before = std::mem::replace(&mut worked, work_so_far());
             load = (3 * load + worked.saturating_sub(before)) / 4;
-            self.is_busy.store(load > TICK / 2, Relaxed);
+            *self.load.lock() = load.div_duration_f32(TICK);
             self.ticked.notify_waiters();
         }
     }
@@ -62,9 +46,9 @@ impl Pulse {
         }
     }
 
-    /// Whether the node's threads have lately worked for most of the time.
-    pub fn is_busy(&self) -> bool {
-        self.is_busy.load(Relaxed)
+    /// For what share of the time the node's threads have lately worked.
+    pub fn load(&self) -> f32 {
+        *self.load.lock()
     }
 
     /// How late this node's work usually was, in its worst recent spell.

@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 use super::{Applied, Rows, spans::Spans};
 use crate::{
     disk::{Disk, Kind, View, blocking},
+    pace::Pace,
     types::{Entry, GroupId, LogId, StoredMembership, Types, Vote, decode, encode, entry_bytes},
 };
 
@@ -35,6 +36,7 @@ pub struct Log {
     group: GroupId,
     rows: Rows,
     tail: Arc<Mutex<Tail>>,
+    pub pace: Pace,
 }
 
 #[derive(Default)]
@@ -88,7 +90,7 @@ impl Log {
         for entry in stored(&view, group, unapplied) {
             tail.note(&entry?);
         }
-        Ok(Self { disk, group, rows, tail: Arc::new(Mutex::new(tail)) })
+        Ok(Self { disk, group, rows, tail: Arc::new(Mutex::new(tail)), pace: Pace::default() })
     }
 
     pub fn vote(&self) -> Option<Vote> {
@@ -242,7 +244,8 @@ impl RaftLogStorage<Types> for Log {
             tail.recent.push_back(entry);
         }
         let tail = self.tail.clone();
-        self.disk.submit(batch, move |result| {
+        let next = self.pace.next_beat().map(Into::into);
+        self.disk.submit_entries(self.group, next, batch, move |result| {
             if result.is_ok() {
                 let mut tail = tail.lock();
                 tail.written = tail.written.max(end);
