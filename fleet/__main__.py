@@ -35,6 +35,11 @@ def parse() -> argparse.Namespace:
         metavar="LOAD",
         help="the steps replace only the first phase, and the others follow at this load",
     )
+    planning.add_argument(
+        "--scattered",
+        action="store_true",
+        help="every slice polls every worker, as clients do that have no load balancer",
+    )
     planning.add_argument("--devices", type=int, help="in place of the workload's, before --scale")
     planning.add_argument(
         "--slow",

@@ -18,7 +18,7 @@ from layout import NODE_ROLES, SERVER_NAME, SIMULATOR, FleetError, Layout, Machi
 Table = dict[str, Any]
 
 # What a saved world depends on. Rates, phases, faults and forks may change between plays.
-POPULATION_KEYS = ("accounts", "devices", "audited")
+POPULATION_KEYS = ("accounts", "devices", "audited", "polls_by_shard")
 ROOM_KEYS = [
     "count",
     "members",
@@ -54,8 +54,10 @@ def prepare(args: Namespace) -> int:
         workload = tomllib.loads(args.workload.read_text())
     except tomllib.TOMLDecodeError as error:
         raise FleetError(f"{args.workload}: {error}") from error
+    population = workload.setdefault("population", {})
+    population["polls_by_shard"] = not args.scattered
     if args.devices is not None:
-        workload.setdefault("population", {})["devices"] = args.devices
+        population["devices"] = args.devices
     if args.trials is not None:
         put_steps_first(workload, args.steps or [], args.trials)
     elif args.steps:

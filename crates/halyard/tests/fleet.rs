@@ -27,6 +27,8 @@ fn a_world_is_made_once_and_played_with_faults_and_then_with_fewer_workers() {
     let folder = tempfile::tempdir().unwrap();
     let smoke = include_str!("../../../workloads/smoke.toml");
     let smoke = smoke.replace("duration_s = 10", "duration_s = 103");
+    // Only the other devices poll by shard.
+    let smoke = smoke.replace("audited = 1", "audited = 0.5");
     let trial = "phases = [{ at_s = 0, name = 'peak' }, { at_s = 100, name = 'trial' }]
         faults = [{ at_s = 100, kill = 'sync' }]";
     let workload = format!("prompt_s = 25\n{trial}\n{smoke}");

@@ -8,9 +8,10 @@ use tokio::time::{sleep, timeout};
 
 use crate::{Homeserver, homeserver::Call};
 
-const SHARDS: usize = 4096;
+pub const SHARDS: usize = 4096;
 /// As in the shipped HAProxy set-up.
 const FOLLOW_INTERVAL: Duration = Duration::from_secs(1);
+const SLICES_PER_ASKED_WORKER: usize = 16;
 
 #[derive(Default)]
 pub struct Balancer {
@@ -55,14 +56,18 @@ impl Balancer {
 pub struct MapFollower {
     homeserver: Homeserver,
     names: HashMap<Authority, String>,
-    /// Every slice asks the same worker while it answers, which spares the log.
+    /// Many slices ask the same worker while it answers, which spares the log.
     asked: usize,
 }
 
 impl MapFollower {
     /// `None` if there is nothing to follow.
-    pub async fn start(homeserver: &Homeserver) -> Option<Self> {
-        let mut follower = Self { homeserver: homeserver.clone(), names: HashMap::new(), asked: 0 };
+    pub async fn start(homeserver: &Homeserver, slice: usize) -> Option<Self> {
+        let mut follower = Self {
+            homeserver: homeserver.clone(),
+            names: HashMap::new(),
+            asked: slice / SLICES_PER_ASKED_WORKER,
+        };
         if homeserver.urls().len() > 1 {
             follower.catch_up().await;
         }

@@ -26,6 +26,7 @@ use crate::{
 
 /// How long a request is retried: long enough for a whole cluster to restart on a busy machine.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(180);
+const LONGEST_BACK_OFF: Duration = Duration::from_secs(16);
 const MAX_IDLE_PER_URL: usize = 1024;
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -92,13 +93,16 @@ pub struct Homeserver {
     client: Client<HttpConnector, Full<Bytes>>,
     pub(crate) admin: Option<Arc<Admin>>,
     pub(crate) watcher: Option<Arc<dyn Watcher>>,
+    /// A 429 is final, unless an earlier attempt may have been taken.
+    pub(crate) gives_up: bool,
 }
 
 /// Hears how each attempt at a request went, and when that attempt began.
 pub(crate) trait Watcher: Send + Sync {
     fn accepted(&self, asked: Micros);
+    fn refused(&self, asked: Micros);
     /// Ends when the request may be sent again, after a 429.
-    fn wait_out(&self, asked: Micros, delay: Duration) -> BoxFuture<'_, ()>;
+    fn wait_out(&self, delay: Duration) -> BoxFuture<'_, ()>;
 }
 
 impl Homeserver {
@@ -109,6 +113,7 @@ impl Homeserver {
             client: new_pool(),
             admin: None,
             watcher: None,
+            gives_up: false,
         };
         server.set_urls(urls)?;
         Ok(server)
@@ -193,7 +198,7 @@ impl Homeserver {
         let mut deadline = Instant::now() + PATIENCE;
         // No error is made ahead of need: with `RUST_BACKTRACE` set, each takes a global lock.
         let mut last_failure = None;
-        let mut failures = 0;
+        let (mut failures, mut refusals) = (0, 0);
         loop {
             let (asked, address) = (clock::now(), self.address(call.route, failures));
             let Ok(outcome) = timeout_at(deadline, self.attempt_at(address, &call)).await else {
@@ -206,17 +211,23 @@ impl Homeserver {
                 }
                 // A balancer passes this on to the client, so the next attempt goes the same way.
                 Ok(reply) if reply.status == 429 => {
+                    self.watcher.iter().for_each(|watcher| watcher.refused(asked));
+                    if self.gives_up && failures == 0 {
+                        return Ok(reply);
+                    }
                     let delay = reply.body["retry_after_ms"].as_u64().map(Duration::from_millis);
-                    let delay = pause_after_refusal(delay);
                     match &self.watcher {
-                        Some(watcher) => watcher.wait_out(asked, delay).await,
+                        Some(watcher) => {
+                            watcher.wait_out(pause_after_refusal(delay, refusals)).await
+                        }
                         // Set-up gives way to everything, and to its own other requests.
                         None => {
-                            sleep(delay).await;
+                            sleep(pause_after_refusal(delay, 0)).await;
                             deadline = Instant::now() + PATIENCE;
                         }
                     }
                     last_failure = Some(Refusal(reply).into());
+                    refusals += 1;
                     continue;
                 }
                 Ok(reply) => Refusal(reply).into(),
@@ -241,10 +252,12 @@ pub(crate) fn retry_pause(earlier_failures: usize) -> Duration {
     RETRY_PAUSE.mul_f64(earlier_failures.min(10) as f64 * rand::random::<f64>())
 }
 
-/// What a 429 asked for, and up to a quarter more, so that those refused together do not return
-/// together.
-pub(crate) fn pause_after_refusal(delay: Option<Duration>) -> Duration {
-    delay.unwrap_or(Duration::from_secs(1)).min(PATIENCE).mul_f64(rand::random_range(1.0..1.25))
+/// What a 429 asked for, doubled for each of the last few before it, and up to a quarter more, so that
+/// those refused together do not return together.
+pub(crate) fn pause_after_refusal(delay: Option<Duration>, earlier_refusals: u32) -> Duration {
+    let asked_for = delay.unwrap_or(Duration::from_secs(1)).min(PATIENCE);
+    let backed_off = (asked_for * (1 << earlier_refusals.min(8))).min(LONGEST_BACK_OFF);
+    asked_for.max(backed_off).mul_f64(rand::random_range(1.0..1.25))
 }
 
 fn new_pool() -> Client<HttpConnector, Full<Bytes>> {
@@ -267,6 +280,16 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+
+    #[test]
+    fn refusals_in_a_row_double_the_pause_up_to_a_limit_but_never_shorten_it() {
+        let pause = |ms, earlier| pause_after_refusal(Some(Duration::from_millis(ms)), earlier);
+        for (ms, earlier, least) in
+            [(500, 0, 500), (500, 2, 2000), (500, 99, 16_000), (60_000, 1, 60_000)]
+        {
+            assert!((least..=least * 5 / 4).contains(&pause(ms, earlier).as_millis()));
+        }
+    }
 
     #[tokio::test]
     async fn a_refused_request_goes_to_the_same_node_again_after_its_delay() -> Result<()> {

@@ -36,7 +36,9 @@ struct SignalWrite {
     scheduled: Micros,
     started: Micros,
     acked: Option<Micros>,
+    previous: Option<usize>,
     next: Option<usize>,
+    is_dropped: bool,
 }
 
 /// The writers' record for one room.
@@ -70,7 +72,7 @@ impl Signals {
             previous.acked?;
             previous.next = Some(index);
         }
-        self.latest.insert(register.clone(), index);
+        let previous = self.latest.insert(register.clone(), index);
         let (acked, next) = (None, None);
         self.writes.push(SignalWrite {
             register,
@@ -78,13 +80,27 @@ impl Signals {
             scheduled,
             started,
             acked,
+            previous,
             next,
+            is_dropped: false,
         });
         Some((index, value))
     }
 
     pub fn acked(&mut self, index: usize, at: Micros) {
         self.writes[index].acked = Some(at);
+    }
+
+    /// The server has refused the write, so the one before it stands.
+    pub fn dropped(&mut self, index: usize) {
+        self.writes[index].is_dropped = true;
+        let (register, previous) =
+            (self.writes[index].register.clone(), self.writes[index].previous);
+        self.latest.remove(&register);
+        if let Some(previous) = previous {
+            self.writes[previous].next = None;
+            self.latest.insert(register, previous);
+        }
     }
 
     fn and_later(&self, index: usize) -> impl Iterator<Item = &SignalWrite> {
@@ -163,6 +179,7 @@ impl SignalAudit {
             let what = || format!("{kind:?} of {writer}");
             let held = self.held.get(&write.register);
             let has_arrived = match kind {
+                _ if write.is_dropped => continue,
                 SignalKind::Marker if writer != user => continue,
                 // Typing is the one thing that need not outlive a crash.
                 SignalKind::Typing if timing.interrupted => continue,

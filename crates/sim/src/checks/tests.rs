@@ -349,6 +349,26 @@ fn receipts_may_be_merged_but_the_last_must_arrive() {
 }
 
 #[test]
+fn a_dropped_receipt_is_not_awaited_and_does_not_stand_for_the_one_before() {
+    for (shown, expected) in [("$1", vec![]), ("$2", vec![Fresh])] {
+        let mut scene = Scene::audited();
+        {
+            let (now, mut signals) = (scene.tick(), scene.record.signals.lock());
+            let register = || (SignalKind::Receipt, BOB.to_owned());
+            let (taken, _) = signals.start(register(), Some("$1".into()), now, now).unwrap();
+            signals.acked(taken, now);
+            for _ in 0..2 {
+                let (refused, _) = signals.start(register(), Some("$2".into()), now, now).unwrap();
+                signals.dropped(refused);
+            }
+        }
+        let receipt = json!({"type": "m.receipt", "content": {shown: {"m.read": {BOB: {}}}}});
+        let room = json!({"ephemeral": {"events": [receipt]}});
+        assert_eq!(scene.sync(json!({"rooms": {"join": {ROOM: room}}})), expected);
+    }
+}
+
+#[test]
 fn a_guests_changes_may_be_merged_but_the_last_must_arrive() {
     let guest = format!("{GUEST_PREFIX}1:local");
     for (shown, expected) in [("join 2", [vec![], vec![]]), ("ban 1", [vec![Fresh], vec![]])] {

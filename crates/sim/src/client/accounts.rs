@@ -19,6 +19,8 @@ use crate::{
 pub(crate) struct Admin {
     listeners: Homeserver,
     authorization: String,
+    /// Halyard 0.1.0 imports only accounts and members.
+    imports_rooms: bool,
 }
 
 pub(crate) struct NewAccount {
@@ -30,11 +32,18 @@ pub(crate) struct NewAccount {
 
 impl Homeserver {
     /// From now on accounts come from the admin API, and have no password.
-    pub(crate) fn use_admin(&mut self, urls: &[String], password: &str) -> Result<()> {
+    pub(crate) async fn use_admin(&mut self, urls: &[String], password: &str) -> Result<()> {
         let listeners = Homeserver::new(self.name(), urls)?;
         let authorization = format!("Basic {}", STANDARD.encode(format!("admin:{password}")));
-        self.admin = Some(Arc::new(Admin { listeners, authorization }));
+        let no_rooms = json!({"rooms": []});
+        let answer = listeners.insist(post("/rooms", Some(&authorization), &no_rooms)).await?;
+        let imports_rooms = answer.status != 404;
+        self.admin = Some(Arc::new(Admin { listeners, authorization, imports_rooms }));
         Ok(())
+    }
+
+    pub(crate) fn imports_rooms(&self) -> bool {
+        self.admin.as_ref().is_some_and(|admin| admin.imports_rooms)
     }
 
     /// Makes an account whose password is [`Device::PASSWORD`].

@@ -44,8 +44,7 @@ impl Barrier {
             });
             device.create_or_join(settings, &alias).await?;
         }
-        await_found(&device, slice, &format!("/directory/room/{}", escape(&alias))).await?;
-        let room = device.join(&alias).await?;
+        let room = await_found(slice, || device.join(&alias)).await?;
         Ok(Self { slice, meeting: Some((device, room)) })
     }
 
@@ -67,9 +66,8 @@ impl Barrier {
             let key = self.slice.index.to_string();
             device.set_state(room, ARRIVAL, &key, json!({"stage": stage})).await?;
         }
-        let go =
-            await_found(device, self.slice, &format!("/rooms/{}/state/{GO}/{stage}", escape(room)))
-                .await?;
+        let path = format!("/rooms/{}/state/{GO}/{stage}", escape(room));
+        let go = await_found(self.slice, || device.get(&path)).await?;
         Ok(go["at_ms"].as_u64().context("the first slice named no time")? * 1000)
     }
 }
@@ -78,9 +76,12 @@ fn interval(slice: Slice) -> Duration {
     POLL_INTERVAL.max(POLL_INTERVAL_PER_SLICE * slice.count as u32)
 }
 
-async fn await_found(device: &Device, slice: Slice, path: &str) -> Result<Value> {
+async fn await_found<T, Asking: Future<Output = Result<T>>>(
+    slice: Slice,
+    ask: impl Fn() -> Asking,
+) -> Result<T> {
     loop {
-        match device.get(path).await {
+        match ask().await {
             Err(error) if Refusal::status_of(&error) == Some(404) => {
                 tokio::time::sleep(interval(slice)).await
             }

@@ -11,9 +11,8 @@ use tokio::time::sleep;
 
 use super::world::{World, each, each_within, imports_at_once};
 use crate::{
-    Device, Method, clock, escape,
+    Device, Method,
     homeserver::{is_transient, pause_after_refusal},
-    text,
 };
 
 const EVENTS_PER_IMPORT: usize = 500;
@@ -21,6 +20,12 @@ const EVENTS_OF_AN_EMPTY_ROOM: usize = 6;
 /// A commit of so many fits in one Raft entry, so the room decides the next while it is replicated.
 const MEMBERS_PER_COMMIT: usize = 150;
 const COMMITS_AT_ONCE: usize = 8;
+/// If all the joins under way are for one room, it still answers each within a few seconds.
+const MEMBERS_PER_JOIN: usize = 16;
+const JOINS_AT_ONCE: usize = 1024;
+const ROOMS_PER_SEARCH: usize = 1000;
+/// Any time will do, if all slices name the same.
+const CREATED_TS: u64 = 1_700_000_000_000;
 
 impl World {
     /// A plain room is made by its first member, and a forked one by the first slice.
@@ -30,6 +35,16 @@ impl World {
 
     fn alias(&self, room: usize) -> String {
         format!("#{}-{room}:{}", self.name, self.homeserver.name())
+    }
+
+    /// The name of a forked room's creator.
+    pub fn admin_of(&self, room: usize) -> String {
+        format!("{}-admin-{room}", self.name)
+    }
+
+    fn version(&self, room: usize) -> Value {
+        let versions = &self.plan.group_of(room).versions;
+        json!(versions[room % versions.len()])
     }
 
     /// The body of `createRoom`.
@@ -45,10 +60,10 @@ impl World {
         if self.plan.has_private_history(room) {
             set("m.room.history_visibility", json!({"history_visibility": "joined"}));
         }
-        let version = group.versions[room % group.versions.len()];
+        let version = self.version(room);
         let mut settings =
             json!({"preset": "public_chat", "room_version": version, "initial_state": state});
-        // Other slices find the room by its alias.
+        // Other slices' clients join the room by its alias.
         if !self.plan.members(room).all(|account| self.plan.owns(account)) {
             settings["room_alias_name"] = format!("{}-{room}", self.name).into();
         }
@@ -57,9 +72,9 @@ impl World {
 
     /// Every slice must have made its accounts, since an import joins all of a room's members.
     pub async fn create_forked_room(&self, room: usize, creator: &Device) -> Result<()> {
-        match self.homeserver.admin {
-            Some(_) => self.import(vec![(room, creator)]).await,
-            None => self.create_as_client(room, creator).await.map(drop),
+        match self.homeserver.imports_rooms() {
+            true => self.import(vec![room]).await,
+            false => self.create_as_client(room, creator).await.map(drop),
         }
     }
 
@@ -67,15 +82,15 @@ impl World {
     pub async fn create_plain_rooms(&self) -> Result<()> {
         let ours = (0..self.rooms.len())
             .filter_map(|room| Some((room, self.session(self.creator(room)?)?)));
-        match self.homeserver.admin {
-            Some(_) => self.import_all(ours.collect()).await,
-            None => self.create_all_as_clients(ours.collect()).await,
+        match self.homeserver.imports_rooms() {
+            true => self.import_all(ours.map(|(room, _)| room).collect()).await,
+            false => self.create_all_as_clients(ours.collect()).await,
         }
     }
 
     /// A room takes its joins in turn, so the largest start first, and hold up no others.
-    async fn import_all(&self, mut rooms: Vec<(usize, &Device)>) -> Result<()> {
-        let size = |&(room, _): &(usize, _)| self.plan.rooms[room].size;
+    async fn import_all(&self, mut rooms: Vec<usize>) -> Result<()> {
+        let size = |&room: &usize| self.plan.rooms[room].size;
         rooms.sort_by_key(|room| Reverse(size(room)));
         let small = rooms.split_off(rooms.partition_point(|room| size(room) > MEMBERS_PER_COMMIT));
         let (mut batches, mut events) = (Vec::<Vec<_>>::new(), EVENTS_PER_IMPORT);
@@ -96,22 +111,27 @@ impl World {
     }
 
     /// The server makes one room for an entry, however often it is sent.
-    async fn import(&self, rooms: Vec<(usize, &Device)>) -> Result<()> {
+    fn entry(&self, room: usize, settings: Value, members: Vec<String>) -> Value {
+        let admin = || format!("@{}:{}", self.admin_of(room), self.homeserver.name());
+        json!({
+            "key": room.to_string(),
+            "creator": self.creator(room).map_or_else(admin, |account| self.user_id(account)),
+            "created_ts": CREATED_TS,
+            "settings": settings,
+            "members": members,
+        })
+    }
+
+    async fn import(&self, rooms: Vec<usize>) -> Result<()> {
         let members = |room| {
             let others = self.plan.members(room).filter(move |&it| self.creator(room) != Some(it));
             others.map(|account| self.user_id(account))
         };
-        let entries = rooms.iter().map(|&(room, creator)| {
-            json!({
-                "key": room.to_string(),
-                "creator": creator.user_id,
-                "created_ts": clock::now() / 1000,
-                "settings": self.settings(room),
-                "members": members(room).take(MEMBERS_PER_COMMIT).collect_vec(),
-            })
+        let entries = rooms.iter().map(|&room| {
+            self.entry(room, self.settings(room), members(room).take(MEMBERS_PER_COMMIT).collect())
         });
         let ids = self.homeserver.import_rooms(entries.collect()).await?;
-        for ((room, _), id) in rooms.into_iter().zip(ids) {
+        for (room, id) in rooms.into_iter().zip(ids) {
             let rest = members(room).skip(MEMBERS_PER_COMMIT).collect_vec();
             let joins = rest.chunks(MEMBERS_PER_COMMIT);
             let joins = joins.map(|users| self.homeserver.import_members(&id, users)).collect_vec();
@@ -143,7 +163,7 @@ impl World {
         let settings = self.settings(room);
         loop {
             match creator.request_once(Method::POST, "/createRoom", Some(&settings)).await {
-                Ok(reply) if reply.status == 429 => sleep(pause_after_refusal(None)).await,
+                Ok(reply) if reply.status == 429 => sleep(pause_after_refusal(None, 0)).await,
                 Ok(reply) if !is_transient(reply.status) => {
                     let id = reply.ok()?["room_id"].as_str().context("no room_id")?.to_owned();
                     self.rooms[room].id.get_or_init(|| id);
@@ -160,30 +180,48 @@ impl World {
     /// Joins this slice's members to the forked rooms, or else to the plain ones. If an import has
     /// joined them, this only finds the rooms that other slices made.
     pub async fn join_rooms(&self, forked: bool) -> Result<()> {
+        let members =
+            self.memberships().filter(|&(room, _)| self.creator(room).is_none() == forked);
+        if self.homeserver.imports_rooms() {
+            let rooms = members.map(|(room, _)| room).dedup();
+            return self
+                .find(rooms.filter(|&room| self.rooms[room].id.get().is_none()).collect())
+                .await;
+        }
         let is_imported = self.homeserver.admin.is_some();
-        let join = async |(room, account): (usize, usize)| {
-            let device = self.session(account).expect("it is this slice's");
+        let join = async |(room, accounts): (usize, Vec<usize>)| {
             let name = self.rooms[room].id.get().cloned().unwrap_or_else(|| self.alias(room));
-            let id = match is_imported {
-                true => text(
-                    &device.get(&format!("/directory/room/{}", escape(&name))).await?,
-                    "room_id",
-                )?,
-                false => device.join(&name).await?,
+            let id = if is_imported {
+                let users = accounts.into_iter().map(|account| self.user_id(account));
+                self.homeserver.import_members(&name, &users.collect_vec()).await?
+            } else {
+                self.session(accounts[0]).expect("it is this slice's").join(&name).await?
             };
             self.rooms[room].id.get_or_init(|| id);
             Ok(())
         };
-        let is_due = |&(room, account): &(usize, usize)| {
-            self.creator(room).is_none() == forked && self.creator(room) != Some(account)
-        };
-        let mut joins = self.memberships().filter(is_due).collect_vec();
-        if is_imported {
-            joins.retain(|&(room, _)| self.rooms[room].id.get().is_none());
-            joins.dedup_by_key(|(room, _)| *room);
+        let (size, mut joins) = (if is_imported { MEMBERS_PER_JOIN } else { 1 }, Vec::new());
+        for (room, accounts) in
+            members.filter(|&(room, it)| self.creator(room) != Some(it)).into_group_map()
+        {
+            joins.extend(accounts.chunks(size).map(|batch| (room, batch.to_vec())));
         }
         // A room takes its joins one at a time, so those under way are spread over many rooms.
         joins.shuffle(&mut rand::rng());
-        each(&self.plan, joins.into_iter().map(join)).await.map(drop)
+        each_within(JOINS_AT_ONCE, &self.plan, joins.into_iter().map(join)).await.map(drop)
+    }
+
+    /// Importing a room again gives its id.
+    async fn find(&self, rooms: Vec<usize>) -> Result<()> {
+        let batches = rooms.chunks(ROOMS_PER_SEARCH).map(async |rooms| {
+            let entry =
+                |&room| self.entry(room, json!({"room_version": self.version(room)}), Vec::new());
+            let ids = self.homeserver.import_rooms(rooms.iter().map(entry).collect()).await?;
+            for (&room, id) in rooms.iter().zip(ids) {
+                self.rooms[room].id.get_or_init(|| id);
+            }
+            Ok(())
+        });
+        each_within(imports_at_once(&self.homeserver), &self.plan, batches).await.map(drop)
     }
 }

@@ -1,6 +1,7 @@
 //! Conducts a run: sets the world up, plays the schedule while the devices poll, and collects.
 
 mod barrier;
+mod dealing;
 mod forks;
 mod founding;
 mod guests;
@@ -76,7 +77,7 @@ pub async fn save_world(plan: Plan, args: &RunArgs, file: &Path) -> Result<()> {
     SavedWorld::check_possible(&plan, args)?;
     let (name, began) = (name_of_run(args), clock::now());
     let target = Target::open(plan.workload.target.get_ref(), &Remotes::default()).await?;
-    let homeserver = with_admin(&target, args)?;
+    let homeserver = with_admin(&target, args).await?;
     let barrier = Barrier::new(&homeserver, &format!("{name}-world"), plan.slice).await?;
     say(began, "Making accounts");
     let world = World::register(plan, &name, homeserver).await?;
@@ -90,12 +91,12 @@ pub async fn save_world(plan: Plan, args: &RunArgs, file: &Path) -> Result<()> {
     world.saved().write(file)
 }
 
-fn with_admin(target: &Target, args: &RunArgs) -> Result<Homeserver> {
+async fn with_admin(target: &Target, args: &RunArgs) -> Result<Homeserver> {
     let mut homeserver = target.homeserver.clone();
     if !args.admin_urls.is_empty() {
         let password = std::env::var("HALYARD_ADMIN_PASSWORD");
         let advice = "--admin needs HALYARD_ADMIN_PASSWORD, which `halyard admin page` prints";
-        homeserver.use_admin(&args.admin_urls, &password.context(advice)?)?;
+        homeserver.use_admin(&args.admin_urls, &password.context(advice)?).await?;
     }
     Ok(homeserver)
 }
@@ -125,7 +126,7 @@ pub async fn run(mut plan: Plan, args: &RunArgs) -> Result<Outcome> {
     let remotes = side.spawn(async move { target::start_remotes(&settings).await }).await??;
     let mut target = Target::open(plan.workload.target.get_ref(), &remotes).await?;
 
-    let homeserver = with_admin(&target, args)?;
+    let homeserver = with_admin(&target, args).await?;
     let children = (1..slice.count).filter(|_| args.slice.is_none());
     let children = children
         .map(|index| slices::play_in_child(args, &name, &homeserver, Slice { index, ..slice }));
@@ -194,7 +195,8 @@ impl Conductor<'_> {
     async fn conduct(mut self) -> Result<Outcome> {
         let world = self.world.clone();
         let mut following = JoinSet::new();
-        if let Some(follower) = MapFollower::start(&world.homeserver).await {
+        if let Some(follower) = MapFollower::start(&world.homeserver, world.plan.slice.index).await
+        {
             let world = world.clone();
             // Every slice sees the same moves.
             let counts = usize::from(world.plan.slice.is_first());

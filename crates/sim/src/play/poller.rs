@@ -153,7 +153,7 @@ impl Poller {
     /// Asks until some node gives a definite answer.
     async fn ask(&mut self, mut is_long: bool) -> Result<(Answer, Timing)> {
         let first_asked = clock::now();
-        let (mut broke_at, mut failures) = (None, 0);
+        let (mut broke_at, mut failures, mut refusals) = (None, 0, 0);
         if !self.link.is_still_right(&self.device, first_asked) {
             self.connection = None;
         }
@@ -198,7 +198,9 @@ impl Poller {
                 Ok((answer, connection)) if answer.status == 429 => {
                     self.connection = connection;
                     self.world.stats.local().time_since(Series::Refusal, asked);
-                    Box::pin(sleep(pause_after_refusal(answer.retry_after))).await;
+                    Box::pin(sleep(pause_after_refusal(answer.retry_after, refusals))).await;
+                    // The set-up's initial syncs are few at a time.
+                    refusals += u32::from(self.since.is_some());
                     continue;
                 }
                 Ok(_) => {}

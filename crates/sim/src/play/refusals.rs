@@ -28,9 +28,12 @@ impl Watcher for WriteWatcher {
         self.world.stats.local().count(Counter::GoodWrites, is_timely.into());
     }
 
-    /// A refused write gives up its slot meanwhile, so that the offered load stays as scheduled.
-    fn wait_out(&self, asked: Micros, delay: Duration) -> BoxFuture<'_, ()> {
+    fn refused(&self, asked: Micros) {
         self.world.stats.local().time_since(Series::Refusal, asked);
+    }
+
+    /// A refused write gives up its slot meanwhile, so that the offered load stays as scheduled.
+    fn wait_out(&self, delay: Duration) -> BoxFuture<'_, ()> {
         self.slots.add_permits(1);
         async move {
             sleep(delay).await;

@@ -16,6 +16,8 @@ pub struct SavedWorld {
     pub sessions: Vec<Vec<Session>>,
     /// `None` for a forked room, and for one in which this slice has no member.
     pub room_ids: Vec<Option<String>>,
+    pub visitors: Vec<usize>,
+    pub polls_by_shard: bool,
     pub block: NonZeroUsize,
 }
 
@@ -51,8 +53,12 @@ impl SavedWorld {
         let read = || anyhow::Ok(serde_json::from_slice::<Self>(&fs::read(path)?)?);
         let saved = read().with_context(|| format!("cannot read the world {}", path.display()))?;
         plan.block = saved.block.get();
-        let planned = plan.own_accounts().map(|account| plan.devices(account).len().max(1));
+        let planned = plan
+            .own_accounts()
+            .chain(saved.visitors.iter().copied())
+            .map(|account| plan.devices(account).len().max(1));
         let fits = saved.sessions.iter().map(Vec::len).eq(planned)
+            && saved.polls_by_shard == plan.population().polls_by_shard
             && saved.room_ids.len() == plan.rooms.len();
         ensure!(fits, "{} was saved for other accounts, devices or rooms", path.display());
         Ok(saved)

@@ -24,6 +24,7 @@ const SIGNIFICANT_DIGITS: u8 = 2;
 #[derive(Default)]
 #[repr(align(128))]
 pub struct Shard {
+    /// And then the last one's end.
     phase_starts: Vec<Micros>,
     counters: FxHashMap<(PhaseIndex, Counter), u64>,
     /// To the end of the response, and to its first byte.
@@ -44,7 +45,7 @@ impl Shard {
     }
 
     fn phase_at(&self, time: Micros) -> PhaseIndex {
-        self.phase_starts.iter().rposition(|&start| start <= time)
+        self.phase_starts.windows(2).position(|phase| (phase[0]..phase[1]).contains(&time))
     }
 
     pub fn time(&mut self, series: Series, from: Micros, head: Micros, end: Micros) {
@@ -90,7 +91,8 @@ impl Stats {
         self.start.get_or_init(|| start);
         for shard in &self.shards {
             let starts = plan.phases().map(|(phase, _)| start + micros(phase.at_s.0));
-            shard.lock().phase_starts = starts.collect();
+            shard.lock().phase_starts =
+                starts.chain([start + micros(plan.workload.duration_s.0)]).collect();
         }
     }
 

@@ -5,12 +5,13 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use parking_lot::Mutex;
 
 use super::{
+    dealing::shard_of,
     saved::{SavedWorld, Session},
     stats::Stats,
 };
@@ -58,7 +59,10 @@ pub struct World {
     pub homeserver: Homeserver,
     pub rooms: Vec<Room>,
     pub stats: Stats,
+    /// This slice's own, and then the visitors.
     accounts: Vec<Account>,
+    /// Other slices' accounts whose devices poll from this one, in order.
+    visitors: Vec<usize>,
 }
 
 /// Runs set-up jobs a bounded number at a time, and gives their results in order.
@@ -97,14 +101,25 @@ pub async fn each_within<T>(
     Ok(done.into_iter().sorted_by_key(|(index, _)| *index).map(|(_, result)| result).collect())
 }
 
+fn user_id(run: &str, account: usize, homeserver: &Homeserver) -> String {
+    format!("@{run}-{account}:{}", homeserver.name())
+}
+
 impl World {
     /// Registers this slice's accounts and logs their devices in.
     pub async fn register(plan: Plan, name: &str, homeserver: Homeserver) -> Result<Self> {
-        let wanted = plan.own_accounts().map(|account| NewAccount {
-            localpart: format!("{name}-{account}"),
-            devices: plan.devices(account).len(),
-            has_password: plan.population().passwords,
-        });
+        let is_possible = homeserver.imports_rooms() || !plan.population().polls_by_shard;
+        ensure!(is_possible, "`polls_by_shard` needs `--admin`, and a server that imports rooms");
+        // Importing an account again gives the same tokens.
+        let user_id = |account| user_id(name, account, &homeserver);
+        let visits = |&it: &usize| !plan.owns(it) && plan.polls(it, || user_id(it));
+        let visitors = (0..plan.population().accounts.get()).filter(visits).collect_vec();
+        let wanted =
+            plan.own_accounts().chain(visitors.iter().copied()).map(|account| NewAccount {
+                localpart: format!("{name}-{account}"),
+                devices: plan.devices(account).len(),
+                has_password: plan.population().passwords,
+            });
         let (batch, at_once) = match homeserver.admin {
             Some(_) => (ACCOUNTS_PER_IMPORT, imports_at_once(&homeserver)),
             None => (1, SETUP_CONCURRENCY),
@@ -114,13 +129,17 @@ impl World {
         });
         let creations = batches.map(|batch| homeserver.create_accounts(batch));
         let created = each_within(at_once, &plan, creations).await?;
-        Ok(Self::new(plan, name, homeserver, created.into_iter().flatten().collect()))
+        let sessions = created.into_iter().flatten().collect_vec();
+        let is_foreseen = |device: &Device| shard_of(&device.user_id) == device.route;
+        let mut of_visitors = sessions.iter().rev().take(visitors.len()).flatten();
+        ensure!(of_visitors.all(is_foreseen), "the server deals users to other shards");
+        Ok(Self::new(plan, name, homeserver, sessions, visitors))
     }
 
     pub fn resume(plan: Plan, homeserver: Homeserver, saved: SavedWorld) -> Self {
         let resume = |all: Vec<Session>| all.into_iter().map(|it| it.resume(&homeserver)).collect();
         let sessions = saved.sessions.into_iter().map(resume).collect();
-        let mut world = Self::new(plan, &saved.name, homeserver, sessions);
+        let mut world = Self::new(plan, &saved.name, homeserver, sessions, saved.visitors);
         for (room, id) in world.rooms.iter_mut().zip(saved.room_ids) {
             room.id = id.map(OnceLock::from).unwrap_or_default();
         }
@@ -133,11 +152,19 @@ impl World {
             name: self.name.clone(),
             sessions: self.accounts.iter().map(sessions).collect(),
             room_ids: self.rooms.iter().map(|room| room.id.get().cloned()).collect(),
+            visitors: self.visitors.clone(),
+            polls_by_shard: self.plan.population().polls_by_shard,
             block: self.plan.block.try_into().expect("a block holds an account"),
         }
     }
 
-    fn new(plan: Plan, name: &str, homeserver: Homeserver, sessions: Vec<Vec<Device>>) -> Self {
+    fn new(
+        plan: Plan,
+        name: &str,
+        homeserver: Homeserver,
+        sessions: Vec<Vec<Device>>,
+        visitors: Vec<usize>,
+    ) -> Self {
         let account = |sessions| Account { sessions, inbox: Arc::default() };
         let accounts = sessions.into_iter().map(account).collect();
         let rooms = plan.rooms.iter().map(|room| Room {
@@ -148,7 +175,7 @@ impl World {
             is_guest_away: AtomicBool::new(false),
         });
         let (rooms, name) = (rooms.collect(), name.to_owned());
-        Self { plan, name, homeserver, rooms, stats: Stats::new(), accounts }
+        Self { plan, name, homeserver, rooms, stats: Stats::new(), accounts, visitors }
     }
 
     /// Takes what has been measured so far.
@@ -157,23 +184,28 @@ impl World {
         Outcome { name, slices, ..self.stats.take(&self.plan) }
     }
 
-    /// `None` if it belongs to another slice.
+    /// `None` if this slice neither writes nor polls for it.
     pub fn account(&self, account: usize) -> Option<&Account> {
-        Some(&self.accounts[self.plan.own_index(account)?])
+        let first_visitor = self.accounts.len() - self.visitors.len();
+        let of_visitor = || Some(first_visitor + self.visitors.binary_search(&account).ok()?);
+        Some(&self.accounts[self.plan.own_index(account).or_else(of_visitor)?])
     }
 
+    /// `None` if another slice makes its writes.
     pub fn session(&self, account: usize) -> Option<&Device> {
-        Some(&self.account(account)?.sessions[0])
+        Some(&self.accounts[self.plan.own_index(account)?].sessions[0])
     }
 
     pub fn user_id(&self, account: usize) -> String {
-        format!("@{}-{account}:{}", self.name, self.homeserver.name())
+        user_id(&self.name, account, &self.homeserver)
     }
 
-    /// This slice's members of every room, as room and account.
+    /// The members of every room that this slice writes or polls for, as room and account.
     pub fn memberships(&self) -> impl Iterator<Item = (usize, usize)> {
         let members = |room| self.plan.members(room).map(move |account| (room, account));
-        (0..self.rooms.len()).flat_map(members).filter(|&(_, account)| self.plan.owns(account))
+        (0..self.rooms.len())
+            .flat_map(members)
+            .filter(|&(_, account)| self.account(account).is_some())
     }
 
     /// A plain room's state never changes, its guest apart, so its history is one version: what `/state` says.
@@ -207,7 +239,11 @@ impl World {
     pub fn followers(&self) -> Vec<(usize, Device, Follower)> {
         let rooms_of = self.memberships().map(|(room, account)| (account, room)).into_group_map();
         let mut followers = Vec::new();
-        for (account, Account { sessions, inbox }) in self.plan.own_accounts().zip(&self.accounts) {
+        let accounts = self.plan.own_accounts().chain(self.visitors.iter().copied());
+        for (account, Account { sessions, inbox }) in accounts.zip(&self.accounts) {
+            if !self.plan.polls(account, || self.user_id(account)) {
+                continue;
+            }
             for (number, device) in self.plan.devices(account).zip(sessions) {
                 let role = if self.plan.is_audited(number) { Role::Audited } else { Role::Counted };
                 let kind = self.plan.client_kind(number);

@@ -18,7 +18,7 @@ use super::{
     world::{Room, World},
 };
 use crate::{
-    Device,
+    Device, Refusal,
     checks::SignalKind,
     client::connection::Connection,
     clock::{self, Micros},
@@ -78,6 +78,8 @@ pub async fn play(
                 let _slot = slots.acquire().await?;
                 let mut device = world.session(write.sender).expect("it is this slice's").clone();
                 device.homeserver.watcher = Some(watcher.clone());
+                device.homeserver.gives_up =
+                    matches!(write.action, Action::Signal(kind) if kind != SignalKind::Keys);
                 perform(world, &device, write, stamp).await
             };
             writes.spawn_on(task, &runtime);
@@ -183,17 +185,17 @@ async fn signal(
         return Ok(());
     };
     let prefix = format!("/rooms/{}", escape(room.id()));
-    match kind {
+    let answer = match kind {
         SignalKind::Typing => {
             let body = json!({"typing": value.is_some(), "timeout": TYPING_TIMEOUT_MS});
-            device.put(&format!("{prefix}/typing/{}", escape(&device.user_id)), body).await?
+            device.put(&format!("{prefix}/typing/{}", escape(&device.user_id)), body).await
         }
         SignalKind::Receipt => {
             let event_id = escape(&value.unwrap_or_default());
-            device.post(&format!("{prefix}/receipt/m.read/{event_id}"), json!({})).await?
+            device.post(&format!("{prefix}/receipt/m.read/{event_id}"), json!({})).await
         }
         SignalKind::Marker => {
-            device.post(&format!("{prefix}/read_markers"), json!({"m.fully_read": value})).await?
+            device.post(&format!("{prefix}/read_markers"), json!({"m.fully_read": value})).await
         }
         SignalKind::Membership => unreachable!("only guests change theirs"),
         SignalKind::Keys => {
@@ -205,9 +207,17 @@ async fn signal(
                 "keys": {format!("ed25519:{device_id}"): "A".repeat(43)},
                 "signatures": {},
             });
-            device.post("/keys/upload", json!({"device_keys": keys})).await?
+            device.post("/keys/upload", json!({"device_keys": keys})).await
         }
     };
+    if answer.as_ref().is_err_and(|error| Refusal::status_of(error) == Some(429))
+        && device.homeserver.gives_up
+    {
+        room.record.signals.lock().dropped(index);
+        world.stats.local().count(Counter::DroppedWrites, 1);
+        return Ok(());
+    }
+    answer?;
     room.record.signals.lock().acked(index, clock::now());
     world.stats.local().count(Counter::Writes, 1);
     Ok(())

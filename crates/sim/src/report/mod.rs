@@ -32,6 +32,8 @@ pub enum Counter {
     Writes,
     /// Typing, receipts and markers that were not sent, because they would have changed nothing.
     SkippedWrites,
+    /// Typing, receipts and markers that were refused with 429, which no client repeats.
+    DroppedWrites,
     /// Writes that had to wait, because as many as a slice allows were still unanswered.
     QueuedWrites,
     /// Scheduled writes outside forks whose last attempt was answered before a client gives up.
@@ -57,7 +59,7 @@ pub enum Counter {
 
 pub type Counters = BTreeMap<Counter, u64>;
 
-/// `None` during set-up, and in a workload without phases.
+/// `None` before and after the schedule, and in a workload without phases.
 pub type PhaseIndex = Option<usize>;
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -12,6 +12,7 @@ pub(super) struct PhaseReport {
     seconds: f64,
     writes_per_s: f64,
     goodput_per_s: f64,
+    dropped_per_s: f64,
     shard_moves: u64,
     deliveries_per_s: f64,
     responses_per_s: f64,
@@ -33,6 +34,7 @@ impl PhaseReport {
                 seconds: *seconds,
                 writes_per_s: count(Counter::Writes) as f64 / seconds,
                 goodput_per_s: count(Counter::GoodWrites) as f64 / seconds,
+                dropped_per_s: count(Counter::DroppedWrites) as f64 / seconds,
                 shard_moves: count(Counter::ShardMoves),
                 deliveries_per_s: count(Counter::Deliveries) as f64 / seconds,
                 responses_per_s: count(Counter::Responses) as f64 / seconds,
@@ -51,10 +53,10 @@ impl fmt::Display for PhaseReport {
         let Self { name, seconds, writes_per_s, deliveries_per_s, responses_per_s, .. } = self;
         writeln!(
             f,
-            "Phase \"{name}\", {seconds:.0} s: {writes_per_s:.0} writes/s ({:.0} goodput), \
+            "Phase \"{name}\", {seconds:.0} s: {writes_per_s:.0} writes/s ({:.0} goodput), {:.0} dropped/s, \
              {deliveries_per_s:.0} deliveries/s in {responses_per_s:.0} responses/s, \
              {} shards moved, {} violations",
-            self.goodput_per_s, self.shard_moves, self.violations
+            self.goodput_per_s, self.dropped_per_s, self.shard_moves, self.violations
         )?;
         write!(f, "{}", self.latencies)?;
         self.warning.iter().try_for_each(|why| writeln!(f, "Do not trust these latencies: {why}."))

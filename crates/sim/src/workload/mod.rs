@@ -129,6 +129,10 @@ pub struct Population {
     /// If false, an account that never logs in again gets no password, which saves hashing one.
     #[serde(default = "yes")]
     pub passwords: bool,
+    /// Each worker then answers one or two slices. It is off because it needs Halyard's admin API,
+    /// and gains nothing on one machine. See `journal/making-a-world.md`.
+    #[serde(default)]
+    pub polls_by_shard: bool,
 }
 
 fn yes() -> bool {

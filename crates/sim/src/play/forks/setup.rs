@@ -26,7 +26,7 @@ pub struct Cast {
 impl Cast {
     /// Registers them and has the admin create the room.
     pub async fn open_room(world: &World, homeserver: &Homeserver, room: usize) -> Result<Self> {
-        let admin = homeserver.register(&format!("{}-admin-{room}", world.name)).await?;
+        let admin = homeserver.register(&world.admin_of(room)).await?;
         world.create_forked_room(room, &admin).await?;
         let mut exposed = Vec::new();
         for nth in 0..world.plan.group_of(room).forks.as_ref().map_or(0, |forks| forks.exposed) {
