@@ -34,6 +34,8 @@ pub trait Item: Clone {
     /// A list holds at most one item for each key.
     fn key(&self) -> (&str, &str);
     fn write(&self, out: &mut Vec<u8>);
+    /// Roughly, when written.
+    fn bytes(&self) -> usize;
 }
 
 impl Item for Arc<Shown> {
@@ -43,6 +45,10 @@ impl Item for Arc<Shown> {
 
     fn write(&self, out: &mut Vec<u8>) {
         Shown::write(self, out, None, None);
+    }
+
+    fn bytes(&self) -> usize {
+        self.event.bytes()
     }
 }
 
@@ -54,6 +60,10 @@ impl Item for OwnedUserId {
     fn write(&self, out: &mut Vec<u8>) {
         out.value(self);
     }
+
+    fn bytes(&self) -> usize {
+        self.as_str().len() + 3
+    }
 }
 
 /// Items sorted by key.
@@ -61,6 +71,8 @@ impl Item for OwnedUserId {
 pub struct List<T> {
     identity: u64,
     items: Vec<T>,
+    /// Of all the items, so that weighing a response looks at none.
+    bytes: usize,
     /// Each item's place, after a hash of its key, sorted. A search then looks at no other item.
     index: Few<(u32, u32)>,
     /// Empty for a short list. Every block but the first starts with a comma.
@@ -92,7 +104,8 @@ impl<T: Item> List<T> {
         };
         let mut index: Few<_> = items.iter().map(|item| hash(item.key())).zip(0..).collect();
         index.sort_unstable();
-        Arc::new(Self { identity: MADE.fetch_add(1, Ordering::Relaxed), items, index, blocks })
+        let (identity, bytes) = (MADE.fetch_add(1, Ordering::Relaxed), bytes_of(&items));
+        Arc::new(Self { identity, items, bytes, index, blocks })
     }
 
     /// Names this list among all in the process, for caching what follows from it.
@@ -120,6 +133,10 @@ impl<T: Item> List<T> {
 fn hash((kind, key): (&str, &str)) -> u32 {
     static SEED: LazyLock<u64> = LazyLock::new(|| RandomState::new().hash_one(()));
     xxh3_64_with_seed(key.as_bytes(), xxh3_64_with_seed(kind.as_bytes(), *SEED)) as u32
+}
+
+fn bytes_of(items: &[impl Item]) -> usize {
+    items.iter().map(Item::bytes).sum()
 }
 
 fn places_of(block: usize) -> Range<usize> {
@@ -239,14 +256,18 @@ impl<T: Item> Merged<T> {
         self.added.retain(|item| keep(item));
     }
 
-    /// The items that a response must render for itself.
-    pub(crate) fn unshared(&self, splices: bool) -> impl Iterator<Item = &T> {
-        let splices = splices && self.shared.as_ref().is_some_and(|list| !list.blocks.is_empty());
-        let chunks = self.shared_items().chunks(ITEMS_PER_BLOCK).enumerate();
-        let broken = chunks.filter(move |(number, _)| !(splices && self.is_whole(*number)));
-        let places = broken.flat_map(|(number, chunk)| places_of(number).zip(chunk));
-        let kept = places.filter(|(place, _)| !self.left_out.contains(place));
-        kept.map(|(_, item)| item).chain(&self.added)
+    /// At most how much a response must render for itself.
+    pub(crate) fn unshared_bytes(&self, splices: bool) -> usize {
+        let shared = match &self.shared {
+            Some(list) if splices && !list.blocks.is_empty() => {
+                let chunks = list.items.chunks(ITEMS_PER_BLOCK).enumerate();
+                let broken = chunks.filter(|(number, _)| !self.is_whole(*number));
+                broken.map(|(_, chunk)| bytes_of(chunk)).sum()
+            }
+            Some(list) if self.left_out.is_empty() => list.bytes,
+            _ => return self.iter().map(Item::bytes).sum(),
+        };
+        shared + bytes_of(&self.added)
     }
 
     fn is_whole(&self, block: usize) -> bool {

@@ -25,6 +25,8 @@ pub struct Timeline {
     /// Where paging backwards starts if there are no events.
     pub end: PageToken,
     pub(crate) hidden: Hidden,
+    /// Roughly, as JSON.
+    pub(crate) bytes: usize,
 }
 
 /// What the events that a filter or an ignore left out may have done to the user's unread counts.
@@ -90,6 +92,7 @@ impl Timeline {
             }
         };
         events.reverse();
-        Ok(Self { events, limited, end: PageToken::after(Cursor::end_of(upto)), hidden })
+        let end = PageToken::after(Cursor::end_of(upto));
+        Ok(Self { events, limited, end, hidden, bytes: bytes_kept })
     }
 }

@@ -2,13 +2,10 @@
 
 use halyard_model::AccountData;
 
-use crate::{Contents, Filter, Section, Shown, Update};
+use crate::{Contents, Filter, Section, Update, list::Item};
 
 const ROOM_BYTES: usize = 4000;
 const RECEIPT_BYTES: usize = 200;
-const USER_BYTES: usize = 50;
-/// As text and deflated.
-const COPIES: usize = 2;
 /// Events are taken apart one at a time, but slowly. Counting up to this much more moves all but a
 /// short response off the async threads.
 const TAKING_APART_BYTES: usize = 8 << 20;
@@ -16,17 +13,12 @@ const TAKING_APART_FACTOR: usize = 16;
 
 impl Update<'_> {
     /// Roughly. Blocks that responses share are not counted.
-    pub fn weight(&self, filter: &Filter) -> usize {
+    pub fn weight(&self, filter: &Filter, accepts_gzip: bool) -> usize {
         let is_whole = filter.keeps_events_whole();
-        let of_event = |shown: &Shown| shown.event.bytes();
         let of_contents =
             |Contents { timeline, state, state_at_start, account_data, .. }: &Contents| {
-                let timeline = timeline.events.iter().map(|placed| of_event(&placed.shown));
-                let state = state
-                    .unshared(is_whole)
-                    .chain(state_at_start.iter())
-                    .map(|shown| of_event(shown));
-                timeline.chain(state).sum::<usize>() + of_data(account_data)
+                let state = state.unshared_bytes(is_whole) + state_at_start.unshared_bytes(false);
+                timeline.bytes + state + of_data(account_data)
             };
         let rooms = self.rooms.iter().map(|room| match &room.section {
             Section::Join(contents, joined) => {
@@ -34,16 +26,18 @@ impl Update<'_> {
             }
             Section::Leave(contents) => of_contents(contents),
             Section::Invite(preview) | Section::Knock(preview) => {
-                preview.state.iter().chain([&preview.own_member]).map(|it| of_event(it)).sum()
+                preview.state.iter().chain([&preview.own_member]).map(Item::bytes).sum()
             }
         });
         let (rooms, lists) = (rooms.sum::<usize>(), &self.device_lists);
-        let users = lists.changed.unshared(true).chain(lists.left.unshared(true)).count();
+        let users = lists.changed.unshared_bytes(true) + lists.left.unshared_bytes(true);
         let to_device: usize = self.to_device.iter().map(|event| event.as_str().len()).sum();
-        let besides = of_data(&self.account_data) + to_device + USER_BYTES * users;
+        let besides = of_data(&self.account_data) + to_device + users;
         let taking_apart =
             if is_whole { 0 } else { TAKING_APART_BYTES.min(TAKING_APART_FACTOR * rooms) };
-        taking_apart + COPIES * (rooms + besides + ROOM_BYTES * self.rooms.len())
+        // As text, and deflated.
+        let copies = 1 + usize::from(accepts_gzip);
+        taking_apart + copies * (rooms + besides + ROOM_BYTES * self.rooms.len())
     }
 }
 

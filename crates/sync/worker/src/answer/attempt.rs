@@ -150,7 +150,8 @@ impl<B: Backend> Poll<'_, B> {
             key_counts: &own.key_counts.value,
         };
         // What was read from the store has been charged for its rendering already.
-        budget::charge(update.weight(&filter.filter).saturating_sub(budget::charged())).await?;
+        let weight = update.weight(&filter.filter, self.params.gzip);
+        budget::charge(weight.saturating_sub(budget::charged())).await?;
         shared.counters.answers.increment(1);
         Ok(Outcome::Answer(response.render(update, self.params.gzip)))
     }

@@ -142,7 +142,8 @@ impl<B: Backend> Poll<'_, B> {
         {
             return Ok(quiet);
         }
-        budget::charge(update.weight(question.filter).saturating_sub(budget::charged())).await?;
+        let weight = update.weight(question.filter, self.params.gzip);
+        budget::charge(weight.saturating_sub(budget::charged())).await?;
         shared.counters.answers.increment(1);
         let (era, device) = (frontier.era(), own.tag);
         let answer = Answer {
