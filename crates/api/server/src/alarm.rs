@@ -13,14 +13,22 @@ use tokio::{
     time::{Instant, Sleep},
 };
 
+/// Waits this long end together, on a grid, so that thousands of them seldom wake the machine.
+const LONG_WAIT: Duration = Duration::from_secs(10);
+const GRID_NS: u64 = 100_000_000;
+
 /// Tells connections that the node is stopping. Asking takes no lock.
-#[derive(Default)]
 pub struct Drain {
     has_begun: AtomicBool,
     begun: Notify,
+    grid_start: Instant,
 }
 
 impl Drain {
+    pub fn new() -> Self {
+        Self { has_begun: AtomicBool::new(false), begun: Notify::new(), grid_start: Instant::now() }
+    }
+
     pub fn begin(&self) {
         self.has_begun.store(true, SeqCst);
         self.begun.notify_waiters();
@@ -51,7 +59,11 @@ impl<'a> Alarm<'a> {
 
     /// The time runs from this call.
     pub fn after(&mut self, wait: Duration) -> impl Future<Output = ()> {
-        let due = Instant::now() + wait;
+        let (mut due, start) = (Instant::now() + wait, self.drain.grid_start);
+        if wait >= LONG_WAIT {
+            let after_start = (due - start).as_nanos() as u64;
+            due = start + Duration::from_nanos(after_start.next_multiple_of(GRID_NS));
+        }
         poll_fn(move |cx| {
             if wait.is_zero() || self.drain.has_begun() {
                 return Poll::Ready(());
@@ -80,7 +92,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn each_wait_lasts_its_own_time_whatever_was_abandoned_before() {
-        let (drain, seconds) = (Drain::default(), Duration::from_secs);
+        let (drain, seconds) = (Drain::new(), Duration::from_secs);
         let timer = pin!(sleep(Duration::MAX));
         let mut alarm = Alarm::new(&drain, timer).await;
         for (abandoned, wait) in [(30, 75), (75, 30), (30, 30), (30, 0)] {
@@ -88,6 +100,16 @@ mod tests {
             let started = Instant::now();
             alarm.after(seconds(wait)).await;
             assert_eq!(started.elapsed(), seconds(wait));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn long_waits_end_on_the_grid_and_never_early() {
+        let (drain, timer) = (Drain::new(), pin!(sleep(Duration::MAX)));
+        let mut alarm = Alarm::new(&drain, timer).await;
+        for (wait_ms, ends_at_ms) in [(30, 30), (10_000, 10_100), (10_001, 20_200)] {
+            alarm.after(Duration::from_millis(wait_ms)).await;
+            assert_eq!(drain.grid_start.elapsed(), Duration::from_millis(ends_at_ms));
         }
     }
 }

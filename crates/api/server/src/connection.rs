@@ -92,6 +92,7 @@ pub async fn converse(server: &Server, socket: &mut Socket, peer: PeerAddress) -
         };
         let slides = request.body_length.is_some();
         (if slides { &server.sliding_syncs } else { &server.syncs }).count(response.status);
+        server.ctx.worker.join_burst().await;
         match socket.send_at_once(&response)? {
             Sent::All => drop(response),
             Sent::Only(bytes) => Box::pin(send_rest(server, socket, response, bytes)).await?,
@@ -117,6 +118,7 @@ async fn answer_frequent(
         Ok(body) => Response::ok(plain(body), closes),
         Err(refusal) => Response::refusal(refusal, closes),
     };
+    server.ctx.worker.join_burst().await;
     socket.send(&response).await?;
     Ok(!closes)
 }

@@ -63,7 +63,7 @@ pub async fn serve(
         sliding_bodies: Default::default(),
         slow_readers,
         ctx,
-        drain: Drain::default(),
+        drain: Drain::new(),
     });
     let files = getrlimit(Resource::RLIMIT_NOFILE).map_or(usize::MAX, |(soft, _)| soft as usize);
     let reserved = RESERVED_FILES.min(files / 2);

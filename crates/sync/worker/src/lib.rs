@@ -11,6 +11,7 @@
 
 mod answer;
 mod backend;
+mod bursts;
 mod cache;
 mod follow;
 mod for_writes;

@@ -14,6 +14,7 @@ use tokio::sync::{Notify, Semaphore, mpsc};
 
 use crate::{
     Backend,
+    bursts::Bursts,
     cache::{
         aging::Aging,
         crowd::Crowds,
@@ -63,6 +64,7 @@ pub struct Shared<B> {
     /// What the backend last said.
     pub is_stalled: AtomicBool,
     pub crowds: Arc<Crowds>,
+    pub bursts: Arc<Bursts>,
     pub memo: Memo,
     pub sweeps: AtomicU64,
     pub acknowledgements: Arc<Semaphore>,
@@ -111,6 +113,7 @@ impl<B: Backend> Shared<B> {
             published: Published::new(frontier),
             is_stalled: AtomicBool::new(false),
             crowds: Arc::default(),
+            bursts: Arc::new(Bursts::new()),
             memo: Memo::new(config.memo_bytes),
             config,
             sweeps: AtomicU64::new(0),

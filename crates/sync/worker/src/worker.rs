@@ -129,6 +129,11 @@ impl<B: Backend> Worker<B> {
         Ok(device)
     }
 
+    /// For a response to wait on before it is written.
+    pub async fn join_burst(&self) {
+        self.0.bursts.join().await;
+    }
+
     /// For a device that has been answered to wait on, before its next request is read.
     pub async fn give_way(&self) {
         self.0.crowds.give_way().await;

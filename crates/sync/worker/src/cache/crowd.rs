@@ -4,18 +4,17 @@
 //! the answer did. So while a crowd is woken, those requests wait for the others' answers.
 
 use std::{
-    future::poll_fn,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::SeqCst},
     },
-    task::Poll,
     time::Duration,
 };
 
 use tokio::{runtime::Handle, sync::Notify, time::Instant};
 
 use super::user::User;
+use crate::offload::requeue;
 
 /// A mass wake-up gives way to other work after this many users.
 const USERS_PER_TURN: usize = 128;
@@ -76,19 +75,6 @@ impl Crowds {
         self.holding.fetch_add(1, SeqCst);
         Hold(self.clone())
     }
-}
-
-/// Goes behind the tasks that are ready. Tokio's `yield_now` would wait for the sockets' too.
-async fn requeue() {
-    let mut has_waited = false;
-    poll_fn(|context| {
-        if std::mem::replace(&mut has_waited, true) {
-            return Poll::Ready(());
-        }
-        context.waker().wake_by_ref();
-        Poll::Pending
-    })
-    .await;
 }
 
 #[cfg(test)]

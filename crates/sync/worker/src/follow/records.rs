@@ -62,6 +62,7 @@ impl<B: Backend> Following<B> {
     }
 
     fn take_in(self: &Arc<Self>, batch: &Batch) {
+        self.shared.bursts.begin();
         let age = Age { ordered_after: batch.ordered_after, heard: Instant::now() };
         let (wanted, typed) = route(&mut self.shared.directory.write(), batch);
         if !self.shared.directory.read().typists.is_empty() {

@@ -40,7 +40,7 @@ pub async fn keep_house<B: Backend>(shared: Arc<Shared<B>>) {
 async fn fence_for_parked_polls<B: Backend>(shared: &Shared<B>) {
     loop {
         let ticket = shared.published.next_to_pass().await;
-        sleep(FENCE_DELAY).await;
+        shared.bursts.next_or(FENCE_DELAY).await;
         // If this fails, each poll tries for itself before it answers.
         _ = shared.published.pass(&shared.backend, ticket).await;
     }

@@ -5,12 +5,12 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tokio::{
-    sync::mpsc,
-    time::{Instant, sleep_until},
-};
+use tokio::{sync::mpsc, time::Instant};
 
-use crate::cache::{crowd::Crowds, pending::News, room::Room};
+use crate::{
+    bursts::Bursts,
+    cache::{crowd::Crowds, pending::News, room::Room},
+};
 
 const SIGNAL_DELAY: Duration = Duration::from_millis(500);
 const MOST_DELAYED: usize = 1 << 16;
@@ -22,12 +22,12 @@ pub struct Waker {
 
 impl Waker {
     /// Also returns the task that makes the delayed wake-ups.
-    pub fn new(crowds: Arc<Crowds>) -> (Self, impl Future<Output = ()>) {
+    pub fn new(crowds: Arc<Crowds>, bursts: Arc<Bursts>) -> (Self, impl Future<Output = ()>) {
         let (delayed, mut due) = mpsc::channel(MOST_DELAYED);
         let waker = Self { crowds: crowds.clone(), delayed };
         let task = async move {
             while let Some((since, room)) = due.recv().await {
-                sleep_until(since + SIGNAL_DELAY).await;
+                bursts.near(since + SIGNAL_DELAY).await;
                 if room.wake_owed_since() == Some(since) {
                     crowds.wake(room.take_wake());
                 }
