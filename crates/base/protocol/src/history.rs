@@ -236,8 +236,11 @@ request!(Query ReadRelations by room -> Page {
     }
 });
 
-/// The member events of the first six joined or invited members at `at`, by stream order:
-/// enough for five heroes besides the reader. If there is at most one, those who left follow.
+/// Enough for five heroes besides the reader.
+pub const HEROES_KEPT: usize = 6;
+
+/// The member events of the first [`HEROES_KEPT`] joined or invited members at `at`, by stream order.
+/// If there is at most one, those who left follow.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadHeroes {
     pub room: OwnedRoomId,

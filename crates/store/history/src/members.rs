@@ -8,7 +8,7 @@ use halyard_model::{
 use halyard_partition::{Rows, THIS_COMMIT, Table, Txn, Versioned, View};
 use halyard_protocol::{
     At,
-    history::{MemberRoom, ReadHeroes, ReadServers, RoomOf, RoomsOf},
+    history::{HEROES_KEPT, MemberRoom, ReadHeroes, ReadServers, RoomOf, RoomsOf},
     writers::Seat,
 };
 use ruma::{OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, ServerName, UserId};
@@ -29,8 +29,6 @@ const SERVERS: Table<OwnedRoomId, Vec<OwnedServerName>> = Table::new(28).undoabl
 const PRESENT: Table<(OwnedRoomId, u64), OwnedUserId> = Table::new(29);
 const ARRIVALS: Table<OwnedRoomId, u64> = Table::new(35);
 const HEROES: Versioned<OwnedRoomId, Vec<OwnedUserId>> = Versioned::new(30);
-
-const HEROES_KEPT: usize = 6;
 
 #[derive(Default, Serialize, Deserialize)]
 struct Standing {

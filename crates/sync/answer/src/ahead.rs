@@ -7,11 +7,9 @@ use std::{pin::Pin, task::Poll};
 
 use futures::{future::select, join, poll};
 use halyard_model::{Membership, Position};
+use halyard_protocol::history::HEROES_KEPT;
 
 use crate::{Question, RoomSource, Since};
-
-/// A room's heroes include every member up to this many.
-const MOST_MEMBERS_IN_HEROES: u32 = 6;
 
 /// `update` has begun on the timeline by the time that it first waits.
 pub(crate) async fn reading_ahead<T>(
@@ -47,11 +45,12 @@ async fn read_rest(question: &Question<'_>, room: &impl RoomSource) {
             None => _ = room.state(upto, filter.selection(!is_lazy)).await,
         }
     };
+    // A small room's heroes are all its members.
     let members = async {
         if continues.is_none()
             && filter.is_lazy()
             && let Ok(totals) = room.totals(upto).await
-            && totals.joined + totals.invited <= MOST_MEMBERS_IN_HEROES
+            && (totals.joined + totals.invited) as usize <= HEROES_KEPT
         {
             _ = room.heroes(upto).await;
         }

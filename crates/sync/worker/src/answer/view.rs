@@ -13,8 +13,8 @@ use halyard_model::{
 use halyard_protocol::{
     At, Owned, Query,
     history::{
-        CountUnread, ReadActivity, ReadChanges, ReadHeroes, ReadReceipts, ReadState, ReadTimeline,
-        RoomOf,
+        CountUnread, HEROES_KEPT, ReadActivity, ReadChanges, ReadHeroes, ReadReceipts, ReadState,
+        ReadTimeline, RoomOf,
     },
 };
 use ruma::{OwnedRoomId, OwnedUserId, RoomId, UserId};
@@ -163,6 +163,15 @@ impl<'a, B: Backend> View<'a, B> {
             self.read_state(ReadState { keys, deleted: true, ..self.state_query(at) }).await?;
         self.remember_members(at, read.items());
         Ok(read)
+    }
+
+    /// Newcomers go last, so a full list lasts until one of its members changes.
+    fn unchanged_heroes(&self, at: Position) -> Option<Arc<Vec<Arc<Shown>>>> {
+        let last =
+            self.shared.memo.get::<At<Arc<Vec<Arc<Shown>>>>>(&self.key(Fact::LastHeroes)?)?;
+        let holds = last.value.iter().all(|hero| is_present(hero.event.membership))
+            && self.recent()?.leaves_alone(&last.value, last.position, at);
+        holds.then(|| last.value.clone())
     }
 
     fn remember_members(&self, at: Position, members: &[Arc<Shown>]) {
@@ -338,11 +347,20 @@ impl<B: Backend> RoomSource for View<'_, B> {
     async fn heroes(&self, at: Position) -> Result<Arc<Vec<Arc<Shown>>>> {
         let at = self.versions(at).state;
         let read = || async move {
-            let heroes = self.read(ReadHeroes { room: self.room(), at }).await?;
-            let heroes: Vec<_> = heroes.into_iter().map(Shown::new).collect();
+            let heroes = match self.unchanged_heroes(at) {
+                Some(heroes) => heroes,
+                None => {
+                    let heroes = self.read(ReadHeroes { room: self.room(), at }).await?;
+                    Arc::new(heroes.into_iter().map(Shown::new).collect())
+                }
+            };
             self.remember_members(at, &heroes);
             let weight = heroes.iter().map(|hero| hero.weight()).sum();
-            Ok((Arc::new(heroes), weight))
+            if let Some(key) = self.key(Fact::LastHeroes).filter(|_| heroes.len() == HEROES_KEPT) {
+                let last = At { position: at, value: heroes.clone() };
+                self.shared.memo.insert(key, Arc::new(last), weight);
+            }
+            Ok((heroes, weight))
         };
         self.remembered(Fact::Heroes(at), read).await
     }

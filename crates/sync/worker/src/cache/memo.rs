@@ -64,6 +64,8 @@ pub enum Fact {
     Gathering(Position),
     Present(Position),
     Heroes(Position),
+    /// No fact, but the heroes that were last found, with the position that they are of.
+    LastHeroes,
     Activity(Position),
 }
 

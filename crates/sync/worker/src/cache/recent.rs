@@ -7,7 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use halyard_answer::{Few, Prepared, Shown, Stretch};
+use halyard_answer::{Few, Prepared, Shown, StateList, Stretch};
 use halyard_model::{Cursor, Event, Hint, MEMBER, Position, RoomTotals};
 
 /// Enough that a device which is a few seconds behind a busy room needs no read of the store.
@@ -152,6 +152,16 @@ impl Recent {
             },
         );
         found.ok_or_else(|| self.versions(at.min(self.from)).state)
+    }
+
+    /// Whether it is known that none of these keys changed in a range.
+    pub fn leaves_alone(&self, state: &[Arc<Shown>], after: Position, upto: Position) -> bool {
+        let mut changes = self.between(after, upto).filter_map(|commit| commit.step.state.as_ref());
+        let is_among = |changed: &StateList, event: &Event| {
+            changed.get((&event.kind, event.state_key.as_deref().unwrap_or_default())).is_some()
+        };
+        (self.versions_then.state..=upto).contains(&after)
+            && !changes.any(|changed| state.iter().any(|shown| is_among(changed, &shown.event)))
     }
 
     pub fn totals(&self, at: Position) -> Option<RoomTotals> {

@@ -160,3 +160,24 @@ async fn a_small_cold_room_takes_one_round_trip_with_or_without_a_token() {
         world.lock().delays_ms.clear();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn heroes_are_read_again_only_when_one_of_them_changes() {
+    let world = World::new();
+    world.send("r", ["ann", "b", "c", "d", "e", "f", "g"].map(|name| member(name, "join")));
+    let (worker, mut ann) = (world.worker(), Client::new(&world, "ann"));
+    ann.sync(&worker).await;
+    for (name, membership, reads, fifth) in [
+        ("x", "join", 1, "f"),
+        ("x", "leave", 1, "f"),
+        ("c", "leave", 2, "g"),
+        ("y", "join", 2, "g"),
+    ] {
+        world.send("r", [member(name, membership)]);
+        let answer = ann.sync(&worker).await;
+        let summary = &answer["rooms"]["join"][room("r").as_str()]["summary"];
+        assert_eq!(summary["m.heroes"][4], user(fifth).as_str());
+        assert_eq!(count_reads(&world, "Query.ReadHeroes"), reads);
+        sleep(Duration::from_secs(60)).await;
+    }
+}
