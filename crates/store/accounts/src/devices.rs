@@ -11,17 +11,18 @@ use ruma::{DeviceId, OwnedDeviceId, UserId};
 use crate::{
     accounts::require_unchanged,
     device_keys, inbox, pre_keys, pushers,
-    tables::{ACCOUNTS, DEVICE_LISTS, DEVICES, DeviceRow, KEY_COUNTS, LOCKED, SESSIONS},
+    tables::{DEVICE_LISTS, DEVICES, DeviceRow, KEY_COUNTS, LOCKED, SESSIONS},
 };
 
 const MAX_DEVICES: usize = 1000;
 const LISTED_DEVICES_MAX: usize = 16;
 
 pub fn register(builder: &mut Builder) {
-    let index = builder.shard_index();
+    let sessions = builder.list_by_shard(SESSIONS.id());
     builder
         .query(move |view, ReadPasses(shards)| {
-            Ok(index.users(view, &shards).iter().flat_map(|user| passes(view, user)).collect())
+            let all = sessions.of(view, &shards).into_iter();
+            Ok(all.filter_map(|(user, device)| pass(view, &user, device)).collect())
         })
         .command(|txn, DeleteDevices { user, checked, devices }| {
             require_unchanged(txn, &user, checked)?;
@@ -38,10 +39,9 @@ pub fn register(builder: &mut Builder) {
         });
 }
 
-fn passes(rows: &Rows, user: &UserId) -> impl Iterator<Item = Pass> {
-    let may_act = ACCOUNTS.contains(rows, user) && !LOCKED.contains(rows, user);
-    let sessions = may_act.then(|| SESSIONS.scan(rows, (user,))).into_iter().flatten();
-    sessions.map(move |row| Pass::new(user, Session { device: row.key.1, token_hash: row.value }))
+fn pass(rows: &Rows, user: &UserId, device: OwnedDeviceId) -> Option<Pass> {
+    let token_hash = SESSIONS.get(rows, (user, &device))?;
+    (!LOCKED.contains(rows, user)).then(|| Pass::new(user, Session { device, token_hash }))
 }
 
 pub fn find(rows: &Rows, user: &UserId, device: &DeviceId) -> Result<DeviceRow> {

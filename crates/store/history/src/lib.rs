@@ -24,7 +24,6 @@ mod unread;
 
 pub use commit::{RoomChange, commit};
 use halyard_partition::Builder;
-use halyard_protocol::writers::ReadSeats;
 pub use members::servers;
 pub use memo::HistoryMemo;
 use ruma::ServerName;
@@ -33,13 +32,8 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
     let (server_name, ours) = (server_name.to_owned(), server_name.to_owned());
     let rosters = roster::Rosters::default();
     let (describing, listing) = (ours.clone(), ours.clone());
-    let (index, seating) = (builder.shard_index(), ours.clone());
+    members::serve_seats(builder, ours.clone());
     builder
-        .query(move |view, ReadSeats(shards)| {
-            let users = index.users(view, &shards);
-            let local = users.iter().filter(|user| user.server_name() == seating);
-            Ok(local.flat_map(|user| members::seats(view, user)).collect())
-        })
         .room_events(commit::fill_body)
         .command(move |txn, command| receipts::set(txn, &server_name, command))
         .command(commit::note_key_change)

@@ -5,11 +5,11 @@ use std::{collections::BTreeMap, sync::Arc};
 use halyard_model::{
     CommitNo, Delta, Event, Hint, Ignored, Membership, Result, RoomTotals, Roster, StateKey,
 };
-use halyard_partition::{Rows, THIS_COMMIT, Table, Txn, Versioned, View};
+use halyard_partition::{Builder, Rows, THIS_COMMIT, Table, Txn, Versioned, View};
 use halyard_protocol::{
     At,
     history::{HEROES_KEPT, MemberRoom, ReadHeroes, ReadServers, RoomOf, RoomsOf},
-    writers::Seat,
+    writers::{ReadSeats, Seat},
 };
 use ruma::{OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, ServerName, UserId};
 use serde::{Deserialize, Serialize};
@@ -154,13 +154,19 @@ pub fn roster(rows: &Rows, server: &ServerName) -> Roster {
     roster
 }
 
-pub fn seats(view: &View, user: &UserId) -> impl Iterator<Item = Seat> {
-    let rows = HAS_STANDINGS.contains(view, user).then(|| STANDINGS.scan(view, (user,)));
-    rows.into_iter().flatten().filter_map(move |row| {
-        let changes = Standing::read((row.commit, row.value)).changes;
-        let (_, membership) = changes.into_iter().rfind(|(commit, _)| *commit <= view.upto())?;
-        (membership == Some(Membership::Join)).then(|| Seat::new(user, &row.key.1))
-    })
+pub fn serve_seats(builder: &mut Builder, ours: OwnedServerName) {
+    let standings = builder.list_by_shard(STANDINGS.id());
+    builder.query(move |view, ReadSeats(shards)| {
+        let all = standings.of(view, &shards).into_iter();
+        let local = all.filter(|(user, _)| user.server_name() == ours);
+        Ok(local.filter_map(|(user, room)| seat(view, &user, &room)).collect())
+    });
+}
+
+fn seat(view: &View, user: &UserId, room: &RoomId) -> Option<Seat> {
+    let changes = Standing::read(STANDINGS.stamped(view, (user, room))?).changes;
+    let (_, membership) = changes.into_iter().rfind(|(commit, _)| *commit <= view.upto())?;
+    (membership == Some(Membership::Join)).then(|| Seat::new(user, room))
 }
 
 /// Whether the user ever had a membership.

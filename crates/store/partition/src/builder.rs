@@ -8,10 +8,11 @@ use halyard_model::{Commit, CommitNo, Error, Result, RoomCommit};
 use halyard_protocol::{Command, Import, Portable, Query, Stamp};
 
 use crate::{
-    Rows, ShardIndex, Txn, View,
+    Rows, Txn, View,
     engine::{Store, serve_command, serve_imports, serve_query},
     ledger::Summary,
     rows::decode,
+    shard_index::ShardIndex,
     txn::Pace,
 };
 
@@ -38,7 +39,7 @@ pub struct Builder {
     handlers: HashMap<&'static str, Box<dyn Any + Send + Sync>>,
     pub(crate) jobs: HashMap<&'static str, RunJob>,
     fill_room: Option<FillRoom>,
-    shard_index: Arc<ShardIndex>,
+    pub(crate) shard_index: Arc<ShardIndex>,
     /// Each puts one command or query on the network.
     pub(crate) mounts: Vec<fn(&Store)>,
 }
@@ -126,10 +127,6 @@ impl Builder {
     pub fn room_events(&mut self, fill: FillRoom) -> &mut Self {
         self.fill_room = Some(fill);
         self
-    }
-
-    pub fn shard_index(&self) -> Arc<ShardIndex> {
-        self.shard_index.clone()
     }
 
     fn register<H: Any + Send + Sync>(&mut self, name: &'static str, handler: H) -> &mut Self {

@@ -1,9 +1,10 @@
-//! Lists a partition's users by shard, which its keys do not.
+//! Lists the keys of some users' tables by shard, which their order does not.
 //!
 //! One scan serves every worker for a long time, since none of them needs a list to be whole.
 
 use std::{
     collections::HashMap,
+    marker::PhantomData,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -11,51 +12,78 @@ use std::{
 use halyard_model::{CommitNo, PartitionId, Shard};
 use halyard_protocol::writers::Shards;
 use parking_lot::Mutex;
-use ruma::{OwnedUserId, UserId};
+use ruma::OwnedUserId;
 
-use crate::View;
+use crate::{
+    Builder, Key, StartsWith, View,
+    rows::{TableId, TableName, decode_key, user_and_table},
+};
 
 /// A list is made again after this long, or once the partition's history has doubled.
 const LIFETIME: Duration = Duration::from_secs(3600);
-/// For each partition. It holds about a million users.
-const BYTES_MAX: usize = 32 << 20;
+/// For each partition. It holds about a million keys.
+const BYTES_MAX: usize = 64 << 20;
 
 #[derive(Default)]
-pub struct ShardIndex(Mutex<HashMap<PartitionId, Arc<Mutex<Option<Listed>>>>>);
+pub(crate) struct ShardIndex {
+    tables: Mutex<Vec<TableName>>,
+    partitions: Mutex<HashMap<PartitionId, Arc<Mutex<Option<Listed>>>>>,
+}
 
 struct Listed {
     made: Instant,
     upto: CommitNo,
-    /// Each shard's ids, with a NUL after each.
-    by_shard: Vec<String>,
+    /// Each stored key comes after its length.
+    keys: HashMap<(Shard, TableName), Vec<u8>>,
 }
 
-impl ShardIndex {
-    /// Those who had a row in any table, some time ago. It is not for a quick query.
-    pub fn users(&self, view: &View, Shards { partition, shards }: &Shards) -> Vec<OwnedUserId> {
-        let slot = self.0.lock().entry(*partition).or_default().clone();
+/// One table's part of the index.
+pub struct KeysByShard<K>(Arc<ShardIndex>, TableName, PhantomData<fn() -> K>);
+
+impl Builder {
+    pub fn list_by_shard<K: StartsWith<(OwnedUserId,)>>(&self, id: TableId<K>) -> KeysByShard<K> {
+        self.shard_index.tables.lock().push(id.0);
+        KeysByShard(self.shard_index.clone(), id.0, PhantomData)
+    }
+}
+
+impl<K: Key> KeysByShard<K> {
+    /// The keys that had a row some time ago. It is not for a quick query.
+    pub fn of(&self, view: &View, Shards { partition, shards }: &Shards) -> Vec<K> {
+        let Self(index, table, _) = self;
+        let slot = index.partitions.lock().entry(*partition).or_default().clone();
         let mut slot = slot.lock();
         slot.take_if(|old| old.made.elapsed() > LIFETIME || view.upto().0 > 2 * old.upto.0);
-        let listed = slot.get_or_insert_with(|| Listed::scan(view));
-        let lists = shards.iter().filter_map(|shard| listed.by_shard.get(usize::from(shard.0)));
-        let users = lists.flat_map(|ids| ids.split_terminator('\0').flat_map(UserId::parse));
-        let users = users.collect();
+        let listed = slot.get_or_insert_with(|| {
+            let tables = index.tables.lock().clone();
+            Listed::scan(view, &tables)
+        });
+        let mut keys = Vec::new();
+        for list in shards.iter().filter_map(|shard| listed.keys.get(&(*shard, *table))) {
+            let mut rest = &list[..];
+            while let Ok((key, after)) = postcard::take_from_bytes(rest) {
+                keys.push(decode_key(key));
+                rest = after;
+            }
+        }
         slot.take_if(|_| view.is_cut_short());
-        users
+        keys
     }
 }
 
 impl Listed {
-    fn scan(view: &View) -> Self {
-        let (mut by_shard, mut bytes) = (vec![String::new(); Shard::COUNT.into()], 0);
-        for user in view.all_users() {
-            bytes += user.as_str().len() + 1;
+    fn scan(view: &View, tables: &[TableName]) -> Self {
+        let (mut keys, mut bytes) = (HashMap::<_, Vec<u8>>::new(), 0);
+        for key in view.keys_of_users(tables) {
+            bytes += key.len();
             if bytes > BYTES_MAX {
                 break;
             }
-            by_shard[usize::from(Shard::of(&user).0)].extend([user.as_str(), "\0"]);
+            let (user, table) = user_and_table(&key);
+            let list = keys.entry((Shard::of(&user), table)).or_default();
+            postcard::to_io(&key, list).expect("a list has room");
         }
-        by_shard.iter_mut().for_each(String::shrink_to_fit);
-        Self { made: Instant::now(), upto: view.upto(), by_shard }
+        keys.values_mut().for_each(Vec::shrink_to_fit);
+        Self { made: Instant::now(), upto: view.upto(), keys }
     }
 }

@@ -133,6 +133,9 @@ fn an_alias_is_deleted_only_by_its_maker_or_its_own_rooms_moderator() {
 fn passes_are_read_as_of_the_horizon_and_a_record_tells_of_each_change_to_them() {
     let mut store = with_devices(&["PHONE", "TABLET"]);
     let first = store.position();
+    let shards = Shards { partition: PartitionId(0), shards: vec![Shard::of(&ann())] };
+    // Both devices are listed from here on.
+    assert_eq!(store.read(ReadPasses(shards.clone())).unwrap().len(), 2);
     let devices = Devices::These(vec!["TABLET".into()]);
     store.write(DeleteDevices { user: ann(), checked: None, devices }).unwrap();
     store
@@ -144,8 +147,7 @@ fn passes_are_read_as_of_the_horizon_and_a_record_tells_of_each_change_to_them()
     store.write(SetLocked { user: ann(), is_locked: true }).unwrap();
 
     let tokens = |position| {
-        let shards = Shards { partition: PartitionId(0), shards: vec![Shard::of(&ann())] };
-        let passes = store.read_at(position, ReadPasses(shards)).unwrap();
+        let passes = store.read_at(position, ReadPasses(shards.clone())).unwrap();
         Vec::from_iter(passes.iter().map(|pass| pass.token[0]))
     };
     let commits = store.commits(first).into_iter();

@@ -24,7 +24,7 @@ pub(crate) type KeyBytes = SmallVec<[u8; 192]>;
 const TABLE_FIRST: u8 = 0;
 const OWNER_FIRST: u8 = 1;
 
-pub(super) type TableName = [u8; 2];
+pub(crate) type TableName = [u8; 2];
 
 #[doc(hidden)]
 pub struct Encoded {
@@ -61,7 +61,7 @@ impl Encoded {
 }
 
 /// Undoes [`Encoded::new`].
-pub(super) fn decode_key<K: Key>(stored: &[u8]) -> K {
+pub(crate) fn decode_key<K: Key>(stored: &[u8]) -> K {
     let stored = &stored[1..];
     let owner = if K::STARTS_WITH_OWNER { text_bytes(stored) } else { None };
     let (owner, rest) = stored.split_at(owner.unwrap_or(0));
@@ -76,6 +76,12 @@ pub(super) const OF_USERS: [[u8; 2]; 2] = [[OWNER_FIRST, b'@' + 1], [OWNER_FIRST
 /// The bytes that a key shares with all its owner's others.
 pub(super) fn owner_prefix(stored: &[u8]) -> &[u8] {
     &stored[..text_bytes(stored).expect("the key names its owner")]
+}
+
+/// Of a key in [`OF_USERS`].
+pub(crate) fn user_and_table(stored: &[u8]) -> (ruma::OwnedUserId, TableName) {
+    let table = stored[owner_prefix(stored).len()..].first_chunk();
+    (Key::decode(&mut &stored[1..]), *table.expect("the key names its table"))
 }
 
 /// The length of the encoded string that `bytes` start with.

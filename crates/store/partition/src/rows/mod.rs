@@ -20,10 +20,10 @@ use std::{
 use bytes::Bytes;
 pub(crate) use change::{Change, Packed, Written, unstamp};
 use halyard_model::CommitNo;
-pub(crate) use key::KEY_BYTES_MAX;
 pub use key::{AsKey, Key, StartsWith, THIS_COMMIT};
+pub(crate) use key::{KEY_BYTES_MAX, TableName, decode_key, user_and_table};
 use serde::{Serialize, de::DeserializeOwned};
-pub use table::{Row, Table};
+pub use table::{Row, Table, TableId};
 pub use versioned::{Recent, Versioned};
 
 use self::merge::Merge;

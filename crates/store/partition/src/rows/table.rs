@@ -31,6 +31,9 @@ pub struct Table<K, V> {
     types: PhantomData<fn(K) -> V>,
 }
 
+/// Names a table whose keys are `K`.
+pub struct TableId<K>(pub(crate) TableName, PhantomData<K>);
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Row<K, V> {
     pub key: K,
@@ -46,6 +49,10 @@ impl<K, V> Table<K, V> {
 
     pub(super) const fn part(id: u8, part: u8) -> Self {
         Self { name: [id, part], is_undoable: false, types: PhantomData }
+    }
+
+    pub const fn id(&self) -> TableId<K> {
+        TableId(self.name, PhantomData)
     }
 
     /// Has queries read it as of their horizon, deletions included. Each write costs a second row
@@ -220,21 +227,24 @@ impl<V> Table<OwnedUserId, V> {
 }
 
 impl Rows {
-    /// Everyone who has a row in any table, in order.
-    pub(crate) fn all_users(&self) -> impl Iterator<Item = OwnedUserId> {
+    /// The stored keys of all users' rows in `tables`.
+    pub(crate) fn keys_of_users(&self, tables: &[TableName]) -> impl Iterator<Item = Bytes> {
         let [first, end] = OF_USERS;
-        let (mut scan, mut last) = (self.range(&first, &end), Bytes::new());
+        let (mut scan, mut last, mut stepped_over) = (self.range(&first, &end), Bytes::new(), 0);
         std::iter::from_fn(move || {
-            for stepped_over in 0.. {
+            loop {
                 let (key, _) = scan.next()?;
-                if !last.starts_with(owner_prefix(&key)) {
-                    last = key;
-                    break;
-                } else if stepped_over >= ROWS_STEPPED_OVER_MAX {
-                    scan = self.range(&[owner_prefix(&key), &[u8::MAX; 2]].concat(), &end);
+                let prefix = &key[..owner_prefix(&key).len() + size_of::<TableName>()];
+                if tables.iter().any(|name| prefix.ends_with(name)) {
+                    return Some(key);
                 }
+                stepped_over = if last.starts_with(prefix) { stepped_over + 1 } else { 0 };
+                if stepped_over >= ROWS_STEPPED_OVER_MAX {
+                    let rows = Encoded { bytes: prefix.into(), blank: None };
+                    scan = self.range(&rows.successor(), &end);
+                }
+                last = key;
             }
-            Some(decode_key(&last[..owner_prefix(&last).len() + size_of::<TableName>()]))
         })
     }
 }

@@ -6,7 +6,7 @@
 use halyard_model::CommitNo;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::{AsKey, Key, Row, Rows, StartsWith, THIS_COMMIT, Table};
+use super::{AsKey, Key, Row, Rows, StartsWith, THIS_COMMIT, Table, TableId};
 use crate::Txn;
 
 /// Keeps every value that each key ever had.
@@ -100,6 +100,10 @@ impl<V> Versions<V> {
 impl<K, V> Recent<K, V> {
     pub const fn new(id: u8) -> Self {
         Self(Table::part(id, 3))
+    }
+
+    pub const fn id(&self) -> TableId<K> {
+        self.0.id()
     }
 
     /// Has a deletion, too, show only to queries whose horizon includes it.
