@@ -1,14 +1,14 @@
 """Starts the servers once, and real clients for each test."""
 
 import sys
-import threading
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
 
-from servers import HERE, PASSWORD, SLIDING, TARGET, Gateway, Halyard, Link, Program, eventually
+from rigs.links import Link
+from servers import HERE, PASSWORD, SLIDING, TARGET, Gateway, Halyard, Program, eventually, peers_of
 
 NODE = HERE / "node_modules/.bin/node"
 MATRIX_SDK = TARGET / "matrix-sdk/debug/matrix-sdk-driver"
@@ -70,28 +70,28 @@ class Device(Program):
 @pytest.fixture(scope="session")
 def world(tmp_path_factory):
     """`home` is the cluster under test, `away` a second one, and `remote` a scripted server."""
-    home, away, flowing = Halyard("home.test"), Halyard("away.test"), threading.Event()
-    flowing.set()
+    home, away = Halyard("home.test"), Halyard("away.test")
+    to_home, to_away = (Link.in_background(server.port.number) for server in (home, away))
 
     @contextmanager
     def split():
         """Neither cluster hears of the other's events, so whatever both do forks the room."""
-        flowing.clear()
+        to_home.holds = to_away.holds = b"PUT /_matrix/federation/v1/send/"
         try:
             yield
         finally:
-            flowing.set()
+            to_home.holds = to_away.holds = None
 
     with ExitStack() as running:
         remote = Program(TARGET / "debug/examples/remotes", "remote.test")
         running.callback(remote.stop)
         running.callback(home.stop)
         gateway = Gateway()
-        peers = [*remote.greeting["peers"], Link(away, flowing).peer, gateway.peer]
-        home.start(tmp_path_factory.mktemp("home"), peers)
+        peers = peers_of(remote)
+        home.start(tmp_path_factory.mktemp("home"), peers | gateway.peer | {away.name: to_away.url})
         running.callback(away.stop)
         small = ["--log=1", "--store=1", "--sync=1"]
-        away.start(tmp_path_factory.mktemp("away"), [Link(home, flowing).peer], *small)
+        away.start(tmp_path_factory.mktemp("away"), {home.name: to_home.url}, *small)
         remote.ask("connect", server_name=home.name, url=home.url)
         yield SimpleNamespace(home=home, away=away, remote=remote, gateway=gateway, split=split)
 

@@ -1,17 +1,19 @@
-"""The homeservers of a test: Halyard clusters, the links between them, and a scripted remote."""
+"""The homeservers of a test: Halyard clusters, and a scripted remote."""
 
 import json
 import os
-import socket
 import subprocess
 import threading
 import time
 import urllib.parse
 import uuid
+from contextlib import ExitStack
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import urllib3
+
+from rigs.launch import Port, start_whole
 
 HERE = Path(__file__).parent
 TARGET = Path(os.environ.get("CARGO_TARGET_DIR", HERE.parent / "target"))
@@ -65,32 +67,26 @@ class Program:
         self.process.wait()
 
 
+def peers_of(remote: Program) -> dict[str, str]:
+    """The name and URL of each server that a scripted remote plays."""
+    return dict(peer.split("=", 1) for peer in remote.greeting["peers"])
+
+
 class Halyard:
     """A `halyard cluster up` on loopback."""
 
     def __init__(self, name, profile="debug"):
         self.name, self.binary = name, TARGET / profile / "halyard"
-        # Bound but not listening, which keeps others off the port and lets the server bind it.
-        self.reserved = socket.socket()
-        self.reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        self.reserved.bind(("127.0.0.1", 0))
-        self.address = f"127.0.0.1:{self.reserved.getsockname()[1]}"
-        self.url = f"http://{self.address}"
+        self.port, self.running = Port(), ExitStack()
+        self.address, self.url = self.port.address, self.port.url
 
-    def start(self, directory, peers, *options):
-        self.directory = directory
-        command = [self.binary, "cluster", "up", "--dir", directory, *options]
-        command += ["--listen", self.address, "--server-name", self.name]
-        command += ["--open-registration", "--no-rate-limits"]
-        command += [f"--peer={peer}" for peer in peers]
-        self.process = subprocess.Popen(command, env={"HALYARD_LOG": "halyard=warn", **os.environ})
-        ready = directory / "cluster.json"
-        eventually(f"{self.name} is up", lambda: ready.exists() or self.process.poll() is not None)
-        assert ready.exists(), f"{self.name} exited"
+    def start(self, directory: Path, peers: dict[str, str], *options: str) -> None:
+        self.directory = directory / "data"
+        where = {"name": self.name, "port": self.port, "data": self.directory}
+        start_whole(self.running, self.binary, "cluster", **where, peers=peers, options=options)
 
-    def stop(self):
-        self.process.terminate()
-        self.process.wait()
+    def stop(self) -> None:
+        self.running.close()
 
     def request(self, method, path, body=None, token=None):
         """Returns the bytes of a successful response. `path` starts after `/_matrix/client`."""
@@ -154,29 +150,6 @@ class User:
         return self.call("GET", f"/rooms/{room}/joined_members")["joined"]
 
 
-class Link(ThreadingHTTPServer):
-    """Passes requests on to one server. While `flowing` is clear, it holds transactions back."""
-
-    def __init__(self, to, flowing):
-        class Forward(BaseHTTPRequestHandler):
-            def forward(self):
-                body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-                if "/v1/send/" in self.path:
-                    flowing.wait()
-                headers = {"Authorization": self.headers.get("Authorization", "")}
-                response = POOL.request(self.command, to.url + self.path, body, headers=headers)
-                self.send_response(response.status)
-                self.send_header("Content-Type", "application/json")
-                self.end_headers()
-                self.wfile.write(response.data)
-
-            do_GET = do_PUT = do_POST = forward
-
-        super().__init__(("127.0.0.1", 0), Forward)
-        self.peer = f"{to.name}=http://127.0.0.1:{self.server_port}"
-        threading.Thread(target=self.serve_forever, daemon=True).start()
-
-
 class Gateway(ThreadingHTTPServer):
     """A push gateway, which keeps the requests that it takes."""
 
@@ -193,5 +166,5 @@ class Gateway(ThreadingHTTPServer):
                 self.wfile.write(b'{"rejected": []}')
 
         super().__init__(("127.0.0.1", 0), Take)
-        self.peer = f"push.test=http://127.0.0.1:{self.server_port}"
+        self.peer = {"push.test": f"http://127.0.0.1:{self.server_port}"}
         threading.Thread(target=self.serve_forever, daemon=True).start()

@@ -32,7 +32,7 @@ def workers(cluster: Halyard) -> list[dict]:
 def behind_haproxy(tmp_path: Path) -> Iterator[tuple[Halyard, Halyard]]:
     """A cluster of its own, and its name at the address of the shipped HAProxy set-up."""
     cluster, front = Halyard("home.test"), Halyard("home.test")
-    cluster.start(tmp_path, [], "--log=1", "--store=1", "--sync=2", "--no-restart")
+    cluster.start(tmp_path, {}, "--log=1", "--store=1", "--sync=2", "--no-restart")
     addresses = {"HALYARD_LISTEN": front.address}
     for number, node in enumerate(workers(cluster), 1):
         addresses[f"HALYARD_SYNC_{number}"] = node["client_url"].removeprefix("http://")

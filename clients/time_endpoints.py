@@ -14,7 +14,7 @@ from dataclasses import replace
 from pathlib import Path
 from statistics import median
 
-from servers import TARGET, Halyard, Program, User
+from servers import TARGET, Halyard, Program, User, peers_of
 from tour import FEDERATION, Call, Tour
 
 #: With the space itself, as many as a walk covers. The large room has as many threads.
@@ -29,7 +29,7 @@ def build(running: ExitStack, rooms: int, members: int) -> tuple[User, str, Prog
     remote = Program(TARGET / "debug/examples/remotes", "remote.test")
     running.callback(remote.stop)
     running.callback(server.stop)
-    server.start(directory, remote.greeting["peers"], "--log=1", "--store=1", "--sync=1")
+    server.start(directory, peers_of(remote), "--log=1", "--store=1", "--sync=1")
     remote.ask("connect", server_name=server.name, url=server.url)
     owner = server.register("owner")
     room = owner.create_room(encrypted=True)

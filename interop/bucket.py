@@ -6,13 +6,13 @@ import asyncio
 import contextlib
 import io
 import json
-import os
 import secrets
 import subprocess
 
 import aiohttp
 from PIL import Image
 
+from rigs.launch import Node, start_planned
 from servers import HALYARD, Server, World
 from users import User, eventually
 
@@ -52,30 +52,22 @@ class Site:
     """Two sync nodes that share nothing but the cluster and, once it is named, the bucket."""
 
     def __init__(self, world: World) -> None:
-        self.nodes, self.folder = [Server(world), Server(world)], world.directory
-        self.plan = (
-            'server_name = "halyard.test"\npartitions = 2\nclients.open_registration = true\n'
-        )
-        for node, roles in zip(self.nodes, (["log", "store", "sync"], ["sync"]), strict=True):
-            node.name = f"node-{node.port}"
-            self.plan += f"""[[nodes]]
-                name = "{node.name}"
-                roles = {roles}
-                address = "127.0.0.1:{Server(world).port}"
-                client_listen = "127.0.0.1:{node.port}"
-                data_dir = "{node.directory}/data"
-                """
+        self.world, self.nodes = world, [Server(world), Server(world)]
+        self.planned = [
+            Node(f"node-{it.port}", roles, for_clients=it.listen)
+            for it, roles in zip(self.nodes, (["log", "store", "sync"], ["sync"]), strict=True)
+        ]
 
     async def start(self, more: str) -> None:
-        (plan := self.folder / "plan.toml").write_text(self.plan + more)
-        await self.halyard("cluster", "plan", plan, "--out", self.folder)
-        commands = [
-            [HALYARD, "node", "--config", self.folder / f"{it.name}.toml"] for it in self.nodes
-        ]
-        self.processes = await asyncio.gather(*map(Server.run, self.nodes, commands))
+        settings = 'server_name = "halyard.test"\npartitions = 2\n'
+        settings += f"clients.open_registration = true\n{more}"
+        self.processes = await asyncio.to_thread(
+            start_planned, self.world.cleanup, HALYARD, self.world.directory, self.planned, settings
+        )
 
-    async def halyard(self, *arguments: str | os.PathLike) -> str:
-        return await asyncio.to_thread(subprocess.check_output, [HALYARD, *arguments], text=True)
+    async def admin(self, *arguments: str) -> str:
+        command = [HALYARD, "admin", "--config", self.planned[0].config(self.world.directory)]
+        return await asyncio.to_thread(subprocess.check_output, [*command, *arguments], text=True)
 
     def kill(self) -> None:
         for process in self.processes:
@@ -134,8 +126,7 @@ async def main() -> None:
         assert (await ask(ann, first, upload, file))[0] == 503
         assert (await ask(ann, second, f"client/v1/media/download/{address}"))[0] == 503
         await ann.say(await ann.create("12"), "chat goes on")
-        config = world.directory / f"{first.name}.toml"
-        listed = await site.halyard("admin", "--config", config, "accounts", "list", "--json")
+        listed = await site.admin("accounts", "list", "--json")
         assert json.loads(listed)["uploaded_bytes"] == len(file), listed
         print("ok     while the bucket is down, files get 503 and cost no quota")
 

@@ -16,7 +16,7 @@ from collections import Counter, defaultdict
 from random import Random
 
 from changes import change
-from links import Link
+from rigs.links import Link
 from servers import Halyard, World
 from users import Follower, User, difference
 

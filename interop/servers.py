@@ -7,9 +7,8 @@ import contextlib
 import json
 import os
 import shutil
-import socket
 import sqlite3
-import subprocess
+import ssl
 import sys
 import tempfile
 from collections.abc import Sequence
@@ -18,13 +17,25 @@ from pathlib import Path
 from typing import Self
 
 import aiohttp
+import trustme
 
-from links import Authority, Link
-from users import PATIENCE_S, eventually
+from rigs.launch import PATIENCE_S, Command, Port, Process, start_whole
+from rigs.links import Link
 
 HALYARD = Path(os.environ["HALYARD"])
 ALL_BUT_LOOPBACK = list(ip_network("0.0.0.0/0").address_exclude(ip_network("127.0.0.1")))
 UNLIMITED = {"per_second": 1e6, "burst_count": 1000000}
+
+
+class Authority:
+    """A CA that exists only in `file`, and one certificate from it for 127.0.0.1."""
+
+    def __init__(self, directory: Path) -> None:
+        authority = trustme.CA()
+        self.file = directory / "ca.pem"
+        authority.cert_pem.write_to_path(self.file)
+        self.tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+        authority.issue_cert("127.0.0.1").configure_cert(self.tls)
 
 
 class Server:
@@ -32,34 +43,14 @@ class Server:
 
     def __init__(self, world: World) -> None:
         self.world, self.name = world, None
-        # Bound but not listening, which keeps others off the port and lets the server bind it.
-        reserved = world.cleanup.enter_context(socket.socket())
-        reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        reserved.bind(("127.0.0.1", 0))
-        self.port = reserved.getsockname()[1]
-        self.url = f"http://127.0.0.1:{self.port}"
+        self.listen = Port()
+        self.port, self.url = self.listen.number, self.listen.url
+        world.cleanup.enter_context(self.listen.reserved)
         self.directory = world.directory / f"{type(self).__name__.lower()}-{self.port}"
         self.directory.mkdir()
 
-    def spawn(self, command: list[str | Path], **environment: str) -> subprocess.Popen:
-        with open(self.directory / "log", "a") as log:
-            environment = {**environment, **os.environ}
-            process = subprocess.Popen(command, stdout=log, stderr=log, env=environment)
-        self.world.cleanup.callback(process.wait)
-        self.world.cleanup.callback(process.terminate)
-        return process
-
-    async def run(self, command: list[str | Path], **environment: str) -> subprocess.Popen:
-        process = self.spawn(command, **environment)
-
-        async def is_up() -> bool | None:
-            assert process.poll() is None, f"{self} exited; see {self.directory}/log"
-            with contextlib.suppress(aiohttp.ClientError):
-                async with self.world.http.get(f"{self.url}/health") as response:
-                    return response.ok
-
-        await eventually(f"{self} is up", is_up)
-        return process
+    def spawn(self, command: Command) -> Process:
+        return Process(self.world.cleanup, command, self.directory / "log")
 
     def __str__(self) -> str:
         return f"{type(self).__name__} {self.name}"
@@ -69,14 +60,9 @@ class Halyard(Server):
     async def start(
         self, form: str, peers: dict[str, str], *options: str | Path, **environment: str
     ) -> None:
-        """`form` is `serve` or `cluster`, and `peers` maps names to URLs."""
-        forms = {"serve": ["serve", "--data"], "cluster": ["cluster", "up", "--dir"]}
-        command = [HALYARD, *forms[form], self.directory / "data", *options]
-        command += ["--listen", f"127.0.0.1:{self.port}", "--server-name", self.name]
-        command += ["--open-registration", "--no-rate-limits"]
-        await self.run(
-            command + [f"--peer={name}={url}" for name, url in peers.items()], **environment
-        )
+        where = {"name": self.name, "port": self.listen, "data": self.directory / "data"}
+        how = {"peers": peers, "options": options, **environment}
+        await asyncio.to_thread(start_whole, self.world.cleanup, HALYARD, form, **where, **how)
 
 
 class Synapse(Server):
@@ -126,7 +112,7 @@ class Synapse(Server):
         config.write_text(json.dumps(settings))
         command = [sys.executable, "-m", "synapse.app.homeserver", "-c", config]
         await asyncio.to_thread(self.spawn([*command, "--generate-keys"]).wait)
-        await self.run(command)
+        await asyncio.to_thread(self.spawn(command).wait_until, self.listen.is_healthy)
 
     async def verdict(self, event: str) -> str:
         """Waits for it, since Synapse answers a transaction before it has judged the events."""

@@ -6,7 +6,6 @@ import asyncio
 import inspect
 import json
 import operator
-import os
 import time
 import uuid
 from collections import defaultdict
@@ -15,6 +14,8 @@ from functools import partial
 from typing import TYPE_CHECKING, Any, Self
 from urllib.parse import quote
 
+from rigs.launch import PATIENCE_S
+
 if TYPE_CHECKING:
     from servers import Server
 
@@ -22,7 +23,6 @@ Json = dict[str, Any]
 State = dict[tuple[str, str], str]
 
 PASSWORD = "correct horse battery staple"
-PATIENCE_S = int(os.environ.get("PATIENCE_S", "120"))
 
 
 class Refused(Exception):

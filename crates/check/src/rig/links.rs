@@ -1,21 +1,21 @@
 //! The network between nodes: a TCP proxy in front of each, which can slow or hold back either
 //! direction.
 //!
-//! Held bytes arrive when the link heals, as retransmitted packets would. The sender of a
-//! connection is found through `/proc`, so nothing here needs root.
+//! The sender of a connection is found through `/proc`, so nothing here needs root.
 
 use std::{collections::HashMap, net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::Result;
+use futures::{
+    FutureExt,
+    future::{BoxFuture, Shared},
+};
+use halyard_link_proxy::{Valve, Way};
 use procfs::process::{FDTarget, Process};
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::{
-        TcpListener, TcpStream,
-        tcp::{ReadHalf, WriteHalf},
-    },
+    net::TcpListener,
     runtime::{Builder, Runtime},
-    sync::{OnceCell, watch},
+    sync::watch,
     task::spawn_blocking,
     time::timeout,
 };
@@ -48,15 +48,14 @@ impl Links {
         for (callee, endpoint) in endpoints.iter().enumerate() {
             let listener = proxies.spawn(TcpListener::bind(endpoint.proxy)).await??;
             let (endpoints, cuts) = (endpoints.clone(), links.cuts.subscribe());
-            proxies.spawn(async move {
-                while let Ok((stream, source)) = listener.accept().await {
-                    let (endpoints, cuts, caller) =
-                        (endpoints.clone(), cuts.clone(), OnceCell::new());
-                    tokio::spawn(
-                        Connection { endpoints, cuts, source, caller, callee }.run(stream),
-                    );
-                }
-            });
+            let (entrance, node) = (endpoint.proxy, endpoint.node);
+            proxies.spawn(halyard_link_proxy::serve(listener, node, move |source| {
+                // Reading `/proc` takes a while, so it is begun before any cut needs the answer.
+                let endpoints = endpoints.clone();
+                let finding = spawn_blocking(move || owner_of(source, entrance, &endpoints));
+                let caller = finding.map(|found| found.ok().flatten()).boxed().shared();
+                Connection { cuts: cuts.clone(), caller, callee }
+            }));
         }
         Ok(links)
     }
@@ -78,60 +77,26 @@ impl Drop for Links {
 }
 
 struct Connection {
-    endpoints: Arc<Vec<Endpoint>>,
     cuts: watch::Receiver<Cuts>,
-    source: SocketAddr,
-    caller: OnceCell<Option<usize>>,
+    caller: Shared<BoxFuture<'static, Option<usize>>>,
     callee: usize,
 }
 
-impl Connection {
-    async fn run(self, mut caller: TcpStream) -> Result<()> {
-        let mut callee = TcpStream::connect(self.endpoints[self.callee].node).await?;
-        caller.set_nodelay(true)?;
-        callee.set_nodelay(true)?;
-        let ((from_caller, to_caller), (from_callee, to_callee)) = (caller.split(), callee.split());
-        tokio::select! {
-            ended = self.forward(from_caller, to_callee, |caller| (caller, self.callee)) => ended,
-            ended = self.forward(from_callee, to_caller, |caller| (self.callee, caller)) => ended,
-            ended = self.identify() => ended,
+impl Valve for Connection {
+    async fn pass(&self, way: Way) -> bool {
+        if self.cuts.borrow().is_empty() {
+            return true;
         }
-    }
-
-    /// Reading `/proc` takes a while, so it is done before any cut needs the answer.
-    async fn identify(&self) -> Result<()> {
-        self.caller().await?;
-        std::future::pending().await
-    }
-
-    async fn caller(&self) -> Result<Option<usize>> {
-        let (endpoints, source, callee) = (self.endpoints.clone(), self.source, self.callee);
-        let find = || spawn_blocking(move || owner_of(source, endpoints[callee].proxy, &endpoints));
-        Ok(*self.caller.get_or_try_init(find).await?)
-    }
-
-    async fn forward(
-        &self,
-        mut from: ReadHalf<'_>,
-        mut to: WriteHalf<'_>,
-        direction: impl Fn(usize) -> (usize, usize),
-    ) -> Result<()> {
-        let (mut buffer, mut cuts) = (vec![0; 1 << 16], self.cuts.clone());
-        loop {
-            let length = from.read(&mut buffer).await?;
-            let any_cut = !cuts.borrow().is_empty();
-            if any_cut {
-                // A caller that cannot be found has gone, and its bytes must not slip through.
-                let Some(caller) = self.caller().await? else { return Ok(()) };
-                let lag = cuts.borrow().get(&direction(caller)).copied().unwrap_or_default();
-                let healed = cuts.wait_for(|cuts| !cuts.contains_key(&direction(caller)));
-                timeout(lag, healed).await.ok().transpose()?;
-            }
-            if length == 0 {
-                return Ok(());
-            }
-            to.write_all(&buffer[..length]).await?;
-        }
+        // A caller that cannot be found has gone, and its bytes must not slip through.
+        let Some(caller) = self.caller.clone().await else { return false };
+        let direction = match way {
+            Way::ToCallee => (caller, self.callee),
+            Way::ToCaller => (self.callee, caller),
+        };
+        let mut cuts = self.cuts.clone();
+        let lag = cuts.borrow().get(&direction).copied().unwrap_or_default();
+        let healed = cuts.wait_for(|cuts| !cuts.contains_key(&direction));
+        !matches!(timeout(lag, healed).await, Ok(Err(_)))
     }
 }
 

@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeSet,
     fs,
-    net::TcpListener,
+    net::{SocketAddr, TcpListener},
     ops::Range,
     path::{Path, PathBuf},
     sync::{
@@ -17,15 +17,12 @@ use std::{
 
 use bytes::Bytes;
 use futures::executor::block_on;
+use halyard_link_proxy::{Valve, Way};
 use halyard_replica::{
     Disk, DiskConfig, Group, GroupId, Host, Member, Members, OpenError, Phase, Status,
 };
 use halyard_wire::Network;
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpStream,
-    runtime::{Builder, Runtime},
-};
+use tokio::runtime::{Builder, Runtime};
 
 use crate::register::{Register, digest, numbers};
 
@@ -80,7 +77,7 @@ impl Cluster {
         let route = |deaf: &Arc<AtomicBool>, to: &TcpListener| {
             let entrance = listen();
             let address = address(&entrance);
-            proxies.spawn(proxy(entrance, self::address(to), deaf.clone()));
+            proxies.spawn(proxy(entrance, to.local_addr().unwrap(), deaf.clone()));
             address
         };
         let routes = deaf.iter().map(|deaf| listeners.iter().map(|to| route(deaf, to)).collect());
@@ -313,31 +310,21 @@ fn address(listener: &TcpListener) -> String {
     listener.local_addr().unwrap().to_string()
 }
 
-async fn proxy(entrance: TcpListener, to: String, deaf: Arc<AtomicBool>) {
-    let entrance = tokio::net::TcpListener::from_std(entrance).unwrap();
-    while let Ok((mut caller, _)) = entrance.accept().await {
-        let (to, deaf) = (to.clone(), deaf.clone());
-        tokio::spawn(async move {
-            let mut callee = TcpStream::connect(to).await?;
-            caller.set_nodelay(true).and(callee.set_nodelay(true))?;
-            let (mut calls, mut to_caller) = caller.split();
-            let (mut replies, mut to_callee) = callee.split();
-            let replying = async {
-                let mut buffer = vec![0; 1 << 16];
-                while let length @ 1.. = replies.read(&mut buffer).await? {
-                    while deaf.load(Ordering::Relaxed) {
-                        tokio::time::sleep(Duration::from_millis(10)).await;
-                    }
-                    to_caller.write_all(&buffer[..length]).await?;
-                }
-                Ok(0)
-            };
-            tokio::select! {
-                ended = tokio::io::copy(&mut calls, &mut to_callee) => ended,
-                ended = replying => ended,
-            }
-        });
+/// Holds back the replies to a node while it is deaf.
+struct Ears(Arc<AtomicBool>);
+
+impl Valve for Ears {
+    async fn pass(&self, way: Way) -> bool {
+        while way == Way::ToCaller && self.0.load(Ordering::Relaxed) {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        true
     }
+}
+
+async fn proxy(entrance: TcpListener, to: SocketAddr, deaf: Arc<AtomicBool>) {
+    let entrance = tokio::net::TcpListener::from_std(entrance).unwrap();
+    halyard_link_proxy::serve(entrance, to, |_| Ears(deaf.clone())).await;
 }
 
 pub fn files(dir: &Path) -> Vec<PathBuf> {
