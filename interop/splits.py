@@ -122,11 +122,11 @@ class Split:
         targets = [user for side in self.sides for user in (side.newcomer, *side.others)]
         random = Random(self.seed)
         for room in self.rooms:
-            turns = [*self.sides * CHANGES_A_SIDE]
-            random.shuffle(turns)
+            order = [*self.sides * CHANGES_A_SIDE]
+            random.shuffle(order)
             for side in self.sides:
                 await side.newcomer.enter("join", room, side.anchor.server)
-            for side in turns:
+            for side in order:
                 allowed = await change(random, room, side.anchor, side.others, targets)
                 self.tally["changes"] += allowed
 

@@ -242,12 +242,12 @@ async def main(arguments: argparse.Namespace) -> None:
         hosts = [await Scripted.start(world) for _ in range(2)]
         servers = await world.halyard_and_synapse([host.name for host in hosts])
         readers = [await User.register(server, "reader") for server in servers]
-        verdicts, failed, turns = Counter(), [], asyncio.Semaphore(3)
+        verdicts, failed, permits = Counter(), [], asyncio.Semaphore(3)
 
         async def play(seed: int) -> None:
             room = Room(seed, hosts, readers)
             try:
-                async with turns:
+                async with permits:
                     await room.open()
                     await room.play(arguments.steps)
             except Disagreement as disagreement:

@@ -173,8 +173,8 @@ async fn a_body_is_never_taken_for_the_next_request() -> Result<()> {
 #[tokio::test]
 async fn a_bad_head_gets_a_matrix_error_wherever_it_comes() -> Result<()> {
     let s = Stage::start().await?;
-    let crowded = s.sync("", "1.1", &"a: b\r\n".repeat(100));
-    for (head, code) in [("HELLO\r\n\r\n", "M_UNRECOGNIZED"), (&crowded, "M_TOO_LARGE")] {
+    let overlong = s.sync("", "1.1", &"a: b\r\n".repeat(100));
+    for (head, code) in [("HELLO\r\n\r\n", "M_UNRECOGNIZED"), (&overlong, "M_TOO_LARGE")] {
         for before in [VERSIONS, &s.poll(0)] {
             let mut wire = s.send(&[before, head].concat()).await?;
             assert!(wire.answer().await?.head.starts_with("HTTP/1.1 200 "));

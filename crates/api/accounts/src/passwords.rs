@@ -28,13 +28,13 @@ pub async fn hash(password: String) -> Result<String> {
         let message = format!("A password has 1 to {MAX_PASSWORD_BYTES} bytes");
         return Err(Error::refused(400, "M_WEAK_PASSWORD", message));
     }
-    in_turn(move || hash_now(&password)).await
+    with_permit(move || hash_now(&password)).await
 }
 
 /// Synapse hashes a password's NFKC form, in which `²` is `2`, and other servers hash it as typed.
 /// An imported hash does not say which, so both are tried.
 pub async fn verify(password: String, hash: Option<String>) -> Result<bool> {
-    in_turn(move || {
+    with_permit(move || {
         let normal = ComposingNormalizerBorrowed::new_nfkc().normalize(&password);
         let matches = |password| verify_now(password, hash.as_deref());
         matches(&password) || (normal != password && matches(&normal))
@@ -81,12 +81,12 @@ fn hash_now(password: &str) -> String {
     hash.expect("the default parameters hash any password").to_string()
 }
 
-async fn in_turn<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T> {
+async fn with_permit<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T> {
     let _place = WAITING.try_acquire().map_err(|_| Error::Overloaded { retry_after_ms: 2000 })?;
-    let turn = RUNNING.acquire().await.expect("the semaphore is never closed");
-    // The turn moves into the task, which runs on even if the client hangs up.
+    let permit = RUNNING.acquire().await.expect("the semaphore is never closed");
+    // The permit moves into the task, which runs on even if the client hangs up.
     let task = tokio::task::spawn_blocking(move || {
-        let _turn = turn;
+        let _permit = permit;
         work()
     });
     task.await.map_err(Error::unavailable)

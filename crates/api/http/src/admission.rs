@@ -25,7 +25,7 @@ pub(crate) fn is_signal<R: 'static>() -> bool {
 }
 
 impl Incoming {
-    /// Waits for the request's turn at the node's gate.
+    /// Waits to be let in at the node's gate.
     pub(crate) async fn admit<R: 'static>(&self, party: Party) -> Result<()> {
         if self.is_repeat {
             return Ok(());
@@ -34,7 +34,7 @@ impl Incoming {
         self.unless_abandoned(halyard_budget::admit(claim).await?)
     }
 
-    /// Waits for its turn among its sender's. A write also counts against `rate`, by its size.
+    /// Waits until its sender's share has room. A write also counts against `rate`, by its size.
     pub(crate) async fn take_share(&self, sender: &str, rate: Option<&Limiter>) -> Result<()> {
         if self.is_repeat {
             return Ok(());

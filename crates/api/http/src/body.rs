@@ -19,7 +19,7 @@ use tokio::{
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 const BUDGET_BYTES: usize = 512 << 20;
 const FREE_BYTES: usize = 256 << 10;
-/// The densest body that a limit allows must still get its turn, and leave room for others.
+/// The densest body that a limit allows must still be let in, and leave room for others.
 const LARGEST_CHARGE_BYTES: usize = BUDGET_BYTES / 4 * 3;
 
 static BUDGET: Semaphore = Semaphore::const_new(BUDGET_BYTES);

@@ -37,7 +37,7 @@ impl Limiter {
         self.check_many(key, 1)
     }
 
-    /// At least one request, and at most half a burst, so that any request can get its turn.
+    /// At least one request, and at most half a burst, so that any request can be let in.
     pub fn check_many(&self, key: &str, requests: u32) -> Result<()> {
         let Some(quota) = self.quota else { return Ok(()) };
         let requests = NonZeroU32::new(requests.min(quota.burst_size().get() / 2));

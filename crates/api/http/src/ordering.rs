@@ -42,11 +42,11 @@ pub(crate) async fn handle_in_order<X: Extract, R, Handling: Future<Output = Api
     let arrived = Instant::now();
     let may_have_left = || arrived.elapsed() > SURELY_WAITING;
     for _ in 0..MAX_ROUNDS {
-        // A stamp from after a long wait for its turn would outrank what the client sent meanwhile.
-        let before_turn = Stamp::of_request(&services.feed.current());
+        // A stamp from after a long wait at the gate would outrank what the client sent meanwhile.
+        let before_gate = Stamp::of_request(&services.feed.current());
         let extracted = X::extract(services, incoming.clone()).await?;
         let fenced = Stamp::of_request(&services.feed.current());
-        let stamp = if may_have_left() { before_turn } else { fenced };
+        let stamp = if may_have_left() { before_gate } else { fenced };
         let has_hung_up = connection.is_some_and(Connection::has_ended);
         let stamp = if has_hung_up { Stamp::ABANDONED } else { stamp };
         let outcome = stamped(Some(stamp), handle(extracted)).await;

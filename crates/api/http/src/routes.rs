@@ -100,7 +100,7 @@ impl Routes {
                 true => handle_in_order(&ctx, incoming, handle).await,
                 false => async { handle(X::extract(&ctx, incoming).await?).await }.await,
             };
-            halyard_budget::end_turn();
+            halyard_budget::leave_gate();
             answer
         };
         if is_frequent::<X::Request>() {

@@ -1,6 +1,6 @@
 //! Gives files and thumbnails to our clients and to other homeservers.
 
-use halyard_budget::{charge, end_turn, memory_for};
+use halyard_budget::{charge, leave_gate, memory_for};
 use halyard_http::{ApiResult, Client, Ctx, JsonReply, Routes, Signed};
 use halyard_model::{Error, Result};
 use ruma::{
@@ -63,8 +63,8 @@ impl Media {
         id: String,
         size: Option<Size>,
     ) -> ApiResult<File> {
-        // What follows waits on other machines, and has turns of its own.
-        end_turn();
+        // What follows waits on other machines, and has permits of its own.
+        leave_gate();
         let id = MediaId::parse(id)?;
         let file = match server == ctx.server_name {
             true => self.own(asker, &id, size).await?,

@@ -7,11 +7,11 @@ mod download;
 mod file;
 mod intake;
 mod multipart;
+mod permits;
 mod picture;
 mod remote;
 mod shelf;
 mod thumbnails;
-mod turns;
 mod upload;
 
 use halyard_http::Routes;
@@ -19,7 +19,7 @@ pub use picture::{Size, shrink_standard_input};
 pub use shelf::{Bucket, Place};
 pub use upload::route as upload_route;
 
-use crate::{remote::Remote, shelf::Shelf, thumbnails::Thumbnails, turns::Turns};
+use crate::{permits::Permits, remote::Remote, shelf::Shelf, thumbnails::Thumbnails};
 
 const UPLOADS_AT_ONCE_AN_ACCOUNT: usize = 2;
 
@@ -33,7 +33,7 @@ pub struct Media {
     /// `None` refuses uploads. Other servers' files are served all the same.
     shelf: Option<Shelf>,
     limits: Limits,
-    uploaders: Turns,
+    uploaders: Permits,
     thumbnails: Thumbnails,
     remote: Remote,
 }
@@ -44,7 +44,7 @@ impl Media {
         Ok(Box::leak(Box::new(Self {
             shelf: place.map(Shelf::open).transpose()?,
             limits,
-            uploaders: Turns::new(UPLOADS_AT_ONCE_AN_ACCOUNT),
+            uploaders: Permits::new(UPLOADS_AT_ONCE_AN_ACCOUNT),
             thumbnails: Thumbnails::new(),
             remote: Remote::new(limits.file_bytes),
         })))

@@ -17,7 +17,7 @@ use crate::{
     file::{File, Label, MediaId},
     intake,
     multipart::{self, Part},
-    turns::{PATIENCE, Turns},
+    permits::{PATIENCE, Permits},
 };
 
 const KEPT_BYTES: u64 = 128 << 20;
@@ -42,7 +42,7 @@ impl Weighter<Key, (Label, Bytes)> for ByLength {
 pub struct Remote {
     most_bytes: u64,
     kept: Cache<Key, (Label, Bytes), ByLength>,
-    servers: Turns,
+    servers: Permits,
 }
 
 impl Remote {
@@ -52,7 +52,7 @@ impl Remote {
         options.shards(1).weight_capacity(KEPT_BYTES).estimated_items_capacity(4096);
         let options = options.build().expect("both capacities are set");
         let kept = Cache::with_options(options, ByLength, Default::default(), Default::default());
-        Self { most_bytes, kept, servers: Turns::new(FETCHES_AT_ONCE_A_SERVER) }
+        Self { most_bytes, kept, servers: Permits::new(FETCHES_AT_ONCE_A_SERVER) }
     }
 
     /// All who ask at once share one fetch.
@@ -72,7 +72,7 @@ impl Remote {
     }
 
     async fn fetch(&self, peers: &Peers, (server, id, size): &Key) -> Result<(Label, Bytes)> {
-        let _turn = self.servers.take(server.as_str()).await?;
+        let _permit = self.servers.take(server.as_str()).await?;
         let (kind, query) =
             size.map_or(("download", String::new()), |it| ("thumbnail", it.query()));
         let uri = format!("/_matrix/federation/v1/media/{kind}/{id}{query}");

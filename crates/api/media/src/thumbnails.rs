@@ -20,9 +20,9 @@ use crate::{
     Size,
     download::no_such_file,
     file::{File, Label, MediaId},
+    permits::{Permits, wait_for},
     picture::{MOST_PIXELS, TOO_MANY_PIXELS},
     shelf::{self, Shelf},
-    turns::{Turns, wait_for},
 };
 
 const CHILDREN_AT_ONCE: usize = 2;
@@ -30,7 +30,7 @@ const LONGEST_TIME: Duration = Duration::from_secs(60);
 const REFUSALS_REMEMBERED: usize = 10_000;
 
 pub struct Thumbnails {
-    askers: Turns,
+    askers: Permits,
     children: Arc<Semaphore>,
     /// Files that have none, and why.
     refused: Cache<MediaId, Error>,
@@ -39,11 +39,11 @@ pub struct Thumbnails {
 impl Thumbnails {
     pub fn new() -> Self {
         let children = Arc::new(Semaphore::new(CHILDREN_AT_ONCE));
-        Self { askers: Turns::new(1), children, refused: Cache::new(REFUSALS_REMEMBERED) }
+        Self { askers: Permits::new(1), children, refused: Cache::new(REFUSALS_REMEMBERED) }
     }
 
     pub async fn make(&self, shelf: &Shelf, asker: &str, id: &MediaId, size: Size) -> Result<File> {
-        let _turns = (self.askers.take(asker).await?, wait_for(self.children.clone()).await?);
+        let _permits = (self.askers.take(asker).await?, wait_for(self.children.clone()).await?);
         if let Some(refusal) = self.refused.get(id) {
             return Err(refusal);
         }

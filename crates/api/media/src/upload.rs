@@ -26,8 +26,9 @@ use tokio::time::Instant;
 use crate::{
     Media,
     file::{Label, MediaId},
-    intake, shelf,
-    turns::PATIENCE,
+    intake,
+    permits::PATIENCE,
+    shelf,
 };
 
 /// So that a quota also bounds the number of files.
@@ -75,7 +76,7 @@ async fn upload(ctx: &Ctx, media: &Media, head: Parts, body: &mut Body) -> Resul
         Query::try_from_uri(&head.uri).map_err(Error::invalid_param)?;
     let label = Label::new(header(CONTENT_TYPE), filename.as_deref());
 
-    let _turn = media.uploaders.take(user.as_str()).await?;
+    let _permit = media.uploaders.take(user.as_str()).await?;
     let (file, _share) = intake::read(body, media.limits.file_bytes, &UPLOADS).await?;
     let (bytes, quota_bytes) =
         (LEAST_COUNTED_BYTES.max(file.len() as u64), media.limits.account_bytes);

@@ -65,11 +65,11 @@ pub async fn serve(shared: Arc<Shared>, id: PusherId, watcher: Arc<Watcher>) {
 impl<'a> Task<'a> {
     /// Returns false if there is no such pusher, and true if it went while being served.
     async fn run(shared: &'a Shared, id: &'a PusherId, watcher: &'a Arc<Watcher>) -> Result<bool> {
-        let turn = shared.reading.acquire().await;
+        let permit = shared.reading.acquire().await;
         let Some(stored) = shared.ctx.read(ReadPusher { id: id.clone() }).await? else {
             return Ok(false);
         };
-        drop(turn);
+        drop(permit);
         // A forced recovery may have taken the log back.
         let cursor = stored.cursor.min(shared.ctx.feed.current().position);
         // From here on, no change of the user's rooms or account goes unnoted.
@@ -96,7 +96,7 @@ impl<'a> Task<'a> {
 
     /// Adds to `due` the rooms that were not watched before.
     async fn load_rooms(&mut self, due: &mut DueRooms) -> Result<()> {
-        let _turn = self.shared.reading.acquire().await;
+        let _permit = self.shared.reading.acquire().await;
         let mut rooms = self.shared.ctx.worker.rooms_of(&self.id.user).await?;
         rooms.retain(|room| {
             matches!(room.membership(), Some(Membership::Join | Membership::Invite))
@@ -187,7 +187,7 @@ impl<'a> Task<'a> {
         (after, upto): (Cursor, Position),
     ) -> Result<(Vec<Notification>, Option<Cursor>)> {
         let (shared, user) = (self.shared, &self.id.user);
-        let (recall, _turn) = (&shared.recall, shared.reading.acquire().await);
+        let (recall, _permit) = (&shared.recall, shared.reading.acquire().await);
         let viewer = Viewer { user, memberships }.upto(frontier.position);
         let state = |at, keys| {
             let query = ReadState {
@@ -263,9 +263,9 @@ impl<'a> Task<'a> {
             let Some((settings, set_ts)) = self.current().await? else { return Ok(false) };
             let url = settings["data"]["url"].as_str().unwrap_or_default();
             let body = Json::of(&notification.body(&settings, set_ts));
-            let turn = self.shared.sending.acquire().await;
+            let permit = self.shared.sending.acquire().await;
             let answer = ctx.peers.notify_gateway(url, &body).await;
-            drop(turn);
+            drop(permit);
             let outcome = if answer.is_ok() { "sent" } else { "failed" };
             metrics::counter!("halyard_pushes_total", "outcome" => outcome).increment(1);
             match answer {

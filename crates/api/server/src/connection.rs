@@ -72,7 +72,7 @@ pub async fn converse(server: &Server, socket: &mut Socket, peer: PeerAddress) -
                 }
                 Err(error) => {
                     let refusal = refusal(error, Instant::now()).await;
-                    return Box::pin(socket.turn_away(refusal)).await;
+                    return Box::pin(socket.refuse(refusal)).await;
                 }
             }
         };

@@ -33,7 +33,7 @@ const RESERVED_FILES: usize = 1500;
 const MOST_UNSENT_BYTES: u32 = 128 << 10;
 const SLOW_READERS_BYTES: u32 = 512 << 20;
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
-const TURN_AWAY_RETRY_MS: u64 = 5000;
+const REFUSAL_RETRY_MS: u64 = 5000;
 
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
@@ -80,10 +80,10 @@ pub async fn serve(
                 });
             }
             Ok((stream, _)) => {
-                let full = Error::Overloaded { retry_after_ms: TURN_AWAY_RETRY_MS };
+                let full = Error::Overloaded { retry_after_ms: REFUSAL_RETRY_MS };
                 let refusal = ApiError::from(full).into_refusal(Instant::now()).await;
                 if refusals.len() < reserved / 4 {
-                    refusals.spawn(async { Socket::new(stream).turn_away(refusal).await });
+                    refusals.spawn(async { Socket::new(stream).refuse(refusal).await });
                 }
             }
             Err(error) => {

@@ -21,7 +21,7 @@ use crate::{response::Response, spare};
 
 /// A client that takes no bytes for this long is dropped, with its hold on the response.
 const WRITE_PATIENCE: Duration = Duration::from_secs(60);
-const TURN_AWAY_TIMEOUT: Duration = Duration::from_millis(200);
+const REFUSAL_TIMEOUT: Duration = Duration::from_millis(200);
 const MOST_PIPELINED_BYTES: usize = 16 << 10;
 /// Room for an ordinary request, body included.
 const BYTES_PER_READ: usize = 4 << 10;
@@ -125,13 +125,13 @@ impl Socket {
     }
 
     /// Reads on after answering, because closing on unread bytes would reset the connection.
-    pub async fn turn_away(&mut self, refusal: Refusal) -> io::Result<()> {
-        let turning_away = async {
+    pub async fn refuse(&mut self, refusal: Refusal) -> io::Result<()> {
+        let refusing = async {
             self.send(&Response::refusal(refusal, true)).await?;
             self.stream.shutdown().await?;
             tokio::io::copy(&mut self.stream, &mut tokio::io::sink()).await.map(drop)
         };
-        timeout(TURN_AWAY_TIMEOUT, turning_away).await?
+        timeout(REFUSAL_TIMEOUT, refusing).await?
     }
 
     pub fn poll_write(

@@ -85,7 +85,7 @@ impl Asked {
             Box::pin(admitting).await?;
         }
         let answer = ctx.worker.sync(&self.access, &self.params, patience).await;
-        budget::end_turn();
+        budget::leave_gate();
         answer
     }
 }

@@ -38,7 +38,7 @@ pub enum Access {
     Write,
 }
 
-/// Lets the request go on until [`end_turn`](crate::end_turn), and returns whether it had to wait.
+/// Lets the request go on until [`leave_gate`](crate::leave_gate), and returns whether it had to wait.
 /// The claim's party must be one that nobody else can name, or they could spend its share.
 pub async fn admit(claim: Claim) -> Result<bool> {
     let pass = REQUESTS.enter(claim).await?;

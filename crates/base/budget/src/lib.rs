@@ -20,6 +20,6 @@ pub use gate::{Claim, Gate, Pass, overloaded};
 pub use json::parsed_size;
 pub use party::Party;
 pub use tab::{
-    LARGEST_ANSWER_BYTES, answer_for, charge, charged, end_turn, has_tab, memory_for, note,
+    LARGEST_ANSWER_BYTES, answer_for, charge, charged, has_tab, leave_gate, memory_for, note,
     on_a_tab, refund, release, reserve, too_large, with_tab,
 };

@@ -140,7 +140,7 @@ pub(crate) fn take_admitted() -> Option<Box<Admitted>> {
 }
 
 /// The work that was [admitted](crate::admit) is done, though its answer may be unsent.
-pub fn end_turn() {
+pub fn leave_gate() {
     if let Some(admitted) = take_admitted() {
         admitted.end(charged());
     }
@@ -148,7 +148,7 @@ pub fn end_turn() {
 
 /// The request holds nothing any more.
 pub fn release() {
-    end_turn();
+    leave_gate();
     refund(usize::MAX);
 }
 

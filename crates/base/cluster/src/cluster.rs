@@ -17,8 +17,8 @@ use crate::{
     Batcher,
     bodies::{Bodies, Source},
     calls::{GetFrontier, Report},
+    heartbeats::Heartbeats,
     links::{Links, Seeds},
-    presence::Presence,
     reads,
     route::Answer,
     shards::{GetShards, ShardMap},
@@ -32,7 +32,7 @@ struct Shared {
     links: Arc<Links>,
     bodies: Bodies,
     frontiers: Batcher<(), Arc<Frontier>>,
-    presence: Arc<Presence>,
+    heartbeats: Arc<Heartbeats>,
     shards: parking_lot::Mutex<Arc<ShardMap>>,
 }
 
@@ -40,21 +40,21 @@ impl Cluster {
     /// Announces this node to the log, and waits for as long as it takes for the map to list it.
     /// The node then keeps itself in the map until its network closes.
     pub async fn join(network: Network, seeds: Seeds, name: String, node: Node) -> Self {
-        let presence = Presence::new(Arc::new(Links::new(network, seeds, name, node)));
-        presence.join().await;
-        Self::over(presence)
+        let heartbeats = Heartbeats::new(Arc::new(Links::new(network, seeds, name, node)));
+        heartbeats.join().await;
+        Self::over(heartbeats)
     }
 
     /// For a short-lived tool, which fetches the map once and is never in it.
     pub async fn visit(network: Network, log: Vec<String>) -> Result<Self> {
         let (seeds, node) = (Seeds { log, ..Seeds::default() }, Node::new(network.address(), []));
-        let presence = Presence::new(Arc::new(Links::new(network, seeds, String::new(), node)));
-        presence.reports.submit(Vec::new()).await?;
-        Ok(Self::over(presence))
+        let heartbeats = Heartbeats::new(Arc::new(Links::new(network, seeds, String::new(), node)));
+        heartbeats.reports.submit(Vec::new()).await?;
+        Ok(Self::over(heartbeats))
     }
 
-    fn over(presence: Arc<Presence>) -> Self {
-        let links = presence.links.clone();
+    fn over(heartbeats: Arc<Heartbeats>) -> Self {
+        let links = heartbeats.links.clone();
         let asking = links.clone();
         let get_frontier = move |_| {
             let links = asking.clone();
@@ -64,7 +64,7 @@ impl Cluster {
             bodies: Bodies::start(links.clone()),
             frontiers: Batcher::start(&links.network, usize::MAX, get_frontier),
             shards: Default::default(),
-            presence,
+            heartbeats,
             links,
         }))
     }
@@ -195,7 +195,7 @@ impl Cluster {
     /// Says who a partition's voters are while this node leads it, and `None` when it does not.
     /// This is how the map's keeper learns that a move has finished.
     pub fn report_leading(&self, partition: PartitionId, voters: Option<Vec<String>>) {
-        let mut leading = self.0.presence.leading.lock();
+        let mut leading = self.0.heartbeats.leading.lock();
         match voters {
             Some(voters) => leading.insert(partition, voters),
             None => leading.remove(&partition),
@@ -204,7 +204,7 @@ impl Cluster {
 
     /// From now on this node reports its queueing delay, and is dealt shards.
     pub fn report_serving_clients(&self) {
-        self.0.presence.report_delay();
+        self.0.heartbeats.report_delay();
     }
 
     pub async fn shards(&self) -> Result<Arc<ShardMap>> {
@@ -220,7 +220,7 @@ impl Cluster {
 
     /// Passes nodes' reports to the log, and takes in any newer map.
     pub async fn report(&self, reports: Vec<Report>) -> Result<()> {
-        self.0.presence.reports.submit(reports).await
+        self.0.heartbeats.reports.submit(reports).await
     }
 
     pub(crate) fn links(&self) -> &Links {

@@ -1,13 +1,13 @@
 //! How requests wait for a group in which no node has the answer.
 //!
-//! Such a group may be starved, and every round of calls adds to that. So the requests take turns
+//! Such a group may be starved, and every round of calls adds to that. So the requests pass one permit round
 //! at one round each, ever further apart, and all go on as soon as one has been answered.
 
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Mutex as Turns, MutexGuard, Notify},
+    sync::{Mutex as Permits, MutexGuard, Notify},
     time::{Instant, sleep_until},
 };
 
@@ -27,13 +27,13 @@ pub fn jittered(pause: Duration) -> Duration {
 }
 
 /// While this is kept, the group's other requests wait.
-pub type Turn<'a> = MutexGuard<'a, ()>;
+pub type Permit<'a> = MutexGuard<'a, ()>;
 
 /// Shared by the requests for one group.
 #[derive(Default)]
 pub struct Pauses {
     outage: Mutex<Option<Outage>>,
-    turns: Turns<()>,
+    permits: Permits<()>,
     answered: Notify,
 }
 
@@ -63,18 +63,18 @@ impl Pauses {
     }
 
     /// Waits until a round may begin, which is at once if the group has been answering.
-    pub async fn turn(&self) -> Option<Turn<'_>> {
+    pub async fn permit(&self) -> Option<Permit<'_>> {
         let answered = self.answered.notified();
         self.outage()?;
-        let in_turn = async {
-            let turn = self.turns.lock().await;
+        let permitted = async {
+            let permit = self.permits.lock().await;
             sleep_until(self.outage()?.next_round).await;
-            Some(turn)
+            Some(permit)
         };
         tokio::select! {
             biased;
             () = answered => None,
-            turn = in_turn => turn,
+            permit = permitted => permit,
         }
     }
 

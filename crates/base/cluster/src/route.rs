@@ -87,9 +87,9 @@ impl Route {
         let is_heard = |to: &str| network.hears(to, lane);
         let mut now = Instant::now();
         let mut attempts = Attempts::new(&self.memory, search, rounds, is_heard, now);
-        let (mut calls, mut _turn) = (FuturesUnordered::new(), None);
+        let (mut calls, mut _permit) = (FuturesUnordered::new(), None);
         loop {
-            let (until, needs_turn) = match attempts.next(now) {
+            let (until, needs_permit) = match attempts.next(now) {
                 Step::Call(path) => {
                     calls.push(call(path));
                     continue;
@@ -102,20 +102,20 @@ impl Route {
                 Step::Wait(until) => (Some(until), false),
                 Step::Rest(until) => (until, true),
             };
-            _turn.take_if(|_| needs_turn);
+            _permit.take_if(|_| needs_permit);
             let deadline = attempts.deadline();
             let waiting = async {
                 if let Some(until) = until {
                     sleep_until(until.min(deadline)).await;
                 }
-                // A slow call gives its turn up, since it may hang.
-                needs_turn.then_some(())?;
-                timeout_at(deadline, self.pauses.turn()).await.ok()?
+                // A slow call gives its permit up, since it may hang.
+                needs_permit.then_some(())?;
+                timeout_at(deadline, self.pauses.permit()).await.ok()?
             };
             let ended = tokio::select! {
                 biased;
                 Some(ended) = calls.next() => Some(ended),
-                given = waiting => { _turn = given; None }
+                given = waiting => { _permit = given; None }
             };
             now = Instant::now();
             let Some((path, reply)) = ended else {

@@ -16,18 +16,18 @@ use crate::{
 /// For this long after hearing from its leader, a follower votes for nobody else.
 pub const LEASE: Duration = Duration::from_millis(350);
 
-/// Followers campaign in turns this far apart. A split vote costs a whole election timeout.
-const TURN: Duration = Duration::from_millis(50);
+/// Followers campaign one after another, this far apart. A split vote costs a whole election timeout.
+const STAGGER: Duration = Duration::from_millis(50);
 /// The other followers may have heard from the leader a little later.
-const FIRST_TURN: Duration = Duration::from_millis(370);
+const FIRST_CAMPAIGN: Duration = Duration::from_millis(370);
 
 pub async fn campaign_when_leader_is_silent(raft: &Raft, pulse: &Pulse) -> io::Result<Infallible> {
     loop {
-        let Some(watch) = Watch::of(raft).filter(|watch| watch.next_turn() <= TICK) else {
+        let Some(watch) = Watch::of(raft).filter(|watch| watch.until_campaign() <= TICK) else {
             pulse.ticks(1).await;
             continue;
         };
-        let wait = watch.next_turn();
+        let wait = watch.until_campaign();
         sleep(wait).await;
         // Later on, openraft's own slower retries leave each round time to finish.
         let is_due = |now: Watch| (watch.silence + wait..2 * LEASE).contains(&now.silence);
@@ -59,8 +59,8 @@ impl Watch {
     }
 
     /// How long until this follower may next campaign, if the leader stays silent.
-    fn next_turn(&self) -> Duration {
-        let (first, round) = (FIRST_TURN + TURN * self.rank, TURN * self.followers);
+    fn until_campaign(&self) -> Duration {
+        let (first, round) = (FIRST_CAMPAIGN + STAGGER * self.rank, STAGGER * self.followers);
         let rounds_begun = self
             .silence
             .checked_sub(first)
@@ -75,11 +75,11 @@ mod tests {
 
     #[test]
     fn two_followers_campaign_alternately() {
-        let turn_at = |rank, silence_ms| {
+        let campaign_at = |rank, silence_ms| {
             let silence = Duration::from_millis(silence_ms);
-            (silence + Watch { silence, rank, followers: 2 }.next_turn()).as_millis()
+            (silence + Watch { silence, rank, followers: 2 }.until_campaign()).as_millis()
         };
-        assert_eq!([turn_at(0, 30), turn_at(1, 30)], [370, 420]);
-        assert_eq!([turn_at(0, 371), turn_at(1, 421)], [470, 520]);
+        assert_eq!([campaign_at(0, 30), campaign_at(1, 30)], [370, 420]);
+        assert_eq!([campaign_at(0, 371), campaign_at(1, 421)], [470, 520]);
     }
 }

@@ -20,7 +20,7 @@ use crate::{
     disk::View,
     machine::{Batch, Machine},
     storage::Apply,
-    types::{Proposal, Turn, decode, encode},
+    types::{Proposal, Serial, decode, encode},
 };
 
 const MAX_WAITING: usize = 16_384;
@@ -77,7 +77,7 @@ struct Run<M: Machine> {
 }
 
 struct Waiting<M: Machine> {
-    turn: Turn,
+    serial: Serial,
     entry: M::Entry,
     bytes: usize,
     outcome: oneshot::Sender<M::Outcome>,
@@ -145,20 +145,20 @@ impl<M: Machine> Proposals<M> {
         if is_busy || encoded.len() > MAX_ENTRY_BYTES {
             return Err(ProposeError::Busy);
         }
-        let turn = Turn { run: leadership.run, number: run.next_number };
+        let serial = Serial { run: leadership.run, number: run.next_number };
         let bytes = encoded.len();
-        queue.send(Proposal { turn, entry: compressed }).or(Err(ProposeError::NotLeader))?;
+        queue.send(Proposal { serial, entry: compressed }).or(Err(ProposeError::NotLeader))?;
         let (outcome, pending) = oneshot::channel();
         run.next_number += 1;
         run.waiting_bytes += bytes;
-        run.waiting.push_back(Waiting { turn, entry, bytes, outcome });
+        run.waiting.push_back(Waiting { serial, entry, bytes, outcome });
         Ok(Pending(pending))
     }
 
     fn claim(&self, proposal: &Proposal) -> Option<Waiting<M>> {
         let mut run = self.run.lock();
         let run = run.as_mut()?;
-        let waiting = run.waiting.pop_front_if(|waiting| waiting.turn == proposal.turn)?;
+        let waiting = run.waiting.pop_front_if(|waiting| waiting.serial == proposal.serial)?;
         run.waiting_bytes -= waiting.bytes;
         Some(waiting)
     }

@@ -64,12 +64,12 @@ pub const NOBODY: ReplicaId = 0;
 
 /// A proposal's place among those of its leader.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Turn {
+pub struct Serial {
     pub run: u64,
     pub number: u64,
 }
 
-impl Turn {
+impl Serial {
     /// Whether no proposal is missing between `previous` and this one.
     pub fn follows(self, previous: Self) -> bool {
         self.number == 0 || (self.run == previous.run && self.number == previous.number + 1)
@@ -79,7 +79,7 @@ impl Turn {
 /// A machine's entry, encoded and compressed once, by the leader.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Proposal {
-    pub turn: Turn,
+    pub serial: Serial,
     pub entry: Bytes,
 }
 

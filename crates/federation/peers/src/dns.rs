@@ -88,7 +88,7 @@ impl Resolver {
         for service in ["_matrix-fed", "_matrix"] {
             let mut records = self.dns.services(&format!("{service}._tcp.{host}")).await;
             if !records.is_empty() {
-                records.sort_by_cached_key(|srv| (srv.priority, weighted_turn(srv.weight)));
+                records.sort_by_cached_key(|srv| (srv.priority, weighted_rank(srv.weight)));
                 records.truncate(MAX_SRV_TARGETS);
                 return records.into_iter().map(|srv| (srv.target, srv.port)).collect();
             }
@@ -98,7 +98,7 @@ impl Resolver {
 }
 
 /// A random rank that is lowest with a chance in proportion to `weight`.
-fn weighted_turn(weight: u16) -> u64 {
+fn weighted_rank(weight: u16) -> u64 {
     (-rand::random::<f64>().ln() * 1e12 / (f64::from(weight) + 1.0)) as u64
 }
 

@@ -1,4 +1,4 @@
-//! One node's turn at a set of slots. Ending it stops all its tasks and forgets all that it held.
+//! One node's time in charge of a set of slots. Ending it stops all its tasks and forgets all that it held.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 

@@ -93,8 +93,8 @@ async fn no_one_time_key_goes_out_twice_while_a_store_node_dies() -> Result<()> 
 
         let claim_many = async |claimer: usize| -> Result<Vec<String>> {
             let mut claimed = Vec::new();
-            for turn in 0..CLAIMS_EACH {
-                if (claimer, turn) == (0, CLAIMS_EACH / 2) {
+            for nth in 0..CLAIMS_EACH {
+                if (claimer, nth) == (0, CLAIMS_EACH / 2) {
                     signal(&stores[victim], Signal::SIGKILL)?;
                 }
                 let answer = ann.via(claimer % 2).post("/keys/claim", claim_on(bob)).await?;

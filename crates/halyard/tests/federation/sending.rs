@@ -20,13 +20,13 @@ impl Stage {
     }
 }
 
-/// Repeats are allowed, as long as each event first comes in its turn.
+/// Repeats are allowed, as long as each event first comes in its place.
 async fn gets_in_order(server: &RemoteServer, said: &[String]) -> Result<()> {
     let got = || server.received_pdus().iter().map(|pdu| pdu.id.to_string()).collect::<Vec<_>>();
     eventually("the last event arrives", || got().contains(&said[said.len() - 1])).await?;
     let got = got();
-    let turns: Option<Vec<_>> = said.iter().map(|id| got.iter().position(|it| it == id)).collect();
-    assert!(turns.is_some_and(|turns| turns.is_sorted()), "{} missed its turn", server.name());
+    let places: Option<Vec<_>> = said.iter().map(|id| got.iter().position(|it| it == id)).collect();
+    assert!(places.is_some_and(|places| places.is_sorted()), "{} missed its place", server.name());
     Ok(())
 }
 

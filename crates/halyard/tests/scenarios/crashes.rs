@@ -60,8 +60,8 @@ async fn a_write_arrives_once_and_whole_wherever_its_store_crashes() -> Result<(
         each(alice.sync().await?, |seen| seen.timeline(&s.room).is_empty());
     }
 
-    const CROWD: usize = 20_000;
-    let last = s.crowd(CROWD, &s.base).await?;
+    const JOINERS: usize = 20_000;
+    let last = s.join_many(JOINERS, &s.base).await?;
     let before = alice.0[0].view.rooms[&s.room].state.len();
     fs::write(trap(&stores.folder, "crash", MIDWAY), "")?;
     let branch = [last];
@@ -72,7 +72,7 @@ async fn a_write_arrives_once_and_whole_wherever_its_store_crashes() -> Result<(
         anyhow::Ok(())
     };
     futures::try_join!(s.far.deliver(&s.room, &branch), watch)?;
-    assert_eq!(alice.0[0].view.rooms[&s.room].state.len(), before + CROWD);
+    assert_eq!(alice.0[0].view.rooms[&s.room].state.len(), before + JOINERS);
     stores.revive(&s).await.context(MIDWAY)?;
     alice.sync().await?;
     alice.check_state(&s.room).await

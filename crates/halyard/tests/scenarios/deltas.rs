@@ -106,7 +106,7 @@ async fn a_repeat_and_a_merge_of_equal_states_report_no_change() -> Result<()> {
 async fn joining_a_large_remote_room_during_churn_gives_its_whole_state() -> Result<()> {
     let mut s = Story::once().await?;
     s.room = s.far.create_room(ADMIN, s.version, "public")?;
-    s.crowd(6000, &s.far.tips(&s.room)?[0]).await?;
+    s.join_many(6000, &s.far.tips(&s.room)?[0]).await?;
     let mut alice = Watchers::start(&s.alice, 10).await?;
 
     alice.woken_by(s.alice.join_via(&s.room, s.far.name())).await?;
@@ -145,9 +145,9 @@ async fn a_newly_joined_room_comes_with_its_whole_state() -> Result<()> {
 /// <https://github.com/matrix-org/synapse/pull/6967>
 #[tokio::test]
 async fn twenty_thousand_memberships_change_at_once_in_both_directions() -> Result<()> {
-    const CROWD: usize = 20_000;
+    const JOINERS: usize = 20_000;
     let s = Story::on_cluster().await?;
-    // No member of the large room, whose polls the crowd's departure rightly wakes.
+    // No member of the large room, whose polls the joiners' departure rightly wakes.
     let sam = s.server.homeserver.register("sam").await?;
     let small = sam.create_room(json!({})).await?;
     let mut bystander = Watchers::start(&sam, 10).await?;
@@ -156,12 +156,12 @@ async fn twenty_thousand_memberships_change_at_once_in_both_directions() -> Resu
         let held = alice.0.iter().map(|syncer| syncer.view.rooms[&s.room].state.keys());
         held.map(|keys| keys.filter(|(_, key)| key.starts_with("@u")).count()).collect()
     };
-    let last = s.crowd(CROWD, &s.base).await?;
+    let last = s.join_many(JOINERS, &s.base).await?;
 
     let both_merges = async {
         s.far.deliver(&s.room, &[last]).await?;
         alice.sync().await?;
-        assert_eq!(members(&alice), [CROWD; 6]);
+        assert_eq!(members(&alice), [JOINERS; 6]);
         s.close_room(&s.base).await?;
         alice.sync().await?;
         assert_eq!(members(&alice), [0; 6]);

@@ -163,18 +163,18 @@ async fn an_invitation_to_a_room_that_we_never_saw_wakes_the_poll() -> Result<()
 /// <https://github.com/matrix-construct/tuwunel/issues/82>
 #[tokio::test]
 async fn a_crash_during_a_remote_join_leaves_the_room_absent_or_whole() -> Result<()> {
-    const CROWD: usize = 2000;
+    const JOINERS: usize = 2000;
     let mut s = Story::once().await?;
     for crash_after_ms in [20, 100, 250, 500, 1000, 2000, 4000] {
         s.room = s.far.create_room(ADMIN, s.version, "public")?;
-        s.crowd(CROWD, &s.far.tips(&s.room)?[0]).await?;
+        s.join_many(JOINERS, &s.far.tips(&s.room)?[0]).await?;
         let join = s.alice.join_via(&s.room, s.far.name());
         let acknowledged = tokio::time::timeout(Duration::from_millis(crash_after_ms), join).await;
         s.server.restart().await?;
 
         let alice = Watchers::start(&s.alice, 10).await?;
         if let Some(room) = alice.0[0].view.rooms.get(&s.room) {
-            assert!(room.state.len() > CROWD);
+            assert!(room.state.len() > JOINERS);
             alice.0[0].check_state(&s.room).await?;
         } else {
             assert!(acknowledged.is_err(), "a join that was answered is missing");

@@ -97,7 +97,7 @@ impl Story {
     }
 
     /// A withheld chain of `count` joins. Returns its last event.
-    pub async fn crowd(&self, count: usize, parent: &str) -> Result<String> {
+    pub async fn join_many(&self, count: usize, parent: &str) -> Result<String> {
         let mut tip = parent.to_owned();
         for number in 0..count {
             tip =

@@ -34,12 +34,12 @@ async fn none_is_lost_or_doubled_as_workers_alternate_and_responses_are_dropped(
     };
     let read = async {
         let mut kept = Vec::new();
-        for turn in 0.. {
+        for nth in 0.. {
             if kept.len() as u64 >= MESSAGES {
                 break;
             }
-            alice.device = s.alice.via(turn % 2);
-            if turn % 3 == 0 {
+            alice.device = s.alice.via(nth % 2);
+            if nth % 3 == 0 {
                 alice.clone().poll(LONG_POLL).await?;
             } else {
                 kept.extend(numbers(&alice.poll(LONG_POLL).await?));

@@ -1,7 +1,7 @@
 //! The log, relays and the cluster handle together, over real sockets and disks.
 
-mod crowds;
 mod failover;
 mod harness;
+mod many_nodes;
 mod membership;
 mod partitions;

@@ -152,7 +152,7 @@ impl<B: Backend> Shared<B> {
 
     pub async fn read<Q: Query + Owned>(&self, frontier: &Frontier, query: Q) -> Result<Q::Reply> {
         let partition = frontier.map.partition_of(query.owner());
-        let _turn = match CATCHING_UP.try_get() {
+        let _permit = match CATCHING_UP.try_get() {
             Ok(()) => self.catch_up_reads[usize::from(partition.0)].acquire().await.ok(),
             Err(_) => None,
         };

@@ -27,7 +27,7 @@ pub enum Step {
     RoundFailed,
     /// Wait for a reply, or [wake](Attempts::wake) the request at this time.
     Wait(Instant),
-    /// The same, but it is woken only once it also has its turn among the group's requests.
+    /// The same, but it is woken only once it also has its permit among the group's requests.
     Rest(Option<Instant>),
     GiveUp(Error),
 }

@@ -5,7 +5,7 @@ use halyard_model::{ClusterMap, CommitRecord, Hint, PartitionId, Placement};
 use super::*;
 
 /// So many users make a record as large as a packet.
-const CROWD: usize = PACKET_BYTES / size_of::<Hint>();
+const USERS_A_PACKET: usize = PACKET_BYTES / size_of::<Hint>();
 
 fn founded(epoch: u64, now: Instant) -> Tail {
     let partitions = vec![Placement::default()];
@@ -90,7 +90,7 @@ fn a_reader_ahead_of_its_source_gets_only_what_follows_its_mark() {
 #[test]
 fn a_reader_behind_the_tail_is_told_and_one_within_it_gets_bounded_packets() {
     let mut tail = log();
-    let runs: Vec<_> = (0..40).map(|_| commit(&mut tail, CROWD)).collect();
+    let runs: Vec<_> = (0..40).map(|_| commit(&mut tail, USERS_A_PACKET)).collect();
     assert!(tail.after(mark(0)).is_none() && tail.bytes <= KEPT_BYTES);
     let (packet, _, end) = tail.packet_after(mark(30)).unwrap();
     assert!(packet == runs[30..=30] && end == mark(31));

@@ -15,7 +15,7 @@ use tokio::sync::{Mutex, OwnedMutexGuard};
 use crate::{
     disk::{Disk, Kind, RESERVED, Scan, Tree, View, blocking},
     machine::Batch,
-    types::{GroupId, LogId, StoredMembership, Turn, encode},
+    types::{GroupId, LogId, Serial, StoredMembership, encode},
 };
 
 const PIECE_BYTES: usize = 1 << 20;
@@ -25,7 +25,7 @@ const PIECE_BYTES: usize = 1 << 20;
 pub struct Applied {
     pub last: Option<LogId>,
     pub membership: StoredMembership,
-    pub turn: Turn,
+    pub serial: Serial,
 }
 
 impl Applied {

@@ -98,8 +98,8 @@ impl RaftStateMachine<Types> for StateMachine {
             bytes += entry_bytes(&entry);
             self.applied.last = Some(entry.log_id);
             match entry.payload {
-                EntryPayload::Normal(proposal) if proposal.turn.follows(self.applied.turn) => {
-                    self.applied.turn = proposal.turn;
+                EntryPayload::Normal(proposal) if proposal.serial.follows(self.applied.serial) => {
+                    self.applied.serial = proposal.serial;
                     self.machine.get_mut().apply(entry.log_id.leader_id.term, &proposal, batch)?;
                 }
                 // Raft refused an earlier proposal of this run, on which this one may build.

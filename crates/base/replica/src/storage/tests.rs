@@ -14,7 +14,7 @@ use openraft::{
 use super::{Apply, Log, StateMachine, Storage};
 use crate::{
     Batch, Disk, DiskConfig, GroupId, View,
-    types::{Entry, LogId, Proposal, Turn, Types},
+    types::{Entry, LogId, Proposal, Serial, Types},
 };
 
 /// Makes a key of each entry.
@@ -68,7 +68,7 @@ async fn a_proposal_after_a_gap_in_its_run_has_no_effect() {
     let (_, _, mut machine) = groups.build().await.unwrap();
     let proposals = [(1, 0, "a"), (1, 2, "gap"), (1, 3, "after"), (5, 0, "b"), (5, 1, "c")];
     let entries = proposals.into_iter().zip(0..).map(|((run, number, key), index)| {
-        let proposal = Proposal { turn: Turn { run, number }, entry: key.into() };
+        let proposal = Proposal { serial: Serial { run, number }, entry: key.into() };
         let log_id = LogId::new_term_index(1, index);
         Ok((Entry { log_id, payload: EntryPayload::Normal(proposal) }, None))
     });

@@ -34,12 +34,12 @@ impl Deciding {
     pub fn admit(&self, payer: Option<Arc<str>>) -> Option<Place> {
         let Some(payer) = payer else { return Some(Place(vec![self.threads.clone()])) };
         let mut payers = self.payers.lock();
-        payers.retain(|_, turn| turn.strong_count() > 0);
+        payers.retain(|_, permit| permit.strong_count() > 0);
         let held = payers.entry(payer).or_default();
-        let turn = held.upgrade().unwrap_or_else(|| Arc::new(Semaphore::new(1)));
-        *held = Arc::downgrade(&turn);
+        let permit = held.upgrade().unwrap_or_else(|| Arc::new(Semaphore::new(1)));
+        *held = Arc::downgrade(&permit);
         (held.strong_count() <= WAITING_PER_PAYER_MAX)
-            .then(|| Place(vec![turn, self.paid.clone(), self.threads.clone()]))
+            .then(|| Place(vec![permit, self.paid.clone(), self.threads.clone()]))
     }
 }
 

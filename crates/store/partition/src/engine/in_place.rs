@@ -32,7 +32,7 @@ impl InPlace {
         Self { queue: Arc::default(), runners_max }
     }
 
-    /// The caller bounds how many wait. One that has gone by its turn is skipped.
+    /// The caller bounds how many wait. One that has gone by then is skipped.
     pub async fn run<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> T + Send + 'static,
@@ -86,10 +86,10 @@ mod tests {
 
     use super::*;
 
-    /// How many turns another task gets, each of length `busy`, while 200 reads are worked off.
-    async fn turns_of_another_task(busy: Duration, read: Duration) -> usize {
-        let turns = Arc::new(AtomicUsize::new(0));
-        let counted = turns.clone();
+    /// How many times another task runs, for `busy` each time, while 200 reads are worked off.
+    async fn runs_of_another_task(busy: Duration, read: Duration) -> usize {
+        let runs = Arc::new(AtomicUsize::new(0));
+        let counted = runs.clone();
         let other = tokio::spawn(async move {
             loop {
                 counted.fetch_add(1, Relaxed);
@@ -100,12 +100,12 @@ mod tests {
         let in_place = InPlace::new(1);
         join_all((0..200).map(|_| in_place.run(move || std::thread::sleep(read)))).await;
         other.abort();
-        turns.load(Relaxed)
+        runs.load(Relaxed)
     }
 
     #[tokio::test]
     async fn reads_and_other_tasks_do_not_starve_each_other() {
-        assert!(turns_of_another_task(SLICE_MAX, Duration::ZERO).await < 25);
-        assert!(turns_of_another_task(Duration::ZERO, Duration::from_millis(1)).await >= 10);
+        assert!(runs_of_another_task(SLICE_MAX, Duration::ZERO).await < 25);
+        assert!(runs_of_another_task(Duration::ZERO, Duration::from_millis(1)).await >= 10);
     }
 }

@@ -17,8 +17,8 @@ use crate::{
 };
 
 /// A huge account, or one that needs a dead partition, goes on without keeping others out. Its
-/// reads still take turns with theirs, for each partition.
-const LONGEST_TURN: Duration = Duration::from_secs(1);
+/// reads still alternate with theirs, for each partition.
+const LONGEST_WITH_PERMIT: Duration = Duration::from_secs(1);
 
 impl<B: Backend> Poll<'_, B> {
     pub fn must_catch_up(&self, user: &User, quiet_upto: Position) -> bool {
@@ -41,20 +41,24 @@ impl<B: Backend> Poll<'_, B> {
             !error.is_refusal() && !shared.backend.is_stalled() && began.elapsed() < PATIENCE
         };
         loop {
-            match self.work_out_in_turn(user, quiet_upto).await {
+            match self.work_out_with_permit(user, quiet_upto).await {
                 Err(Halt::Failed(error)) if may_pass(&error) => pause_after_failure().await,
                 outcome => return outcome,
             }
         }
     }
 
-    async fn work_out_in_turn(&self, user: &User, quiet_upto: Position) -> Result<Outcome, Halt> {
-        let turn = self.shared.catch_ups.acquire().await.map_err(Error::unavailable)?;
+    async fn work_out_with_permit(
+        &self,
+        user: &User,
+        quiet_upto: Position,
+    ) -> Result<Outcome, Halt> {
+        let permit = self.shared.catch_ups.acquire().await.map_err(Error::unavailable)?;
         let mut working = pin!(CATCHING_UP.scope((), self.work_out(user, quiet_upto)));
-        if let Ok(outcome) = timeout(LONGEST_TURN, &mut working).await {
+        if let Ok(outcome) = timeout(LONGEST_WITH_PERMIT, &mut working).await {
             return outcome;
         }
-        drop(turn);
+        drop(permit);
         working.await
     }
 }

@@ -13,7 +13,7 @@ use tokio::sync::OnceCell;
 #[derive(Default)]
 pub struct Gathering {
     next: Mutex<Arc<Round>>,
-    turn: tokio::sync::Mutex<()>,
+    gathering: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
@@ -35,7 +35,7 @@ impl Gathering {
             next.clone()
         };
         let read = || async {
-            let _turn = self.turn.lock().await;
+            let _gathering = self.gathering.lock().await;
             // A round is closed already if the caller that began to read it has gone.
             if let mut next = self.next.lock()
                 && Arc::ptr_eq(&next, &round)

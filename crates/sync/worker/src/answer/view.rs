@@ -188,8 +188,9 @@ impl<'a, B: Backend> View<'a, B> {
         at: Position,
         users: &[&str],
     ) -> Result<(Arc<Few<Arc<Shown>>>, usize)> {
-        let is_crowded = self.followed.as_ref().is_some_and(|glance| glance.room.is_crowded());
-        let place = self.key(Fact::Gathering(at)).filter(|_| is_crowded);
+        let has_many_members =
+            self.followed.as_ref().is_some_and(|glance| glance.room.has_many_members());
+        let place = self.key(Fact::Gathering(at)).filter(|_| has_many_members);
         let open = || async { Ok((Arc::new(Gathering::default()), SMALL_ITEM)) };
         let gathering = self.shared.memo.get_or_read(place, open).await?;
         let read = gathering.share(users, |all| self.read_members(at, all)).await?;

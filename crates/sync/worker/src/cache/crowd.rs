@@ -17,7 +17,7 @@ use super::user::User;
 use crate::offload::requeue;
 
 /// A mass wake-up gives way to other work after this many users.
-const USERS_PER_TURN: usize = 128;
+const USERS_PER_CHUNK: usize = 128;
 /// Fewer are all answered within a few tens of milliseconds anyway.
 const SMALLEST_CROWD: usize = 4096;
 /// Devices outside the crowd are held too.
@@ -41,21 +41,22 @@ impl Drop for Hold {
 }
 
 impl Crowds {
-    /// Wakes a few users at once, and many in turns on every thread.
+    /// Wakes a few users at once, and many in chunks on every thread.
     pub fn wake(self: &Arc<Self>, users: Vec<Arc<User>>) {
         let ring = |users: &[Arc<User>]| users.iter().for_each(|user| user.bell.notify_waiters());
-        if users.len() <= USERS_PER_TURN {
+        if users.len() <= USERS_PER_CHUNK {
             return ring(&users);
         }
         let threads = Handle::current().metrics().num_workers();
-        let wakers = threads.min(users.len() / USERS_PER_TURN);
+        let wakers = threads.min(users.len() / USERS_PER_CHUNK);
         let hold = (users.len() >= SMALLEST_CROWD).then(|| Arc::new(self.hold()));
-        let (turns, began) = (Arc::new((users, AtomicUsize::new(0))), Instant::now());
-        for (turns, mut hold) in std::iter::repeat_n((turns, hold), wakers) {
+        let (chunks, began) = (Arc::new((users, AtomicUsize::new(0))), Instant::now());
+        for (chunks, mut hold) in std::iter::repeat_n((chunks, hold), wakers) {
             tokio::spawn(async move {
-                let (users, next) = &*turns;
-                while let Some(turn) = users.chunks(USERS_PER_TURN).nth(next.fetch_add(1, SeqCst)) {
-                    ring(turn);
+                let (users, next) = &*chunks;
+                while let Some(chunk) = users.chunks(USERS_PER_CHUNK).nth(next.fetch_add(1, SeqCst))
+                {
+                    ring(chunk);
                     requeue().await;
                     hold.take_if(|_| began.elapsed() > LONGEST_HOLD);
                 }

@@ -121,7 +121,7 @@ impl Room {
     }
 
     /// Whether it has so many members that typing and receipts should wait for other news.
-    pub fn is_crowded(&self) -> bool {
+    pub fn has_many_members(&self) -> bool {
         self.joined().is_none_or(|joined| joined > MOST_MEMBERS_TOLD_AT_ONCE)
     }
 

@@ -13,7 +13,7 @@ use ruma::{OwnedRoomId, OwnedUserId, RoomId};
 use tokio::time::Instant;
 
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(120);
-/// A quiet feed beats every 100 ms, so a new record may seem two beats old.
+/// A quiet worker hears from the log every 200 ms, so a new record may seem that old.
 const ORDINARY_AGE: Duration = Duration::from_millis(250);
 const MOST_TYPISTS_IN_A_ROOM: usize = 100;
 /// How long the workers that follow a room have to end overdue typing in it.
@@ -94,19 +94,19 @@ impl Typists {
 
     /// The records that would end the typing of those whose time ran out. For a room that this
     /// worker does not follow, others have the first chance to append them. After that it takes
-    /// one turn in `workers`, or the log would get a copy from each.
+    /// one chance in `workers`, or the log would get a copy from each.
     pub fn overdue(
         &self,
         workers: usize,
         is_followed: impl Fn(&RoomId) -> bool,
     ) -> Vec<TypingRecord> {
-        let (now, has_turn) = (Instant::now(), rand::random_range(0..workers.max(1)) == 0);
+        let (now, has_chance) = (Instant::now(), rand::random_range(0..workers.max(1)) == 0);
         let all = self
             .active
             .iter()
             .flat_map(|(room, list)| list.value.iter().map(move |one| (room, one)));
         all.filter(|(room, one)| {
-            one.until <= now && ((has_turn && one.until + PATIENCE <= now) || is_followed(room))
+            one.until <= now && ((has_chance && one.until + PATIENCE <= now) || is_followed(room))
         })
         .map(|(room, one)| one.ending(room))
         .collect()

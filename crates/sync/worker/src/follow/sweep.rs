@@ -113,13 +113,13 @@ async fn sweep_users<B>(shared: &Shared<B>, aged: Position) {
     let sweep = shared.sweeps.fetch_add(1, Relaxed);
     let count = shared.directory.read().users.count();
     metrics::gauge!("halyard_sync_users").set(count as f64);
-    let is_crowded = count > shared.config.most_users / 2;
-    if !is_crowded && !sweep.is_multiple_of(SWEEPS_PER_USER_SWEEP) {
+    let is_filling = count > shared.config.most_users / 2;
+    if !is_filling && !sweep.is_multiple_of(SWEEPS_PER_USER_SWEEP) {
         return;
     }
     let users: Vec<_> = shared.directory.read().users.iter().cloned().collect();
     let mut shards = FxHashSet::default();
-    let idle_sweeps = if is_crowded { 1 } else { IDLE_SWEEPS };
+    let idle_sweeps = if is_filling { 1 } else { IDLE_SWEEPS };
     for user in users {
         shards.insert(Shard::of(&user.id));
         let has_sessions = user.trim(aged);

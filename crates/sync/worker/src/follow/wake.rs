@@ -1,6 +1,6 @@
 //! Wakes the followers of rooms: at once for events, and a little later for typing and receipts.
 //!
-//! In a crowded room that is busy, a message usually comes within the delay and takes those along,
+//! In a room of many members that is busy, a message usually comes within the delay and takes those along,
 //! which saves every member a response and a request.
 
 use std::{sync::Arc, time::Duration};
@@ -42,7 +42,7 @@ impl Waker {
         rooms.sort_unstable_by_key(|(room, news)| (room.serial, *news));
         rooms.dedup_by_key(|(room, _)| room.serial);
         for (room, news) in rooms {
-            if is_late || news == News::Events || !room.is_crowded() || !self.delay(&room) {
+            if is_late || news == News::Events || !room.has_many_members() || !self.delay(&room) {
                 self.crowds.wake(room.take_wake());
             }
         }

@@ -10,7 +10,11 @@ use tokio::time::{Instant, sleep};
 use crate::{client::*, rooms::ann_and_bob, world::*};
 
 /// Lazy clients of these names, each joined to room `r` and synced once.
-async fn crowd(world: &World, worker: &halyard_worker::Worker<World>, size: usize) -> Vec<Client> {
+async fn members(
+    world: &World,
+    worker: &halyard_worker::Worker<World>,
+    size: usize,
+) -> Vec<Client> {
     let names: Vec<_> = (0..size).map(|n| format!("u{n}")).collect();
     let filter = json!({"room": {"state": {"lazy_load_members": true}}});
     let mut clients: Vec<_> =
@@ -30,7 +34,7 @@ fn reads_since_last_asked(world: &World) -> Vec<&'static str> {
 async fn a_message_costs_one_fetch_and_no_read_however_many_polls_it_wakes() {
     let world = World::new();
     let worker = world.worker();
-    let mut clients = crowd(&world, &worker, 300).await;
+    let mut clients = members(&world, &worker, 300).await;
     let reads = reads_since_last_asked(&world);
     let count = |name| reads.iter().filter(|read| **read == name).count();
     assert!(count("Query.RoomsOf") < 50 && count("Query.LoadAccounts") < 50, "loads are batched");
@@ -52,7 +56,7 @@ async fn a_message_costs_one_fetch_and_no_read_however_many_polls_it_wakes() {
 async fn a_body_that_comes_with_the_feed_needs_no_fetch_and_waits_for_earlier_ones() {
     let world = World::new();
     let worker = world.worker();
-    let mut ann = crowd(&world, &worker, 300).await.remove(0);
+    let mut ann = members(&world, &worker, 300).await.remove(0);
     let poll = ann.park(&worker).await;
     world.lock().carries_bodies = true;
     world.lock().bodies_fetched = 0;
@@ -64,10 +68,10 @@ async fn a_body_that_comes_with_the_feed_needs_no_fetch_and_waits_for_earlier_on
 }
 
 #[tokio::test(start_paused = true)]
-async fn typing_in_a_crowded_room_waits_a_little_for_a_message_to_take_it_along() {
+async fn typing_in_a_room_of_many_members_waits_a_little_for_a_message_to_take_it_along() {
     let world = World::new();
     let worker = world.worker();
-    let mut ann = crowd(&world, &worker, 30).await.remove(0);
+    let mut ann = members(&world, &worker, 30).await.remove(0);
     for (timeout_ms, said) in [(60_000, &["hi"][..]), (0, &[])] {
         let poll = ann.park(&worker).await;
         let typing = TypingRecord::new(room("r"), user("cara"), timeout_ms);
@@ -88,7 +92,7 @@ async fn typing_in_a_crowded_room_waits_a_little_for_a_message_to_take_it_along(
 async fn typing_that_reaches_a_worker_late_waits_no_further() {
     let world = World::new();
     let worker = world.worker();
-    let mut ann = crowd(&world, &worker, 30).await.remove(0);
+    let mut ann = members(&world, &worker, 30).await.remove(0);
     let poll = ann.park(&worker).await;
     world.lock().withheld = Some(Vec::new());
     world.lock().order(Record::Typing(TypingRecord::new(room("r"), user("cara"), 60_000)));
@@ -103,7 +107,7 @@ async fn typing_that_reaches_a_worker_late_waits_no_further() {
 async fn polls_that_park_share_a_fence_and_need_none_when_they_wake() {
     let world = World::new();
     let worker = world.worker();
-    let mut clients = crowd(&world, &worker, 50).await;
+    let mut clients = members(&world, &worker, 50).await;
     join_all(clients.iter_mut().map(|client| client.sync(&worker))).await;
     world.lock().fences = 0;
     let polls = join_all(clients.iter().map(|client| client.park(&worker))).await;
@@ -119,7 +123,7 @@ async fn polls_that_park_share_a_fence_and_need_none_when_they_wake() {
 async fn a_mass_change_is_rendered_and_deflated_once() {
     let world = World::new();
     let worker = world.worker();
-    let mut clients = crowd(&world, &worker, 4).await;
+    let mut clients = members(&world, &worker, 4).await;
     let joins: Vec<_> = (0..3000).map(|n| member(&format!("m{n}"), "join")).collect();
     world.send("r", joins);
     // Responses differ from the shared list in its first block and in another.
@@ -169,7 +173,7 @@ async fn an_old_token_costs_reads_only_for_the_rooms_that_changed() {
 async fn different_old_tokens_share_reads_and_the_rendering_of_a_mass_change() {
     let world = World::new();
     let worker = world.worker();
-    let mut clients = crowd(&world, &worker, 200).await;
+    let mut clients = members(&world, &worker, 200).await;
     for (number, client) in clients.iter_mut().enumerate() {
         world.send("r", [message("cara", &number.to_string())]);
         client.sync(&worker).await;
@@ -197,7 +201,7 @@ async fn different_old_tokens_share_reads_and_the_rendering_of_a_mass_change() {
 async fn users_who_are_removed_together_share_their_reads() {
     let world = World::new();
     let worker = world.worker();
-    let mut clients = crowd(&world, &worker, 300).await;
+    let mut clients = members(&world, &worker, 300).await;
     let polls = join_all(clients.iter().map(|client| client.park(&worker))).await;
     reads_since_last_asked(&world);
     let state = (0..300).map(|n| (StateKey::member(user(&format!("u{n}"))), None)).collect();
@@ -214,7 +218,7 @@ async fn users_who_are_removed_together_share_their_reads() {
 async fn a_sender_is_not_read_again_when_others_come_and_go() {
     let world = World::new();
     let worker = world.worker();
-    let mut ann = crowd(&world, &worker, 1).await.remove(0);
+    let mut ann = members(&world, &worker, 1).await.remove(0);
     world.send("r", [event("cara", "m.room.name", Some(""), json!({"name": "Hall"}))]);
     ann.sync(&worker).await;
     reads_since_last_asked(&world);

@@ -72,7 +72,7 @@ async fn a_busy_partition_is_asked_again_after_a_pause_and_the_others_are_not() 
 }
 
 #[tokio::test(start_paused = true)]
-async fn memberships_that_change_while_a_load_waits_its_turn_count_once() {
+async fn memberships_that_change_while_a_load_is_queued_count_once() {
     let world = World::new();
     let (worker, mut ann) = (world.worker(), Client::new(&world, "ann"));
     let name = &name_near(&world, user("ann").as_str(), false);

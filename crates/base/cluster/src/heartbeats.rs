@@ -39,14 +39,14 @@ impl Message for Greet {
     type Reply = ();
 }
 
-pub struct Presence {
+pub struct Heartbeats {
     pub links: Arc<Links>,
     pub reports: Batcher<Vec<Report>, ()>,
     pub leading: Mutex<BTreeMap<PartitionId, Vec<String>>>,
     delay: OnceLock<Arc<DelayMeter>>,
 }
 
-impl Presence {
+impl Heartbeats {
     pub fn new(links: Arc<Links>) -> Arc<Self> {
         let owned = links.clone();
         let reports = Batcher::spaced(

@@ -12,24 +12,24 @@ use tokio::{
 const PARTIES_REMEMBERED: usize = 10_000;
 pub const PATIENCE: Duration = Duration::from_secs(20);
 
-pub struct Turns {
+pub struct Permits {
     each: usize,
     parties: Cache<String, Arc<Semaphore>>,
 }
 
-impl Turns {
+impl Permits {
     pub fn new(each: usize) -> Self {
         Self { each, parties: Cache::new(PARTIES_REMEMBERED) }
     }
 
     pub async fn take(&self, party: &str) -> Result<OwnedSemaphorePermit> {
         let new = || Ok::<_, Infallible>(Arc::new(Semaphore::new(self.each)));
-        let Ok(turns) = self.parties.get_or_insert_with(party, new);
-        wait_for(turns).await
+        let Ok(permits) = self.parties.get_or_insert_with(party, new);
+        wait_for(permits).await
     }
 }
 
-pub async fn wait_for(turns: Arc<Semaphore>) -> Result<OwnedSemaphorePermit> {
-    let turn = timeout(PATIENCE, turns.acquire_owned()).await;
-    Ok(turn.map_err(|_| Error::Overloaded { retry_after_ms: 1000 })?.expect("never closed"))
+pub async fn wait_for(permits: Arc<Semaphore>) -> Result<OwnedSemaphorePermit> {
+    let permit = timeout(PATIENCE, permits.acquire_owned()).await;
+    Ok(permit.map_err(|_| Error::Overloaded { retry_after_ms: 1000 })?.expect("never closed"))
 }
