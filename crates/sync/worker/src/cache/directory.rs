@@ -95,8 +95,9 @@ impl Directory {
             self.rooms.insert(id.as_str(), room.clone());
             room
         });
-        let unread = known.unread.filter(|_| is_current);
-        let counted = unread.map(|unread| Counted { position: known.as_of, unread, ignored: None });
+        // The room brings it forward, or drops it if a commit since is not there.
+        let counted =
+            known.unread.map(|unread| Counted { position: known.as_of, unread, ignored: None });
         room.add_follower(user, place, counted);
         (room, changed.max(typed))
     }

@@ -181,3 +181,23 @@ async fn heroes_are_read_again_only_when_one_of_them_changes() {
         sleep(Duration::from_secs(60)).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_count_that_a_message_overtook_is_brought_forward_if_the_room_is_followed() {
+    let world = World::new();
+    world.send("r", ["ann", "bob", "cara"].map(|name| member(name, "join")));
+    let (mut ann, mut bob) = (Client::new(&world, "ann"), Client::new(&world, "bob"));
+    let worker = world.worker();
+    ann.sync(&worker).await;
+    world.send("r", [message("cara", "before")]);
+    sleep(Duration::from_secs(1)).await;
+    world.lock().delays_ms = vec![100, 100];
+    let speak = async {
+        sleep(Duration::from_millis(150)).await;
+        world.send("r", [message("cara", "during the read of rooms")]);
+    };
+    let (answer, ()) = tokio::join!(bob.sync(&worker), speak);
+    let unread = &answer["rooms"]["join"][room("r").as_str()]["unread_notifications"];
+    assert_eq!(unread["notification_count"], 2);
+    assert_eq!(count_reads(&world, "Query.CountUnread"), 0);
+}
