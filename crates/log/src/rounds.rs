@@ -83,7 +83,7 @@ async fn fence_ahead(leader: Arc<Leader>, number: u64) -> Option<Down> {
 }
 
 fn round(leader: &Arc<Leader>, ask: Up) -> impl Future<Output = Option<Answer>> + use<> {
-    leader.group.expect_entry_soon();
+    leader.group.hold_commit_notices();
     let (appending, refused) = leader.order(ask.records);
     let (number, leader) = (ask.number, leader.clone());
     async move {

@@ -70,6 +70,7 @@ pub struct Links {
 struct PartitionRoutes {
     leader: Route,
     replica: Route,
+    quick_reads: Route,
     bodies: Route,
 }
 
@@ -82,6 +83,7 @@ impl PartitionRoutes {
             .map(|_| Self {
                 leader: writes.sibling(),
                 replica: queries.sibling(),
+                quick_reads: queries.sibling(),
                 bodies: bodies.sibling(),
             })
             .collect()
@@ -212,6 +214,13 @@ impl Links {
             self.candidates(topology::read_candidates(&map, placement, &self.name))
         };
         self.routes(id)?.replica.ask(&self.network, ANY_REPLICA, candidates, message).await.reply
+    }
+
+    /// Asks any replica, but the leader first. A follower would wait a beat for the newest commit,
+    /// and would have to cache a further partition's rows.
+    pub async fn read_quickly<T>(&self, id: PartitionId, message: impl Repeatable<T>) -> Result<T> {
+        let (route, candidates) = (&self.routes(id)?.quick_reads, || self.leader_first(id));
+        route.ask(&self.network, ANY_REPLICA, candidates, message).await.reply
     }
 
     /// Asks any replica, but the leader first, which has new commits soonest and in memory.

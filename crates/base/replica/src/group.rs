@@ -77,9 +77,9 @@ impl<M: Machine> Group<M> {
     }
 
     /// For a group whose followers serve no reads. They learn of a commit with the next entry, if
-    /// that comes within a beat.
-    pub fn expect_entry_soon(&self) {
-        self.0.replica.pace.expect_entry_soon();
+    /// that comes within a tick.
+    pub fn hold_commit_notices(&self) {
+        self.0.replica.pace.hold_commit_notices();
     }
 
     /// Returns once everything committed before the call is applied here. It asks a quorum each

@@ -53,8 +53,8 @@ impl Pace {
         at
     }
 
-    pub fn expect_entry_soon(&self) {
-        *self.0.lock() = Some(NextEntry { at: Instant::now() + BEAT, is_on_beat: false });
+    pub fn hold_commit_notices(&self) {
+        *self.0.lock() = Some(NextEntry { at: Instant::now() + TICK, is_on_beat: false });
     }
 
     pub fn next_beat(&self) -> Option<Instant> {
