@@ -70,7 +70,7 @@ impl Forest {
     fn tree(&self, name: String) -> lsm_tree::Result<Tree> {
         let path = self.dir.join(&name);
         let config = |seqno| {
-            Config::new(path, seqno, SequenceNumberCounter::default())
+            Config::new(&path, seqno, SequenceNumberCounter::default())
                 .use_cache(self.cache.clone())
                 .data_block_hash_ratio_policy(HashRatioPolicy::all(HASH_BUCKETS_PER_ROW))
                 .use_descriptor_table(Some(self.files.clone()))

@@ -13,6 +13,7 @@ mod expiry;
 mod forest;
 mod health;
 mod journal;
+mod mirror;
 mod runway;
 mod tiers;
 mod tree;

@@ -24,6 +24,7 @@ use super::{
     chores::Chores,
     expiry::Expiry,
     health::Health,
+    mirror::Mirror,
     tiers::{self, Depth, Levels},
     view::Moment,
 };
@@ -43,7 +44,9 @@ pub struct Tree(Arc<Shared>);
 struct Shared {
     name: String,
     path: PathBuf,
+    /// Only for background threads, since it can block.
     lsm: AnyTree,
+    mirror: Mirror,
     seqno: SequenceNumberCounter,
     writing: Mutex<Writing>,
     /// What a new view reads at: never the middle of a write.
@@ -74,15 +77,16 @@ impl Tree {
     /// Blocks.
     pub(super) fn open(
         name: String,
-        config: impl FnOnce(SequenceNumberCounter) -> lsm_tree::Config,
+        config: impl Fn(SequenceNumberCounter) -> lsm_tree::Config,
         chores: Chores,
         health: Arc<Health>,
     ) -> lsm_tree::Result<Self> {
         let seqno = SequenceNumberCounter::default();
         let expiry = Arc::new(Expiry::new(chores.clone()));
-        let config = config(seqno.clone()).with_compaction_filter_factory(Some(expiry.clone()));
-        let path = config.path.clone();
-        let lsm = config.open()?;
+        let lsm =
+            config(seqno.clone()).with_compaction_filter_factory(Some(expiry.clone())).open()?;
+        let mirror = Mirror::of(&lsm, config(SequenceNumberCounter::default()))?;
+        let path = lsm.tree_config().path.clone();
         seqno.set(lsm.get_highest_seqno().unwrap_or_default() + 1);
         let visible = Arc::new(Moment { seqno: seqno.get(), buffers: Vec::new() });
         let writing = Writing {
@@ -97,6 +101,7 @@ impl Tree {
             name,
             path,
             lsm,
+            mirror,
             seqno,
             writing: Mutex::new(writing),
             visible: RwLock::new(visible),
@@ -120,7 +125,7 @@ impl Tree {
 
     pub fn view(&self) -> View {
         let visible = self.0.visible.read().clone();
-        let (lsm, health) = (self.0.lsm.clone(), self.0.health.clone());
+        let (lsm, health) = (self.0.mirror.reader().clone(), self.0.health.clone());
         View::new(lsm, visible, self.0.clone(), health)
     }
 
@@ -157,11 +162,12 @@ impl Tree {
 
     /// Waits while flushes or compactions are behind.
     async fn room(&self) -> io::Result<()> {
-        let Shared { lsm, writing, health, chore_done, .. } = &*self.0;
+        let Shared { mirror, writing, health, chore_done, .. } = &*self.0;
         loop {
             let done = chore_done.notified();
             health.status()?;
-            if writing.lock().sealed.len() < SEALED_MAX && lsm.l0_run_count() < RUNS_MAX {
+            if writing.lock().sealed.len() < SEALED_MAX && mirror.reader().l0_run_count() < RUNS_MAX
+            {
                 return Ok(());
             }
             metrics::counter!("halyard_disk_write_stalls_total").increment(1);
@@ -192,6 +198,7 @@ impl Tree {
                 if let Some((tables, large)) = files {
                     lsm.register_tables(&tables, large.as_deref(), None, &[], oldest)?;
                 }
+                self.0.mirror.catch_up(lsm);
                 self.0.writing.lock().sealed.pop_back();
                 tiers::in_order(lsm).map_or(Ok(()), |step| lsm.compact(step.strategy(), oldest))
             })?;
@@ -217,8 +224,6 @@ impl Tree {
         let Shared { lsm, compacting, health, chores, .. } = &*self.0;
         let _compacting = compacting[depth as usize].try_lock()?;
         let step = Levels::of(lsm).next(depth, |bytes| health.has_room_for(bytes))?;
-        // Held so that replaced files are deleted here, and not under a lock that readers need.
-        let _before = lsm.current_version();
         let compacted = self.chore(|lsm, oldest| match lsm.compact(step.strategy(), oldest) {
             Err(lsm_tree::Error::Io(error))
                 if error.kind() == io::ErrorKind::Interrupted && chores.are_finishing() =>
@@ -232,11 +237,15 @@ impl Tree {
 
     /// Runs `work`, which changes the tree's files, and lets go of those that no view needs.
     fn chore(&self, work: impl FnOnce(&AnyTree, SeqNo) -> lsm_tree::Result<()>) -> io::Result<()> {
-        let Shared { lsm, path, writing, health, chore_done, .. } = &*self.0;
-        let oldest_view = || self.publish(&mut writing.lock());
+        let Shared { lsm, mirror, path, writing, health, chore_done, .. } = &*self.0;
+        let oldest_view = || {
+            mirror.catch_up(lsm);
+            let oldest = self.publish(&mut writing.lock());
+            health.check(mirror.forget_before(oldest)).map(|()| oldest)
+        };
         let done = health.status().and_then(|()| {
-            health.check(work(lsm, oldest_view()))?;
-            let oldest = oldest_view();
+            health.check(work(lsm, oldest_view()?))?;
+            let oldest = oldest_view()?;
             health.check(lsm.get_version_history_lock().maintenance(path, oldest))
         });
         chore_done.notify_waiters();

@@ -1,4 +1,4 @@
-use std::{collections::BTreeMap, ops::Bound};
+use std::{collections::BTreeMap, ops::Bound, time::Duration};
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -83,6 +83,38 @@ async fn every_view_keeps_its_rows_through_writes_flushes_and_merges() {
         }
         views.iter().for_each(|(view, model)| compare(view, model, random));
     }
+}
+
+#[tokio::test]
+async fn reads_and_writes_go_on_while_a_change_of_files_is_being_synced() {
+    let (tree, _disk) = empty_tree();
+    let large = Slice::from(vec![7; 4096]);
+    tree.write([("filed".into(), Some(large.clone()))], 1).await.unwrap();
+    tree.flush().unwrap();
+
+    let ((done, rows), using) = (std::sync::mpsc::channel(), tree.clone());
+    let _syncing = tree.0.lsm.get_version_history_lock();
+    std::thread::spawn(move || {
+        futures::executor::block_on(using.write([("new".into(), Some("".into()))], 2)).unwrap();
+        done.send((using.view().get(b"filed").unwrap(), using.view().prefix(b"").count()))
+    });
+    assert_eq!(rows.recv_timeout(Duration::from_secs(20)), Ok((Some(large), 2)));
+}
+
+#[tokio::test]
+async fn a_merge_deletes_the_files_that_it_replaces_once_no_view_reads_them() {
+    let (tree, _disk) = empty_tree();
+    for value in 0..3 {
+        tree.write([("key".into(), Some([value].into()))], 0).await.unwrap();
+        tree.flush().unwrap();
+    }
+    let files = || std::fs::read_dir(tree.0.path.join("tables")).unwrap().count();
+    let (view, merge) = (tree.view(), tiers::Step::Merge { from: 0, into: 6 }.strategy());
+    tree.chore(|lsm, oldest| lsm.compact(merge, oldest)).unwrap();
+    assert_eq!((files(), view.get(b"key").unwrap()), (4, Some([2].into())));
+    drop(view);
+    tree.chore(|_, _| Ok(())).unwrap();
+    assert_eq!(files(), 1);
 }
 
 #[tokio::test]
