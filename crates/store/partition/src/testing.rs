@@ -20,6 +20,7 @@ use crate::{
     rows::{Applied, Overlay, Stamped, Written, decode, encode},
     staging,
     txn::{Draft, Pace, Verdict},
+    view::Translations,
 };
 
 const POSITIONS_APART: u64 = 10;
@@ -29,6 +30,7 @@ pub struct MemoryPartition {
     applied: Overlay,
     head: Head,
     memos: HashMap<String, Memo>,
+    translations: Translations,
 }
 
 impl Target for Overlay {
@@ -46,7 +48,8 @@ impl MemoryPartition {
     pub fn new(register: impl FnOnce(&mut Builder)) -> Self {
         let mut builder = Builder::default();
         register(&mut builder);
-        Self { builder, applied: Overlay::new(), head: Head::default(), memos: HashMap::new() }
+        let (applied, head, memos, translations) = Default::default();
+        Self { builder, applied, head, memos, translations }
     }
 
     pub fn write<C: Command>(&mut self, command: C) -> Result<C::Reply> {
@@ -124,6 +127,7 @@ impl MemoryPartition {
         View {
             rows: self.rows(commit),
             horizon: Horizon { era: Default::default(), position, ordered },
+            translations: self.translations.clone(),
         }
     }
 

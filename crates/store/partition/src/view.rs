@@ -1,9 +1,10 @@
 //! One query's view of a replica, and the translation between commit numbers and positions.
 
-use std::{ops::Deref, time::Instant};
+use std::{ops::Deref, sync::Arc, time::Instant};
 
-use halyard_model::{CommitNo, Hint, Horizon, Position};
+use halyard_model::{CommitNo, Era, Hint, Horizon, Position};
 use halyard_protocol::At;
+use quick_cache::sync::Cache;
 
 use crate::{Rows, ledger::COMMITS, positions};
 
@@ -11,6 +12,18 @@ use crate::{Rows, ledger::COMMITS, positions};
 pub struct View {
     pub(crate) rows: Rows,
     pub horizon: Horizon,
+    pub(crate) translations: Translations,
+}
+
+/// The latest answers of [`View::commit_at`]. Each takes a scan, and the reads of a room that a
+/// worker begins to follow all name one position.
+#[derive(Clone)]
+pub(crate) struct Translations(Arc<Cache<(Era, Position), CommitNo>>);
+
+impl Default for Translations {
+    fn default() -> Self {
+        Self(Arc::new(Cache::new(1024)))
+    }
 }
 
 impl Deref for View {
@@ -71,7 +84,18 @@ impl View {
         let unrecorded = &self.horizon.ordered.unrecorded;
         match unrecorded[..unrecorded.partition_point(|(_, at)| *at <= position)].last() {
             Some((commit, _)) => *commit,
-            None => positions::commit_at(self, position),
+            None => self.recorded_commit_at(position),
         }
+    }
+
+    fn recorded_commit_at(&self, position: Position) -> CommitNo {
+        let (Translations(known), key) = (&self.translations, (self.horizon.era, position));
+        known.get(&key).unwrap_or_else(|| {
+            let commit = positions::commit_at(self, position);
+            if !self.is_cut_short() {
+                known.insert(key, commit);
+            }
+            commit
+        })
     }
 }

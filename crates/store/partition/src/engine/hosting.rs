@@ -18,7 +18,7 @@ use super::{
     machine::{self, Ledger},
     turns::Task,
 };
-use crate::Rows;
+use crate::{Rows, view::Translations};
 
 /// Commands that one partition has taken in and not yet answered.
 const UNANSWERED_MAX: usize = 8192;
@@ -35,6 +35,7 @@ pub(super) struct Hosted {
     pub unanswered: Semaphore,
     pub gate: Gate,
     pub findings: Findings,
+    pub translations: Translations,
 }
 
 impl Hosted {
@@ -109,7 +110,9 @@ async fn hold(store: &Store, id: PartitionId, first: Members) -> io::Result<()> 
     let group = store.0.host.open(GroupId(id.0.into()), Ledger::new(publish), first).await?;
     let unanswered = Semaphore::new(UNANSWERED_MAX);
     let (inbox, gate, findings) = Default::default();
-    let hosted = Arc::new(Hosted { id, group, applied, inbox, unanswered, gate, findings });
+    let translations = Translations::default();
+    let hosted =
+        Arc::new(Hosted { id, group, applied, inbox, unanswered, gate, findings, translations });
     let slot = &store.0.hosted[usize::from(id.0)];
     *slot.write() = Some(hosted.clone());
 
