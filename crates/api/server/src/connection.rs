@@ -9,7 +9,7 @@ use axum::Router;
 use halyard_budget as budget;
 use halyard_http::{ApiError, Call, Ctx, PeerAddress, Refusal, Shortcuts, Tally};
 use halyard_model::{Error, Result};
-use halyard_worker::Body;
+use http::StatusCode;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
@@ -20,7 +20,7 @@ use crate::{
     sliding::Bodies,
     slow::{SlowReaders, unshared},
     socket::{Sent, Socket},
-    sync::{Asked, SyncRequest},
+    sync::SyncRequest,
 };
 
 /// How long a connection may sit between requests, or take to send a request's head.
@@ -42,67 +42,103 @@ pub struct Server {
 pub async fn converse(server: &Server, socket: &mut Socket, peer: PeerAddress) -> io::Result<()> {
     let timer = pin!(sleep(Duration::MAX));
     let mut alarm = Alarm::new(&server.drain, timer).await;
-    loop {
-        let mut request = {
-            let head = tokio::select! {
-                biased;
-                head = read_head(socket, &server.shortcuts) => head?,
-                () = alarm.after(IDLE_TIMEOUT) => return Ok(()),
-            };
-            match head {
-                Ok(Head::Sync(request, length)) => {
-                    socket.consume(length);
-                    request
-                }
-                Ok(Head::Frequent(call, length)) => {
-                    socket.consume(length);
-                    match Box::pin(answer_frequent(server, socket, call)).await? {
-                        true => continue,
-                        false => return Ok(()),
-                    }
-                }
-                Ok(Head::Other(length)) => {
-                    let length = length.filter(|_| !server.drain.has_begun());
-                    let goes_on = Box::pin(routed::serve(server, socket, peer, length)).await?;
-                    budget::release();
-                    match goes_on {
-                        true => continue,
-                        false => return Ok(()),
-                    }
-                }
-                Err(error) => {
-                    let refusal = refusal(error, Instant::now()).await;
-                    return Box::pin(socket.refuse(refusal)).await;
-                }
-            }
-        };
-        if request.body_length.is_some() {
-            Box::pin(receive_sliding_body(server, socket, &mut request)).await?;
-        }
-        let arrived = Instant::now();
-        let answer = tokio::select! {
-            biased;
-            answer = sync(&server.ctx, &request.asked, &mut alarm) => answer,
-            () = socket.hung_up() => return Ok(()),
-        };
-        let closes = request.closes || server.drain.has_begun();
-        let response = match answer {
-            Ok(body) => Response::ok(body, closes),
-            Err(error) => Response::refusal(refusal(error, arrived).await, closes),
-        };
-        let slides = request.body_length.is_some();
-        (if slides { &server.sliding_syncs } else { &server.syncs }).count(response.status);
-        server.ctx.worker.join_burst().await;
-        match socket.send_at_once(&response)? {
-            Sent::All => drop(response),
-            Sent::Only(bytes) => Box::pin(send_rest(server, socket, response, bytes)).await?,
-        }
-        budget::release();
-        server.ctx.worker.give_way().await;
+    while let Some(request) = next_sync(server, socket, &peer, &mut alarm).await? {
+        let Some(response) = answer_sync(server, socket, &request, &mut alarm).await else { break };
+        let closes = response.closes;
+        respond(server, socket, response).await?;
         if closes {
-            return Ok(());
+            break;
         }
     }
+    Ok(())
+}
+
+/// Answers any other requests before it. `None` if the connection ends first.
+async fn next_sync(
+    server: &Server,
+    socket: &mut Socket,
+    peer: &PeerAddress,
+    alarm: &mut Alarm<'_>,
+) -> io::Result<Option<SyncRequest>> {
+    loop {
+        let head = tokio::select! {
+            biased;
+            head = read_head(socket, &server.shortcuts) => head?,
+            () = alarm.after(IDLE_TIMEOUT) => return Ok(None),
+        };
+        let goes_on = match head {
+            Ok(Head::Sync(mut request, length)) => {
+                socket.consume(length);
+                if request.body_length.is_some() {
+                    Box::pin(receive_sliding_body(server, socket, &mut request)).await?;
+                }
+                return Ok(Some(request));
+            }
+            Ok(Head::Frequent(call, length)) => {
+                socket.consume(length);
+                Box::pin(answer_frequent(server, socket, call)).await?
+            }
+            Ok(Head::Other(length)) => {
+                let length = length.filter(|_| !server.drain.has_begun());
+                let goes_on = Box::pin(routed::serve(server, socket, *peer, length)).await?;
+                budget::release();
+                goes_on
+            }
+            Err(error) => {
+                let refusal = refusal(error, Instant::now()).await;
+                Box::pin(socket.refuse(refusal)).await?;
+                false
+            }
+        };
+        if !goes_on {
+            return Ok(None);
+        }
+    }
+}
+
+/// `None` if the client hangs up. A draining node answers at once, so that the device's next poll
+/// goes elsewhere.
+async fn answer_sync(
+    server: &Server,
+    socket: &mut Socket,
+    request: &SyncRequest,
+    alarm: &mut Alarm<'_>,
+) -> Option<Response> {
+    let arrived = Instant::now();
+    let closes = || request.closes || server.drain.has_begun();
+    let slides = request.body_length.is_some();
+    let tally = if slides { &server.sliding_syncs } else { &server.syncs };
+    let refusing = match &request.asked {
+        Ok(asked) => {
+            let patience = pin!(alarm.after(asked.timeout));
+            tokio::select! {
+                biased;
+                answer = asked.answer(&server.ctx, patience) => match answer {
+                    Ok(body) => {
+                        tally.count(StatusCode::OK);
+                        return Some(Response::ok(body, closes()));
+                    }
+                    Err(error) => refusal(error, arrived),
+                },
+                () = socket.hung_up() => return None,
+            }
+        }
+        Err(error) => refusal(error.clone(), arrived),
+    };
+    let refusal = refusing.await;
+    tally.count(refusal.status);
+    Some(Response::refusal(refusal, closes()))
+}
+
+async fn respond(server: &Server, socket: &mut Socket, response: Response) -> io::Result<()> {
+    server.ctx.worker.join_burst().await;
+    match socket.send_at_once(&response)? {
+        Sent::All => drop(response),
+        Sent::Only(bytes) => Box::pin(send_rest(server, socket, response, bytes)).await?,
+    }
+    budget::release();
+    server.ctx.worker.give_way().await;
+    Ok(())
 }
 
 /// Returns whether another request may follow.
@@ -152,12 +188,6 @@ async fn read_head<'a>(
         }
         seen = socket.unread().len();
     }
-}
-
-/// A draining node answers at once, so that the device's next poll goes elsewhere.
-async fn sync(ctx: &Ctx, asked: &Result<Asked>, alarm: &mut Alarm<'_>) -> Result<Body> {
-    let asked = asked.as_ref().map_err(Error::clone)?;
-    asked.answer(ctx, pin!(alarm.after(asked.timeout))).await
 }
 
 fn refusal(error: Error, arrived: Instant) -> impl Future<Output = Refusal> {

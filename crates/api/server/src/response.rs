@@ -15,7 +15,7 @@ pub struct Response {
     retry_after_s: Option<u64>,
     pub body: Body,
     /// The connection ends after it.
-    closes: bool,
+    pub closes: bool,
 }
 
 pub fn plain(json: Bytes) -> Body {

@@ -15,6 +15,7 @@ use crate::{
 };
 
 const LONGEST_POLL: Duration = Duration::from_secs(600);
+const SHORTEST_SPREAD: Duration = Duration::from_secs(10);
 
 pub struct SyncRequest {
     pub asked: Result<Asked>,
@@ -63,7 +64,8 @@ impl Asked {
                 _ => {}
             }
         }
-        Ok(Self { access, params, timeout: Duration::from_millis(timeout_ms).min(LONGEST_POLL) })
+        let timeout = spread(Duration::from_millis(timeout_ms).min(LONGEST_POLL));
+        Ok(Self { access, params, timeout })
     }
 
     /// Delivering what is committed waits for nothing, but a sync of everything gives way.
@@ -90,6 +92,17 @@ impl Asked {
     }
 }
 
+/// Polls that began together, as after a restart, would otherwise all time out together for ever,
+/// and hold up every message meanwhile. A client's timeout is only the most that it will wait.
+fn spread(timeout: Duration) -> Duration {
+    match timeout < SHORTEST_SPREAD {
+        true => timeout,
+        false => {
+            timeout - Duration::from_millis(rand::random_range(0..timeout.as_millis() as u64 / 4))
+        }
+    }
+}
+
 fn value<T: FromStr<Err: std::error::Error>>(parameter: Parameter) -> Result<T> {
     let invalid = |error| format!("The parameter {}: {error}", parameter.name());
     parameter.value().parse().map_err(|error| Error::invalid_param(invalid(error)))
@@ -103,4 +116,22 @@ pub async fn key_changes(
     let Client { user, body, .. } = request;
     let (changed, left) = ctx.worker.key_changes(&user, &body.from, &body.to).await?;
     Ok(key_changes::Response::new(changed, left))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn long_polls_that_begin_together_end_over_the_last_quarter_of_their_time() {
+        let timeout = |ms: u64| {
+            let query = format!("timeout={ms}&access_token=hly_0_0_QGE6Yg");
+            Asked::parse(&query, None, false, false).unwrap().timeout
+        };
+        assert_eq!(timeout(9999), Duration::from_millis(9999));
+        let mut by_second = [0; 41];
+        (0..10_000).for_each(|_| by_second[timeout(40_000).as_secs() as usize] += 1);
+        assert_eq!(by_second[..30], [0; 30]);
+        assert!(by_second[30..40].iter().all(|polls| (750..1250).contains(polls)), "{by_second:?}");
+    }
 }
