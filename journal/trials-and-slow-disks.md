@@ -19,6 +19,6 @@ trip adds a few ms. Taking answers from abandoned lines was not built: it would 
 
 **Cost.** While disks are slow, a store's trial through a workers' relay holds up that relay's fences for one sync.
 
-**Left.** A line holds 64 unanswered asks, which is 256 ms of a busy one. With syncs of 700 ms, 50 commits a second and 20 relays, the
+**Left** (the first part is [since mended](asks-climb-in-a-wave.md))**.** A line holds 64 unanswered asks, which is 256 ms of a busy one. With syncs of 700 ms, 50 commits a second and 20 relays, the
 slowest write took 2.1 s. A fence waits behind records on a line that carries both. With 20 relays and syncs of 100 ms, about a quarter of the
 fences did, because the stores' relays hang below parents that also serve workers' relays.
