@@ -30,7 +30,7 @@ use super::{
 };
 
 /// Drawn anew each time, so that groups under equal load do not all flush at once.
-const MEMORY_BYTES: Range<usize> = 8 << 20..16 << 20;
+const MEMORY_BYTES: Range<usize> = 5 << 20..11 << 20;
 /// Bounds the replay after a crash, and keeps the log's purges from waiting for a flush.
 const UNSEALED_ENTRIES_MAX: u64 = 10_000;
 /// Writes wait at either of these.
