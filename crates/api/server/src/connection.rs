@@ -137,6 +137,9 @@ async fn respond(server: &Server, socket: &mut Socket, response: Response) -> io
         Sent::Only(bytes) => Box::pin(send_rest(server, socket, response, bytes)).await?,
     }
     budget::release();
+    if server.ctx.worker.is_in_bursts() {
+        socket.delay_next_ack();
+    }
     server.ctx.worker.give_way().await;
     Ok(())
 }

@@ -49,6 +49,12 @@ impl Socket {
         Connection(self.stream.as_raw_fd())
     }
 
+    /// The kernel then acknowledges the next poll on its own tick, together with others.
+    pub fn delay_next_ack(&self) {
+        #[cfg(target_os = "linux")]
+        let _ = self.stream.set_quickack(false);
+    }
+
     /// What has been received and not yet consumed.
     pub fn unread(&self) -> &[u8] {
         &self.unread

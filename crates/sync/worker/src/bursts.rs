@@ -61,11 +61,15 @@ impl Bursts {
         self.begun.notify_waiters();
     }
 
+    pub fn is_busy(&self) -> bool {
+        self.is_busy.load(Relaxed)
+    }
+
     /// For a response that is ready to be written.
     pub async fn join(&self) {
         let Some(thread) = &self.thread else { return };
         self.responses.fetch_add(1, Relaxed);
-        if !self.is_busy.load(Relaxed) {
+        if !self.is_busy() {
             return;
         }
         if thread.worker_park_count(0) == self.sleeps_before.load(Relaxed) {
@@ -87,14 +91,14 @@ impl Bursts {
 
     /// Waits for the next burst if the worker is busy, and otherwise for `pause`.
     pub async fn next_or(&self, pause: Duration) {
-        match self.is_busy.load(Relaxed) {
+        match self.is_busy() {
             true => _ = timeout(LONGEST_GAP, self.begun.notified()).await,
             false => tokio::time::sleep(pause).await,
         }
     }
 
     fn leeway(&self) -> Duration {
-        if self.is_busy.load(Relaxed) { LONGEST_GAP } else { Duration::ZERO }
+        if self.is_busy() { LONGEST_GAP } else { Duration::ZERO }
     }
 }
 

@@ -134,6 +134,11 @@ impl<B: Backend> Worker<B> {
         self.0.bursts.join().await;
     }
 
+    /// Whether it is so busy, on one core, that every lone packet counts.
+    pub fn is_in_bursts(&self) -> bool {
+        self.0.bursts.is_busy()
+    }
+
     /// For a device that has been answered to wait on, before its next request is read.
     pub async fn give_way(&self) {
         self.0.crowds.give_way().await;
