@@ -106,6 +106,20 @@ pub struct ReceiveEvents {
 }
 request!(Command ReceiveEvents in Bulk by room -> Received);
 
+/// The same, unless the room's ACL denies the server that sent them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReceiveFrom {
+    pub server: OwnedServerName,
+    pub receive: ReceiveEvents,
+}
+request!(Command ReceiveFrom in Bulk -> Received);
+
+impl crate::Owned for ReceiveFrom {
+    fn owner(&self) -> &str {
+        self.receive.room.as_str()
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Source {
     /// Pushed in a transaction, or fetched because of one.

@@ -3,14 +3,18 @@
 //! The answer is 200 only when every event in it is committed or refused for good. Otherwise it is
 //! a 5xx, and the sender repeats the transaction, which has no second effect.
 
-use std::collections::{BTreeMap, HashMap};
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::LazyLock,
+};
 
 use futures::future::join_all;
 use halyard_http::{ApiResult, Ctx, Services, Signed};
-use halyard_identity::{event_id, rules_of};
-use halyard_model::{Error, Frontier, Result};
+use halyard_identity::rules_of;
+use halyard_model::{Error, Result};
 use halyard_peers::Pdu;
-use halyard_protocol::rooms::{AdmitServer, ReadRoomVersion, Received, Source};
+use halyard_protocol::rooms::{AdmitServer, ReadRoomVersion, ReceiveFrom, Received, Source};
+use quick_cache::sync::Cache;
 use ruma::{
     OwnedEventId, OwnedRoomId, OwnedServerName, RoomId, RoomVersionId,
     api::federation::transactions::send_transaction_message::v1 as send,
@@ -25,11 +29,15 @@ use crate::{
     invites::receive_withdrawal,
     joining::await_joins,
     originals::restore_originals,
-    room::is_resident,
+    room::{admit, is_resident},
 };
 
 const MAX_PDUS: usize = 50;
 const MAX_EDUS: usize = 100;
+
+/// The versions of rooms that have taken events, after which a version is fixed. A server sends its
+/// next transaction only after the answer, so each read before the write would slow its backlog.
+static VERSIONS: LazyLock<Cache<OwnedRoomId, RoomVersionId>> = LazyLock::new(|| Cache::new(50_000));
 
 type Verdicts = BTreeMap<OwnedEventId, Result<(), String>>;
 
@@ -42,9 +50,8 @@ pub async fn receive(ctx: Ctx, request: Signed<send::Request>) -> ApiResult<send
     metrics::counter!("halyard_federation_pdus_received_total").increment(body.pdus.len() as u64);
     let (for_rooms, for_accounts) = edus::sort(&origin, body.edus);
     let rooms = async {
-        let (rooms, frontier) = (by_room(body.pdus, for_rooms), ctx.feed.fresh().await?);
-        let rooms =
-            rooms.into_iter().map(|(room, part)| into_room(&ctx, &origin, &frontier, room, part));
+        let rooms = by_room(body.pdus, for_rooms).into_iter();
+        let rooms = rooms.map(|(room, part)| into_room(&ctx, &origin, room, part));
         // One room's failure does not cut the others short.
         join_all(rooms).await.into_iter().collect::<Result<Vec<_>>>()
     };
@@ -85,37 +92,49 @@ fn by_room(events: Vec<Box<RawValue>>, edus: ForRooms) -> HashMap<OwnedRoomId, P
 async fn into_room(
     ctx: &Ctx,
     origin: &OwnedServerName,
-    frontier: &Frontier,
     room: OwnedRoomId,
     Part { events, has_state, edus }: Part,
 ) -> Result<Verdicts> {
-    let admit = || AdmitServer { room: room.clone(), server: origin.clone() };
-    let mut admitted = ctx.cluster.read(frontier, admit()).await;
-    let is_new = !events.is_empty() && matches!(admitted, Ok(None));
-    if is_new {
-        await_joins(ctx, &room).await?;
-        admitted = ctx.read(admit()).await;
-    }
-    let version = match admitted {
-        Ok(Some(version)) => version,
+    let known = VERSIONS.get(&room);
+    // The events may be the joins that entitle the EDUs' senders, or an ACL that denies them. A
+    // room that is not known may be one that we are still joining.
+    let edus_follow = has_state || known.is_none();
+    let taking_events = async {
+        if events.is_empty() {
+            return Ok(Verdicts::new());
+        }
+        let version = match known {
+            Some(version) => Some(version),
+            None => read_version(ctx, &room).await?,
+        };
         // Without the room's version, its events have no ids to report on.
-        Ok(None) => return Ok(Verdicts::new()),
-        Err(denial) if denial.is_refusal() => return deny(ctx, room, &events, &denial).await,
-        Err(error) => return Err(error),
+        let Some(version) = version else { return Ok(Verdicts::new()) };
+        take_events(ctx, origin, room.clone(), version, events).await
     };
-    let taking_events = take_events(ctx, origin, room.clone(), version, events);
-    let Some(edus) = edus else { return taking_events.await };
-    if !has_state && !is_new {
-        let (verdicts, taken) =
-            futures::join!(taking_events, edus::into_room(ctx, frontier, &room, edus));
-        return taken.and(verdicts);
+    let taking_edus = async {
+        let Some(edus) = edus else { return Ok(()) };
+        let frontier = ctx.feed.fresh().await?;
+        let admit = AdmitServer { room: room.clone(), server: origin.clone() };
+        match unless_refused(ctx.cluster.read(&frontier, admit).await)?.flatten() {
+            Some(_) => edus::into_room(ctx, &frontier, &room, edus).await,
+            None => Ok(()),
+        }
+    };
+    if edus_follow {
+        let verdicts = taking_events.await?;
+        return taking_edus.await.and(Ok(verdicts));
     }
-    // The events may be the joins that entitle the EDUs' senders, or an ACL that denies them.
-    let (verdicts, frontier) = (taking_events.await?, ctx.feed.fresh().await?);
-    if unless_refused(ctx.cluster.read(&frontier, admit()).await)?.is_some() {
-        edus::into_room(ctx, &frontier, &room, edus).await?;
+    let (verdicts, taken) = futures::join!(taking_events, taking_edus);
+    taken.and(verdicts)
+}
+
+async fn read_version(services: &Services, room: &RoomId) -> Result<Option<RoomVersionId>> {
+    let read = || services.read(ReadRoomVersion { room: room.into() });
+    if let Some(version) = read().await? {
+        return Ok(Some(version));
     }
-    Ok(verdicts)
+    await_joins(services, room).await?;
+    read().await
 }
 
 async fn take_events(
@@ -148,18 +167,6 @@ async fn take_events(
     Ok(verdicts)
 }
 
-async fn deny(
-    services: &Services,
-    room: OwnedRoomId,
-    events: &[Box<RawValue>],
-    denial: &Error,
-) -> Result<Verdicts> {
-    let rules = services.read(ReadRoomVersion { room }).await?.and_then(|version| version.rules());
-    let id =
-        |event: &RawValue| event_id(&serde_json::from_str(event.get()).ok()?, rules.as_ref()?).ok();
-    Ok(events.iter().filter_map(|event| Some((id(event)?, Err(denial.to_string())))).collect())
-}
-
 async fn commit(
     ctx: &Ctx,
     origin: &OwnedServerName,
@@ -171,11 +178,14 @@ async fn commit(
         return Ok(Vec::new());
     }
     let mut branch = Branch::new(events.clone());
-    let first_try = ctx.cluster.write(branch.command(&room, Source::Transaction)).await;
+    let receive = branch.command(&room, Source::Transaction);
+    let first_try = ctx.cluster.write(ReceiveFrom { server: origin.clone(), receive }).await;
     if let Some(Received::Done { rejected }) = unless_refused(first_try)? {
+        VERSIONS.insert(room, version);
         return Ok(rejected);
     }
     await_joins(ctx, &room).await?;
+    admit(ctx, &room, origin).await?;
     if !is_resident(ctx, &room).await? {
         return from_outside(ctx, &room, &version, events).await;
     }

@@ -149,6 +149,23 @@ async fn a_server_that_the_acl_denies_is_not_heard() -> Result<()> {
 }
 
 #[tokio::test]
+async fn an_acl_also_stops_a_server_that_has_just_been_heard() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let heard = s.far.send(&s.room, Draft::message(FAY, "heard").after([&s.base])).await?;
+    let parent = s.withheld(Draft::message(FAY, "denied"), &heard).await?;
+    let child = s.withheld(Draft::message(FAY, "denied, with a parent to fetch"), &parent).await?;
+    let acl = json!({ "allow": ["*"], "deny": ["far.*"] });
+    s.alice.set_state(&s.room, "m.room.server_acl", "", acl).await?;
+
+    for event in [&child, &parent] {
+        let refusal = s.far.deliver(&s.room, &[event]).await.unwrap_err().to_string();
+        assert!(refusal.contains("ACL denies"), "{refusal}");
+        assert!(s.shown(&child).await.is_err() && s.shown(&parent).await.is_err());
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_kick_reaches_our_user_though_its_server_answers_us_no_more() -> Result<()> {
     let s = Stage::start(Topology::Serve).await?;
     let room = s.far.create_room(FAY, "12", "public")?;

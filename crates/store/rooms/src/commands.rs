@@ -4,8 +4,8 @@ use halyard_graph::{Graph, Head, Server};
 use halyard_model::{Error, Json, Result};
 use halyard_partition::Txn;
 use halyard_protocol::rooms::{
-    CreateRoom, Draft, ImportRoom, PrepareEvent, ReceiveEvents, Received, RecordMembership,
-    SendEvent, SendEvents, Source,
+    CreateRoom, Draft, ImportRoom, PrepareEvent, ReceiveEvents, ReceiveFrom, Received,
+    RecordMembership, SendEvent, SendEvents, Source,
 };
 use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, RoomVersionId};
 use serde_json::Value;
@@ -100,6 +100,11 @@ pub fn prepare_event(
     let mut turn = draft_turn(server, txn, &room, !member_of.is_empty())?;
     let version = turn.head().ok_or_else(unknown_room)?.version.clone();
     Ok((version, turn.run(|graph| graph.prepare(&draft, &member_of, now_ms()))?))
+}
+
+pub fn receive_from(server: &Server, txn: &mut Txn, command: ReceiveFrom) -> Result<Received> {
+    Turn::new(server, txn, &command.receive.room).run(|graph| graph.admit(&command.server))?;
+    receive_events(server, txn, command.receive)
 }
 
 pub fn receive_events(server: &Server, txn: &mut Txn, command: ReceiveEvents) -> Result<Received> {

@@ -31,6 +31,7 @@ pub fn register(builder: &mut Builder, server: Server) {
         .command(command(&server, commands::send_events))
         .command(command(&server, commands::prepare_event))
         .command(command(&server, commands::receive_events))
+        .command(command(&server, commands::receive_from))
         .command(command(&server, commands::record_membership))
         .quick_query(queries::read_room_version)
         .query(queries::find_event)
