@@ -55,7 +55,8 @@ became of each decision.
 | [The cost of a commit](the-cost-of-a-commit.md) | Cheaper rows, and signing only for other servers | Stands |
 | [Large commits in pieces](large-commits-in-pieces.md) | A large commit does not stall its partition | Stands |
 | [Confirming a sender's token](confirming-a-senders-token.md) | Behind relays, ask the account's leader and not the fence | **Replaced** by the next |
-| [A write asks no store](a-write-asks-no-store.md) | After the fence, the worker's memory answers | Stands |
+| [A write asks no store](a-write-asks-no-store.md) | After the fence, the worker's memory answers | Stands. The next extends it to users who do not sync |
+| [Reading shards ahead](reading-shards-ahead.md) | A worker holds its shards' sessions and joined rooms | Stands |
 | [Late writes](late-writes.md) | Stamps keep a user's writes to a key in order | Stands |
 | [The last late writes](the-last-late-writes.md) | The same for the graph, and for writes through other servers | Stands |
 | [Rows as of a position](rows-as-of-a-position.md) | Each row is stamped with its commit | Stands |
