@@ -47,9 +47,12 @@ An initial sync made seven round trips in series, and saturated the stores.
 | Change | Gain |
 |---|---|
 | A room's timeline, state, receipts and heroes are asked for together, and a small room's members are taken from its heroes | One round trip for a small room instead of five, in a test. `ReadState` went from 30,100 to 22,800 for 16,000 devices |
-| Those reads share the translation of their position into a commit | The translations were a fifth of the samples in cold reads. The gain was not measured |
+| Those reads share the translation of their position into a commit | From 21% of a store's samples in cold reads to 8% |
 | A full list of heroes lasts until one of them changes | No read by each worker at each join, in a test |
 | A loaded unread count is kept if the room has the commits since | No `CountUnread` for a busy room that is followed already, in a test |
+
+With the first and third of these, and the dearer way to read ahead, those initial syncs on 34 machines took 44 s instead of 46. So
+round trips were the smaller part: most is the stores' own work, and above all scans, which read a block of every run of files.
 
 **Not built.** Acknowledging to-device messages is 8% of commits, each a lone call. A worker has under one a second for a partition, so gathering
 them would take seconds, during which a device that starts afresh on another worker would get them again.
