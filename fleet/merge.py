@@ -17,6 +17,7 @@ from play import RESULT, SAMPLES, SUMMARY
 
 Figures = dict[str, float]
 
+BUSIEST_NAMED = 3
 COLUMNS = {
     "machines": "machines",
     "busy_cores": "busy cores",
@@ -141,7 +142,12 @@ def phase_of(records: list[Record], name: str, from_s: float, to_s: float) -> di
             roles[role][key] = max(roles[role][key], value) if is_most else roles[role][key] + value
         for key, value in record.metrics(from_s, to_s).items():
             metrics[role][key] += value
-    figures = {"roles": roles, "machines": machines, "metrics": metrics}
+    busiest: dict[str, list[str]] = defaultdict(list)
+    measured = [record.summary for record in records if machines[record.summary["name"]]]
+    for each in sorted(measured, key=lambda it: -machines[it["name"]]["busiest_percent"]):
+        busiest[each["role"]].append(each["name"])
+    busiest = {role: busiest[role][:BUSIEST_NAMED] for role in roles}
+    figures = {"roles": roles, "machines": machines, "busiest": busiest, "metrics": metrics}
     return {"name": name, "seconds": to_s - from_s} | figures
 
 
@@ -161,6 +167,14 @@ def usage_table(phase: dict[str, Any]) -> str:
     lines.append(" " * 12 + "".join(f"{title:>12}" for title in COLUMNS.values()))
     for role, figures in phase["roles"].items():
         lines.append(f"{role:<12}" + "".join(f"{round(figures[key], 2):>12g}" for key in COLUMNS))
+    for role, names in phase["busiest"].items():
+        each = (
+            f"{name} {it['busiest_percent']:.0f}% "
+            f"({it['process_cores']:.2f} cores ours, {it['stolen_cores']:.2f} stolen)"
+            for name in names
+            if (it := phase["machines"][name])
+        )
+        lines.append(f"Busiest {role}: {', '.join(each)}")
     return "\n".join(lines) + "\n"
 
 

@@ -18,8 +18,8 @@ use crate::{
 const EVENTS_PER_IMPORT: usize = 500;
 const EVENTS_OF_AN_EMPTY_ROOM: usize = 6;
 /// A commit of so many fits in one Raft entry, so the room decides the next while it is replicated.
-const MEMBERS_PER_COMMIT: usize = 150;
-const COMMITS_AT_ONCE: usize = 8;
+const MEMBERS_PER_COMMIT: usize = 80;
+const COMMITS_AT_ONCE: usize = 12;
 /// If all the joins under way are for one room, it still answers each within a few seconds.
 const MEMBERS_PER_JOIN: usize = 16;
 const JOINS_AT_ONCE: usize = 1024;

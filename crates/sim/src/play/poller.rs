@@ -80,7 +80,10 @@ impl Poller {
     /// Polls until told to stop, then catches up and checks that nothing is missing.
     pub async fn follow(mut self, stop: oneshot::Receiver<()>) -> Result<()> {
         let polling = async {
-            while self.sync(true).await? != Step::Refused {}
+            while self.sync(true).await? != Step::Refused {
+                // Other responses that are ready come first, so that the next polls leave together.
+                tokio::task::yield_now().await;
+            }
             anyhow::Ok(())
         };
         tokio::select! {

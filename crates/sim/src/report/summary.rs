@@ -129,7 +129,7 @@ impl fmt::Display for Report {
             .map(|counter| self.counters.get(&counter).copied().unwrap_or_default());
         writeln!(f, "The closing comparison ran on {compared} of {devices} devices.")?;
         if self.warnings.is_empty() {
-            writeln!(f, "The simulator was neither late nor saturated.")?;
+            writeln!(f, "Over the whole run, the simulator was neither late nor saturated.")?;
         }
         for warning in &self.warnings {
             writeln!(f, "Do not trust these latencies: {warning}.")?;
