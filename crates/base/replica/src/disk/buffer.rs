@@ -17,6 +17,35 @@ const ROW_OVERHEAD_BYTES: usize = 128;
 /// A scan copies out a few rows at first, since most want no more, and then ever more at a time.
 const ROWS_A_LOOK: [usize; 2] = [4, 256];
 
+/// What a node's buffers share. A larger one makes fewer files to merge and to search.
+const NODE_BYTES: usize = 128 << 20;
+const MEAN_BYTES: [usize; 2] = [8 << 20, 12 << 20];
+
+/// How large one tree's buffer may grow. Each of a node's trees holds a sibling of the same one.
+#[derive(Default)]
+pub struct Allotment {
+    siblings: Arc<()>,
+    /// Random, so that groups under equal load do not all flush at once.
+    percent: usize,
+}
+
+impl Allotment {
+    pub fn sibling(&self) -> Self {
+        let mut sibling = Self { siblings: self.siblings.clone(), percent: 0 };
+        sibling.draw_again();
+        sibling
+    }
+
+    pub fn draw_again(&mut self) {
+        self.percent = rand::random_range(67..134);
+    }
+
+    pub fn bytes(&self) -> usize {
+        let share = NODE_BYTES / Arc::strong_count(&self.siblings);
+        share.clamp(MEAN_BYTES[0], MEAN_BYTES[1]) / 100 * self.percent
+    }
+}
+
 #[derive(Default)]
 pub struct Buffer(RwLock<Rows>);
 

@@ -14,7 +14,7 @@ use lsm_tree::{
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use super::{Tree, chores::Chores, health::Health};
+use super::{Tree, buffer::Allotment, chores::Chores, health::Health};
 use crate::types::GroupId;
 
 const CACHE_BYTES: u64 = 256 << 20;
@@ -33,6 +33,7 @@ pub struct Forest {
     cache: Arc<Cache>,
     files: Arc<DescriptorTable>,
     kept: Mutex<FxHashMap<String, Tree>>,
+    buffers: Allotment,
     chores: Chores,
     health: Arc<Health>,
 }
@@ -54,6 +55,7 @@ impl Forest {
             cache: Arc::new(Cache::with_capacity_bytes(CACHE_BYTES)),
             files: Arc::new(DescriptorTable::new(OPEN_FILES)),
             kept: Mutex::default(),
+            buffers: Allotment::default(),
             chores: Chores::start()?,
             health,
         };
@@ -76,7 +78,7 @@ impl Forest {
                 .use_descriptor_table(Some(self.files.clone()))
                 .with_kv_separation(Some(large_values()))
         };
-        Tree::open(name, config, self.chores.clone(), self.health.clone())
+        Tree::open(name, config, self.buffers.sibling(), self.chores.clone(), self.health.clone())
     }
 
     /// An empty tree, which is deleted unless it is kept. Blocks.

@@ -6,7 +6,6 @@
 use std::{
     collections::VecDeque,
     io, mem,
-    ops::Range,
     path::PathBuf,
     sync::{
         Arc, Weak,
@@ -20,7 +19,7 @@ use tokio::sync::Notify;
 
 use super::{
     Expired, View,
-    buffer::Buffer,
+    buffer::{Allotment, Buffer},
     chores::Chores,
     expiry::Expiry,
     health::Health,
@@ -29,8 +28,6 @@ use super::{
     view::Moment,
 };
 
-/// Drawn anew each time, so that groups under equal load do not all flush at once.
-const MEMORY_BYTES: Range<usize> = 5 << 20..11 << 20;
 /// Bounds the replay after a crash, and keeps the log's purges from waiting for a flush.
 const UNSEALED_ENTRIES_MAX: u64 = 10_000;
 /// Writes wait at either of these.
@@ -65,7 +62,7 @@ struct Shared {
 struct Writing {
     entries: u64,
     sealed_entries: u64,
-    seal_at_bytes: usize,
+    allotment: Allotment,
     open: Arc<Buffer>,
     /// Not yet flushed, and newest first.
     sealed: VecDeque<Arc<Buffer>>,
@@ -78,6 +75,7 @@ impl Tree {
     pub(super) fn open(
         name: String,
         config: impl Fn(SequenceNumberCounter) -> lsm_tree::Config,
+        allotment: Allotment,
         chores: Chores,
         health: Arc<Health>,
     ) -> lsm_tree::Result<Self> {
@@ -92,7 +90,7 @@ impl Tree {
         let writing = Writing {
             entries: 0,
             sealed_entries: 0,
-            seal_at_bytes: rand::random_range(MEMORY_BYTES),
+            allotment,
             open: Arc::default(),
             sealed: VecDeque::new(),
             published: [Arc::downgrade(&visible)].into(),
@@ -147,7 +145,7 @@ impl Tree {
         rows.into_iter().for_each(|(key, value)| writing.open.write(key, value, seqno));
         writing.entries = entries;
         let unsealed = entries.saturating_sub(writing.sealed_entries);
-        if writing.open.bytes() >= writing.seal_at_bytes || unsealed >= UNSEALED_ENTRIES_MAX {
+        if writing.open.bytes() >= writing.allotment.bytes() || unsealed >= UNSEALED_ENTRIES_MAX {
             writing.seal();
             let tree = self.clone();
             self.0.chores.flush(move || drop(tree.flush_sealed()));
@@ -265,8 +263,8 @@ impl Tree {
 
 impl Writing {
     fn seal(&mut self) {
-        (self.sealed_entries, self.seal_at_bytes) =
-            (self.entries, rand::random_range(MEMORY_BYTES));
+        self.sealed_entries = self.entries;
+        self.allotment.draw_again();
         if self.open.bytes() > 0 {
             self.sealed.push_front(mem::take(&mut self.open));
         }

@@ -26,7 +26,7 @@ use crate::{
 };
 
 /// Entries that are not yet written stay in memory even beyond this.
-const RECENT_BYTES: usize = 4 << 20;
+const RECENT_BYTES: usize = 1 << 20;
 /// One call to a follower stops at the entry that reaches this.
 const CALL_BYTES: usize = 1 << 20;
 
