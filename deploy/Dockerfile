@@ -3,7 +3,7 @@
 FROM rust:1.95-bookworm AS build
 WORKDIR /src
 COPY . .
-RUN cargo build --release --locked -p halyard
+RUN cargo build --profile dist --locked -p halyard
 
 FROM debian:bookworm-slim
 RUN apt-get update \
@@ -11,7 +11,7 @@ RUN apt-get update \
     && rm -rf /var/lib/apt/lists/* \
     && useradd --system --uid 991 --create-home --home-dir /var/lib/halyard halyard \
     && install -d -o halyard -m 700 /var/lib/halyard-media
-COPY --from=build /src/target/release/halyard /usr/bin/halyard
+COPY --from=build /src/target/dist/halyard /usr/bin/halyard
 USER halyard
 VOLUME /var/lib/halyard /var/lib/halyard-media
 EXPOSE 7400 8008 9400
