@@ -10,7 +10,6 @@ mod peers;
 mod poller;
 mod refusals;
 mod saved;
-mod side;
 mod slices;
 mod stats;
 mod target;
@@ -26,16 +25,16 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use barrier::Barrier;
-use forks::{Actor, SavedRoom};
+use forks::{Actor, Cast};
 use futures::future::try_join_all;
 pub use meter::Meter;
 use nix::sys::resource::{Resource, getrlimit};
 use poller::Poller;
 use rand::seq::SliceRandom;
 use saved::SavedWorld;
-use side::Side;
 use target::Target;
 use tokio::{
+    runtime::{Handle, Runtime},
     sync::{mpsc, oneshot},
     task::JoinSet,
     time::sleep,
@@ -43,7 +42,7 @@ use tokio::{
 use world::{World, each};
 
 use crate::{
-    Homeserver,
+    Homeserver, RemoteServer, Remotes,
     balancer::MapFollower,
     checks::{Follower, Role},
     cli::{RunArgs, unless_stopped},
@@ -61,20 +60,35 @@ const STRAGGLERS_WAIT: Micros = 10_000_000;
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const SAMPLES_PER_PROGRESS_LINE: u64 = 5;
 
-/// Makes the accounts and the rooms, and notes them in a file for later runs.
+/// Resolving a large room blocks a thread for seconds, so the remote servers and the oracles get
+/// threads of their own, where they delay no device.
+struct SideRuntime(Option<Runtime>);
+
+impl Drop for SideRuntime {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+/// Makes the accounts and the plain rooms, and notes them in a file for later runs.
 pub async fn save_world(plan: Plan, args: &RunArgs, file: &Path) -> Result<()> {
     SavedWorld::check_possible(&plan, args)?;
     let (name, began) = (name_of_run(args), clock::now());
-    let side = Side::start(&plan, None).await?;
-    let target = Target::open(plan.workload.target.get_ref(), &side.remotes).await?;
+    let target = Target::open(plan.workload.target.get_ref(), &Remotes::default()).await?;
     let homeserver = with_admin(&target, args).await?;
     let barrier = Barrier::new(&homeserver, &format!("{name}-world"), plan.slice).await?;
     say(began, "Making accounts");
-    let world = Arc::new(World::register(plan, &name, homeserver).await?);
-    let actors = side.make_rooms(&world, &barrier, |progress| say(began, progress)).await?;
+    let world = World::register(plan, &name, homeserver).await?;
+    barrier.meet("registered").await?;
+    say(began, "Creating rooms");
+    world.create_plain_rooms().await?;
+    barrier.meet("created").await?;
+    say(began, "Joining rooms");
+    world.join_rooms(false).await?;
     say(began, "Saving the world");
-    let forked = actors.into_iter().map(Actor::saved).collect::<Result<_>>()?;
-    world.saved(side.keys.clone(), forked).write(file)
+    world.saved().write(file)
 }
 
 async fn with_admin(target: &Target, args: &RunArgs) -> Result<Homeserver> {
@@ -101,13 +115,16 @@ pub async fn run(mut plan: Plan, args: &RunArgs) -> Result<Outcome> {
         SavedWorld::check_possible(&plan, args)?;
         SavedWorld::read(file, &mut plan)
     };
-    let mut saved = args.world.as_ref().map(read).transpose()?;
+    let saved = args.world.as_ref().map(read).transpose()?;
     check_open_files(plan.population().devices.div_ceil(slice.count))?;
 
-    let keys = saved.as_mut().map(|saved| std::mem::take(&mut saved.remote_keys));
-    let forked = saved.as_mut().map(|saved| std::mem::take(&mut saved.forked));
-    let side = Side::start(&plan, keys).await?;
-    let mut target = Target::open(plan.workload.target.get_ref(), &side.remotes).await?;
+    let runtime = Runtime::new()?;
+    let side = runtime.handle().clone();
+    let _runtime = SideRuntime(Some(runtime));
+    let mut settings = plan.workload.remotes;
+    settings.servers *= u16::from(slice.is_first());
+    let remotes = side.spawn(async move { target::start_remotes(&settings).await }).await??;
+    let mut target = Target::open(plan.workload.target.get_ref(), &remotes).await?;
 
     let homeserver = with_admin(&target, args).await?;
     let children = (1..slice.count).filter(|_| args.slice.is_none());
@@ -115,6 +132,7 @@ pub async fn run(mut plan: Plan, args: &RunArgs) -> Result<Outcome> {
         .map(|index| slices::play_in_child(args, &name, &homeserver, Slice { index, ..slice }));
     let own = async {
         let began = clock::now();
+        let is_set_up = saved.is_some();
         let world = Arc::new(match saved {
             Some(saved) => World::resume(plan, homeserver.clone(), saved),
             None => {
@@ -123,8 +141,9 @@ pub async fn run(mut plan: Plan, args: &RunArgs) -> Result<Outcome> {
             }
         });
         let barrier = Barrier::new(&homeserver, &name, slice).await?;
+        let servers = remotes.servers().to_vec();
         let (played, target) = (world.clone(), &mut target);
-        let conductor = Conductor { world, forked, barrier, target, side: &side, began };
+        let conductor = Conductor { world, is_set_up, barrier, target, servers, side, began };
         if args.slice.is_none() {
             return conductor.conduct().await;
         }
@@ -159,11 +178,12 @@ fn check_open_files(devices: usize) -> Result<()> {
 
 struct Conductor<'a> {
     world: Arc<World>,
-    /// `None` unless the world was saved.
-    forked: Option<Vec<SavedRoom>>,
+    /// The plain rooms are there already, with their members.
+    is_set_up: bool,
     barrier: Barrier,
     target: &'a mut Target,
-    side: &'a Side,
+    servers: Vec<RemoteServer>,
+    side: Handle,
     began: Micros,
 }
 
@@ -211,7 +231,7 @@ impl Conductor<'_> {
 
         self.barrier.meet("written").await?;
         self.say("Checking that every device has everything");
-        peers::check_durable(&world, self.side.remotes.servers()).await;
+        peers::check_durable(&world, &self.servers).await;
         drop(stops);
         while let Some(done) = polling.join_next().await {
             done??;
@@ -236,20 +256,42 @@ impl Conductor<'_> {
         })
     }
 
-    /// Returns the forked rooms' actors.
-    async fn build_rooms(&mut self) -> Result<Vec<Actor>> {
-        let (saved, Self { world, side, barrier, .. }) = (self.forked.take(), &*self);
-        let actors = match saved {
-            Some(saved) => {
-                self.say("Restoring the forked rooms");
-                side.restore(world, saved).await?
-            }
-            None => side.make_rooms(world, barrier, |progress| self.say(progress)).await?,
+    /// Returns the forked rooms' actors, each with its room and its cast.
+    async fn build_rooms(&self) -> Result<Vec<(usize, Cast, Actor)>> {
+        let world = &self.world;
+        if !self.is_set_up {
+            self.barrier.meet("registered").await?;
+        }
+        self.say("Creating and joining rooms");
+        let forked =
+            if world.plan.slice.is_first() { world.plan.forked_rooms() } else { Vec::new() };
+        let homeserver = world.homeserver.with_own_connections();
+        let casts = forked.iter().map(|&room| Cast::open_room(world, &homeserver, room));
+        let plain =
+            async { if self.is_set_up { Ok(()) } else { world.create_plain_rooms().await } };
+        let (casts, ()) = tokio::try_join!(each(&world.plan, casts), plain)?;
+        self.barrier.meet("created").await?;
+        world.join_rooms(true).await?;
+        self.barrier.meet("forked").await?;
+
+        // One slice makes all the remote servers' joins, so the others go on meanwhile.
+        let prepare = async |(room, cast): (usize, Cast)| {
+            let actor = Actor::prepare(world.clone(), room, cast.clone(), self.servers.clone());
+            Ok((room, cast, self.side.spawn(actor).await??))
         };
-        let actors = side.each(world, actors.into_iter().map(Actor::get_ready));
+        let actors = async {
+            let actors = each(&world.plan, forked.into_iter().zip(casts).map(prepare)).await;
+            self.say("The forked rooms are ready");
+            actors
+        };
         let plain = async {
+            if !self.is_set_up {
+                world.join_rooms(false).await?;
+                self.barrier.meet("joined").await?;
+                self.say("Every slice has joined its rooms");
+            }
             guests::welcome(world).await?;
-            peers::join(world, side.remotes.servers()).await?;
+            peers::join(world, &self.servers).await?;
             world.record_plain_state().await
         };
         Ok(tokio::try_join!(actors, plain)?.0)
@@ -258,11 +300,11 @@ impl Conductor<'_> {
     /// Each device polls until its sender, of those returned, is dropped.
     async fn start_devices(
         &self,
-        actors: &[Actor],
+        actors: &[(usize, Cast, Actor)],
     ) -> Result<(JoinSet<Result<()>>, Vec<oneshot::Sender<()>>)> {
         let world = &self.world;
         let mut devices = world.followers();
-        for Actor { index: room, cast, .. } in actors {
+        for (room, cast, _) in actors {
             for (nth, device) in cast.exposed.iter().enumerate() {
                 let number = room + nth;
                 let kind = world.plan.client_kind(number);
@@ -291,15 +333,15 @@ impl Conductor<'_> {
     async fn play(
         &mut self,
         start: Micros,
-        actors: Vec<Actor>,
+        actors: Vec<(usize, Cast, Actor)>,
         server: &mut Meter,
     ) -> Result<Micros> {
         let world = self.world.clone();
         let (mut writing, mut forked) = (JoinSet::new(), HashMap::new());
-        for actor in actors {
+        for (room, _, actor) in actors {
             let (jobs, queue) = mpsc::channel(FORK_BACKLOG);
-            forked.insert(actor.index, jobs);
-            writing.spawn_on(actor.play(queue), self.side.handle());
+            forked.insert(room, jobs);
+            writing.spawn_on(actor.play(queue), &self.side);
         }
         writing.spawn(writer::play(world.clone(), start, forked));
         writing

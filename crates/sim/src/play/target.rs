@@ -10,13 +10,12 @@ use nix::{
 
 use crate::{
     Homeserver, Launch, Launched, Remotes,
-    remote::SigningKey,
     workload::{self, Fault, RemoteSettings, Victim},
 };
 
-pub async fn start_remotes(settings: &RemoteSettings, keys: &[SigningKey]) -> Result<Remotes> {
+pub async fn start_remotes(settings: &RemoteSettings) -> Result<Remotes> {
     let mut remotes = Remotes::default();
-    for (nth, key) in (0..).zip(keys) {
+    for nth in 0..settings.servers {
         let listen = match settings.listen {
             Some(first) => {
                 let port =
@@ -25,7 +24,7 @@ pub async fn start_remotes(settings: &RemoteSettings, keys: &[SigningKey]) -> Re
             }
             None => ([127, 0, 0, 1], 0).into(),
         };
-        remotes.add_with_key(&format!("remote{}.test", nth + 1), listen, key).await?;
+        remotes.add(&format!("remote{}.test", nth + 1), listen).await?;
     }
     Ok(remotes)
 }

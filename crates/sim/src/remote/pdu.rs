@@ -41,10 +41,7 @@ fn unhashed() -> OwnedEventId {
 impl Pdu {
     pub(super) fn new(object: &CanonicalJsonObject, rules: &RoomVersionRules) -> Result<Self> {
         let json = serde_json::value::to_raw_value(object)?;
-        Self::with_id(format!("${}", reference_hash(object, rules)?).try_into()?, json)
-    }
-
-    pub(super) fn with_id(id: OwnedEventId, json: Box<RawValue>) -> Result<Self> {
+        let id = format!("${}", reference_hash(object, rules)?).try_into()?;
         let fields: Self = serde_json::from_str(json.get())?;
         Ok(Self { id, json, ..fields })
     }

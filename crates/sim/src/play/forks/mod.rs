@@ -3,7 +3,6 @@
 
 mod bulk;
 mod oracle;
-mod saved;
 mod setup;
 mod shapes;
 
@@ -17,7 +16,6 @@ use itertools::Itertools;
 use oracle::{Fate, Oracle, is_joined};
 use parking_lot::Mutex;
 use rand::{RngExt, rngs::StdRng, seq::IndexedRandom};
-pub use saved::SavedRoom;
 use serde_json::{Value, json};
 pub use setup::Cast;
 use tokio::sync::mpsc;
@@ -49,8 +47,8 @@ pub struct Job {
 
 pub struct Actor {
     world: Arc<World>,
-    pub index: usize,
-    pub cast: Cast,
+    index: usize,
+    cast: Cast,
     servers: Vec<RemoteServer>,
     /// A remote user with full power, whose events pass the auth rules on every branch.
     boss: String,
