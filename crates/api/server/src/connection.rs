@@ -42,15 +42,17 @@ pub struct Server {
 pub async fn converse(server: &Server, socket: &mut Socket, peer: PeerAddress) -> io::Result<()> {
     let timer = pin!(sleep(Duration::MAX));
     let mut alarm = Alarm::new(&server.drain, timer).await;
-    while let Some(request) = next_sync(server, socket, &peer, &mut alarm).await? {
-        let Some(response) = answer_sync(server, socket, &request, &mut alarm).await else { break };
-        let closes = response.closes;
-        respond(server, socket, response).await?;
-        if closes {
-            break;
+    loop {
+        // Borrowed where it lies, since the task would keep room for each place that it moves to.
+        let next = next_sync(server, socket, &peer, &mut alarm).await;
+        let Ok(Some(request)) = &next else { return next.map(drop) };
+        let Some(response) = answer_sync(server, socket, request, &mut alarm).await else {
+            return Ok(());
+        };
+        if !respond(server, socket, response).await? {
+            return Ok(());
         }
     }
-    Ok(())
 }
 
 /// Answers any other requests before it. `None` if the connection ends first.
@@ -130,7 +132,9 @@ async fn answer_sync(
     Some(Response::refusal(refusal, closes()))
 }
 
-async fn respond(server: &Server, socket: &mut Socket, response: Response) -> io::Result<()> {
+/// Returns whether another request may follow.
+async fn respond(server: &Server, socket: &mut Socket, response: Response) -> io::Result<bool> {
+    let closes = response.closes;
     server.ctx.worker.join_burst().await;
     match socket.send_at_once(&response)? {
         Sent::All => drop(response),
@@ -141,7 +145,7 @@ async fn respond(server: &Server, socket: &mut Socket, response: Response) -> io
         socket.delay_next_ack();
     }
     server.ctx.worker.give_way().await;
-    Ok(())
+    Ok(!closes)
 }
 
 /// Returns whether another request may follow.
@@ -208,5 +212,19 @@ async fn send_rest(
         biased;
         sent = socket.send_after(&response, sent) => sent,
         error = server.slow_readers.overflow(|| unshared(&response.body.pieces)) => Err(error),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_connection_holds_little_while_its_poll_is_parked() {
+        fn bytes<A, B, C, Task>(_: impl FnOnce(A, B, C) -> Task) -> usize {
+            size_of::<Task>()
+        }
+        // With the socket and the runtime's part, it then fits a block of 1,280 bytes.
+        assert!(bytes(converse) <= 980, "{}", bytes(converse));
     }
 }
