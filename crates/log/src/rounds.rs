@@ -91,7 +91,7 @@ fn round(leader: &Arc<Leader>, ask: Up) -> impl Future<Output = Option<Answer>> 
         let mark = leader.fence_after(&appended).await.ok().map(|at| Mark::from(&*at));
         let partitions = match appended {
             Ok(partitions) => Ok(partitions),
-            Err(Declined::Failed(error)) => Err(error),
+            Err(Declined::Failed(error) | Declined::Shed(error)) => Err(error),
             Err(Declined::Elsewhere { .. }) => return None,
         };
         Some(Answer { number, mark, partitions, refused })

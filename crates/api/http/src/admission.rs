@@ -31,7 +31,7 @@ impl Incoming {
             return Ok(());
         }
         let claim = Claim { party, work: work_of(self.parsed_bytes), gives_way: is_signal::<R>() };
-        self.unless_abandoned(halyard_budget::admit(claim).await?)
+        self.unless_abandoned(halyard_budget::admit(claim, self.access()).await?)
     }
 
     /// Waits until its sender's share has room. A write also counts against `rate`, by its size.
@@ -39,12 +39,16 @@ impl Incoming {
         if self.is_repeat {
             return Ok(());
         }
-        let is_read = matches!(*self.request.method(), Method::GET | Method::HEAD);
-        if let Some(rate) = rate.filter(|_| !is_read) {
+        let access = self.access();
+        if let Some(rate) = rate.filter(|_| matches!(access, Access::Write)) {
             rate.check_many(sender, work_of(self.parsed_bytes) / WORK_PER_REQUEST)?;
         }
-        let access = if is_read { Access::Read } else { Access::Write };
         self.unless_abandoned(halyard_budget::take_share(Party::named(sender), access).await?)
+    }
+
+    fn access(&self) -> Access {
+        let is_read = matches!(*self.request.method(), Method::GET | Method::HEAD);
+        if is_read { Access::Read } else { Access::Write }
     }
 
     fn unless_abandoned(&self, has_waited: bool) -> Result<()> {

@@ -79,7 +79,8 @@ impl Asked {
         if self.params.full_state || self.params.since.as_deref().is_none_or(str::is_empty) {
             let admitting = async {
                 let device = Party::named(self.access.hash);
-                budget::admit(Claim { party: device, work: 1, gives_way: true }).await?;
+                budget::admit(Claim { party: device, work: 1, gives_way: true }, Access::Read)
+                    .await?;
                 let token = AccessToken { user: self.access.user.clone(), ..self.access };
                 ctx.worker.authenticate(token).await?;
                 budget::take_share(party, Access::Read).await

@@ -12,7 +12,8 @@ use crate::{Claim, Gate, Party, Pass, party::Present, tab};
 /// An ordinary message, as [parsed](crate::parsed_size).
 const BYTES_PER_WORK: usize = 4 << 10;
 
-static REQUESTS: LazyLock<Gate> = LazyLock::new(Gate::default);
+static READS: LazyLock<Gate> = LazyLock::new(Gate::for_reads);
+static WRITES: LazyLock<Gate> = LazyLock::new(Gate::for_writes);
 
 pub(crate) struct Admitted {
     pass: Pass<'static>,
@@ -20,6 +21,10 @@ pub(crate) struct Admitted {
 }
 
 impl Admitted {
+    pub fn discount(&mut self) {
+        self.pass.is_done = false;
+    }
+
     pub fn end(self, charged_bytes: usize) {
         if charged_bytes >= BYTES_PER_WORK {
             self.pass.charge(work_of(charged_bytes));
@@ -38,10 +43,27 @@ pub enum Access {
     Write,
 }
 
+impl Access {
+    fn gate(self) -> &'static Gate {
+        match self {
+            Self::Read => &READS,
+            Self::Write => &WRITES,
+        }
+    }
+}
+
+/// Whether writes are being held back, so that other work should slow down.
+pub fn writes_are_waiting() -> bool {
+    WRITES.has_waiters()
+}
+
 /// Lets the request go on until [`leave_gate`](crate::leave_gate), and returns whether it had to wait.
 /// The claim's party must be one that nobody else can name, or they could spend its share.
-pub async fn admit(claim: Claim) -> Result<bool> {
-    let pass = REQUESTS.enter(claim).await?;
+pub async fn admit(claim: Claim, access: Access) -> Result<bool> {
+    let pass = access.gate().enter(claim).await?;
+    if matches!(access, Access::Read) {
+        tab::give_way();
+    }
     let has_waited = pass.has_waited;
     tab::hold(Box::new(Admitted { pass, _window: None }));
     Ok(has_waited)
@@ -60,9 +82,10 @@ pub async fn take_share(sender: Party, access: Access) -> Result<bool> {
     let must_wait = room.is_none();
     if must_wait {
         // Waiting for one's own requests keeps nobody else out.
+        admitted.discount();
         drop(admitted);
         room = Box::pin(window.enter(claim.work)).await?;
-        admitted = Box::new(Admitted { pass: REQUESTS.enter(claim).await?, _window: None });
+        admitted = Box::new(Admitted { pass: access.gate().enter(claim).await?, _window: None });
     }
     admitted._window = Some((room, party));
     tab::hold(admitted);

@@ -1,5 +1,5 @@
-//! Admits work by queueing delay. Each worker has a gate for requests, and each partition one for
-//! commands. Deliveries, Raft, the feed and fences pass none, and so come first.
+//! Admits work by queueing delay. Each worker has a gate for writes and one for reads, and each
+//! partition one for commands. Deliveries, Raft, the feed and fences pass none, and so come first.
 
 use std::time::Duration;
 
@@ -12,9 +12,15 @@ use tokio::{
 
 use crate::{
     Party,
-    queue::{Place, Queue, ROUND, Started},
+    queue::{Arrival, Place, Queue, Started},
+    ranks::ROUND,
 };
 
+/// The queueing delay that is allowed. A write passes several nodes, which each carry most when
+/// their batches are full, so a shorter one costs goodput.
+const WRITES_TARGET: Duration = Duration::from_millis(150);
+/// Reads close their gate first, and so give way to writes.
+const READS_TARGET: Duration = Duration::from_millis(50);
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy)]
@@ -28,21 +34,28 @@ pub struct Claim {
 
 pub struct Gate(Mutex<Queue<oneshot::Sender<Started>>>);
 
-impl Default for Gate {
-    fn default() -> Self {
-        Self(Mutex::new(Queue::new(Instant::now())))
-    }
-}
-
 /// The work is under way until this is dropped.
 pub struct Pass<'a> {
     gate: &'a Gate,
     pub(crate) claim: Claim,
     started: Started,
     pub has_waited: bool,
+    pub(crate) is_done: bool,
 }
 
 impl Gate {
+    pub fn for_writes() -> Self {
+        Self(Mutex::new(Queue::new(Instant::now(), WRITES_TARGET)))
+    }
+
+    pub(crate) fn for_reads() -> Self {
+        Self(Mutex::new(Queue::new(Instant::now(), READS_TARGET)))
+    }
+
+    pub(crate) fn has_waiters(&self) -> bool {
+        self.0.lock().has_waiters()
+    }
+
     pub async fn enter(&self, claim: Claim) -> Result<Pass<'_>> {
         let mut called = None;
         let listen = || {
@@ -52,19 +65,21 @@ impl Gate {
         };
         let arrival = self.0.lock().arrive(Instant::now(), claim, listen);
         let (started, has_waited) = match arrival {
-            Ok(started) => (started, false),
-            Err(place) => {
+            Arrival::Started(started) => (Some(started), false),
+            Arrival::Waits(place) => {
                 let called = called.expect("whoever has a place listens");
-                (Box::pin(Waiter { gate: self, place, called }.wait()).await?, true)
+                (Box::pin(Waiter { gate: self, place, called }.wait()).await, true)
             }
+            Arrival::Refused => (None, false),
         };
-        Ok(Pass { gate: self, claim, started, has_waited })
+        let started = started.ok_or_else(|| self.0.lock().refusal(Instant::now(), claim))?;
+        Ok(Pass { gate: self, claim, started, has_waited, is_done: true })
     }
 
     /// Starts all waiters that there is room for, after `finished` has made some.
-    fn advance(&self, finished: Option<&Started>) {
+    fn advance(&self, finished: Option<(&Started, bool)>) {
         let (mut queue, now) = (self.0.lock(), Instant::now());
-        finished.inspect(|started| queue.finish(now, started));
+        finished.inspect(|(started, is_done)| queue.finish(now, started, *is_done));
         while let Some((started, call)) = queue.next(now) {
             // A waiter withdraws before it stops listening.
             _ = call.send(started);
@@ -75,13 +90,13 @@ impl Gate {
 impl Pass<'_> {
     /// For work that could not be told in advance.
     pub fn charge(&self, work: u32) {
-        self.gate.0.lock().charge(self.claim, work.into());
+        self.gate.0.lock().ranks.charge(self.claim, work.into());
     }
 }
 
 impl Drop for Pass<'_> {
     fn drop(&mut self) {
-        self.gate.advance(Some(&self.started));
+        self.gate.advance(Some((&self.started, self.is_done)));
     }
 }
 
@@ -92,16 +107,16 @@ struct Waiter<'a> {
 }
 
 impl Waiter<'_> {
-    async fn wait(mut self) -> Result<Started> {
+    async fn wait(mut self) -> Option<Started> {
         let began = Instant::now();
         while began.elapsed() < LONGEST_WAIT {
             match timeout(ROUND, &mut self.called).await {
-                Ok(called) => return called.map_err(|_| overloaded()),
+                Ok(called) => return called.ok(),
                 // Everything that is under way may hang.
                 Err(_) => self.gate.advance(None),
             }
         }
-        Err(overloaded())
+        None
     }
 }
 
@@ -109,7 +124,7 @@ impl Drop for Waiter<'_> {
     fn drop(&mut self) {
         self.gate.0.lock().withdraw(self.place);
         if let Ok(unused) = self.called.try_recv() {
-            self.gate.advance(Some(&unused));
+            self.gate.advance(Some((&unused, false)));
         }
     }
 }

@@ -12,14 +12,17 @@ mod json;
 mod limit;
 mod party;
 mod queue;
+mod ranks;
 mod tab;
+mod throttle;
 
-pub use admission::{Access, admit, take_share, work_of};
+pub use admission::{Access, admit, take_share, work_of, writes_are_waiting};
 pub use budget::{Budget, Share};
 pub use gate::{Claim, Gate, Pass, overloaded};
 pub use json::parsed_size;
 pub use party::Party;
 pub use tab::{
-    LARGEST_ANSWER_BYTES, answer_for, charge, charged, has_tab, leave_gate, memory_for, note,
-    on_a_tab, refund, release, reserve, too_large, with_tab,
+    LARGEST_ANSWER_BYTES, answer_for, charge, charged, give_way, gives_way, has_tab, leave_gate,
+    memory_for, note, on_a_tab, refund, release, reserve, too_large, with_tab,
 };
+pub use throttle::Throttle;

@@ -9,17 +9,20 @@ use tokio::time::Instant;
 
 /// With no more than this under way, what work takes is not queueing.
 pub const FLOOR: usize = 16;
+const LONG_QUEUE: usize = 256;
 const CEILING: usize = 4096;
-/// The queueing delay that is allowed. It keeps batches full and every node busy.
-pub const TARGET: Duration = Duration::from_millis(50);
 const PERIOD: Duration = Duration::from_millis(100);
 /// How many late periods in a row make a standing queue.
 const STANDING: u32 = 3;
+/// Lateness that outlasts so many may be no queue. Deeper cuts then reach the floor, which tells.
+const UNMOVED: u32 = 20;
 
 pub struct Limit {
+    /// The queueing delay that is allowed.
+    target: Duration,
     value: usize,
     /// What work takes with no queue.
-    base: Duration,
+    base: Option<Duration>,
     /// The best of the last few periods.
     per_second: f64,
     late_periods: u32,
@@ -28,24 +31,26 @@ pub struct Limit {
 
 struct Period {
     began: Instant,
-    finished: u32,
-    in_time: u32,
-    quickest: Duration,
-    quickest_unqueued: Option<Duration>,
+    /// What each took, and beside how many others it began.
+    ended: Vec<(Duration, usize)>,
     has_held_back: bool,
 }
 
 impl Period {
     fn new(began: Instant) -> Self {
-        let (quickest, quickest_unqueued) = (Duration::MAX, None);
-        Self { began, finished: 0, in_time: 0, quickest, quickest_unqueued, has_held_back: false }
+        Self { began, ended: Vec::new(), has_held_back: false }
     }
 }
 
+/// Not the least, which a few requests that need no other node would set.
+fn first_decile(times: &mut [(Duration, usize)]) -> Option<(Duration, usize)> {
+    (!times.is_empty()).then(|| *times.select_nth_unstable((times.len() - 1) / 10).1)
+}
+
 impl Limit {
-    pub fn new(now: Instant) -> Self {
-        let (base, period) = (Duration::ZERO, Period::new(now));
-        Self { value: CEILING, base, per_second: 0.0, late_periods: 0, period }
+    pub fn new(now: Instant, target: Duration) -> Self {
+        let (base, period) = (None, Period::new(now));
+        Self { target, value: CEILING, base, per_second: 0.0, late_periods: 0, period }
     }
 
     pub fn value(&self) -> usize {
@@ -57,42 +62,55 @@ impl Limit {
         (self.value < CEILING).then_some((self.per_second * time.as_secs_f64()) as usize)
     }
 
+    /// The time from one end of work to the next.
+    pub fn pace(&self) -> Duration {
+        Duration::from_secs(1).div_f64(self.per_second.max(FLOOR as f64))
+    }
+
     pub fn note_held_back(&mut self) {
         self.period.has_held_back = true;
     }
 
-    /// Work has ended that began beside `company` others.
-    pub fn note_finished(&mut self, now: Instant, took: Duration, company: usize) {
-        let period = &mut self.period;
-        period.finished += 1;
-        period.in_time += u32::from(took <= self.base + TARGET);
-        period.quickest = period.quickest.min(took);
-        if company < FLOOR {
-            period.quickest_unqueued = Some(period.quickest_unqueued.unwrap_or(took).min(took));
-        }
-        if now >= period.began + PERIOD {
-            let period = std::mem::replace(period, Period::new(now));
-            self.judge(now, &period);
+    /// Work has ended that began beside `company` others, and leaves `under_way`.
+    pub fn note_finished(
+        &mut self,
+        now: Instant,
+        took: Duration,
+        company: usize,
+        under_way: usize,
+    ) {
+        self.period.ended.push((took, company));
+        if now >= self.period.began + PERIOD {
+            let period = std::mem::replace(&mut self.period, Period::new(now));
+            self.judge(now, period, under_way);
         }
     }
 
-    fn judge(&mut self, now: Instant, period: &Period) {
-        let per_second = f64::from(period.finished) / (now - period.began).as_secs_f64();
+    fn judge(&mut self, now: Instant, mut period: Period, under_way: usize) {
+        let per_second = period.ended.len() as f64 / (now - period.began).as_secs_f64();
         self.per_second = per_second.max(0.8 * self.per_second);
-        // It rises by steps, so that a slow link is learnt and one stall is not.
-        let raised = period.quickest_unqueued.map(|took| took.min(2 * self.base + TARGET / 2));
-        self.base = raised.unwrap_or(self.base).min(period.quickest);
+        let (quick, company) = first_decile(&mut period.ended).expect("a period ends with work");
+        period.ended.retain(|(_, company)| *company < FLOOR);
+        let unqueued = first_decile(&mut period.ended).map(|(took, _)| took);
+        // It moves by steps, so that a slow link is learnt, and one stall or quick request is not.
+        let step = |base: Duration| {
+            unqueued.unwrap_or(base).min(quick).clamp(base / 2, 2 * base + PERIOD / 4)
+        };
+        let base = *self.base.insert(self.base.map_or(unqueued.unwrap_or_default(), step));
 
-        let is_late = period.in_time * 10 < period.finished;
-        self.late_periods = if is_late { self.late_periods + 1 } else { 0 };
-        let value = if is_late && (self.late_periods >= STANDING || self.value < CEILING) {
-            // Little's law. Unlike a cut by some factor, it is not repeated while the queue drains.
-            let enough = self.per_second * (self.base + TARGET).as_secs_f64();
-            self.value.min(enough as usize)
-        } else if period.has_held_back && period.in_time < period.finished {
-            self.value + self.value / 8
-        } else {
-            self.value + self.value / 2
+        let allowed = base + self.target;
+        self.late_periods = if quick > allowed { self.late_periods + 1 } else { 0 };
+        // Little's law. Unlike a cut by some factor, it is not repeated while the queue drains.
+        let enough = ((company + 1) as f64 * allowed.div_duration_f64(quick)) as usize;
+        let grown = self.value + self.value / 2;
+        let value = match self.late_periods {
+            0 if period.has_held_back => enough.clamp(self.value, grown),
+            0 => grown,
+            // It may have been a stall, so the queue only stops growing.
+            1..STANDING if under_way >= LONG_QUEUE => enough.max(under_way).min(self.value),
+            1..STANDING if self.value == CEILING => CEILING,
+            1..UNMOVED => enough.min(self.value),
+            _ => (enough / 2).min(self.value),
         };
         self.value = value.clamp(FLOOR, CEILING);
     }

@@ -5,11 +5,13 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use halyard_model::Error;
 use tokio::time::Instant;
 
 use crate::{
     Claim,
-    limit::{FLOOR, Limit, TARGET},
+    limit::{FLOOR, Limit},
+    ranks::Ranks,
 };
 
 /// The time that the queue may take to drain, which is more than a failover leaves behind.
@@ -19,14 +21,8 @@ const SMALLEST_BACKLOG: usize = 256;
 const LARGEST_BACKLOG: usize = 32_768;
 /// Overload has ended when nothing was refused for this long.
 const CALM: Duration = Duration::from_secs(1);
-/// Work counts against the limit for this round and the next, so that what hangs on a dead partition
-/// or on another server keeps nobody out. Each round also halves the work that parties have done.
-pub const ROUND: Duration = Duration::from_millis(500);
-const PARTY_BUCKETS: usize = 4096;
-/// A waiter lets pass all that arrive within this much for each unit of its party's work.
-const DELAY_PER_WORK: Duration = Duration::from_millis(1);
-const GIVING_WAY: Duration = Duration::from_millis(100);
-const LONGEST_DELAY: Duration = Duration::from_secs(1);
+/// The same in overload. It keeps the next batch ready, and is the longest that a refusal takes.
+const SHORT_BACKLOG: Duration = Duration::from_millis(40);
 
 /// When a waiter is due, and a number of its own.
 pub type Place = (Instant, u64);
@@ -37,60 +33,69 @@ pub struct Started {
     company: usize,
 }
 
+pub enum Arrival {
+    Started(Started),
+    Waits(Place),
+    Refused,
+}
+
 pub struct Queue<W> {
     limit: Limit,
     under_way: usize,
-    round: u64,
-    round_began: Instant,
-    /// What is under way from this round and from the last.
+    /// What is under way from this round and from the last. Older work does not count against the
+    /// limit, so that what hangs on a dead partition or on another server keeps nobody out.
     counted: [usize; 2],
-    /// What parties have lately done or are waiting to do.
-    work: Box<[u32]>,
+    pub ranks: Ranks,
     waiting: BTreeMap<Place, (Claim, W)>,
     arrivals: u64,
     overloaded_until: Instant,
 }
 
 impl<W> Queue<W> {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(now: Instant, target: Duration) -> Self {
         Self {
-            limit: Limit::new(now),
+            limit: Limit::new(now, target),
             under_way: 0,
-            round: 0,
-            round_began: now,
             counted: [0; 2],
-            work: vec![0; PARTY_BUCKETS].into(),
+            ranks: Ranks::new(now),
             waiting: BTreeMap::new(),
             arrivals: 0,
             overloaded_until: now,
         }
     }
 
-    /// Starts the work, or says where it must wait. Waiters that are refused are dropped, and the
-    /// new one may be among them.
-    pub fn arrive(
-        &mut self,
-        now: Instant,
-        claim: Claim,
-        waiter: impl FnOnce() -> W,
-    ) -> Result<Started, Place> {
+    /// Whoever would be last in a full queue is refused. A waiter is refused by being dropped.
+    pub fn arrive(&mut self, now: Instant, claim: Claim, waiter: impl FnOnce() -> W) -> Arrival {
         self.age(now);
-        let work = self.charge(claim, claim.work.into());
+        let delay = self.ranks.charge(claim, claim.work.into());
         if self.waiting.is_empty() && self.has_room() {
-            return Ok(self.start(now));
+            return Arrival::Started(self.start(now));
         }
         self.limit.note_held_back();
         self.arrivals += 1;
-        let delay = DELAY_PER_WORK * work + GIVING_WAY * claim.gives_way.into();
-        let place = (now + delay.min(LONGEST_DELAY), self.arrivals);
-        self.waiting.insert(place, (claim, waiter()));
-        while self.waiting.len() > self.most_waiting(now)
-            && let Some((&last, _)) = self.waiting.last_key_value()
-        {
-            self.withdraw(last);
+        let place = (now + delay, self.arrivals);
+        while self.waiting.len() >= self.most_waiting(now) {
             self.overloaded_until = now + CALM;
+            match self.waiting.last_key_value() {
+                Some((&last, _)) if place < last || self.waiting.len() > self.most_waiting(now) => {
+                    self.withdraw(last);
+                }
+                _ => {
+                    self.ranks.charge(claim, -i64::from(claim.work));
+                    return Arrival::Refused;
+                }
+            }
         }
-        Err(place)
+        self.waiting.insert(place, (claim, waiter()));
+        Arrival::Waits(place)
+    }
+
+    pub fn refusal(&mut self, now: Instant, claim: Claim) -> Error {
+        self.ranks.refuse(now, claim, self.limit.pace())
+    }
+
+    pub fn has_waiters(&self) -> bool {
+        !self.waiting.is_empty()
     }
 
     /// Starts the next waiter, if there is room.
@@ -102,23 +107,19 @@ impl<W> Queue<W> {
 
     pub fn withdraw(&mut self, place: Place) {
         if let Some((claim, _)) = self.waiting.remove(&place) {
-            self.charge(claim, -i64::from(claim.work));
+            self.ranks.charge(claim, -i64::from(claim.work));
         }
     }
 
-    pub fn finish(&mut self, now: Instant, started: &Started) {
+    /// Work that was not done, because it was refused further on, says nothing about the limit.
+    pub fn finish(&mut self, now: Instant, started: &Started, is_done: bool) {
         self.under_way -= 1;
-        if let Some(counted) = self.counted.get_mut((self.round - started.round) as usize) {
+        if let Some(counted) = self.counted.get_mut((self.ranks.round - started.round) as usize) {
             *counted -= 1;
         }
-        self.limit.note_finished(now, now - started.at, started.company);
-    }
-
-    /// Adds to the work of the claim's party, and returns the sum.
-    pub fn charge(&mut self, claim: Claim, work: i64) -> u32 {
-        let sum = &mut self.work[claim.party.0 as usize % PARTY_BUCKETS];
-        *sum = (i64::from(*sum) + work).clamp(0, u32::MAX.into()) as u32;
-        *sum
+        if is_done {
+            self.limit.note_finished(now, now - started.at, started.company, self.under_way);
+        }
     }
 
     fn has_room(&self) -> bool {
@@ -126,27 +127,27 @@ impl<W> Queue<W> {
     }
 
     fn most_waiting(&self, now: Instant) -> usize {
-        let (time, least) = match now < self.overloaded_until {
-            true => (TARGET, FLOOR),
-            false => (LONGEST_BACKLOG, SMALLEST_BACKLOG),
-        };
-        self.limit.done_in(time).unwrap_or(usize::MAX).clamp(least, LARGEST_BACKLOG)
+        let done_in = |time| self.limit.done_in(time).unwrap_or(usize::MAX);
+        if now < self.overloaded_until {
+            return done_in(SHORT_BACKLOG).clamp(FLOOR, LARGEST_BACKLOG);
+        }
+        // What was let in before the limit fell is backlog too.
+        let excess = (self.counted[0] + self.counted[1]).saturating_sub(self.limit.value());
+        done_in(LONGEST_BACKLOG).saturating_sub(excess).clamp(SMALLEST_BACKLOG, LARGEST_BACKLOG)
     }
 
     fn start(&mut self, at: Instant) -> Started {
         let company = self.under_way;
         self.under_way += 1;
         self.counted[0] += 1;
-        Started { at, round: self.round, company }
+        Started { at, round: self.ranks.round, company }
     }
 
     fn age(&mut self, now: Instant) {
-        if now < self.round_began + ROUND {
-            return;
+        match self.ranks.age(now) {
+            0 => {}
+            1 => self.counted = [0, self.counted[0]],
+            _ => self.counted = [0; 2],
         }
-        let rounds = (now - self.round_began).div_duration_f64(ROUND) as u32;
-        (self.round, self.round_began) = (self.round + u64::from(rounds), now);
-        self.counted = [0, if rounds == 1 { self.counted[0] } else { 0 }];
-        self.work.iter_mut().for_each(|work| *work = work.unbounded_shr(rounds));
     }
 }

@@ -41,6 +41,7 @@ struct Tab {
     share: OnceCell<Arc<Mutex<Drawn>>>,
     party: Cell<Option<Party>>,
     admitted: Cell<Option<Box<Admitted>>>,
+    gives_way: Cell<bool>,
 }
 
 /// Runs `work` with a tab of its own. While that is heavy, other tasks move to another thread.
@@ -139,8 +140,26 @@ pub(crate) fn take_admitted() -> Option<Box<Admitted>> {
     TAB.try_with(|tab| tab.admitted.take()).ok()?
 }
 
+/// What was admitted here has been refused further on.
+pub(crate) fn discount_pass() {
+    if let Some(mut admitted) = take_admitted() {
+        admitted.discount();
+        hold(admitted);
+    }
+}
+
+/// Until it leaves the gate, the request's reads wait at the stores for those of writes and deliveries.
+pub fn give_way() {
+    _ = TAB.try_with(|tab| tab.gives_way.set(true));
+}
+
+pub fn gives_way() -> bool {
+    TAB.try_with(|tab| tab.gives_way.get()).unwrap_or(false)
+}
+
 /// The work that was [admitted](crate::admit) is done, though its answer may be unsent.
 pub fn leave_gate() {
+    _ = TAB.try_with(|tab| tab.gives_way.set(false));
     if let Some(admitted) = take_admitted() {
         admitted.end(charged());
     }

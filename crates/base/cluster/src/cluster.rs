@@ -32,6 +32,7 @@ struct Shared {
     links: Arc<Links>,
     bodies: Bodies,
     frontiers: Batcher<(), Arc<Frontier>>,
+    throttle: halyard_budget::Throttle,
     heartbeats: Arc<Heartbeats>,
     shards: parking_lot::Mutex<Arc<ShardMap>>,
 }
@@ -64,6 +65,7 @@ impl Cluster {
             bodies: Bodies::start(links.clone()),
             frontiers: Batcher::start(&links.network, usize::MAX, get_frontier),
             shards: Default::default(),
+            throttle: Default::default(),
             heartbeats,
             links,
         }))
@@ -95,12 +97,16 @@ impl Cluster {
     /// may have, or may yet, but not over a write with a later [stamp](crate::stamped).
     pub async fn write<C: Command>(&self, command: C) -> Result<C::Reply> {
         let partition = self.0.links.map.borrow().partition_of(command.owner());
+        self.0.throttle.check(partition, || command.claim())?;
         let (request, stamp) = (halyard_protocol::new_request_id(), stamps::current());
         let attempt = |settles| {
             let write = Write { partition, request, settles, stamp, command: command.clone() };
             self.0.links.ask_leader(partition, write)
         };
-        let Answer { reply, has_strays } = attempt(false).await?;
+        let Answer { reply, has_strays, is_shed } = attempt(false).await?;
+        if is_shed {
+            self.0.throttle.note_refusal(partition, command.claim());
+        }
         // A refusal, or a success that changed nothing, leaves no trace that would stop a stray.
         let may_be_overturned = match &reply {
             Ok(_) => !command.tells_repeats(),

@@ -51,6 +51,8 @@ pub struct Answer<T> {
     pub reply: Result<T>,
     /// Another attempt may have been carried out, or may be yet.
     pub has_strays: bool,
+    /// The partition has more writes than it can take.
+    pub is_shed: bool,
 }
 
 /// What is remembered about reaching one group of nodes.
@@ -98,7 +100,9 @@ impl Route {
                     self.pauses.note_failed_round();
                     continue;
                 }
-                Step::GiveUp(error) => return Answer { reply: Err(error), has_strays: true },
+                Step::GiveUp(error) => {
+                    return Answer { reply: Err(error), has_strays: true, is_shed: false };
+                }
                 Step::Wait(until) => (Some(until), false),
                 Step::Rest(until) => (until, true),
             };
@@ -122,7 +126,7 @@ impl Route {
                 attempts.wake(now);
                 continue;
             };
-            if matches!(reply, Ok(Ok(_) | Err(Declined::Failed(_)))) {
+            if matches!(reply, Ok(Ok(_) | Err(Declined::Failed(_) | Declined::Shed(_)))) {
                 self.pauses.note_answer();
             }
             match attempts.hear(path, reply, now) {

@@ -1,6 +1,6 @@
 //! Commands, queries, and the envelopes in which they reach a partition.
 
-use halyard_budget::Share;
+use halyard_budget::{Claim, Party, Share};
 use halyard_model::{Commit, CommitNo, Error, Horizon, PartitionId, Position};
 use halyard_wire::{Lane, Message};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -28,6 +28,10 @@ pub trait Command: Owned + Portable {
     /// reply, however late it comes. The partition then keeps no such reply.
     fn tells_repeats(&self) -> bool {
         false
+    }
+
+    fn claim(&self) -> Claim {
+        Claim { party: Party::named(self.owner()), work: 1, gives_way: Self::GIVES_WAY }
     }
 }
 
@@ -95,6 +99,8 @@ pub enum Declined {
         leader: Option<String>,
     },
     Failed(Error),
+    /// The partition's gate refused, and nothing happened.
+    Shed(Error),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -150,6 +156,8 @@ pub struct Allowance {
     pub bytes: usize,
     /// A smaller one did not suffice, so the store too must set memory aside.
     pub is_raised: bool,
+    /// No write and no delivery waits for it.
+    pub gives_way: bool,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,5 +1,6 @@
 //! Finds how many messages a second a cluster carries, offers four times that for a minute, and then
 //! half of it. Senders try once, and give up after ten seconds. Each room has a device in a long poll.
+//! In the end all senders read without pause, beside a quarter of that many messages.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
@@ -74,8 +75,23 @@ pub async fn run(args: &Args) -> Result<Figures> {
     let calm_capacity = goodput(&without_pause(&pairs, short).await);
     figures.add("capacity afterwards, messages/s", calm_capacity);
 
+    let (beside_reads, reads) =
+        tokio::join!(at_rate(&pairs, capacity / 4.0, 2 * short), read_on(&pairs, 2 * short));
+    let beside_reads = beside_reads.join_all().await;
+    figures.add("reads beside messages, reads/s", reads? as f64 / (2 * short).as_secs_f64());
+
+    let onset_ends = during.iter().map(|sent| sent.began).min().map(|first| first + short);
+    let refused_later =
+        |sent: &&Sent| sent.outcome == Outcome::Refused && Some(sent.began) > onset_ends;
+    let later = during.iter().filter(refused_later).map(|sent| sent.ended - sent.began);
+    figures.spread("four times, refused after the first twelfth", later.collect());
     figures.add("four times, goodput, messages/s", goodput(&during));
-    for (name, sent) in [("before", &before), ("four times", &during), ("after", &after)] {
+    for (name, sent) in [
+        ("before", &before),
+        ("four times", &during),
+        ("after", &after),
+        ("beside reads", &beside_reads),
+    ] {
         let took = |outcome: fn(&Outcome) -> bool| {
             let such = sent.iter().filter(move |sent| outcome(&sent.outcome));
             such.map(|sent| sent.ended - sent.began).collect_vec()
@@ -145,6 +161,27 @@ async fn without_pause(pairs: &[Arc<Pair>], time: Duration) -> Vec<Sent> {
     let senders = pairs.iter().cycle().take(AT_ONCE_EACH * pairs.len());
     let senders: JoinSet<_> = senders.cloned().map(keep_sending).collect();
     senders.join_all().await.into_iter().flatten().collect()
+}
+
+/// Each sender pages back through its room and makes initial syncs. Returns how many were answered.
+async fn read_on(pairs: &[Arc<Pair>], time: Duration) -> Result<usize> {
+    let end = Instant::now() + time;
+    let keep_reading = |pair: Arc<Pair>| async move {
+        let paths = [room_path(&pair.room, "messages?dir=b&limit=20"), "/sync".into()];
+        let mut answered = 0;
+        for path in paths.iter().cycle().take_while(|_| Instant::now() < end) {
+            let reply = pair.sender.request_once(Method::GET, path, None).await?;
+            match reply.body["retry_after_ms"].as_u64() {
+                Some(delay) => {
+                    sleep_until(end.min(Instant::now() + Duration::from_millis(delay))).await
+                }
+                None => answered += reply.ok().map(|_| 1)?,
+            }
+        }
+        anyhow::Ok(answered)
+    };
+    let readers: JoinSet<_> = pairs.iter().cloned().map(keep_reading).collect();
+    readers.join_all().await.into_iter().sum()
 }
 
 /// Returns when the last message has been started.

@@ -1,14 +1,20 @@
 //! A gate in front of a modelled node, in simulated time.
 
-use std::{cell::RefCell, rc::Rc};
+use std::{
+    cell::{Cell, RefCell},
+    rc::Rc,
+};
 
 use futures::future::join_all;
+use halyard_model::PartitionId;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tokio::time::{sleep, sleep_until};
 
 use super::*;
-use crate::{Access, admit, charge, on_a_tab, take_share};
+use crate::{Access, Throttle, admit, charge, on_a_tab, take_share};
 
 const CAPACITY: u32 = 1000;
+const REFUSAL: Duration = Duration::from_micros(250);
 const MS: Duration = Duration::from_millis(1);
 
 /// It serves one request at a time, in order, behind a link.
@@ -32,13 +38,39 @@ fn user(nth: u32) -> Claim {
 impl Node {
     fn behind(link: Duration) -> Rc<Self> {
         let now = Instant::now();
-        Rc::new(Self { gate: Gate::default(), began: now, free_at: now.into(), link })
+        Rc::new(Self { gate: Gate::for_writes(), began: now, free_at: now.into(), link })
     }
 
     async fn serve(&self) {
-        let done = (*self.free_at.borrow()).max(Instant::now()) + 1000 * MS / CAPACITY;
+        sleep_until(self.spend(1000 * MS / CAPACITY) + self.link).await;
+    }
+
+    fn spend(&self, time: Duration) -> Instant {
+        let done = (*self.free_at.borrow()).max(Instant::now()) + time;
         self.free_at.replace(done);
-        sleep_until(done + self.link).await;
+        done
+    }
+
+    /// A request whose refusal takes the node's time too.
+    async fn call(&self, claim: Claim) -> Result<()> {
+        let _pass = self.gate.enter(claim).await.inspect_err(|_| _ = self.spend(REFUSAL))?;
+        self.serve().await;
+        Ok(())
+    }
+
+    /// Starts each request at its time.
+    async fn each<T>(
+        &self,
+        seconds: std::ops::Range<u32>,
+        per_s: u32,
+        request: impl AsyncFn(u32) -> T,
+    ) -> Vec<T> {
+        let in_time = async |nth| {
+            sleep_until(self.began + 1000 * MS * nth / per_s).await;
+            request(nth).await
+        };
+        let all = join_all((seconds.start * per_s..seconds.end * per_s).map(in_time));
+        tokio::task::unconstrained(all).await
     }
 
     async fn offer(
@@ -49,7 +81,6 @@ impl Node {
         work: impl AsyncFn(),
     ) -> Vec<Outcome> {
         let request = async |nth| {
-            sleep_until(self.began + 1000 * MS * nth / per_s).await;
             let began = Instant::now();
             let pass = self.gate.enter(claim(nth)).await;
             if pass.is_ok() {
@@ -57,8 +88,7 @@ impl Node {
             }
             Outcome { is_served: pass.is_ok(), took: began.elapsed() }
         };
-        let all = join_all((seconds.start * per_s..seconds.end * per_s).map(request));
-        tokio::task::unconstrained(all).await
+        self.each(seconds, per_s, request).await
     }
 
     async fn load(&self, seconds: std::ops::Range<u32>, per_s: u32) -> Vec<Outcome> {
@@ -77,13 +107,16 @@ fn slowest<'a>(outcomes: impl IntoIterator<Item = &'a Outcome>) -> Duration {
 #[tokio::test(start_paused = true)]
 async fn four_times_the_capacity_is_refused_quickly_and_leaves_no_backlog() {
     let node = Node::behind(10 * MS);
-    let (_, _, during, _, after) = tokio::join!(
+    let (_, onset, during, _, after) = tokio::join!(
         node.load(0..1, 500),
         node.load(1..6, 4 * CAPACITY),
         node.load(6..12, 4 * CAPACITY),
         node.load(12..13, 800),
         node.load(13..15, 800),
     );
+    let slowly_refused = onset.iter().filter(|it| !it.is_served && it.took > 100 * MS).count();
+    assert!(slowly_refused < CAPACITY as usize / 2, "{slowly_refused}");
+    assert!(slowest(&onset) <= 1500 * MS, "{:?}", slowest(&onset));
     assert!(served(&during) >= 6 * CAPACITY * 95 / 100, "{}", served(&during));
     assert!(slowest(during.iter().filter(|it| !it.is_served)) <= 100 * MS);
     assert!(slowest(&during) <= 250 * MS, "{:?}", slowest(&during));
@@ -120,6 +153,93 @@ async fn a_slow_link_is_not_taken_for_a_queue() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn writes_that_are_slow_and_uneven_beside_a_few_quick_ones_are_not_held_back() {
+    let (node, rng) = (Node::behind(MS), RefCell::new(StdRng::seed_from_u64(1)));
+    let write = async || {
+        let is_quick = rng.borrow_mut().random_bool(0.03);
+        let usual = rng.borrow_mut().random_range(50..100);
+        let stall = if rng.borrow_mut().random_bool(0.2) { 80 } else { 0 };
+        sleep(if is_quick { MS } else { (usual + stall) * MS }).await;
+    };
+    let outcomes = node.offer(0..15, 500, user, write).await;
+    assert_eq!(served(&outcomes), 15 * 500);
+    assert!(slowest(&outcomes) <= 185 * MS, "{:?}", slowest(&outcomes));
+}
+
+#[tokio::test(start_paused = true)]
+async fn clients_that_retry_until_they_are_served_do_not_take_the_nodes_time() {
+    let (node, refusals, served_by_then) = (Node::behind(10 * MS), Cell::new(0), Cell::new(0));
+    let insist = async |nth| {
+        while let Err(Error::Overloaded { retry_after_ms }) = node.call(user(nth)).await {
+            refusals.update(|count| count + 1);
+            sleep(Duration::from_millis(retry_after_ms)).await;
+        }
+        served_by_then.update(|count| count + u32::from(node.began.elapsed().as_secs() < 20));
+    };
+    node.each(0..20, 3 * CAPACITY / 2, insist).await;
+    assert!(served_by_then.get() >= 20 * CAPACITY * 3 / 4, "{served_by_then:?}");
+    assert!(refusals.get() < 20 * CAPACITY, "{refusals:?}");
+}
+
+/// A write through one of many workers to a partition.
+async fn through(workers: &[Throttle], nth: u32, partition: &Node, claim: Claim) -> bool {
+    let worker = &workers[Party::named(nth).0 as usize % workers.len()];
+    if worker.check(PartitionId(0), || claim).is_err() {
+        return false;
+    }
+    let outcome = partition.call(claim).await;
+    outcome.inspect_err(|_| worker.note_refusal(PartitionId(0), claim)).is_ok()
+}
+
+#[tokio::test(start_paused = true)]
+async fn workers_refuse_for_a_full_partition_which_then_keeps_its_goodput() {
+    for count in [2, 80] {
+        let node = Node::behind(10 * MS);
+        let workers: Vec<_> = (0..count).map(|_| Throttle::default()).collect();
+        let write = async |nth| through(&workers, nth, &node, user(nth)).await;
+        let (_, during, _, after) = tokio::join!(
+            node.each(0..5, 4 * CAPACITY, write),
+            node.each(5..10, 4 * CAPACITY, write),
+            node.each(10..13, 800, write),
+            node.each(13..15, 800, write),
+        );
+        let served = during.iter().filter(|is_served| **is_served).count() as u32;
+        assert!(served >= 5 * CAPACITY * 9 / 10, "{count}: {served}");
+        assert!(after.iter().all(|is_served| *is_served), "{count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn workers_that_refuse_for_a_hot_room_pass_on_the_other_rooms_writes() {
+    let node = Node::behind(10 * MS);
+    let workers: Vec<_> = (0..80).map(|_| Throttle::default()).collect();
+    let hot = async |nth| through(&workers, nth, &node, user(0)).await;
+    let quiet = async |nth| through(&workers, nth, &node, user(nth)).await;
+    let (_, others) = tokio::join!(node.each(0..8, 3000, hot), node.each(4..8, 400, quiet));
+    let refused = others.iter().filter(|is_served| !**is_served).count();
+    assert!(refused < 20, "{refused}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_of_reads_leaves_writes_a_short_queue_and_gets_the_rest() {
+    let (node, reads) = (Node::behind(10 * MS), Gate::for_reads());
+    let read = async |nth| {
+        let Ok(_pass) = reads.enter(user(nth)).await else { return false };
+        node.serve().await;
+        true
+    };
+    let (_, flood, _, writes) = tokio::join!(
+        node.each(0..8, 2 * CAPACITY, read),
+        node.each(8..12, 2 * CAPACITY, read),
+        node.load(0..8, 500),
+        node.load(8..12, 500),
+    );
+    assert_eq!(served(&writes), 4 * 500);
+    assert!(slowest(&writes) <= 120 * MS, "{:?}", slowest(&writes));
+    assert!(flood.iter().filter(|is_served| **is_served).count() >= 4 * 450);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_flooder_and_then_signals_are_refused_before_messages() {
     let node = Node::behind(10 * MS);
     let serve = async || node.serve().await;
@@ -151,7 +271,7 @@ async fn one_partys_heavy_requests_go_one_at_a_time_and_others_pass_them() {
         let (claim, began) =
             (Claim { party: Party::named(name), work, gives_way: false }, Instant::now());
         let request = async {
-            admit(claim).await.unwrap();
+            admit(claim, Access::Write).await.unwrap();
             take_share(claim.party, Access::Write).await.unwrap();
             charge(bytes).await.unwrap();
             sleep(100 * MS).await;

@@ -149,7 +149,8 @@ impl<'a, C: Fn() -> Candidates, H: Fn(&str) -> bool> Attempts<'a, C, H> {
         now: Instant,
     ) -> Option<Answer<T>> {
         let has_strays = self.doubt.is_some() || self.rounds.under_way() > 1;
-        let end = |reply| Some(Answer { reply, has_strays });
+        let is_shed = matches!(reply, Ok(Err(Declined::Shed(_))));
+        let end = |reply| Some(Answer { reply, has_strays, is_shed });
         if !matches!(reply, Ok(Ok(_))) {
             self.rounds.finish(&path, reply.as_ref().map(drop));
         }
@@ -166,10 +167,12 @@ impl<'a, C: Fn() -> Candidates, H: Fn(&str) -> bool> Attempts<'a, C, H> {
                 (self.doubt, self.is_refused) = (Some(why), true)
             }
             // `Overloaded` promises that nothing happened, and another attempt is in doubt.
-            Ok(Err(Declined::Failed(Error::Overloaded { .. }))) if has_strays => {
+            Ok(Err(Declined::Failed(Error::Overloaded { .. }) | Declined::Shed(_)))
+                if has_strays =>
+            {
                 return end(Err(Error::unavailable(format!("{} is overloaded", self.search.what))));
             }
-            Ok(Err(Declined::Failed(error))) => return end(Err(error)),
+            Ok(Err(Declined::Failed(error) | Declined::Shed(error))) => return end(Err(error)),
             Err(error @ WireError::TooLarge(_)) => return end(Err(Error::too_large(error))),
             Err(error @ WireError::Malformed(_)) => return end(Err(Error::unavailable(error))),
             Err(error) => self.doubt = Some(format!("{}: {error}", path.to)),

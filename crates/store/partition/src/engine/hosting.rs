@@ -109,7 +109,7 @@ async fn hold(store: &Store, id: PartitionId, first: Members) -> io::Result<()> 
     let (publish, applied) = watch::channel(CommitNo(0));
     let group = store.0.host.open(GroupId(id.0.into()), Ledger::new(publish), first).await?;
     let unanswered = Semaphore::new(UNANSWERED_MAX);
-    let (inbox, gate, findings) = Default::default();
+    let ((inbox, findings), gate) = (Default::default(), Gate::for_writes());
     let translations = Translations::default();
     let hosted =
         Arc::new(Hosted { id, group, applied, inbox, unanswered, gate, findings, translations });

@@ -1,7 +1,7 @@
 //! Runs short reads on the async threads, in slices of time.
 //!
-//! A flood of reads waits here, and not in front of Raft's heartbeats. Each slice is about as long
-//! as the thread has just spent on everything else, so a busy node does not starve its readers.
+//! A flood of reads waits here, and not in front of Raft's heartbeats. Each slice is a share of what
+//! the thread has just spent on everything else, so a busy node does not starve its readers.
 
 use std::{
     collections::VecDeque,
@@ -19,6 +19,7 @@ const SLICE_MAX: Duration = Duration::from_millis(15);
 pub struct InPlace {
     queue: Arc<Mutex<Queue>>,
     runners_max: usize,
+    share: f32,
 }
 
 #[derive(Default)]
@@ -28,8 +29,8 @@ struct Queue {
 }
 
 impl InPlace {
-    pub fn new(runners_max: usize) -> Self {
-        Self { queue: Arc::default(), runners_max }
+    pub fn new(runners_max: usize, share: f32) -> Self {
+        Self { queue: Arc::default(), runners_max, share }
     }
 
     /// The caller bounds how many wait. One that has gone by then is skipped.
@@ -52,12 +53,12 @@ impl InPlace {
         if queue.runners < self.runners_max.min(queue.reads.len()) {
             queue.runners += 1;
             drop(queue);
-            tokio::spawn(work_off(self.queue.clone()));
+            tokio::spawn(work_off(self.queue.clone(), self.share));
         }
     }
 }
 
-async fn work_off(queue: Arc<Mutex<Queue>>) {
+async fn work_off(queue: Arc<Mutex<Queue>>, share: f32) {
     let next_or_leave = || {
         let mut queue = queue.lock();
         let read = queue.reads.pop_front();
@@ -67,7 +68,8 @@ async fn work_off(queue: Arc<Mutex<Queue>>) {
     loop {
         let yielded = Instant::now();
         tokio::task::yield_now().await;
-        let slice_ends = Instant::now() + yielded.elapsed().clamp(SLICE_MIN, SLICE_MAX);
+        let slice_ends =
+            Instant::now() + yielded.elapsed().clamp(SLICE_MIN, SLICE_MAX).mul_f32(share);
         loop {
             let Some(read) = next_or_leave() else { return };
             read();
@@ -97,7 +99,7 @@ mod tests {
                 tokio::task::yield_now().await;
             }
         });
-        let in_place = InPlace::new(1);
+        let in_place = InPlace::new(1, 1.0);
         join_all((0..200).map(|_| in_place.run(move || std::thread::sleep(read)))).await;
         other.abort();
         runs.load(Relaxed)

@@ -30,8 +30,12 @@ const REPLY_COPIES: usize = 2;
 /// Each caller has a budget of its own, but a store has many callers.
 static LARGE_REPLIES: Budget = Budget::new(512 << 20, Duration::from_secs(8));
 
-pub(super) fn overloaded() -> Error {
+fn count_refusal() {
     metrics::counter!("halyard_partition_overloaded_total").increment(1);
+}
+
+pub(super) fn overloaded() -> Error {
+    count_refusal();
     Error::Overloaded { retry_after_ms: rand::random_range(250..750) }
 }
 
@@ -48,9 +52,8 @@ pub(crate) fn serve_command<C: Command>(store: &Store) {
             if let Some((era, position)) = write.stamp.and_then(Stamp::seen) {
                 hosted.audit_if_unknown(&store, era, position).await?;
             }
-            let party = Party::named(write.command.owner());
-            let pass = hosted.gate.enter(Claim { party, work: 1, gives_way: C::GIVES_WAY }).await;
-            let _pass = pass.map_err(|_| Declined::Failed(overloaded()))?;
+            let pass = hosted.gate.enter(write.command.claim()).await;
+            let _pass = pass.inspect_err(|_| count_refusal()).map_err(Declined::Shed)?;
             let _admitted =
                 hosted.unanswered.try_acquire().map_err(|_| Declined::Failed(overloaded()))?;
             let Write { request, settles, stamp, command, .. } = write;
@@ -150,6 +153,7 @@ pub(crate) fn serve_query<Q: Query>(store: &Store, pace: Pace) {
             let readers = match (query.is_long(), query.is_batch()) {
                 (true, _) => &threads.long_queries,
                 (_, true) => &threads.batches,
+                _ if allowance.gives_way => &threads.giving_way,
                 _ => &threads.queries,
             };
             let view = move || {

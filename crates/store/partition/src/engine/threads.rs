@@ -15,6 +15,8 @@ const CORES_PER_LONG_QUERY: usize = 4;
 
 pub struct Threads {
     pub queries: Readers,
+    /// For clients' reads and catch-ups. A busy store gives them about a fifth of its time.
+    pub giving_way: Readers,
     /// A merge sends all of a room's clients back through its history at once.
     pub long_queries: Readers,
     /// After a restart every worker loads its users at once. Few threads leave Raft its share.
@@ -37,10 +39,11 @@ impl Default for Threads {
         let readers = |threads| Readers {
             admitted: Semaphore::new(READS_WAITING_MAX),
             running: Arc::new(Semaphore::new(threads)),
-            in_place: InPlace::new(cores),
+            in_place: InPlace::new(cores, 1.0),
         };
         Self {
             queries: readers(threads),
+            giving_way: Readers { in_place: InPlace::new(cores, 0.25), ..readers(threads / 2) },
             long_queries: readers(cores.div_ceil(CORES_PER_LONG_QUERY)),
             batches: readers(cores.max(BATCH_THREADS_MIN)),
             bodies: readers(threads),

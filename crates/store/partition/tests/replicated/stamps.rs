@@ -68,7 +68,7 @@ async fn deliver_strays(rig: &Rig, request: Stamp, old: &Frontier) {
         let leader = rig.address_of(rig.leader().await);
         match rig.client.network().call(leader, stray.clone()).await.ok()? {
             Ok(_) => panic!("a job of another era landed"),
-            Err(Declined::Failed(error)) => Some(error),
+            Err(Declined::Failed(error) | Declined::Shed(error)) => Some(error),
             Err(Declined::Elsewhere { .. }) => None,
         }
     });

@@ -5,6 +5,7 @@
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
+use halyard_budget as budget;
 use halyard_model::{Error, Position};
 use tokio::time::{Instant, timeout};
 
@@ -19,6 +20,8 @@ use crate::{
 /// A huge account, or one that needs a dead partition, goes on without keeping others out. Its
 /// reads still alternate with theirs, for each partition.
 const LONGEST_WITH_PERMIT: Duration = Duration::from_secs(1);
+/// What each then takes, so that fewer catch up at a time.
+const PERMITS_IN_OVERLOAD: u32 = 4;
 
 impl<B: Backend> Poll<'_, B> {
     pub fn must_catch_up(&self, user: &User, quiet_upto: Position) -> bool {
@@ -53,7 +56,9 @@ impl<B: Backend> Poll<'_, B> {
         user: &User,
         quiet_upto: Position,
     ) -> Result<Outcome, Halt> {
-        let permit = self.shared.catch_ups.acquire().await.map_err(Error::unavailable)?;
+        let count = if budget::writes_are_waiting() { PERMITS_IN_OVERLOAD } else { 1 };
+        let permit = self.shared.catch_ups.acquire_many(count).await.map_err(Error::unavailable)?;
+        budget::give_way();
         let mut working = pin!(CATCHING_UP.scope((), self.work_out(user, quiet_upto)));
         if let Ok(outcome) = timeout(LONGEST_WITH_PERMIT, &mut working).await {
             return outcome;
