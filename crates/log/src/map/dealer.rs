@@ -32,7 +32,7 @@ const TAKEN_IN_A_ROUND: f32 = 0.125;
 /// The budget, in the shards of a tenth of the workers, or of one. It lasts for those to halve.
 const MOVES_IN_A_ROUND: f32 = 0.4;
 const MOVES_SAVED: f32 = 0.75;
-const MOVES_EARNED: f32 = 0.02;
+const MOVES_EARNED: f32 = 0.05;
 
 #[derive(Default)]
 pub struct Dealer {

@@ -171,7 +171,7 @@ fn whatever_workers_report_the_moves_keep_to_their_budget() {
         (0..seconds / 4).map(spell).sum()
     };
     let (first, next) = (churn(40), churn(40));
-    assert!((300..480).contains(&first) && next < 170, "{first}, {next}");
+    assert!((300..720).contains(&first) && next < 420, "{first}, {next}");
 }
 
 #[test]
