@@ -19,7 +19,8 @@ class FleetError(Exception):
 
 
 class Port(IntEnum):
-    """Counted from the first port. The remote servers take `REMOTES` and those after it."""
+    """Counted from the first port. From `REMOTES` there is one for each remote server, and from
+    `FRONTS` one for each worker."""
 
     NODES = 0
     CLIENTS = 1
@@ -27,6 +28,7 @@ class Port(IntEnum):
     MEETING = 3
     CLOCK = 4
     REMOTES = 10
+    FRONTS = 1000
 
 
 @dataclass(frozen=True)

@@ -278,6 +278,9 @@ class SlicePart(Part):
             address = socket.gethostbyname(worker.host)
             command += [f"--url=http://{layout.address(address, Port.CLIENTS)}"]
             command += [f"--admin=http://{layout.address(address, Port.ADMIN)}"]
+        for each in slices if self.workload["population"]["polls_by_shard"] else []:
+            host = each.listens_on if each == self.machine else socket.gethostbyname(each.host)
+            command += [f"--front={layout.address(host, Port.FRONTS)}"]
         environment = os.environ | {"HALYARD_ADMIN_PASSWORD": layout.admin_password}
         process = subprocess.Popen(command, env=environment, stderr=subprocess.PIPE, text=True)
         self.process = process

@@ -3,6 +3,7 @@
 use std::{
     fmt::Display,
     fs,
+    net::SocketAddr,
     path::{Path, PathBuf},
     process::ExitCode,
 };
@@ -72,6 +73,10 @@ pub struct RunArgs {
     /// The first slice tells the time at this UDP address, and the others keep to it
     #[arg(long, value_name = "HOST:PORT", requires = "slice")]
     pub clock: Option<String>,
+    /// Where each slice in turn passes on requests for its shards, with a port for each URL from
+    /// this one on (repeatable). For `polls_by_shard`
+    #[arg(long = "front", value_name = "IP:PORT", requires = "slice")]
+    pub fronts: Vec<SocketAddr>,
     /// What this run's accounts are named after: new for each run, the same for its slices
     #[arg(long)]
     pub name: Option<String>,

@@ -22,6 +22,7 @@ use crate::{
     balancer::Balancer,
     client::accounts::Admin,
     clock::{self, Micros},
+    fronts::Fronts,
 };
 
 /// How long a request is retried: long enough for a whole cluster to restart on a busy machine.
@@ -92,6 +93,7 @@ pub struct Homeserver {
     pub(crate) balancer: Arc<RwLock<Balancer>>,
     client: Client<HttpConnector, Full<Bytes>>,
     pub(crate) admin: Option<Arc<Admin>>,
+    pub(crate) fronts: Option<Arc<Fronts>>,
     pub(crate) watcher: Option<Arc<dyn Watcher>>,
     /// A 429 is final, unless an earlier attempt may have been taken.
     pub(crate) gives_up: bool,
@@ -112,6 +114,7 @@ impl Homeserver {
             balancer: Arc::default(),
             client: new_pool(),
             admin: None,
+            fronts: None,
             watcher: None,
             gives_up: false,
         };
@@ -142,7 +145,9 @@ impl Homeserver {
 
     pub(crate) fn address(&self, route: usize, failures: usize) -> Authority {
         let balancer = self.balancer.read();
-        balancer.addresses[balancer.pick(route, failures)].clone()
+        let worker = balancer.pick(route, failures);
+        let front = self.fronts.as_ref().and_then(|fronts| fronts.way(route, worker));
+        front.unwrap_or_else(|| balancer.addresses[worker].clone())
     }
 
     /// As [`crate::Device::request`], without credentials. `path` starts at the root.

@@ -19,6 +19,7 @@ mod checks;
 mod cli;
 mod client;
 mod clock;
+mod fronts;
 mod homeserver;
 mod launch;
 mod liar;

@@ -7,7 +7,7 @@
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{balancer::SHARDS, workload::Plan};
+use crate::{balancer::SHARDS, fronts::slice_of, workload::Plan};
 
 pub fn shard_of(user_id: &str) -> usize {
     xxh3_64(user_id.as_bytes()) as u32 as usize % SHARDS
@@ -20,7 +20,7 @@ impl Plan {
         if devices.is_empty() {
             false
         } else if self.population().polls_by_shard && !devices.any(|it| self.is_audited(it)) {
-            shard_of(&user_id()) * self.slice.count / SHARDS == self.slice.index
+            slice_of(shard_of(&user_id()), self.slice.count) == self.slice.index
         } else {
             self.owns(account)
         }

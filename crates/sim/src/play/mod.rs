@@ -47,6 +47,7 @@ use crate::{
     checks::{Follower, Role},
     cli::{RunArgs, unless_stopped},
     clock::{self, Micros, micros, seconds},
+    fronts::Fronts,
     report::{Breaches, Counter, Outcome, Second, ServerUsage},
     workload::{Plan, Series, Slice},
 };
@@ -127,6 +128,12 @@ pub async fn run(mut plan: Plan, args: &RunArgs) -> Result<Outcome> {
     let mut target = Target::open(plan.workload.target.get_ref(), &remotes).await?;
 
     let homeserver = with_admin(&target, args).await?;
+    let (mut fronted, mut _passing_on) = (homeserver.clone(), None);
+    if !args.fronts.is_empty() {
+        let workers = homeserver.balancer.read().addresses.clone();
+        let (fronts, tasks) = Fronts::start(&args.fronts, slice, workers).await?;
+        (fronted.fronts, _passing_on) = (Some(Arc::new(fronts)), Some(tasks));
+    }
     let children = (1..slice.count).filter(|_| args.slice.is_none());
     let children = children
         .map(|index| slices::play_in_child(args, &name, &homeserver, Slice { index, ..slice }));
@@ -134,10 +141,10 @@ pub async fn run(mut plan: Plan, args: &RunArgs) -> Result<Outcome> {
         let began = clock::now();
         let is_set_up = saved.is_some();
         let world = Arc::new(match saved {
-            Some(saved) => World::resume(plan, homeserver.clone(), saved),
+            Some(saved) => World::resume(plan, fronted, saved),
             None => {
                 eprintln!("Registering accounts at {}", homeserver.urls().join(" "));
-                World::register(plan, &name, homeserver.clone()).await?
+                World::register(plan, &name, fronted).await?
             }
         });
         let barrier = Barrier::new(&homeserver, &name, slice).await?;
@@ -235,6 +242,10 @@ impl Conductor<'_> {
         drop(stops);
         while let Some(done) = polling.join_next().await {
             done??;
+        }
+        if world.homeserver.fronts.is_some() {
+            // Others' last syncs pass through this slice.
+            self.barrier.meet("compared").await?;
         }
 
         let (elapsed, simulator_cpu_s) = (seconds(ended - start), own.cpu_s());
