@@ -56,3 +56,13 @@ round trips were the smaller part: most is the stores' own work, and above all s
 
 **Not built.** Acknowledging to-device messages is 8% of commits, each a lone call. A worker has under one a second for a partition, so gathering
 them would take seconds, during which a device that starts afresh on another worker would get them again.
+
+Nor does a load of an account wait for others. On 120 machines a worker makes one to four a second for a partition, so a wait of 100 ms would
+merge few of them.
+
+## Hedges
+
+In overload on 120 machines, workers hedged 1,280 times a second, and 4,150 during initial syncs. The first is the whole budget of one in ten,
+mostly earned by commands. A budget now also allows only 60 in a spell, and then two a second, which leaves a failover as it was.
+Stopping hedges altogether while many requests are slow was not built: writes to a leader that is cut off would have found no other.
+The gain was not measured.

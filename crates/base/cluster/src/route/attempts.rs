@@ -113,7 +113,7 @@ impl<'a, C: Fn() -> Candidates, H: Fn(&str) -> bool> Attempts<'a, C, H> {
         let open = self.rounds.open_calls();
         let is_due = open == 0
             || now - self.round_began > OVERDUE * open as u32
-            || (open < MAX_OPEN_CALLS && self.memory.hedges.spend());
+            || (open < MAX_OPEN_CALLS && self.memory.hedges.spend(now));
         if !is_due {
             None
         } else if let Some(path) = self.rounds.next() {

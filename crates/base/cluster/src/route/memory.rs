@@ -22,12 +22,15 @@ const SAVED_PROBES: u32 = 3;
 /// room for it. Few hedges suffice, since the winner is asked first from then on.
 const REQUESTS_PER_HEDGE: u32 = 10;
 const SAVED_HEDGES: u32 = 20;
+/// A failover is over before this many are spent. Slowness that lasts is overload, here or there.
+const HEDGES_IN_A_SPELL: u32 = 60;
+const HEDGE_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Memory {
     pub hedges: Arc<HedgeBudget>,
     answered: Mutex<Option<(Path, Instant)>>,
-    probes_paid_off: Mutex<Option<Instant>>,
+    probes: Ration,
 }
 
 impl Memory {
@@ -37,11 +40,7 @@ impl Memory {
 
     /// A probe costs three nodes their packets, and its target is more often busy than cut off.
     pub fn may_probe(&self, now: Instant) -> bool {
-        let mut paid_off = self.probes_paid_off.lock();
-        let later = paid_off.map_or(now, |at| at.max(now)) + PROBE_EVERY;
-        let is_allowed = later <= now + SAVED_PROBES * PROBE_EVERY;
-        *paid_off = if is_allowed { Some(later) } else { *paid_off };
-        is_allowed
+        self.probes.take(now, PROBE_EVERY, SAVED_PROBES)
     }
 
     pub fn favourite(
@@ -69,19 +68,37 @@ impl Memory {
     }
 }
 
-/// Counts the requests that must still be made to pay for past hedges.
+/// When all that has been taken will have been paid for.
 #[derive(Default)]
-pub struct HedgeBudget(AtomicU32);
+struct Ration(Mutex<Option<Instant>>);
+
+impl Ration {
+    fn take(&self, now: Instant, every: Duration, saved: u32) -> bool {
+        let mut paid_off = self.0.lock();
+        let later = paid_off.map_or(now, |at| at.max(now)) + every;
+        let is_allowed = later <= now + saved * every;
+        *paid_off = if is_allowed { Some(later) } else { *paid_off };
+        is_allowed
+    }
+}
+
+#[derive(Default)]
+pub struct HedgeBudget {
+    /// The requests that must still be made to pay for past hedges.
+    debt: AtomicU32,
+    ration: Ration,
+}
 
 impl HedgeBudget {
     pub fn earn(&self) {
-        _ = self.0.try_update(Relaxed, Relaxed, |debt| debt.checked_sub(1));
+        _ = self.debt.try_update(Relaxed, Relaxed, |debt| debt.checked_sub(1));
     }
 
-    pub fn spend(&self) -> bool {
+    pub fn spend(&self, now: Instant) -> bool {
         let limit = SAVED_HEDGES * REQUESTS_PER_HEDGE;
         let borrow = |debt| Some(debt + REQUESTS_PER_HEDGE).filter(|debt| *debt <= limit);
-        let allowed = self.0.try_update(Relaxed, Relaxed, borrow).is_ok();
+        let allowed = self.debt.try_update(Relaxed, Relaxed, borrow).is_ok()
+            && self.ration.take(now, HEDGE_EVERY, HEDGES_IN_A_SPELL);
         metrics::counter!("halyard_cluster_hedges_total").increment(allowed.into());
         allowed
     }
@@ -93,8 +110,20 @@ mod tests {
 
     #[test]
     fn when_every_request_is_slow_only_a_few_hedge() {
-        let budget = HedgeBudget::default();
-        let hedged = (0..1000).inspect(|_| budget.earn()).filter(|_| budget.spend()).count() as u32;
+        assert_eq!(hedges(10, Duration::from_millis(100)), 10);
+        let hedged = hedges(1000, Duration::from_millis(100));
         assert!((SAVED_HEDGES..=SAVED_HEDGES + 1000 / REQUESTS_PER_HEDGE).contains(&hedged));
+    }
+
+    #[test]
+    fn a_busy_node_whose_requests_stay_slow_hedges_twice_a_second() {
+        let hedged = hedges(60_000, Duration::from_millis(1));
+        assert!((120..=HEDGES_IN_A_SPELL + 120).contains(&hedged), "{hedged}");
+    }
+
+    fn hedges(slow_requests: u32, apart: Duration) -> u32 {
+        let (budget, start) = (HedgeBudget::default(), Instant::now());
+        let requests = (0..slow_requests).inspect(|_| budget.earn());
+        requests.filter(|n| budget.spend(start + *n * apart)).count() as u32
     }
 }
