@@ -38,7 +38,7 @@ pub async fn backfill(services: &Services, room: &RoomId, gap: Position) -> Resu
     let open = &open;
     first_success(servers, |server| async move {
         let rules = rules_of(&admit(services, room, &server).await?)?;
-        let _turn = services.peers.fetch_turn(&server).await;
+        let _permit = services.peers.fetch_permit(&server).await;
         let from = open.keys().take(PARENTS_A_REQUEST).cloned().collect();
         // A full page, however few the client wants, since each page costs a fetch of state.
         let request = get_backfill::v1::Request::new(room.into(), from, MAX_BACKFILL_EVENTS.into());

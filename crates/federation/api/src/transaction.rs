@@ -189,11 +189,11 @@ async fn commit(
     if !is_resident(ctx, &room).await? {
         return from_outside(ctx, &room, &version, events).await;
     }
-    let turn = ctx.peers.fetch_turn(origin).await;
+    let permit = ctx.peers.fetch_permit(origin).await;
     let (ctx, server, rules) = (ctx.clone(), origin.clone(), rules_of(&version)?);
     // A long fetch outlives the sender's patience. Its next try then finds the work done.
     let fetching = tokio::spawn(async move {
-        let _turn = turn;
+        let _permit = permit;
         let fetch = Fetch { services: &ctx, server, room, rules, is_news: true };
         let mut rejected = fetch.commit(&mut branch, Source::Transaction).await?;
         let given_up =

@@ -164,8 +164,8 @@ impl Peers {
         (keys, postponed)
     }
 
-    /// Maps `items` in order. A batch waits for cores one task at a time, so that batches take
-    /// turns and a huge one delays a small one by a single task.
+    /// Maps `items` in order. A batch waits for cores one task at a time, so that batches alternate,
+    /// and a huge one delays a small one by a single task.
     async fn on_cores<T: Send + 'static, U: Send + 'static>(
         &self,
         items: Vec<T>,

@@ -102,8 +102,8 @@ impl Peers {
         self.0.heard.subscribe()
     }
 
-    /// Waits for one of the few turns that each server has at making us fetch history from it.
-    pub async fn fetch_turn(&self, server: &ServerName) -> OwnedSemaphorePermit {
+    /// Waits for one of the few permits that each server has to make us fetch history from it.
+    pub async fn fetch_permit(&self, server: &ServerName) -> OwnedSemaphorePermit {
         entry(&self.0.fetches, server).0.clone().acquire_owned().await.expect("never closed")
     }
 }
