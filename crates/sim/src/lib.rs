@@ -33,7 +33,9 @@ pub use cli::{Args, run};
 pub use client::{Device, Dialect, HeldEvent, RoomView, Section, Syncer, View, sliding};
 pub use homeserver::{Homeserver, Refusal, Reply, escape};
 pub use http::Method;
-pub use launch::{Launch, Launched, Node, Topology, free_address, own_loopback};
+pub use launch::{
+    Launch, Launched, Machine, Node, Plan, PlannedNode, Topology, free_address, own_loopback,
+};
 pub use remote::{Draft, Pdu, RemoteServer, Remotes};
 
 /// A state event's type and state key.

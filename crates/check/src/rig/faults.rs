@@ -148,7 +148,7 @@ impl Rig {
 
     /// Links know nodes by their address, since members come and go.
     fn slow(&self, directions: impl IntoIterator<Item = (usize, usize)>, lag: Duration) {
-        let host = |node: usize| usize::from(self.nodes[node].ip.octets()[3]) - 1;
+        let host = |node: usize| usize::from(self.nodes[node].machine.0.octets()[3]) - 1;
         self.links.slow(directions.into_iter().map(|(from, to)| (host(from), host(to))), lag);
     }
 

@@ -1,26 +1,27 @@
 //! A server that starts as `halyard serve` and goes on as `halyard cluster up`, in one node's place.
 
-use std::{ffi::OsString, fs};
+use std::fs;
 
 use anyhow::{Context, Result};
+use halyard_sim::{Launch, Topology};
 use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
 };
 use serde_json::Value;
 
-use super::{ADMIN_PORT, CLIENT_PORT, Rig, address};
+use super::Rig;
 use crate::SERVER_NAME;
 
 impl Rig {
     pub(super) fn serve(&mut self) {
-        let admin = address(&self.nodes[0], ADMIN_PORT);
-        self.run_whole(&format!("serve --admin-listen {admin} --data"));
+        let admin = self.nodes[0].machine.for_admin();
+        self.run_whole(Topology::Serve, vec![format!("--admin-listen={admin}")]);
     }
 
     pub async fn grow(&mut self) -> Result<()> {
         self.nodes[0].terminate().await?;
-        self.run_whole("cluster up --dir");
+        self.run_whole(Topology::CLUSTER, Vec::new());
         self.nodes[0].start()?;
         self.until_in_order().await
     }
@@ -36,17 +37,12 @@ impl Rig {
         self.until_in_order().await
     }
 
-    /// The command ends with the flag that takes the folder.
-    fn run_whole(&mut self, command: &str) {
-        let (node, words) = (&mut self.nodes[0], |text: &str| {
-            text.split(' ').map(OsString::from).collect::<Vec<_>>()
-        });
-        let listen = address(node, CLIENT_PORT);
-        let mut flags = format!(
-            "--listen {listen} --server-name {SERVER_NAME} --open-registration --no-rate-limits"
-        );
-        flags.extend(self.peers.iter().map(|(name, url)| format!(" --peer {name}={url}")));
-        node.arguments = [words(command), vec![node.path("data").into()], words(&flags)].concat();
+    fn run_whole(&mut self, topology: Topology, mut flags: Vec<String>) {
+        let node = &mut self.nodes[0];
+        flags.extend(self.peers.iter().map(|(name, url)| format!("--peer={name}={url}")));
+        let (server_name, launch) = (SERVER_NAME.into(), Launch::new(&node.executable, topology));
+        let launch = Launch { server_name, flags, ..launch };
+        node.arguments = launch.arguments(&node.path("data"), node.machine.for_clients());
         self.whole = Some(node.path("data"));
     }
 }

@@ -12,17 +12,14 @@ use std::{
     fs,
     net::{Ipv4Addr, SocketAddr},
     path::PathBuf,
-    process::Command,
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use disks::SmallDisk;
-use halyard_sim::{Homeserver, Remotes};
-use itertools::Itertools;
+use halyard_sim::{Homeserver, Machine, Plan, PlannedNode, Remotes};
 use links::{Endpoint, Links};
 use node::Node;
-use serde_json::json;
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -32,10 +29,6 @@ use crate::{
 };
 
 const SPARES: [Role; 6] = [Role::Log, Role::Log, Role::Log, Role::Store, Role::Store, Role::Store];
-const PROXY_PORT: u16 = 7400;
-const NODE_PORT: u16 = 7401;
-const CLIENT_PORT: u16 = 7402;
-const ADMIN_PORT: u16 = 7403;
 const BALANCER_PORT: u16 = 7404;
 
 #[derive(Clone)]
@@ -72,12 +65,12 @@ impl Rig {
         let mut nodes: Vec<Node> = Vec::new();
         for (host, &role) in (1..).zip(schedule.nodes.iter().chain(&SPARES)) {
             let number = 1 + nodes.iter().filter(|node| node.role == role).count();
-            let ip = Ipv4Addr::new(127, network[0], network[1], host);
-            nodes.push(Node::new(format!("{}-{number}", role_name(role)), role, ip, setup));
+            let machine = Machine(Ipv4Addr::new(127, network[0], network[1], host));
+            nodes.push(Node::new(format!("{}-{number}", role_name(role)), role, machine, setup));
         }
         let endpoints = nodes.iter().map(|node| Endpoint {
-            proxy: address(node, PROXY_PORT),
-            node: address(node, NODE_PORT),
+            proxy: node.machine.for_nodes(),
+            node: node.machine.behind_proxy(),
             pid: node.pid(),
         });
         let links = Links::start(endpoints.collect()).await?;
@@ -120,13 +113,13 @@ impl Rig {
 
     /// Starts HAProxy as the runbook does, on the first node's address.
     fn balance(&mut self) -> Result<()> {
-        let mut proxy = Node::new("haproxy".into(), Role::Sync, self.nodes[0].ip, &self.setup);
+        let mut proxy = Node::new("haproxy".into(), Role::Sync, self.nodes[0].machine, &self.setup);
         fs::write(proxy.path("cfg"), include_str!("../../../../deploy/haproxy.cfg"))?;
         let script = include_str!("../../../../deploy/haproxy-shards.lua");
         fs::write(proxy.path("cfg").with_file_name("haproxy-shards.lua"), script)?;
         (proxy.executable, proxy.arguments) =
             ("haproxy".into(), vec!["-f".into(), proxy.path("cfg").into()]);
-        let addresses = [address(&proxy, BALANCER_PORT)].into_iter().chain(self.workers());
+        let addresses = [balancer_address(&proxy)].into_iter().chain(self.workers());
         let variables = ["HALYARD_LISTEN", "HALYARD_SYNC_1", "HALYARD_SYNC_2"].into_iter();
         proxy.environment.extend(variables.zip(addresses.map(|at| at.to_string().into())));
         self.balancer.insert(proxy).start()
@@ -134,12 +127,12 @@ impl Rig {
 
     fn workers(&self) -> impl Iterator<Item = SocketAddr> {
         let workers = self.nodes.iter().filter(|node| node.role == Role::Sync);
-        workers.map(|node| address(node, CLIENT_PORT))
+        workers.map(|node| node.machine.for_clients())
     }
 
     pub fn client_urls(&self) -> Vec<String> {
         match &self.balancer {
-            Some(proxy) => vec![format!("http://{}", address(proxy, BALANCER_PORT))],
+            Some(proxy) => vec![format!("http://{}", balancer_address(proxy))],
             None => self.workers().map(|at| format!("http://{at}")).collect(),
         }
     }
@@ -164,33 +157,20 @@ impl Rig {
 
     fn write_configs(&self) -> Result<()> {
         let Self { nodes, setup, peers, .. } = self;
-        let nodes = nodes.iter().map(|node| {
-            let mut entry = json!({
-                "name": node.name,
-                "roles": [role_name(node.role)],
-                "address": address(node, PROXY_PORT),
-                "listen": address(node, NODE_PORT),
-                "admin_listen": address(node, ADMIN_PORT),
-                "data_dir": node.path("data"),
-            });
-            if node.role == Role::Sync {
-                entry["client_listen"] = json!(address(node, CLIENT_PORT));
-            }
-            entry
+        let nodes = nodes.iter().map(|node| PlannedNode {
+            name: node.name.clone(),
+            roles: vec![role_name(node.role)],
+            machine: node.machine,
+            data_dir: node.path("data"),
         });
-        let plan = json!({
-            "server_name": SERVER_NAME,
-            "partitions": 8,
-            "clients": {"open_registration": true, "rate_limits": false},
-            "federation": {"peers": peers},
-            "nodes": nodes.collect_vec(),
-        });
-        fs::write(setup.dir.join("plan.toml"), toml::to_string(&plan)?)?;
-        let mut command = Command::new(&self.nodes[0].executable);
-        command.args(["cluster", "plan", "plan.toml", "--out", "config"]).current_dir(&setup.dir);
-        let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
-        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-        Ok(())
+        let plan = Plan {
+            server_name: SERVER_NAME.into(),
+            partitions: 8,
+            peers: peers.clone(),
+            nodes: nodes.collect(),
+            has_proxies: true,
+        };
+        plan.write(&self.nodes[0].executable, &setup.dir)
     }
 
     /// Returns the exits that no fault explains.
@@ -216,11 +196,11 @@ async fn is_healthy(node: &Node) -> bool {
 }
 
 fn admin_url(node: &Node) -> String {
-    format!("http://{}", address(node, ADMIN_PORT))
+    format!("http://{}", node.machine.for_admin())
 }
 
-fn address(node: &Node, port: u16) -> SocketAddr {
-    (node.ip, port).into()
+fn balancer_address(proxy: &Node) -> SocketAddr {
+    (proxy.machine.0, BALANCER_PORT).into()
 }
 
 fn role_name(role: Role) -> String {

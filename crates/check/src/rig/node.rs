@@ -5,13 +5,13 @@ use std::{
     ffi::OsString,
     fs::{self, File},
     io::Write,
-    net::Ipv4Addr,
     path::PathBuf,
     process::Stdio,
     time::Duration,
 };
 
 use anyhow::{Context, Result};
+use halyard_sim::{Machine, Plan};
 use nix::sys::signal::{Signal, kill};
 use tokio::{
     process::Command,
@@ -30,7 +30,7 @@ pub type Pid = watch::Receiver<Option<nix::unistd::Pid>>;
 pub struct Node {
     pub name: String,
     pub role: Role,
-    pub ip: Ipv4Addr,
+    pub machine: Machine,
     pub environment: BTreeMap<&'static str, OsString>,
     /// The documentation lets a node exit when it meets damage.
     pub may_exit: bool,
@@ -52,23 +52,21 @@ struct Supervisor {
 }
 
 impl Node {
-    pub fn new(name: String, role: Role, ip: Ipv4Addr, setup: &super::Setup) -> Self {
-        let mut node = Self {
+    pub fn new(name: String, role: Role, machine: Machine, setup: &super::Setup) -> Self {
+        Self {
+            arguments: Plan::arguments(&setup.dir, &name),
             name,
             role,
-            ip,
+            machine,
             environment: BTreeMap::new(),
             may_exit: false,
             unprovoked_exits: Vec::new(),
             is_lost: false,
             executable: setup.executable.clone(),
-            arguments: Vec::new(),
             dir: setup.dir.clone(),
             pid: watch::Sender::default(),
             supervisor: None,
-        };
-        node.arguments = vec!["node".into(), "--config".into(), node.config().into()];
-        node
+        }
     }
 
     /// One of this node's files or folders.
@@ -81,7 +79,7 @@ impl Node {
     }
 
     pub fn config(&self) -> PathBuf {
-        self.dir.join("config").join(&self.name).with_extension("toml")
+        Plan::config(&self.dir, &self.name)
     }
 
     pub fn pid(&self) -> Pid {

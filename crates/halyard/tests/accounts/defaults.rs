@@ -1,22 +1,13 @@
 //! A server started with no flags.
 
-use halyard_sim::{Homeserver, free_address};
-use tokio::process::Command;
-
 use super::*;
 
 #[tokio::test]
 async fn registration_is_closed_and_password_guesses_are_limited() -> Result<()> {
-    let dir = tempfile::tempdir()?;
-    let listen = free_address()?.to_string();
-    let _process = Command::new(env!("CARGO_BIN_EXE_halyard"))
-        .args(["serve", "--server-name", "hs.test", "--listen", &listen, "--data"])
-        .arg(dir.path())
-        .env("HALYARD_LOG", "halyard=warn")
-        .kill_on_drop(true)
-        .spawn()?;
-    let server = Homeserver::new("hs.test", &[format!("http://{listen}")])?;
-    eventually("it serves", async || Ok(server.is_healthy().await)).await?;
+    let launch = Launch::new(env!("CARGO_BIN_EXE_halyard"), Topology::Serve);
+    let launched =
+        Launch { is_open: false, ..launch }.start(&Remotes::start(&[] as &[&str]).await?).await?;
+    let server = &launched.homeserver;
     let post = async |path: &str, body: Value| {
         let path = format!("/_matrix/client/v3{path}");
         server.request(Method::POST, &path, Some(&body)).await.map(|reply| outcome(&reply))

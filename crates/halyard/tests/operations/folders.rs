@@ -1,33 +1,24 @@
 //! The folder of `halyard serve`: its plan, and its move to another machine.
 
-use std::{fs, path::Path, process::Stdio, time::Duration};
+use std::{fs, path::Path};
 
 use anyhow::Result;
-use halyard_sim::{Homeserver, free_address};
-use tokio::{process::Child, time::timeout};
+use halyard_sim::{Launch, Launched, Remotes, Topology};
 
-use crate::site::{PATIENCE, SERVER, assert_refused, halyard, output, terminate};
+use crate::site::{HALYARD, assert_refused, halyard, output};
 
-async fn serve(dir: &Path, flags: &[&str]) -> Result<(Child, Homeserver)> {
-    let listen = free_address()?.to_string();
-    let mut command = halyard();
-    command.args(["serve", "--server-name", SERVER, "--listen", &listen, "--data"]).arg(dir);
-    let process = command.args(flags).stderr(Stdio::null()).spawn()?;
-    let server = Homeserver::new(SERVER, &[format!("http://{listen}")])?;
-    let serving = async {
-        while !server.is_healthy().await {
-            tokio::time::sleep(Duration::from_millis(50)).await;
-        }
-    };
-    timeout(PATIENCE, serving).await?;
-    Ok((process, server))
+async fn serve(dir: &Path, flags: &[&str]) -> Result<Launched> {
+    let (data_dir, flags) = (Some(dir.into()), flags.iter().map(ToString::to_string).collect());
+    let launch =
+        Launch { data_dir, flags, is_open: false, ..Launch::new(HALYARD, Topology::Serve) };
+    launch.start_serving(&Remotes::start(&[] as &[&str]).await?).await
 }
 
 /// Whether `name` can register during one run.
 async fn is_open(dir: &Path, flags: &[&str], name: &str) -> Result<bool> {
-    let (mut process, server) = serve(dir, flags).await?;
-    let registered = server.register(name).await.is_ok();
-    terminate(&mut process).await?;
+    let server = serve(dir, flags).await?;
+    let registered = server.homeserver.register(name).await.is_ok();
+    server.terminate().await?;
     Ok(registered)
 }
 
@@ -74,10 +65,10 @@ async fn a_backup_and_the_two_secrets_are_enough_on_a_new_machine() -> Result<()
     let admin = async |command: &str| {
         output(halyard().current_dir(&root).arg("admin").args(command.split(' ')), "").await
     };
-    let (mut process, server) = serve(&old, &["--open-registration"]).await?;
-    server.register("ann").await?;
+    let server = serve(&old, &["--open-registration"]).await?;
+    server.homeserver.register("ann").await?;
     admin("--dir old backup tuesday").await?;
-    terminate(&mut process).await?;
+    server.terminate().await?;
 
     assert_refused(admin("--dir new restore tuesday").await, "signing.key into new/config");
     fs::create_dir_all(new.join("config"))?;
@@ -85,7 +76,7 @@ async fn a_backup_and_the_two_secrets_are_enough_on_a_new_machine() -> Result<()
         fs::copy(old.join(secret), new.join(secret))?;
     }
     admin("--dir new restore tuesday").await?;
-    let (mut process, server) = serve(&new, &[]).await?;
-    server.login("ann").await?;
-    terminate(&mut process).await
+    let server = serve(&new, &[]).await?;
+    server.homeserver.login("ann").await?;
+    server.terminate().await
 }

@@ -2,20 +2,16 @@
 
 use std::{
     fs,
-    process::Stdio,
     time::{Duration, Instant},
 };
 
 use anyhow::{Result, ensure};
-use halyard_sim::{Homeserver, Method, own_loopback};
+use halyard_sim::{Launch, Method, Remotes, Topology, free_address};
 use serde_json::Value;
 
 use crate::{
     load::Load,
-    site::{
-        LOGS, PATIENCE, SERVER, STORES, SYNCS, Site, assert_refused, halyard, node, output,
-        terminate,
-    },
+    site::{HALYARD, LOGS, PATIENCE, STORES, SYNCS, Site, assert_refused, halyard, node, output},
 };
 
 #[tokio::test]
@@ -122,35 +118,30 @@ async fn a_node_answers_its_parked_polls_before_it_stops() -> Result<()> {
 
 #[tokio::test]
 async fn a_single_process_grows_into_a_cluster_with_its_data_and_tokens() -> Result<()> {
-    let (dir, listen) = (tempfile::tempdir()?, format!("{}:8008", own_loopback()));
-    let homeserver = Homeserver::new(SERVER, &[format!("http://{listen}")])?;
-    let start = |command: &str| {
-        let flags = ["--server-name", SERVER, "--open-registration", "--no-rate-limits"];
-        let mut server = halyard();
-        server.current_dir(&dir).args(command.split(' ')).args(["--listen", &listen]).args(flags);
-        server.stderr(Stdio::null()).spawn()
+    let (dir, listen) = (tempfile::tempdir()?, Some(free_address()?));
+    let remotes = Remotes::start(&[] as &[&str]).await?;
+    let start = |topology| {
+        let data_dir = Some(dir.path().into());
+        Launch { data_dir, listen, ..Launch::new(HALYARD, topology) }.start_serving(&remotes)
     };
     let admin = async |command: &str| {
         output(halyard().arg("admin").args(command.split(' ')).arg("--dir").arg(dir.path()), "")
             .await
     };
-    let mut single = start("serve --data .")?;
-    let mut load = Load::new(&homeserver).await?;
-    terminate(&mut single).await?;
+    let single = start(Topology::Serve).await?;
+    let mut load = Load::new(&single.homeserver).await?;
+    single.terminate().await?;
 
-    let mut cluster = start("cluster up --dir . --log 4 --store 4")?;
     let grown = load.during(async {
-        while !dir.path().join("cluster.json").exists() {
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        }
+        let cluster = start(Topology::Cluster { log: 4, store: 4, relay: 0, sync: 2 }).await?;
         admin("status --wait 180").await?;
         // With nothing left on the first node, whatever the users see has been copied.
         admin("drain node-1").await?;
-        Ok(serde_json::from_str::<Value>(&admin("status --json --wait 180").await?)?)
+        Ok((cluster, serde_json::from_str::<Value>(&admin("status --json --wait 180").await?)?))
     });
-    let status = grown.await;
-    terminate(&mut cluster).await?;
-    assert_eq!(node(&status?, "node-1").unwrap()["replicas"], 0);
+    let (cluster, status) = grown.await?;
+    cluster.terminate().await?;
+    assert_eq!(node(&status, "node-1").unwrap()["replicas"], 0);
     Ok(())
 }
 

@@ -3,14 +3,13 @@
 use std::{
     collections::BTreeMap,
     fs,
-    net::Ipv4Addr,
     path::{Path, PathBuf},
     process::{ExitStatus, Stdio},
     time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use halyard_sim::{Homeserver, own_loopback};
+use halyard_sim::{Homeserver, Machine, Plan, PlannedNode, own_loopback};
 use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
@@ -23,6 +22,7 @@ use tokio::{
     time::timeout,
 };
 
+pub const HALYARD: &str = env!("CARGO_BIN_EXE_halyard");
 pub const SERVER: &str = "halyard.test";
 pub const PATIENCE: Duration = Duration::from_secs(180);
 pub const LOGS: [&str; 3] = ["log-1", "log-2", "log-3"];
@@ -30,7 +30,7 @@ pub const STORES: [&str; 3] = ["store-1", "store-2", "store-3"];
 pub const SYNCS: [&str; 2] = ["sync-1", "sync-2"];
 
 pub fn halyard() -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_halyard"));
+    let mut command = Command::new(HALYARD);
     command.stdin(Stdio::null()).kill_on_drop(true);
     command
 }
@@ -61,8 +61,7 @@ pub async fn terminate(child: &mut Child) -> Result<()> {
 
 pub struct Site {
     pub homeserver: Homeserver,
-    /// Each is an address of its own, so that all can use the same ports.
-    machines: BTreeMap<String, Ipv4Addr>,
+    machines: BTreeMap<String, Machine>,
     running: BTreeMap<String, Child>,
     dir: TempDir,
 }
@@ -81,7 +80,7 @@ impl Site {
 
     /// A node's name starts with its role. `node-N` has all roles.
     pub async fn planned(nodes: &[&str]) -> Result<Self> {
-        let homeserver = Homeserver::new(SERVER, &[format!("http://{}:8008", own_loopback())])?;
+        let homeserver = Homeserver::new(SERVER, &[format!("http://{}", own_loopback())])?;
         let (machines, running) = Default::default();
         let mut site = Self { homeserver, machines, running, dir: TempDir::new()? };
         site.replan(nodes, &[]).await?;
@@ -89,30 +88,26 @@ impl Site {
     }
 
     pub async fn replan(&mut self, added: &[&str], removed: &[&str]) -> Result<()> {
-        self.machines.extend(added.iter().map(|name| (name.to_string(), own_loopback())));
+        self.machines.extend(added.iter().map(|name| (name.to_string(), Machine(own_loopback()))));
         self.machines.retain(|name, _| !removed.contains(&name.as_str()));
-        let mut plan = format!(
-            "server_name = '{SERVER}'\npartitions = 4\n\
-             clients = {{ open_registration = true, rate_limits = false }}\n"
-        );
-        let mut urls = Vec::new();
-        for (name, ip) in &self.machines {
+        let nodes = self.machines.iter().map(|(name, machine)| {
             let roles = match name.split_once('-') {
-                Some(("node", _)) | None => vec!["log", "store", "sync"],
-                Some((role, _)) => vec![role],
+                Some(("node", _)) | None => vec!["log".into(), "store".into(), "sync".into()],
+                Some((role, _)) => vec![role.into()],
             };
-            plan += &format!(
-                "[[nodes]]\nname = '{name}'\nroles = {roles:?}\naddress = '{ip}:7400'\n\
-                 admin_listen = '{ip}:9400'\ndata_dir = '../data/{name}'\n"
-            );
-            if roles.contains(&"sync") {
-                plan += &format!("client_listen = '{ip}:8008'\n");
-                urls.push(format!("http://{ip}:8008"));
-            }
-        }
-        fs::write(self.path("plan.toml"), plan)?;
-        let arguments = ["cluster", "plan", "plan.toml", "--out", "config"];
-        output(halyard().current_dir(&self.dir).args(arguments), "").await?;
+            let data_dir = format!("../data/{name}").into();
+            PlannedNode { name: name.clone(), roles, machine: *machine, data_dir }
+        });
+        let plan = Plan {
+            server_name: SERVER.into(),
+            partitions: 4,
+            peers: BTreeMap::new(),
+            nodes: nodes.collect(),
+            has_proxies: false,
+        };
+        plan.write(HALYARD.as_ref(), self.dir.path())?;
+        let workers = plan.nodes.iter().filter(|node| node.roles.contains(&"sync".into()));
+        let urls = Vec::from_iter(workers.map(|it| format!("http://{}", it.machine.for_clients())));
         self.homeserver.set_urls(&urls)
     }
 
@@ -121,7 +116,7 @@ impl Site {
     }
 
     pub fn config(&self, node: &str) -> PathBuf {
-        self.path(&format!("config/{node}.toml"))
+        Plan::config(self.dir.path(), node)
     }
 
     pub fn data(&self, node: &str) -> PathBuf {
@@ -130,7 +125,7 @@ impl Site {
 
     pub fn node_command(&self, node: &str) -> Command {
         let mut command = halyard();
-        command.args(["node", "--config"]).arg(self.config(node));
+        command.args(Plan::arguments(self.dir.path(), node));
         command
     }
 
@@ -201,7 +196,7 @@ impl Site {
 
     async fn admin_page(&self, node: &str, path: &str) -> Result<reqwest::Response> {
         let client = reqwest::Client::builder().no_proxy().build()?;
-        Ok(client.get(format!("http://{}:9400/{path}", self.machines[node])).send().await?)
+        Ok(client.get(format!("http://{}/{path}", self.machines[node].for_admin())).send().await?)
     }
 
     fn log_tail(&self) -> String {

@@ -1,8 +1,10 @@
-//! Starts `halyard serve` or `halyard cluster up` as child processes, for a run or a test.
-//!
-//! Registration is open and rate limits are off. Dropping the handle ends every process.
+//! The one way in which runs and tests start Halyard: whole, by `serve` or `cluster up`, or node by
+//! node from a [`Plan`].
+
+mod plan;
 
 use std::{
+    ffi::OsString,
     fs,
     net::{Ipv4Addr, SocketAddr, TcpListener},
     ops::Range,
@@ -17,6 +19,7 @@ use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
 };
+pub use plan::{Machine, Plan, PlannedNode};
 use serde::Deserialize;
 use sysinfo::{ProcessRefreshKind, ProcessStatus, ProcessesToUpdate, System};
 use tempfile::TempDir;
@@ -56,6 +59,10 @@ pub struct Launch {
     pub server_name: String,
     /// By default, a [`free_address`].
     pub listen: Option<SocketAddr>,
+    /// By default, a temporary folder.
+    pub data_dir: Option<PathBuf>,
+    /// Registration is open and rate limits are off, as by default.
+    pub is_open: bool,
     /// Further flags, such as `--no-restart`.
     pub flags: Vec<String>,
     /// A command to run the server under, such as `taskset -c 0-7`. It must `exec` the server.
@@ -69,13 +76,15 @@ impl Launch {
             topology,
             server_name: "halyard.test".into(),
             listen: None,
+            data_dir: None,
+            is_open: true,
             flags: Vec::new(),
             wrapper: Vec::new(),
         }
     }
 
-    /// Starts the server in a temporary directory, peered with `remotes`, and waits until it serves
-    /// and every replica is ready, so that it can survive a fault.
+    /// Starts the server, peered with `remotes`, and waits until it serves and every replica is
+    /// ready, so that it can survive a fault.
     pub async fn start(self, remotes: &Remotes) -> Result<Launched> {
         let launched = self.start_serving(remotes).await?;
         launched.settle().await?;
@@ -83,7 +92,7 @@ impl Launch {
     }
 
     /// Waits only until it serves.
-    pub(crate) async fn start_serving(mut self, remotes: &Remotes) -> Result<Launched> {
+    pub async fn start_serving(mut self, remotes: &Remotes) -> Result<Launched> {
         self.flags.extend(remotes.peers().into_iter().flat_map(|peer| ["--peer".into(), peer]));
         let listen = match self.listen {
             Some(address) => address,
@@ -96,8 +105,29 @@ impl Launch {
         launched.restart().await?;
         Ok(launched)
     }
+
+    /// For a caller that runs the process itself.
+    pub fn arguments(&self, data_dir: &Path, listen: SocketAddr) -> Vec<OsString> {
+        let mut words = Vec::new();
+        match self.topology {
+            Topology::Serve => words.extend(["serve", "--data"].map(OsString::from)),
+            Topology::Cluster { log, store, relay, sync } => {
+                let counts = [("log", log), ("store", store), ("relay", relay), ("sync", sync)];
+                words.extend(["cluster", "up"].map(OsString::from));
+                words.extend(counts.map(|(role, count)| format!("--{role}={count}").into()));
+                words.push("--dir".into());
+            }
+        }
+        words.push(data_dir.into());
+        let (listen, name) = (listen.to_string(), &self.server_name);
+        let open = ["--open-registration", "--no-rate-limits"].into_iter().filter(|_| self.is_open);
+        let flags = ["--listen", &listen, "--server-name", name].into_iter().chain(open);
+        words.extend(flags.chain(self.flags.iter().map(String::as_str)).map(OsString::from));
+        words
+    }
 }
 
+/// Dropping it ends every process.
 pub struct Launched {
     pub homeserver: Homeserver,
     launch: Launch,
@@ -109,7 +139,7 @@ pub struct Launched {
 impl Launched {
     /// What was passed as `--data` or `--dir`.
     pub fn data_dir(&self) -> PathBuf {
-        self.dir.path().join("data")
+        self.launch.data_dir.clone().unwrap_or_else(|| self.dir.path().join("data"))
     }
 
     /// Everything that the server has printed.
@@ -171,6 +201,21 @@ impl Launched {
         }
     }
 
+    /// Sends SIGTERM, and fails unless the server then ends well.
+    pub async fn terminate(mut self) -> Result<()> {
+        let child = self.child.as_mut().context("it is not running")?;
+        kill(Pid::from_raw(child.id().cast_signed()), Signal::SIGTERM)?;
+        let deadline = Instant::now() + PATIENCE;
+        while child.try_wait()?.is_none() {
+            ensure!(Instant::now() < deadline, "the server ignores SIGTERM");
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        let status = child.wait()?;
+        self.child = None;
+        ensure!(status.success(), "the server ended with {status}:\n{}", self.log_tail());
+        Ok(())
+    }
+
     /// Kills whatever still runs, starts again on the same data, and waits until every URL serves.
     pub async fn restart(&mut self) -> Result<()> {
         self.kill_all();
@@ -178,7 +223,8 @@ impl Launched {
             fs::remove_file(self.manifest_path())?;
         }
         let log = fs::File::options().create(true).append(true).open(self.log_path())?;
-        let mut command = self.command(&self.data_dir());
+        let mut command = self.halyard();
+        command.args(self.launch.arguments(&self.data_dir(), self.listen));
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         self.child = Some(command.spawn().with_context(|| format!("cannot run {command:?}"))?);
 
@@ -210,22 +256,6 @@ impl Launched {
         let mut words = wrapper.iter().map(Path::new).chain([executable.as_path()]);
         let mut command = Command::new(words.next().expect("the executable is always there"));
         command.args(words);
-        command
-    }
-
-    fn command(&self, dir: &Path) -> Command {
-        let Launch { topology, server_name, flags, .. } = &self.launch;
-        let mut command = self.halyard();
-        match topology {
-            Topology::Serve => command.args(["serve", "--data"]).arg(dir),
-            Topology::Cluster { log, store, relay, sync } => {
-                let counts = [("log", log), ("store", store), ("relay", relay), ("sync", sync)];
-                command.args(["cluster", "up", "--dir"]).arg(dir);
-                command.args(counts.map(|(role, count)| format!("--{role}={count}")))
-            }
-        };
-        command.args(["--listen", &self.listen.to_string(), "--server-name", server_name]);
-        command.args(["--open-registration", "--no-rate-limits"]).args(flags);
         command
     }
 
