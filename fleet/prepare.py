@@ -138,7 +138,7 @@ def keep_only_steps(workload: Table, loads: list[tuple[float, float]]) -> None:
     for group in workload.get("rooms", []):
         group.pop("messages_at_s", None)
         if group.get("forks", {}).pop("bulk", None):
-            # The crowd is there for the large change, and takes long to join.
+            # These members are there for the large change, and take long to join.
             group["forks"].pop("remote_members", None)
 
 

@@ -63,10 +63,10 @@ class Sampler:
 
     def _run(self, path: Path) -> None:
         with gzip.open(path, "wt") as file:
-            earlier, turn = self._sample(), 0
+            earlier, nth = self._sample(), 0
             while not self._ending.wait(1):
-                sample, turn = self._sample(), turn + 1
-                if turn % SAMPLES_PER_SCRAPE == 0:
+                sample, nth = self._sample(), nth + 1
+                if nth % SAMPLES_PER_SCRAPE == 0:
                     idle = (sample["idle_s"] - earlier["idle_s"]) / (sample["at"] - earlier["at"])
                     self._meeting.own.busy = max(1 - idle / (os.cpu_count() or 1), 0)
                     sample["metrics"], earlier = self._changed_metrics(), sample

@@ -10,7 +10,7 @@ use super::{
 use crate::{Draft, Topology};
 
 const MEMBERS: usize = 8000;
-const CROWD: usize = 1000;
+const JOINERS: usize = 1000;
 const LATECOMERS: usize = 10;
 
 pub async fn run(args: &Args) -> Result<Figures> {
@@ -34,10 +34,10 @@ pub async fn run(args: &Args) -> Result<Figures> {
     figures.time("the sync after it", synced.took);
     figures.times("a bystander's message", bystander);
 
-    let crowd = stage.accounts("crowd", args.shrunk(CROWD)).await?;
-    let (_, took) = timed(all(crowd.len(), |nth| crowd[nth].join(&room))).await?;
-    figures.add("a crowd, joins/s", crowd.len() as f64 / took.as_secs_f64());
-    joined += crowd.len();
+    let joiners = stage.accounts("joiner", args.shrunk(JOINERS)).await?;
+    let (_, took) = timed(all(joiners.len(), |nth| joiners[nth].join(&room))).await?;
+    figures.add("many at once, joins/s", joiners.len() as f64 / took.as_secs_f64());
+    joined += joiners.len();
 
     let (mut joins, mut syncs) = (Vec::new(), Vec::new());
     for latecomer in stage.accounts("latecomer", LATECOMERS).await? {

@@ -51,9 +51,9 @@ pub async fn run(args: &Args) -> Result<Figures> {
 
     let messages = args.shrunk(MESSAGES);
     let talk = async {
-        let (mut beat, mut sent) = (tokio::time::interval(INTERVAL), Vec::new());
+        let (mut ticks, mut sent) = (tokio::time::interval(INTERVAL), Vec::new());
         for nth in 0..messages {
-            sent.push(beat.tick().await.into_std());
+            sent.push(ticks.tick().await.into_std());
             host.say(&room, &nth.to_string()).await?;
         }
         Ok(sent)

@@ -1,7 +1,7 @@
 //! One device's own HTTP/1.1 connection, driven by the device's own task.
 //!
 //! A poll costs two system calls and one allocation, and a parked one holds no buffer. `hyper` costs
-//! more, because its channels and buffers are cold at each turn.
+//! more, because its channels and buffers are cold each time.
 
 use std::{
     cell::RefCell,
@@ -204,13 +204,13 @@ impl Stalled {
 pub fn working_on<T>(bytes: usize, work: impl FnOnce() -> T) -> T {
     const LARGE_BYTES: usize = 256 << 10;
     // More threads than cores would leave those devices too small a share.
-    static TURNS: LazyLock<Semaphore> =
+    static PERMITS: LazyLock<Semaphore> =
         LazyLock::new(|| Semaphore::new(Handle::current().metrics().num_workers()));
     if bytes < LARGE_BYTES {
         return work();
     }
     block_in_place(|| {
-        let _turn = Handle::current().block_on(TURNS.acquire());
+        let _permit = Handle::current().block_on(PERMITS.acquire());
         work()
     })
 }

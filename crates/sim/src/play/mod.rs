@@ -363,7 +363,7 @@ impl Conductor<'_> {
         faults.sort_by_key(|fault| std::cmp::Reverse(micros(fault.at_s.0)));
         let mut samples = tokio::time::interval(SAMPLE_INTERVAL);
         samples.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-        for turn in 1.. {
+        for nth in 1.. {
             let next_fault = faults.last().map_or(0, |fault| start + micros(fault.at_s.0));
             tokio::select! {
                 () = sleep(clock::until(next_fault)), if !faults.is_empty() => {
@@ -379,7 +379,7 @@ impl Conductor<'_> {
                 }
                 _ = samples.tick() => {
                     server.sample(self.target.processes())?;
-                    if turn % SAMPLES_PER_PROGRESS_LINE == 1 && turn > 1 {
+                    if nth % SAMPLES_PER_PROGRESS_LINE == 1 && nth > 1 {
                         self.say_progress();
                     }
                 }

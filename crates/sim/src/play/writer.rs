@@ -28,7 +28,7 @@ use crate::{
     workload::{Action, Series, Write},
 };
 
-/// Each takes a connection. Further writes wait their turn, and the wait counts as latency.
+/// Each takes a connection. Further writes queue, and the wait counts as latency.
 pub const MAX_WRITES_IN_FLIGHT: usize = 1024;
 /// With this many waiting, the schedule itself is held up, which shows as lateness.
 const MAX_WRITES_WAITING: usize = 1_000_000;
