@@ -72,7 +72,7 @@ impl Directory {
     ) -> Option<Arc<Room>> {
         let changed = self.typists.take_in(record, position, ordered_after);
         let room = self.room(&record.room)?;
-        room.set_typing(self.typists.of(&record.room));
+        room.set_typing(self.typists.watch(&record.room));
         changed.then_some(room)
     }
 
@@ -87,7 +87,7 @@ impl Directory {
         let touched = self.touched[Hint::of(id.as_str()).0 as usize % TOUCH_BUCKETS];
         let is_current = touched <= known.as_of;
         let changed = if is_current { known.latest.position } else { touched };
-        let typing = self.typists.of(id);
+        let typing = self.typists.watch(id);
         let typed = typing.as_ref().map(|typing| typing.position).unwrap_or_default();
         let room = self.room(id).unwrap_or_else(|| {
             let recent = Recent::new(changed, is_current.then_some(known.latest.value));
@@ -105,6 +105,9 @@ impl Directory {
     pub fn drop_if_deserted(&mut self, room: &Room, period: u64) {
         if room.is_deserted_since(period) {
             self.rooms.remove(room.id.as_str(), room);
+            if self.room(&room.id).is_none() {
+                self.typists.unwatch(&room.id);
+            }
         }
     }
 }

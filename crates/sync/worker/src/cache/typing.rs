@@ -7,7 +7,7 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use halyard_answer::Few;
-use halyard_model::{Position, TypingRecord};
+use halyard_model::{Hint, Position, TypingRecord};
 use halyard_protocol::At;
 use ruma::{OwnedRoomId, OwnedUserId, RoomId};
 use tokio::time::Instant;
@@ -21,9 +21,15 @@ const PATIENCE: Duration = Duration::from_secs(3);
 
 pub type Typing = Option<At<Arc<[Typist]>>>;
 
+/// A large server has typists in so many rooms that growing or searching one table stalls a worker.
+const PARTS: usize = 256;
+
+type Part = HashMap<OwnedRoomId, At<Few<Typist>>>;
+
 pub struct Typists {
-    /// Searched whole for overdue typists, so they are held in the map's own memory.
-    active: HashMap<OwnedRoomId, At<Few<Typist>>>,
+    active: Vec<Part>,
+    /// For the rooms that this worker follows, when the first typist's time runs out.
+    watched: HashMap<OwnedRoomId, Instant>,
     /// Until then a device may show a typist whose notice came before this list was started.
     whole_from: Instant,
 }
@@ -37,15 +43,33 @@ pub struct Typist {
 
 impl Typists {
     pub fn new() -> Self {
-        Self { active: HashMap::new(), whole_from: Instant::now() + LONGEST_TIMEOUT + PATIENCE }
+        Self {
+            active: vec![Part::new(); PARTS],
+            watched: HashMap::new(),
+            whole_from: Instant::now() + LONGEST_TIMEOUT + PATIENCE,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.active.is_empty()
+        self.active.iter().all(Part::is_empty)
     }
 
-    pub fn of(&self, room: &RoomId) -> Typing {
-        let At { position, value } = self.active.get(room)?;
+    /// For a room that this worker follows: when it begins to, and after each notice.
+    pub fn watch(&mut self, room: &RoomId) -> Typing {
+        let typing = self.of(room);
+        match typing.iter().flat_map(|list| &*list.value).map(|one| one.until).min() {
+            Some(until) => _ = self.watched.insert(room.to_owned(), until),
+            None => self.unwatch(room),
+        }
+        typing
+    }
+
+    pub fn unwatch(&mut self, room: &RoomId) {
+        self.watched.remove(room);
+    }
+
+    fn of(&self, room: &RoomId) -> Typing {
+        let At { position, value } = self.active[part_of(room)].get(room)?;
         Some(At { position: *position, value: value[..].into() })
     }
 
@@ -62,7 +86,8 @@ impl Typists {
         }
         let began = Instant::now().min(ordered_after + ORDINARY_AGE);
         let until = began + Duration::from_millis((*timeout_ms).into()).min(LONGEST_TIMEOUT);
-        let list = self.active.entry(room.clone()).or_insert(At { position, value: Few::new() });
+        let list = self.active[part_of(room)].entry(room.clone());
+        let list = list.or_insert(At { position, value: Few::new() });
         let typist = Typist { user: user.clone(), until, outgoing: *outgoing };
         if let Some(known) = list.value.iter_mut().find(|known| known.user == *user) {
             // Answers may have left them out since their time ran out.
@@ -79,7 +104,8 @@ impl Typists {
     }
 
     fn stop(&mut self, room: &OwnedRoomId, user: &OwnedUserId, position: Position) -> bool {
-        let Some(list) = self.active.get_mut(room) else { return false };
+        let part = &mut self.active[part_of(room)];
+        let Some(list) = part.get_mut(room) else { return false };
         match list.value.iter().position(|typist| typist.user == *user) {
             Some(place) => drop(list.value.remove(place)),
             None if Instant::now() < self.whole_from => {}
@@ -87,7 +113,7 @@ impl Typists {
         }
         list.position = position;
         if list.value.is_empty() {
-            self.active.remove(room);
+            part.remove(room);
         }
         true
     }
@@ -95,22 +121,23 @@ impl Typists {
     /// The records that would end the typing of those whose time ran out. For a room that this
     /// worker does not follow, others have the first chance to append them. After that it takes
     /// one chance in `workers`, or the log would get a copy from each.
-    pub fn overdue(
-        &self,
-        workers: usize,
-        is_followed: impl Fn(&RoomId) -> bool,
-    ) -> Vec<TypingRecord> {
-        let (now, has_chance) = (Instant::now(), rand::random_range(0..workers.max(1)) == 0);
-        let all = self
-            .active
-            .iter()
-            .flat_map(|(room, list)| list.value.iter().map(move |one| (room, one)));
-        all.filter(|(room, one)| {
-            one.until <= now && ((has_chance && one.until + PATIENCE <= now) || is_followed(room))
-        })
-        .map(|(room, one)| one.ending(room))
-        .collect()
+    pub fn overdue(&self, workers: usize) -> Vec<TypingRecord> {
+        let (now, workers) = (Instant::now(), workers.max(1));
+        let due = self.watched.iter().filter(|(_, until)| **until <= now);
+        let followed = due.filter_map(|(room, _)| self.active[part_of(room)].get_key_value(room));
+        let drawn = self.active.iter().skip(rand::random_range(0..workers)).step_by(workers);
+        let ended = |(room, list): (&OwnedRoomId, &At<Few<Typist>>), wait| {
+            let ended = list.value.iter().filter(|one| one.until + wait <= now);
+            Few::from_iter(ended.map(|one| one.ending(room)))
+        };
+        let others = drawn.flatten().flat_map(|room| ended(room, PATIENCE));
+        let others = others.filter(|ending| !self.watched.contains_key(&ending.room));
+        followed.flat_map(|room| ended(room, Duration::ZERO)).chain(others).collect()
     }
+}
+
+fn part_of(room: &RoomId) -> usize {
+    Hint::of(room.as_str()).0 as usize % PARTS
 }
 
 impl Typist {
@@ -151,11 +178,12 @@ mod tests {
         typists.take_in(&typing, Position(1), Instant::now());
         tokio::time::advance(Duration::from_secs(1) + PATIENCE).await;
 
-        let endings = |is_followed| {
-            let sweeps = 0..100 * WORKERS;
-            sweeps.flat_map(|_| typists.overdue(WORKERS, |_| is_followed)).collect::<Vec<_>>()
-        };
-        assert!((30..300).contains(&endings(false).len()));
-        assert_eq!(endings(true).len(), 100 * WORKERS);
+        let endings =
+            |typists: &Typists| (0..100 * WORKERS).flat_map(|_| typists.overdue(WORKERS)).count();
+        assert!((30..300).contains(&endings(&typists)));
+        typists.watch(&typing.room);
+        assert_eq!(endings(&typists), 100 * WORKERS);
+        typists.unwatch(&typing.room);
+        assert!((30..300).contains(&endings(&typists)));
     }
 }

@@ -68,7 +68,7 @@ async fn end_typing<B: Backend>(shared: &Shared<B>) {
             let directory = shared.directory.read();
             let nodes = directory.routed.map.nodes.values();
             let workers = nodes.filter(|node| node.serves(Role::Sync)).count();
-            let overdue = directory.typists.overdue(workers, |room| directory.room(room).is_some());
+            let overdue = directory.typists.overdue(workers);
             // The log then takes one worker's ending, and none over a newer notice.
             let endings = overdue.into_iter().map(|ending| ending.having_seen(&directory.routed));
             endings.map(Record::Typing).collect()
