@@ -64,7 +64,7 @@ became of each decision.
 | [Taking commits back](taking-commits-back.md) | Plain tables are read as of a position too | Stands |
 | [Account retries and reads](account-retries-and-reads.md) | What a repeat means for keys, to-device messages and imports | **In part.** [Taking commits back](taking-commits-back.md) replaced its reads of the newest rows |
 | [Key changes reach rooms through jobs](key-changes-reach-rooms-through-jobs.md) | A commit in each encrypted room | Stands |
-| [Joining in bulk](joining-in-bulk.md) | Many local joins in one commit | Stands |
+| [Joining in bulk](joining-in-bulk.md) | Many local joins in one commit | Stands. [Making a world](making-a-world.md) has today's batches |
 | [Locking an account](locking-an-account.md) | A lock keeps devices and keys | Stands |
 
 ## Sync
@@ -117,6 +117,7 @@ became of each decision.
 | [Judging Exact from outside](judging-exact-from-outside.md) | An oracle, and a window for each response | Stands |
 | [Counting every delivery](counting-every-delivery.md) | Count on all devices, and audit some | Stands |
 | [Playing on many machines](playing-on-many-machines.md) | One script, and a saved world | Stands |
+| [Making a world](making-a-world.md) | Imports in one call to each partition, and simulators as load balancers | Stands |
 | [The fault check](fault-check.md) | A second judge, written from the promises | Stands |
 | [A dishonest peer](a-dishonest-peer.md) | A seeded liar judges Wary | Stands |
 | [Real clients fork two clusters](real-clients-fork-two-clusters.md) | Each side of a fork is a real server | Stands |

@@ -75,6 +75,13 @@ impl Connection {
         Ok(Self { stream, after_path: format!(" HTTP/1.1\r\n{headers}").into() })
     }
 
+    /// Dropping it then leaves no port waiting. Thousands of those towards one worker make each
+    /// further `connect` search for a free one.
+    pub fn ending_with_a_reset(self) -> Result<Self> {
+        self.stream.set_zero_linger()?;
+        Ok(self)
+    }
+
     /// Takes the path in parts. Gives the connection back if it can be used again.
     pub async fn get(self, path: &[&str]) -> Result<(Answer, Option<Self>)> {
         self.get_head(path).await?.read_on().await

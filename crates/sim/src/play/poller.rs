@@ -155,7 +155,7 @@ impl Poller {
 
     /// Asks until some node gives a definite answer.
     async fn ask(&mut self, mut is_long: bool) -> Result<(Answer, Timing)> {
-        let first_asked = clock::now();
+        let mut first_asked = clock::now();
         let (mut broke_at, mut failures, mut refusals) = (None, 0, 0);
         if !self.link.is_still_right(&self.device, first_asked) {
             self.connection = None;
@@ -201,7 +201,13 @@ impl Poller {
                 Ok((answer, connection)) if answer.status == 429 => {
                     self.connection = connection;
                     self.world.stats.local().time_since(Series::Refusal, asked);
-                    Box::pin(sleep(pause_after_refusal(answer.retry_after, refusals))).await;
+                    let [told, pause] =
+                        [0, refusals].map(|it| pause_after_refusal(answer.retry_after, it));
+                    Box::pin(sleep(pause)).await;
+                    if refusals > 0 {
+                        // Prompt counts the wait that the server asked for, but not the device's own.
+                        first_asked += pause.saturating_sub(told).as_micros() as Micros;
+                    }
                     // The set-up's initial syncs are few at a time.
                     refusals += u32::from(self.since.is_some());
                     continue;
@@ -278,7 +284,7 @@ impl Link {
         self.worker = device.homeserver.balancer.read().pick(device.route, failures);
         self.kept_until = if failures > 0 { clock::now() + DETOUR } else { 0 };
         let address = device.homeserver.address(device.route, failures);
-        Connection::open(&address, &device.authorization(), kind.gzip).await
+        Connection::open(&address, &device.authorization(), kind.gzip).await?.ending_with_a_reset()
     }
 
     fn is_still_right(&self, device: &Device, now: Micros) -> bool {

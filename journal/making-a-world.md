@@ -1,0 +1,67 @@
+# Making a world
+
+**Problem.** On 120 one-core machines with 24 stores, Tern's world took 690 s: 153 for accounts, 62 for rooms and 475 for joins. Each
+replay took 200 s more. The stores were 80 to 95% busy throughout, and the workers 20%. The goal was two minutes.
+
+**Result.** 264 s with 30 stores, and a replay without remote members in 98 s. One run each. The goal is not met.
+
+## Where it went
+
+The stores spent about 1.5 ms on an account, 4.6 on a room and 4.5 on a member, and most of that was calls. An account was one.
+A member was two: the worker read the profile, and the room's store read it again after the join, in case it had changed meanwhile.
+
+| Option | Verdict |
+|---|---|
+| Many accounts in one commit | On paper. A commit has one owner, whose turn is what keeps two requests from taking one name |
+| **Many commands in one call to each partition, each a commit of its own** | Built, for accounts and rooms. They must be harmless to repeat, so no reply is kept |
+| **A room and its members in one commit, from `POST /rooms`** | Built. Profiles are read in one call to each partition |
+| No second read for imports | On paper. A user who is deactivated meanwhile would stay in the room for ever |
+| **Stores gather that read over many rooms** | Built. A fixed pause would starve one busy room, whose checks run in turn, so the pause grows with the rooms in the last round |
+| **Forked rooms' local members are imported too, and one server of 35 shakes hands in a large room** | Built. That step fell from 100 s to 19 s at full size |
+
+| Stores' seconds of CPU at a twentieth of Tern, on a busy machine, one run each | Accounts | Rooms and joins | Forked rooms |
+|---|---|---|---|
+| Before | 13 | 103 | 7 |
+| After | 9 | 52 | 4 |
+
+The changes within a column were not measured apart. What is left has a flat profile: rows, flushes and compaction on three replicas.
+
+## The hall
+
+At full size its 200,000 members were the last 85 s, on one store. More machines do not shorten that, and nor would starting it
+sooner, since its store is busy all along. Deciding is a quarter of the three replicas' work.
+
+| Members to a commit, 19,200 into one room, on a busy machine | 16 | 50 | 80 | 150 | 1,000 |
+|---|---|---|---|---|---|
+| µs of the leader's CPU for each | 162 | 232, 257 | 183 | 216, 241 | 225 |
+| Joins/s | 2,500 | 2,300, 2,100 | 3,000 | 1,700, 1,800 | 1,000 |
+
+We guessed that 150 fit in a Raft entry, and the full-size run used that. They took about three, and a commit in pieces holds its
+room's turn. The simulator now sends 80. With 16, each member would again cost about a call on a large cluster.
+
+## Second rooms
+
+`createRoom` has no transaction id, so the simulator's repeats made rooms that it did not know, and the judge rightly called them a
+breach of Private. An imported room's id follows from its entry, so a repeat finds the first. The judge is unchanged. Without the admin
+API the simulator still leaves such rooms afterwards, which misses an attempt that lands later still.
+
+## Who talks to a worker
+
+Small machines pay for each peer that they answer at a moment. A real worker has a load balancer or two, and ours had 60 simulators.
+
+| Option | Verdict |
+|---|---|
+| Pick each account's name so that its shard falls in its slice's range | On paper. A room's members are neighbours in one slice, so they would share a worker, and most of the fan-out would vanish |
+| Deal accounts to slices by shard | On paper. Fresh and Prompt would be judged on a sixtieth of the writes, and most receipts would have no event to point at |
+| **Move only the polls of devices that are not audited** | Built. The slice imports those accounts and their rooms again, which gives it their tokens and ids |
+| **Pass the rest through the slice that has the shard** | Built, as a TCP forwarder. It was about 430 lone exchanges a second at each worker |
+
+Both are off outside `fleet`. We did not measure either by itself.
+
+## Giving up
+
+Past saturation the simulators repeated refused writes 125,000 times a second, and never ended. Typing, receipts and markers are now
+dropped at the first 429, and the rest back off. A message cannot be dropped, because every slice counts on its number.
+
+The closing comparison cost the simulators 1.5 ms a device on real machines, and 0.1 on loopback. Each device reconnects then, and we
+suspect the search for a free port among those just closed, which loopback reuses. Polls now end with a reset. That is not confirmed.
