@@ -324,7 +324,13 @@ impl<B: Backend> RoomSource for View<'_, B> {
         if !unknown.is_empty() {
             let at = filed_at;
             let fact = Fact::Members(at, unknown.iter().map(|&user| user.into()).collect());
-            let read = self.remembered(fact, || self.gather_members(at, &unknown)).await?;
+            let key = self.key(fact);
+            let gather = || self.gather_members(at, &unknown);
+            let read = self.shared.memo.get_or_read(key.clone(), gather).await?;
+            // Each is now remembered alone, unless some user has no event.
+            if let Some(key) = key.filter(|_| read.len() == unknown.len()) {
+                self.shared.memo.forget(&key, &read);
+            }
             members.extend(read.iter().cloned());
         }
         Ok(members)

@@ -51,6 +51,17 @@ impl Countable {
         self.commits.shrink_to(2 * self.commits.len());
     }
 
+    /// [`Self::advance`], with no new allocation.
+    pub fn advance_boxed(
+        &self,
+        mut counted: Box<Counted>,
+        user: &UserId,
+        upto: Position,
+    ) -> Option<Box<Counted>> {
+        *counted = self.advance(*counted, user, upto)?;
+        Some(counted)
+    }
+
     /// `counted` with the commits up to `upto` taken in, unless only the store can tell.
     pub fn advance(&self, mut counted: Counted, user: &UserId, upto: Position) -> Option<Counted> {
         static NOBODY: Ignored = Ignored::new();

@@ -51,8 +51,8 @@ struct Follower {
     name: Arc<str>,
     /// The room's place in the user's list.
     place: u32,
-    /// `None` if a change may have been missed.
-    counted: Option<Counted>,
+    /// `None` if a change may have been missed. Boxed, since up to half of a table's places are empty.
+    counted: Option<Box<Counted>>,
     /// The position of the last answer that read the room.
     answered: Position,
 }
@@ -95,6 +95,7 @@ impl Room {
 
     pub fn add_follower(&self, user: &Arc<User>, place: u32, counted: Option<Counted>) {
         let (serial, name, user) = (user.serial, user.name.clone(), Arc::downgrade(user));
+        let counted = counted.map(Box::new);
         let follower = Follower { user, name, place, counted, answered: Position(0) };
         self.state.lock().followers.insert(serial, follower);
     }
@@ -170,7 +171,7 @@ impl Room {
         if let Some(follower) = self.state.lock().followers.get_mut(&user.serial)
             && follower.counted.as_ref().is_none_or(|known| known.position <= counted.position)
         {
-            follower.counted = Some(counted);
+            follower.counted = Some(Box::new(counted));
         }
     }
 
@@ -256,7 +257,7 @@ impl State {
             if let Some(behind) = follower.counted.take_if(|counted| counted.position < position) {
                 let user =
                     <&UserId>::try_from(&*follower.name).expect("a follower is named by its id");
-                follower.counted = self.countable.advance(behind, user, position);
+                follower.counted = self.countable.advance_boxed(behind, user, position);
             }
         }
         self.countable.drop_upto(position);
@@ -266,8 +267,9 @@ impl State {
         let follower = self.followers.get_mut(&user.serial)?;
         // What is kept lags one answer behind, since another device may be a step slower.
         let kept_upto = std::mem::replace(&mut follower.answered, upto).min(upto);
-        follower.counted = self.countable.advance(follower.counted.take()?, &user.id, kept_upto);
-        let kept = follower.counted.clone().filter(|counted| counted.position <= upto)?;
+        follower.counted =
+            self.countable.advance_boxed(follower.counted.take()?, &user.id, kept_upto);
+        let kept = follower.counted.as_deref().filter(|counted| counted.position <= upto)?.clone();
         self.countable.advance(kept, &user.id, upto)
     }
 }
