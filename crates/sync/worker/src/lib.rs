@@ -11,7 +11,6 @@
 
 mod answer;
 mod backend;
-mod bursts;
 mod cache;
 mod follow;
 mod for_writes;

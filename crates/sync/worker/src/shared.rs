@@ -14,9 +14,9 @@ use tokio::sync::{Notify, Semaphore, mpsc};
 
 use crate::{
     Backend,
-    bursts::Bursts,
     cache::{
         aging::Aging,
+        bursts::Bursts,
         crowd::Crowds,
         directory::Directory,
         memo::Memo,

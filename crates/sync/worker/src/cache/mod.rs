@@ -2,6 +2,7 @@
 
 pub mod account;
 pub mod aging;
+pub mod bursts;
 pub mod counting;
 pub mod crowd;
 pub mod directory;

@@ -7,10 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use tokio::{sync::mpsc, time::Instant};
 
-use crate::{
-    bursts::Bursts,
-    cache::{crowd::Crowds, pending::News, room::Room},
-};
+use crate::cache::{bursts::Bursts, crowd::Crowds, pending::News, room::Room};
 
 const SIGNAL_DELAY: Duration = Duration::from_millis(500);
 const MOST_DELAYED: usize = 1 << 16;
