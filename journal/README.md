@@ -36,7 +36,8 @@ became of each decision.
 | Entry | Decision | Today |
 |---|---|---|
 | [Leading a group](leading-a-group.md) | Election timing and handing over | Stands, with the heartbeats of the next |
-| [What an entry costs](what-an-entry-costs.md) | Fewer Raft entries on a busy node, and one timer for all its replicas | Stands |
+| [What an entry costs](what-an-entry-costs.md) | Fewer Raft entries on a busy node, and one timer for all its replicas | **In part.** The next replaced how syncs are shared |
+| [One sync for each beat](one-sync-for-each-beat.md) | A beat that all stores share, reads that no flush holds up, and the shipped build | Stands |
 | [Limping nodes](limping-nodes.md) | A leader that runs late hands over | Stands |
 | [One disk for many groups](one-disk-for-many-groups.md) | One database and one writing thread | **In part.** It stands for Raft's logs. The next replaced it for rows |
 | [Rows without a journal](rows-without-a-journal.md) | A tree for each group's rows, recovered from its Raft log | Stands. [The cost of a commit](the-cost-of-a-commit.md) changed its buffer and merges |
