@@ -10,6 +10,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use crate::Lane;
+
 /// A busy machine's ordinary delay, which slows nothing.
 const TOLERATED: Duration = Duration::from_millis(25);
 /// The queue settles where the gaps fit the machine, so a larger factor makes it shorter.
@@ -28,14 +30,14 @@ pub struct Stamp {
     sent: Duration,
     /// The last stamp from the other end, plus the time since it came.
     echo: Option<Duration>,
-    is_urgent: bool,
+    lane: Lane,
     /// How many that end has open.
     connections: u32,
 }
 
 pub struct Congestion {
-    /// Its packets never wait. The callee learns that from the caller's stamps.
-    pub is_urgent: bool,
+    /// The callee learns it from the caller's stamps.
+    pub lane: Lane,
     began: Instant,
     to_echo: Option<(Duration, Instant)>,
     distance: Duration,
@@ -47,22 +49,24 @@ pub struct Congestion {
 }
 
 impl Congestion {
-    pub fn new(is_urgent: bool) -> Self {
+    pub fn new(lane: Lane) -> Self {
         let (began, distance) = (Instant::now(), LONGEST_DISTANCE);
         let (last_trips, connections) = Default::default();
-        Self { is_urgent, began, to_echo: None, distance, last_trips, measured: began, connections }
+        Self { lane, began, to_echo: None, distance, last_trips, measured: began, connections }
     }
 
     pub fn stamp(&mut self, connections: u32) -> Stamp {
         self.connections[0] = connections;
         let recent = self.to_echo.take().filter(|(_, came)| came.elapsed() < FORGOTTEN_AFTER);
         let echo = recent.map(|(sent, came)| sent.saturating_add(came.elapsed()));
-        Stamp { sent: self.began.elapsed(), echo, is_urgent: self.is_urgent, connections }
+        Stamp { sent: self.began.elapsed(), echo, lane: self.lane, connections }
     }
 
     pub fn hear(&mut self, stamp: Stamp) {
         let now = Instant::now();
-        self.is_urgent |= stamp.is_urgent;
+        if self.lane == Lane::Quick {
+            self.lane = stamp.lane;
+        }
         self.connections[1] = stamp.connections;
         self.to_echo = Some((stamp.sent, now));
         if let Some(echo) = stamp.echo {
@@ -99,7 +103,7 @@ mod tests {
     }
 
     async fn gap_with(callees_connections: u32, calls: &[(u64, u64)]) -> u128 {
-        let (mut caller, mut callee) = (Congestion::new(false), Congestion::new(false));
+        let (mut caller, mut callee) = (Congestion::new(Lane::Quick), Congestion::new(Lane::Quick));
         for &(queued, answering) in calls {
             let call = caller.stamp(1);
             advance(Duration::from_millis(queued)).await;
