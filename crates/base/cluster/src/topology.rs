@@ -105,7 +105,7 @@ pub fn sources(upstream: &Upstream, log: &[String], go_betweens: &[String]) -> V
 pub fn direct_readers(map: &ClusterMap) -> Vec<String> {
     let tree = relay_tree(map);
     let top = tree[..TOP_RELAYS.min(for_stores(tree.len()).start)].iter().map(|(_, node)| *node);
-    let top = top.filter(|node| node.live && std::env::var("X_DIRECT").is_err()).collect_vec();
+    let top = top.filter(|node| node.live).collect_vec();
     let workers = map.nodes.values().filter(|node| node.live && node.roles.contains(&Role::Sync));
     let direct = workers.filter(|node| top.is_empty() || node.roles.contains(&Role::Log));
     direct.chain(top.iter().copied()).map(|node| node.address.clone()).unique().collect()

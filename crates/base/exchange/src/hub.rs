@@ -291,7 +291,7 @@ impl Hub {
         let (reads_feed, wants_all) = (self.follows(), self.duty == Duty::Relay);
         let Some((line, source)) = &self.search.line else { return };
         let Some((ask, mut parcels)) = self.uplink.send(now) else { return };
-        if !parcels.is_empty() && (source.kind != SourceKind::Node || std::env::var("X_DIRECT").is_ok()) {
+        if source.kind != SourceKind::Node && !parcels.is_empty() {
             self.actions.push(Action::Share(take(&mut parcels)));
         }
         let follow = (reads_feed && !self.line.is_following).then(|| {
