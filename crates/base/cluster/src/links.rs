@@ -120,7 +120,6 @@ impl Links {
                 let sources =
                     topology::sources(&new, &self.log_members(map), &self.go_betweens.read());
                 self.exchange.tell(|hub| hub.set_sources(sources));
-                self.network.set_ways(topology::ways_to_stores(map, &self.name, &self.node));
                 self.exchange.share_with(topology::direct_readers(map));
                 *held = map.clone();
             }

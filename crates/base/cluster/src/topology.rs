@@ -14,6 +14,7 @@ use itertools::Itertools;
 const TOP_RELAYS: usize = 12;
 /// How many relays one relay feeds. Each costs a small machine nearly a tenth of its time at peak.
 const RELAY_FAN_OUT: usize = 6;
+const RELAYS_PER_STORES_RELAY: usize = 5;
 /// How many relays a node uses, and how many more it tries if it reaches none of those.
 const RELAYS_TRIED: usize = 3;
 /// Few, so that an outage does not make every node connect to every other.
@@ -111,27 +112,10 @@ pub fn direct_readers(map: &ClusterMap) -> Vec<String> {
     direct.chain(top.iter().copied()).map(|node| node.address.clone()).unique().collect()
 }
 
-/// By each store's address, the node through which `name` sends it commands. A worker's relay takes
-/// them to the store's relay, so that every node talks to few others, however large the cluster.
-pub fn ways_to_stores(map: &ClusterMap, name: &str, own: &Node) -> Vec<(String, String)> {
-    if own.roles.contains(&Role::Store) || for_stores(relay_tree(map).len()).is_empty() || std::env::var("X_NOWAYS").is_ok() {
-        return Vec::new();
-    }
-    let relay_of = |name, node| upstream_of(map, name, node).relays.into_iter().next();
-    let is_relay = own.roles.contains(&Role::Relay);
-    let own_relay = relay_of(name, own);
-    let stores = map.nodes.iter().filter(|(_, node)| node.roles.contains(&Role::Store));
-    let ways = stores.filter_map(|(store, node)| {
-        let way = if is_relay { relay_of(store, node) } else { own_relay.clone() };
-        Some((node.address.clone(), way.filter(|way| *way != own.address)?))
-    });
-    ways.collect()
-}
-
 /// The places of the relays that stores use. If every relay had stores, each would hand parcels to
 /// every other, and those packets would be half of its work.
 fn for_stores(relays: usize) -> Range<usize> {
-    relays - relays / std::env::var("X_PER").map_or(5, |it| it.parse().unwrap())..relays
+    relays - relays / RELAYS_PER_STORES_RELAY..relays
 }
 
 fn parent_of(place: usize) -> Option<usize> {

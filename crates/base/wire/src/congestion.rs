@@ -10,8 +10,6 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::Lane;
-
 /// A busy machine's ordinary delay, which slows nothing.
 const TOLERATED: Duration = Duration::from_millis(25);
 /// The queue settles where the gaps fit the machine, so a larger factor makes it shorter.
@@ -30,14 +28,14 @@ pub struct Stamp {
     sent: Duration,
     /// The last stamp from the other end, plus the time since it came.
     echo: Option<Duration>,
-    lane: Lane,
+    is_urgent: bool,
     /// How many that end has open.
     connections: u32,
 }
 
 pub struct Congestion {
-    /// The callee learns it from the caller's stamps.
-    pub lane: Lane,
+    /// Its packets never wait. The callee learns that from the caller's stamps.
+    pub is_urgent: bool,
     began: Instant,
     to_echo: Option<(Duration, Instant)>,
     distance: Duration,
@@ -49,24 +47,22 @@ pub struct Congestion {
 }
 
 impl Congestion {
-    pub fn new(lane: Lane) -> Self {
+    pub fn new(is_urgent: bool) -> Self {
         let (began, distance) = (Instant::now(), LONGEST_DISTANCE);
         let (last_trips, connections) = Default::default();
-        Self { lane, began, to_echo: None, distance, last_trips, measured: began, connections }
+        Self { is_urgent, began, to_echo: None, distance, last_trips, measured: began, connections }
     }
 
     pub fn stamp(&mut self, connections: u32) -> Stamp {
         self.connections[0] = connections;
         let recent = self.to_echo.take().filter(|(_, came)| came.elapsed() < FORGOTTEN_AFTER);
         let echo = recent.map(|(sent, came)| sent.saturating_add(came.elapsed()));
-        Stamp { sent: self.began.elapsed(), echo, lane: self.lane, connections }
+        Stamp { sent: self.began.elapsed(), echo, is_urgent: self.is_urgent, connections }
     }
 
     pub fn hear(&mut self, stamp: Stamp) {
         let now = Instant::now();
-        if self.lane == Lane::Quick {
-            self.lane = stamp.lane;
-        }
+        self.is_urgent |= stamp.is_urgent;
         self.connections[1] = stamp.connections;
         self.to_echo = Some((stamp.sent, now));
         if let Some(echo) = stamp.echo {
@@ -103,7 +99,7 @@ mod tests {
     }
 
     async fn gap_with(callees_connections: u32, calls: &[(u64, u64)]) -> u128 {
-        let (mut caller, mut callee) = (Congestion::new(Lane::Quick), Congestion::new(Lane::Quick));
+        let (mut caller, mut callee) = (Congestion::new(false), Congestion::new(false));
         for &(queued, answering) in calls {
             let call = caller.stamp(1);
             advance(Duration::from_millis(queued)).await;

@@ -1,4 +1,4 @@
-//! A call that one node makes for another: round a broken link, or to share packets.
+//! A call that one node makes for another, whose own link to the callee is broken.
 
 use std::time::Duration;
 
@@ -11,8 +11,6 @@ use crate::{Lane, Message, WireError, handlers::method_of};
 pub struct Forward {
     pub address: String,
     pub lane: Lane,
-    /// Whether one more node may pass it on. Nodes with different maps could otherwise form a loop.
-    pub may_go_on: bool,
     pub patience: Duration,
     pub method: u64,
     pub body: Bytes,
@@ -26,7 +24,7 @@ impl Forward {
     ) -> Result<Self, WireError> {
         let body = postcard::to_stdvec(message)?.into();
         let (address, lane) = (address.to_owned(), message.lane());
-        Ok(Self { address, lane, may_go_on: false, patience, method: method_of::<M>(), body })
+        Ok(Self { address, lane, patience, method: method_of::<M>(), body })
     }
 }
 

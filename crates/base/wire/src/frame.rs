@@ -22,7 +22,7 @@ use tokio::{
 use tokio_util::codec::{Decoder, LengthDelimitedCodec};
 
 use crate::{
-    Lane, WireError,
+    WireError,
     congestion::{Congestion, Stamp},
 };
 
@@ -34,11 +34,6 @@ const QUEUED_PARTS: usize = 4;
 /// A connection takes no further call or reply while this much waits to be written.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 const BUFFER_BYTES: usize = 32 << 10;
-/// Gathered calls come in bunches, one for each round of the log. The first waits for the rest.
-static LINGER: LazyLock<Duration> = LazyLock::new(|| Duration::from_millis(std::env::var("X_LINGER").map_or(1, |it| it.parse().unwrap())));
-const GATHERED_GAP: Duration = Duration::from_millis(7);
-/// After so long a silence no company is to be expected.
-const GATHERED_IDLE: Duration = Duration::from_millis(50);
 const LENGTH_BYTES: usize = size_of::<u32>();
 
 #[derive(Serialize, Deserialize)]
@@ -167,30 +162,24 @@ struct Queue {
 
 impl Queue {
     /// How long after the last write the next is due. `None` until the peer is heard again.
-    fn gap(&self, filled_after: Duration) -> Option<Duration> {
-        if self.is_hurried || self.congestion.lane == Lane::Urgent {
+    fn gap(&self) -> Option<Duration> {
+        if self.is_hurried || self.congestion.is_urgent {
             return Some(Duration::ZERO);
         }
         let is_full = self.frames.len() >= 2 * BUFFER_BYTES;
-        let gap = match self.congestion.lane {
-            _ if is_full => Duration::ZERO,
-            Lane::Gathered if filled_after < GATHERED_IDLE => GATHERED_GAP.max(filled_after + *LINGER),
-            Lane::Gathered => Duration::ZERO,
-            _ => self.congestion.gap(),
-        };
-        (!self.awaits_pong).then_some(gap)
+        (!self.awaits_pong).then(|| if is_full { Duration::ZERO } else { self.congestion.gap() })
     }
 }
 
 impl Default for Outbox {
     fn default() -> Self {
-        Self::new(Lane::Quick)
+        Self::new(false)
     }
 }
 
 impl Outbox {
-    pub fn new(lane: Lane) -> Self {
-        let congestion = Congestion::new(lane);
+    pub fn new(is_urgent: bool) -> Self {
+        let congestion = Congestion::new(is_urgent);
         let queue = Queue {
             frames: Vec::new(),
             parts: 0,
@@ -309,9 +298,8 @@ impl Outbox {
     }
 
     async fn wait_out_gap(&self, written: Instant) {
-        let filled_after = written.elapsed();
         loop {
-            let gap = self.queue.lock().gap(filled_after);
+            let gap = self.queue.lock().gap();
             match gap {
                 None => self.released.notified().await,
                 Some(gap) if written.elapsed() >= gap => return,

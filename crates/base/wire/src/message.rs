@@ -8,8 +8,6 @@ pub trait Message: Serialize + DeserializeOwned + Send + 'static {
     const LANE: Lane = Lane::Quick;
     /// Whether it only reads, so that work on it may stop once its caller has gone.
     const IS_QUESTION: bool = false;
-    /// Whether it is so frequent that it is worth a few milliseconds to share packets on the way.
-    const IS_FREQUENT: bool = false;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 
     /// For a message whose size depends on what it asks.
@@ -29,7 +27,5 @@ pub enum Lane {
     /// Never held back by congestion. For calls that pace themselves and keep the cluster alive.
     Urgent,
     Quick,
-    /// For calls that [travel through relays](crate::Network::set_ways), many to a packet.
-    Gathered,
     Bulk,
 }

@@ -18,9 +18,6 @@ use crate::{
     tls::Tls,
 };
 
-/// A larger call fills a packet by itself.
-const GATHERED_BYTES: usize = 32 << 10;
-
 #[derive(Clone)]
 pub struct Network(Arc<Shared>);
 
@@ -31,9 +28,7 @@ struct Shared {
     dialogues: Dialogues,
     urgent: Connections,
     quick: Connections,
-    gathered: Connections,
     bulk: Connections,
-    ways: RwLock<FxHashMap<String, String>>,
     closed: CancellationToken,
 }
 
@@ -42,7 +37,6 @@ type Connections = RwLock<FxHashMap<String, Arc<Connection>>>;
 enum Started<Reply> {
     Local(JoinHandle<Reply>),
     Remote(Pending),
-    Forwarded(Pending),
 }
 
 impl Network {
@@ -55,9 +49,7 @@ impl Network {
             dialogues: Dialogues::default(),
             urgent: Connections::default(),
             quick: Connections::default(),
-            gathered: Connections::default(),
             bulk: Connections::default(),
-            ways: RwLock::default(),
             closed: CancellationToken::new(),
         }));
         network.forward_for_others();
@@ -115,8 +107,6 @@ impl Network {
     ) -> impl Future<Output = Result<M::Reply, WireError>> + Send + use<M> {
         let started = if address == self.0.address {
             self.0.handlers.answer_locally(message).map(tokio::spawn).map(Started::Local)
-        } else if let Some(forwarded) = self.gather(address, &message, patience) {
-            forwarded.map(Started::Forwarded)
         } else {
             let connection = self.connection(address, message.lane());
             connection
@@ -127,34 +117,8 @@ impl Network {
             match started? {
                 Started::Local(task) => task.await.map_err(|error| io::Error::from(error).into()),
                 Started::Remote(pending) => pending.reply::<M>().await,
-                Started::Forwarded(pending) => {
-                    reply::decode(pending.reply::<Forward>().await??.into()).await
-                }
             }
         }
-    }
-
-    /// Names, by callee, the node that takes frequent calls on. They go directly while it is not heard.
-    pub fn set_ways(&self, ways: impl IntoIterator<Item = (String, String)>) {
-        *self.0.ways.write() = ways.into_iter().collect();
-    }
-
-    fn way_to(&self, address: &str) -> Option<Arc<Connection>> {
-        let way = self.connection(self.0.ways.read().get(address)?, Lane::Gathered);
-        way.is_heard().then_some(way)
-    }
-
-    fn gather<M: Message>(
-        &self,
-        address: &str,
-        message: &M,
-        patience: Duration,
-    ) -> Option<Result<Pending, WireError>> {
-        let way = (M::IS_FREQUENT && message.lane() == Lane::Quick).then(|| self.way_to(address))??;
-        let forward = Forward::of(address, message, patience).ok()?;
-        let forward = Forward { lane: Lane::Gathered, may_go_on: true, ..forward };
-        (forward.body.len() <= GATHERED_BYTES)
-            .then(|| way.send(method_of::<Forward>(), false, &forward, patience))
     }
 
     /// Whether a connection to `address` is open in this lane, and no ping on it is unanswered.
@@ -177,25 +141,12 @@ impl Network {
 
     fn forward_for_others(&self) {
         let shared = Arc::downgrade(&self.0);
-        self.on(move |mut forward: Forward| {
+        self.on(move |Forward { address, lane, patience, method, body }| {
             let network = Self(shared.upgrade().expect("a network outlives its calls' dispatch"));
             metrics::counter!("halyard_wire_forwarded_calls_total").increment(1);
-            let may_go_on = std::mem::take(&mut forward.may_go_on);
-            let Forward { address, lane, patience, method, body, .. } = &forward;
-            let way = may_go_on.then(|| network.way_to(address)).flatten();
-            let goes_on = way.is_some();
-            let sent = match way {
-                Some(way) => way.send(method_of::<Forward>(), false, &forward, *patience),
-                None => {
-                    network.connection(address, *lane).send(*method, false, &Verbatim(body), *patience)
-                }
-            };
-            async move {
-                match goes_on {
-                    true => sent?.reply::<Forward>().await?,
-                    false => Ok(sent?.encoded_reply().await?.freeze()),
-                }
-            }
+            let sent =
+                network.connection(&address, lane).send(method, false, &Verbatim(&body), patience);
+            async { Ok(sent?.encoded_reply().await?.freeze()) }
         });
     }
 
@@ -260,7 +211,6 @@ impl Shared {
         match lane {
             Lane::Urgent => &self.urgent,
             Lane::Quick => &self.quick,
-            Lane::Gathered => &self.gathered,
             Lane::Bulk => &self.bulk,
         }
     }

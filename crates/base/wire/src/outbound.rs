@@ -108,7 +108,7 @@ impl Drop for Pending {
 
 impl Connection {
     pub fn new(lane: Lane) -> Self {
-        let outbox = Arc::new(Outbox::new(lane));
+        let outbox = Arc::new(Outbox::new(lane == Lane::Urgent));
         let (lines, in_use) = (Lines::new(outbox.clone()), Notify::new());
         Self { next_id: AtomicU64::new(0), state: Mutex::default(), outbox, lines, in_use }
     }
