@@ -15,7 +15,7 @@ from merge import merge
 from prepare import prepare
 
 COPIES_AT_ONCE = 16
-SHARED = ("fleet.pyz", "layout.json", "workload.toml", "nodes")
+SHARED = ("fleet.pyz", "layout.json", "workload.toml", "world.toml", "nodes")
 
 
 def run(args: Namespace) -> int:

@@ -256,21 +256,21 @@ class SlicePart(Part):
         self.wait_until(is_in_order)
 
     def populate(self) -> None:
-        if self.simulate("--save-world", self.data / "live" / "slice.json") != 0:
+        if self.simulate("world.toml", "--save-world", self.data / "live" / "slice.json") != 0:
             raise FleetError("could not make its part of the world")
 
     def run(self) -> None:
-        self.simulate("--world", self.world / "slice.json", "--out", self.result)
+        self.simulate("workload.toml", "--world", self.world / "slice.json", "--out", self.result)
         if not self.result.exists():
             raise FleetError("its slice gave no result")
         if causes := json.loads(self.result.read_text())["unfinished"]["examples"]:
             raise FleetError(causes[0])
 
-    def simulate(self, *flags: str | Path) -> int:
+    def simulate(self, workload: str, *flags: str | Path) -> int:
         layout, slices = self.layout, self.layout.with_role(SIMULATOR)
         is_first = self.machine == layout.conductor
         clock = self.machine.listens_on if is_first else socket.gethostbyname(layout.conductor.host)
-        command = [self.halyard, "sim", "run", self.folder / "workload.toml", *flags]
+        command = [self.halyard, "sim", "run", self.folder / workload, *flags]
         command += [f"--slice={slices.index(self.machine) + 1}/{len(slices)}", "--name=sim"]
         command += [f"--scale={layout.scale}", f"--server-name={SERVER_NAME}"]
         command += [f"--clock={layout.address(clock, Port.CLOCK)}"]

@@ -17,7 +17,7 @@ from layout import NODE_ROLES, SERVER_NAME, SIMULATOR, FleetError, Layout, Machi
 
 Table = dict[str, Any]
 
-# What a saved world depends on. Rates, phases, faults and forks may change between plays.
+# What a saved world depends on. Rates, phases and faults may change between plays.
 POPULATION_KEYS = ("accounts", "devices", "audited", "polls_by_shard")
 ROOM_KEYS = [
     "count",
@@ -29,6 +29,7 @@ ROOM_KEYS = [
     "versions",
     "encrypted",
 ]
+FORK_KEYS = ("servers", "remote_members", "exposed", "private_history")
 # The simulators stand in for the load balancer.
 ANYONE = ["0.0.0.0/0"]
 
@@ -58,16 +59,19 @@ def prepare(args: Namespace) -> int:
     population["polls_by_shard"] = not args.scattered
     if args.devices is not None:
         population["devices"] = args.devices
-    if args.trials is not None:
-        put_steps_first(workload, args.steps or [], args.trials)
-    elif args.steps:
-        keep_only_steps(workload, args.steps)
     remotes = workload.setdefault("remotes", {})
     remotes["listen"] = layout.address(layout.conductor.listens_on, Port.REMOTES)
     partitions = args.partitions or max(len(layout.with_role("store")), 1)
 
     folder: Path = args.folder
     folder.mkdir(parents=True, exist_ok=True)
+    # The world is made for the whole workload, so that it serves every kind of play.
+    write_toml(folder / "world.toml", workload)
+    made_for = shape(workload)
+    if args.trials is not None:
+        put_steps_first(workload, args.steps or [], args.trials)
+    elif args.steps:
+        keep_only_steps(workload, args.steps)
     write_toml(folder / "workload.toml", workload)
     write_toml(folder / "plan.toml", plan(layout, partitions, remotes.get("servers", 0)))
     halyard(args, "sim", "check", folder / "workload.toml")
@@ -78,7 +82,7 @@ def prepare(args: Namespace) -> int:
     keepers = [
         machine for role in ("log", "store", SIMULATOR) for machine in layout.with_role(role)
     ]
-    made_of = [keepers, args.first_port, partitions, args.scale, password, shape(workload)]
+    made_of = [keepers, args.first_port, partitions, args.scale, password, made_for]
     world = hashlib.sha256(repr(made_of).encode()).hexdigest()[:12]
     replace(layout, world=world, admin_password=password).save(folder)
     source = Path(sys.argv[0])
@@ -137,15 +141,17 @@ def keep_only_steps(workload: Table, loads: list[tuple[float, float]]) -> None:
     workload.update(duration_s=length, phases=phases, faults=[])
     for group in workload.get("rooms", []):
         group.pop("messages_at_s", None)
-        if group.get("forks", {}).pop("bulk", None):
-            # These members are there for the large change, and take long to join.
-            group["forks"].pop("remote_members", None)
+        group.get("forks", {}).pop("bulk", None)
 
 
 def shape(workload: Table) -> list[Any]:
-    population = workload["population"]
-    rooms = [[*map(group.get, ROOM_KEYS), "forks" in group] for group in workload["rooms"]]
-    return [*map(population.get, POPULATION_KEYS), len(population["clients"]), rooms]
+    def of_forks(forks: Table | None) -> list[Any]:
+        bulk = [(it.get("shape"), it.get("size")) for it in (forks or {}).get("bulk", [])]
+        return [] if forks is None else [*map(forks.get, FORK_KEYS), bulk]
+
+    population, servers = workload["population"], workload["remotes"].get("servers")
+    rooms = [[*map(it.get, ROOM_KEYS), of_forks(it.get("forks"))] for it in workload["rooms"]]
+    return [*map(population.get, POPULATION_KEYS), len(population["clients"]), servers, rooms]
 
 
 def plan(layout: Layout, partitions: int, remote_servers: int) -> Table:

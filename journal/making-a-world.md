@@ -39,6 +39,12 @@ sooner, since its store is busy all along. Deciding is a quarter of the three re
 We guessed that 150 fit in a Raft entry, and the full-size run used that. They took about three, and a commit in pieces holds its
 room's turn. The simulator now sends 80. With 16, each member would again cost about a call on a large cluster.
 
+## Keeping the forked rooms
+
+The 70,000 remote joins of the largest forked room go in turn, which took 25 s on loopback in each replay. The remote servers' keys
+and graphs are now saved with the world, and those joins run beside the hall's. Restoring them takes 2 s there. Overlapping them with the initial syncs was
+the other option, on paper: both need the same three stores.
+
 ## Second rooms
 
 `createRoom` has no transaction id, so the simulator's repeats made rooms that it did not know, and the judge rightly called them a

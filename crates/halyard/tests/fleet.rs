@@ -31,7 +31,14 @@ fn a_world_is_made_once_and_played_with_faults_and_then_with_fewer_workers() {
     let smoke = smoke.replace("audited = 1", "audited = 0.5");
     let trial = "phases = [{ at_s = 0, name = 'peak' }, { at_s = 100, name = 'trial' }]
         faults = [{ at_s = 100, kill = 'sync' }]";
-    let workload = format!("prompt_s = 25\n{trial}\n{smoke}");
+    let bulk = "[[rooms]]
+        name = 'large'
+        members = 4
+        forks.bulk = [
+            { at_s = 100, shape = 'netsplit', size = 5 },
+            { at_s = 101, shape = 'wipe', size = 5 },
+        ]";
+    let workload = format!("prompt_s = 25\n{trial}\n{smoke}\n{bulk}");
     fs::write(folder.path().join("workload.toml"), workload).unwrap();
     let [high, low] = (std::process::id() as u16).to_be_bytes();
     let net = format!("127.{}.{low}", high | 1);
@@ -41,6 +48,7 @@ fn a_world_is_made_once_and_played_with_faults_and_then_with_fewer_workers() {
         play(folder.path(), &format!("{hosts} {net}.5"), &["--steps=1x1", "--trials=1"]);
     assert!(printed.contains("Making accounts"), "{printed}");
     assert!(report["notes"][0].as_str().unwrap().starts_with("sync-1 was killed"), "{report}");
+    assert_eq!(report["bulk_changes"].as_object().map(|changes| changes.len()), Some(2));
     assert_eq!(report["headlines"][1]["phase"], "trial");
     assert_eq!(report["counters"]["compared_devices"], report["counters"]["devices"]);
     assert_eq!(report["usage"][1]["roles"]["sync"]["machines"], 2.0);

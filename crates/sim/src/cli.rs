@@ -83,7 +83,7 @@ pub struct RunArgs {
     /// Write the result here for `sim merge`, instead of printing a report
     #[arg(long, value_name = "FILE", group = "kept")]
     pub out: Option<PathBuf>,
-    /// Only make the accounts and plain rooms on the running server, and note them here for `--world`
+    /// Only make the accounts and rooms on the running server, and note them here for `--world`
     #[arg(long, value_name = "FILE", requires = "urls", group = "kept", conflicts_with = "world")]
     pub save_world: Option<PathBuf>,
     /// Skip set-up: the running server has an unused copy of the data that `--save-world` made

@@ -10,6 +10,7 @@ mod peers;
 mod poller;
 mod refusals;
 mod saved;
+mod side;
 mod slices;
 mod stats;
 mod target;
@@ -25,16 +26,16 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use barrier::Barrier;
-use forks::{Actor, Cast};
+use forks::{Actor, SavedRoom};
 use futures::future::try_join_all;
 pub use meter::Meter;
 use nix::sys::resource::{Resource, getrlimit};
 use poller::Poller;
 use rand::seq::SliceRandom;
 use saved::SavedWorld;
+use side::Side;
 use target::Target;
 use tokio::{
-    runtime::{Handle, Runtime},
     sync::{mpsc, oneshot},
     task::JoinSet,
     time::sleep,
@@ -42,7 +43,7 @@ use tokio::{
 use world::{World, each};
 
 use crate::{
-    Homeserver, RemoteServer, Remotes,
+    Homeserver,
     balancer::MapFollower,
     checks::{Follower, Role},
     cli::{RunArgs, unless_stopped},
@@ -61,35 +62,20 @@ const STRAGGLERS_WAIT: Micros = 10_000_000;
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const SAMPLES_PER_PROGRESS_LINE: u64 = 5;
 
-/// Resolving a large room blocks a thread for seconds, so the remote servers and the oracles get
-/// threads of their own, where they delay no device.
-struct SideRuntime(Option<Runtime>);
-
-impl Drop for SideRuntime {
-    fn drop(&mut self) {
-        if let Some(runtime) = self.0.take() {
-            runtime.shutdown_background();
-        }
-    }
-}
-
-/// Makes the accounts and the plain rooms, and notes them in a file for later runs.
+/// Makes the accounts and the rooms, and notes them in a file for later runs.
 pub async fn save_world(plan: Plan, args: &RunArgs, file: &Path) -> Result<()> {
     SavedWorld::check_possible(&plan, args)?;
     let (name, began) = (name_of_run(args), clock::now());
-    let target = Target::open(plan.workload.target.get_ref(), &Remotes::default()).await?;
+    let side = Side::start(&plan, None).await?;
+    let target = Target::open(plan.workload.target.get_ref(), &side.remotes).await?;
     let homeserver = with_admin(&target, args).await?;
     let barrier = Barrier::new(&homeserver, &format!("{name}-world"), plan.slice).await?;
     say(began, "Making accounts");
-    let world = World::register(plan, &name, homeserver).await?;
-    barrier.meet("registered").await?;
-    say(began, "Creating rooms");
-    world.create_plain_rooms().await?;
-    barrier.meet("created").await?;
-    say(began, "Joining rooms");
-    world.join_rooms(false).await?;
+    let world = Arc::new(World::register(plan, &name, homeserver).await?);
+    let actors = side.make_rooms(&world, &barrier, |progress| say(began, progress)).await?;
     say(began, "Saving the world");
-    world.saved().write(file)
+    let forked = actors.into_iter().map(Actor::saved).collect::<Result<_>>()?;
+    world.saved(side.keys.clone(), forked).write(file)
 }
 
 async fn with_admin(target: &Target, args: &RunArgs) -> Result<Homeserver> {
@@ -116,16 +102,13 @@ pub async fn run(mut plan: Plan, args: &RunArgs) -> Result<Outcome> {
         SavedWorld::check_possible(&plan, args)?;
         SavedWorld::read(file, &mut plan)
     };
-    let saved = args.world.as_ref().map(read).transpose()?;
+    let mut saved = args.world.as_ref().map(read).transpose()?;
     check_open_files(plan.population().devices.div_ceil(slice.count))?;
 
-    let runtime = Runtime::new()?;
-    let side = runtime.handle().clone();
-    let _runtime = SideRuntime(Some(runtime));
-    let mut settings = plan.workload.remotes;
-    settings.servers *= u16::from(slice.is_first());
-    let remotes = side.spawn(async move { target::start_remotes(&settings).await }).await??;
-    let mut target = Target::open(plan.workload.target.get_ref(), &remotes).await?;
+    let keys = saved.as_mut().map(|saved| std::mem::take(&mut saved.remote_keys));
+    let forked = saved.as_mut().map(|saved| std::mem::take(&mut saved.forked));
+    let side = Side::start(&plan, keys).await?;
+    let mut target = Target::open(plan.workload.target.get_ref(), &side.remotes).await?;
 
     let homeserver = with_admin(&target, args).await?;
     let (mut fronted, mut _passing_on) = (homeserver.clone(), None);
@@ -139,7 +122,6 @@ pub async fn run(mut plan: Plan, args: &RunArgs) -> Result<Outcome> {
         .map(|index| slices::play_in_child(args, &name, &homeserver, Slice { index, ..slice }));
     let own = async {
         let began = clock::now();
-        let is_set_up = saved.is_some();
         let world = Arc::new(match saved {
             Some(saved) => World::resume(plan, fronted, saved),
             None => {
@@ -148,9 +130,8 @@ pub async fn run(mut plan: Plan, args: &RunArgs) -> Result<Outcome> {
             }
         });
         let barrier = Barrier::new(&homeserver, &name, slice).await?;
-        let servers = remotes.servers().to_vec();
         let (played, target) = (world.clone(), &mut target);
-        let conductor = Conductor { world, is_set_up, barrier, target, servers, side, began };
+        let conductor = Conductor { world, forked, barrier, target, side: &side, began };
         if args.slice.is_none() {
             return conductor.conduct().await;
         }
@@ -185,12 +166,11 @@ fn check_open_files(devices: usize) -> Result<()> {
 
 struct Conductor<'a> {
     world: Arc<World>,
-    /// The plain rooms are there already, with their members.
-    is_set_up: bool,
+    /// `None` unless the world was saved.
+    forked: Option<Vec<SavedRoom>>,
     barrier: Barrier,
     target: &'a mut Target,
-    servers: Vec<RemoteServer>,
-    side: Handle,
+    side: &'a Side,
     began: Micros,
 }
 
@@ -238,7 +218,7 @@ impl Conductor<'_> {
 
         self.barrier.meet("written").await?;
         self.say("Checking that every device has everything");
-        peers::check_durable(&world, &self.servers).await;
+        peers::check_durable(&world, self.side.remotes.servers()).await;
         drop(stops);
         while let Some(done) = polling.join_next().await {
             done??;
@@ -267,42 +247,20 @@ impl Conductor<'_> {
         })
     }
 
-    /// Returns the forked rooms' actors, each with its room and its cast.
-    async fn build_rooms(&self) -> Result<Vec<(usize, Cast, Actor)>> {
-        let world = &self.world;
-        if !self.is_set_up {
-            self.barrier.meet("registered").await?;
-        }
-        self.say("Creating and joining rooms");
-        let forked =
-            if world.plan.slice.is_first() { world.plan.forked_rooms() } else { Vec::new() };
-        let homeserver = world.homeserver.with_own_connections();
-        let casts = forked.iter().map(|&room| Cast::open_room(world, &homeserver, room));
-        let plain =
-            async { if self.is_set_up { Ok(()) } else { world.create_plain_rooms().await } };
-        let (casts, ()) = tokio::try_join!(each(&world.plan, casts), plain)?;
-        self.barrier.meet("created").await?;
-        world.join_rooms(true).await?;
-        self.barrier.meet("forked").await?;
-
-        // One slice makes all the remote servers' joins, so the others go on meanwhile.
-        let prepare = async |(room, cast): (usize, Cast)| {
-            let actor = Actor::prepare(world.clone(), room, cast.clone(), self.servers.clone());
-            Ok((room, cast, self.side.spawn(actor).await??))
-        };
-        let actors = async {
-            let actors = each(&world.plan, forked.into_iter().zip(casts).map(prepare)).await;
-            self.say("The forked rooms are ready");
-            actors
-        };
-        let plain = async {
-            if !self.is_set_up {
-                world.join_rooms(false).await?;
-                self.barrier.meet("joined").await?;
-                self.say("Every slice has joined its rooms");
+    /// Returns the forked rooms' actors.
+    async fn build_rooms(&mut self) -> Result<Vec<Actor>> {
+        let (saved, Self { world, side, barrier, .. }) = (self.forked.take(), &*self);
+        let actors = match saved {
+            Some(saved) => {
+                self.say("Restoring the forked rooms");
+                side.restore(world, saved).await?
             }
+            None => side.make_rooms(world, barrier, |progress| self.say(progress)).await?,
+        };
+        let actors = side.each(world, actors.into_iter().map(Actor::get_ready));
+        let plain = async {
             guests::welcome(world).await?;
-            peers::join(world, &self.servers).await?;
+            peers::join(world, side.remotes.servers()).await?;
             world.record_plain_state().await
         };
         Ok(tokio::try_join!(actors, plain)?.0)
@@ -311,11 +269,11 @@ impl Conductor<'_> {
     /// Each device polls until its sender, of those returned, is dropped.
     async fn start_devices(
         &self,
-        actors: &[(usize, Cast, Actor)],
+        actors: &[Actor],
     ) -> Result<(JoinSet<Result<()>>, Vec<oneshot::Sender<()>>)> {
         let world = &self.world;
         let mut devices = world.followers();
-        for (room, cast, _) in actors {
+        for Actor { index: room, cast, .. } in actors {
             for (nth, device) in cast.exposed.iter().enumerate() {
                 let number = room + nth;
                 let kind = world.plan.client_kind(number);
@@ -344,15 +302,15 @@ impl Conductor<'_> {
     async fn play(
         &mut self,
         start: Micros,
-        actors: Vec<(usize, Cast, Actor)>,
+        actors: Vec<Actor>,
         server: &mut Meter,
     ) -> Result<Micros> {
         let world = self.world.clone();
         let (mut writing, mut forked) = (JoinSet::new(), HashMap::new());
-        for (room, _, actor) in actors {
+        for actor in actors {
             let (jobs, queue) = mpsc::channel(FORK_BACKLOG);
-            forked.insert(room, jobs);
-            writing.spawn_on(actor.play(queue), &self.side);
+            forked.insert(actor.index, jobs);
+            writing.spawn_on(actor.play(queue), self.side.handle());
         }
         writing.spawn(writer::play(world.clone(), start, forked));
         writing

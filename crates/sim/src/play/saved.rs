@@ -1,27 +1,31 @@
 //! The accounts and rooms of a finished set-up, so that a server that is slow to set up need be
 //! set up only once. Each run then plays on a fresh copy of that server's data.
-//! Forked rooms are made anew for each run, since the remote servers hold state of their own.
+//! The remote servers' keys and their record of the forked rooms are saved too.
 
 use std::{fs, num::NonZeroUsize, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use crate::{Device, Homeserver, cli::RunArgs, workload::Plan};
+use super::forks::SavedRoom;
+use crate::{Device, Homeserver, cli::RunArgs, remote::SigningKey, workload::Plan};
 
 #[derive(Serialize, Deserialize)]
 pub struct SavedWorld {
     pub name: String,
     /// By account.
     pub sessions: Vec<Vec<Session>>,
-    /// `None` for a forked room, and for one in which this slice has no member.
+    /// `None` for a room in which this slice has no member.
     pub room_ids: Vec<Option<String>>,
     pub visitors: Vec<usize>,
     pub polls_by_shard: bool,
     pub block: NonZeroUsize,
+    /// Both are empty, except in the first slice.
+    pub remote_keys: Vec<SigningKey>,
+    pub forked: Vec<SavedRoom>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Session {
     user_id: String,
     device_id: String,
@@ -59,6 +63,8 @@ impl SavedWorld {
             .map(|account| plan.devices(account).len().max(1));
         let fits = saved.sessions.iter().map(Vec::len).eq(planned)
             && saved.polls_by_shard == plan.population().polls_by_shard
+            && saved.remote_keys.len() == plan.remote_servers()
+            && saved.forked.iter().map(|room| room.index).eq(plan.forked_rooms())
             && saved.room_ids.len() == plan.rooms.len();
         ensure!(fits, "{} was saved for other accounts, devices or rooms", path.display());
         Ok(saved)

@@ -10,12 +10,13 @@ use nix::{
 
 use crate::{
     Homeserver, Launch, Launched, Remotes,
+    remote::SigningKey,
     workload::{self, Fault, RemoteSettings, Victim},
 };
 
-pub async fn start_remotes(settings: &RemoteSettings) -> Result<Remotes> {
+pub async fn start_remotes(settings: &RemoteSettings, keys: &[SigningKey]) -> Result<Remotes> {
     let mut remotes = Remotes::default();
-    for nth in 0..settings.servers {
+    for (nth, key) in (0..).zip(keys) {
         let listen = match settings.listen {
             Some(first) => {
                 let port =
@@ -24,7 +25,7 @@ pub async fn start_remotes(settings: &RemoteSettings) -> Result<Remotes> {
             }
             None => ([127, 0, 0, 1], 0).into(),
         };
-        remotes.add(&format!("remote{}.test", nth + 1), listen).await?;
+        remotes.add_with_key(&format!("remote{}.test", nth + 1), listen, key).await?;
     }
     Ok(remotes)
 }

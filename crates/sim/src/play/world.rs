@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 
 use super::{
     dealing::shard_of,
+    forks::SavedRoom,
     saved::{SavedWorld, Session},
     stats::Stats,
 };
@@ -20,6 +21,7 @@ use crate::{
     checks::{Commit, Fact, Follower, Role, RoomRecord, Stream, is_guest},
     client::accounts::NewAccount,
     clock::Micros,
+    remote::SigningKey,
     report::Outcome,
     text,
     workload::Plan,
@@ -146,12 +148,14 @@ impl World {
         world
     }
 
-    pub fn saved(&self) -> SavedWorld {
+    pub fn saved(&self, remote_keys: Vec<SigningKey>, forked: Vec<SavedRoom>) -> SavedWorld {
         let sessions = |account: &Account| account.sessions.iter().map(Session::of).collect();
         SavedWorld {
             name: self.name.clone(),
             sessions: self.accounts.iter().map(sessions).collect(),
             room_ids: self.rooms.iter().map(|room| room.id.get().cloned()).collect(),
+            remote_keys,
+            forked,
             visitors: self.visitors.clone(),
             polls_by_shard: self.plan.population().polls_by_shard,
             block: self.plan.block.try_into().expect("a block holds an account"),

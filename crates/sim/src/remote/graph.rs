@@ -19,7 +19,11 @@ use ruma_state_res::{
     Event, auth_types_for_event, check_state_dependent_auth_rules,
     check_state_independent_auth_rules,
 };
-use serde_json::{json, value::to_raw_value};
+use serde::{Deserialize, Serialize};
+use serde_json::{
+    json,
+    value::{RawValue, to_raw_value},
+};
 
 use super::{Draft, Pdu};
 use crate::{StateKey, state_key};
@@ -28,6 +32,10 @@ use crate::{StateKey, state_key};
 pub const MAX_PARENTS: usize = 20;
 
 pub type State = imbl::OrdMap<Arc<StateKey>, Arc<Pdu>>;
+
+pub fn state_of(events: Vec<Arc<Pdu>>) -> State {
+    events.into_iter().filter_map(|pdu| Some((Arc::new(pdu.key()?), pdu))).collect()
+}
 
 pub struct Placement {
     pub before: State,
@@ -49,7 +57,52 @@ pub struct Graph {
     pub(super) last_resolution: RefCell<(Vec<State>, State)>,
 }
 
+/// A graph, to be kept in a file.
+#[derive(Serialize, Deserialize)]
+pub struct SavedGraph {
+    room_id: String,
+    version: String,
+    last_timestamp: u64,
+    events: Vec<(OwnedEventId, Box<RawValue>)>,
+    /// Parents first. An event whose parents are not placed comes with the state before it.
+    placed: Vec<(String, Option<Vec<OwnedEventId>>)>,
+}
+
 impl Graph {
+    pub fn saved(&self) -> SavedGraph {
+        let placed = self.placements.iter().sorted_by_key(|(id, _)| self.events[*id].depth);
+        let placed = placed.map(|(id, Placement { before, .. })| {
+            let is_root = !self.events[id].prev_events.iter().all(|it| self.is_placed(it.as_str()));
+            (id.clone(), is_root.then(|| before.values().map(|pdu| pdu.id.clone()).collect()))
+        });
+        SavedGraph {
+            room_id: self.room_id.clone(),
+            version: self.version.to_string(),
+            last_timestamp: self.last_timestamp,
+            events: self.events.values().map(|pdu| (pdu.id.clone(), pdu.json.clone())).collect(),
+            placed: placed.collect(),
+        }
+    }
+
+    pub fn restore(saved: SavedGraph) -> Result<Self> {
+        let mut graph = Self::new(&saved.room_id, &saved.version)?;
+        graph.last_timestamp = saved.last_timestamp;
+        for (id, json) in saved.events {
+            graph.events.insert(id.to_string(), Arc::new(Pdu::with_id(id, json)?));
+        }
+        for (id, before) in saved.placed {
+            let pdu = graph.known(&id)?.clone();
+            let Some(before) = before else {
+                graph.place(&pdu)?;
+                continue;
+            };
+            let before: Vec<_> =
+                before.iter().map(|id| graph.known(id.as_str()).cloned()).try_collect()?;
+            graph.place_on(&pdu, state_of(before));
+        }
+        Ok(graph)
+    }
+
     pub fn new(room_id: &str, version: &str) -> Result<Self> {
         let version = RoomVersionId::try_from(version)?;
         Ok(Self {

@@ -20,10 +20,12 @@ use std::{
 use anyhow::{Context, Result};
 pub use draft::Draft;
 use graph::Graph;
+pub(crate) use graph::SavedGraph;
 use parking_lot::Mutex;
 pub use pdu::Pdu;
 use ruma::signatures::PublicKeyMap;
 pub use server::RemoteServer;
+pub(crate) use server::SigningKey;
 use tokio::{net::TcpListener, sync::OnceCell, task::JoinSet};
 
 use crate::Homeserver;
@@ -57,9 +59,18 @@ impl Remotes {
     }
 
     pub async fn add(&mut self, name: &str, listen: SocketAddr) -> Result<RemoteServer> {
+        self.add_with_key(name, listen, &SigningKey::generate()).await
+    }
+
+    pub(crate) async fn add_with_key(
+        &mut self,
+        name: &str,
+        listen: SocketAddr,
+        key: &SigningKey,
+    ) -> Result<RemoteServer> {
         let listener = TcpListener::bind(listen).await;
         let listener = listener.with_context(|| format!("{name} cannot listen on {listen}"))?;
-        let server = RemoteServer::new(name, listener.local_addr()?, self.shared.clone())?;
+        let server = RemoteServer::new(name, listener.local_addr()?, key, self.shared.clone())?;
         let serving = axum::serve(listener, endpoints::router(server.clone()));
         self.listeners.spawn(serving.into_future());
         self.servers.push(server.clone());

@@ -41,7 +41,10 @@ fn unhashed() -> OwnedEventId {
 impl Pdu {
     pub(super) fn new(object: &CanonicalJsonObject, rules: &RoomVersionRules) -> Result<Self> {
         let json = serde_json::value::to_raw_value(object)?;
-        let id = format!("${}", reference_hash(object, rules)?).try_into()?;
+        Self::with_id(format!("${}", reference_hash(object, rules)?).try_into()?, json)
+    }
+
+    pub(super) fn with_id(id: OwnedEventId, json: Box<RawValue>) -> Result<Self> {
         let fields: Self = serde_json::from_str(json.get())?;
         Ok(Self { id, json, ..fields })
     }

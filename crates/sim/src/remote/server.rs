@@ -13,11 +13,12 @@ use ruma::{
     CanonicalJsonObject, MilliSecondsSinceUnixEpoch, OwnedServerName,
     signatures::{Ed25519KeyPair, hash_and_sign_event, sign_json},
 };
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, from_value, json};
 
 use super::{
     Draft, Pdu, Shared,
-    graph::{Graph, State},
+    graph::{Graph, SavedGraph, state_of},
     listening::Listening,
 };
 use crate::{Homeserver, MEMBER, Reply, escape, homeserver::Call, text};
@@ -42,14 +43,33 @@ pub(super) struct Inner {
 /// Is handed what an answer waits for.
 pub(super) type Hold = tokio::sync::oneshot::Sender<tokio::sync::oneshot::Sender<()>>;
 
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct SigningKey {
+    id: String,
+    der: Vec<u8>,
+}
+
+impl SigningKey {
+    /// With a new id each time, in case the homeserver remembers an earlier run's key.
+    pub fn generate() -> Self {
+        Self {
+            id: format!("{:x}", rand::random::<u32>()),
+            der: Ed25519KeyPair::generate().to_vec(),
+        }
+    }
+}
+
 impl RemoteServer {
-    pub(super) fn new(name: &str, address: SocketAddr, shared: Arc<Shared>) -> Result<Self> {
-        // A new key id each time, in case the homeserver remembers an earlier run's key.
-        let key_id = format!("{:x}", rand::random::<u32>());
+    pub(super) fn new(
+        name: &str,
+        address: SocketAddr,
+        key: &SigningKey,
+        shared: Arc<Shared>,
+    ) -> Result<Self> {
         Ok(Self(Arc::new(Inner {
             name: name.try_into().with_context(|| format!("`{name}` is not a server name"))?,
             address,
-            key: Ed25519KeyPair::from_der(&Ed25519KeyPair::generate(), key_id)?,
+            key: Ed25519KeyPair::from_der(&key.der, key.id.clone())?,
             shared,
             offline: AtomicBool::new(false),
             listening: Listening::default(),
@@ -84,6 +104,13 @@ impl RemoteServer {
     pub(crate) fn graph(&self, room: &str) -> Result<Arc<Mutex<Graph>>> {
         let graph = self.0.shared.rooms.lock().get(room).cloned();
         graph.with_context(|| format!("no remote server has joined {room}"))
+    }
+
+    /// For all the remote servers.
+    pub(crate) fn restore(&self, saved: SavedGraph) -> Result<()> {
+        let graph = Graph::restore(saved)?;
+        self.0.shared.rooms.lock().insert(graph.room_id.clone(), Arc::new(Mutex::new(graph)));
+        Ok(())
     }
 
     /// Adds this server's signature to a JSON object.
@@ -179,8 +206,7 @@ impl RemoteServer {
         if join.prev_events.iter().all(|parent| graph.is_placed(parent.as_str())) {
             graph.place(&join)?;
         } else {
-            let entries = state.into_iter().filter_map(|pdu| Some((Arc::new(pdu.key()?), pdu)));
-            graph.place_on(&join, entries.collect::<State>());
+            graph.place_on(&join, state_of(state));
         }
         Ok(join.id.to_string())
     }

@@ -186,8 +186,16 @@ impl Plan {
         wanted.min(self.workload.remotes.servers.into())
     }
 
+    /// How many this slice plays.
+    pub fn remote_servers(&self) -> usize {
+        if self.slice.is_first() { self.workload.remotes.servers.into() } else { 0 }
+    }
+
+    /// Those that this slice plays.
     pub fn forked_rooms(&self) -> Vec<usize> {
-        (0..self.rooms.len()).filter(|&room| self.group_of(room).forks.is_some()).collect_vec()
+        let is_played =
+            |&room: &usize| self.slice.is_first() && self.group_of(room).forks.is_some();
+        (0..self.rooms.len()).filter(is_played).collect_vec()
     }
 
     pub fn label(&self, series: Series) -> String {

@@ -2,15 +2,16 @@
 //!
 //! Their events are signed before the run, so that only the server's work is timed.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use anyhow::Result;
 use itertools::Itertools;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::{Actor, Fate};
 use crate::{
-    Device, Draft, Pdu, Refusal,
+    Device, Draft, Refusal,
     clock::{self, Micros},
     escape,
     play::world::Room,
@@ -21,9 +22,10 @@ use crate::{
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(20);
 
+#[derive(Serialize, Deserialize)]
 pub enum Prepared {
     /// The side branch, which the server has not seen.
-    Netsplit(Vec<Arc<Pdu>>),
+    Netsplit(Vec<String>),
     /// The last event before the joins that will be deleted.
     Wipe(String),
 }
@@ -37,7 +39,12 @@ impl Actor {
         for (index, bulk) in self.settings().bulk.clone().into_iter().enumerate() {
             let size = bulk.size.get();
             let prepared = match bulk.shape {
-                BulkShape::Netsplit => Prepared::Netsplit(self.line_of_joins(&head, size)?),
+                BulkShape::Netsplit => Prepared::Netsplit(
+                    self.line_of_joins(&head, size)?
+                        .iter()
+                        .map(|join| join.id.to_string())
+                        .collect(),
+                ),
                 BulkShape::Wipe => {
                     let (base, joins) = (head.clone(), self.line_of_joins(&head, size)?);
                     head = self.populate(head, &joins).await?;
@@ -66,7 +73,9 @@ impl Actor {
 
     pub(super) async fn bulk(&mut self, index: usize, stamp: Stamp) -> Result<()> {
         let branch = match self.prepared.remove(&index).expect("each is scheduled once") {
-            Prepared::Netsplit(mut branch) => {
+            Prepared::Netsplit(ids) => {
+                let known = |id: &String| self.graph.lock().known(id).cloned();
+                let mut branch: Vec<_> = ids.iter().map(known).try_collect()?;
                 let last = Draft::new(&self.boss, "m.room.message", stamp.message(0));
                 branch.push(self.build(last.after([&branch[branch.len() - 1].id]))?);
                 branch

@@ -3,6 +3,7 @@
 
 mod bulk;
 mod oracle;
+mod saved;
 mod setup;
 mod shapes;
 
@@ -16,6 +17,7 @@ use itertools::Itertools;
 use oracle::{Fate, Oracle, is_joined};
 use parking_lot::Mutex;
 use rand::{RngExt, rngs::StdRng, seq::IndexedRandom};
+pub use saved::SavedRoom;
 use serde_json::{Value, json};
 pub use setup::Cast;
 use tokio::sync::mpsc;
@@ -47,8 +49,8 @@ pub struct Job {
 
 pub struct Actor {
     world: Arc<World>,
-    index: usize,
-    cast: Cast,
+    pub index: usize,
+    pub cast: Cast,
     servers: Vec<RemoteServer>,
     /// A remote user with full power, whose events pass the auth rules on every branch.
     boss: String,

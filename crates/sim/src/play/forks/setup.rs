@@ -42,24 +42,21 @@ impl Cast {
     }
 }
 
+fn servers_of(world: &World, room: usize, remotes: &[RemoteServer]) -> Vec<RemoteServer> {
+    let count = world.plan.group_of(room).forks.as_ref().map_or(1, |forks| forks.servers.get());
+    remotes.iter().cycle().skip(room * count % remotes.len()).take(count).cloned().collect()
+}
+
 impl Actor {
-    /// Runs once every local member has joined, so that no fork reaches back past their joins.
-    pub async fn prepare(
+    /// Joins the remote members. It runs once every local member has joined, so that no fork
+    /// reaches back past their joins.
+    pub async fn found(
         world: Arc<World>,
         index: usize,
         cast: Cast,
         remotes: Vec<RemoteServer>,
     ) -> Result<Self> {
-        let room = world.rooms[index].id();
-        let count =
-            world.plan.group_of(index).forks.as_ref().map_or(1, |forks| forks.servers.get());
-        let servers = remotes
-            .iter()
-            .cycle()
-            .skip(index * count % remotes.len())
-            .take(count)
-            .cloned()
-            .collect_vec();
+        let (room, servers) = (world.rooms[index].id(), servers_of(&world, index, &remotes));
         // Each handshake carries the room's whole state, so in a large room only one is made.
         let is_large = world.plan.rooms[index].size > CHEAP_STATE_KEYS;
         let (shaking_hands, others) = servers.split_at(if is_large { 1 } else { servers.len() });
@@ -70,14 +67,32 @@ impl Actor {
         for server in others {
             latest = server.send(room, Draft::join(&server.user("boss")).after([latest])).await?;
         }
-        let boss = servers[0].user("boss");
-        let head = cast.admin.set_power(room, &[(&boss, 100)]).await?;
+        let head = cast.admin.set_power(room, &[(&servers[0].user("boss"), 100)]).await?;
         servers[0].pdu(room, &head).await?;
-        let graph = servers[0].graph(room)?;
-        let oracle = Oracle::new(&graph.lock(), &head)?;
 
-        let mut actor = Self {
+        let mut actor = Self::at(world, index, cast, &remotes, &head)?;
+        let joins = actor.line_of_joins(&head, actor.settings().remote_members)?;
+        actor.members = joins.iter().map(|join| join.sender.to_string()).collect();
+        let head = actor.populate(head, &joins).await?;
+        let head = actor.prepare_bulk(head).await?;
+        actor.oracle = Oracle::new(&actor.graph.lock(), &head)?;
+        Ok(actor)
+    }
+
+    /// For a room whose history so far is a line that ends at `head`.
+    pub(super) fn at(
+        world: Arc<World>,
+        index: usize,
+        cast: Cast,
+        remotes: &[RemoteServer],
+        head: &str,
+    ) -> Result<Self> {
+        let servers = servers_of(&world, index, remotes);
+        let graph = servers[0].graph(world.rooms[index].id())?;
+        let oracle = Oracle::new(&graph.lock(), head)?;
+        Ok(Self {
             rng: StdRng::seed_from_u64(world.plan.workload.seed ^ ((index as u64) << 32)),
+            boss: servers[0].user("boss"),
             members: Vec::new(),
             recent: VecDeque::new(),
             prepared: Default::default(),
@@ -87,21 +102,19 @@ impl Actor {
             index,
             cast,
             servers,
-            boss,
             graph,
             oracle,
-        };
-        let joins = actor.line_of_joins(&head, actor.settings().remote_members)?;
-        actor.members = joins.iter().map(|join| join.sender.to_string()).collect();
-        let head = actor.populate(head, &joins).await?;
-        let head = actor.prepare_bulk(head).await?;
+        })
+    }
 
-        actor.oracle = Oracle::new(&actor.graph.lock(), &head)?;
-        actor.prepare_tips(&head).await?;
-        actor.recent.push_front(head);
-        let deltas = deltas(&State::new(), &actor.oracle.current);
-        actor.room().record.history.write().push(Commit { deltas, ..Commit::default() });
-        Ok(actor)
+    /// Adds the room's tips, and starts its record.
+    pub async fn get_ready(mut self) -> Result<Self> {
+        let head = self.tips().into_iter().exactly_one()?;
+        self.prepare_tips(&head).await?;
+        self.recent.push_front(head);
+        let deltas = deltas(&State::new(), &self.oracle.current);
+        self.room().record.history.write().push(Commit { deltas, ..Commit::default() });
+        Ok(self)
     }
 
     /// A user that the room has never seen.

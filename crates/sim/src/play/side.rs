@@ -1,0 +1,109 @@
+//! The remote servers and the forked rooms' oracles, and the order in which rooms are made.
+//!
+//! Resolving a large room blocks a thread for seconds, so they get threads of their own, where they
+//! delay no device.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use tokio::runtime::{Handle, Runtime};
+
+use super::{
+    barrier::Barrier,
+    forks::{Actor, Cast, SavedRoom},
+    target::start_remotes,
+    world::{World, each},
+};
+use crate::{Remotes, remote::SigningKey, workload::Plan};
+
+pub struct Side {
+    pub remotes: Remotes,
+    pub keys: Vec<SigningKey>,
+    runtime: Option<Runtime>,
+}
+
+impl Drop for Side {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+impl Side {
+    pub async fn start(plan: &Plan, saved_keys: Option<Vec<SigningKey>>) -> Result<Self> {
+        let new_keys = || (0..plan.remote_servers()).map(|_| SigningKey::generate()).collect();
+        let keys: Vec<_> = saved_keys.unwrap_or_else(new_keys);
+        let (settings, runtime) = (plan.workload.remotes, Some(Runtime::new()?));
+        let mut side = Self { remotes: Remotes::default(), keys: keys.clone(), runtime };
+        let starting = async move { start_remotes(&settings, &keys).await };
+        side.remotes = side.handle().spawn(starting).await??;
+        Ok(side)
+    }
+
+    pub fn handle(&self) -> &Handle {
+        self.runtime.as_ref().expect("it is taken only at the end").handle()
+    }
+
+    /// As [`each`], on these threads.
+    pub async fn each(
+        &self,
+        world: &World,
+        jobs: impl Iterator<Item = impl Future<Output = Result<Actor>> + Send + 'static>,
+    ) -> Result<Vec<Actor>> {
+        each(&world.plan, jobs.map(async |job| self.handle().spawn(job).await?)).await
+    }
+
+    /// Makes every room of this slice, and returns once all slices have joined all their members.
+    pub async fn make_rooms(
+        &self,
+        world: &Arc<World>,
+        barrier: &Barrier,
+        say: impl Fn(&str),
+    ) -> Result<Vec<Actor>> {
+        barrier.meet("registered").await?;
+        say("Creating rooms");
+        let (rooms, homeserver) =
+            (world.plan.forked_rooms(), world.homeserver.with_own_connections());
+        let casts =
+            each(&world.plan, rooms.iter().map(|&it| Cast::open_room(world, &homeserver, it)));
+        let found = |casts: Vec<Cast>| {
+            let servers = self.remotes.servers();
+            let found =
+                move |(&room, cast)| Actor::found(world.clone(), room, cast, servers.to_vec());
+            self.each(world, rooms.iter().zip(casts).map(found))
+        };
+        // One slice makes all the remote members' joins, in turn, so the rest goes on meanwhile.
+        let (actors, ()) = if world.homeserver.imports_rooms() {
+            let forked = async {
+                let actors = found(casts.await?).await?;
+                say("Creating rooms, the forked ones being ready");
+                Ok(actors)
+            };
+            let made = tokio::try_join!(forked, world.create_plain_rooms())?;
+            barrier.meet("created").await?;
+            say("Finding the other slices' rooms");
+            tokio::try_join!(world.join_rooms(true), world.join_rooms(false))?;
+            made
+        } else {
+            let (casts, ()) = tokio::try_join!(casts, world.create_plain_rooms())?;
+            barrier.meet("created").await?;
+            say("Joining rooms");
+            world.join_rooms(true).await?;
+            barrier.meet("forked").await?;
+            tokio::try_join!(found(casts), world.join_rooms(false))?
+        };
+        barrier.meet("joined").await?;
+        Ok(actors)
+    }
+
+    pub async fn restore(&self, world: &Arc<World>, saved: Vec<SavedRoom>) -> Result<Vec<Actor>> {
+        let homeserver = world.homeserver.with_own_connections();
+        let resume = |saved: SavedRoom| {
+            let (world, servers) = (world.clone(), self.remotes.servers().to_vec());
+            let cast = saved.cast(&homeserver);
+            async move { Actor::resume(world, cast, &servers, saved) }
+        };
+        self.each(world, saved.into_iter().map(resume)).await
+    }
+}
