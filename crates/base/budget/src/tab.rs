@@ -181,6 +181,20 @@ mod tests {
     use super::*;
 
     #[tokio::test]
+    async fn a_read_gives_way_but_not_a_write_or_the_next_request_on_its_connection() {
+        use crate::{Access, Claim, admit};
+        let claim = Claim { party: Party::named("ann"), work: 1, gives_way: false };
+        on_a_tab(async {
+            admit(claim, Access::Read).await.unwrap();
+            assert!(gives_way());
+            release();
+            admit(claim, Access::Write).await.unwrap();
+            assert!(!gives_way());
+        })
+        .await;
+    }
+
+    #[tokio::test]
     async fn only_what_is_taken_counts_towards_the_largest_answer() {
         let most = memory_for(LARGEST_ANSWER_BYTES);
         on_a_tab(async {
