@@ -17,7 +17,11 @@ use super::{
     Args, Figures,
     stage::{Stage, all, public_room, room_path},
 };
-use crate::{Device, Dialect, Method, Topology, text};
+use crate::{
+    Device, Dialect, Method, Topology,
+    client::{PREFIX, connection::Connection},
+    text,
+};
 
 const ROOMS: usize = 400;
 const SECONDS: usize = 60;
@@ -28,6 +32,7 @@ const PATIENCE: Duration = Duration::from_secs(10);
 struct Pair {
     sender: Device,
     room: String,
+    idle: Mutex<Vec<Connection>>,
     /// When the reader got each event.
     seen: Mutex<HashMap<String, Instant>>,
 }
@@ -54,7 +59,7 @@ pub async fn run(args: &Args) -> Result<Figures> {
     let pair = async |nth: usize| {
         let (sender, room) = (senders[nth].via(nth), public_room(&senders[nth]).await?);
         readers[nth].join(&room).await?;
-        Ok(Arc::new(Pair { sender, room, seen: Mutex::default() }))
+        Ok(Arc::new(Pair { sender, room, idle: Mutex::default(), seen: Mutex::default() }))
     };
     let pairs = all(count, pair).await?;
     let mut polls = JoinSet::new();
@@ -112,17 +117,34 @@ pub async fn run(args: &Args) -> Result<Figures> {
 
 impl Pair {
     async fn send(self: Arc<Self>, began: Instant) -> Sent {
-        let path = room_path(&self.room, &format!("send/m.room.message/{}", rand::random::<u64>()));
-        let body = json!({"msgtype": "m.text", "body": "x".repeat(700)});
-        let sending = self.sender.request_once(Method::PUT, &path, Some(&body));
-        let outcome = match timeout(PATIENCE, sending).await {
-            Ok(Ok(reply)) if reply.status == 429 => Outcome::Refused,
-            Ok(Ok(reply)) => {
-                text(&reply.body, "event_id").map_or(Outcome::Failed, Outcome::Accepted)
-            }
+        let outcome = match timeout(PATIENCE, self.put_message()).await {
+            Ok(Ok(outcome)) => outcome,
             _ => Outcome::Failed,
         };
         Sent { pair: self, began, ended: Instant::now(), outcome }
+    }
+
+    /// A sender keeps its connections, since making new ones would cost both ends more than refusals do.
+    async fn put_message(&self) -> Result<Outcome> {
+        let (sender, idle) = (&self.sender, self.idle.lock().pop());
+        let connection = match idle {
+            Some(connection) => connection,
+            None => {
+                let address = sender.homeserver.address(sender.route, 0);
+                Connection::open(&address, &sender.authorization(), false)
+                    .await?
+                    .ending_with_a_reset()?
+            }
+        };
+        let path = room_path(&self.room, &format!("send/m.room.message/{}", rand::random::<u64>()));
+        let body = json!({"msgtype": "m.text", "body": "x".repeat(700)}).to_string();
+        let (answer, connection) =
+            connection.send("PUT", (format!("{PREFIX}{path}"), body)).await?;
+        self.idle.lock().extend(connection);
+        Ok(match answer.status {
+            429 => Outcome::Refused,
+            _ => Outcome::Accepted(text(&serde_json::from_slice(&answer.body)?, "event_id")?),
+        })
     }
 
     async fn arrival(&self, event: &str) -> Result<Instant> {

@@ -95,9 +95,17 @@ impl Connection {
     }
 
     /// Takes a path and a body.
-    pub async fn post(self, (path, body): (String, String)) -> Result<(Answer, Option<Self>)> {
+    pub async fn post(self, request: (String, String)) -> Result<(Answer, Option<Self>)> {
+        self.send("POST", request).await
+    }
+
+    pub async fn send(
+        self,
+        method: &str,
+        (path, body): (String, String),
+    ) -> Result<(Answer, Option<Self>)> {
         let (headers, length) = (&self.after_path, body.len());
-        let request = format!("POST {path}{headers}content-length: {length}\r\n\r\n{body}");
+        let request = format!("{method} {path}{headers}content-length: {length}\r\n\r\n{body}");
         drop((path, body));
         self.ask(request).await?.read_on().await
     }
