@@ -25,7 +25,8 @@ became of each decision.
 | [Finding the node that answers](finding-the-node-that-answers.md) | One routine retries and hedges every call | **In part.** Appends, fences and the feed now go by [the exchange] |
 | [Going round a broken link](going-round-a-broken-link.md) | Any node passes on a call | Stands |
 | [Placing replicas](placing-replicas.md) | How replicas are rebuilt and evened out | Stands |
-| [Dealing shards by load](dealing-shards-by-load.md) | A map of shards follows how busy workers are | Stands |
+| [Dealing shards by load](dealing-shards-by-load.md) | A map of shards follows how busy workers are | **In part.** The map stands, and [dealing by delay](dealing-shards-by-delay.md) replaced the rule |
+| [Dealing shards by delay](dealing-shards-by-delay.md) | Shards leave a worker that stays late, on a budget | Stands |
 | [One layout for local clusters](one-layout-for-local-clusters.md) | `serve`, `cluster up` and real clusters share one configuration | Stands |
 | [Watching without shared clocks](watching-without-shared-clocks.md) | Each latency is timed on one node | Stands |
 
@@ -107,7 +108,9 @@ became of each decision.
 |---|---|---|
 | [A budget for request bodies](a-budget-for-request-bodies.md) | All large bodies share one budget | Stands |
 | [A budget for answers](a-budget-for-answers.md) | So do large answers | Stands |
-| [Admitting by delay](admitting-by-delay.md) | Gates follow queueing delay, with fair shares | Stands |
+| [Admitting by delay](admitting-by-delay.md) | Gates follow queueing delay, with fair shares | **In part.** [Shedding overload](shedding-overload.md) changed its targets and delays |
+| [Shedding overload](shedding-overload.md) | Retries are spread, workers refuse for a full partition, and reads give way | Stands |
+| [What grows with age](what-grows-with-age.md) | Caches fill slowly, and no leak was found | Stands |
 | [Files beside the cluster](files-beside-the-cluster.md) | Media is in a folder or a bucket | Stands |
 | [Push](push.md) | A cursor for each pusher, off a message's path | Stands |
 
