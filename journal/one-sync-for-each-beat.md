@@ -31,7 +31,7 @@ Three runs of 10 s on a quiet machine, four variants at once. The counts are for
 | Without blocks taken ahead | 314, 322, 327 | 33 | 64 | 67 | 970 | 687 | 12.6 |
 | Queries at any replica | 300, 322, 311 | 29 | 64 | 67 | 900 | 678 | 12.7 |
 
-- **The long beat** is nearly all of the gain. It now starts at a load of 8% if the group has followers.
+- **The long beat** is nearly all of the gain. It now starts at a load of 8% if the group has followers and its node has one core.
 - **A shared clock.** Each append carries its sender's time, and a node that is behind moves up to it. Nobody has to be its master.
 - **Company.** An append also says when the next will come, so the disk syncs when the last expected entry is there, or 3 ms after
   its time. The sleep is deleted. Writes that keep to no beat no longer wait, and so sync more often, as the third row shows.

@@ -65,8 +65,9 @@ pub fn empty_tail() -> SharedTail {
 impl Exchange {
     /// A node of the log runs two: the log's own, and the one that every node has.
     pub fn start(network: &Network, duty: Duty, tail: SharedTail) -> Self {
+        let cores = tokio::runtime::Handle::current().metrics().num_workers();
         let state = Mutex::new(State {
-            hub: Hub::new(network.address().to_owned(), duty, now()),
+            hub: Hub::new(network.address().to_owned(), duty, now()).on_cores(cores),
             callers: FxHashMap::default(),
             accepted: Vec::new(),
             ended: Vec::new(),

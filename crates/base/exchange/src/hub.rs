@@ -9,7 +9,7 @@ use std::{
 use halyard_model::{Error, Hint, Parcel, ParcelId, Record};
 
 use crate::{
-    pace::Pace,
+    pace::{BRIEF_GATHER, GATHER, Pace},
     packets::{Answer, Down, Follow, Up},
     parcels::{Parcels, Wants},
     reader::{Reader, WINDOW_BYTES},
@@ -60,6 +60,7 @@ pub enum Action {
 pub struct Hub {
     address: String,
     duty: Duty,
+    gather: Duration,
     uplink: Uplink,
     search: Search,
     line: LineState,
@@ -85,6 +86,7 @@ impl Hub {
         Self {
             address,
             duty,
+            gather: GATHER,
             uplink: Uplink::new(now),
             search: Search::default(),
             line: LineState::default(),
@@ -94,6 +96,10 @@ impl Hub {
             last_line: 0,
             actions: Vec::new(),
         }
+    }
+
+    pub fn on_cores(self, cores: usize) -> Self {
+        Self { gather: if cores > 1 { BRIEF_GATHER } else { GATHER }, ..self }
     }
 
     pub fn set_duty(&mut self, duty: Duty) {
@@ -268,7 +274,7 @@ impl Hub {
             (Duty::Work, SourceKind::Node) | (Duty::Relay, _) => self.wave(),
             // A line within the node costs no packet, and its other end gathers anyway.
             (_, SourceKind::Log) if source.address == self.address => Pace::AtOnce,
-            _ => Pace::Timer,
+            _ => Pace::Timer(self.gather),
         })
     }
 

@@ -6,7 +6,9 @@
 
 use std::time::{Duration, Instant};
 
-const GATHER: Duration = Duration::from_millis(4);
+pub const GATHER: Duration = Duration::from_millis(4);
+/// With several cores, packets matter less than the wait.
+pub const BRIEF_GATHER: Duration = Duration::from_millis(1);
 /// A round trip, and some time for a busy machine to notice.
 const CLIMB: Duration = Duration::from_millis(4);
 /// An ask waits no longer for a round that is slow, or that nobody else has begun.
@@ -15,7 +17,7 @@ const LONGEST_WAVE: Duration = Duration::from_millis(24);
 #[derive(Clone, Copy)]
 pub enum Pace {
     AtOnce,
-    Timer,
+    Timer(Duration),
     Wave {
         /// How many levels of readers are below this node.
         height: u8,
@@ -33,7 +35,7 @@ impl Pace {
     pub fn next_after(self, last_sent: Instant) -> Instant {
         match self {
             Self::AtOnce => last_sent,
-            Self::Timer => last_sent + GATHER,
+            Self::Timer(gather) => last_sent + gather,
             Self::Wave { height, signal } => {
                 let climbed = signal.map(|down| down + CLIMB * height.into());
                 climbed.unwrap_or(last_sent + LONGEST_WAVE)

@@ -13,7 +13,10 @@ use futures::{Stream, StreamExt, stream};
 use openraft::raft::AppendEntriesRequest;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout_at};
+use tokio::{
+    runtime::Handle,
+    time::{Instant, timeout_at},
+};
 
 pub use self::pulse::{Pulse, TICK};
 use crate::types::Types;
@@ -21,9 +24,10 @@ use crate::types::Types;
 const BEAT: Duration = Duration::from_millis(8);
 /// How long after its beat an entry is still expected.
 const GRACE: Duration = Duration::from_millis(4);
-/// The load from which a node counts as busy. An entry without followers costs far less.
-const BUSY_WITH_FOLLOWERS: f32 = 0.08;
-const BUSY_ALONE: f32 = 0.5;
+/// The load from which a node counts as busy.
+const BUSY: f32 = 0.5;
+/// The same for a node of one core that must send its entries to followers.
+const BUSY_WHERE_DEAR: f32 = 0.08;
 
 /// When the leader means to propose again, if it has said so.
 #[derive(Clone, Default)]
@@ -47,7 +51,8 @@ type Request = AppendEntriesRequest<Types>;
 impl Pace {
     /// A busy node skips every other beat, which halves the cost of its entries.
     pub fn keep_to_beat(&self, pulse: &Pulse, has_followers: bool) -> Instant {
-        let is_busy = pulse.load() > if has_followers { BUSY_WITH_FOLLOWERS } else { BUSY_ALONE };
+        let is_dear = has_followers && Handle::current().metrics().num_workers() == 1;
+        let is_busy = pulse.load() > if is_dear { BUSY_WHERE_DEAR } else { BUSY };
         let at = pulse.clock.next_multiple(if is_busy { 2 * BEAT } else { BEAT });
         *self.0.lock() = Some(NextEntry { at, is_on_beat: true });
         at
