@@ -1,16 +1,22 @@
 //! Stands in for the load balancer: which of the server's URLs a request goes to.
 
+mod health;
+
 use std::{collections::HashMap, time::Duration};
 
 use anyhow::{Context, Result};
 use http::{Method, uri::Authority};
 use tokio::time::{sleep, timeout};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use self::health::Health;
+pub use self::health::check_health;
 use crate::{Homeserver, homeserver::Call};
 
 pub const SHARDS: usize = 4096;
 /// As in the shipped HAProxy set-up.
 const FOLLOW_INTERVAL: Duration = Duration::from_secs(1);
+const RETRIES: usize = 3;
 const SLICES_PER_ASKED_WORKER: usize = 16;
 
 #[derive(Default)]
@@ -18,21 +24,41 @@ pub struct Balancer {
     pub addresses: Vec<Authority>,
     /// By shard, an index into `addresses`. Empty unless the server's map is followed.
     holders: Vec<Option<u16>>,
+    pub health: Health,
 }
 
 impl Balancer {
     pub fn new(addresses: Vec<Authority>) -> Self {
-        Self { addresses, holders: Vec::new() }
+        Self { health: Health::new(addresses.len()), addresses, holders: Vec::new() }
     }
 
-    /// The routes of a failed node move by different strides, so no one node inherits them all.
-    pub fn pick(&self, route: usize, failures: usize) -> usize {
+    /// The route's own worker, unless that is down or has `failed` this request. Its stand-in is
+    /// then chosen by a hash, so a worker's routes spread over all others, and each stays with one.
+    pub fn pick(&self, route: usize, failed: &[usize]) -> usize {
         let count = self.addresses.len();
-        let first = self.holders.get(route % SHARDS).copied().flatten().map_or(route, usize::from);
-        let stride = || 1 + route / count % (count - 1).max(1);
-        // Only the first step is a stride, since repeating one can cycle among dead nodes.
-        let steps = failures.checked_sub(1).map_or(0, |further| stride() + further);
-        (first + steps) % count
+        let holder = self.holders.get(route % SHARDS).copied().flatten();
+        let own = holder.map_or(route % count, usize::from);
+        let is_fit = |worker: &usize| self.health.is_up(*worker) && !failed.contains(worker);
+        if is_fit(&own) || self.health.is_recovering() {
+            return own;
+        }
+        let affinity = |worker: &usize| xxh3_64_with_seed(&worker.to_le_bytes(), route as u64);
+        (0..count).filter(is_fit).max_by_key(affinity).unwrap_or(own)
+    }
+
+    /// Notes that `worker` has dropped a request, or has refused it as unavailable.
+    pub fn note_failure(&mut self, worker: usize, has_answered: bool, failed: &mut Vec<usize>) {
+        self.health.doubt(worker);
+        let is_checked = self.health.is_checked;
+        // A refusal goes to the client, whose next attempt is a new request. Without checks there
+        // is no balancer, and the client turns to each URL in turn.
+        match is_checked && (has_answered || failed.len() >= RETRIES) {
+            true => failed.clear(),
+            false => failed.push(worker),
+        }
+        if failed.len() >= self.addresses.len() {
+            failed.clear();
+        }
     }
 
     /// Each of `lines` is a worker's name and its shards. Returns how many shards have moved.
@@ -111,6 +137,8 @@ impl MapFollower {
 
 #[cfg(test)]
 mod tests {
+    use itertools::Itertools;
+
     use super::*;
 
     #[test]
@@ -119,9 +147,51 @@ mod tests {
         let names = addresses.iter().map(|it| (it.clone(), format!("sync-{it}"))).collect();
         let mut balancer = Balancer::new(addresses.into());
         balancer.adopt("sync-c 0 1\nsync-a 2\nsync-z 4\n", &names);
-        assert_eq!([0, 1, 2, 3, 4].map(|shard| balancer.pick(shard, 0)), [2, 2, 0, 0, 1]);
-        assert_ne!(balancer.pick(0, 1), 2);
+        assert_eq!([0, 1, 2, 3, 4].map(|shard| balancer.pick(shard, &[])), [2, 2, 0, 0, 1]);
+        assert_ne!(balancer.pick(0, &[2]), 2);
         assert_eq!(balancer.adopt("sync-c 0\nsync-a 2 1\n", &names), 1);
-        assert_eq!(balancer.pick(1, 0), 0);
+        assert_eq!(balancer.pick(1, &[]), 0);
+    }
+
+    fn checked(workers: usize) -> Balancer {
+        let name = |worker| Authority::try_from(format!("w{worker}")).unwrap();
+        let mut balancer = Balancer::new((0..workers).map(name).collect());
+        balancer.holders = (0..SHARDS).map(|it| Some((it * workers / SHARDS) as u16)).collect();
+        balancer.health.is_checked = true;
+        balancer
+    }
+
+    fn check_twice(balancer: &mut Balancer, workers: std::ops::Range<usize>, passed: bool) {
+        workers.flat_map(|it| [it, it]).for_each(|it| balancer.health.hear(it, passed));
+    }
+
+    #[test]
+    fn the_shards_of_dead_neighbours_spread_over_all_others_and_return_with_them() {
+        let mut balancer = checked(77);
+        let picks = |balancer: &Balancer| Vec::from_iter((0..425).map(|it| balancer.pick(it, &[])));
+        let (before, redispatched) = (picks(&balancer), balancer.pick(0, &Vec::from_iter(0..8)));
+        check_twice(&mut balancer, 0..8, false);
+        let taken = picks(&balancer).into_iter().counts();
+        assert!(taken.iter().all(|(worker, shards)| *worker >= 8 && *shards <= 16), "{taken:?}");
+        assert_eq!(balancer.pick(0, &[0]), redispatched);
+        check_twice(&mut balancer, 0..8, true);
+        assert_eq!(picks(&balancer), before);
+    }
+
+    #[test]
+    fn a_request_that_a_healthy_worker_refused_goes_to_it_again() {
+        let (mut balancer, mut failed) = (checked(3), Vec::new());
+        balancer.note_failure(0, true, &mut failed);
+        assert_eq!(balancer.pick(0, &failed), 0);
+        balancer.note_failure(0, false, &mut failed);
+        assert_ne!(balancer.pick(0, &failed), 0);
+    }
+
+    #[test]
+    fn the_first_worker_back_from_an_outage_of_all_gets_only_its_own_shards() {
+        let mut balancer = checked(3);
+        check_twice(&mut balancer, 0..3, false);
+        check_twice(&mut balancer, 2..3, true);
+        assert_eq!([0, SHARDS - 1].map(|shard| balancer.pick(shard, &[0])), [0, 2]);
     }
 }

@@ -143,11 +143,16 @@ impl Homeserver {
         Ok(())
     }
 
-    pub(crate) fn address(&self, route: usize, failures: usize) -> Authority {
+    pub(crate) fn address(&self, route: usize) -> Authority {
+        self.pick(route, &[]).1
+    }
+
+    /// The index of a worker, and the address that leads to it.
+    pub(crate) fn pick(&self, route: usize, failed: &[usize]) -> (usize, Authority) {
         let balancer = self.balancer.read();
-        let worker = balancer.pick(route, failures);
+        let worker = balancer.pick(route, failed);
         let front = self.fronts.as_ref().and_then(|fronts| fronts.way(route, worker));
-        front.unwrap_or_else(|| balancer.addresses[worker].clone())
+        (worker, front.unwrap_or_else(|| balancer.addresses[worker].clone()))
     }
 
     /// As [`crate::Device::request`], without credentials. `path` starts at the root.
@@ -177,7 +182,7 @@ impl Homeserver {
     }
 
     pub(crate) async fn attempt(&self, call: &Call<'_>) -> Result<Reply> {
-        self.attempt_at(self.address(call.route, 0), call).await
+        self.attempt_at(self.address(call.route), call).await
     }
 
     pub(crate) async fn attempt_at(&self, address: Authority, call: &Call<'_>) -> Result<Reply> {
@@ -203,12 +208,13 @@ impl Homeserver {
         let mut deadline = Instant::now() + PATIENCE;
         // No error is made ahead of need: with `RUST_BACKTRACE` set, each takes a global lock.
         let mut last_failure = None;
-        let (mut failures, mut refusals) = (0, 0);
+        let (mut failures, mut refusals, mut failed) = (0, 0, Vec::new());
         loop {
-            let (asked, address) = (clock::now(), self.address(call.route, failures));
+            let (asked, (worker, address)) = (clock::now(), self.pick(call.route, &failed));
             let Ok(outcome) = timeout_at(deadline, self.attempt_at(address, &call)).await else {
                 break;
             };
+            let has_answered = outcome.is_ok();
             last_failure = Some(match outcome {
                 Ok(reply) if !is_transient(reply.status) => {
                     self.watcher.iter().for_each(|watcher| watcher.accepted(asked));
@@ -238,6 +244,7 @@ impl Homeserver {
                 Ok(reply) => Refusal(reply).into(),
                 Err(error) => error,
             });
+            self.balancer.write().note_failure(worker, has_answered, &mut failed);
             sleep(retry_pause(failures)).await;
             failures += 1;
         }

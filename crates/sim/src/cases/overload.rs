@@ -130,7 +130,7 @@ impl Pair {
         let connection = match idle {
             Some(connection) => connection,
             None => {
-                let address = sender.homeserver.address(sender.route, 0);
+                let address = sender.homeserver.address(sender.route);
                 Connection::open(&address, &sender.authorization(), false)
                     .await?
                     .ending_with_a_reset()?

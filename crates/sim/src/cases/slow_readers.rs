@@ -74,7 +74,7 @@ async fn pause(time: Duration) -> Result<()> {
 }
 
 async fn ask(reader: &Device, since: &str) -> Result<Stalled> {
-    let address = reader.homeserver.address(reader.route, 0);
+    let address = reader.homeserver.address(reader.route);
     let connection = Connection::open(&address, &reader.authorization(), false).await?;
     connection.get_head(&[&sync_path(reader, Some(since), Duration::ZERO)]).await
 }

@@ -100,7 +100,7 @@ pub fn sync_path(device: &Device, since: Option<&str>, timeout: Duration) -> Str
 }
 
 async fn read_absolute(device: &Device, path: String) -> Result<Read> {
-    let address = device.homeserver.address(device.route, 0);
+    let address = device.homeserver.address(device.route);
     let connection = Connection::open(&address, &device.authorization(), false).await?;
     let asked = clock::now();
     let (answer, _) = connection.get(&[&path]).await?;

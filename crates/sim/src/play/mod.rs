@@ -44,7 +44,7 @@ use world::{World, each};
 
 use crate::{
     Homeserver,
-    balancer::MapFollower,
+    balancer::{MapFollower, check_health},
     checks::{Follower, Role},
     cli::{RunArgs, unless_stopped},
     clock::{self, Micros, micros, seconds},
@@ -182,6 +182,7 @@ impl Conductor<'_> {
     async fn conduct(mut self) -> Result<Outcome> {
         let world = self.world.clone();
         let mut following = JoinSet::new();
+        following.spawn(check_health(world.homeserver.clone()));
         if let Some(follower) = MapFollower::start(&world.homeserver, world.plan.slice.index).await
         {
             let world = world.clone();

@@ -30,8 +30,6 @@ use crate::{
 const LONG_POLL: &str = "&timeout=30000";
 const LONG_SLIDE: Duration = Duration::from_secs(30);
 const NO_WAIT: &str = "&timeout=0";
-/// How long a device stays with another worker after its own has failed it.
-const DETOUR: Micros = 10_000_000;
 pub const INITIAL_LIMIT: u32 = 10;
 const INCREMENTAL_LIMIT: u32 = 100;
 
@@ -157,7 +155,8 @@ impl Poller {
     async fn ask(&mut self, mut is_long: bool) -> Result<(Answer, Timing)> {
         let mut first_asked = clock::now();
         let (mut broke_at, mut failures, mut refusals) = (None, 0, 0);
-        if !self.link.is_still_right(&self.device, first_asked) {
+        let mut failed = Vec::new();
+        if !self.link.is_still_right(&self.device) {
             self.connection = None;
         }
         self.deadline.as_mut().reset(Instant::now() + PATIENCE);
@@ -168,7 +167,7 @@ impl Poller {
             let exchange = async {
                 let connection = match self.connection.take() {
                     Some(connection) => connection,
-                    None => Box::pin(self.link.open(&self.device, self.kind, failures)).await?,
+                    None => Box::pin(self.link.open(&self.device, self.kind, &failed)).await?,
                 };
                 if self.kind.dialect == Dialect::Sliding {
                     // With another limit it would be a new list, whose rooms all come whole.
@@ -184,6 +183,7 @@ impl Poller {
                 outcome = exchange => outcome,
                 () = &mut self.deadline => break,
             };
+            let has_answered = outcome.is_ok();
             match outcome {
                 Ok((answer, connection)) if !is_transient(answer.status) => {
                     self.connection = connection;
@@ -219,6 +219,8 @@ impl Poller {
                     is_long = false;
                 }
             }
+            let balancer = &self.device.homeserver.balancer;
+            balancer.write().note_failure(self.link.worker, has_answered, &mut failed);
             Box::pin(sleep(retry_pause(failures))).await;
             failures += 1;
         }
@@ -271,7 +273,6 @@ impl Poller {
 struct Link {
     /// An index into the server's URLs.
     worker: usize,
-    kept_until: Micros,
 }
 
 impl Link {
@@ -279,17 +280,15 @@ impl Link {
         &mut self,
         device: &Device,
         kind: ClientKind,
-        failures: usize,
+        failed: &[usize],
     ) -> Result<Connection> {
-        self.worker = device.homeserver.balancer.read().pick(device.route, failures);
-        self.kept_until = if failures > 0 { clock::now() + DETOUR } else { 0 };
-        let address = device.homeserver.address(device.route, failures);
+        let address;
+        (self.worker, address) = device.homeserver.pick(device.route, failed);
         Connection::open(&address, &device.authorization(), kind.gzip).await?.ending_with_a_reset()
     }
 
-    fn is_still_right(&self, device: &Device, now: Micros) -> bool {
-        now < self.kept_until
-            || self.worker == device.homeserver.balancer.read().pick(device.route, 0)
+    fn is_still_right(&self, device: &Device) -> bool {
+        self.worker == device.homeserver.balancer.read().pick(device.route, &[])
     }
 }
 

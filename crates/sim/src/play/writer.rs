@@ -225,7 +225,7 @@ async fn signal(
 
 async fn initial_sync(world: &World, device: &Device, account: usize) -> Result<()> {
     let kind = world.plan.client_kind(world.plan.devices(account).start);
-    let address = world.homeserver.address(device.route, 0);
+    let address = world.homeserver.address(device.route);
     let connection = Connection::open(&address, &device.authorization(), kind.gzip).await?;
     let asked = clock::now();
     let (answer, _) = match kind.dialect {

@@ -1,0 +1,87 @@
+//! Which workers are up, by the checks of the shipped HAProxy set-up.
+//!
+//! Every slice is a balancer, so a worker is checked only from a failed request until it is well.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use http::Method;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{Homeserver, homeserver::Call};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const CHECK_TIMEOUT: Duration = Duration::from_millis(500);
+/// After a time with no worker up, requests keep to their own for this long.
+const RECOVERY: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct Health {
+    pub is_checked: bool,
+    workers: Vec<Worker>,
+    recovers_until: Option<Instant>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Worker {
+    is_down: bool,
+    is_doubted: bool,
+    /// The last check disagreed with `is_down`. It takes two in a row.
+    wavers: bool,
+}
+
+impl Health {
+    pub fn new(workers: usize) -> Self {
+        Self { workers: vec![Worker::default(); workers], ..Self::default() }
+    }
+
+    pub fn is_up(&self, worker: usize) -> bool {
+        !self.workers[worker].is_down
+    }
+
+    pub fn is_recovering(&self) -> bool {
+        self.recovers_until.is_some_and(|until| Instant::now() < until)
+    }
+
+    pub fn doubt(&mut self, worker: usize) {
+        // The URLs may have been replaced since the request began.
+        self.workers.get_mut(worker).into_iter().for_each(|worker| worker.is_doubted = true);
+    }
+
+    pub fn hear(&mut self, worker: usize, passed: bool) {
+        let Some(worker) = self.workers.get_mut(worker) else { return };
+        let disagrees = passed == worker.is_down;
+        worker.is_down ^= disagrees && worker.wavers;
+        worker.wavers = disagrees && !worker.wavers;
+        worker.is_doubted = worker.is_down || worker.wavers;
+        if self.workers.iter().all(|worker| worker.is_down) {
+            self.recovers_until = Some(Instant::now() + RECOVERY);
+        }
+    }
+
+    /// While one is falling all are checked: a slice may have had no request for some of them.
+    fn due(&self) -> Vec<usize> {
+        let has_begun_to_fall = self.workers.iter().any(|it| it.wavers && !it.is_down);
+        let is_due = |at: &usize| has_begun_to_fall || self.workers[*at].is_doubted;
+        (0..self.workers.len()).filter(is_due).collect()
+    }
+}
+
+pub async fn check_health(homeserver: Homeserver) {
+    let check = async |(worker, address)| {
+        let (method, path) = (Method::GET, "/health");
+        let call = Call { method, path, authorization: None, body: None, route: 0 };
+        let reply = timeout(CHECK_TIMEOUT, homeserver.attempt_at(address, &call)).await;
+        let passed = matches!(reply, Ok(Ok(reply)) if reply.status == 200);
+        homeserver.balancer.write().health.hear(worker, passed);
+    };
+    loop {
+        let due: Vec<_> = {
+            let mut balancer = homeserver.balancer.write();
+            balancer.health.is_checked = true;
+            let due = balancer.health.due().into_iter();
+            due.map(|worker| (worker, balancer.addresses[worker].clone())).collect()
+        };
+        tokio::join!(join_all(due.into_iter().map(check)), sleep(CHECK_INTERVAL));
+    }
+}
