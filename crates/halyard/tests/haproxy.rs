@@ -201,6 +201,21 @@ async fn with_no_worker_left_a_client_gets_a_matrix_error() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test]
+async fn the_first_worker_back_from_an_outage_of_all_gets_only_its_own_users() -> Result<()> {
+    let stage = Stage::new().await?;
+    let homes = try_join_all(stage.users.iter().map(|user| stage.worker_of(user, false))).await?;
+    let user_of = |name| &stage.users[homes.iter().position(|home| home == name).unwrap()];
+    (0..2).try_for_each(|worker| stage.signal(worker, Signal::SIGSTOP))?;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    ensure!(stage.worker_of(user_of("sync-1"), false).await.is_err(), "no worker is up");
+    stage.signal(1, Signal::SIGKILL)?;
+    stage.signal(0, Signal::SIGCONT)?;
+    while stage.worker_of(user_of("sync-1"), false).await.is_err() {}
+    assert!(stage.worker_of(user_of("sync-2"), false).await.is_err());
+    Ok(())
+}
+
 /// As long as Element X's, with 30 subscriptions. Nothing but HAProxy sends it again.
 #[tokio::test]
 async fn a_long_sliding_sync_is_sent_again_when_its_worker_is_killed() -> Result<()> {
