@@ -7,7 +7,6 @@
 use halyard_budget::{self as budget, LARGEST_ANSWER_BYTES, memory_for};
 use halyard_model::{Frontier, PartitionId, Result};
 use halyard_protocol::{Allowance, Measured, Query, Read};
-use halyard_wire::{Lane, Message};
 
 use crate::links::Links;
 
@@ -23,8 +22,7 @@ pub async fn read<Q: Query>(
     let ask = async |allowance| {
         let (horizon, query) = (frontier.horizon(partition), query.clone());
         let read = Read { partition, horizon, allowance, query };
-        // Many workers can want the same heavy read at once, so the replicas share those out.
-        let measured = match read.query.is_long() || read.lane() == Lane::Bulk {
+        let measured = match read.query.is_heavy() {
             true => links.ask_replica(partition, read).await?,
             false => links.read_quickly(partition, read).await?,
         };

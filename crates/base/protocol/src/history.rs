@@ -17,6 +17,8 @@ use crate::{At, Owned, Query, request};
 
 /// Well above the timelines that clients ask sync for.
 const LONG_PAGE: u32 = 250;
+/// A worker asks about so many at once only if it has a backlog.
+pub const MANY_USERS: usize = 32;
 
 /// Each user's rooms on one partition, in the order asked for. It includes rooms that they left,
 /// and answers for remote users too.
@@ -29,6 +31,11 @@ pub struct RoomsOf {
 request!(Query RoomsOf -> Vec<Vec<MemberRoom>> {
     fn is_batch(&self) -> bool {
         self.users.len() > 1
+    }
+
+    /// All members of a huge room come to its one partition.
+    fn is_heavy(&self) -> bool {
+        self.users.len() >= MANY_USERS
     }
 });
 

@@ -60,6 +60,11 @@ pub trait Query: Portable {
     fn lane(&self) -> Lane {
         if self.is_long() { Lane::Bulk } else { Self::LANE }
     }
+
+    /// Many workers can want such reads at once, so all replicas take them, not only the leader.
+    fn is_heavy(&self) -> bool {
+        self.is_long() || self.lane() == Lane::Bulk
+    }
 }
 
 /// Declares a [`Command`] or [`Query`]: `request!(Command Send by room -> OwnedEventId)`.

@@ -1,6 +1,9 @@
 //! The indexes that follow member deltas: each user's rooms, and each room's servers and heroes.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
 
 use halyard_model::{
     CommitNo, Delta, Event, Hint, Ignored, Membership, Result, RoomTotals, Roster, StateKey,
@@ -203,13 +206,18 @@ pub fn read_heroes(view: &View, query: ReadHeroes) -> Result<Vec<Arc<Event>>> {
 }
 
 pub fn rooms_of(view: &View, query: RoomsOf) -> Result<Vec<Vec<MemberRoom>>> {
+    // Many of a batch share a large room, whose totals take two scans if it has changed since.
+    let mut known = HashMap::new();
+    let mut latest =
+        |room: &RoomId| known.entry(room.to_owned()).or_insert_with(|| latest(view, room)).clone();
     let rooms = |user: &OwnedUserId| {
         if !HAS_STANDINGS.contains(view, user) {
             return Vec::new();
         }
         let rows = STANDINGS.scan(view, (user,));
-        let rooms =
-            rows.filter_map(|row| member_room(view, row.key.1, user, (row.commit, row.value)));
+        let rooms = rows.filter_map(|row| {
+            member_room(view, row.key.1, user, (row.commit, row.value), &mut latest)
+        });
         let with_counts = |own: MemberRoom| {
             let count =
                 || unread::count(view, &own.room, user, &Ignored::new(), own.latest.value.tally);
@@ -223,7 +231,11 @@ pub fn rooms_of(view: &View, query: RoomsOf) -> Result<Vec<Vec<MemberRoom>>> {
 
 pub fn room_of(view: &View, RoomOf { room, user }: RoomOf) -> Result<Option<MemberRoom>> {
     let stored = STANDINGS.stamped(view, (&user, &room));
-    Ok(stored.and_then(|stored| member_room(view, room, &user, stored)))
+    Ok(stored.and_then(|stored| member_room(view, room, &user, stored, |room| latest(view, room))))
+}
+
+fn latest(view: &View, room: &RoomId) -> Option<At<RoomTotals>> {
+    view.at(totals::stamped_at(view, room, view.upto()))
 }
 
 fn member_room(
@@ -231,6 +243,7 @@ fn member_room(
     room: OwnedRoomId,
     user: &UserId,
     stored: (CommitNo, Standing),
+    latest: impl FnOnce(&RoomId) -> Option<At<RoomTotals>>,
 ) -> Option<MemberRoom> {
     let changes = Standing::read(stored).changes.into_iter();
     let memberships: Vec<At<_>> = changes.map_while(|change| view.at(change)).collect();
@@ -240,6 +253,6 @@ fn member_room(
             .stamped_at(view, (user, &room), view.upto())
             .and_then(|forgot| view.at(forgot))
             .is_some_and(|forgot| forgot.position > last.position);
-    let latest = view.at(totals::stamped_at(view, &room, view.upto()))?;
+    let latest = latest(&room)?;
     Some(MemberRoom { room, memberships, forgotten, unread: None, latest })
 }

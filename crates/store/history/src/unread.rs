@@ -28,7 +28,7 @@ pub fn read(view: &View, query: CountUnread) -> Result<Unread> {
 /// `tally` is the room's at the horizon.
 pub fn count(view: &View, room: &RoomId, user: &UserId, ignored: &Ignored, tally: Tally) -> Unread {
     let mut unread = Unread { tally, ..Unread::default() };
-    let Some(mark) = marks::main(view, room, user).filter(|_| tally.notifying > 0) else {
+    let Some(mark) = (tally.notifying > 0).then(|| marks::main(view, room, user)).flatten() else {
         return unread;
     };
     let is_ahead = mark.tally.notifying > tally.notifying;

@@ -167,7 +167,9 @@ pub(crate) fn serve_query<Q: Query>(store: &Store, pace: Pace) {
                 let read = move |view: &View| measure(view, answer(view, query), allowance, None);
                 move || view().read_until(Instant::now() + QUICK_QUERY, read)
             };
+            // A large batch would be cut short, and begun again.
             let reply = if pace == Pace::Quick
+                && !(query.is_batch() && query.is_heavy())
                 && !allowance.is_raised
                 && let Some(reply) = readers.run_in_place(hurried()).await.transpose()
             {
