@@ -133,7 +133,9 @@ impl Registry {
         let watching = |hint| self.by_hint.get(&hint).into_iter().flatten();
         for (upto, record) in batch.positioned() {
             let Record::Commit(record) = record else { continue };
-            let named = record.users.iter().flat_map(|user| watching(*user));
+            // A room that gains a remote user names itself, which changes nobody's memberships.
+            let users = record.users.iter().filter(|user| record.room != Some(**user));
+            let named = users.flat_map(|user| watching(*user));
             let Some(room) = record.room else {
                 // No wake-up: it matters only once a room is due.
                 named.for_each(|it| it.due.lock().account = true);
@@ -144,5 +146,40 @@ impl Registry {
             named.for_each(|it| it.note(|due| due.memberships = true));
         }
         self.frontier = batch.frontier_after;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use halyard_cluster::Batch;
+    use halyard_model::{CommitNo, CommitRecord, Epoch, PartitionId};
+
+    use super::*;
+
+    #[test]
+    fn a_remote_newcomer_has_no_pusher_read_its_users_rooms_again() {
+        let mut log = Frontier::new(Epoch(1), Default::default());
+        let mut registry = Registry::new(Arc::new(log.clone()));
+        let (watcher, user, room) = (Arc::default(), Hint::of("@ann:a"), Hint::of("!r:a"));
+        registry.watch(&watcher, HashSet::from([user, room]));
+        for (named, is_reloaded) in [(room, false), (user, true)] {
+            let record = Record::Commit(CommitRecord {
+                partition: PartitionId(0),
+                commit: CommitNo(1),
+                recorded: CommitNo(0),
+                room: Some(room),
+                users: vec![named],
+                outgoing: false,
+                parcel: None,
+            });
+            log.position.0 += 1;
+            registry.take_in(Update::Batch(Batch {
+                runs: vec![[record].into()],
+                ordered_after: tokio::time::Instant::now(),
+                frontier_after: Arc::new(log.clone()),
+            }));
+            let (due, _) = registry.take(&watcher);
+            assert_eq!((due.memberships, due.rooms.0.contains_key(&room)), (is_reloaded, true));
+        }
     }
 }
