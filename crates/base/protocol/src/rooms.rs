@@ -106,10 +106,12 @@ pub struct ReceiveEvents {
 }
 request!(Command ReceiveEvents in Bulk by room -> Received);
 
-/// The same, unless the room's ACL denies the server that sent them.
+/// The same, unless the room's ACL denies the server that sent them, or its version is another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReceiveFrom {
     pub server: OwnedServerName,
+    /// By whose rules the events were checked. Before a join it is only an inviter's claim.
+    pub version: RoomVersionId,
     pub receive: ReceiveEvents,
 }
 request!(Command ReceiveFrom in Bulk -> Received);

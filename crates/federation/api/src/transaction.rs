@@ -179,13 +179,17 @@ async fn commit(
     }
     let mut branch = Branch::new(events.clone());
     let receive = branch.command(&room, Source::Transaction);
-    let first_try = ctx.cluster.write(ReceiveFrom { server: origin.clone(), receive }).await;
+    let command = ReceiveFrom { server: origin.clone(), version: version.clone(), receive };
+    let first_try = ctx.cluster.write(command).await;
     if let Some(Received::Done { rejected }) = unless_refused(first_try)? {
         VERSIONS.insert(room, version);
         return Ok(rejected);
     }
     await_joins(ctx, &room).await?;
-    admit(ctx, &room, origin).await?;
+    if admit(ctx, &room, origin).await? != version {
+        VERSIONS.remove(&room);
+        return Err(Error::unavailable("the events were checked by another version's rules"));
+    }
     if !is_resident(ctx, &room).await? {
         return from_outside(ctx, &room, &version, events).await;
     }

@@ -100,3 +100,33 @@ async fn a_banned_server_cannot_lift_its_ban_by_hosting_our_rejoin() -> Result<(
     assert_eq!(served.status, 403, "{}", served.body);
     Ok(())
 }
+
+#[tokio::test]
+async fn the_version_that_an_inviter_claimed_does_not_outlast_the_join() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let room = s.far.create_room(FAY, "11", "public")?;
+    let invite = s.far.build(&room, Draft::member(FAY, &s.alice.user_id, "invite")).await?;
+    let claim = json!({ "room_version": "10", "event": s.far.pdu(&room, &invite).await?.json });
+    let path = format!("/v2/invite/{}/{}", escape(&room), escape(&invite));
+    s.far.request(Method::PUT, &path, Some(&claim)).await?.ok()?;
+
+    // A transaction begins under that claim, and waits for a key until Alice has joined.
+    let stray = json!({
+        "room_id": room, "sender": "@sid:stranger.test", "type": "m.room.message", "content": {},
+        "origin_server_ts": 1, "depth": 1, "prev_events": [], "auth_events": [],
+    });
+    let events = vec![s.stranger.sign_again(&room, stray)?];
+    let held = s.stranger.hold_answer("/key/");
+    let join = async {
+        let _release = held.await?;
+        s.alice.join_via(&room, s.far.name()).await
+    };
+    let (_, joined) = tokio::join!(s.far.transaction(events, Vec::new()), join);
+    joined?;
+
+    // Only from version 11 does the signature cover `invite`.
+    let levels = json!({ "users": { FAY: 100 }, "invite": 50 });
+    let levels = s.far.send(&room, Draft::state(FAY, "m.room.power_levels", "", levels)).await?;
+    assert_eq!(s.alice.state_id(&room, "m.room.power_levels", "").await?, levels);
+    Ok(())
+}

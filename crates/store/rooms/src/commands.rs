@@ -103,8 +103,13 @@ pub fn prepare_event(
 }
 
 pub fn receive_from(server: &Server, txn: &mut Txn, command: ReceiveFrom) -> Result<Received> {
-    Turn::new(server, txn, &command.receive.room).run(|graph| graph.admit(&command.server))?;
-    receive_events(server, txn, command.receive)
+    let ReceiveFrom { server: sender, version, receive } = command;
+    {
+        let mut turn = Turn::new(server, txn, &receive.room);
+        turn.head().filter(|head| head.version == version).ok_or_else(unknown_room)?;
+        turn.run(|graph| graph.admit(&sender))?;
+    }
+    receive_events(server, txn, receive)
 }
 
 pub fn receive_events(server: &Server, txn: &mut Txn, command: ReceiveEvents) -> Result<Received> {
