@@ -112,6 +112,7 @@ became of each decision.
 | [Shedding overload](shedding-overload.md) | Retries are spread, workers refuse for a full partition, and reads give way | Stands |
 | [What grows with age](what-grows-with-age.md) | Caches fill slowly, and no leak was found | Stands |
 | [Files beside the cluster](files-beside-the-cluster.md) | Media is in a folder or a bucket | Stands |
+| [Busy neighbours, at two sizes](neighbours-at-two-sizes.md) | A case for each, and a transaction's events go to their room without a read | Stands |
 | [Push](push.md) | A cursor for each pusher, off a message's path | Stands |
 
 ## Testing

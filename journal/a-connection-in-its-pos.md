@@ -61,7 +61,14 @@ the allocator was still giving back what hashing passwords had taken.
 The first 20 rooms of 20,000 took 6 to 7 ms warm (medians; the worst of 100 was 21.8 ms). After a restart of the whole server they
 took 94, 107, 252, 256 and 290 ms, so three of five missed the goal of 200 ms. In a profile of an earlier build, the stores'
 reading of memberships was 0.9 s of CPU over 16 partitions, almost half of it the kernel clearing fresh pages, and it got
-three or four cores. The worker's part was about 50 ms. A quiet machine was not tried.
+three or four cores. The worker's part was about 50 ms.
+
+A later build on a quiet machine took 102 to 114 ms in five restarts, so the misses were the machine's. Clearing huge pages was again half
+of a profile, and we guessed that doing without them would help. With `MIMALLOC_ALLOW_THP=0`, in turn, it took 137 to 157 ms.
+
+On that machine, with six servers at once, a delivery took 60, 62 and 72 µs in `/sync` and 81, 94 and 94 in sliding sync. The medians'
+ratio is 1.52, against a goal of 1.5. The same build on a busy machine, with 1,000 polls and one server at a time, gave 52, 67 and 55
+against 74, 62 and 66. In a profile the difference has no one owner: allocation and hashing the request's body are a tenth of it each.
 
 Synapse took 81 to 105 ms warm and 499 ms after a restart, for an account of 1,000 rooms, where Halyard took 2 ms and 20 to
 28 ms. It made about four rooms a second, so the account of 20,000 was not built there.

@@ -12,7 +12,23 @@ The options were weighed on paper. Only the chosen one was built.
 | One task for each room, which judges all its members | Shares the reads in a large room. It needs a cursor for each room and pusher, or one dead gateway holds up a room |
 | **One task for each pusher, woken by thin records, with one stored position** | Chosen. A gateway delays only itself. It costs reads for each pusher and event: two to five |
 
-The third is the next step if large rooms with many phones load the stores. Its cost under load has not been measured.
+## Sharing the reads
+
+`sim time pushers` sends 100 messages to 200 pushers in 10 s. At five reads for each pusher and event, it cost the stores 8, 9 and 11 s
+of CPU and the workers 10, 11 and 13, with the cluster's idling and a bystander included.
+
+The third option would share those reads, but with a cursor for each room and pusher. Remembering replies shares them and keeps the
+one cursor. The catch is that two pushers never asked the same question, since each read from its own cursor to its own frontier.
+So a pusher now notes the positions of a room's first and last record that are due, which are the same for all who are level.
+Rules and the user's own member event are filed under the position at which a record last named the user.
+
+In turn with those runs, on a busy machine, the stores took 3, 4 and 5 s and the workers 5, 8 and 8. The two workers held 105 to 130 MiB
+more. A bystander's p99 did not tell them apart: 65, 50 and 26 ms before, and 80, 63 and 22 after.
+
+On a quiet machine, 2,000 pushers got 20,000 pushes a second, for 30 µs of the stores' CPU and 200 µs of the workers' each. A
+bystander's p99 was 61 ms, against 23 with 200 pushers. So push shares the workers' cores with deliveries, though no delivery waits for it.
+That is the best case for sharing: in two-person rooms only the user's own reads are saved. One read for each notification stays,
+because it is what stops a push after a logout.
 
 ## How a node hears of a new pusher
 
