@@ -124,29 +124,21 @@ impl Memo {
     where
         Reading: Future<Output = Result<(Arc<T>, usize)>>,
     {
-        match key.as_ref().and_then(|key| self.get(key)) {
-            Some(value) => Ok(value),
-            None => Box::pin(self.read_once(key, read)).await,
+        if let Some(value) = key.as_ref().and_then(|key| self.get(key)) {
+            return Ok(value);
         }
-    }
-
-    async fn read_once<T: Any + Send + Sync, Reading>(
-        &self,
-        key: Option<Key>,
-        read: impl FnOnce() -> Reading,
-    ) -> Result<Arc<T>>
-    where
-        Reading: Future<Output = Result<(Arc<T>, usize)>>,
-    {
-        let Some(key) = key else { return Ok(read().await?.0) };
-        let guard = match self.0.get_value_or_guard_async(&key).await {
-            Ok(held) => return Ok(typed(held)),
-            Err(guard) => guard,
+        let reading = async move {
+            let Some(key) = key else { return Ok(read().await?.0) };
+            let guard = match self.0.get_value_or_guard_async(&key).await {
+                Ok(held) => return Ok(typed(held)),
+                Err(guard) => guard,
+            };
+            let (value, weight) = read().await?;
+            // This fails only if the entry was replaced meanwhile, by the same fact.
+            _ = guard.insert((value.clone(), weight));
+            Ok(value)
         };
-        let (value, weight) = read().await?;
-        // This fails only if the entry was replaced meanwhile, by the same fact.
-        _ = guard.insert((value.clone(), weight));
-        Ok(value)
+        Box::pin(reading).await
     }
 }
 
