@@ -87,6 +87,7 @@ became of each decision.
 | [Catching up after a restart](catching-up-after-a-restart.md) | 64 catch-ups at a time, and 4,096 writes in a cluster | **In part.** [Admitting by delay](admitting-by-delay.md) replaced the cap on writes |
 | [What a worker does for others](what-a-worker-does-for-others.md) | One user's trouble does not hold up the rest | Stands |
 | [Where a delivery spends its time](where-a-delivery-spends-its-time.md) | The steps that made a response cheaper | Stands |
+| [Answering in bursts](answering-in-bursts.md) | A busy core writes to clients when the feed comes, and long polls end apart | Stands |
 
 ## Rooms and federation
 
@@ -140,4 +141,5 @@ These hold measurements and findings, for the builds that they name. [Performanc
 | [Climbing to Tern](climbing-to-tern.md) | Release 0.1.0 on up to a thousand machines |
 | [The fault check's runs](fault-check-runs-of-0.1.0.md) | The runs behind release 0.1.0 |
 | [The roofline](the-roofline.md) | What a write and a delivery cost in 0.1.0, and what they could |
+| [Three figures that slipped](three-figures-that-slipped.md) | Why memory and an initial sync had become worse than in 0.1.0 |
 | [The figures of 0.1.0](figures-of-0.1.0.md) | Every measurement behind that release |
