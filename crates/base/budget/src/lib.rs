@@ -13,6 +13,7 @@ mod limit;
 mod party;
 mod queue;
 mod ranks;
+mod requeue;
 mod tab;
 mod throttle;
 
@@ -21,6 +22,7 @@ pub use budget::{Budget, Share};
 pub use gate::{Claim, Gate, Pass, overloaded};
 pub use json::parsed_size;
 pub use party::Party;
+pub use requeue::requeue;
 pub use tab::{
     LARGEST_ANSWER_BYTES, answer_for, charge, charged, give_way, gives_way, has_tab, leave_gate,
     memory_for, note, on_a_tab, refund, release, reserve, too_large, with_tab,

@@ -2,13 +2,9 @@
 //!
 //! Any worker answers any user, so the map is advice to load balancers, and soft state.
 
-use std::{
-    collections::BTreeMap,
-    sync::Arc,
-    task::{Context, Poll},
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use halyard_budget::requeue;
 use halyard_model::Shard;
 use halyard_protocol::Declined;
 use halyard_wire::Message;
@@ -46,7 +42,8 @@ impl DelayMeter {
         loop {
             let due = Instant::now() + PROBE_EVERY;
             sleep_until(due).await;
-            go_to_the_back().await;
+            // A task that a timer has woken may run ahead of the queue.
+            requeue().await;
             let (sum, count) = &mut *self.0.lock();
             (*sum, *count) = (*sum + due.elapsed(), *count + 1);
         }
@@ -61,19 +58,6 @@ impl DelayMeter {
     }
 }
 
-/// A task that a timer has woken may run ahead of the queue. One that wakes itself does not.
-async fn go_to_the_back() {
-    let mut has_queued = false;
-    let queue = |context: &mut Context| match std::mem::replace(&mut has_queued, true) {
-        true => Poll::Ready(()),
-        false => {
-            context.waker().wake_by_ref();
-            Poll::Pending
-        }
-    };
-    std::future::poll_fn(queue).await;
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -85,7 +69,7 @@ mod tests {
         let work = async || {
             for _ in 0..4 {
                 std::thread::sleep(PROBE_EVERY / 20);
-                go_to_the_back().await;
+                requeue().await;
             }
         };
         futures::future::join_all((0..40).map(|_| tokio::spawn(work()))).await;

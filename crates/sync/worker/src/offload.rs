@@ -1,7 +1,5 @@
 //! Keeps long work off the threads that deliver.
 
-use std::{future::poll_fn, task::Poll};
-
 use halyard_answer::LONG_LIST;
 
 /// Rendering and deflating a long list would stall every delivery on this thread.
@@ -18,17 +16,4 @@ pub async fn off_thread_if_long<T: Send + 'static>(
         // The runtime is stopping, and will drop this task too.
         Err(Err(_)) => std::future::pending().await,
     }
-}
-
-/// Goes behind the tasks that are ready. Tokio's `yield_now` would wait for the sockets' too.
-pub async fn requeue() {
-    let mut has_waited = false;
-    poll_fn(|context| {
-        if std::mem::replace(&mut has_waited, true) {
-            return Poll::Ready(());
-        }
-        context.waker().wake_by_ref();
-        Poll::Pending
-    })
-    .await;
 }

@@ -8,14 +8,13 @@ use std::{
     time::Duration,
 };
 
+use halyard_budget::requeue;
 use parking_lot::Mutex;
 use tokio::{
     runtime::{Handle, RuntimeMetrics},
     sync::Notify,
     time::{Instant, timeout, timeout_at},
 };
-
-use crate::offload::requeue;
 
 /// A busy feed's packets come sooner than this.
 const LONGEST_GAP: Duration = Duration::from_millis(16);

@@ -11,10 +11,10 @@ use std::{
     time::Duration,
 };
 
+use halyard_budget::requeue;
 use tokio::{runtime::Handle, sync::Notify, time::Instant};
 
 use super::user::User;
-use crate::offload::requeue;
 
 /// A mass wake-up gives way to other work after this many users.
 const USERS_PER_CHUNK: usize = 128;
