@@ -66,6 +66,18 @@ async fn state_of_138_mb_reaches_an_initial_sync_on_a_cluster() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_read_of_state_that_needs_a_larger_allowance_comes_whole() -> Result<()> {
+    let server = cluster().await?;
+    let ann = server.homeserver.register("ann").await?;
+    let (room, content) =
+        (ann.create_room(json!({})).await?, json!({"a": "x".repeat(EVENT_BYTES)}));
+    repeat(80, async |n: usize| ann.set_state(&room, "big", &n.to_string(), content.clone()).await)
+        .await?;
+    assert_eq!(ann.state(&room).await?.iter().filter(|event| event["type"] == "big").count(), 80);
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_key_backup_of_138_mb_is_restored_whole_on_a_cluster() -> Result<()> {
     const KEYS_A_REQUEST: usize = 50;
     let server = cluster().await?;
