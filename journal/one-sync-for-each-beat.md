@@ -51,6 +51,20 @@ shown each list of files afterwards. That leans on parts of the library that its
 With each `fsync` made to take 10 ms, we asked three stores for a page every 4 ms for 24 s. Before, 25, 50 and 27 answers took over 35 ms, and
 afterwards 18, 1 and 3. The machine was very busy, most of all in the first two pairs, and the builds also differ in other changes.
 
+## Nodes with several cores should not wait
+
+A default cluster under `mixed` had become slower than 0.1.0. The cause was the exchange's 4 ms of gathering at each hop, which
+is now only for nodes of one core. Three runs of 12 s on 8 cores of a quiet machine:
+
+| | p50, ms | p99, ms | Cores |
+|---|---|---|---|
+| 0.1.0 | 10.9 to 11.1 | 21 to 23 | 4.7 |
+| Gathering for 4 ms | 17.7 to 18.3 | 35 to 37 | 3.6 |
+| **For 1 ms** | 8.4 to 8.6 | 18 to 19 | 4.9 |
+| Not at all, which would leave a busy line's packets unbounded | 7.1 to 7.2 | 16 to 17 | 5.0 |
+
+The figures for slow syncs below are from before this change.
+
 ## The build
 
 | | µs a commit | µs a delivery in `pairs` at 6,000/s | Build, beside others |
