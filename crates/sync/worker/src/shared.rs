@@ -69,6 +69,10 @@ pub struct Shared<B> {
     pub sweeps: AtomicU64,
     pub acknowledgements: Arc<Semaphore>,
     pub catch_ups: Semaphore,
+    /// For devices whose token is later than `lately`.
+    pub handovers: Semaphore,
+    /// The position about 30 s ago, or when this worker began.
+    pub lately: AtomicU64,
     /// By partition.
     catch_up_reads: Vec<Semaphore>,
     pub counters: Counters,
@@ -110,6 +114,7 @@ impl<B: Backend> Shared<B> {
             )),
             aging,
             backend,
+            lately: AtomicU64::new(frontier.position.0),
             published: Published::new(frontier),
             is_stalled: AtomicBool::new(false),
             crowds: Arc::default(),
@@ -119,6 +124,7 @@ impl<B: Backend> Shared<B> {
             sweeps: AtomicU64::new(0),
             acknowledgements: Arc::new(Semaphore::new(ACKNOWLEDGEMENTS_IN_FLIGHT)),
             catch_ups: Semaphore::new(CATCH_UPS_AT_ONCE),
+            handovers: Semaphore::new(CATCH_UPS_AT_ONCE),
             catch_up_reads,
             counters: Counters {
                 answers: counter!("halyard_sync_answers_total"),

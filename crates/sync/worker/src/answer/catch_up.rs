@@ -2,8 +2,13 @@
 //!
 //! After a restart that is every device at once. Only a few catch up at a time, so that they wait
 //! here, and not in the stores' queues in front of devices that are already up to date.
+//! A device that another worker has just answered is still owed promptness, and waits for none of them.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{
+    pin::pin,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use halyard_budget as budget;
 use halyard_model::{Error, Position};
@@ -56,9 +61,15 @@ impl<B: Backend> Poll<'_, B> {
         user: &User,
         quiet_upto: Position,
     ) -> Result<Outcome, Halt> {
-        let count = if budget::writes_are_waiting() { PERMITS_IN_OVERLOAD } else { 1 };
-        let permit = self.shared.catch_ups.acquire_many(count).await.map_err(Error::unavailable)?;
-        budget::give_way();
+        let lately = Position(self.shared.lately.load(Relaxed));
+        let permit = if matches!(&self.token, Ok(Some(token)) if token.position > lately) {
+            self.shared.handovers.acquire().await
+        } else {
+            budget::give_way();
+            let count = if budget::writes_are_waiting() { PERMITS_IN_OVERLOAD } else { 1 };
+            self.shared.catch_ups.acquire_many(count).await
+        };
+        let permit = permit.map_err(Error::unavailable)?;
         let mut working = pin!(CATCHING_UP.scope((), self.work_out(user, quiet_upto)));
         if let Ok(outcome) = timeout(LONGEST_WITH_PERMIT, &mut working).await {
             return outcome;

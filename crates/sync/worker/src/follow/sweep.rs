@@ -99,6 +99,7 @@ async fn bound_memory<B>(shared: &Shared<B>) {
             && let Some(period) = periods.pop_front()
         {
             aged = period.upto;
+            shared.lately.store(aged.0, Relaxed);
             sweep_rooms(shared, period).await;
         }
         sweep_users(shared, aged).await;

@@ -76,6 +76,26 @@ async fn slow_stores_get_no_more_reads_at_once_however_long_devices_take_to_catc
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_device_that_another_worker_has_just_answered_does_not_queue_behind_old_tokens() {
+    let world = World::new();
+    let (stragglers, cold) = (stragglers(&world, 500).await, world.worker());
+    let mut ann = Client::new(&world, "ann");
+    world.send("r", [member("ann", "join")]);
+    ann.sync(&world.worker()).await;
+    world.send("r", [message("ann", "missed")]);
+    world.lock().delays_ms = vec![100; 10_000];
+    let catch_ups = join_all(stragglers.iter().map(|(_, client)| client.ask(&cold)));
+    let moved = async {
+        sleep(Duration::from_millis(500)).await;
+        timeout(Duration::from_millis(600), ann.sync(&cold)).await.expect("it waited its turn")
+    };
+    tokio::select! {
+        _ = catch_ups => panic!("the queue was too short to tell"),
+        response = moved => assert_eq!(bodies(&response, "r"), ["missed"]),
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_worker_that_starts_while_a_partition_is_down_serves_those_who_do_not_need_it() {
     let world = World::new();
     let name = &name_near(&world, room("r").as_str(), false);
