@@ -4,8 +4,34 @@ local INTERVAL_MS = 1000
 -- HAProxy names a table after the file that it starts from, and this one starts empty.
 local TABLE = "/dev/null"
 local SHARDS = 4096
+-- A worker that was down has cold caches, so its shards return over this many seconds.
+local RETURN_S = 20
+-- As in haproxy.cfg. After an outage of all, no other worker is any warmer.
+local RECOVERY_S = 10
 
 local holders = {}
+-- By worker, when it was last seen down.
+local down_at = {}
+local none_up_at = 0
+
+local function is_up(server)
+    return server:get_stats()["status"]:match("^UP")
+end
+
+local function note_who_is_down()
+    local now, is_any_up = core.now().sec, false
+    for name, server in pairs(core.backends["workers"].servers) do
+        if is_up(server) then
+            is_any_up = true
+        else
+            down_at[name] = now
+        end
+    end
+    none_up_at = is_any_up and none_up_at or now
+    if now < none_up_at + RECOVERY_S then
+        down_at = {}
+    end
+end
 
 local function fetch(server)
     local url = "http://" .. server:get_addr() .. "/shards"
@@ -17,16 +43,24 @@ local function fetch(server)
 end
 
 local function adopt(map)
-    local wanted = {}
+    local wanted, now = {}, core.now().sec
     for worker, shards in map:gmatch("\n(%S+)([^\n]*)") do
         for shard in shards:gmatch("%d+") do
             wanted[tonumber(shard)] = worker
         end
     end
     for shard = 0, SHARDS - 1 do
-        if wanted[shard] and wanted[shard] ~= holders[shard] then
-            core.set_map(TABLE, tostring(shard), wanted[shard])
-            holders[shard] = wanted[shard]
+        local worker = wanted[shard] or holders[shard]
+        if down_at[worker] and now <= down_at[worker] + shard % RETURN_S then
+            worker = nil
+        end
+        if worker ~= holders[shard] then
+            if worker then
+                core.set_map(TABLE, tostring(shard), worker)
+            else
+                core.del_map(TABLE, tostring(shard))
+            end
+            holders[shard] = worker
             core.yield()
         end
     end
@@ -34,12 +68,20 @@ end
 
 local function catch_up()
     for _, server in pairs(core.backends["workers"].servers) do
-        local map = server:get_stats()["status"]:match("^UP") and fetch(server)
+        local map = is_up(server) and fetch(server)
         if map then
             return adopt(map)
         end
     end
 end
+
+-- Apart from fetching the map, which a hung worker holds up.
+core.register_task(function()
+    while true do
+        note_who_is_down()
+        core.msleep(INTERVAL_MS // 4)
+    end
+end)
 
 core.register_task(function()
     local last_failure

@@ -216,6 +216,21 @@ async fn the_first_worker_back_from_an_outage_of_all_gets_only_its_own_users() -
     Ok(())
 }
 
+#[tokio::test]
+async fn a_worker_that_was_down_gets_its_users_back_a_few_at_a_time() -> Result<()> {
+    let stage = Stage::new().await?;
+    let workers = || try_join_all(stage.users.iter().map(|user| stage.worker_of(user, false)));
+    let homes = workers().await?;
+    stage.signal(0, Signal::SIGSTOP)?;
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    stage.signal(0, Signal::SIGCONT)?;
+    let has_returned =
+        |now: Result<Vec<String>>| now.ok().filter(|it| it.contains(&"sync-1".into()));
+    while has_returned(workers().await).is_none() {}
+    assert_ne!(workers().await?, homes);
+    stage.await_map(2).await
+}
+
 /// As long as Element X's, with 30 subscriptions. Nothing but HAProxy sends it again.
 #[tokio::test]
 async fn a_long_sliding_sync_is_sent_again_when_its_worker_is_killed() -> Result<()> {

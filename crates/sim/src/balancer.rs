@@ -39,7 +39,7 @@ impl Balancer {
         let holder = self.holders.get(route % SHARDS).copied().flatten();
         let own = holder.map_or(route % count, usize::from);
         let is_fit = |worker: &usize| self.health.is_up(*worker) && !failed.contains(worker);
-        if is_fit(&own) || self.health.is_recovering() {
+        if is_fit(&own) && self.health.has_taken_back(own, route) || self.health.is_recovering() {
             return own;
         }
         let affinity = |worker: &usize| xxh3_64_with_seed(&worker.to_le_bytes(), route as u64);
@@ -165,8 +165,8 @@ mod tests {
         workers.flat_map(|it| [it, it]).for_each(|it| balancer.health.hear(it, passed));
     }
 
-    #[test]
-    fn the_shards_of_dead_neighbours_spread_over_all_others_and_return_with_them() {
+    #[tokio::test(start_paused = true)]
+    async fn the_shards_of_dead_neighbours_spread_over_all_others_and_return_a_few_at_a_time() {
         let mut balancer = checked(77);
         let picks = |balancer: &Balancer| Vec::from_iter((0..425).map(|it| balancer.pick(it, &[])));
         let (before, redispatched) = (picks(&balancer), balancer.pick(0, &Vec::from_iter(0..8)));
@@ -175,7 +175,11 @@ mod tests {
         assert!(taken.iter().all(|(worker, shards)| *worker >= 8 && *shards <= 16), "{taken:?}");
         assert_eq!(balancer.pick(0, &[0]), redispatched);
         check_twice(&mut balancer, 0..8, true);
-        assert_eq!(picks(&balancer), before);
+        for (seconds, returned) in [(0, 20..80), (10, 220..290), (10, 425..426)] {
+            tokio::time::advance(Duration::from_secs(seconds)).await;
+            let count = picks(&balancer).iter().zip(&before).filter(|(a, b)| a == b).count();
+            assert!(returned.contains(&count), "{count}");
+        }
     }
 
     #[test]

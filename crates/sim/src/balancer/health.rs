@@ -14,6 +14,8 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const CHECK_TIMEOUT: Duration = Duration::from_millis(500);
 /// After a time with no worker up, requests keep to their own for this long.
 const RECOVERY: Duration = Duration::from_secs(10);
+/// A worker that was down gets its routes back over this many seconds.
+const RETURN_SECONDS: usize = 20;
 
 #[derive(Default)]
 pub struct Health {
@@ -28,6 +30,8 @@ struct Worker {
     is_doubted: bool,
     /// The last check disagreed with `is_down`. It takes two in a row.
     wavers: bool,
+    /// When it was last seen down, while others stood in.
+    down_at: Option<Instant>,
 }
 
 impl Health {
@@ -37,6 +41,11 @@ impl Health {
 
     pub fn is_up(&self, worker: usize) -> bool {
         !self.workers[worker].is_down
+    }
+
+    pub fn has_taken_back(&self, worker: usize, route: usize) -> bool {
+        let delay = Duration::from_secs((route % RETURN_SECONDS) as u64);
+        self.workers[worker].down_at.is_none_or(|at| at.elapsed() >= delay)
     }
 
     pub fn is_recovering(&self) -> bool {
@@ -54,8 +63,12 @@ impl Health {
         worker.is_down ^= disagrees && worker.wavers;
         worker.wavers = disagrees && !worker.wavers;
         worker.is_doubted = worker.is_down || worker.wavers;
+        worker.down_at = worker.is_down.then(Instant::now).or(worker.down_at);
         if self.workers.iter().all(|worker| worker.is_down) {
             self.recovers_until = Some(Instant::now() + RECOVERY);
+        }
+        if self.is_recovering() {
+            self.workers.iter_mut().for_each(|worker| worker.down_at = None);
         }
     }
 
@@ -71,9 +84,13 @@ pub async fn check_health(homeserver: Homeserver) {
     let check = async |(worker, address)| {
         let (method, path) = (Method::GET, "/health");
         let call = Call { method, path, authorization: None, body: None, route: 0 };
+        let began = Instant::now();
         let reply = timeout(CHECK_TIMEOUT, homeserver.attempt_at(address, &call)).await;
-        let passed = matches!(reply, Ok(Ok(reply)) if reply.status == 200);
-        homeserver.balancer.write().health.hear(worker, passed);
+        let passed = matches!(&reply, Ok(Ok(reply)) if reply.status == 200);
+        // The simulator's own lateness says nothing of the worker.
+        if reply.is_ok() || began.elapsed() < CHECK_TIMEOUT.mul_f32(1.1) {
+            homeserver.balancer.write().health.hear(worker, passed);
+        }
     };
     loop {
         let due: Vec<_> = {
