@@ -12,6 +12,7 @@ became of each decision.
 | [Pushing bodies through one exchange](pushing-bodies-through-one-exchange.md) | Appends, fences, the feed and bodies share one line towards the log | Stands |
 | [Asks climb in a wave](asks-climb-in-a-wave.md) | Behind relays, one packet each way for each round of the log | Stands |
 | [What a small machine pays for](what-a-small-machine-pays-for.md) | Work in bursts, and talk to few peers | Stands |
+| [Routes for bodies and commands](routes-for-bodies-and-commands.md) | Bodies go through the relays, and commands straight to the stores | Stands |
 | [Gathering in one process](gathering-in-one-process.md) | A log with one reader does not gather | Stands |
 | [Trials and slow disks](trials-and-slow-disks.md) | How a node tries other sources when its line is slow | Stands |
 | [How bodies reach workers](how-bodies-reach-workers.md) | Workers fetch bodies, and small ones of large rooms ride in the log | **Replaced** by [the exchange]. Only large or missing bodies are fetched |

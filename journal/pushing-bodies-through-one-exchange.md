@@ -4,7 +4,8 @@
 Tern's peak. The calls towards the log also passed stacked batchers, a cadence and a beat, which slept in order to share a packet.
 
 **Result so far.** Fetches are gone, and the goal is far from met. 120 one-core machines carried three tenths of the peak with a
-p99 of nearly three seconds. The last section says what bounds that.
+p99 of nearly three seconds. The last section says what bounded that. What came of its list is in
+[the wave](asks-climb-in-a-wave.md), [the routes](routes-for-bodies-and-commands.md) and [Tern on 120 machines](tern-on-120-machines.md).
 
 ## The route of a body
 

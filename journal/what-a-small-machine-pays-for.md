@@ -38,5 +38,21 @@ the p99 rises long before the machine looks full from inside.
 - Our 60 simulators each talked to every worker, which alone would fill a worker at the peak. An operator's workers talk to a few load
   balancers, and a real network card does not charge by the peer. So the simulator now gives each machine one range of shards. The traffic is the same, and
   both layouts are reported.
-- We did not send commands through the relays, which had been next on our list. By this model it saves a store about 12% and a worker 4%,
-  gives most of that to the relays, and adds 15 ms to every write.
+- [Commands through the relays](routes-for-bodies-and-commands.md#commands) were built, and gained nothing overall.
+
+## Closer to a real worker
+
+Later runs had two client machines that spend 40 to 60 µs on each answer, and bursts every 13 to 16 ms.
+
+| At 4,500 a second | Busy and stolen | Verdict |
+|---|---|---|
+| Each next poll leaves at once | 0.35 | |
+| The server delays its acknowledgements | 0.29 | Kept, on a busy worker of one core |
+| The client also sends a batch's next polls together | 0.23 | The simulator does so |
+| The same, and the server computes for 50 µs an answer, which alone is 0.23 | 0.56 | |
+| The same, with one `io_uring` call for a burst | 0.46 | Not built. It is a second way to write, for kernels and containers that allow it |
+
+Having just computed, a process is pre-empted by the tunnel at each packet. Lowering its nice value on half of 75 workers changed nothing: 0.77 busy either way.
+
+A worker at 2,850 responses a second was 74% busy. Halyard took 27 of those points. The floor at that rate explains about 28 more, and by the
+price above its commands take 10, its clients' writes 5 and the feed 4. **Even a worker that cost nothing itself would be about three quarters busy at the peak on 77 machines**, by this arithmetic.
