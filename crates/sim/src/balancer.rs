@@ -49,6 +49,7 @@ impl Balancer {
     /// Notes that `worker` has dropped a request, or has refused it as unavailable.
     pub fn note_failure(&mut self, worker: usize, has_answered: bool, failed: &mut Vec<usize>) {
         self.health.doubt(worker);
+        self.health.doubts_all |= !has_answered;
         let is_checked = self.health.is_checked;
         // A refusal goes to the client, whose next attempt is a new request. Without checks there
         // is no balancer, and the client turns to each URL in turn.

@@ -2,11 +2,16 @@
 //!
 //! Every slice is a balancer, so a worker is checked only from a failed request until it is well.
 
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
-use futures::future::join_all;
+use futures::future::{join_all, select};
 use http::Method;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    runtime::Builder,
+    sync::oneshot,
+    task::spawn_blocking,
+    time::{Instant, sleep, timeout},
+};
 
 use crate::{Homeserver, homeserver::Call};
 
@@ -20,6 +25,8 @@ const RETURN_SECONDS: usize = 20;
 #[derive(Default)]
 pub struct Health {
     pub is_checked: bool,
+    /// A connection has broken. Other workers may have died too, to which this slice has none.
+    pub doubts_all: bool,
     workers: Vec<Worker>,
     recovers_until: Option<Instant>,
 }
@@ -72,15 +79,26 @@ impl Health {
         }
     }
 
-    /// While one is falling all are checked: a slice may have had no request for some of them.
-    fn due(&self) -> Vec<usize> {
-        let has_begun_to_fall = self.workers.iter().any(|it| it.wavers && !it.is_down);
-        let is_due = |at: &usize| has_begun_to_fall || self.workers[*at].is_doubted;
-        (0..self.workers.len()).filter(is_due).collect()
+    fn take_due(&mut self) -> Vec<usize> {
+        let doubts_all = std::mem::take(&mut self.doubts_all);
+        (0..self.workers.len()).filter(|at| doubts_all || self.workers[*at].is_doubted).collect()
     }
 }
 
+/// On a thread of its own, since a slice is busiest just when its workers have died.
 pub async fn check_health(homeserver: Homeserver) {
+    let (_until_dropped, dropped) = oneshot::channel::<()>();
+    let checking = move || {
+        let runtime = Builder::new_current_thread().enable_all().build().expect("a runtime starts");
+        let checks = keep_checking(homeserver.with_own_connections());
+        runtime.block_on(async {
+            select(pin!(checks), dropped).await;
+        });
+    };
+    spawn_blocking(checking).await.expect("the checks do not panic");
+}
+
+async fn keep_checking(homeserver: Homeserver) {
     let check = async |(worker, address)| {
         let (method, path) = (Method::GET, "/health");
         let call = Call { method, path, authorization: None, body: None, route: 0 };
@@ -96,7 +114,7 @@ pub async fn check_health(homeserver: Homeserver) {
         let due: Vec<_> = {
             let mut balancer = homeserver.balancer.write();
             balancer.health.is_checked = true;
-            let due = balancer.health.due().into_iter();
+            let due = balancer.health.take_due().into_iter();
             due.map(|worker| (worker, balancer.addresses[worker].clone())).collect()
         };
         tokio::join!(join_all(due.into_iter().map(check)), sleep(CHECK_INTERVAL));
