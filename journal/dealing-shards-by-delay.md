@@ -44,3 +44,7 @@ On 77 real workers, with 600,000 devices, one run: 7 moves in 24 s at half of th
 30 s at the peak. The budget was then spent, and a tenth of the workers stayed over 50 ms late while a quarter were under 10. So
 the dealer now earns ten moves a second, not four. A later run then moved 66, 302 and 284 shards in 24 s each, at 0.5,
 0.65 and 0.8 of the peak. So past saturation it still spends all that it may.
+
+**A tenth of the workers at half speed is met only in the model.** Three runs of `fleet --slow sync:0.1` on loopback had ten pinned
+workers and 60,000 devices. In one the workers were 28% busy, the slowed one was never late, nothing moved, and the p99 went from 69 ms
+to 86. Other programs on the machine spoiled the other two, in which the simulators were over 0.8 s late and Prompt broke.

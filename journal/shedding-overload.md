@@ -46,6 +46,27 @@ a pool that closed all but 1,024 idle connections.
 about 25 µs each, against 120 µs for a message. Senders that ignore the delay can then get 90% only where a message costs the
 bottleneck 31 times what a refusal does. That needs the bottleneck to be a store, or clients that wait as they are told.
 
+## The full minute
+
+Today's gates, with that pool, on a machine whose load average was 40 to 50. One run each. They were not timed on a quiet machine, nor
+beside the old gates. An earlier pair, at a load average of 155, collapsed: refusals took 5 s at the median, and a third or more of the
+requests failed.
+
+| | A cluster on three cores | Its stores on one core | Goal |
+|---|---|---|---|
+| Capacity before and after, messages/s | 10,669 and 10,010 | 6,173 and 6,978 | |
+| Goodput | 9,336, or 88% | 7,040, or 114% | 90% |
+| Refused: median and p99, ms | 18 and 653 | 17 and 1,182 | 100 |
+| Accepted: median and p99, ms | 438 and 2,041 | 535 and 7,449 | |
+| Failed, of all offered | 3.6% | 0.05% | |
+| From acknowledged to delivered, worst, ms | 4,128 | 810 | 2,000 |
+| p99 at half load, before, and from 5 s after | 252 and 114 | 85 and 326 | The same |
+| Refused at half load | 0 | 0 | |
+| Beside a flood of reads: messages' median and p99, ms | 106 and 234 | 311 and 543 | |
+
+The slow refusals are not only the first seconds': without those the p99s are 580 and 1,064 ms. We did not trace them, nor the failures.
+An accepted write takes over twice its target, perhaps because a gate at its floor learns a loaded base.
+
 ## On 120 machines
 
 One run each, with clients that obey the delay. Other changes lie between the two builds, so not every difference is admission's.

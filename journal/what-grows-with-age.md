@@ -25,6 +25,10 @@ The CPU moved by a fifth either way with the machine's load, so a growth of a te
 99 ms to 14 s and followed that load, the simulator itself was 0.9 s late at p99, and Prompt broke 72 times. Those figures say
 nothing about age.
 
+Half an hour of a later build, on the same busy machine, had twelve stretches of 150 s. In the five where the simulator was under 10 ms
+late, the p99 was 89, 154, 72, 114 and 70 ms, in order. The first of those was the second stretch, and the last the twelfth. That run had 2,447
+refusals, where the first half of the hour had 53,000.
+
 ## Where the memory is
 
 A second run at four times the rate had `jemalloc`'s sampling profiler in place of `mimalloc`. It had made 1.1 million writes when we looked.
