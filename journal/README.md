@@ -86,6 +86,7 @@ became of each decision.
 | [Sharing reads between tokens](sharing-reads-between-tokens.md) | Different old tokens share reads | Stands |
 | [Cold loads](cold-loads.md) | Rosters, and batched loads of users | Stands |
 | [Catching up after a restart](catching-up-after-a-restart.md) | 64 catch-ups at a time, and 4,096 writes in a cluster | **In part.** [Admitting by delay](admitting-by-delay.md) replaced the cap on writes |
+| [Devices that change workers](devices-that-change-workers.md) | Stand-ins by hash, a slow return, and batches that shrink | Stands |
 | [What a worker does for others](what-a-worker-does-for-others.md) | One user's trouble does not hold up the rest | Stands |
 | [Where a delivery spends its time](where-a-delivery-spends-its-time.md) | The steps that made a response cheaper | Stands |
 | [Answering in bursts](answering-in-bursts.md) | A busy core writes to clients when the feed comes, and long polls end apart | Stands |
