@@ -11,12 +11,13 @@ from collections import defaultdict
 from dataclasses import asdict, dataclass
 from enum import IntEnum, auto
 
-from layout import FleetError, Layout, Machine, Port
+from layout import SIMULATOR, FleetError, Layout, Machine, Port
 
 # Of all machines together, before the run starts.
 REPORTS_PER_S = 400
 SHORTEST_INTERVAL_S = 0.1
 SILENCE_S = 120
+NODE_LOST_AFTER_S = 30
 SUMMARY_INTERVAL_S = 10
 
 
@@ -52,6 +53,7 @@ class Meeting:
     def __init__(self, layout: Layout, machine: Machine, has_world: bool) -> None:
         self.own, self.all = Progress(has_world=has_world), Progress()
         self.start: float | None = None  # Of the run, by time.monotonic().
+        self.lost: list[Machine] = []  # Only the conductor knows them.
         self._layout, self._machine = layout, machine
         self._interval_s = max(len(layout.machines) / REPORTS_PER_S, SHORTEST_INTERVAL_S)
         self._heard_at = time.monotonic()
@@ -125,21 +127,33 @@ class Tally:
                 continue
 
     def _of_all(self) -> Progress:
-        start = self._meeting.start
+        start, everyone = self._meeting.start, list(self._each.values())
         return Progress(
-            stage=min(each.stage for each in self._each.values()),
-            has_world=all(each.has_world for each in self._each.values()),
+            stage=min(each.stage for each in everyone),
+            has_world=all(each.has_world for each in everyone),
             failure=self._failure,
             starts_in_s=None if start is None else start - time.monotonic(),
         )
 
+    def _look_for_silent(self) -> None:
+        """The cluster must outlive a node's machine, so the play does too."""
+        for machine in self._layout.machines:
+            silence = time.monotonic() - self._heard_at[machine.host]
+            progress = self._each[machine.host]
+            if progress.stage == Stage.GONE:
+                continue
+            if progress.stage > Stage.ABSENT and not machine.has(SIMULATOR):
+                if silence > NODE_LOST_AFTER_S:
+                    say(f"{machine.name} ({machine.host}) is lost, {silence:.0f} s ago")
+                    progress.stage, progress.busy = Stage.GONE, 0
+                    self._meeting.lost.append(machine)
+            elif silence > SILENCE_S:
+                self._failure = self._failure or f"nothing is heard from {machine.host}"
+
     def _watch(self) -> None:
         while True:
             time.sleep(SUMMARY_INTERVAL_S)
-            if silent := [
-                h for h, at in self._heard_at.items() if time.monotonic() - at > SILENCE_S
-            ]:
-                self._failure = self._failure or f"nothing is heard from {', '.join(silent[:5])}"
+            self._look_for_silent()
             by_role = defaultdict(list)
             for machine in self._layout.machines:
                 by_role[machine.role].append(self._each[machine.host].busy)

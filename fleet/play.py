@@ -151,7 +151,7 @@ class Part:
             "start": self.meeting.start,
             "phases": [[it["name"], it["at_s"], end] for it, end in zip(starts, ends, strict=True)],
             "steps": [[step, at, end] for (step, at), (_, end) in pairwise(began)],
-            "notes": self.notes,
+            "notes": self.notes + [f"{it.name} WAS LOST" for it in self.meeting.lost],
         }
         (self.out / SUMMARY).write_text(json.dumps(summary))
 
@@ -238,7 +238,6 @@ class SlicePart(Part):
         if self.machine != self.layout.conductor:
             return
         admin = [self.halyard, "admin", "--config", any_config(self.layout, self.folder)]
-        planned = {machine.name for machine in self.layout.machines}
         deadline = time.monotonic() + START_WAIT_S
 
         def is_in_order() -> bool:
@@ -247,6 +246,7 @@ class SlicePart(Part):
             )
             status = json.loads(told.stdout or "null") or {"nodes": [], "problems": [told.stderr]}
             # The world may have been made with more workers or relays.
+            planned = {it.name for it in self.layout.machines if it not in self.meeting.lost}
             for gone in {node["name"] for node in status["nodes"]} - planned:
                 subprocess.run([*admin, "remove", gone], check=False, capture_output=True)
             if status["problems"] and time.monotonic() > deadline:
