@@ -66,8 +66,8 @@ proptest! {
         let tokens = Tokens::new(&[1; 32]);
         let [era, position, to_device] = fields;
         let device = DeviceTag::of(user_id!("@ann:here"), "PHONE".into());
-        let typing_rooms = hint.into_iter().map(halyard_model::Hint).collect();
-        let token = SyncToken { era: Era(era), position: Position(position), to_device, device, typing_rooms };
+        let typing = halyard_answer::ShownTyping::Listed(hint.into_iter().map(halyard_model::Hint).collect());
+        let token = SyncToken { era: Era(era), position: Position(position), to_device, device, typing };
         let text = tokens.print_sync(&token);
         prop_assert_eq!(tokens.parse_sync(&text), Ok(token));
         let other = edited(&text, edits);

@@ -68,7 +68,7 @@ impl Joined {
         let limit = if filter.allows_room(room.id()) { filter.limit } else { 0 };
         let is_shown =
             |user: &OwnedUserId| !question.settings.ignores(user) && filter.allows_sender(user);
-        let typing = typists(question, room, since, is_shown)
+        let typing = typists(question, room, since, ignored, is_shown)
             .filter(|_| limit > 0 && question.filter.wants_typing);
         let mut receipts = Vec::new();
         if limit > usize::from(typing.is_some()) && question.filter.wants_receipts {

@@ -41,6 +41,6 @@ pub use source::{Few, OUTLINE, RoomSource, Selection, Stretch};
 pub use step::{Placed, Prepared, Step, is_present};
 pub use timeline::{MOST_TIMELINE_BYTES, Timeline};
 pub use token::{DeviceTag, PageToken, SyncToken, Tokens};
-pub use typing::TypingRooms;
+pub use typing::{ShownTyping, TypingRooms};
 pub use update::{AccountNews, Question, Since, Update};
 pub use viewer::Viewer;

@@ -10,13 +10,15 @@ use halyard_model::{Cursor, Era, Error, Frontier, Hint, Position, Result};
 use ruma::{DeviceId, UserId};
 use smallvec::SmallVec;
 
-use crate::{TypingRooms, typing::MOST_TYPING_ROOMS};
+use crate::ShownTyping;
 
 const VERSION: char = '1';
 const SYNC: char = 's';
 const PAGE: char = 't';
 /// Parts a sync token from what extends it.
 const EXTENSION: char = '.';
+/// Comes before a position, which gives the two a length that no list of hints has.
+const UNLISTED: u8 = 0;
 const CHECKSUM_BYTES: usize = 8;
 
 /// What a device has been given so far.
@@ -27,7 +29,7 @@ pub struct SyncToken {
     /// The number of the last to-device message that `device` was sent.
     pub to_device: u64,
     pub device: DeviceTag,
-    pub typing_rooms: TypingRooms,
+    pub typing: ShownTyping,
 }
 
 /// A hash of a user and a device, so that a borrowed token acknowledges no to-device message.
@@ -77,7 +79,7 @@ pub struct Tokens {
     key: [u8; 32],
 }
 
-/// In a sync token, any number of hints follow these.
+/// In a sync token, the typing that the device shows follows these.
 type Fields = [u64; 4];
 type Bytes = SmallVec<[u8; 64]>;
 
@@ -92,13 +94,13 @@ impl Tokens {
 
     pub(crate) fn write_sync(&self, out: &mut Vec<u8>, token: &SyncToken) {
         let fields = [token.era.0, token.position.0, token.to_device, token.device.0];
-        self.write(out, SYNC, fields, token.typing_rooms.hints());
+        self.write(out, SYNC, fields, &token.typing);
     }
 
     pub fn parse_sync(&self, text: &str) -> Result<SyncToken> {
-        let ([era, position, to_device, device], typing_rooms) = self.parse(SYNC, text)?;
+        let ([era, position, to_device, device], typing) = self.parse(SYNC, text)?;
         let (era, position, device) = (Era(era), Position(position), DeviceTag(device));
-        Ok(SyncToken { era, position, to_device, device, typing_rooms })
+        Ok(SyncToken { era, position, to_device, device, typing })
     }
 
     /// A sync token and further bytes, with a checksum of both.
@@ -128,7 +130,7 @@ impl Tokens {
     pub(crate) fn write_page(&self, out: &mut Vec<u8>, token: PageToken, frontier: &Frontier) {
         let Cursor { position, index } = token.0;
         let fields = [frontier.era_at(position).0, position.0, index.cast_unsigned(), 0];
-        self.write(out, PAGE, fields, &[]);
+        self.write(out, PAGE, fields, &ShownTyping::default());
     }
 
     /// Reads a pagination token, or a sync token as the point after all that it covers.
@@ -148,9 +150,20 @@ impl Tokens {
         Ok(PageToken(cursor))
     }
 
-    fn write(&self, out: &mut Vec<u8>, kind: char, fields: Fields, hints: &[Hint]) {
+    fn write(&self, out: &mut Vec<u8>, kind: char, fields: Fields, typing: &ShownTyping) {
         let mut bytes = Bytes::from_slice(fields.map(u64::to_be_bytes).as_flattened());
-        hints.iter().for_each(|hint| bytes.extend_from_slice(&hint.0.to_be_bytes()));
+        match typing {
+            ShownTyping::Listed(rooms) => {
+                rooms
+                    .hints()
+                    .iter()
+                    .for_each(|hint| bytes.extend_from_slice(&hint.0.to_be_bytes()));
+            }
+            ShownTyping::Unlisted { after } => {
+                bytes.push(UNLISTED);
+                bytes.extend_from_slice(&after.0.to_be_bytes());
+            }
+        }
         bytes.extend_from_slice(&self.checksum(kind, &bytes));
         out.extend([kind as u8, VERSION as u8]);
         let start = out.len();
@@ -158,19 +171,18 @@ impl Tokens {
         URL_SAFE_NO_PAD.encode_slice(bytes, &mut out[start..]).expect("there is room");
     }
 
-    fn parse(&self, kind: char, text: &str) -> Result<(Fields, TypingRooms)> {
+    fn parse(&self, kind: char, text: &str) -> Result<(Fields, ShownTyping)> {
         let malformed = || Error::invalid_param("The token is malformed, or not a Halyard token");
         let (version, encoded) = text
             .strip_prefix(kind)
             .and_then(|rest| rest.split_at_checked(1))
             .ok_or_else(malformed)?;
-        let mut bytes =
-            [0; size_of::<Fields>() + size_of::<[Hint; MOST_TYPING_ROOMS]>() + CHECKSUM_BYTES];
+        let mut bytes = [0; size_of::<Fields>()
+            + size_of::<[Hint; ShownTyping::MOST_LISTED]>()
+            + CHECKSUM_BYTES];
         let length = URL_SAFE_NO_PAD.decode_slice(encoded, &mut bytes).map_err(|_| malformed())?;
         let (signed, checksum) = bytes[..length].split_last_chunk().ok_or_else(malformed)?;
-        let Some((hints, [])) = signed.get(size_of::<Fields>()..).map(<[u8]>::as_chunks) else {
-            return Err(malformed());
-        };
+        let typing = signed.get(size_of::<Fields>()..).and_then(typing_of).ok_or_else(malformed)?;
         if !version.starts_with(VERSION) {
             return Err(Error::invalid_param(format!(
                 "The token has format version {version}, and this server reads only {VERSION}"
@@ -179,8 +191,7 @@ impl Tokens {
         if *checksum != self.checksum(kind, signed) {
             return Err(Error::invalid_param("The token is another server's, or was altered"));
         }
-        let hints = hints.iter().map(|hint| Hint(u32::from_be_bytes(*hint)));
-        Ok(([0, 1, 2, 3].map(|index| number(signed, index)), hints.collect()))
+        Ok(([0, 1, 2, 3].map(|index| number(signed, index)), typing))
     }
 
     fn checksum(&self, kind: char, signed: &[u8]) -> [u8; CHECKSUM_BYTES] {
@@ -188,6 +199,15 @@ impl Tokens {
         all.extend_from_slice(signed);
         blake3::keyed_hash(&self.key, &all).as_bytes().as_chunks().0[0]
     }
+}
+
+fn typing_of(bytes: &[u8]) -> Option<ShownTyping> {
+    if let (hints, []) = bytes.as_chunks() {
+        let hints = hints.iter().map(|hint| Hint(u32::from_be_bytes(*hint)));
+        return Some(ShownTyping::Listed(hints.collect()));
+    }
+    let after = bytes.strip_prefix(&[UNLISTED])?.try_into().ok()?;
+    Some(ShownTyping::Unlisted { after: Position(u64::from_be_bytes(after)) })
 }
 
 fn text_of(write: impl FnOnce(&mut Vec<u8>)) -> String {
@@ -218,7 +238,7 @@ mod tests {
             position: Position(41),
             to_device: 3,
             device,
-            typing_rooms: TypingRooms::default(),
+            typing: ShownTyping::default(),
         }
     }
 
@@ -235,9 +255,12 @@ mod tests {
     #[test]
     fn a_sync_token_keeps_the_rooms_in_which_typing_is_shown() {
         let tokens = Tokens::new(&[1; 32]);
-        let typing_rooms = (0..MOST_TYPING_ROOMS as u32).map(Hint).collect();
-        let token = SyncToken { typing_rooms, ..token() };
-        assert_eq!(tokens.parse_sync(&tokens.print_sync(&token)), Ok(token));
+        for (rooms, length) in [(0, 56), (64, 397), (65, 68), (5000, 68)] {
+            let typing = ShownTyping::new((0..rooms).map(Hint).collect(), Position(40));
+            let token = SyncToken { typing, ..token() };
+            let text = tokens.print_sync(&token);
+            assert_eq!((text.len(), tokens.parse_sync(&text)), (length, Ok(token)));
+        }
     }
 
     #[test]

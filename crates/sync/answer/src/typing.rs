@@ -2,17 +2,45 @@
 //!
 //! No store keeps typing, so a worker that starts knows of none, and cannot tell what ended while it
 //! was away. Instead each token names the rooms in which its device shows someone typing, and any
-//! worker that knows of nobody typing in one of them says so.
+//! worker that knows of nobody typing in one of them says so. Where they are too many, the
+//! worker assumes the worst from what it knows.
 
 use halyard_model::{Hint, Position};
 use ruma::{OwnedUserId, RoomId};
 
 use crate::{Few, Question, RoomSource, RoomUpdate, Section};
 
-/// Each makes the token four bytes longer.
-pub(crate) const MOST_TYPING_ROOMS: usize = 64;
+/// What a token says of the typing that its device shows.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ShownTyping {
+    Listed(TypingRooms),
+    /// In too many rooms to list, and only from notices after this position.
+    Unlisted {
+        after: Position,
+    },
+}
 
-/// The rooms in which a device shows someone typing.
+impl ShownTyping {
+    /// Each makes the token four bytes longer.
+    pub const MOST_LISTED: usize = 64;
+
+    /// For a device that shows typing in `rooms`, from notices after `after`.
+    pub fn new(rooms: TypingRooms, after: Position) -> Self {
+        if rooms.0.len() <= Self::MOST_LISTED {
+            Self::Listed(rooms)
+        } else {
+            Self::Unlisted { after }
+        }
+    }
+}
+
+impl Default for ShownTyping {
+    fn default() -> Self {
+        Self::Listed(TypingRooms::default())
+    }
+}
+
+/// The rooms in which a device may show someone typing.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct TypingRooms(Few<Hint>);
 
@@ -21,15 +49,14 @@ impl TypingRooms {
         &self.0
     }
 
-    /// Takes in the lists that are about to be sent, and withholds those that it has no place for.
-    pub fn take_in(&mut self, rooms: &mut [RoomUpdate]) {
+    /// Takes in the lists that are about to be sent.
+    pub fn take_in(&mut self, rooms: &[RoomUpdate]) {
         for RoomUpdate { id, section } in rooms {
             let Section::Join(_, joined) = section else { continue };
             let Some(typists) = &joined.typing else { continue };
             let hint = Hint::of(id.as_str());
             match (self.0.binary_search(&hint), typists.is_empty()) {
                 (Ok(place), true) => _ = self.0.remove(place),
-                (Err(_), false) if self.0.len() == MOST_TYPING_ROOMS => joined.typing = None,
                 (Err(place), false) => self.0.insert(place, hint),
                 (Ok(_), false) | (Err(_), true) => {}
             }
@@ -37,7 +64,7 @@ impl TypingRooms {
     }
 
     pub(crate) fn has(&self, room: &RoomId) -> bool {
-        !self.0.is_empty() && self.0.contains(&Hint::of(room.as_str()))
+        !self.0.is_empty() && self.0.binary_search(&Hint::of(room.as_str())).is_ok()
     }
 }
 
@@ -55,13 +82,15 @@ pub(crate) fn typists(
     question: &Question<'_>,
     room: &impl RoomSource,
     since: Option<Position>,
+    has_ignored_changed: bool,
     is_shown: impl Fn(&OwnedUserId) -> bool,
 ) -> Option<Vec<OwnedUserId>> {
     let shows_any = question.typing_rooms.has(room.id());
     let mut typists = Vec::new();
     if let Some(typing) = room.typing() {
         let mut shown = typing.value.filter(|user| is_shown(user)).peekable();
-        let is_unchanged = since.is_some_and(|since| typing.position <= since);
+        let is_unchanged =
+            !has_ignored_changed && since.is_some_and(|since| typing.position <= since);
         if shows_any && is_unchanged && shown.peek().is_some() {
             return None;
         }

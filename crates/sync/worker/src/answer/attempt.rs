@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use halyard_answer::{
-    AccountNews, Body, DeviceTag, Question, Response, Settings, SettingsChange, Since, SyncToken,
-    TypingRooms, Update,
+    AccountNews, Body, DeviceTag, Question, Response, Settings, SettingsChange, ShownTyping, Since,
+    SyncToken, Update,
 };
 use halyard_budget as budget;
 use halyard_model::{AccountData, Error, Frontier, KeyCounts, Position, Result, ToDeviceMessage};
@@ -19,6 +19,7 @@ use crate::{
     Backend, IfLocked,
     cache::{
         account::{Account, DeviceState, NamedFilter, Owed},
+        shown_typing::TypingReview,
         user::{Halt, User},
     },
     shared::Shared,
@@ -38,7 +39,7 @@ pub enum Outcome {
 /// What an attempt takes from the account under its lock.
 pub struct Own {
     pub since: Since,
-    pub typing_rooms: TypingRooms,
+    pub typing: ShownTyping,
     pub device: Arc<OwnedDeviceId>,
     pub tag: DeviceTag,
     /// The last to-device message that this request's token covers.
@@ -102,11 +103,11 @@ impl<B: Backend> Poll<'_, B> {
         let changed_after = if reads_every_room { Position(0) } else { after };
         let rooms = user.with_rooms(upto, |rooms| {
             let with_data = data.iter().filter_map(|data| data.room.as_deref());
-            let (going_on, ended) = rooms.review_typing(&own.typing_rooms);
+            let (typing, ended) = TypingReview::new(rooms, &own.typing, after);
             let changed = rooms.changed_since(changed_after, with_data.chain(ended));
-            (changed, going_on, rooms.followed_upto)
+            (changed, typing, rooms.followed_upto)
         });
-        let (rooms, mut typing_rooms, followed_upto) = rooms.await?;
+        let (rooms, typing, followed_upto) = rooms.await?;
         let views = View::open_all(shared, user, &frontier, rooms).await;
 
         let to_device = messages.last().map_or(own.cursor, |last| last.number);
@@ -123,12 +124,11 @@ impl<B: Backend> Poll<'_, B> {
             full_state: self.params.full_state,
             wants_state_at_start: self.params.dialect.trusts_timeline(),
             rooms: views.len(),
-            typing_rooms: &own.typing_rooms,
+            typing_rooms: typing.shown(&own.typing),
             filter: &filter.filter,
             settings: &own.settings,
         };
-        let mut update = Update::work_out(question, &views, news).await?;
-        typing_rooms.take_in(&mut update.rooms);
+        let update = Update::work_out(question, &views, news).await?;
         if update.is_empty()
             && own.key_counts.position <= after
             && let Some(quiet) = self.keep_quiet(since, &frontier, followed_upto).await?
@@ -145,7 +145,7 @@ impl<B: Backend> Poll<'_, B> {
                 position: upto,
                 to_device,
                 device: own.tag,
-                typing_rooms,
+                typing: typing.after(&update.rooms, views.iter().flat_map(View::typing_notices)),
             },
             key_counts: &own.key_counts.value,
         };
@@ -214,7 +214,7 @@ impl<B: Backend> Poll<'_, B> {
         }
         Ok(Own {
             since,
-            typing_rooms: token.map(|token| token.typing_rooms.clone()).unwrap_or_default(),
+            typing: token.map(|token| token.typing.clone()).unwrap_or_default(),
             device: device.id.clone(),
             tag: device.tag,
             cursor,

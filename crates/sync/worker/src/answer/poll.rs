@@ -141,7 +141,7 @@ impl<'a, B: Backend> Poll<'a, B> {
         now.admits(token.era, token.position)
             && token.position <= now.position
             && !self.shared.is_stalled.load(Relaxed)
-            && !user.has_typing_ended(&token.typing_rooms)
+            && !user.may_typing_have_ended(&token.typing)
             && user.is_unchanged_since(token.position.max(quiet_upto), |account| {
                 account.admit(&self.access.hash, IfLocked::Refuse).is_ok_and(|device| {
                     device.has_all(cursor, filter)

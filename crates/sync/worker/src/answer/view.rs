@@ -46,6 +46,12 @@ pub struct View<'a, B> {
 }
 
 impl<'a, B: Backend> View<'a, B> {
+    /// The position of each typist's last notice.
+    pub fn typing_notices(&self) -> impl Iterator<Item = Position> {
+        let list = self.followed.iter().filter_map(|glance| glance.typing.as_ref());
+        list.flat_map(|list| &*list.value).map(|typist| typist.position)
+    }
+
     /// Waits for each room's bodies up to `frontier`.
     pub async fn open_all(
         shared: &'a Shared<B>,

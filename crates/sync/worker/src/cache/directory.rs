@@ -46,7 +46,8 @@ impl Directory {
         let touched = vec![routed.position; TOUCH_BUCKETS].into();
         let (users, rooms) = (ByHint(<_>::default(), wants.clone()), ByHint(<_>::default(), wants));
         let (rosters, writers) = (Rosters::new(routed.clone()), Writers::new(routed.position));
-        Self { routed, users, rooms, typists: Typists::new(), rosters, writers, aging, touched }
+        let typists = Typists::new(routed.position);
+        Self { routed, users, rooms, typists, rosters, writers, aging, touched }
     }
 
     pub fn user(&self, id: &UserId) -> Option<Arc<User>> {
@@ -72,7 +73,7 @@ impl Directory {
     ) -> Option<Arc<Room>> {
         let changed = self.typists.take_in(record, position, ordered_after);
         let room = self.room(&record.room)?;
-        room.set_typing(self.typists.watch(&record.room));
+        room.set_typing(self.typists.watch(&record.room), changed.then_some(position));
         changed.then_some(room)
     }
 
@@ -91,7 +92,8 @@ impl Directory {
         let typed = typing.as_ref().map(|typing| typing.position).unwrap_or_default();
         let room = self.room(id).unwrap_or_else(|| {
             let recent = Recent::new(changed, is_current.then_some(known.latest.value));
-            let room = Room::new(id.to_owned(), recent, typing, self.aging.clone());
+            let room = Room::new(id.to_owned(), recent, self.aging.clone());
+            room.set_typing(typing, Some(self.routed.position));
             self.rooms.insert(id.as_str(), room.clone());
             room
         });

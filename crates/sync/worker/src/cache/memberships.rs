@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use halyard_answer::{Few, Prepared, TypingRooms};
+use halyard_answer::{Few, Prepared};
 use halyard_model::{Hint, MEMBER, Membership, Position};
 use halyard_protocol::{At, history::MemberRoom};
 use parking_lot::RwLock;
@@ -53,6 +53,8 @@ pub struct Memberships {
     recent_from: Position,
     /// Records up to here may have changed a room without waking the user.
     pub followed_upto: Position,
+    /// The rooms know of every typing notice after this, and of no other.
+    pub heard_after: Position,
     /// By place. Empty until a sliding sync has had to rank the rooms.
     pub activity: Vec<Activity>,
 }
@@ -131,20 +133,15 @@ impl Memberships {
         places.iter().map(|place| self.rooms[*place as usize].clone()).collect()
     }
 
-    /// Of the rooms in which a device shows typing: those in which it goes on, and those in which
-    /// this worker knows of none. A room that the user has left is in neither.
-    pub fn review_typing(&self, shown: &TypingRooms) -> (TypingRooms, Few<&RoomId>) {
-        let (mut going_on, mut ended) = (Few::new(), Few::new());
-        for wanted in shown.hints() {
-            let rooms = self
-                .alike(*wanted)
-                .filter_map(|place| self.rooms[place as usize].followed.as_ref());
-            match rooms.clone().any(|room| room.has_typists()) {
-                true => going_on.push(*wanted),
-                false => ended.extend(rooms.map(|room| &*room.id)),
-            }
-        }
-        (going_on.into_iter().collect(), ended)
+    /// The rooms with this hint that the user is joined to.
+    pub fn followed(&self, hint: Hint) -> impl Iterator<Item = &Room> + Clone {
+        self.alike(hint).filter_map(|place| self.rooms[place as usize].followed.as_deref())
+    }
+
+    /// Each room that the user is joined to, in the order of their hints.
+    pub fn all_followed(&self) -> impl Iterator<Item = (Hint, &Room)> {
+        let followed = |place: u32| self.rooms[place as usize].followed.as_deref();
+        self.by_hint.iter().filter_map(move |(hint, place)| Some((*hint, followed(*place)?)))
     }
 
     pub fn all(&self) -> &[OwnRoom] {
@@ -192,6 +189,7 @@ impl Memberships {
             let (room, changed) = directory.follow(&own.standing.room, user, place, known);
             (own.followed, position) = (Some(room), position.max(changed));
             self.followed_upto = directory.routed.position;
+            self.heard_after = directory.typists.heard_after;
         } else if let Some(room) = own.followed.take() {
             room.remove_follower(user);
         }

@@ -14,6 +14,7 @@ pub mod pending;
 pub mod recent;
 pub mod room;
 pub mod rosters;
+pub mod shown_typing;
 pub mod typing;
 pub mod user;
 pub mod writers;

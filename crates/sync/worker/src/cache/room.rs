@@ -16,6 +16,7 @@ use super::{
     counting::{Countable, Counted},
     pending::{Arrival, Pending},
     recent::Recent,
+    shown_typing::TypingOutline,
     typing::Typing,
     user::User,
 };
@@ -37,6 +38,8 @@ struct State {
     recent: Arc<Recent>,
     countable: Countable,
     typing: Typing,
+    /// Its list of typists has not changed after this.
+    typing_changed: Position,
     /// By the user's serial.
     followers: FxHashMap<u64, Follower>,
     /// The last period in which the room was listed for a sweep, and in which a follower went.
@@ -66,12 +69,7 @@ pub struct Glance {
 }
 
 impl Room {
-    pub fn new(
-        id: OwnedRoomId,
-        recent: Recent,
-        typing: Typing,
-        aging: Arc<Aging<Self>>,
-    ) -> Arc<Self> {
+    pub fn new(id: OwnedRoomId, recent: Recent, aging: Arc<Aging<Self>>) -> Arc<Self> {
         static FOLLOWED: AtomicU64 = AtomicU64::new(0);
         let (pending, recent, followers) =
             (Pending::default(), Arc::new(recent), FxHashMap::default());
@@ -82,7 +80,8 @@ impl Room {
                 pending,
                 countable: Countable::new(recent.from),
                 recent,
-                typing,
+                typing: None,
+                typing_changed: Position(0),
                 followers,
                 listed: 0,
                 left: 0,
@@ -158,13 +157,20 @@ impl Room {
         all
     }
 
-    pub fn has_typists(&self) -> bool {
-        let typing = &self.state.lock().typing;
-        typing.iter().flat_map(|list| &*list.value).any(|one| one.if_still_typing().is_some())
+    pub fn typing_outline(&self) -> TypingOutline {
+        let state = self.state.lock();
+        let typists = state.typing.as_ref().map_or(&[][..], |list| &list.value);
+        TypingOutline {
+            goes_on: typists.iter().any(|one| one.if_still_typing().is_some()),
+            oldest_notice: typists.iter().map(|one| one.position).min(),
+            changed: state.typing_changed,
+        }
     }
 
-    pub fn set_typing(&self, typing: Typing) {
-        self.state.lock().typing = typing;
+    pub fn set_typing(&self, typing: Typing, changed: Option<Position>) {
+        let mut state = self.state.lock();
+        state.typing = typing;
+        state.typing_changed = changed.unwrap_or(state.typing_changed);
     }
 
     pub fn note_count(&self, user: &User, counted: Counted) {

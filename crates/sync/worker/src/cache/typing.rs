@@ -32,18 +32,23 @@ pub struct Typists {
     watched: HashMap<OwnedRoomId, Instant>,
     /// Until then a device may show a typist whose notice came before this list was started.
     whole_from: Instant,
+    /// It has taken in every notice after this, and no other.
+    pub heard_after: Position,
 }
 
 #[derive(Clone)]
 pub struct Typist {
     user: OwnedUserId,
+    /// Of their last notice.
+    pub position: Position,
     until: Instant,
     outgoing: bool,
 }
 
 impl Typists {
-    pub fn new() -> Self {
+    pub fn new(heard_after: Position) -> Self {
         Self {
+            heard_after,
             active: vec![Part::new(); PARTS],
             watched: HashMap::new(),
             whole_from: Instant::now() + LONGEST_TIMEOUT + PATIENCE,
@@ -88,7 +93,7 @@ impl Typists {
         let until = began + Duration::from_millis((*timeout_ms).into()).min(LONGEST_TIMEOUT);
         let list = self.active[part_of(room)].entry(room.clone());
         let list = list.or_insert(At { position, value: Few::new() });
-        let typist = Typist { user: user.clone(), until, outgoing: *outgoing };
+        let typist = Typist { user: user.clone(), position, until, outgoing: *outgoing };
         if let Some(known) = list.value.iter_mut().find(|known| known.user == *user) {
             // Answers may have left them out since their time ran out.
             let had_ended = std::mem::replace(known, typist).if_still_typing().is_none();
@@ -161,7 +166,7 @@ mod tests {
     async fn the_end_of_a_notice_from_before_the_start_is_a_change() {
         let notice = |user, timeout_ms| TypingRecord::new(owned_room_id!("!r:a"), user, timeout_ms);
         let bob_stops = notice(owned_user_id!("@bob:a"), 0);
-        let mut typists = Typists::new();
+        let mut typists = Typists::new(Position(0));
         typists.take_in(&notice(owned_user_id!("@ann:a"), 1000), Position(1), Instant::now());
         assert!(typists.take_in(&bob_stops, Position(2), Instant::now()));
         assert_eq!(typists.of(&bob_stops.room).unwrap().position, Position(2));
@@ -174,7 +179,7 @@ mod tests {
     async fn of_many_workers_few_end_typing_that_none_follows() {
         const WORKERS: usize = 400;
         let typing = TypingRecord::new(owned_room_id!("!r:a"), owned_user_id!("@ann:a"), 1000);
-        let mut typists = Typists::new();
+        let mut typists = Typists::new(Position(0));
         typists.take_in(&typing, Position(1), Instant::now());
         tokio::time::advance(Duration::from_secs(1) + PATIENCE).await;
 

@@ -9,7 +9,7 @@ use std::sync::{
     atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
 };
 
-use halyard_answer::TypingRooms;
+use halyard_answer::ShownTyping;
 use halyard_model::{Error, Position};
 use halyard_protocol::{At, accounts, history::MemberRoom};
 use parking_lot::{Mutex, RwLock};
@@ -21,6 +21,7 @@ use super::{
     directory::Directory,
     memberships::Memberships,
     pending::{Arrival, Pending},
+    shown_typing::TypingReview,
 };
 
 pub struct User {
@@ -237,9 +238,11 @@ impl User {
             && state.account.loaded.as_mut().is_some_and(|account| also(&mut account.value))
     }
 
-    /// Whether a device shows typing in a room in which this worker knows of none.
-    pub fn has_typing_ended(&self, shown: &TypingRooms) -> bool {
-        let has_ended = |rooms: &At<Memberships>| !rooms.value.review_typing(shown).1.is_empty();
+    /// Whether a device may show typing in a room in which this worker knows of none.
+    pub fn may_typing_have_ended(&self, shown: &ShownTyping) -> bool {
+        let ShownTyping::Listed(shown) = shown else { return true };
+        let has_ended =
+            |rooms: &At<Memberships>| !TypingReview::of_listed(&rooms.value, shown).1.is_empty();
         !shown.hints().is_empty() && self.state.lock().rooms.loaded.as_ref().is_some_and(has_ended)
     }
 

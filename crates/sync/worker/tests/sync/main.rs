@@ -16,6 +16,7 @@ mod slider;
 mod sliding;
 mod sliding_exact;
 mod truth;
+mod typing;
 #[path = "../../../../store/history/tests/history/unread_truth.rs"]
 mod unread_truth;
 mod world;

@@ -275,29 +275,6 @@ async fn typing_wakes_the_poll_when_it_starts_and_when_it_runs_out() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn typing_is_shown_in_no_more_rooms_than_a_new_worker_can_end_it_in() {
-    let (world, worker, mut ann) = ann_and_bob().await;
-    let names: Vec<_> = (0..70).map(|number| number.to_string()).collect();
-    names.iter().for_each(|name| world.send(name, [member("ann", "join")]));
-    ann.sync(&worker).await;
-    for name in &names {
-        world.lock().order(Record::Typing(TypingRecord::new(room(name), user("bob"), 60_000)));
-    }
-    let rooms_with = |response: Value, users: Value| -> Vec<_> {
-        let typists =
-            |name| &joined(&response, name)["ephemeral"]["events"][0]["content"]["user_ids"];
-        names.iter().filter(|name| *typists(name) == users).collect()
-    };
-    let shown = rooms_with(ann.sync(&worker).await, json!([user("bob")]));
-    assert_eq!(shown.len(), 64);
-    let restarted = world.worker();
-    let response = ann.sync(&restarted).await;
-    assert_eq!(response["rooms"]["join"].as_object().unwrap().len(), 64);
-    assert_eq!(rooms_with(response, json!([])), shown);
-    ann.park(&restarted).await;
-}
-
-#[tokio::test(start_paused = true)]
 async fn typing_is_shown_until_it_runs_out_though_the_log_cannot_record_that() {
     let (world, worker, mut ann) = ann_and_bob().await;
     world.lock().refuses_appends = true;

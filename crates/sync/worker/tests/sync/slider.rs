@@ -35,7 +35,7 @@ pub fn list(last: usize, limit: usize, state: Value) -> Value {
     json!({"ranges": [[0, last]], "timeline_limit": limit, "required_state": state})
 }
 
-fn entries(object: &Value) -> impl Iterator<Item = (&String, &Value)> {
+pub fn entries(object: &Value) -> impl Iterator<Item = (&String, &Value)> {
     object.as_object().into_iter().flatten()
 }
 

@@ -4,7 +4,7 @@ mod data;
 mod ranking;
 mod survey;
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use halyard_answer::{
     DeviceLists, Filter, Question, Section, Since, SyncToken, Tokens, Update,
@@ -21,7 +21,10 @@ use super::{
 };
 use crate::{
     Backend,
-    cache::user::{Halt, User},
+    cache::{
+        shown_typing::TypingReview,
+        user::{Halt, User},
+    },
 };
 
 /// A request's body, and the part of its `pos` that a sync token lacks.
@@ -82,11 +85,11 @@ impl<B: Backend> Poll<'_, B> {
         let mut data = Data::since_last(shared, user, frontier, request, &mut own).await?;
         let direct = data.direct_rooms().await?;
         let typing = user.with_rooms(upto, |rooms| {
-            let (going_on, ended) = rooms.review_typing(&own.typing_rooms);
+            let (typing, ended) = TypingReview::new(rooms, &own.typing, last.unwrap_or_default());
             let ended = Vec::from_iter(ended.into_iter().map(ToOwned::to_owned));
-            (going_on, ended, rooms.followed_upto)
+            (typing, ended, rooms.followed_upto)
         });
-        let (mut typing_rooms, typing_ended, followed_upto) = typing.await?;
+        let (typing, typing_ended, followed_upto) = typing.await?;
 
         let survey = Survey { shared, user, frontier, request, connection, last, direct: &direct };
         let (mut wanted, lists) = survey.run(&data.written).await?;
@@ -96,6 +99,7 @@ impl<B: Backend> Poll<'_, B> {
         wanted.retain(|room| room.may_have_news(settings_change.0));
         let (rooms, claims): (_, Vec<_>) = wanted.into_iter().map(|it| (it.own, it.claims)).unzip();
         let views = View::open_all(shared, user, frontier, rooms).await;
+        let oldest_notice = views.iter().flat_map(View::typing_notices).min();
         let rooms = Vec::from_iter(views.into_iter().zip(claims));
 
         let question = &Question {
@@ -106,18 +110,18 @@ impl<B: Backend> Poll<'_, B> {
             full_state: false,
             wants_state_at_start: false,
             rooms: rooms.len(),
-            typing_rooms: &own.typing_rooms,
+            typing_rooms: typing.shown(&own.typing),
             filter: &Filter::default(),
             settings: &own.settings,
         };
-        let (mut rooms, entries) = Occasion { question, settings_change }.work_out(&rooms).await?;
-        typing_rooms.take_in(&mut rooms);
-        let mut typing_ended = Vec::from_iter(typing_ended.iter().map(|room| &**room));
-        let is_told = |id| {
-            let mut updates = rooms.iter().filter(|room| room.id == id);
-            updates.any(|it| matches!(&it.section, Section::Join(_, it) if it.typing.is_some()))
-        };
-        typing_ended.retain(|id| request.typing && !is_told(*id));
+        let (rooms, entries) = Occasion { question, settings_change }.work_out(&rooms).await?;
+        let mut typing_ended = BTreeSet::from_iter(typing_ended.iter().map(|room| &**room));
+        for room in &rooms {
+            if matches!(&room.section, Section::Join(_, it) if it.typing.is_some()) {
+                typing_ended.remove(room.id);
+            }
+        }
+        let typing_ended = Vec::from_iter(typing_ended.into_iter().filter(|_| request.typing));
 
         data.complete(&mut account_data, connection, rooms.iter().zip(&entries)).await?;
 
@@ -145,13 +149,14 @@ impl<B: Backend> Poll<'_, B> {
         let weight = update.weight(question.filter, self.params.gzip);
         budget::charge(weight.saturating_sub(budget::charged())).await?;
         shared.counters.answers.increment(1);
-        let (era, device) = (frontier.era(), own.tag);
+        let (era, device, typing) =
+            (frontier.era(), own.tag, typing.after(&update.rooms, oldest_notice.into_iter()));
         let answer = Answer {
             request,
             question,
             tokens: shared.tokens(),
             frontier,
-            token: SyncToken { era, position: upto, to_device: cursor, device, typing_rooms },
+            token: SyncToken { era, position: upto, to_device: cursor, device, typing },
             key_counts: &own.key_counts.value,
             update,
             entries,
