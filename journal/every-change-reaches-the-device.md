@@ -57,8 +57,36 @@ No store keeps typing, so a worker that starts cannot know what ended before it 
 
 The hints go between the fixed fields and the checksum. A token with none is byte for byte what it was, so the format
 stays 1. This replaced each worker's cache of the last stop in 100,000 rooms, which also lost an ending whenever it
-evicted one. A notice that starts and stops between two syncs now sends nothing. The price is a bound: a device shows
-typing in 64 rooms at once, which makes a token of 397 characters.
+evicted one. A notice that starts and stops between two syncs now sends nothing. A token lists at most 64 rooms,
+which makes 397 characters.
+
+### More than 64 rooms
+
+At first further notices were withheld. That was a wrong answer: the simulator's Fresh check failed for accounts in 3,000
+rooms with 50 notices a second.
+
+| Option | Why not, or why |
+|---|---|
+| A longer list | Tokens travel in URLs, and any length is a limit again |
+| A bare mark, "more than these" | A worker that started after a notice, but followed the room before the token, sees no change and never ends it |
+| A mark that names the worker that gave it | A device that alternates between two workers gets all its rooms on every poll |
+| **A mark with the position before the oldest notice shown** | Chosen. The token has 68 characters |
+
+Only the last was built. Each followed room remembers when its list last changed, which starts as the position at which the
+worker began to follow it. For a marked token the worker looks at every room of the user's, and ends typing in those without
+typists that changed after the token. If it started after the mark's position, it ends it in all those without typists. Its
+own token is past both, so this happens once. When at most 64 rooms have typists, the token lists them again. The mark has
+nine bytes, which no list of hints has, so the format stays 1.
+
+A wrong guess: that the first marked token could take the position at which its worker started. Any younger worker then
+sent every room, 15 lists in place of 7 in the test. The position now always comes from the notices.
+
+A notice that has run out has no position until the log records its end, so a marked token cannot say whether its device was
+told. Sending it each time would make the poll spin. It waits for the record, which a worker offers within 500 ms, or for
+the list to fit again.
+
+A marked device is taken to show every list, so a change of ignored users must send them again. That rule holds for all
+devices: before it, ignoring one of a room's two typists sent nothing.
 
 ## State at the timeline's start
 
