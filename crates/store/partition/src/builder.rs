@@ -12,7 +12,7 @@ use crate::{
     engine::{Store, serve_command, serve_imports, serve_query},
     ledger::Summary,
     rows::decode,
-    shard_index::ShardIndex,
+    shard_index::ListedTables,
     txn::Pace,
 };
 
@@ -39,7 +39,7 @@ pub struct Builder {
     handlers: HashMap<&'static str, Box<dyn Any + Send + Sync>>,
     pub(crate) jobs: HashMap<&'static str, RunJob>,
     fill_room: Option<FillRoom>,
-    pub(crate) shard_index: Arc<ShardIndex>,
+    pub(crate) listed_tables: ListedTables,
     /// Each puts one command or query on the network.
     pub(crate) mounts: Vec<fn(&Store)>,
 }

@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use halyard_model::{CommitNo, PartitionId, Shard};
+use halyard_model::{CommitNo, Shard};
 use halyard_protocol::writers::Shards;
 use parking_lot::Mutex;
 use ruma::OwnedUserId;
@@ -24,11 +24,12 @@ const LIFETIME: Duration = Duration::from_secs(3600);
 /// For each partition. It holds about a million keys.
 const BYTES_MAX: usize = 64 << 20;
 
-#[derive(Default)]
-pub(crate) struct ShardIndex {
-    tables: Mutex<Vec<TableName>>,
-    partitions: Mutex<HashMap<PartitionId, Arc<Mutex<Option<Listed>>>>>,
-}
+/// The tables whose keys are listed.
+pub(crate) type ListedTables = Arc<Mutex<Vec<TableName>>>;
+
+/// Belongs to one copy of a partition, and is freed with it.
+#[derive(Clone, Default)]
+pub(crate) struct ShardIndex(Arc<Mutex<Option<Listed>>>);
 
 struct Listed {
     made: Instant,
@@ -38,24 +39,23 @@ struct Listed {
 }
 
 /// One table's part of the index.
-pub struct KeysByShard<K>(Arc<ShardIndex>, TableName, PhantomData<fn() -> K>);
+pub struct KeysByShard<K>(ListedTables, TableName, PhantomData<fn() -> K>);
 
 impl Builder {
     pub fn list_by_shard<K: StartsWith<(OwnedUserId,)>>(&self, id: TableId<K>) -> KeysByShard<K> {
-        self.shard_index.tables.lock().push(id.0);
-        KeysByShard(self.shard_index.clone(), id.0, PhantomData)
+        self.listed_tables.lock().push(id.0);
+        KeysByShard(self.listed_tables.clone(), id.0, PhantomData)
     }
 }
 
 impl<K: Key> KeysByShard<K> {
     /// The keys that had a row some time ago. It is not for a quick query.
-    pub fn of(&self, view: &View, Shards { partition, shards }: &Shards) -> Vec<K> {
-        let Self(index, table, _) = self;
-        let slot = index.partitions.lock().entry(*partition).or_default().clone();
-        let mut slot = slot.lock();
+    pub fn of(&self, view: &View, Shards { shards, .. }: &Shards) -> Vec<K> {
+        let Self(tables, table, _) = self;
+        let mut slot = view.shard_index.0.lock();
         slot.take_if(|old| old.made.elapsed() > LIFETIME || view.upto().0 > 2 * old.upto.0);
         let listed = slot.get_or_insert_with(|| {
-            let tables = index.tables.lock().clone();
+            let tables = tables.lock().clone();
             Listed::scan(view, &tables)
         });
         let mut keys = Vec::new();

@@ -18,6 +18,7 @@ use crate::{
     ledger::{COMMITS, Entry, Head, JOBS, Sealed, Summary, Target},
     memo::Memo,
     rows::{Applied, Overlay, Stamped, Written, decode, encode},
+    shard_index::ShardIndex,
     staging,
     txn::{Draft, Pace, Verdict},
     view::Translations,
@@ -31,6 +32,7 @@ pub struct MemoryPartition {
     head: Head,
     memos: HashMap<String, Memo>,
     translations: Translations,
+    shard_index: ShardIndex,
 }
 
 impl Target for Overlay {
@@ -48,8 +50,8 @@ impl MemoryPartition {
     pub fn new(register: impl FnOnce(&mut Builder)) -> Self {
         let mut builder = Builder::default();
         register(&mut builder);
-        let (applied, head, memos, translations) = Default::default();
-        Self { builder, applied, head, memos, translations }
+        let (applied, head, memos, translations, shard_index) = Default::default();
+        Self { builder, applied, head, memos, translations, shard_index }
     }
 
     pub fn write<C: Command>(&mut self, command: C) -> Result<C::Reply> {
@@ -128,6 +130,7 @@ impl MemoryPartition {
             rows: self.rows(commit),
             horizon: Horizon { era: Default::default(), position, ordered },
             translations: self.translations.clone(),
+            shard_index: self.shard_index.clone(),
         }
     }
 

@@ -6,13 +6,14 @@ use halyard_model::{CommitNo, Era, Hint, Horizon, Position};
 use halyard_protocol::At;
 use quick_cache::sync::Cache;
 
-use crate::{Rows, ledger::COMMITS, positions};
+use crate::{Rows, ledger::COMMITS, positions, shard_index::ShardIndex};
 
 /// A snapshot of a replica that has applied at least its horizon's commit.
 pub struct View {
     pub(crate) rows: Rows,
     pub horizon: Horizon,
     pub(crate) translations: Translations,
+    pub(crate) shard_index: ShardIndex,
 }
 
 /// The latest answers of [`View::commit_at`]. Each takes a scan, and the reads of a room that a

@@ -216,3 +216,22 @@ fn keys_are_listed_by_shard_however_many_other_rows_lie_between() {
         assert_eq!(listed.of(&view, &shards), keys);
     }
 }
+
+#[test]
+fn a_list_by_shard_goes_with_the_copy_that_it_was_made_from() {
+    const LISTED: Table<(OwnedUserId, u32), ()> = Table::new(241);
+    let (user, mut listed) = (UserId::parse("@ann:here").unwrap(), None);
+    let shards = Shards { partition: PartitionId(0), shards: vec![Shard::of(&user)] };
+    for copy in 0..2 {
+        let mut partition = MemoryPartition::new(|builder| {
+            listed.get_or_insert_with(|| builder.list_by_shard(LISTED.id()));
+        });
+        let written = partition.transact(user.as_str(), |txn| {
+            LISTED.put(txn, (&user, copy), &());
+            Ok(())
+        });
+        written.unwrap();
+        let view = partition.view_at(partition.position());
+        assert_eq!(listed.as_ref().unwrap().of(&view, &shards), [(user.clone(), copy)]);
+    }
+}

@@ -18,7 +18,7 @@ use super::{
     machine::{self, Ledger},
     turns::Task,
 };
-use crate::{Rows, view::Translations};
+use crate::{Rows, shard_index::ShardIndex, view::Translations};
 
 /// Commands that one partition has taken in and not yet answered.
 const UNANSWERED_MAX: usize = 8192;
@@ -36,6 +36,7 @@ pub(super) struct Hosted {
     pub gate: Gate,
     pub findings: Findings,
     pub translations: Translations,
+    pub shard_index: ShardIndex,
 }
 
 impl Hosted {
@@ -110,9 +111,18 @@ async fn hold(store: &Store, id: PartitionId, first: Members) -> io::Result<()> 
     let group = store.0.host.open(GroupId(id.0.into()), Ledger::new(publish), first).await?;
     let unanswered = Semaphore::new(UNANSWERED_MAX);
     let ((inbox, findings), gate) = (Default::default(), Gate::for_writes());
-    let translations = Translations::default();
-    let hosted =
-        Arc::new(Hosted { id, group, applied, inbox, unanswered, gate, findings, translations });
+    let (translations, shard_index) = Default::default();
+    let hosted = Arc::new(Hosted {
+        id,
+        group,
+        applied,
+        inbox,
+        unanswered,
+        gate,
+        findings,
+        translations,
+        shard_index,
+    });
     let slot = &store.0.hosted[usize::from(id.0)];
     *slot.write() = Some(hosted.clone());
 
