@@ -55,17 +55,28 @@ impl KeyArchive for Cluster {
     }
 }
 
-/// Archives the keys in a document that another server published under our name. From now on they
-/// vouch only for its past events. Returns their ids.
+/// The keys in a document that another server published under our name. They vouch only for its
+/// past events.
+pub fn former_keys(us: &ServerName, document: &Raw<ServerSigningKeys>) -> Result<Vec<ServerKey>> {
+    Ok(keys::retire(keys::published(us, document, now_ms())?, now_ms()))
+}
+
+/// Archives all of the [`former_keys`], or none.
 pub async fn adopt_keys(
     archive: &impl KeyArchive,
     us: &ServerName,
-    document: &Raw<ServerSigningKeys>,
-) -> Result<Vec<String>> {
-    let former = keys::retire(keys::published(us, document, now_ms())?, now_ms());
-    let ids = former.iter().map(|key| key.id.clone()).collect();
-    archive.save(us.into(), keys::extend(archive.load(us.into()).await?, former)).await?;
-    Ok(ids)
+    former: &[ServerKey],
+) -> Result<()> {
+    let all = keys::extend(archive.load(us.into()).await?, former.to_vec());
+    for ServerKey { id, public, .. } in former {
+        let cause = match all.iter().find(|held| held.id == *id) {
+            Some(held) if held.public == *public => continue,
+            Some(_) => "is already held with a different key",
+            None => "is more than the archive of keys has room for",
+        };
+        return Err(Error::invalid_param(format!("{id} {cause}, so no key was adopted")));
+    }
+    archive.save(us.into(), all).await
 }
 
 pub struct Keyring {

@@ -18,7 +18,7 @@ pub use events::{Checked, Pdu};
 use halyard_identity::Identity;
 #[cfg(doc)]
 use halyard_model::Error;
-pub use keyring::{KeyArchive, adopt_keys};
+pub use keyring::{KeyArchive, adopt_keys, former_keys};
 use quick_cache::sync::Cache;
 pub use requests::{Download, by_size};
 use ruma::{MilliSecondsSinceUnixEpoch, OwnedServerName, ServerName};

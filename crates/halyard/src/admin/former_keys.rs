@@ -5,7 +5,7 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result};
 use halyard_cluster::Cluster;
 
 use super::remote::Remote;
@@ -16,12 +16,10 @@ pub async fn adopt(Remote { config, network }: &Remote, file: &Path) -> Result<(
     let wanted =
         || format!("{} must hold what {name} gave at /_matrix/key/v2/server", file.display());
     let document = serde_json::from_str(&read_text(file)?).with_context(wanted)?;
+    let former = halyard_peers::former_keys(name, &document).with_context(wanted)?;
     let cluster = Cluster::visit(network.clone(), config.log_addresses()).await?;
-    let ids = match halyard_peers::adopt_keys(&cluster, name, &document).await {
-        Err(error) if error.is_refusal() => Err(anyhow!(error).context(wanted())),
-        adopted => adopted.map_err(Into::into),
-    }?;
-    for id in ids {
+    halyard_peers::adopt_keys(&cluster, name, &former).await?;
+    for id in former.iter().map(|key| &key.id) {
         println!("{id} vouches for {name}'s past events, and is published as an old key.");
     }
     Ok(())

@@ -4,6 +4,10 @@ use std::process::{Command, Output};
 
 use anyhow::Result;
 use halyard_sim::{Dialect, Draft, Launch, Launched, Method, Remotes, Topology, escape};
+use ruma::{
+    serde::{Base64, base64::Standard},
+    signatures::{Ed25519KeyPair, sign_json},
+};
 use serde_json::{Value, json};
 
 use crate::{FAY, eventually};
@@ -28,6 +32,18 @@ fn adopt(server: &Launched, document: &Value) -> Result<Output> {
         .arg("adopt-keys")
         .arg(file)
         .output()?)
+}
+
+/// A true document, whose key is new but has the id `id`.
+fn with_another_key(id: &str) -> Result<Value> {
+    let key = Ed25519KeyPair::from_der(&Ed25519KeyPair::generate(), id.replace("ed25519:", ""))?;
+    let mut document = serde_json::from_value(json!({
+        "server_name": "halyard.test",
+        "valid_until_ts": 1,
+        "verify_keys": {id: {"key": Base64::<Standard, _>::new(key.public_key()).encode()}},
+    }))?;
+    sign_json("halyard.test", &key, &mut document)?;
+    Ok(serde_json::to_value(document)?)
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -62,6 +78,11 @@ async fn users_rejoin_their_rooms_once_the_former_servers_keys_are_adopted() -> 
 
     assert!(adopt(&server, &keys)?.status.success());
     let (id, key) = keys["verify_keys"].as_object().unwrap().iter().next().unwrap();
+    let clash = adopt(&server, &with_another_key(id)?)?;
+    let refusal = String::from_utf8(clash.stderr)?;
+    assert!(!clash.status.success());
+    assert!(refusal.contains(&format!("{id} is already held with a different key")), "{refusal}");
+    assert!(adopt(&server, &keys)?.status.success());
     for room in &rooms {
         alice.join_via(room, far.name()).await?;
         let said = alice.say(room, "after").await?;
