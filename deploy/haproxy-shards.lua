@@ -6,30 +6,37 @@ local TABLE = "/dev/null"
 local SHARDS = 4096
 -- A worker that was down has cold caches, so its shards return over this many seconds.
 local RETURN_S = 20
--- As in haproxy.cfg. After an outage of all, no other worker is any warmer.
+-- After an outage of all, requests keep to their own workers for at most this long.
 local RECOVERY_S = 10
 
 local holders = {}
 -- By worker, when it was last seen down.
 local down_at = {}
-local none_up_at = 0
+local recovers_until
 
 local function is_up(server)
     return server:get_stats()["status"]:match("^UP")
 end
 
 local function note_who_is_down()
-    local now, is_any_up = core.now().sec, false
+    local now, is_any_up, are_all_up = core.now().sec, false, true
     for name, server in pairs(core.backends["workers"].servers) do
         if is_up(server) then
             is_any_up = true
         else
-            down_at[name] = now
+            down_at[name], are_all_up = now, false
         end
     end
-    none_up_at = is_any_up and none_up_at or now
-    if now < none_up_at + RECOVERY_S then
+    if not is_any_up then
+        recovers_until = now + RECOVERY_S
+        core.set_map(TABLE, "recovering", "yes")
+    end
+    if recovers_until then
         down_at = {}
+        if are_all_up or now >= recovers_until then
+            recovers_until = nil
+            core.del_map(TABLE, "recovering")
+        end
     end
 end
 

@@ -198,5 +198,7 @@ mod tests {
         check_twice(&mut balancer, 0..3, false);
         check_twice(&mut balancer, 2..3, true);
         assert_eq!([0, SHARDS - 1].map(|shard| balancer.pick(shard, &[0])), [0, 2]);
+        check_twice(&mut balancer, 0..2, true);
+        assert_ne!(balancer.pick(0, &[0]), 0, "once all are back, one may fail again");
     }
 }

@@ -17,7 +17,7 @@ use crate::{Homeserver, homeserver::Call};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const CHECK_TIMEOUT: Duration = Duration::from_millis(500);
-/// After a time with no worker up, requests keep to their own for this long.
+/// After a time with no worker up, requests keep to their own until all are back, or for this long.
 const RECOVERY: Duration = Duration::from_secs(10);
 /// A worker that was down gets its routes back over this many seconds.
 const RETURN_SECONDS: usize = 20;
@@ -77,6 +77,7 @@ impl Health {
         if self.is_recovering() {
             self.workers.iter_mut().for_each(|worker| worker.down_at = None);
         }
+        self.recovers_until.take_if(|_| self.workers.iter().all(|worker| !worker.is_down));
     }
 
     fn take_due(&mut self) -> Vec<usize> {
