@@ -5,12 +5,7 @@ use std::net::SocketAddr;
 
 use anyhow::{Context, Result, ensure};
 use http::uri::Authority;
-use tokio::{
-    io::copy_bidirectional,
-    net::{TcpListener, TcpStream},
-    task::JoinSet,
-    time::sleep,
-};
+use tokio::{io::copy_bidirectional, net::TcpListener, task::JoinSet, time::sleep};
 
 use crate::{balancer::SHARDS, homeserver::RETRY_PAUSE, workload::Slice};
 
@@ -67,9 +62,8 @@ async fn pass_on(listener: TcpListener, worker: Authority) {
         let worker = worker.clone();
         // Any failure closes both ends, which is what the client would have seen of the worker.
         tokio::spawn(async move {
-            let mut worker =
-                TcpStream::connect((worker.host(), worker.port_u16().unwrap_or(80))).await?;
-            client.set_nodelay(true).and(worker.set_nodelay(true))?;
+            let mut worker = crate::tcp::connect(&worker).await?;
+            client.set_nodelay(true)?;
             copy_bidirectional(&mut client, &mut worker).await
         });
     }

@@ -273,8 +273,7 @@ pub(crate) fn pause_after_refusal(delay: Option<Duration>, earlier_refusals: u32
 }
 
 fn new_pool() -> Client<HttpConnector, Full<Bytes>> {
-    let mut connector = HttpConnector::new();
-    connector.set_nodelay(true);
+    let connector = crate::tcp::connector();
     Client::builder(TokioExecutor::new()).pool_max_idle_per_host(MAX_IDLE_PER_URL).build(connector)
 }
 

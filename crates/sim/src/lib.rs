@@ -27,6 +27,7 @@ mod play;
 mod remote;
 mod report;
 mod stamp;
+mod tcp;
 mod workload;
 
 pub use cli::{Args, run};

@@ -68,8 +68,7 @@ pub struct Stalled {
 
 impl Connection {
     pub async fn open(address: &Authority, authorization: &str, gzip: bool) -> Result<Self> {
-        let stream = TcpStream::connect((address.host(), address.port_u16().unwrap_or(80))).await?;
-        stream.set_nodelay(true)?;
+        let stream = crate::tcp::connect(address).await?;
         let encoding = if gzip { "accept-encoding: gzip\r\n" } else { "" };
         let headers = format!("host: {address}\r\nauthorization: {authorization}\r\n{encoding}");
         Ok(Self { stream, after_path: format!(" HTTP/1.1\r\n{headers}").into() })

@@ -1,0 +1,35 @@
+//! Connections to the server. A machine that vanishes closes none, so the kernel is told to give up.
+
+use std::{io, time::Duration};
+
+use http::uri::Authority;
+use hyper_util::client::legacy::connect::HttpConnector;
+use socket2::{SockRef, TcpKeepalive};
+use tokio::{net::TcpStream, time::timeout};
+
+/// Longer than a long poll, so that a live worker is never probed.
+const PROBE_AFTER: Duration = Duration::from_secs(32);
+const PROBE_EVERY: Duration = Duration::from_secs(1);
+const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(10);
+
+pub async fn connect(address: &Authority) -> io::Result<TcpStream> {
+    let connecting = TcpStream::connect((address.host(), address.port_u16().unwrap_or(80)));
+    let stream = timeout(UNACKNOWLEDGED_LIMIT, connecting).await??;
+    let socket = SockRef::from(&stream);
+    socket.set_tcp_nodelay(true)?;
+    socket.set_tcp_keepalive(
+        &TcpKeepalive::new().with_time(PROBE_AFTER).with_interval(PROBE_EVERY),
+    )?;
+    socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_LIMIT))?;
+    Ok(stream)
+}
+
+/// Makes the same connections for a pool.
+pub fn connector() -> HttpConnector {
+    let mut connector = HttpConnector::new();
+    connector.set_nodelay(true);
+    connector.set_keepalive(Some(PROBE_AFTER));
+    connector.set_keepalive_interval(Some(PROBE_EVERY));
+    connector.set_tcp_user_timeout(Some(UNACKNOWLEDGED_LIMIT));
+    connector
+}
