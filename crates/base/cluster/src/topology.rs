@@ -10,11 +10,13 @@ use halyard_exchange::{Source, SourceKind};
 use halyard_model::{ClusterMap, Node, Placement, Role, affinity};
 use itertools::Itertools;
 
-/// How many relays the log's leader feeds.
+/// How many of the workers' relays the log's leader feeds.
 const TOP_RELAYS: usize = 12;
 /// How many relays one relay feeds. Each costs a small machine nearly a tenth of its time at peak.
 const RELAY_FAN_OUT: usize = 6;
 const RELAYS_PER_STORES_RELAY: usize = 5;
+/// And how many of the stores'. They share the work of handing every body to each top relay.
+const TOP_STORES_RELAYS: usize = 4;
 /// How many relays a node uses, and how many more it tries if it reaches none of those.
 const RELAYS_TRIED: usize = 3;
 /// Few, so that an outage does not make every node connect to every other.
@@ -47,13 +49,15 @@ pub fn upstream_of(map: &ClusterMap, name: &str, own: &Node) -> Upstream {
     let tree = relay_tree(map);
     let own_place = (own.roles.contains(&Role::Relay))
         .then(|| tree.partition_point(|(relay, _)| relay.as_str() < name));
-    let (places, shared_out, first_choice) = if let Some(parent) = own_place.map(parent_of) {
-        let level = parent.map_or(0..0, level_of);
-        (level.clone(), level, parent)
+    let for_stores = for_stores(tree.len());
+    let (places, shared_out, first_choice) = if let Some(place) = own_place {
+        let (level, parent) = above(place, &for_stores);
+        // The stores' top relays are so few that their children may also ask the workers'.
+        let first = if for_stores.contains(&place) { 0 } else { level.start };
+        (first..level.end, level, parent)
     } else {
         // A relay that feeds relays is spared other readers.
-        let parents = tree.len().saturating_sub(TOP_RELAYS).div_ceil(RELAY_FAN_OUT);
-        let for_stores = for_stores(tree.len());
+        let parents = for_stores.start.saturating_sub(TOP_RELAYS).div_ceil(RELAY_FAN_OUT);
         let shared_out = match own.roles.contains(&Role::Sync) || for_stores.is_empty() {
             true => parents..for_stores.start,
             false => for_stores,
@@ -118,8 +122,15 @@ fn for_stores(relays: usize) -> Range<usize> {
     relays - relays / RELAYS_PER_STORES_RELAY..relays
 }
 
-fn parent_of(place: usize) -> Option<usize> {
-    Some(place.checked_sub(TOP_RELAYS)? / RELAY_FAN_OUT)
+/// The places that a relay may ask, and its parent among them. The log feeds one that has none.
+fn above(place: usize, for_stores: &Range<usize>) -> (Range<usize>, Option<usize>) {
+    if for_stores.contains(&place) {
+        let top = for_stores.start..for_stores.start + TOP_STORES_RELAYS;
+        let parent = place.checked_sub(top.end).map(|nth| top.start + nth % TOP_STORES_RELAYS);
+        return (parent.map_or(0..0, |_| top), parent);
+    }
+    let parent = place.checked_sub(TOP_RELAYS).map(|nth| nth / RELAY_FAN_OUT);
+    (parent.map_or(0..0, level_of), parent)
 }
 
 fn level_of(place: usize) -> Range<usize> {
@@ -200,7 +211,7 @@ mod tests {
             map.nodes.values_mut().for_each(|node| node.live = live);
             let uses = map.nodes.iter().map(|(name, node)| upstream_of(&map, name, node).log);
             let callers = uses.filter(|log| *log != LogUse::Never).count();
-            assert_eq!(callers, TOP_RELAYS * (1 + RELAY_FAN_OUT));
+            assert_eq!(callers, TOP_RELAYS * (1 + RELAY_FAN_OUT) + TOP_STORES_RELAYS);
             assert_eq!(upstream_of(&map, "sync-1", &worker).log, LogUse::Never);
         }
     }
@@ -214,7 +225,7 @@ mod tests {
             sources.first().cloned()
         });
         let mut children = parents.counts();
-        assert_eq!(children.remove(&None), Some(TOP_RELAYS));
+        assert_eq!(children.remove(&None), Some(TOP_RELAYS + TOP_STORES_RELAYS));
         assert!(children.values().all(|&count| count <= RELAY_FAN_OUT));
         let worker = Node::new("worker", [Role::Sync]);
         let mut used = (0..1000).flat_map(|n| relays_for(&map, &format!("sync-{n}"), &worker));
@@ -222,10 +233,26 @@ mod tests {
     }
 
     #[test]
+    fn the_stores_bodies_reach_the_top_through_four_relays_that_serve_no_worker() {
+        for relays in [20, 90] {
+            let (map, store) = (map_of(Role::Relay, relays), Node::new("store", [Role::Store]));
+            let way_up = |n| {
+                let first = relays_for(&map, &format!("store-{n}"), &store).into_iter().next();
+                let parent =
+                    |relay: &String| relays_for(&map, relay, &map.nodes[relay]).first().cloned();
+                std::iter::successors(first, parent).last().unwrap()
+            };
+            let tops = (0..200).map(way_up).unique().collect_vec();
+            assert_eq!(tops.len(), TOP_STORES_RELAYS);
+            assert!(tops.iter().all(|top| !direct_readers(&map).contains(top)));
+        }
+    }
+
+    #[test]
     fn numbered_workers_are_shared_out_evenly() {
         let (map, worker) = (map_of(Role::Relay, 100), Node::new("worker", [Role::Sync]));
         let relay_of = |n| relays_for(&map, &format!("sync-{n}"), &worker).remove(0);
-        assert_eq!((1..=325).map(relay_of).counts().values().all_equal_value(), Ok(&5));
+        assert_eq!((1..=340).map(relay_of).counts().values().all_equal_value(), Ok(&5));
     }
 
     #[test]
