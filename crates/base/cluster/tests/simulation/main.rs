@@ -56,7 +56,7 @@ fn overlapping_failures_cost_time_and_never_a_right_answer() {
 #[test]
 fn fences_do_not_wait_for_the_logs_disks() {
     let sync = Duration::from_millis(100);
-    // A fence does wait on a line that it shares with records, as at a parent of a store's relay.
+    // In a tree, a fence also waits for the wave at each level.
     for (shape, percent) in [(SMALL, 95), (TREE, 60)] {
         let mut fences = play(Shape { sync, ..shape }, Faults::None, 4, 1).fences;
         fences.sort();
