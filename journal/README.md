@@ -144,4 +144,5 @@ These hold measurements and findings, for the builds that they name. [Performanc
 | [The fault check's runs](fault-check-runs-of-0.1.0.md) | The runs behind release 0.1.0 |
 | [The roofline](the-roofline.md) | What a write and a delivery cost in 0.1.0, and what they could |
 | [Three figures that slipped](three-figures-that-slipped.md) | Why memory and an initial sync had become worse than in 0.1.0 |
+| [Tern on 120 machines](tern-on-120-machines.md) | This release on 120 and 240 machines, its trials, and what bounds it |
 | [The figures of 0.1.0](figures-of-0.1.0.md) | Every measurement behind that release |
