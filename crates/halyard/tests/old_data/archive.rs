@@ -10,11 +10,17 @@ use anyhow::{Context, Result, ensure};
 use halyard::config::plan::Plan;
 use halyard_sim::{Launch, Launched, Remotes, Topology, free_address};
 
-use crate::{Kept, story, writers::Writers};
+use crate::{Kept, gateway::Gateway, story, writers::Writers};
 
 pub const THIS_RELEASE: &str = env!("CARGO_BIN_EXE_halyard");
 const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/old_data");
 const KEPT: &str = "kept.json";
+
+/// What a server talks to.
+pub struct Outside {
+    remotes: Remotes,
+    pub gateway: Gateway,
+}
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Kind {
@@ -41,10 +47,12 @@ impl Kind {
         ours.map(|file| file.path()).collect()
     }
 
-    async fn launch(self, binary: &Path) -> Result<(Launched, Remotes)> {
+    async fn launch(self, binary: &Path) -> Result<(Launched, Outside)> {
         let remotes = Remotes::start(&["far.test"]).await?;
         let topology = if self == Self::Serve { Topology::Serve } else { Topology::CLUSTER };
-        Ok((Launch::new(binary, topology).start(&remotes).await?, remotes))
+        let (mut launch, gateway) = (Launch::new(binary, topology), Gateway::start().await?);
+        launch.flags.push(gateway.flag());
+        Ok((launch.start(&remotes).await?, Outside { remotes, gateway }))
     }
 }
 
@@ -77,9 +85,9 @@ pub async fn keep(binary: &Path) -> Result<()> {
         if archive.exists() {
             continue;
         }
-        let (mut server, remotes) = kind.launch(binary).await?;
+        let (mut server, outside) = kind.launch(binary).await?;
         let (homeserver, folder) = (server.homeserver.clone(), server.data_dir());
-        let mut kept = story::tell(&homeserver, remotes.get("far.test")?).await?;
+        let mut kept = story::tell(&homeserver, outside.remotes.get("far.test")?).await?;
         if kind == Kind::Backup {
             admin(binary, &server, "backup")?;
             server.kill_all();
@@ -94,8 +102,8 @@ pub async fn keep(binary: &Path) -> Result<()> {
 }
 
 /// A stopped server of this release, whose folder is the archive's.
-pub async fn unpack(kind: Kind, archive: &Path) -> Result<(Launched, Remotes, Kept)> {
-    let (mut server, remotes) = kind.launch(THIS_RELEASE.as_ref()).await?;
+pub async fn unpack(kind: Kind, archive: &Path) -> Result<(Launched, Outside, Kept)> {
+    let (mut server, outside) = kind.launch(THIS_RELEASE.as_ref()).await?;
     server.kill_all();
     let folder = server.data_dir();
     fs::remove_dir_all(&folder)?;
@@ -110,5 +118,5 @@ pub async fn unpack(kind: Kind, archive: &Path) -> Result<(Launched, Remotes, Ke
     }
     fs::write(folder.join("plan.toml"), toml::to_string(&plan)?)?;
     let kept = serde_json::from_slice(&fs::read(folder.join(KEPT))?)?;
-    Ok((server, remotes, kept))
+    Ok((server, outside, kept))
 }

@@ -9,6 +9,7 @@
 
 mod archive;
 mod encodings;
+mod gateway;
 mod story;
 mod writers;
 
@@ -34,6 +35,9 @@ struct Kept {
     /// The path, body and answer of some `POST`s.
     #[serde(default)]
     queries: Vec<(String, Value, Value)>,
+    /// Whether Bob has a pusher.
+    #[serde(default)]
+    has_pusher: bool,
     /// Those who were writing when the server was killed.
     writers: Option<Writers>,
 }
@@ -73,7 +77,9 @@ async fn open_all(kind: Kind) -> Result<()> {
 }
 
 async fn open(kind: Kind, archive: &Path) -> Result<()> {
-    let (mut server, _remotes, kept) = archive::unpack(kind, archive).await?;
+    let (mut server, mut outside, kept) = archive::unpack(kind, archive).await?;
+    let is_first_release =
+        archive.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(b"0.1.0"));
     match kind {
         Kind::Backup => admin(archive::THIS_RELEASE.as_ref(), &server, "restore")?,
         _ => crash_while_upgrading(&mut server).await?,
@@ -91,17 +97,29 @@ async fn open(kind: Kind, archive: &Path) -> Result<()> {
             continue;
         }
         let now = ann.call(Method::GET, &path, None).await?;
-        let then = with_state_at_start(then, path.contains("since=").then_some(&now));
+        let then = match is_first_release {
+            true => with_state_at_start(then, path.contains("since=").then_some(&now)),
+            false => then,
+        };
         ensure!(covers(&now, &then), "GET {path} gave\n{then}\nand now gives\n{now}");
     }
     for (path, body, then) in kept.queries {
+        if kind == Kind::Backup && path.contains("pos=") {
+            let reply = ann.request(Method::POST, &path, Some(&body)).await?;
+            ensure!(reply.body["errcode"] == "M_UNKNOWN_POS", "POST {path} gives {}", reply.body);
+            continue;
+        }
         let now = ann.post(&path, body).await?;
         ensure!(covers(&now, &then), "POST {path} gave\n{then}\nand now gives\n{now}");
     }
     if let Some(writers) = kept.writers {
         writers.carry_on(&server.homeserver).await?;
     }
-    story::carry_on(&ann, &kept.room).await
+    let newest = story::carry_on(&ann, &kept.room).await?;
+    if kept.has_pusher {
+        outside.gateway.expect(&newest).await?;
+    }
+    Ok(())
 }
 
 /// Version 0.1.0 gave a sync's `state` the values at the timeline's end, where the spec wants those
@@ -175,7 +193,9 @@ fn covers(now: &Value, then: &Value) -> bool {
     match (now, then) {
         (Value::Object(_), Value::Object(then)) => {
             then.iter().all(|(field, then)| match field.as_str() {
-                "state" | "state_after" => covers(&by_key(&now[field]), &by_key(then)),
+                "state" | "state_after" | "required_state" => {
+                    covers(&by_key(&now[field]), &by_key(then))
+                }
                 _ => covers(&now[field], then),
             })
         }
@@ -189,7 +209,8 @@ fn covers(now: &Value, then: &Value) -> bool {
 /// A state section's events come in no particular order. Anything else is left as it is.
 fn by_key(section: &Value) -> Value {
     let mut section = section.clone();
-    if let Some(Value::Array(events)) = section.get_mut("events") {
+    let events = if section.is_array() { Some(&mut section) } else { section.get_mut("events") };
+    if let Some(Value::Array(events)) = events {
         events.sort_by_key(|event| [&event["type"], &event["state_key"]].map(Value::to_string));
     }
     section

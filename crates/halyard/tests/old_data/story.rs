@@ -2,16 +2,24 @@
 
 use anyhow::{Context, Result, ensure};
 use halyard_sim::{Device, Draft, Homeserver, RemoteServer, escape};
-use serde_json::json;
+use serde_json::{Value, json};
 
-use crate::Kept;
+use crate::{Kept, gateway::Gateway};
 
 const MODERATOR: &str = "@moderator:far.test";
+const SLIDING: &str = "/_matrix/client/unstable/org.matrix.simplified_msc3575/sync";
 /// Fields that depend on when a request is made.
-const PASSING: [&str; 3] = ["next_batch", "valid_until_ts", "signatures"];
+const PASSING: [&str; 4] = ["next_batch", "pos", "valid_until_ts", "signatures"];
 
 fn first_message(room: &str) -> String {
     format!("/rooms/{}/send/m.room.message/first", escape(room))
+}
+
+fn lasting(mut answer: Value) -> Value {
+    if let Some(fields) = answer.as_object_mut() {
+        fields.retain(|field, _| !PASSING.contains(&&**field));
+    }
+    answer
 }
 
 pub async fn tell(server: &Homeserver, far: &RemoteServer) -> Result<Kept> {
@@ -41,7 +49,15 @@ pub async fn tell(server: &Homeserver, far: &RemoteServer) -> Result<Kept> {
     let since = sync["next_batch"].as_str().context("no sync token")?;
     let page = sync["rooms"]["join"][&room]["timeline"]["prev_batch"].as_str();
     let page = page.context("no pagination token")?;
+    let list = json!({ "ranges": [[0, 9]], "timeline_limit": 20, "required_state": [["*", "*"]] });
+    let lists = json!({ "conn_id": "kept", "lists": { "all": list } });
+    let slid = ann.post(SLIDING, lists.clone()).await?;
+    let slide = format!("{SLIDING}?pos={}", slid["pos"].as_str().context("no pos")?);
 
+    bob.post("/pushers/set", Gateway::pusher()).await?;
+    let file = ann.post("/_matrix/media/v3/upload", json!({ "a": "file" })).await?;
+    let file = file["content_uri"].as_str().and_then(|it| it.strip_prefix("mxc://"));
+    let file = format!("/_matrix/client/v1/media/download/{}", file.context("no address")?);
     let regret = bob.say(&room, "A regret").await?;
     bob.put(&format!("{here}/redact/{}/1", escape(&regret)), json!({})).await?;
     let read = bob.say(&room, "After the token").await?;
@@ -96,12 +112,10 @@ pub async fn tell(server: &Homeserver, far: &RemoteServer) -> Result<Kept> {
         format!("{here}/event/{}", escape(&regret)),
         format!("{here}/joined_members"),
         profile,
+        file,
         "/_matrix/key/v2/server".into(),
     ] {
-        let mut answer = ann.get(&path).await?;
-        if let Some(fields) = answer.as_object_mut() {
-            fields.retain(|field, _| !PASSING.contains(&&**field));
-        }
+        let answer = lasting(ann.get(&path).await?);
         answers.push((path, answer));
     }
     let query = json!({ "device_keys": { &bob.user_id: [] } });
@@ -109,15 +123,27 @@ pub async fn tell(server: &Homeserver, far: &RemoteServer) -> Result<Kept> {
     // Not asked now, since it uses the key up.
     let claim = json!({ "one_time_keys": { &bob.user_id: { &bob.device_id: "curve25519" } } });
     let claimed = json!({ "one_time_keys": { &bob.user_id: { &bob.device_id: one_time_keys } } });
-    let queries = vec![("/keys/query".into(), query, keys), ("/keys/claim".into(), claim, claimed)];
-    Ok(Kept { access_token: ann.access_token, room, answers, queries, writers: None })
+    let slid = lasting(ann.post(&slide, lists.clone()).await?);
+    let queries = vec![
+        (slide, lists, slid),
+        ("/keys/query".into(), query, keys),
+        ("/keys/claim".into(), claim, claimed),
+    ];
+    Ok(Kept {
+        access_token: ann.access_token,
+        room,
+        answers,
+        queries,
+        has_pusher: true,
+        writers: None,
+    })
 }
 
-/// The old graph takes a new event, and an old transaction id still makes none.
-pub async fn carry_on(ann: &Device, room: &str) -> Result<()> {
+/// The old graph takes a new event, and an old transaction id still makes none. Gives its id.
+pub async fn carry_on(ann: &Device, room: &str) -> Result<String> {
     let merge = ann.say(room, "After the upgrade").await?;
     ann.put(&first_message(room), json!({ "body": "Before the token" })).await?;
     let newest = ann.get(&format!("/rooms/{}/messages?dir=b&limit=1", escape(room))).await?;
     ensure!(newest["chunk"][0]["event_id"] == merge, "{merge} is not the newest of {newest}");
-    Ok(())
+    Ok(merge)
 }
