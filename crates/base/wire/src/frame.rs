@@ -26,7 +26,7 @@ use crate::{
     congestion::{Congestion, Stamp},
 };
 
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
 /// A call is one frame. This is above all that a request or another server's answer can hold.
 const MAX_FRAME_BYTES: usize = 512 << 20;
 /// How many parts of large replies may wait to be written, in front of any small reply.

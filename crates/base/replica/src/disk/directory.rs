@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use super::{DiskConfig, journal};
 use crate::types::{decode, encode};
 
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
 /// Later formats only add tables and kinds of record, so nothing has to be rewritten.
 pub const OLDEST_FORMAT_VERSION: u32 = 2;
 const SET_ASIDE: &str = "set-aside-";
