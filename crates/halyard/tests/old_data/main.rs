@@ -181,9 +181,11 @@ async fn crash_while_upgrading(server: &mut Launched) -> Result<()> {
         () = marked => {}
     }
     server.kill_all();
-    // What a crash a moment earlier leaves.
+    // What a crash a moment earlier leaves, and what has the old files checked whole.
     for node in fs::read_dir(folder.join("data"))? {
-        fs::write(node?.path().join("identity.new"), "half")?;
+        let node = node?.path();
+        fs::write(node.join("identity.new"), "half")?;
+        fs::write(node.join("suspect"), "")?;
     }
     Ok(())
 }

@@ -6,7 +6,7 @@
 //! | `db/` | the logs and the catalogue, and under `rows/` a tree for each group |
 //! | `syncs` | how many batches the database has synced |
 //! | `damage` | why the database is not to be trusted, if a read found it damaged |
-//! | `suspect` | nothing; the last run ended in a failure, so the next reads every table |
+//! | `suspect` | nothing; the last run ended in a failure or a panic, so the next hashes every file |
 //! | `cut-off` | the unreadable end of the journal, the last time that it had one |
 //! | `set-aside-N/` | a damaged or superseded database, which only an operator deletes |
 
@@ -17,18 +17,22 @@ use std::{
     os::unix::fs::FileExt,
     panic::{self, AssertUnwindSafe},
     path::{Path, PathBuf},
-    sync::{Arc, Once},
+    sync::{Arc, Once, Weak},
 };
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::{DiskConfig, journal};
+use super::DiskConfig;
 use crate::types::{decode, encode};
 
 pub const FORMAT_VERSION: u32 = 4;
 /// Later formats only add tables and kinds of record, so nothing has to be rewritten.
 pub const OLDEST_FORMAT_VERSION: u32 = 2;
 const SET_ASIDE: &str = "set-aside-";
+const UNPARSED: &str = "it could not be parsed";
+
+thread_local!(static OPENING: RefCell<Option<Directory>> = const { RefCell::new(None) });
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
@@ -77,18 +81,24 @@ impl Directory {
             node: config.node.clone(),
             has_database: false,
         };
-        Ok(Self { path: config.dir.clone(), identity, locked: Arc::new(locked) })
+        let directory = Self { path: config.dir.clone(), identity, locked: Arc::new(locked) };
+        directory.note_panics();
+        Ok(directory)
+    }
+
+    pub fn cut_off(&self) -> PathBuf {
+        self.path.join("cut-off")
     }
 
     pub fn database(&self) -> PathBuf {
         self.path.join("db")
     }
 
-    /// Runs `open`, unless the files show that the database is not ours or not whole. It is told how
-    /// many batches follow the last sync.
+    /// Runs `open`, unless the files show that the database is not ours or not whole. It is told
+    /// whether the database is new.
     pub fn open_with<T>(
         &self,
-        open: impl FnOnce(u64) -> Result<T, OpenError>,
+        open: impl FnOnce(bool) -> Result<T, OpenError>,
     ) -> Result<T, OpenError> {
         if let Some(reason) = read_if_present(&self.path.join("damage"))? {
             return Err(self.damaged(String::from_utf8_lossy(&reason)));
@@ -97,7 +107,7 @@ impl Directory {
             self.write_identity(false)?;
             ignore_absence(fs::remove_dir_all(self.database()))?;
             ignore_absence(fs::remove_file(self.path.join("syncs")))?;
-            let created = open(0)?;
+            let created = open(true)?;
             self.write_identity(true)?;
             return Ok(created);
         };
@@ -106,11 +116,7 @@ impl Directory {
             self.write_identity(true)?;
             tracing::info!("the data's format was raised from {version} to {FORMAT_VERSION}");
         }
-
-        match journal::check(&self.database(), &self.path.join("cut-off"))? {
-            Ok(unsynced) => self.with_panic_as_damage(|| open(unsynced)),
-            Err(reason) => Err(self.damaged(reason)),
-        }
+        self.with_panic_as_damage(|| open(false))
     }
 
     /// `None` if there is no database yet.
@@ -146,28 +152,34 @@ impl Directory {
         self.locked.sync_all()
     }
 
-    /// fjall panics on some damaged files. Release builds abort on a panic, so the hook leaves the
-    /// note for the next start.
-    fn with_panic_as_damage<T>(
-        &self,
-        open: impl FnOnce() -> Result<T, OpenError>,
-    ) -> Result<T, OpenError> {
-        thread_local!(static OPENING: RefCell<Option<Directory>> = const { RefCell::new(None) });
+    /// The libraries panic on some damaged files, also on threads of their own, and that ends the
+    /// process. So a hook leaves the note for the next start.
+    fn note_panics(&self) {
+        static LOCKED: Mutex<Vec<(PathBuf, Weak<File>)>> = Mutex::new(Vec::new());
         static HOOK: Once = Once::new();
-        const REASON: &str = "it could not be parsed";
         HOOK.call_once(|| {
             let previous = panic::take_hook();
             panic::set_hook(Box::new(move |panic| {
                 if let Ok(Some(directory)) = OPENING.try_with(RefCell::take) {
-                    directory.mark_damaged(REASON);
+                    directory.mark_damaged(UNPARSED);
+                }
+                for (path, _) in LOCKED.lock().iter().filter(|(_, lock)| lock.strong_count() > 0) {
+                    mark(path, "suspect", "");
                 }
                 previous(panic);
             }));
         });
+        LOCKED.lock().push((self.path.clone(), Arc::downgrade(&self.locked)));
+    }
+
+    fn with_panic_as_damage<T>(
+        &self,
+        open: impl FnOnce() -> Result<T, OpenError>,
+    ) -> Result<T, OpenError> {
         OPENING.set(Some(self.clone()));
         let opened = panic::catch_unwind(AssertUnwindSafe(open));
         OPENING.set(None);
-        opened.unwrap_or_else(|_| Err(self.damaged(REASON)))
+        opened.unwrap_or_else(|_| Err(self.damaged(UNPARSED)))
     }
 
     pub fn damaged(&self, reason: impl Into<String>) -> OpenError {
@@ -175,30 +187,19 @@ impl Directory {
     }
 
     pub fn mark_damaged(&self, reason: &str) {
-        self.mark("damage", reason);
+        mark(&self.path, "damage", reason);
     }
 
     pub fn mark_suspect(&self) {
-        self.mark("suspect", "");
+        mark(&self.path, "suspect", "");
     }
 
-    fn mark(&self, name: &str, text: &str) {
-        if let Err(error) = fs::write(self.path.join(name), text) {
-            tracing::error!(%error, "cannot leave `{name}` for the next start");
-        }
+    pub fn is_suspect(&self) -> bool {
+        self.path.join("suspect").exists()
     }
 
-    /// Runs `verify` if the last run left the database under suspicion.
-    pub fn clear_suspicion(
-        &self,
-        verify: impl FnOnce() -> Result<(), OpenError>,
-    ) -> Result<(), OpenError> {
-        let mark = self.path.join("suspect");
-        if mark.exists() {
-            verify()?;
-            fs::remove_file(mark)?;
-        }
-        Ok(())
+    pub fn clear_suspicion(&self) -> io::Result<()> {
+        ignore_absence(fs::remove_file(self.path.join("suspect"))).map(drop)
     }
 
     pub fn set_aside(&self, reason: &str) -> io::Result<()> {
@@ -223,7 +224,7 @@ impl Directory {
     }
 }
 
-/// The count of batches, which goes into the database with each sync, and into `syncs` after it.
+/// The count of batches, which goes into the database with each, and into `syncs` after a sync.
 /// The file is never synced, so it may lag; but if it is ahead, the database has lost something
 /// that was synced.
 pub struct SyncCount {
@@ -252,6 +253,12 @@ impl SyncCount {
 
     pub fn record(&self) -> io::Result<()> {
         self.file.write_all_at(&seal(&self.count.to_le_bytes()), 0)
+    }
+}
+
+fn mark(dir: &Path, name: &str, text: &str) {
+    if let Err(error) = fs::write(dir.join(name), text) {
+        tracing::error!(%error, "cannot leave `{name}` for the next start");
     }
 }
 

@@ -14,7 +14,13 @@ use lsm_tree::{
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use super::{Tree, buffer::Allotment, chores::Chores, health::Health};
+use super::{
+    Tree,
+    buffer::Allotment,
+    chores::Chores,
+    health::Health,
+    manifest::{self, Scrutiny},
+};
 use crate::types::GroupId;
 
 const CACHE_BYTES: u64 = 256 << 20;
@@ -41,7 +47,13 @@ pub struct Forest {
 impl Forest {
     /// Opens the trees that are `in_use`, and deletes the rest: they are what a crash left of a
     /// snapshot's transfer or of a replica's deletion.
-    pub fn open(dir: PathBuf, in_use: Vec<String>, health: Arc<Health>) -> lsm_tree::Result<Self> {
+    pub fn open(
+        dir: PathBuf,
+        in_use: Vec<String>,
+        scrutiny: Scrutiny,
+        health: Arc<Health>,
+    ) -> lsm_tree::Result<Self> {
+        in_use.iter().try_for_each(|name| manifest::check(&dir.join(name), scrutiny))?;
         fs::create_dir_all(&dir)?;
         File::open(dir.join(".."))?.sync_all()?;
         for entry in fs::read_dir(&dir)? {
@@ -60,8 +72,6 @@ impl Forest {
             health,
         };
         for name in in_use {
-            // Without this file the library would start an empty tree.
-            fs::metadata(forest.dir.join(&name).join("current"))?;
             let tree = forest.tree(name)?;
             forest.keep(&tree);
             tree.compact_later();
@@ -103,10 +113,6 @@ impl Forest {
 
     pub fn get(&self, name: &str) -> Option<Tree> {
         self.kept.lock().get(name).cloned()
-    }
-
-    pub fn all(&self) -> Vec<Tree> {
-        self.kept.lock().values().cloned().collect()
     }
 }
 

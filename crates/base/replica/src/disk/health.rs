@@ -42,11 +42,11 @@ impl Health {
 
     pub fn report(&self, error: fjall::Error) -> io::Error {
         let cause = format!("the disk at {} failed: {error}", self.config.dir.display());
-        match (self.config.replicated, is_damage(&error)) {
-            (true, true) => self.directory.mark_damaged(&cause),
-            // When a compaction meets damage, fjall says only that something has failed.
-            (true, false) => self.directory.mark_suspect(),
-            (false, _) => {}
+        // When a compaction meets damage, fjall says only that something has failed. And an only
+        // copy is judged by its files, so that putting a good one back is enough.
+        match self.config.replicated && is_damage(&error) {
+            true => self.directory.mark_damaged(&cause),
+            false => self.directory.mark_suspect(),
         }
         self.fail(cause.clone());
         io::Error::other(cause)
@@ -150,7 +150,13 @@ fn is_damage(error: &fjall::Error) -> bool {
 
 pub fn open_error(dir: &Path, error: fjall::Error) -> OpenError {
     if is_damage(&error) {
-        OpenError::Damaged { dir: dir.to_owned(), reason: error.to_string() }
+        let reason = match error {
+            fjall::Error::Io(error) | fjall::Error::Storage(LsmError::Io(error)) => {
+                error.to_string()
+            }
+            error => error.to_string(),
+        };
+        OpenError::Damaged { dir: dir.to_owned(), reason }
     } else {
         OpenError::Io(io::Error::other(error))
     }

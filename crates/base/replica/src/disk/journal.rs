@@ -2,7 +2,7 @@
 //!
 //! Left to itself, fjall silently drops whatever follows a byte that it cannot parse, even in an
 //! older journal, trusts each batch's sequence number, which its checksum leaves out, and misses
-//! the loss of a whole batch. Each can leave rows that no history produced. This follows the format
+//! the loss of a whole batch or journal. Each can leave rows that no history produced. This follows the format
 //! of the pinned fjall version.
 
 use std::{
@@ -13,7 +13,7 @@ use std::{
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::Kind;
+use super::{Kind, manifest::wrong};
 use crate::types::decode;
 
 const START: u8 = 1;
@@ -23,31 +23,35 @@ const TRAILER: [u8; 4] = *b"FJL\x03";
 
 struct Batch {
     sequence: u64,
-    /// In the batch that ends a sync: how many batches there have been, up to and including it.
+    /// How many batches there have been, up to and including it. Before format 4, only in the one
+    /// that ends a sync.
     count: Option<u64>,
 }
 
-/// Says how many batches follow the last sync, or what is wrong. The newest journal may end in what
-/// a crash left of unsynced writes: that is moved to `cut_off`, and [`super::SyncCount`] shows
-/// whether it was more.
-pub fn check(database: &Path, cut_off: &Path) -> io::Result<Result<u64, String>> {
+/// Says how many batches follow the last count, which must run on from those that were `flushed`.
+/// The newest journal may end in what a crash left of unsynced writes: that is moved to `cut_off`,
+/// and [`super::SyncCount`] shows whether it was more.
+pub fn check(database: &Path, flushed: Option<u64>, cut_off: &Path) -> io::Result<u64> {
     let journals = list(database)?;
-    let (mut previous, mut unsynced) = (None, 0);
+    let (mut previous, mut counted, mut unsynced) = (None, None, 0);
     for path in &journals {
         let journal = fs::read(path)?;
         let mut rest = &journal[..];
         // The journal before this one may have been deleted, once its rows were flushed.
-        let mut synced = path.ends_with("0.jnl").then_some(0);
+        counted = match path.ends_with("0.jnl") {
+            true => Some(0),
+            false => flushed.map(|flushed| flushed.max(counted.unwrap_or(0))),
+        };
         while let Some((Batch { sequence, count }, after)) = batch(rest) {
             if Some(sequence) <= previous {
-                return Ok(Err(format!("{} is out of order", path.display())));
+                return Err(wrong(path, "is out of order"));
             }
             (previous, rest, unsynced) = (Some(sequence), after, unsynced + 1);
             if let Some(count) = count {
-                if synced.is_some_and(|synced| synced + unsynced < count) {
-                    return Ok(Err(format!("{} has lost a batch", path.display())));
+                if counted.is_some_and(|counted| counted + unsynced < count) {
+                    return Err(wrong(path, "has a batch whose predecessor is lost"));
                 }
-                (synced, unsynced) = (Some(count), 0);
+                (counted, unsynced) = (Some(count), 0);
             }
         }
         let is_padding = |page: &[u8]| *page == [0; 4096][..page.len()];
@@ -55,13 +59,13 @@ pub fn check(database: &Path, cut_off: &Path) -> io::Result<Result<u64, String>>
             continue;
         }
         if Some(path) != journals.last() {
-            return Ok(Err(format!("{} is unreadable in the middle", path.display())));
+            return Err(wrong(path, "is unreadable in the middle"));
         }
         let padding = rest.rchunks(4096).take_while(|page| is_padding(page)).count() * 4096;
         fs::write(cut_off, &rest[..rest.len() - padding])?;
         File::options().write(true).open(path)?.set_len((journal.len() - rest.len()) as u64)?;
     }
-    Ok(Ok(unsynced))
+    Ok(unsynced)
 }
 
 /// Oldest first.
@@ -103,7 +107,7 @@ fn batch(mut bytes: &[u8]) -> Option<(Batch, &[u8])> {
     Some((Batch { sequence, count }, bytes))
 }
 
-fn take<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
+pub fn take<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
     let (taken, rest) = bytes.split_first_chunk()?;
     *bytes = rest;
     Some(*taken)

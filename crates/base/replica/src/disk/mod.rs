@@ -13,6 +13,7 @@ mod expiry;
 mod forest;
 mod health;
 mod journal;
+mod manifest;
 mod mirror;
 mod runway;
 mod tiers;
@@ -20,11 +21,18 @@ mod tree;
 mod view;
 mod writer;
 
-use std::{collections::BTreeSet, io, path::PathBuf, sync::Arc, time::Instant};
+use std::{
+    collections::BTreeSet,
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Instant,
+};
 
 use fjall::{
     CompressionType, Database, Keyspace, KeyspaceCreateOptions, OwnedWriteBatch, PersistMode,
 };
+use lsm_tree::{AbstractTree, SeqNo};
 
 pub use self::{
     chores::lower_priority,
@@ -38,6 +46,7 @@ use self::{
     directory::{Directory, SyncCount},
     forest::{Forest, large_values},
     health::{Health, open_error},
+    manifest::Scrutiny,
     runway::Runway,
     writer::Writer,
 };
@@ -104,11 +113,21 @@ impl Disk {
     /// Blocks while the journal is replayed.
     pub fn open(config: DiskConfig) -> Result<Self, OpenError> {
         let directory = Directory::lock(&config)?;
-        let open = |unsynced| Self::open_database(&config, &directory, unsynced);
-        match directory.open_with(open) {
+        let attempt = |scrutiny| {
+            directory.open_with(|is_new| Self::open_database(&config, &directory, is_new, scrutiny))
+        };
+        let opened = match directory.is_suspect() {
+            true => attempt(Scrutiny::EveryByte),
+            // The libraries report some damage as they would a lack of room, so the hashes decide.
+            false => attempt(Scrutiny::Manifest).or_else(|error| match error {
+                OpenError::Io(_) => attempt(Scrutiny::EveryByte),
+                error => Err(error),
+            }),
+        };
+        match opened {
             Err(OpenError::Damaged { reason, .. }) if config.replicated => {
                 directory.set_aside(&reason)?;
-                directory.open_with(open)
+                attempt(Scrutiny::Manifest)
             }
             opened => opened,
         }
@@ -117,9 +136,15 @@ impl Disk {
     fn open_database(
         config: &DiskConfig,
         directory: &Directory,
-        unsynced: u64,
+        is_new: bool,
+        scrutiny: Scrutiny,
     ) -> Result<Self, OpenError> {
         let failed = |error| open_error(&config.dir, error);
+        if scrutiny == Scrutiny::EveryByte {
+            tracing::warn!("the last run or start ended in a failure: checking every file");
+        }
+        let unsynced =
+            if is_new { 0 } else { check_database(directory, scrutiny).map_err(failed)? };
         let db = Database::builder(directory.database())
             .cache_size(BLOCK_CACHE_BYTES)
             .max_journaling_size(JOURNAL_BYTES)
@@ -139,14 +164,10 @@ impl Disk {
         let names = names.map(|row| Ok(decode(&row.value().map_err(failed)?)?));
         let in_use = names.collect::<Result<_, OpenError>>()?;
         let health = Arc::new(Health::new(config.clone(), directory.clone()));
-        let forest = Forest::open(directory.database().join("rows"), in_use, health.clone())
+        let rows = directory.database().join("rows");
+        let forest = Forest::open(rows, in_use, scrutiny, health.clone())
             .map_err(|error| failed(error.into()))?;
-
-        directory.clear_suspicion(|| {
-            tracing::warn!("the last run ended in a disk failure: checking every table");
-            raft.iter().try_for_each(|row| row.value().map(drop)).map_err(failed)?;
-            forest.all().iter().try_for_each(Tree::verify).map_err(|error| failed(error.into()))
-        })?;
+        directory.clear_suspicion()?;
 
         let runway = Runway::new(directory.database());
         Ok(Self(Arc::new(Shared {
@@ -264,6 +285,31 @@ impl Disk {
         self.0.writer.submit(batch, Box::new(move |result| drop(done.send(result))));
         async move { outcome.await.map_err(io::Error::other)? }
     }
+}
+
+/// Checks what fjall would trust or make anew, and says how many batches follow the last count.
+fn check_database(directory: &Directory, scrutiny: Scrutiny) -> fjall::Result<u64> {
+    let database = directory.database();
+    for marker in ["version", "lock"].map(|name| database.join(name)) {
+        marker.metadata().map_err(|error| manifest::naming(&marker, error))?;
+    }
+    // fjall's list of keyspaces, and the only one that we make.
+    let [catalogue, raft] = ["keyspaces/0", "keyspaces/1"].map(|name| database.join(name));
+    manifest::check(&catalogue, scrutiny)?;
+    manifest::check(&raft, scrutiny)?;
+    Ok(journal::check(&database, flushed_batches(&raft)?, &directory.cut_off())?)
+}
+
+/// How many batches are in the keyspace's tables. Before format 4, not every batch said so.
+fn flushed_batches(keyspace: &Path) -> fjall::Result<Option<u64>> {
+    let config = lsm_tree::Config::new(keyspace, Default::default(), Default::default());
+    let tables = config.with_kv_separation(Some(large_values())).open()?;
+    let Some(newest) = tables.get_highest_persisted_seqno() else { return Ok(Some(0)) };
+    let count = tables.get_internal_entry(&[Kind::SyncCount as u8], SeqNo::MAX)?;
+    Ok(count
+        .filter(|count| count.key.seqno == newest)
+        .map(|count| decode(&count.value))
+        .transpose()?)
 }
 
 /// Entries come compressed.

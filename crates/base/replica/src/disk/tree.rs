@@ -13,7 +13,7 @@ use std::{
     },
 };
 
-use lsm_tree::{AbstractTree, AnyTree, Guard, SeqNo, SequenceNumberCounter, Slice};
+use lsm_tree::{AbstractTree, AnyTree, SeqNo, SequenceNumberCounter, Slice};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
@@ -125,12 +125,6 @@ impl Tree {
         let visible = self.0.visible.read().clone();
         let (lsm, health) = (self.0.mirror.reader().clone(), self.0.health.clone());
         View::new(lsm, visible, self.0.clone(), health)
-    }
-
-    /// Reads every row in the files. Blocks.
-    pub(super) fn verify(&self) -> lsm_tree::Result<()> {
-        let visible = self.0.visible.read().clone();
-        self.0.lsm.iter(visible.seqno, None).try_for_each(|row| row.value().map(drop))
     }
 
     /// Shows `rows` all at once. With them, the tree reflects the log's first `entries`.

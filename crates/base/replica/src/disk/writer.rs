@@ -139,8 +139,7 @@ impl Rounds {
                     Job::Write(batch, done) => {
                         // An empty batch never reaches the journal.
                         if !batch.is_empty() {
-                            self.syncs.advance();
-                            self.attempt(|| batch.commit());
+                            self.commit(batch);
                         }
                         synced.extend(done);
                     }
@@ -165,11 +164,13 @@ impl Rounds {
         }
     }
 
-    fn sync(&mut self) {
-        let count = self.syncs.advance();
-        let mut batch = self.db.batch().durability(Some(PersistMode::SyncData));
-        batch.insert(&self.raft, [Kind::SyncCount as u8], encode(&count));
+    fn commit(&mut self, mut batch: OwnedWriteBatch) {
+        batch.insert(&self.raft, [Kind::SyncCount as u8], encode(&self.syncs.advance()));
         self.attempt(|| batch.commit());
+    }
+
+    fn sync(&mut self) {
+        self.commit(self.db.batch().durability(Some(PersistMode::SyncData)));
         self.attempt(|| Ok(self.syncs.record()?));
     }
 

@@ -85,6 +85,12 @@ impl Rows {
         Ok(Applied::of(&self.view())?.last.next_index()..applied.unwrap_or(0))
     }
 
+    /// Fails the disk, as one whose database is damaged.
+    pub fn condemn(&self, cause: String) -> io::Error {
+        self.disk.condemn(format!("{}: {cause}", self.group));
+        io::Error::other(cause)
+    }
+
     /// Returns once no crash can make the rows need `upto` or an earlier entry again.
     pub async fn persist(&self, upto: LogId) -> io::Result<()> {
         let tree = self.tree();

@@ -59,7 +59,7 @@ impl StateMachine {
         while start < end {
             let entries = log.limited_get_log_entries(start, end).await?;
             if entries.first().map(|entry| entry.log_id.index) != Some(start) {
-                return Err(io::Error::other(format!("the log lacks the applied entry {start}")));
+                return Err(self.rows.condemn(format!("the log lacks the applied entry {start}")));
             }
             start += entries.len() as u64;
             self.apply(stream::iter(entries).map(|entry| Ok((entry, None)))).await?;

@@ -2,6 +2,7 @@
 
 mod backup;
 mod cluster;
+mod damage;
 mod disks;
 mod failover;
 mod fuzz;
