@@ -2,6 +2,8 @@
 //!
 //! No message repeats a line, because it may hold a password or a hash.
 
+use std::cmp::Ordering;
+
 use anyhow::{Result, bail, ensure};
 use halyard_account_api::import::Entry;
 use halyard_model::Error;
@@ -19,7 +21,7 @@ const LINES_SEARCHED_FOR_HEADER: usize = 10;
 pub type Numbered = (usize, halyard_model::Result<Entry>);
 
 pub struct AccountList {
-    /// The line that names the columns. Neither it nor any above it is an account.
+    /// The line that names the columns.
     pub header: Option<usize>,
     pub entries: Vec<Numbered>,
 }
@@ -62,23 +64,22 @@ impl AccountList {
         let lines = (1..).zip(text.lines());
         let lines = lines.filter(|(_, line)| !is_decoration(line.trim())).collect_vec();
         let header = find_header(&lines);
-        let (columns, delimiter, rows) = match header {
-            Some((index, delimiter)) => {
-                (Some(columns(lines[index], delimiter)?), delimiter, &lines[index + 1..])
-            }
-            None => {
-                (None, lines.iter().find_map(|(_, it)| delimiter(it)).unwrap_or(','), &lines[..])
-            }
+        let columns = header.map(|(index, mark)| columns(lines[index], mark)).transpose()?;
+        let found = || lines.iter().find_map(|(_, line)| delimiter(line));
+        let mut splitter =
+            Splitter::new(header.map(|(_, mark)| mark).or_else(found).unwrap_or(','));
+        let header = header.map(|(index, _)| lines[index].0);
+        let entry = |&(number, line): &(usize, &str)| {
+            let (cells, columns) = (splitter.cells(line), columns.as_deref());
+            let entry = match Some(number).cmp(&header) {
+                _ if is_json(line) => Entry::parse(line),
+                Ordering::Less => entry_above_header(cells, columns)?,
+                Ordering::Equal => return None,
+                Ordering::Greater => row_entry(cells, columns),
+            };
+            Some((number, entry))
         };
-        let mut splitter = Splitter::new(delimiter);
-        let entry = |&(number, line): &(usize, &str)| match is_json(line) {
-            true => (number, Entry::parse(line)),
-            false => (number, row_entry(splitter.cells(line), columns.as_deref())),
-        };
-        Ok(Self {
-            header: header.map(|(index, _)| lines[index].0),
-            entries: rows.iter().map(entry).collect(),
-        })
+        Ok(Self { header, entries: lines.iter().filter_map(entry).collect() })
     }
 }
 
@@ -116,6 +117,10 @@ fn find_header(lines: &[(usize, &str)]) -> Option<(usize, char)> {
             return Some((index, delimiter));
         }
         // Further down a list of names, `user` is somebody's name. So it is beside a hash.
+        // Only a capital makes a title of one of two such words in a row.
+        let is_lower = |line: &str| !line.contains(char::is_uppercase);
+        has_passed_an_account |=
+            header.is_some_and(|(it, _): (usize, _)| is_lower(lines[it].1) && is_lower(line));
         if is(Column::User) && !has_passed_an_account && !cells.iter().any(|it| is_hash(it)) {
             header = Some((index, delimiter));
         } else {
@@ -145,6 +150,21 @@ fn columns((number, header): (usize, &str), delimiter: char) -> Result<Vec<Colum
 
 fn is_hash(cell: &str) -> bool {
     cell.starts_with('$')
+}
+
+/// `None` for a title. A table that was sorted has rows there too.
+fn entry_above_header(
+    cells: Vec<String>,
+    header: Option<&[Column]>,
+) -> Option<halyard_model::Result<Entry>> {
+    if cells.iter().any(|cell| is_hash(cell)) {
+        return Some(row_entry(cells, header));
+    }
+    let is_row = cells.len() > 1 || header.is_some_and(|columns| columns.len() == 1);
+    let entry = row_entry(cells, header).ok()?;
+    let advice = "It is above the header, and may be an account or a title. Move it down, or put # \
+                  before it. Write a user who is named like a heading as @name:server";
+    (is_row && !entry.user.contains(' ')).then(|| Err(Error::invalid_param(advice)))
 }
 
 fn row_entry(cells: Vec<String>, header: Option<&[Column]>) -> halyard_model::Result<Entry> {
@@ -267,6 +287,17 @@ mod tests {
         assert_eq!(read("# staff\nOur staff\nName\nann"), ["4 ann  IMPORTED"]);
         assert_eq!(read("ann\nuser"), ["1 ann  IMPORTED", "2 user  IMPORTED"]);
         assert_eq!(read("user\t$a"), ["1 user $a "]);
+    }
+
+    #[test]
+    fn no_line_that_may_be_an_account_is_passed_over() {
+        assert_eq!(read("ann,$a\nname,password_hash\nzed,$z"), ["1 ann $a ", "3 zed $z "]);
+        assert_eq!(read("{\"user\": \"ann\"}\nname,hash\nzed,"), ["1 ann  ", "3 zed  "]);
+        assert_eq!(read("name\nuser\nwim"), ["2 user  IMPORTED", "3 wim  IMPORTED"]);
+        assert_eq!(read("Staff of 2026,\nname,hash\nzed,"), ["3 zed  "]);
+        for text in ["Ann,\nname,hash\nzed,", "Name\nuser\nwim"] {
+            assert!(read(text)[0].starts_with("1 M_INVALID_PARAM"), "{text}");
+        }
     }
 
     #[test]

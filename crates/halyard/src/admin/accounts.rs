@@ -155,7 +155,7 @@ async fn import(cluster: &Cluster, importer: &Importer, file: &Path) -> Result<(
     let AccountList { header, entries } =
         AccountList::parse(&text).with_context(|| format!("cannot import {}", file.display()))?;
     if let Some(number) = header {
-        eprintln!("Line {number} is taken for a header, and accounts are read from the next.");
+        eprintln!("Line {number} is taken for a header.");
     }
     ensure!(!entries.is_empty(), "{} lists no account", file.display());
     let mut refused = 0;

@@ -130,7 +130,7 @@ pub async fn run(Args { config, dir, command }: Args) -> Result<()> {
         Command::Restore { folder } => {
             let backup = backup::Backup::open(&folder)?;
             if let Some(dir) = &dir {
-                local::prepare_for_restore(dir, backup.plan()?)?;
+                local::prepare_for_restore(dir, backup.plan()?, backup.is_of_first_release())?;
             }
             backup::restore(&configs()?, &backup)?;
         }

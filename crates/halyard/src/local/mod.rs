@@ -142,7 +142,7 @@ pub fn configs(folder: &Path) -> Result<Vec<Config>> {
 }
 
 /// Lays out a folder that holds only the secrets, and perhaps a plan. `new` has no nodes.
-pub fn prepare_for_restore(path: &Path, new: Plan) -> Result<()> {
+pub fn prepare_for_restore(path: &Path, new: Plan, is_of_first_release: bool) -> Result<()> {
     let secrets = path.join(CONFIG_FOLDER);
     ensure!(
         [SECRET_FILE, SIGNING_KEY_FILE].iter().all(|file| secrets.join(file).exists()),
@@ -151,7 +151,7 @@ pub fn prepare_for_restore(path: &Path, new: Plan) -> Result<()> {
         secrets.display()
     );
     if configs(path).is_err() {
-        let mut folder = Folder::open(path, new)?;
+        let mut folder = Folder::open(path, new, is_of_first_release)?;
         folder.add_only_node()?;
         folder.write()?;
     }
@@ -176,14 +176,14 @@ struct Folder {
 }
 
 impl Folder {
-    fn open(path: &Path, new: Plan) -> Result<Self> {
+    fn open(path: &Path, new: Plan, is_of_first_release: bool) -> Result<Self> {
         fs::create_dir_all(path).with_context(|| format!("cannot create {}", path.display()))?;
         let path = path.canonicalize()?;
         let lock = File::open(&path)?;
         lock.try_lock().with_context(|| format!("another halyard is using {}", path.display()))?;
 
         let server_name = new.server_name.clone();
-        let (file, plan) = PlanFile::open(&path, new)?;
+        let (file, plan) = PlanFile::open(&path, new, is_of_first_release)?;
         ensure!(
             plan.server_name == server_name,
             "{} holds the data of {}, and a server's name cannot change",
@@ -195,7 +195,7 @@ impl Folder {
 
     fn with_flags(path: &Path, args: &ServerArgs) -> Result<Self> {
         ensure!(args.listen.port() != 0, "--listen needs a port other than 0");
-        let mut folder = Self::open(path, Plan::new(args.server_name.clone()))?;
+        let mut folder = Self::open(path, Plan::new(args.server_name.clone()), false)?;
         folder.listen = Some(args.listen);
         let Plan { clients, federation, .. } = &mut folder.plan;
         clients.open_registration |= args.open_registration;

@@ -7,7 +7,7 @@ use anyhow::Result;
 use toml_edit::{DocumentMut, Item, value};
 
 use super::config_file;
-use crate::config::{Config, Node, plan::Plan, read_text, secrets};
+use crate::config::{Clients, Config, Federation, Node, plan::Plan, read_text, secrets};
 
 const HEADING: &str = "\
 # Edit this, and restart. A flag such as --open-registration overrides it for that one run.
@@ -26,8 +26,9 @@ impl PlanFile {
         folder.join("plan.toml")
     }
 
-    /// `new` is the plan, with no nodes, of a folder that has none.
-    pub fn open(folder: &Path, new: Plan) -> Result<(Self, Plan)> {
+    /// `new` is the plan, with no nodes, of a folder that has none. `is_of_first_release` is for a
+    /// folder that lacks the nodes' files, which otherwise show that.
+    pub fn open(folder: &Path, new: Plan, is_of_first_release: bool) -> Result<(Self, Plan)> {
         let path = Self::path_in(folder);
         if !path.exists() {
             let document = format!("{HEADING}{}", toml::to_string(&new)?).parse()?;
@@ -37,16 +38,20 @@ impl PlanFile {
         let document: DocumentMut = read_text(&path)?.parse()?;
         let mut file = Self { path, saved: document.to_string(), document };
         if let Some(last_run) = Config::of_first_release(&config_file(folder, &plan.nodes[0])) {
-            file.drop_saved_flags(&plan, &last_run);
+            file.drop_saved_flags(&plan, &last_run.clients, &last_run.federation);
+        } else if is_of_first_release && !file.saved.starts_with(HEADING) {
+            file.drop_saved_flags(&plan, &plan.clients, &plan.federation);
         }
         let plan = toml::from_str(&file.document.to_string())?;
         Ok((file, plan))
     }
 
     /// Version 0.1.0 saved each run's flags in the plan. Left there, they would keep registration
-    /// open for an operator who has dropped the flag.
-    fn drop_saved_flags(&mut self, plan: &Plan, last_run: &Config) {
-        let Config { clients, federation, .. } = last_run;
+    /// open for an operator who has dropped the flag. What differs from its last run is an edit.
+    fn drop_saved_flags(&mut self, plan: &Plan, clients: &Clients, federation: &Federation) {
+        tracing::warn!(
+            "the flags that 0.1.0 saved in plan.toml are dropped: pass those that you want"
+        );
         for (table, key, is_unedited) in [
             (
                 "clients",

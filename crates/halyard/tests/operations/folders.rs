@@ -3,6 +3,7 @@
 use std::{fs, path::Path};
 
 use anyhow::Result;
+use halyard::config::plan::Plan;
 use halyard_sim::{Launch, Launched, Remotes, Topology};
 
 use crate::site::{HALYARD, assert_refused, halyard, output};
@@ -55,6 +56,22 @@ async fn a_flag_that_the_first_release_saved_in_the_plan_is_not_taken_for_an_edi
     for _ in 0..2 {
         assert!(!is_open(dir, &[], "bob").await?);
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn nor_is_it_on_a_new_machine_that_has_only_the_plan_and_a_backup() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let dir = dir.path();
+    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/old_data/0.1.0-backup.tgz");
+    let copied = ["./backup", "./plan.toml", "./config/cluster.key", "./config/signing.key"];
+    let mut tar = std::process::Command::new("tar");
+    assert!(tar.args(["-xzf", archive]).args(copied).current_dir(dir).status()?.success());
+    let is_open = || Plan::load(&dir.join("plan.toml")).map(|it| it.clients.open_registration);
+    assert!(is_open()?);
+    output(halyard().current_dir(dir).args(["admin", "--dir", ".", "restore", "backup"]), "")
+        .await?;
+    assert!(!is_open()?);
     Ok(())
 }
 

@@ -50,6 +50,7 @@ struct Contents {
 /// A backup that has been checked, or has just been written.
 pub struct Backup {
     folder: PathBuf,
+    version: u32,
     contents: Contents,
 }
 
@@ -89,7 +90,7 @@ impl Backup {
             read.with_context(|| format!("cannot read {}", path.display()))?;
             ensure!(hasher.finalize().to_string() == *hash, damaged(&path));
         }
-        Ok(Self { folder: folder.into(), contents })
+        Ok(Self { folder: folder.into(), version, contents })
     }
 
     /// That of the server which was backed up, with no nodes.
@@ -98,12 +99,16 @@ impl Backup {
         Ok(Plan { partitions, ..Plan::new(self.contents.server_name.clone()) })
     }
 
+    pub fn is_of_first_release(&self) -> bool {
+        self.version == OLDEST_FORMAT_VERSION
+    }
+
     fn finish(folder: &Path, contents: Contents) -> Result<Self> {
         let manifest =
             Manifest { version: FORMAT_VERSION, hash: contents.hash()?, contents: &contents };
         let text = serde_json::to_string_pretty(&manifest)?;
         secrets::write_private(&folder.join(MANIFEST_FILE), &text)?;
-        Ok(Self { folder: folder.into(), contents })
+        Ok(Self { folder: folder.into(), version: FORMAT_VERSION, contents })
     }
 }
 

@@ -67,7 +67,7 @@ fn check(config: &Config, backup: &Contents) -> Result<()> {
     Ok(())
 }
 
-fn fill(config: &Config, Backup { folder, contents }: &Backup) -> Result<usize> {
+fn fill(config: &Config, Backup { folder, contents, .. }: &Backup) -> Result<usize> {
     let partitions = contents.frontier.partitions.len().try_into()?;
     let map = Bootstrap { partitions, ..config.bootstrap() }.first_map()?;
     let (disk, name) = (open_disk(config)?, &config.node.name);
