@@ -7,3 +7,4 @@ pub mod local;
 mod monitor;
 pub mod node;
 pub mod process;
+mod signing_key;

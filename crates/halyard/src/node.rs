@@ -22,6 +22,7 @@ use crate::{
     config::{Config, secrets},
     monitor::{self, Vitals},
     process::stop_requested,
+    signing_key,
 };
 
 /// The exit code after a disk error. Starting again is the cure: the node then checks its disk, and
@@ -116,6 +117,9 @@ impl Node {
         let cluster =
             Cluster::join(network.clone(), config.seeds(), node.name.clone(), entry).await;
         self.monitor.watch_cluster(cluster.clone());
+        if node.has(Role::Store) || node.has(Role::Sync) {
+            signing_key::require_shared(&cluster, &self.identity).await?;
+        }
 
         if let Some(host) = host(Role::Store) {
             let mut store = halyard_partition::Store::builder();
@@ -135,6 +139,7 @@ impl Node {
             if let Some(address) = node.client_listen {
                 let media = config.media.open().context("cannot open the store for media")?;
                 let services = self.start_worker(cluster.clone(), feed)?;
+                signing_key::keep_archived(&cluster, &services.feed, &services.peers).await;
                 halyard_push::start(services.clone());
                 self.vitals.services.get_or_init(|| services.clone());
                 let listener = halyard_server::listen(address)

@@ -1,10 +1,12 @@
 //! This server's name and signing key, and the ids of events. No IO happens here.
 
+mod canonical;
 mod untrusted;
 
 use std::sync::Arc;
 
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair as _};
+pub use canonical::canonical;
 use halyard_model::{Error, Json, MEMBER, Result, SignedEvent};
 use ruma::{
     AnyKeyName, CanonicalJsonObject, OwnedEventId, OwnedServerName, OwnedServerSigningKeyId,
@@ -13,7 +15,6 @@ use ruma::{
     serde::Base64,
     signatures::{self, JsonError, KeyPair, Signature},
 };
-use serde_json::Value;
 pub use untrusted::{
     MAX_NESTING, RESERVED_KEY, holds_reserved_key, nests_too_deeply, without_reserved_keys,
 };
@@ -161,14 +162,6 @@ pub fn named(event: &CanonicalJsonObject, rules: &RoomVersionRules) -> Result<Si
         return Err(refusal(JsonError::PduTooLarge));
     }
     Ok(SignedEvent { id: event_id(event, rules)?, pdu })
-}
-
-/// JSON in the form that signatures cover. Unlike an event, it may hold fractions.
-pub fn canonical(json: &[u8]) -> Result<Json> {
-    let mut value: Value =
-        serde_json::from_slice(json).map_err(|error| Error::refused(400, "M_NOT_JSON", error))?;
-    value.sort_all_objects();
-    Ok(Json::of(&value))
 }
 
 fn refusal(error: JsonError) -> Error {

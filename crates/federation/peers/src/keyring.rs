@@ -22,17 +22,15 @@ use tokio::{
 };
 
 use crate::{
-    Limits, Peers, SERVERS_REMEMBERED, back_off, bad_answer, entry,
+    Limits, Peers, SERVERS_REMEMBERED, bad_answer, entry,
     keys::{self, Need, all_met},
     now_ms,
+    outage::Outage,
 };
 
 const FETCH: Limits = Limits { time: Duration::from_secs(10), response_bytes: 64 << 10 };
 /// A server that answered is not asked again sooner than this, whatever keys others cite.
 const REFETCH_AFTER: Duration = Duration::from_secs(1);
-/// While a server has been out of reach for less than this, whatever needs its keys is put off.
-/// After that it is taken for dead, so that it holds up nobody who relays its events.
-const PATIENCE: Duration = Duration::from_secs(120);
 /// Our keys are published from memory if the archive takes longer.
 const OWN_KEYS_WITHIN: Duration = Duration::from_secs(1);
 
@@ -95,7 +93,7 @@ struct Known {
 #[derive(Default)]
 struct Fetching {
     not_before: Option<Instant>,
-    failing: Option<(Instant, Error)>,
+    failing: Option<(Outage, Error)>,
 }
 
 impl Keyring {
@@ -125,20 +123,21 @@ impl Peers {
         Ok(held.clone())
     }
 
-    /// A key is archived before anyone is told of it, so changing the configured key is all that a
-    /// rotation takes.
+    /// Archives our key and retires any other, so changing the configured key is all that a
+    /// rotation takes. Returns them all.
+    pub async fn archive_own_key(&self) -> Result<Vec<ServerKey>> {
+        let (archive, us) = (&self.0.keyring.archive, &self.identity().server_name);
+        let archived = archive.load(us.clone()).await?;
+        let all = keys::rotate(archived.clone(), keys::own_key(self.identity()), now_ms());
+        if all != archived {
+            archive.save(us.clone(), all.clone()).await?;
+        }
+        Ok(all)
+    }
+
     async fn own_keys_held(&self) -> Result<&parking_lot::Mutex<Arc<[ServerKey]>>> {
-        let Keyring { archive, own, .. } = &self.0.keyring;
-        let load = || async {
-            let us = &self.identity().server_name;
-            let archived = archive.load(us.clone()).await?;
-            let all = keys::rotate(archived.clone(), keys::own_key(self.identity()), now_ms());
-            if all != archived {
-                archive.save(us.clone(), all.clone()).await?;
-            }
-            Ok(parking_lot::Mutex::new(all.into()))
-        };
-        own.get_or_try_init(load).await
+        let load = async || Ok(parking_lot::Mutex::new(self.archive_own_key().await?.into()));
+        self.0.keyring.own.get_or_try_init(load).await
     }
 
     /// The server's keys, refreshed if they do not meet every need. They still may not.
@@ -162,8 +161,8 @@ impl Peers {
             self.refresh(server, needs, &known, &mut fetching).await?;
         }
         match &fetching.failing {
-            Some((since, error @ Error::Unavailable(_)))
-                if since.elapsed() < PATIENCE && !all_met(needs, &held()) =>
+            Some((outage, error @ Error::Unavailable(_)))
+                if outage.may_soon_end(Instant::now()) && !all_met(needs, &held()) =>
             {
                 Err(error.clone())
             }
@@ -191,7 +190,11 @@ impl Peers {
     ) -> Result<()> {
         let archive = &self.0.keyring.archive;
         let archived = archive.load(server.to_owned()).await?;
-        *known.keys.lock() = archived.as_slice().into();
+        let held = std::mem::replace(&mut *known.keys.lock(), archived.as_slice().into());
+        if *held != archived {
+            // Another node has reached it.
+            fetching.failing = None;
+        }
         if all_met(needs, &archived) {
             return Ok(());
         }
@@ -213,15 +216,15 @@ impl Peers {
             archive.save(server.to_owned(), found.clone()).await?;
             *known.keys.lock() = found.into();
         }
-        let since = fetching.failing.take().map_or_else(Instant::now, |(since, _)| since);
-        let mut pause = REFETCH_AFTER;
+        let (earlier, now) = (fetching.failing.take().map(|(outage, _)| outage), Instant::now());
+        fetching.not_before = Some(now + REFETCH_AFTER);
         if let Err(error) = published {
             tracing::debug!(%server, %error, "cannot fetch keys");
             metrics::counter!("halyard_federation_key_failures_total").increment(1);
-            fetching.failing = Some((since, error));
-            pause = back_off(since.elapsed());
+            let outage = Outage::after_failure(earlier, now);
+            fetching.not_before = Some(outage.next_try);
+            fetching.failing = Some((outage, error));
         }
-        fetching.not_before = Some(Instant::now() + pause);
         Ok(())
     }
 

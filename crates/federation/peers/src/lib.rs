@@ -9,6 +9,7 @@ mod dns;
 mod events;
 mod keyring;
 mod keys;
+mod outage;
 mod requests;
 mod transport;
 
@@ -20,7 +21,7 @@ use halyard_identity::Identity;
 use halyard_model::Error;
 pub use keyring::{KeyArchive, adopt_keys, former_keys};
 use quick_cache::sync::Cache;
-pub use requests::{Download, by_size};
+pub use requests::{Download, Receipt, by_size};
 use ruma::{MilliSecondsSinceUnixEpoch, OwnedServerName, ServerName};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast};
 pub use transport::{Limits, bad_answer};

@@ -3,7 +3,7 @@
 use bytes::{Bytes, BytesMut};
 use halyard_budget::on_a_tab;
 use halyard_identity::{Identity, canonical, without_reserved_keys};
-use halyard_model::{Error, Result};
+use halyard_model::{Error, Json, Result};
 use halyard_protocol::outgoing::Payload;
 use http::{Method, header::AUTHORIZATION};
 use ruma::{
@@ -16,7 +16,12 @@ use ruma::{
 };
 use serde_json::json;
 
-use crate::{Limits, Peers, bad_answer, keys::Need, now_ms};
+use crate::{
+    Limits, Peers, bad_answer,
+    keys::Need,
+    now_ms,
+    transport::{read_body, successful},
+};
 
 /// A peer may need a while to fetch the parents of what we sent.
 const TRANSACTION: Limits =
@@ -25,6 +30,15 @@ const PARSED_IN_PLACE_BYTES: usize = 128 << 10;
 const DOWNLOAD_TIME: std::time::Duration = std::time::Duration::from_secs(120);
 
 pub type Download = http::Response<reqwest::Body>;
+
+/// A server's answer to a transaction, if it may depend on what the transaction holds.
+#[derive(Debug)]
+pub enum Receipt {
+    Taken,
+    Refused(Error),
+    /// It could not check our signature. It may lack our key, or write a payload otherwise than we do.
+    Unverified(Error),
+}
 
 impl Peers {
     pub async fn send<R>(&self, server: &ServerName, request: R) -> Result<R::IncomingResponse>
@@ -76,29 +90,47 @@ impl Peers {
         self.0.transport.follow(server, url, DOWNLOAD_TIME).await.map(Into::into)
     }
 
-    /// Payloads are canonical already, so a copy for each destination is all that they cost.
+    /// Events are canonical already. An EDU may have been queued with its fractions in any form.
     pub async fn send_transaction(
         &self,
         server: &ServerName,
         id: u128,
         payloads: &[Payload],
-    ) -> Result<()> {
-        let list = |pdus: bool| {
-            let chosen = payloads.iter().filter(|each| matches!(each, Payload::Pdu(_)) == pdus);
-            chosen.map(|each| each.json().as_str()).collect::<Vec<_>>().join(",")
-        };
+    ) -> Result<Receipt> {
+        let (mut pdus, mut edus) = (Vec::new(), Vec::new());
+        for payload in payloads {
+            match payload {
+                Payload::Pdu(pdu) => pdus.push(pdu.clone()),
+                Payload::Edu(edu) => match canonical(edu.as_str().as_bytes()) {
+                    Ok(edu) => edus.push(edu),
+                    Err(error) => return Ok(Receipt::Refused(error)),
+                },
+            }
+        }
+        let list = |all: &[Json]| all.iter().map(Json::as_str).collect::<Vec<_>>().join(",");
         let body = format!(
             r#"{{"edus":[{}],"origin":"{}","origin_server_ts":{},"pdus":[{}]}}"#,
-            list(false),
+            list(&edus),
             self.identity().server_name,
             now_ms(),
-            list(true),
+            list(&pdus),
         );
         let uri = format!("/_matrix/federation/v1/send/{id:x}");
         let request = (Method::PUT, uri.as_str(), body.into());
-        on_a_tab(self.0.transport.exchange(self.identity(), server, request, TRANSACTION))
-            .await
-            .map(drop)
+        on_a_tab(async {
+            let attempt =
+                self.0.transport.attempt(self.identity(), server, request, TRANSACTION.time);
+            let response = attempt.await?;
+            match (response.status().as_u16(), successful(server, response).await) {
+                (_, Ok(response)) => {
+                    read_body(response, TRANSACTION.response_bytes).await.map(|_| Receipt::Taken)
+                }
+                (400 | 413, Err(error)) => Ok(Receipt::Refused(error)),
+                (401, Err(error)) => Ok(Receipt::Unverified(error)),
+                (_, Err(error)) => Err(error),
+            }
+        })
+        .await
     }
 
     /// The server that signed `request`.

@@ -126,6 +126,17 @@ impl Transport {
         &self,
         identity: &Identity,
         server: &ServerName,
+        request: (Method, &str, Bytes),
+        time: Duration,
+    ) -> Result<reqwest::Response> {
+        successful(server, self.attempt(identity, server, request, time).await?).await
+    }
+
+    /// As [`Self::begin`], but returns a response of any status.
+    pub async fn attempt(
+        &self,
+        identity: &Identity,
+        server: &ServerName,
         (method, uri, body): (Method, &str, Bytes),
         time: Duration,
     ) -> Result<reqwest::Response> {
@@ -140,7 +151,7 @@ impl Transport {
         if !body.is_empty() {
             request = request.header(CONTENT_TYPE, "application/json").body(body);
         }
-        succeed(server, request.timeout(time)).await
+        response_to(server, request.timeout(time)).await
     }
 
     /// Follows a URL that `server` gave, if that is HTTPS at a public address.
@@ -159,11 +170,21 @@ impl Transport {
 }
 
 async fn succeed(server: &ServerName, request: RequestBuilder) -> Result<reqwest::Response> {
-    let response = request.send().await.map_err(|error| {
+    successful(server, response_to(server, request).await?).await
+}
+
+async fn response_to(server: &ServerName, request: RequestBuilder) -> Result<reqwest::Response> {
+    request.send().await.map_err(|error| {
         let causes = std::iter::successors(error.source(), |&cause| cause.source());
         let cause = causes.last().map_or("no answer".to_owned(), ToString::to_string);
         Error::unavailable(format!("cannot reach {server}: {cause}"))
-    })?;
+    })
+}
+
+pub async fn successful(
+    server: &ServerName,
+    response: reqwest::Response,
+) -> Result<reqwest::Response> {
     if response.status().is_success() {
         return Ok(response);
     }

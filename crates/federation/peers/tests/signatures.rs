@@ -215,6 +215,18 @@ async fn events_wait_for_a_server_that_is_down_unless_another_node_has_its_key()
 }
 
 #[tokio::test]
+async fn a_server_whose_key_failed_once_long_ago_is_waited_for_again() {
+    let (remote, events) = (Remote::default(), [event(&key(1), 1)]);
+    let us = remote.us().await;
+    for _ in 0..2 {
+        assert!(check(&us, &events).await.settled().is_err());
+        tokio::time::pause();
+        tokio::time::advance(Duration::from_secs(125)).await;
+        tokio::time::resume();
+    }
+}
+
+#[tokio::test]
 async fn a_request_is_bound_to_its_body_path_and_destination() {
     let remote = Remote::default();
     remote.publish(&key(1), &key(1), json!({}));
@@ -247,6 +259,20 @@ async fn ruma_accepts_our_signature() {
         [("them.test".into(), [(key(1).key_id().into(), key(1).public_key())].into())].into();
     let header = XMatrix::extract_from_http_headers(request.headers()).unwrap();
     header.verify_http_request(&request, server_name!("us.test"), &keys).unwrap();
+}
+
+/// Synapse parses a request and writes it again, and checks the signature against that.
+#[tokio::test]
+async fn fractions_are_sent_as_python_writes_them_however_they_were_queued() {
+    let remote = Remote::default();
+    let fractions = [0.00001, -1.5e-7, 0.0001, 0.5, -0.0, 1e15, 1e16, 1.25e100, 2_f64.powi(-25)];
+    let them = remote.node("them.test", 1).await;
+    let edu = Payload::Edu(Json::of(&fractions));
+    them.send_transaction(server_name!("us.test"), 1, &[edu]).await.unwrap();
+    let body = remote.requests.lock().pop().unwrap().into_body();
+    let wanted = "[1e-05,-1.5e-07,0.0001,0.5,-0.0,1000000000000000.0,1e+16,1.25e+100,\
+                  2.9802322387695312e-08]";
+    assert!(str::from_utf8(&body).unwrap().contains(wanted), "{body:?}");
 }
 
 #[tokio::test]

@@ -1,6 +1,7 @@
 //! Delivers one server's backlog, one transaction at a time.
 
 use std::{
+    collections::HashSet,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -8,9 +9,9 @@ use std::{
     time::Duration,
 };
 
-use futures::future::join_all;
-use halyard_model::Error;
-use halyard_peers::{back_off, now_ms};
+use futures::{StreamExt, stream::FuturesUnordered};
+use halyard_model::{CommitNo, Epoch, PartitionId, Result};
+use halyard_peers::{Receipt, back_off, now_ms};
 use halyard_protocol::outgoing::{Addressees, ReadQueue};
 use parking_lot::Mutex;
 use ruma::OwnedServerName;
@@ -29,6 +30,9 @@ use crate::{
 const KEPT_FOR_MS: u64 = 7 * 24 * 3600 * 1000;
 /// However often a failing server is heard from, it is tried no more often than this.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
+/// A 401 may pass, as when some of a server's workers have our key and others do not. So a payload
+/// is dropped only after this many in a row.
+const UNVERIFIED_TRIES: usize = 10;
 
 /// Transactions that are not full start at least this far apart. Each costs a signature and a
 /// request, and a near peer answers too soon for anything to gather meanwhile.
@@ -38,6 +42,8 @@ pub struct Destination {
     server: OwnedServerName,
     backlog: Mutex<Backlog>,
     changed: Notify,
+    /// The backlog may have fallen behind, or gained room.
+    may_want: Notify,
     pub heard: Notify,
     was_updated: AtomicBool,
     retired: Notify,
@@ -51,14 +57,15 @@ enum Outcome {
 
 impl Destination {
     pub fn new(server: OwnedServerName) -> Self {
-        let (backlog, changed, heard, was_updated, retired) = Default::default();
-        Self { server, backlog, changed, heard, was_updated, retired }
+        let (backlog, changed, may_want, heard, was_updated, retired) = Default::default();
+        Self { server, backlog, changed, may_want, heard, was_updated, retired }
     }
 
     pub fn update(&self, change: impl FnOnce(&mut Backlog)) {
         change(&mut self.backlog.lock());
         self.was_updated.store(true, Relaxed);
         self.changed.notify_one();
+        self.may_want.notify_one();
     }
 
     /// Ends its task if nothing is owed, and nothing has been offered since the last call.
@@ -74,8 +81,9 @@ impl Destination {
         self.backlog.lock()
     }
 
-    pub async fn serve(self: Arc<Self>, sender: Sender) {
+    pub async fn serve(self: Arc<Self>, sender: Sender, epoch: Epoch) {
         tokio::select! {
+            () = self.keep_catching_up(&sender, epoch) => {}
             () = self.keep_delivering(&sender) => {}
             () = self.retired.notified() => {}
         }
@@ -84,11 +92,8 @@ impl Destination {
     async fn keep_delivering(&self, sender: &Sender) {
         let mut most = usize::MAX;
         loop {
-            let behind = self.catch_up(sender).await;
             let Some(transaction) = self.backlog().next(most) else {
-                if !behind {
-                    self.changed.notified().await;
-                }
+                self.changed.notified().await;
                 continue;
             };
             let (started, is_full) = (Instant::now(), transaction.is_full);
@@ -100,39 +105,62 @@ impl Destination {
                         self.count_dropped(&transaction);
                     }
                     self.backlog().delivered(transaction);
+                    self.may_want.notify_one();
                     most = most.saturating_mul(2);
                 }
             }
-            if !is_full && !behind {
+            if !is_full && self.backlog().wanted().is_empty() {
                 sleep_until(started + PACE).await;
             }
         }
     }
 
-    /// Reads a page from each partition in which the backlog is behind. Says whether there was any.
-    async fn catch_up(&self, sender: &Sender) -> bool {
-        let wanted = self.backlog().wanted();
-        let reads = wanted.iter().map(|&(partition, after)| async move {
-            let read = ReadQueue { after, addressed_to: Addressees::One(self.server.clone()) };
-            let frontier = sender.feed.current();
-            match sender.cluster.read_partition(&frontier, partition, read).await {
-                Ok(page) if page.upto > after => self.backlog().catch_up(partition, page),
-                _ => sleep(RETRY_PAUSE).await,
+    /// Reads on in each partition in which the backlog is behind. One that does not answer holds up
+    /// neither the others nor what is ready to send.
+    async fn keep_catching_up(&self, sender: &Sender, epoch: Epoch) {
+        let (mut reads, mut reading) = (FuturesUnordered::new(), HashSet::new());
+        loop {
+            let wanted = Some(self.backlog()).filter(|it| !it.stalled).map(|it| it.wanted());
+            for (partition, after) in wanted.into_iter().flatten().filter(|it| reading.insert(it.0))
+            {
+                reads.push(async move {
+                    if !self.catch_up(sender, epoch, partition, after).await.unwrap_or(false) {
+                        sleep(RETRY_PAUSE).await;
+                    }
+                    partition
+                });
             }
-        });
-        !join_all(reads).await.is_empty()
+            tokio::select! {
+                Some(partition) = reads.next() => drop(reading.remove(&partition)),
+                () = self.may_want.notified() => {}
+            }
+        }
+    }
+
+    /// Reads one page, and says whether that got any further.
+    async fn catch_up(
+        &self,
+        sender: &Sender,
+        epoch: Epoch,
+        partition: PartitionId,
+        after: CommitNo,
+    ) -> Result<bool> {
+        let read = ReadQueue { after, addressed_to: Addressees::One(self.server.clone()) };
+        let page =
+            sender.cluster.read_partition(&*sender.frontier_in(epoch)?, partition, read).await?;
+        let is_further = page.upto > after;
+        if is_further {
+            self.update(|backlog| backlog.catch_up(partition, page));
+        }
+        Ok(is_further)
     }
 
     async fn deliver(&self, sender: &Sender, transaction: &Transaction) -> Outcome {
         let (id, started) = (rand::random(), Instant::now());
         let mut place = None;
         let outcome = loop {
-            let sent = sender.peers.send_transaction(&self.server, id, &transaction.payloads);
-            let error = match sent.await {
-                Ok(()) => break Outcome::Done,
-                Err(Error::Refused { status: 400 | 413, .. }) if self.takes_any(sender).await => {
-                    break Outcome::Indigestible;
-                }
+            let error = match self.offer(sender, id, transaction).await {
+                Ok(outcome) => break outcome,
                 Err(error) => error,
             };
             metrics::counter!("halyard_federation_send_failures_total").increment(1);
@@ -162,9 +190,24 @@ impl Destination {
         outcome
     }
 
-    /// A misconfigured server refuses everything, and must lose nothing by it.
-    async fn takes_any(&self, sender: &Sender) -> bool {
-        sender.peers.send_transaction(&self.server, rand::random(), &[]).await.is_ok()
+    /// A refusal counts against the payloads only if an empty transaction is then taken. A
+    /// misconfigured server refuses everything, and must lose nothing by it.
+    async fn offer(&self, sender: &Sender, id: u128, transaction: &Transaction) -> Result<Outcome> {
+        let send = |id, payloads| sender.peers.send_transaction(&self.server, id, payloads);
+        for _ in 0..if transaction.held > 1 { 1 } else { UNVERIFIED_TRIES } {
+            let (error, is_final) = match send(id, &transaction.payloads).await? {
+                Receipt::Taken => return Ok(Outcome::Done),
+                Receipt::Refused(error) => (error, true),
+                Receipt::Unverified(error) => (error, false),
+            };
+            if !matches!(send(rand::random(), &[]).await, Ok(Receipt::Taken)) {
+                return Err(error);
+            }
+            if is_final {
+                break;
+            }
+        }
+        Ok(Outcome::Indigestible)
     }
 
     fn count_dropped(&self, transaction: &Transaction) {

@@ -3,7 +3,8 @@
 //! Every sync node runs a sender, which serves the slots that the map gives that node. It reads
 //! each queue once for all its destinations, and keeps one transaction in flight to each. It holds
 //! only soft state: a new owner resumes from the stored cursors and repeats the last few seconds,
-//! which receivers ignore. So two owners at once do no harm.
+//! which receivers ignore. So two owners at once do no harm. It does the same in a new epoch, in
+//! which the numbers of lost commits are given out again.
 
 mod backlog;
 mod destination;
@@ -14,7 +15,7 @@ mod shift;
 use std::sync::Arc;
 
 use halyard_cluster::{Cluster, Feed};
-use halyard_model::{ClusterMap, Node, Role};
+use halyard_model::{ClusterMap, Epoch, Error, Frontier, Node, Result, Role};
 use halyard_peers::Peers;
 use halyard_protocol::outgoing::Slots;
 use parking_lot::RwLock;
@@ -49,6 +50,12 @@ fn owner(map: &ClusterMap, slot: u8) -> Option<(&str, &Node)> {
 }
 
 impl Sender {
+    /// Fails once `epoch` has ended, since its cursors mean nothing in another.
+    fn frontier_in(&self, epoch: Epoch) -> Result<Arc<Frontier>> {
+        let frontier = Some(self.feed.current()).filter(|frontier| frontier.epoch == epoch);
+        frontier.ok_or_else(|| Error::unavailable("the epoch has ended"))
+    }
+
     async fn follow_map(self) {
         let mut maps = self.cluster.watch_map();
         let own_slots = |map: &ClusterMap| -> Slots {

@@ -1,12 +1,19 @@
 //! Follows one partition's queue for all of a shift's destinations, and stores their cursors.
 
 use std::{
-    sync::atomic::{AtomicU64, Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
     time::Duration,
 };
 
-use halyard_model::{CommitNo, PartitionId, Result};
-use halyard_protocol::outgoing::{Addressees, Progress, ReadProgress, ReadQueue, SaveProgress};
+use halyard_cluster::stamped;
+use halyard_model::{CommitNo, Frontier, PartitionId, Result};
+use halyard_protocol::{
+    Stamp,
+    outgoing::{Addressees, Progress, ReadProgress, ReadQueue, SaveProgress},
+};
 use tokio::{
     sync::Notify,
     time::{Instant, sleep, sleep_until},
@@ -45,12 +52,18 @@ impl<'a> Queue<'a> {
         CommitNo(self.scanned.load(Ordering::Acquire))
     }
 
+    fn frontier(&self) -> Result<Arc<Frontier>> {
+        self.sender.frontier_in(self.shift.epoch)
+    }
+
     /// Never returns.
     pub async fn follow(&self) {
-        let (cluster, feed) = (&self.sender.cluster, &self.sender.feed);
         let read = ReadProgress { slots: self.shift.slots };
         let stored = persist(|| async {
-            cluster.read_partition(&feed.current(), self.partition, read.clone()).await
+            self.sender
+                .cluster
+                .read_partition(&*self.frontier()?, self.partition, read.clone())
+                .await
         });
         let stored = stored.await;
         for (server, cursor) in stored.cursors {
@@ -72,7 +85,7 @@ impl<'a> Queue<'a> {
 
     /// Says whether more rows may be waiting.
     async fn read_page(&self) -> Result<bool> {
-        let frontier = self.sender.feed.current();
+        let frontier = self.frontier()?;
         let (after, end) = (self.scanned(), frontier.horizon(self.partition).ordered.commit);
         if after >= end {
             return Ok(false);
@@ -111,8 +124,15 @@ impl<'a> Queue<'a> {
             passed.dedup();
             let save =
                 SaveProgress { queue: queue.clone(), slots: self.shift.slots, progress, passed };
-            persist(|| self.sender.cluster.write(save.clone())).await;
+            persist(|| self.save(save.clone())).await;
         }
+    }
+
+    /// The stamp keeps a save that is delayed from landing in another epoch.
+    async fn save(&self, save: SaveProgress) -> Result<()> {
+        let frontier = self.frontier()?;
+        let stamp = Stamp::of_job(frontier.position, &frontier);
+        stamped(Some(stamp), self.sender.cluster.write(save)).await
     }
 }
 

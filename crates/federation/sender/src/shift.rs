@@ -1,10 +1,12 @@
-//! One node's time in charge of a set of slots. Ending it stops all its tasks and forgets all that it held.
+//! One node's time in charge of a set of slots, within one epoch.
+//!
+//! Ending it stops all its tasks and forgets all that it held.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use futures::future::join_all;
+use futures::future::{join_all, join4};
 use halyard_cluster::Update;
-use halyard_model::Record;
+use halyard_model::{Epoch, Record};
 use halyard_protocol::outgoing::Slots;
 use parking_lot::Mutex;
 use ruma::{OwnedServerName, ServerName};
@@ -19,25 +21,27 @@ const TYPING_WAITING: usize = 4096;
 
 pub struct Shift {
     pub slots: Slots,
+    pub epoch: Epoch,
     destinations: Mutex<HashMap<OwnedServerName, Arc<Destination>>>,
     /// Destinations that have no task yet. Each passes through once.
     new: mpsc::UnboundedSender<Arc<Destination>>,
 }
 
 impl Shift {
-    /// Never returns.
+    /// Returns when the epoch ends.
     pub async fn work(sender: &Sender, slots: Slots) {
-        let (new, mut arrivals) = mpsc::unbounded_channel();
-        let shift = Arc::new(Self { slots, destinations: Mutex::default(), new });
-        *sender.shift.write() = Some(shift.clone());
         // Before any queue is read, so that no row falls between a read and the first record.
         let mut records = sender.feed.subscribe();
+        let epoch = records.frontier().epoch;
+        let (new, mut arrivals) = mpsc::unbounded_channel();
+        let shift = Arc::new(Self { slots, epoch, destinations: Mutex::default(), new });
+        *sender.shift.write() = Some(shift.clone());
         let queues = sender.cluster.map().partition_ids();
         let queues: Vec<_> = queues.map(|id| Queue::new(sender, &shift, id)).collect();
         let (typing, typed) = mpsc::channel(TYPING_WAITING);
 
         let watch_feed = async {
-            loop {
+            while records.frontier().epoch == epoch {
                 let Update::Batch(batch) = records.next().await else {
                     queues.iter().for_each(Queue::wake);
                     continue;
@@ -60,7 +64,7 @@ impl Shift {
             let mut tasks = JoinSet::new();
             while let Some(destination) = arrivals.recv().await {
                 while tasks.try_join_next().is_some() {}
-                tasks.spawn(destination.serve(sender.clone()));
+                tasks.spawn(destination.serve(sender.clone(), epoch));
             }
         };
         let forget_the_idle = async {
@@ -70,13 +74,11 @@ impl Shift {
             }
         };
         let read_queues = join_all(queues.iter().map(Queue::follow));
-        tokio::join!(
-            watch_feed,
-            serve_destinations,
-            forget_the_idle,
-            read_queues,
-            nudges::send_typing(sender, typed)
-        );
+        let send_typing = nudges::send_typing(sender, typed);
+        tokio::select! {
+            () = watch_feed => {}
+            _ = join4(serve_destinations, forget_the_idle, read_queues, send_typing) => {}
+        }
     }
 
     pub fn find(&self, server: &ServerName) -> Option<Arc<Destination>> {
@@ -115,7 +117,8 @@ mod tests {
     #[test]
     fn only_a_destination_that_is_idle_and_owed_nothing_is_forgotten() {
         let new = mpsc::unbounded_channel().0;
-        let shift = Shift { slots: Slots::ALL, destinations: Mutex::default(), new };
+        let shift =
+            Shift { slots: Slots::ALL, epoch: Epoch(1), destinations: Mutex::default(), new };
         let (idle, owed) = (server_name!("idle.test"), server_name!("owed.test"));
         shift.update(idle, |_| {});
         shift.update(owed, |backlog| backlog.offer_fleeting(Payload::Edu(Json::empty_object())));

@@ -94,3 +94,19 @@ async fn only_so_many_failing_strangers_are_retried_and_a_known_server_always_is
         |all: &[RemoteServer]| all.iter().filter(|it| !it.received_edus().is_empty()).count();
     eventually("they arrive", || (reached(known), reached(strangers)) == (1, retried)).await
 }
+
+/// The simulated server cannot check a signature over a fraction, and answers 401.
+#[tokio::test]
+async fn a_payload_whose_signature_a_server_cannot_check_holds_up_no_other() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    s.far.set_offline(true);
+    for (id, number) in [("1", json!(1)), ("2", json!(0.5)), ("3", json!(3))] {
+        let messages = json!({ "messages": { s.far.user("fay"): { "*": { "n": number } } } });
+        s.alice.put(&format!("/sendToDevice/org.test/{id}"), messages).await?;
+    }
+    s.far.set_offline(false);
+    let has = |text| s.far.received_edus().iter().any(|edu| edu.to_string().contains(text));
+    eventually("the last one arrives", || has(r#"{"n":3}"#)).await?;
+    assert!(has(r#"{"n":1}"#));
+    Ok(())
+}

@@ -3,6 +3,7 @@
 mod accounts;
 mod backups;
 mod configuration;
+mod federating;
 mod folders;
 mod forcing;
 mod imported_rooms;

@@ -9,7 +9,8 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use halyard_sim::{Homeserver, Machine, Plan, PlannedNode, own_loopback};
+use halyard::config::Config;
+use halyard_sim::{Homeserver, Machine, Plan, PlannedNode, Remotes, own_loopback};
 use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
@@ -63,6 +64,7 @@ pub struct Site {
     pub homeserver: Homeserver,
     machines: BTreeMap<String, Machine>,
     running: BTreeMap<String, Child>,
+    peers: BTreeMap<String, String>,
     dir: TempDir,
 }
 
@@ -78,11 +80,22 @@ impl Site {
         Ok(site)
     }
 
+    /// The same, federating with `remotes`.
+    pub async fn among(nodes: &[&str], remotes: &Remotes) -> Result<Self> {
+        let mut site = Self::planned(nodes).await?;
+        site.peers.extend(remotes.servers().iter().map(|it| (it.name().into(), it.url())));
+        site.replan(&[], &[]).await?;
+        remotes.connect(&site.homeserver);
+        site.start(nodes)?;
+        site.settle().await?;
+        Ok(site)
+    }
+
     /// A node's name starts with its role. `node-N` has all roles.
     pub async fn planned(nodes: &[&str]) -> Result<Self> {
         let homeserver = Homeserver::new(SERVER, &[format!("http://{}", own_loopback())])?;
-        let (machines, running) = Default::default();
-        let mut site = Self { homeserver, machines, running, dir: TempDir::new()? };
+        let (machines, running, peers) = Default::default();
+        let mut site = Self { homeserver, machines, running, peers, dir: TempDir::new()? };
         site.replan(nodes, &[]).await?;
         Ok(site)
     }
@@ -101,7 +114,7 @@ impl Site {
         let plan = Plan {
             server_name: SERVER.into(),
             partitions: 4,
-            peers: BTreeMap::new(),
+            peers: self.peers.clone(),
             nodes: nodes.collect(),
             has_proxies: false,
         };
@@ -117,6 +130,10 @@ impl Site {
 
     pub fn config(&self, node: &str) -> PathBuf {
         Plan::config(self.dir.path(), node)
+    }
+
+    pub fn signing_key(&self, node: &str) -> Result<PathBuf> {
+        Ok(Config::load(&self.config(node))?.cluster.signing_key_file)
     }
 
     pub fn data(&self, node: &str) -> PathBuf {

@@ -91,6 +91,8 @@ pub fn read_progress(view: &View, read: ReadProgress) -> Result<Progress> {
 }
 
 pub fn save_progress(txn: &mut Txn, save: SaveProgress) -> Result<()> {
+    // No stamp is kept for this key, so only a save from a history that was lost is refused.
+    txn.check_order(&["progress"])?;
     for (server, cursor) in &save.progress.cursors {
         let key = (Slots::of(server), server);
         let old = CURSORS.get(txn, key).unwrap_or_default();

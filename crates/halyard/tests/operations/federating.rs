@@ -1,0 +1,82 @@
+//! What other servers get of us after an operator's work.
+
+use std::{fs, time::Duration};
+
+use anyhow::{Context, Result};
+use halyard_sim::{Device, RemoteServer, Remotes};
+use serde_json::{Value, json};
+use tokio::time::{sleep, timeout};
+
+use crate::site::{PATIENCE, Site, copy_dir};
+
+const NODES: [&str; 3] = ["log-1", "store-1", "sync-1"];
+const NEW_KEY: &str = "BwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwc=";
+
+async fn send_mail(from: &Device, to: &RemoteServer, id: &str) -> Result<()> {
+    let messages = json!({ to.user("bob"): { "*": { "id": id } } });
+    from.put(&format!("/sendToDevice/org.test/{id}"), json!({ "messages": messages })).await?;
+    let is_it = |edu: &Value| edu["content"]["messages"] == messages;
+    let arrival = async {
+        while !to.received_edus().iter().any(is_it) {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(PATIENCE / 3, arrival).await.with_context(|| format!("{id} was never sent"))
+}
+
+#[tokio::test]
+async fn what_is_written_after_forcing_is_sent_by_a_sync_node_that_kept_running() -> Result<()> {
+    let remotes = Remotes::start(&["far.test"]).await?;
+    let far = &remotes.servers()[0];
+    let mut site = Site::among(&NODES, &remotes).await?;
+    let ann = site.homeserver.register("ann").await?;
+    site.stop("store-1").await?;
+    copy_dir(&site.data("store-1"), &site.path("copy")).await?;
+    site.start(&["store-1"])?;
+    site.settle().await?;
+    for number in 0..20 {
+        send_mail(&ann, far, &format!("lost-{number}")).await?;
+    }
+
+    site.kill(&["store-1"]).await?;
+    fs::remove_dir_all(site.data("store-1"))?;
+    fs::rename(site.path("copy"), site.data("store-1"))?;
+    site.start(&["store-1"])?;
+    site.until("status", "history is lost").await?;
+    site.admin("force-recovery --accept-lost-writes").await?;
+    site.settle().await?;
+    send_mail(&ann, far, "new").await
+}
+
+#[tokio::test]
+async fn a_key_that_nobody_fetched_is_published_once_it_is_replaced() -> Result<()> {
+    let mut site = Site::of(&["node-1"]).await?;
+    site.homeserver.register("ann").await?.create_room(json!({})).await?;
+    site.stop("node-1").await?;
+    fs::write(site.signing_key("node-1")?, NEW_KEY)?;
+    site.start(&["node-1"])?;
+    site.settle().await?;
+
+    site.homeserver.register("bob").await?;
+    let url = format!("{}/_matrix/key/v2/server", site.homeserver.urls()[0].trim_end_matches('/'));
+    let published = reqwest::Client::builder().no_proxy().build()?.get(url).send().await?;
+    let published: Value = serde_json::from_str(&published.text().await?)?;
+    assert_eq!(published["old_verify_keys"].as_object().map(|keys| keys.len()), Some(1));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_store_with_another_key_than_the_running_nodes_does_not_start() -> Result<()> {
+    let mut site = Site::of(&NODES).await?;
+    site.replan(&["store-2"], &[]).await?;
+    let file = site.signing_key("store-2")?;
+    let right_key = fs::read(&file)?;
+    fs::write(&file, NEW_KEY)?;
+    site.start(&["store-2"])?;
+    assert!(!site.ended("store-2").await?.success());
+    assert!(fs::read_to_string(site.path("log"))?.contains("is not the signing key of"));
+
+    fs::write(&file, right_key)?;
+    site.start(&["store-2"])?;
+    site.settle().await.map(drop)
+}
