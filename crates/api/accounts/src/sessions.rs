@@ -1,6 +1,6 @@
 //! Logging in and out, and changing a password.
 
-use halyard_http::{ApiResult, Client, Ctx, Open, Routes, Services};
+use halyard_http::{ApiResult, Client, Ctx, Extract, Incoming, Open, Routes, Services};
 use halyard_model::{AccessToken, Error, Result, Session};
 use halyard_protocol::accounts::{
     CheckedPassword, DeleteDevices, Devices, Login, ReadCredentials, SetPassword, StartSession,
@@ -12,6 +12,7 @@ use ruma::{
         session::{get_login_types, login, logout, logout_all},
         uiaa::UserIdentifier,
     },
+    serde::JsonObject,
 };
 
 use crate::{devices::check_name, now_ts, passwords, reauthentication::require_password};
@@ -92,9 +93,25 @@ async fn get_login_types(
     Ok(get_login_types::v3::Response::new(vec![password]))
 }
 
+/// A login that names its type. `ruma` panics on one that does not.
+struct TypedLogin(Open<login::v3::Request>);
+
+impl Extract for TypedLogin {
+    type Request = login::v3::Request;
+    const BODY_LIMIT: usize = Open::<Self::Request>::BODY_LIMIT;
+    const IS_ORDERED: bool = Open::<Self::Request>::IS_ORDERED;
+
+    async fn extract(services: &Services, incoming: Incoming) -> ApiResult<Self> {
+        if !incoming.json::<JsonObject>()?.contains_key("type") {
+            return Err(Error::bad_json("missing field `type`").into());
+        }
+        Open::extract(services, incoming).await.map(Self)
+    }
+}
+
 async fn log_in(
     ctx: Ctx,
-    Open { address, body }: Open<login::v3::Request>,
+    TypedLogin(Open { address, body }): TypedLogin,
 ) -> ApiResult<login::v3::Response> {
     ctx.login_limiter.check_address(address)?;
     let login::v3::LoginInfo::Password(given) = body.login_info else {

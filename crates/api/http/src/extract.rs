@@ -20,6 +20,7 @@ use ruma::{
         error::{DeserializationError, FromHttpRequestError},
     },
 };
+use serde::de::DeserializeOwned;
 
 use crate::{ApiResult, PeerAddress, Services, body::Charge};
 
@@ -55,21 +56,30 @@ impl Incoming {
         Self { request, path_args, is_repeat: false, parsed_bytes: cost.bytes }
     }
 
+    /// Some clients send no body at all where every field is optional.
+    fn body(&self) -> Bytes {
+        match self.request.body().is_empty() && self.request.method() != Method::PUT {
+            true => Bytes::from_static(b"{}"),
+            false => self.request.body().clone(),
+        }
+    }
+
+    pub fn json<T: DeserializeOwned>(&self) -> Result<T> {
+        serde_json::from_slice(&self.body()).map_err(|error| json_error(&error))
+    }
+
     pub fn decode<R: IncomingRequest>(self) -> Result<R> {
-        let (parts, body) = self.request.into_parts();
+        let body = self.body();
+        let request = self.request.map(|_| &body[..]);
         let mut path_args: Vec<_> = self.path_args.iter().map(String::as_str).collect();
         // A path may leave off a last, empty parameter, such as a state key.
         path_args.resize(path_args.len().max(R::_path_parameters().len()), "");
-        // Some clients send no body at all where every field is optional.
-        let body = if body.is_empty() && parts.method != Method::PUT { b"{}" } else { &body[..] };
-        R::try_from_http_request(http::Request::from_parts(parts, body), &path_args).map_err(
-            |error| match error {
-                FromHttpRequestError::Deserialization(DeserializationError::Json(error)) => {
-                    json_error(&error)
-                }
-                other => Error::invalid_param(other),
-            },
-        )
+        R::try_from_http_request(request, &path_args).map_err(|error| match error {
+            FromHttpRequestError::Deserialization(DeserializationError::Json(error)) => {
+                json_error(&error)
+            }
+            other => Error::invalid_param(other),
+        })
     }
 
     /// Refuses JSON that we or a client could not parse again once it is stored.
