@@ -2,16 +2,16 @@
 
 use std::sync::Arc;
 
-use futures::executor::block_on;
 use halyard_answer::render_event;
 use halyard_model::{AccountData, Event, MEMBER, StateKey};
 use ruma::{
     OwnedRoomId, OwnedUserId, UserId,
     events::room::power_levels::{RoomPowerLevels, RoomPowerLevelsEventContent},
     push::{Action, PushConditionRoomCtx, Ruleset},
-    serde::Raw,
 };
 use serde_json::{Map, Value, json};
+
+use crate::rules;
 
 /// The state that a [`Scene`] for these events needs, besides its user's member event.
 pub fn keys(events: &[Arc<Event>]) -> Vec<StateKey> {
@@ -72,8 +72,8 @@ impl Scene {
         let heard =
             events.iter().filter(|it| ignored["ignored_users"].get(it.sender.as_str()).is_none());
         let judged = heard.filter_map(|event| {
-            let raw = Raw::<Value>::from_json(render_event(event, Some(&self.room), None));
-            let actions = block_on(ruleset.get_actions(&raw, &context));
+            let shown = serde_json::from_str(render_event(event, Some(&self.room), None).get());
+            let actions = rules::actions(ruleset, &shown.ok()?, &context);
             actions.iter().any(Action::should_notify).then(|| self.word(event, actions))
         });
         judged.collect()

@@ -5,10 +5,12 @@
 //! stored cursor. A node that has no pusher does not follow the records.
 
 mod endpoints;
+mod glob;
 mod judge;
 mod pusher;
 mod recall;
 mod registry;
+mod rules;
 mod slots;
 
 pub use endpoints::routes;

@@ -210,3 +210,51 @@ async fn a_pusher_follows_changes_of_its_users_rules_and_name() -> Result<()> {
     assert_eq!(gateway.next().await?["event_id"], event);
     Ok(())
 }
+
+#[tokio::test]
+async fn long_patterns_and_names_are_matched_like_short_ones() -> Result<()> {
+    let (mut gateway, stage) = Gateway::with_stage(Topology::Serve).await?;
+    let (ann, bob, room) = (&stage.ann, &stage.bob, &stage.room().await?);
+    let tweak = |name: &str| json!(["notify", { "set_tweak": name }]);
+    let long = "a?".repeat(20_000);
+    for (id, pattern) in [("long", &*long), ("adjacent", "ha??est")] {
+        let rule = json!({ "pattern": pattern, "actions": tweak(id) });
+        bob.put(&format!("/pushrules/global/content/{id}"), rule).await?;
+    }
+    let conditions = json!([{ "kind": "contains_display_name" }]);
+    let rule = json!({ "conditions": conditions, "actions": tweak("named") });
+    bob.put("/pushrules/global/override/named", rule).await?;
+    let renamed = json!({ "membership": "join", "displayname": long });
+    bob.set_state(room, "m.room.member", &bob.user_id, renamed).await?;
+    bob.post("/pushers/set", pusher("phone")).await?;
+
+    let matching = "ab".repeat(20_000);
+    for (body, tweak) in
+        [("hi", "sound"), ("the harvest", "adjacent"), (&matching, "long"), (&long, "named")]
+    {
+        ann.say(room, body).await?;
+        let tweaks = gateway.next().await?["devices"][0]["tweaks"].take();
+        assert!(tweaks.get(tweak).is_some(), "{tweaks} lacks {tweak}");
+    }
+    Ok(())
+}
+
+/// With the whole path of each field spelt out, this message takes over 200 MiB.
+#[tokio::test]
+async fn many_fields_under_a_long_key_take_little_memory_to_judge() -> Result<()> {
+    let (mut gateway, stage) = Gateway::with_stage(Topology::Serve).await?;
+    let (ann, room) = (&stage.ann, &stage.room().await?);
+    stage.bob.post("/pushers/set", pusher("phone")).await?;
+    let mut peak_mib_after = async |content| -> Result<u64> {
+        let event = ann.send(room, "m.room.message", content).await?;
+        assert_eq!(gateway.next().await?["event_id"], event);
+        let status = std::fs::read_to_string(format!("/proc/{}/status", stage.server.pids()[0]))?;
+        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+        Ok(peak.trim_end_matches("kB").trim().parse::<u64>()? >> 10)
+    };
+    let before = peak_mib_after(json!({ "body": "hi" })).await?;
+    let fields: Value = (0..3600).map(|number| (format!("{number:x}"), 0)).collect();
+    let after = peak_mib_after(json!({ ".".repeat(32_000): fields })).await?;
+    assert!(after < before + 100, "from {before} to {after} MiB");
+    Ok(())
+}

@@ -1,0 +1,184 @@
+//! The patterns of push rules, in which `?` stands for one character and `*` for any number.
+//!
+//! Matching keeps a bit for each prefix of the pattern, and steps them all at once. So no pattern
+//! takes more than one pass over the text, or more memory than a few times its own length.
+
+use std::collections::BTreeMap;
+
+/// A text in lower case, since case never matters.
+pub struct Text(String);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Extent {
+    Whole,
+    /// Any part that neither starts nor ends inside a word.
+    Words,
+}
+
+#[derive(Clone, Copy)]
+enum Token {
+    Character(char),
+    AnyOne,
+    AnyNumber,
+}
+
+impl Text {
+    pub fn new(text: &str) -> Self {
+        Self(lower_case(text))
+    }
+
+    pub fn matches(&self, pattern: &str, extent: Extent) -> bool {
+        let pattern = lower_case(pattern);
+        let tokens = pattern.chars().map(|character| match character {
+            '?' => Token::AnyOne,
+            '*' => Token::AnyNumber,
+            other => Token::Character(other),
+        });
+        // Most keywords are in few messages, and a plain search says so much sooner.
+        let longest = pattern.split(['?', '*']).max_by_key(|run| run.len());
+        self.0.contains(longest.unwrap_or_default()) && self.search(tokens, extent)
+    }
+
+    /// Here `?` and `*` stand for themselves.
+    pub fn has_words(&self, words: &str) -> bool {
+        let words = lower_case(words);
+        self.0.contains(&words) && self.search(words.chars().map(Token::Character), Extent::Words)
+    }
+
+    fn search(&self, tokens: impl Iterator<Item = Token>, extent: Extent) -> bool {
+        let mut tokens = tokens.peekable();
+        if tokens.peek().is_none() {
+            return self.0.is_empty();
+        }
+        let mut prefixes = Prefixes::new(tokens);
+        if prefixes.length > self.0.len() {
+            return false;
+        }
+        let is_word = |character: char| character.is_ascii_alphanumeric() || character == '_';
+        let mut previous = None;
+        for next in self.0.chars().map(Some).chain([None]) {
+            let is_edge = extent == Extent::Words
+                && !(previous.is_some_and(is_word) && next.is_some_and(is_word));
+            if is_edge || previous.is_none() {
+                prefixes.begin();
+            }
+            if (is_edge || next.is_none()) && prefixes.has_whole() {
+                return true;
+            }
+            next.into_iter().for_each(|character| prefixes.step(character));
+            previous = next;
+        }
+        false
+    }
+}
+
+/// Character by character, so that a word is the same wherever it stands.
+fn lower_case(text: &str) -> String {
+    let lower = |character: char| match character.to_lowercase().next() {
+        Some('ς') => 'σ',
+        lower => lower.unwrap_or(character),
+    };
+    text.chars().map(lower).collect()
+}
+
+/// Bit `n` of each set is about the prefix that holds `n` tokens other than `*`.
+struct Prefixes {
+    length: usize,
+    /// Those that the text so far ends with.
+    matched: Vec<u64>,
+    before_any_one: Vec<u64>,
+    before_any_number: Vec<u64>,
+    /// The sets of those before each character, without their empty parts. Sorted.
+    before_character: Vec<((char, usize), u64)>,
+}
+
+impl Prefixes {
+    fn new(tokens: impl Iterator<Item = Token>) -> Self {
+        let (mut before_any_one, mut before_any_number) = (vec![0], vec![0]);
+        let (mut before_character, mut length) = (BTreeMap::new(), 0);
+        for token in tokens {
+            let (part, bit) = (length / 64, 1 << (length % 64));
+            match token {
+                Token::Character(it) => *before_character.entry((it, part)).or_default() |= bit,
+                Token::AnyOne => before_any_one[part] |= bit,
+                Token::AnyNumber => before_any_number[part] |= bit,
+            }
+            length += usize::from(!matches!(token, Token::AnyNumber));
+            before_any_one.resize(length / 64 + 1, 0);
+            before_any_number.resize(length / 64 + 1, 0);
+        }
+        let (matched, before_character) =
+            (vec![0; length / 64 + 1], before_character.into_iter().collect());
+        Self { length, matched, before_any_one, before_any_number, before_character }
+    }
+
+    fn begin(&mut self) {
+        self.matched[0] |= 1;
+    }
+
+    fn has_whole(&self) -> bool {
+        self.matched[self.length / 64] >> (self.length % 64) & 1 == 1
+    }
+
+    fn step(&mut self, character: char) {
+        let first = self.before_character.partition_point(|((it, _), _)| *it < character);
+        let mut own = self.before_character[first..].iter().peekable();
+        let mut carry = 0;
+        for (part, matched) in self.matched.iter_mut().enumerate() {
+            let own = own.next_if(|(key, _)| *key == (character, part)).map_or(0, |it| it.1);
+            let growing = *matched & (own | self.before_any_one[part]);
+            *matched = (growing << 1) | carry | (*matched & self.before_any_number[part]);
+            carry = growing >> 63;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Extent::*, *};
+
+    #[test]
+    fn patterns_match_as_the_spec_says() {
+        for (pattern, extent, text, expected) in [
+            ("ex*ple", Words, "An example event.", true),
+            ("ex*ple", Words, "exple", true),
+            ("ex*ple", Words, "An exciting triple-whammy", true),
+            ("ex*ple", Words, "examples", false),
+            ("lunc?*", Whole, "Lunch plans", true),
+            ("lunc?*", Whole, "LUNCH", true),
+            ("lunc?*", Whole, " lunch", false),
+            ("lunc?*", Whole, "lunc", false),
+            ("lunch", Whole, "lunch plans", false),
+            ("ha??est", Words, "the harvest is in", true),
+            ("h**t", Words, "the harvest is in", true),
+            ("@room", Words, "all@room!", true),
+            ("cat", Words, "cats, a bobcat and a cat", true),
+            ("cat", Words, "cats and a bobcat", false),
+            ("?zmir", Whole, "İzmir", true),
+            ("ΟΔΟΣ", Words, "η οδος", true),
+            ("a*b", Words, "a\nb", true),
+            ("*", Whole, "", true),
+            ("", Whole, "", true),
+            ("", Words, "a b", false),
+        ] {
+            assert_eq!(Text::new(text).matches(pattern, extent), expected, "{pattern} in {text}");
+        }
+    }
+
+    #[test]
+    fn a_name_is_no_pattern() {
+        assert!(Text::new("hello a* there").has_words("A*"));
+        assert!(!Text::new("at a loss").has_words("A*"));
+    }
+
+    #[test]
+    fn a_pattern_may_have_any_length() {
+        for pairs in [31, 32, 33, 64, 2000] {
+            let text = Text::new(&"ab".repeat(pairs));
+            assert!(text.matches(&"a?".repeat(pairs), Whole));
+            assert!(text.matches(&format!("{}*", "a*?".repeat(pairs)), Words));
+            assert!(!text.matches(&"?a".repeat(pairs), Words));
+            assert!(!text.matches(&"a?".repeat(pairs - 1), Words));
+        }
+    }
+}
