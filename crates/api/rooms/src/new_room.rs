@@ -16,6 +16,8 @@ use ruma::{
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use crate::send::invitee;
+
 pub const DEFAULT_VERSION: RoomVersionId = RoomVersionId::V12;
 /// The whole room is one commit, and its partition signs each event.
 const MAX_LISTED: usize = 1000;
@@ -89,7 +91,9 @@ impl<'a> NewRoom<'a> {
         let mut initial = Vec::new();
         for raw in &self.request.initial_state {
             let event: InitialState = raw.deserialize_as_unchecked().map_err(Error::bad_json)?;
-            initial.push(self.state(&event.kind, &event.state_key, event.content.into()));
+            let draft = self.state(&event.kind, &event.state_key, event.content.into());
+            invitee(&draft)?;
+            initial.push(draft);
         }
         let overridden = |preset: &Draft| {
             initial

@@ -76,7 +76,8 @@ async fn send_state(ctx: Ctx, request: Client<state::Request>) -> ApiResult<stat
     Ok(state::Response::new(event))
 }
 
-fn invitee(draft: &Draft) -> Result<Option<&UserId>> {
+/// Refuses a malformed member event, and says whom a well-formed one invites.
+pub fn invitee(draft: &Draft) -> Result<Option<&UserId>> {
     #[derive(Deserialize)]
     struct Content {
         membership: Membership,

@@ -6,7 +6,7 @@ use halyard_account_api::{ask_server, resolve_alias};
 use halyard_http::{ApiResult, Client, Ctx, Extract, Incoming, Open, Services};
 use halyard_model::{Error, Event, Membership, Result};
 use halyard_protocol::{
-    finding::DescribeRoom,
+    finding::{DescribeRoom, shown_join_rule},
     history::{ReadServers, RoomOf},
 };
 use ruma::{
@@ -106,9 +106,10 @@ pub async fn describe_elsewhere(
 ) -> Option<Described> {
     for server in via.iter().filter(|it| **it != services.server_name).take(SERVERS_TRIED) {
         let asking = ask_server(services, server, remote::Request::new(room.to_owned()));
-        if let Ok(Ok(remote::Response { room: found, .. })) = timeout(PATIENCE, asking).await
+        if let Ok(Ok(remote::Response { room: mut found, .. })) = timeout(PATIENCE, asking).await
             && found.summary.room_id == room
         {
+            found.summary.join_rule = shown_join_rule(found.summary.join_rule);
             return Some(Described { summary: found.summary, children: found.children_state });
         }
     }

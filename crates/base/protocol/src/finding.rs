@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, sync::Arc};
 
 use halyard_model::{Event, Json};
-use ruma::OwnedRoomId;
+use ruma::{OwnedRoomId, room::JoinRuleSummary};
 use serde::{Deserialize, Serialize};
 
 use crate::request;
@@ -31,6 +31,16 @@ pub struct Description {
     pub is_listed: bool,
     /// A space's `m.space.child` events.
     pub children: Vec<Arc<Event>>,
+}
+
+/// What a summary shows of a join rule. A room may have any, but `ruma` can write only those that it
+/// knows. Like `invite`, an unknown one lets no stranger in.
+pub fn shown_join_rule(rule: JoinRuleSummary) -> JoinRuleSummary {
+    use JoinRuleSummary::{Invite, Knock, KnockRestricted, Private, Public, Restricted};
+    match rule {
+        Knock | KnockRestricted(_) | Private | Public | Restricted(_) => rule,
+        _ => Invite,
+    }
 }
 
 /// A room's place in the directory: the most joined members first, then by id.

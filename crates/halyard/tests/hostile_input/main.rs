@@ -4,6 +4,7 @@
 
 mod clients;
 mod json;
+mod odd_values;
 mod servers;
 
 use anyhow::Result;

@@ -7,6 +7,7 @@ use halyard_model::{Event, Json, Membership, Result, StateKey};
 use halyard_partition::{Table, Txn, View};
 use halyard_protocol::finding::{
     DescribeRoom, Description, Directory, Rank, ReadBans, ReadDirectory, SearchMembers, SetListed,
+    shown_join_rule,
 };
 use ruma::{
     OwnedRoomId, RoomId, ServerName,
@@ -128,7 +129,7 @@ fn summarise(view: &View, room: &RoomId) -> RoomSummary {
     let rule = serde_json::from_str::<JoinRule>(&state("m.room.join_rules").to_string());
     let mut summary = RoomSummary::new(
         room.to_owned(),
-        rule.map_or(JoinRuleSummary::Invite, Into::into),
+        rule.map_or(JoinRuleSummary::Invite, |rule| shown_join_rule(rule.into())),
         state("m.room.guest_access")["guest_access"] == "can_join",
         joined(view, room).into(),
         state("m.room.history_visibility")["history_visibility"] == "world_readable",

@@ -60,12 +60,14 @@ pub fn membership(rows: &Rows, room: &RoomId, user: &UserId) -> Option<Membershi
     holder(rows, room, &StateKey::member(user), rows.upto())?.membership
 }
 
+/// The auth rules let a member event have any state key, but only a user id names a member.
 pub fn members_at<'a>(
     rows: &'a Rows,
     room: &'a RoomId,
     at: CommitNo,
 ) -> impl Iterator<Item = Replaced> {
-    let slots = STATE.scan_at(rows, (room, true, MEMBER), at).map(|row| row.value);
+    let all = STATE.scan_at(rows, (room, true, MEMBER), at);
+    let slots = all.filter(|row| <&UserId>::try_from(&*row.key.3).is_ok()).map(|row| row.value);
     slots.filter(|slot| !slot.deleted).map(|slot| slot.event)
 }
 
