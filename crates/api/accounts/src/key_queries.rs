@@ -5,6 +5,7 @@
 
 use futures::future::{join, try_join_all};
 use halyard_http::{ApiResult, Client, Ctx, Routes, Services, Signed, SpeltOut};
+use halyard_identity::RESERVED_KEY;
 use halyard_model::{Error, Json, Result};
 use halyard_protocol::accounts::{AddOwnSignatures, ReadKeys, UserKeys};
 use itertools::Itertools;
@@ -39,7 +40,9 @@ async fn read_local(
         users.into_iter().into_group_map_by(|user| frontier.map.partition_of(user.as_str()));
     let reads = groups.into_iter().map(|(partition, users)| async move {
         let query = ReadKeys { users: users.clone(), with_names };
-        let keys = services.cluster.read_partition(frontier, partition, query).await?;
+        let mut keys = services.cluster.read_partition(frontier, partition, query).await?;
+        // Earlier releases let a device have this id, with which no answer could be parsed.
+        keys.iter_mut().for_each(|keys| keys.devices.retain(|device, _| device != RESERVED_KEY));
         Ok::<_, Error>(users.into_iter().zip(keys))
     });
     Ok(try_join_all(reads).await?.into_iter().flatten().collect())

@@ -1,6 +1,7 @@
 //! Logging in and out, and changing a password.
 
 use halyard_http::{ApiResult, Client, Ctx, Extract, Incoming, Open, Routes, Services};
+use halyard_identity::RESERVED_KEY;
 use halyard_model::{AccessToken, Error, Result, Session};
 use halyard_protocol::accounts::{
     CheckedPassword, DeleteDevices, Devices, Login, ReadCredentials, SetPassword, StartSession,
@@ -43,8 +44,8 @@ pub fn login_with_secret(
     display_name: Option<String>,
     secret: u128,
 ) -> Result<(Login, String)> {
-    if device == "" || device == "*" {
-        return Err(Error::invalid_param("A device id cannot be empty or \"*\""));
+    if ["", "*", RESERVED_KEY].contains(&device.as_str()) {
+        return Err(Error::invalid_param(format!("A device id cannot be {:?}", device.as_str())));
     }
     check_name(Some(device.as_str()))?;
     check_name(display_name.as_deref())?;

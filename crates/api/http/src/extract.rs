@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use halyard_budget::Party;
-use halyard_identity::{MAX_NESTING, RESERVED_KEY, holds_reserved_key, nests_too_deeply};
+use halyard_identity::{MAX_NESTING, RESERVED_KEY, breaks_parsers, nests_too_deeply};
 use halyard_model::{AccessToken, Error, Result};
 use halyard_worker::{Device, IfLocked};
 use http::{HeaderValue, Method, header::AUTHORIZATION};
@@ -87,8 +87,9 @@ impl Incoming {
         if nests_too_deeply(self.request.body()) {
             return Err(Error::bad_json(format!("JSON may nest at most {MAX_NESTING} levels")));
         }
-        if holds_reserved_key(self.request.body()) {
-            return Err(Error::bad_json(format!("The key {RESERVED_KEY} is reserved")));
+        if breaks_parsers(self.request.body()) {
+            let message = format!("JSON may not hold the key {RESERVED_KEY}, or an endless number");
+            return Err(Error::bad_json(message));
         }
         self.decode()
     }
@@ -98,15 +99,19 @@ impl Incoming {
         access_token(authorization, self.request.uri().query().unwrap_or_default())
     }
 
+    /// Each proxy adds whom it heard from. The client is the nearest of those that is no proxy of ours.
     fn client_address(&self, trusted_proxies: &[IpNetwork]) -> IpAddr {
         let peer = self.request.extensions().get::<PeerAddress>();
-        let peer = peer.map_or(Ipv4Addr::LOCALHOST.into(), |peer| peer.0);
-        let forwarded = || {
-            let header = self.request.headers().get_all("x-forwarded-for").iter().next_back()?;
-            header.to_str().ok()?.rsplit(',').next()?.trim().parse().ok()
-        };
-        let is_proxy = trusted_proxies.iter().any(|range| range.contains(peer.to_canonical()));
-        is_proxy.then(forwarded).flatten().unwrap_or(peer)
+        let mut nearest = peer.map_or(Ipv4Addr::LOCALHOST.into(), |peer| peer.0);
+        let headers = self.request.headers().get_all("x-forwarded-for").iter().rev();
+        let hops = headers.flat_map(|header| header.as_bytes().rsplit(|byte| *byte == b','));
+        for hop in hops.map_while(|hop| str::from_utf8(hop).ok()?.trim().parse().ok()) {
+            if !trusted_proxies.iter().any(|range| range.contains(nearest.to_canonical())) {
+                break;
+            }
+            nearest = hop;
+        }
+        nearest
     }
 }
 

@@ -16,7 +16,7 @@ use ruma::{
     signatures::{self, JsonError, KeyPair, Signature},
 };
 pub use untrusted::{
-    MAX_NESTING, RESERVED_KEY, holds_reserved_key, nests_too_deeply, without_reserved_keys,
+    MAX_NESTING, RESERVED_KEY, breaks_parsers, nests_too_deeply, without_reserved_keys,
 };
 
 /// The room versions that we can take part in.

@@ -2,6 +2,7 @@
 //!
 //! `serde_json` keeps one object key for itself, and fails wherever an object starts with it. So
 //! JSON that holds it elsewhere parses once, and never again after its keys have been sorted.
+//! A number too large for a float passes as raw text, and then fails a client's whole answer.
 
 use std::{borrow::Cow, ops::Range};
 
@@ -18,6 +19,7 @@ enum Token {
     Close,
     /// With its quotes.
     Key(Range<usize>),
+    Number(Range<usize>),
 }
 
 /// Whether JSON has more than [`MAX_NESTING`] levels.
@@ -27,38 +29,44 @@ pub fn nests_too_deeply(json: &[u8]) -> bool {
         match token {
             Token::Open => depth += 1,
             Token::Close => depth = depth.saturating_sub(1),
-            Token::Key(_) => {}
+            Token::Key(_) | Token::Number(_) => {}
         }
         depth > MAX_NESTING
     })
 }
 
-pub fn holds_reserved_key(json: &[u8]) -> bool {
-    reserved_keys(json).next().is_some()
+/// Whether JSON has the reserved key, or a number too large for a float.
+pub fn breaks_parsers(json: &[u8]) -> bool {
+    hazards(json).next().is_some()
 }
 
-/// Renames each use of the reserved key. An event that had one then fails its content hash and is
-/// kept redacted, and whatever came with it is unharmed.
+/// Renames each use of the reserved key, and makes each such number null. An event that had one then
+/// fails its content hash and is kept redacted, and whatever came with it is unharmed.
 pub fn without_reserved_keys(json: &[u8]) -> Cow<'_, [u8]> {
-    let (mut renamed, mut copied) = (Vec::new(), 0);
-    for key in reserved_keys(json) {
-        renamed.extend_from_slice(&json[copied..key.start]);
-        renamed.extend_from_slice(STAND_IN);
-        copied = key.end;
+    let (mut mended, mut copied) = (Vec::new(), 0);
+    for (hazard, stand_in) in hazards(json) {
+        mended.extend_from_slice(&json[copied..hazard.start]);
+        mended.extend_from_slice(stand_in);
+        copied = hazard.end;
     }
-    if renamed.is_empty() {
+    if mended.is_empty() {
         return json.into();
     }
-    renamed.extend_from_slice(&json[copied..]);
-    renamed.into()
+    mended.extend_from_slice(&json[copied..]);
+    mended.into()
 }
 
-fn reserved_keys(json: &[u8]) -> impl Iterator<Item = Range<usize>> {
+/// Each with what may stand in for it.
+fn hazards(json: &[u8]) -> impl Iterator<Item = (Range<usize>, &'static [u8])> {
     let lengths = RESERVED_KEY.len() + 2..=RESERVED_KEY.len() * LONGEST_ESCAPE + 2;
     tokens(json).filter_map(move |token| match token {
         Token::Key(key) if lengths.contains(&key.len()) => {
             let name: String = serde_json::from_slice(&json[key.clone()]).ok()?;
-            (name == RESERVED_KEY).then_some(key)
+            (name == RESERVED_KEY).then_some((key, STAND_IN))
+        }
+        Token::Number(number) => {
+            let value: f64 = str::from_utf8(&json[number.clone()]).ok()?.parse().ok()?;
+            value.is_infinite().then_some((number, b"null"))
         }
         _ => None,
     })
@@ -82,6 +90,11 @@ fn tokens(json: &[u8]) -> impl Iterator<Item = Token> {
                         return Some(Token::Key(start..next));
                     }
                 }
+                b'-' | b'0'..=b'9' => {
+                    let is_part = |byte: &&u8| byte.is_ascii_digit() || b"+-.eE".contains(byte);
+                    next += json[next..].iter().take_while(is_part).count();
+                    return Some(Token::Number(start..next));
+                }
                 _ => {}
             }
         }
@@ -98,7 +111,15 @@ mod tests {
             br#"{"a\"":"$serde_json::private::RawValue","\u0024serde_json::private::RawValue" :1}"#;
         let renamed = br#"{"a\"":"$serde_json::private::RawValue","org.halyard.reserved" :1}"#;
         assert_eq!(*without_reserved_keys(json), *renamed);
-        assert!(holds_reserved_key(json) && !holds_reserved_key(renamed));
+        assert!(breaks_parsers(json) && !breaks_parsers(renamed));
+    }
+
+    #[test]
+    fn only_a_number_beyond_every_float_becomes_null() {
+        let long = "1".repeat(5000);
+        let json = format!(r#"[{long},-1e999,"{long}",1e308,0.{long},true]"#);
+        let mended = format!(r#"[null,null,"{long}",1e308,0.{long},true]"#);
+        assert_eq!(*without_reserved_keys(json.as_bytes()), *mended.as_bytes());
     }
 
     #[test]

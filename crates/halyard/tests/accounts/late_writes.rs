@@ -169,6 +169,24 @@ async fn a_write_that_waited_long_for_its_stamp_never_lands_over_a_later_one() -
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn one_time_keys_that_were_given_up_on_never_join_a_new_identity() -> Result<()> {
+    let s = cluster().await?;
+    upload_identity(&s.ann).await?;
+    let paused = Paused::new(&s, "sync", 0..1)?;
+    let stale = json!({ "one_time_keys": { format!("{OLM}:old"): { "key": "old" } } });
+    let mut early = begin(&s, Method::POST, "/keys/upload", &stale).await?;
+    early.shutdown().await?;
+    let mut identity = upload_identity(&s.ann.via(1)).await?;
+    identity["keys"] = json!({ format!("ed25519:{}", s.ann.device_id): "new" });
+    s.ann.via(1).post("/keys/upload", json!({ "device_keys": identity })).await?;
+    drop(paused);
+    early.read_to_end(&mut Vec::new()).await?;
+    let counts = s.ann.post("/keys/upload", json!({})).await?;
+    assert_eq!(counts["one_time_key_counts"][OLM], 0);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn writes_that_race_for_one_key_are_all_taken() -> Result<()> {
     let s = cluster().await?;
     for setting in Setting::of_each_kind(&s).await?.iter().take(6) {

@@ -56,3 +56,29 @@ async fn a_ban_of_what_is_no_user_id_makes_no_hero() -> Result<()> {
     assert_eq!(status(&s.eve, Method::POST, "/createRoom", settings).await?, 400);
     Ok(())
 }
+
+/// A device's id is a key in the answers to everyone who encrypts for it.
+#[tokio::test]
+async fn a_device_cannot_be_named_by_the_parsers_reserved_key() -> Result<()> {
+    let s = Stage::start().await?;
+    let login = json!({
+        "type": "m.login.password", "user": "eve", "password": Device::PASSWORD,
+        "device_id": "$serde_json::private::RawValue",
+    });
+    assert_eq!(status(&s.eve, Method::POST, "/login", login).await?, 400);
+    Ok(())
+}
+
+/// Python refuses an integer of over 4,300 digits, and with it the whole sync.
+#[tokio::test]
+async fn a_to_device_message_cannot_hold_an_endless_number() -> Result<()> {
+    let s = Stage::start().await?;
+    let url = format!("{}/_matrix/client/v3/sendToDevice/m.x/1", s.server.homeserver.urls()[0]);
+    for (digits, expected) in [(5000, 400), (300, 200)] {
+        let (user, number) = (&s.alice.user_id, "1".repeat(digits));
+        let body = format!(r#"{{"messages":{{"{user}":{{"*":{{"n":{number}}}}}}}}}"#);
+        let request = reqwest::Client::new().put(&url).bearer_auth(&s.eve.access_token);
+        assert_eq!(request.body(body).send().await?.status(), expected);
+    }
+    Ok(())
+}

@@ -28,12 +28,14 @@ async fn guesses_at_a_password_are_limited_by_account_and_by_address() -> Result
         connection.outcome().await
     };
     let one_account = (0..60).map(|n| guess("ann".into(), format!("192.0.2.{n}")));
-    let one_address = (0..60).map(|n| guess(format!("u{n}"), "192.0.2.200".into()));
+    // The client claims an address, and then passes two proxies on loopback.
+    let proxied = |claimed, real| format!("198.51.100.{claimed}, 192.0.2.{real}, 127.0.0.1");
+    let one_address = (0..60).map(|n| guess(format!("u{n}"), proxied(n, 200)));
     for outcomes in [try_join_all(one_account).await?, try_join_all(one_address).await?] {
         let count = |wanted| outcomes.iter().filter(|outcome| *outcome == wanted).count();
         assert!(count("403 M_FORBIDDEN") >= 30 && count(LIMITED) > 0, "{outcomes:?}");
     }
-    assert_eq!(guess("bob".into(), "192.0.2.201".into()).await?, "403 M_FORBIDDEN");
+    assert_eq!(guess("bob".into(), proxied(0, 201)).await?, "403 M_FORBIDDEN");
     Ok(())
 }
 

@@ -16,7 +16,7 @@ use crate::{
     device_keys::announce,
     devices,
     signed::SignedKey,
-    tables::{DEVICES, DeviceRow, SIGNED_USERS, SIGNING_KEYS},
+    tables::{DEVICES, DeviceRow, SIGNED_MASTER_KEYS, SIGNED_USERS, SIGNING_KEYS},
 };
 
 const MAX_SIGNED_KEYS: usize = 1000;
@@ -122,7 +122,7 @@ fn add_signature(
     if name.owner != user {
         let (master, _) = parse_signing_key(signed, &name.owner, "master")?;
         let master = master.signed_by(user, &signer(&own.user_signing))?;
-        SIGNED_USERS.put(txn, (user, &name.owner), &master.to_json());
+        SIGNED_MASTER_KEYS.put(txn, (user, &name.owner, master.digest()), &master.to_json());
         txn.enqueue_awaited(&AnnounceSignature { signer: user.into(), signed: name.owner.clone() });
         changed.other_users = true;
         return Ok(());
@@ -165,8 +165,10 @@ fn merge(
 
 fn add_own_signatures(view: &View, query: AddOwnSignatures) -> Result<Vec<(OwnedUserId, Json)>> {
     let signed = query.master_keys.into_iter().filter_map(|(owner, current)| {
-        let signed = SignedKey::stored(&SIGNED_USERS.get(view, (&query.user, &owner))?);
-        let mut current = SignedKey::parse(&current).ok().filter(|key| key.same_key(&signed))?;
+        let mut current = SignedKey::parse(&current).ok()?;
+        let signed = (SIGNED_MASTER_KEYS.get(view, (&query.user, &owner, current.digest())))
+            .or_else(|| SIGNED_USERS.get(view, (&query.user, &owner)))?;
+        let signed = Some(SignedKey::stored(&signed)).filter(|key| key.same_key(&current))?;
         current.add_signatures_of(&signed).ok()?;
         Some((owner, current.to_json()))
     });

@@ -40,6 +40,8 @@ fn upload(txn: &mut Txn, command: UploadKeys) -> Result<KeyCounts> {
     let row = devices::find(txn, &user, &device)?;
     if device_keys.is_some() || !fallback.is_empty() {
         devices::in_order(txn, &device)?;
+    } else if !one_time.is_empty() {
+        devices::check_order(txn, &device)?;
     }
     let mut counts = KEY_COUNTS.get(txn, (&user, &device)).unwrap_or_default();
     if let Some(keys) = device_keys {

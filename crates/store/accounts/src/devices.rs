@@ -53,6 +53,11 @@ pub fn in_order(txn: &mut Txn, device: &DeviceId) -> Result<()> {
     txn.in_order(&["device", device.as_str()])
 }
 
+/// For what only adds to a device, and must not be added to a later one of the same id or keys.
+pub fn check_order(txn: &Txn, device: &DeviceId) -> Result<()> {
+    txn.check_order(&["device", device.as_str()])
+}
+
 pub fn all(txn: &Txn, user: &UserId) -> Vec<OwnedDeviceId> {
     let scanned = || SESSIONS.scan(txn, (user,)).map(|row| row.key.1).collect();
     DEVICE_LISTS.get(txn, user).unwrap_or_else(scanned)

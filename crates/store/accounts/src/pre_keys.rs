@@ -11,7 +11,10 @@ use ruma::{CanonicalJsonValue, DeviceId, OwnedDeviceId, UserId};
 
 use crate::{
     check_size,
-    tables::{FALLBACK_KEYS, KEY_COUNTS, ONE_TIME_KEYS, ONE_TIME_KEYS_SEEN, SeenKey},
+    tables::{
+        FALLBACK_KEYS, KEY_COUNTS, ONE_TIME_KEYS, ONE_TIME_KEYS_REPLACED, ONE_TIME_KEYS_SEEN,
+        SeenKey,
+    },
 };
 
 const MAX_KEY_BYTES: usize = 4096;
@@ -48,13 +51,16 @@ pub fn add(
         let fingerprint = fingerprint(&key)?;
         let PreKey { algorithm, name, key } = key;
         let id = (user, device, &algorithm, &name);
+        let replaced = |it| (user, device, &algorithm, &name, u128::from_be_bytes(it));
         match ONE_TIME_KEYS_SEEN.get(txn, id) {
             Some(seen) if seen.fingerprint == fingerprint => continue,
+            Some(_) if ONE_TIME_KEYS_REPLACED.contains(txn, replaced(fingerprint)) => continue,
             Some(seen) if !seen.claimed => {
                 let message = format!("{algorithm}:{name} already names a different key");
                 return Err(Error::invalid_param(message));
             }
-            _ => {}
+            Some(seen) => ONE_TIME_KEYS_REPLACED.put(txn, replaced(seen.fingerprint), &()),
+            None => {}
         }
         ONE_TIME_KEYS_SEEN.put(txn, id, &SeenKey { fingerprint, claimed: false });
         ONE_TIME_KEYS.put(txn, (user, device, &algorithm, THIS_COMMIT, &name), &key);
@@ -91,6 +97,7 @@ pub fn set_counts(txn: &mut Txn, (user, device): Owner, counts: KeyCounts) {
 pub fn clear(txn: &mut Txn, user: &UserId, device: &DeviceId) {
     ONE_TIME_KEYS.clear(txn, (user, device));
     ONE_TIME_KEYS_SEEN.clear(txn, (user, device));
+    ONE_TIME_KEYS_REPLACED.clear(txn, (user, device));
     FALLBACK_KEYS.clear(txn, (user, device));
 }
 

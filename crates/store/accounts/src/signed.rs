@@ -74,6 +74,12 @@ impl SignedKey {
         self.body == other.body
     }
 
+    /// Equal for two that are the [same key](Self::same_key).
+    pub fn digest(&self) -> u128 {
+        let hash = blake3::hash(Json::of(&self.body).as_str().as_bytes());
+        u128::from_be_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+
     /// This key, with only those signatures that `user` really made with one of `signers`.
     /// It is refused if that leaves none.
     pub fn signed_by(mut self, user: &UserId, signers: &[Self]) -> Result<Self> {

@@ -41,8 +41,14 @@ pub const ONE_TIME_KEYS: Table<(User, Device, Algorithm, CommitNo, KeyName), Jso
 pub const ONE_TIME_KEYS_SEEN: Table<(User, Device, Algorithm, KeyName), SeenKey> = Table::new(123);
 pub const FALLBACK_KEYS: Table<(User, Device, Algorithm), PreKey> = Table::new(124);
 pub const SIGNING_KEYS: Table<User, SigningKeys> = Table::new(125).undoable();
-/// The second user's master key, as the first one signed it.
+/// The second user's master key, as the first one last signed it before disk format 4. Only read.
 pub const SIGNED_USERS: Table<(User, User), Json> = Table::new(126).undoable();
+/// Each master key of the second user that the first one signed, by its digest. Only their own
+/// server knows which is current.
+pub const SIGNED_MASTER_KEYS: Table<(User, User, u128), Json> = Table::new(127).undoable();
+/// The claimed one-time keys whose names went to others, by their fingerprints.
+pub const ONE_TIME_KEYS_REPLACED: Table<(User, Device, Algorithm, KeyName, u128), ()> =
+    Table::new(128);
 
 pub const INBOXES: Table<(User, Device, u64), Json> = Table::new(130).undoable();
 /// The inbox is empty up to this number.

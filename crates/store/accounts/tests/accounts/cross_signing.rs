@@ -130,6 +130,10 @@ fn a_signature_on_another_user_is_shown_only_to_its_maker_and_only_on_that_key()
     publish(&mut store, own.keys(), false).unwrap();
     let signed = own.user_signing.sign(bobs.key(&bob, "master"));
     add_signature(&mut store, bob.clone(), &bobs.public, &signed).unwrap();
+    // A signature on a key that he has since replaced comes late, and takes nothing away.
+    let former = Signer::new(None);
+    let stale = own.user_signing.sign(former.key(&bob, "master"));
+    add_signature(&mut store, bob.clone(), &former.public, &stale).unwrap();
 
     let shown = |user, key: &Signer| {
         let master_keys = vec![(bob.clone(), Json::of(&key.key(&bob, "master")))];

@@ -70,6 +70,17 @@ fn a_repeated_upload_does_not_revive_claimed_keys() {
 }
 
 #[test]
+fn a_claimed_key_stays_claimed_after_its_name_went_to_another() {
+    let mut store = with_devices(&["PHONE"]);
+    for (key, is_new) in [("first", true), ("second", true), ("first", false)] {
+        let mut one_time = pre_keys(&["a"]);
+        one_time[0].key = Json::of(key);
+        store.write(UploadKeys { one_time, ..upload(None) }).unwrap();
+        assert_eq!(claim(&mut store).is_some(), is_new, "{key}");
+    }
+}
+
+#[test]
 fn an_upload_that_renames_an_unclaimed_key_is_refused_whole() {
     let mut store = with_devices(&["PHONE"]);
     add(&mut store, &["b"], &[]).unwrap();
