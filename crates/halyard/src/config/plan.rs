@@ -66,7 +66,7 @@ impl Plan {
         self.nodes.iter().map(write).collect()
     }
 
-    fn config_of(&self, node: &Node) -> Config {
+    pub(crate) fn config_of(&self, node: &Node) -> Config {
         let first_stores =
             if node.keeps_data() { self.addresses(Role::Store) } else { BTreeMap::new() };
         Config {

@@ -141,7 +141,8 @@ pub fn configs(folder: &Path) -> Result<Vec<Config>> {
     plan.nodes.iter().map(|node| Config::load(&config_file(folder, node))).collect()
 }
 
-/// Lays out a folder that holds only the secrets, and perhaps a plan. `new` has no nodes.
+/// Lays out a folder that holds only the secrets, or a plan that is newer than its nodes' files.
+/// `new` has no nodes.
 pub fn prepare_for_restore(path: &Path, new: Plan, is_of_first_release: bool) -> Result<()> {
     let secrets = path.join(CONFIG_FOLDER);
     ensure!(
@@ -150,12 +151,24 @@ pub fn prepare_for_restore(path: &Path, new: Plan, is_of_first_release: bool) ->
          into {} first",
         secrets.display()
     );
-    if configs(path).is_err() {
+    if !are_configs_current(path) {
         let mut folder = Folder::open(path, new, is_of_first_release)?;
         folder.add_only_node()?;
         folder.write()?;
     }
     Ok(())
+}
+
+/// Whether the nodes' files would put the groups where the plan, which the next start applies, does.
+fn are_configs_current(folder: &Path) -> bool {
+    let (Ok(plan), Ok(configs)) = (Plan::load(&PlanFile::path_in(folder)), configs(folder)) else {
+        return false;
+    };
+    plan.nodes.iter().zip(configs).all(|(node, written)| {
+        let planned = plan.config_of(node).cluster;
+        (planned.log, planned.first_stores) == (written.cluster.log, written.cluster.first_stores)
+            && folder.join(CONFIG_FOLDER).join(&node.data_dir) == written.node.data_dir
+    })
 }
 
 fn config_file(folder: &Path, node: &Node) -> PathBuf {

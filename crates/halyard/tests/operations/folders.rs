@@ -3,7 +3,7 @@
 use std::{fs, path::Path};
 
 use anyhow::Result;
-use halyard::config::plan::Plan;
+use halyard::config::{Config, plan::Plan};
 use halyard_sim::{Launch, Launched, Remotes, Topology};
 
 use crate::site::{HALYARD, assert_refused, halyard, output};
@@ -27,6 +27,13 @@ fn edit(path: &Path, change: impl FnOnce(String) -> String) -> Result<String> {
     let text = change(fs::read_to_string(path)?);
     fs::write(path, &text)?;
     Ok(text)
+}
+
+fn unpack(archive: &str, files: &[&str], dir: &Path) -> Result<()> {
+    let archive = format!("{}/tests/old_data/{archive}", env!("CARGO_MANIFEST_DIR"));
+    let mut tar = std::process::Command::new("tar");
+    assert!(tar.args(["-xzf", &archive]).args(files).current_dir(dir).status()?.success());
+    Ok(())
 }
 
 fn opened(plan: String) -> String {
@@ -63,10 +70,8 @@ async fn a_flag_that_the_first_release_saved_in_the_plan_is_not_taken_for_an_edi
 async fn nor_is_it_on_a_new_machine_that_has_only_the_plan_and_a_backup() -> Result<()> {
     let dir = tempfile::tempdir()?;
     let dir = dir.path();
-    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/old_data/0.1.0-backup.tgz");
     let copied = ["./backup", "./plan.toml", "./config/cluster.key", "./config/signing.key"];
-    let mut tar = std::process::Command::new("tar");
-    assert!(tar.args(["-xzf", archive]).args(copied).current_dir(dir).status()?.success());
+    unpack("0.1.0-backup.tgz", &copied, dir)?;
     let is_open = || Plan::load(&dir.join("plan.toml")).map(|it| it.clients.open_registration);
     assert!(is_open()?);
     output(halyard().current_dir(dir).args(["admin", "--dir", ".", "restore", "backup"]), "")
@@ -96,4 +101,19 @@ async fn a_backup_and_the_two_secrets_are_enough_on_a_new_machine() -> Result<()
     let server = serve(&new, &[]).await?;
     server.homeserver.login("ann").await?;
     server.terminate().await
+}
+
+#[tokio::test]
+async fn a_restore_follows_the_plan_as_it_was_last_edited() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let dir = dir.path();
+    unpack("0.2.0-backup.tgz", &["."], dir)?;
+    let mut plan = Plan::load(&dir.join("plan.toml"))?;
+    plan.nodes.retain(|node| node.name != "store-3");
+    fs::write(dir.join("plan.toml"), toml::to_string(&plan)?)?;
+    output(halyard().current_dir(dir).args(["admin", "--dir", ".", "restore", "backup"]), "")
+        .await?;
+    let stores = Config::load(&dir.join("config/log-1.toml"))?.cluster.first_stores;
+    assert_eq!(Vec::from_iter(stores.into_keys()), ["store-1", "store-2"]);
+    Ok(())
 }
