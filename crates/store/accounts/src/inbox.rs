@@ -6,9 +6,12 @@
 use std::collections::BTreeMap;
 
 use halyard_model::{AccountChange, Json, Result, ToDeviceMessage};
-use halyard_partition::{Builder, Rows, Txn, View};
-use halyard_protocol::accounts::{AcknowledgeToDevice, DeliverToDevice, Delivery, ReadToDevice};
-use ruma::{DeviceId, OwnedDeviceId, UserId};
+use halyard_partition::{Builder, Job, Rows, Txn, View};
+use halyard_protocol::accounts::{
+    AcknowledgeToDevice, DeliverToDevice, Delivery, DiscardToDevice, ReadToDevice,
+};
+use ruma::{DeviceId, OwnedDeviceId, OwnedUserId, UserId};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     devices,
@@ -27,8 +30,31 @@ const BYTES_A_COMMIT: usize = 1 << 20;
 /// A scan reads a block of every run of files, which costs as much as this many lookups.
 const LOOKUPS_A_SCAN: u64 = 16;
 
+const DISCARDED_A_COMMIT: usize = 256;
+
+/// Anyone can fill an inbox, so a logout only hides what is in it, and leaves this behind.
+#[derive(Clone, Serialize, Deserialize)]
+struct EmptyInbox {
+    user: OwnedUserId,
+    device: OwnedDeviceId,
+}
+
+impl Job for EmptyInbox {
+    const NAME: &'static str = "EmptyInbox";
+    const RUNS_APART: bool = true;
+}
+
 pub fn register(builder: &mut Builder) {
-    builder.command(deliver).command(acknowledge).quick_query(
+    builder.job(|cluster, EmptyInbox { user, device }| async move {
+        let mut left = Some(0);
+        while let Some(after) = left {
+            left = cluster
+                .write(DiscardToDevice { user: user.clone(), device: device.clone(), after })
+                .await?;
+        }
+        Ok(())
+    });
+    builder.slow_command(discard).command(deliver).command(acknowledge).quick_query(
         |view, ReadToDevice { user, device, after, limit }| {
             let visible = stored(view, &user, &device, after, u64::MAX);
             Ok(visible.take(limit as usize).collect())
@@ -57,8 +83,29 @@ pub fn newest(view: &View, user: &UserId, device: &DeviceId) -> u64 {
 }
 
 pub fn clear(txn: &mut Txn, user: &UserId, device: &DeviceId) {
-    INBOXES.clear(txn, (user, device));
-    ACKNOWLEDGED.delete(txn, (user, device));
+    let newest = INBOXES.scan(txn, (user, device)).next_back().map(|newest| newest.key.2);
+    match newest {
+        Some(newest) => {
+            ACKNOWLEDGED.put(txn, (user, device), &newest);
+            txn.enqueue(&EmptyInbox { user: user.to_owned(), device: device.to_owned() });
+        }
+        None => ACKNOWLEDGED.delete(txn, (user, device)),
+    }
+}
+
+fn discard(txn: &mut Txn, command: DiscardToDevice) -> Result<Option<u64>> {
+    let DiscardToDevice { user, device, after } = command;
+    let upto = ACKNOWLEDGED.get(txn, (&user, &device)).unwrap_or(0);
+    let rest = INBOXES.range(txn, (&user, &device, after + 1)..=(&user, &device, u64::MAX));
+    let hidden = rest.map(|row| row.key.2).take_while(|number| *number <= upto);
+    let numbers = Vec::from_iter(hidden.take(DISCARDED_A_COMMIT));
+    for number in &numbers {
+        INBOXES.without_undo().delete(txn, (&user, &device, number));
+    }
+    if numbers.is_empty() && !DEVICES.contains(txn, (&user, &device)) {
+        ACKNOWLEDGED.delete(txn, (&user, &device));
+    }
+    Ok(numbers.last().copied())
 }
 
 fn deliver(txn: &mut Txn, command: DeliverToDevice) -> Result<usize> {

@@ -76,6 +76,15 @@ request!(Command AcknowledgeToDevice by user -> () {
     }
 });
 
+/// Deletes some of the messages after `after` that a deleted device left. The reply is where to go on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DiscardToDevice {
+    pub user: OwnedUserId,
+    pub device: OwnedDeviceId,
+    pub after: u64,
+}
+request!(Command DiscardToDevice by user -> Option<u64>);
+
 /// A stored filter never changes, so it may be cached for good.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadFilter {

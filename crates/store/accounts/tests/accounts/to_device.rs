@@ -139,3 +139,19 @@ fn a_message_to_all_devices_reaches_those_that_exist_however_many_they_are() {
         assert_eq!(inbox(&store, device), []);
     }
 }
+
+#[test]
+fn a_logout_hides_a_long_inbox_at_once_and_deletes_it_in_small_commits() {
+    let mut store = with_devices(&["PHONE"]);
+    (0..600).for_each(|number| send(&mut store, None, number));
+    store.write(DeleteDevices { user: ann(), checked: None, devices: Devices::All }).unwrap();
+    log_in(&mut store, "PHONE");
+    send(&mut store, None, 600);
+    assert_eq!(inbox(&store, "PHONE"), [(601, 600)]);
+
+    let mut discard =
+        |after| store.write(DiscardToDevice { user: ann(), device: "PHONE".into(), after });
+    let steps = [0, 256, 512, 600, 0].map(|after| discard(after).unwrap());
+    assert_eq!(steps, [Some(256), Some(512), Some(600), None, None]);
+    assert_eq!(inbox(&store, "PHONE"), [(601, 600)]);
+}

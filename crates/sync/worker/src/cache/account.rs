@@ -16,6 +16,8 @@ use smallvec::SmallVec;
 
 const DATA_KEPT: usize = 8;
 const MESSAGES_KEPT: usize = 32;
+/// For all of an account's devices together, since one message may go to each.
+const MESSAGE_BYTES_KEPT: usize = 1 << 20;
 const HEAVIEST_FILTER_KEPT: usize = 8 << 10;
 
 pub struct Account {
@@ -120,8 +122,9 @@ impl Account {
                 self.data.push_back(At { position, value: data.clone() });
             }
             AccountChange::ToDevice(device, message) => {
+                let share = MESSAGE_BYTES_KEPT / self.devices.len().max(1);
                 if let Some(device) = self.device(device) {
-                    device.inbox.push(At { position, value: message.clone() });
+                    device.inbox.push(At { position, value: message.clone() }, share);
                 }
             }
             AccountChange::KeyCounts(device, counts) => {
@@ -205,9 +208,13 @@ impl DeviceState {
 }
 
 impl Inbox {
-    fn push(&mut self, message: At<ToDeviceMessage>) {
+    fn push(&mut self, message: At<ToDeviceMessage>, most_bytes: usize) {
+        let all = self.kept.iter().flatten().chain([&message]);
+        let bytes: usize = all.map(|message| message.value.event.as_str().len()).sum();
         match &mut self.kept {
-            Some(kept) if kept.len() < MESSAGES_KEPT => kept.push_back(message),
+            Some(kept) if kept.len() < MESSAGES_KEPT && bytes <= most_bytes => {
+                kept.push_back(message)
+            }
             _ => {
                 self.stored = At { position: message.position, value: message.value.number };
                 self.kept = None;
@@ -251,5 +258,30 @@ impl Inbox {
         if self.stored.position <= position {
             self.stored.value = 0;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use halyard_model::Json;
+
+    use super::*;
+
+    #[test]
+    fn large_messages_to_many_devices_are_left_to_the_store() {
+        let user = ruma::user_id!("@ann:a");
+        let mut account = Account::new(user, Position(0), accounts::Account::default());
+        let ids = Vec::from_iter((0..100).map(|nth| OwnedDeviceId::from(format!("D{nth}"))));
+        for id in &ids {
+            let session = Session { device: id.clone(), token_hash: [0; 32] };
+            account.take_in(user, Position(1), &AccountChange::SessionStarted(session));
+            account.device(id).unwrap().inbox.acknowledge(0);
+        }
+        let mut is_kept = |number, bytes| {
+            let message = ToDeviceMessage { number, event: Json::of(&"x".repeat(bytes)) };
+            account.take_in(user, Position(2), &AccountChange::ToDevice(ids[0].clone(), message));
+            matches!(account.device(&ids[0]).unwrap().inbox.owed(Position(2)), Owed::Here(_))
+        };
+        assert_eq!([is_kept(1, 1000), is_kept(2, 60_000)], [true, false]);
     }
 }
