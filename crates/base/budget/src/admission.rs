@@ -25,6 +25,10 @@ impl Admitted {
         self.pass.is_done = false;
     }
 
+    pub fn step_aside(&mut self) {
+        self.pass.step_aside();
+    }
+
     pub fn end(self, charged_bytes: usize) {
         if charged_bytes >= BYTES_PER_WORK {
             self.pass.charge(work_of(charged_bytes));

@@ -38,7 +38,8 @@ pub struct Gate(Mutex<Queue<oneshot::Sender<Started>>>);
 pub struct Pass<'a> {
     gate: &'a Gate,
     pub(crate) claim: Claim,
-    started: Started,
+    /// `None` once it has stepped aside.
+    started: Option<Started>,
     pub has_waited: bool,
     pub(crate) is_done: bool,
 }
@@ -73,7 +74,7 @@ impl Gate {
             Arrival::Refused => (None, false),
         };
         let started = started.ok_or_else(|| self.0.lock().refusal(Instant::now(), claim))?;
-        Ok(Pass { gate: self, claim, started, has_waited, is_done: true })
+        Ok(Pass { gate: self, claim, started: Some(started), has_waited, is_done: true })
     }
 
     /// Starts all waiters that there is room for, after `finished` has made some.
@@ -92,11 +93,20 @@ impl Pass<'_> {
     pub fn charge(&self, work: u32) {
         self.gate.0.lock().ranks.charge(self.claim, work.into());
     }
+
+    /// Gives up its place. What it takes from here on says nothing about a queue.
+    pub(crate) fn step_aside(&mut self) {
+        if let Some(started) = self.started.take() {
+            self.gate.advance(Some((&started, false)));
+        }
+    }
 }
 
 impl Drop for Pass<'_> {
     fn drop(&mut self) {
-        self.gate.advance(Some((&self.started, self.is_done)));
+        if let Some(started) = &self.started {
+            self.gate.advance(Some((started, self.is_done)));
+        }
     }
 }
 

@@ -25,6 +25,6 @@ pub use party::Party;
 pub use requeue::requeue;
 pub use tab::{
     LARGEST_ANSWER_BYTES, answer_for, charge, charged, give_way, gives_way, has_tab, leave_gate,
-    memory_for, note, on_a_tab, refund, release, reserve, too_large, with_tab,
+    memory_for, note, on_a_tab, refund, release, reserve, step_aside, too_large, with_tab,
 };
 pub use throttle::Throttle;

@@ -142,8 +142,18 @@ pub(crate) fn take_admitted() -> Option<Box<Admitted>> {
 
 /// What was admitted here has been refused further on.
 pub(crate) fn discount_pass() {
+    with_admitted(Admitted::discount);
+}
+
+/// The request is about to wait for another server, or for a group that is down. That holds no
+/// place at the gate, and is not taken for a queue. It still counts against its sender's share.
+pub fn step_aside() {
+    with_admitted(Admitted::step_aside);
+}
+
+fn with_admitted(change: fn(&mut Admitted)) {
     if let Some(mut admitted) = take_admitted() {
-        admitted.discount();
+        change(&mut admitted);
         hold(admitted);
     }
 }

@@ -65,7 +65,9 @@ impl Pauses {
     /// Waits until a round may begin, which is at once if the group has been answering.
     pub async fn permit(&self) -> Option<Permit<'_>> {
         let answered = self.answered.notified();
-        self.outage()?;
+        if self.outage()?.began.elapsed() > FAILOVER {
+            halyard_budget::step_aside();
+        }
         let permitted = async {
             let permit = self.permits.lock().await;
             sleep_until(self.outage()?.next_round).await;

@@ -149,6 +149,7 @@ mod tests {
     };
 
     use futures::{FutureExt, future::join_all};
+    use halyard_budget::{Access, Claim, Party, admit, on_a_tab};
     use halyard_model::Error;
     use parking_lot::Mutex;
     use tokio::{net::TcpListener, task::JoinHandle, time::sleep};
@@ -223,6 +224,26 @@ mod tests {
         let ask = |_| route.ask(&network, search, || Candidates::only(vec!["here".into()]), Ask);
         join_all((0..requests).map(ask)).await;
         asked.lock().clone()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn requests_that_wait_for_a_dead_group_keep_nobody_at_the_gate() {
+        let network = Network::new(&[0; 32], "here");
+        network.on(|Ask| async { Err(Declined::Elsewhere { leader: None }) });
+        let (route, search) = (Route::default(), Search::for_leader("the leader"));
+        let ask = || route.ask(&network, search, || Candidates::only(vec!["here".into()]), Ask);
+        let has_waited = async |nth: u64| {
+            sleep(Duration::from_millis(20 * nth)).await;
+            let claim = Claim { party: Party::named(nth), work: 1, gives_way: false };
+            let has_waited = admit(claim, Access::Write).await.unwrap_or(true);
+            // The first show the gate what a request takes.
+            if nth >= 100 {
+                ask().await.reply.unwrap_err();
+            }
+            has_waited
+        };
+        let requests = join_all((0..1500).map(|nth| on_a_tab(has_waited(nth)))).await;
+        assert!(!requests.contains(&true));
     }
 
     #[tokio::test(start_paused = true)]

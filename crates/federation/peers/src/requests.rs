@@ -1,7 +1,7 @@
 //! Signs the requests that we send, and verifies those that we get.
 
 use bytes::{Bytes, BytesMut};
-use halyard_budget::on_a_tab;
+use halyard_budget::{on_a_tab, step_aside};
 use halyard_identity::{Identity, canonical, without_reserved_keys};
 use halyard_model::{Error, Json, Result};
 use halyard_protocol::outgoing::Payload;
@@ -59,6 +59,7 @@ impl Peers {
     {
         let (uri, body) = encode(request)?;
         let request = (R::METHOD, uri.as_str(), body);
+        step_aside();
         on_a_tab(async {
             let response =
                 self.0.transport.exchange(self.identity(), server, request, limits).await?;

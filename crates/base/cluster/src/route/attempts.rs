@@ -166,9 +166,10 @@ impl<'a, C: Fn() -> Candidates, H: Fn(&str) -> bool> Attempts<'a, C, H> {
             Ok(Err(Declined::Failed(Error::Unavailable(why)))) => {
                 (self.doubt, self.is_refused) = (Some(why), true)
             }
-            // `Overloaded` promises that nothing happened, and another attempt is in doubt.
+            // `Overloaded` promises that nothing happened, and another attempt is in doubt. What any
+            // replica may answer is a read, to which nothing happens.
             Ok(Err(Declined::Failed(Error::Overloaded { .. }) | Declined::Shed(_)))
-                if has_strays =>
+                if has_strays && self.search.leader_only =>
             {
                 return end(Err(Error::unavailable(format!("{} is overloaded", self.search.what))));
             }
@@ -227,6 +228,17 @@ mod tests {
         let mut next = calling("b", &memory, || panic!("one attempt needs no candidates"), now);
         assert!(!next.hear(to("b"), Ok(Ok(())), now + DETOUR).unwrap().has_strays);
         calling("a", &memory, a_and_b, now + DETOUR);
+    }
+
+    #[test]
+    fn a_hedged_read_passes_on_that_it_was_overloaded() {
+        let (memory, start) = (Memory::default(), Instant::now());
+        let (mut hedged, now) = (calling("a", &memory, a_and_b, start), start + SLOW);
+        hedged.wake(now);
+        assert_eq!(hedged.next(now), Step::Call(to("b")));
+        let busy = Error::Overloaded { retry_after_ms: 100 };
+        let answer = hedged.hear::<()>(to("a"), Ok(Err(Declined::Failed(busy.clone()))), now);
+        assert_eq!(answer.unwrap().reply, Err(busy));
     }
 
     #[test]

@@ -10,9 +10,10 @@ use std::{
 };
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use halyard_model::{CommitNo, Frontier, Result};
 use halyard_protocol::Stamp;
-use tokio::task::JoinSet;
+use tokio::{task::JoinSet, time::timeout};
 
 use super::{Store, turns::Caller};
 use crate::{
@@ -22,18 +23,25 @@ use crate::{
 };
 
 const OWNERS_RUNNING_MAX: usize = 512;
+/// A run that takes longer waits for something, such as a dead partition, and gives up its place.
+const LONGEST_IN_PLACE: Duration = Duration::from_millis(500);
 const JOBS_PER_RUN: usize = 64;
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 /// A reply that waits for its owner's jobs up to a commit.
 pub type Held = (CommitNo, Caller, Bytes);
 
+type Run = BoxFuture<'static, Vec<Change>>;
+/// A run's deletions, or the run itself if it has not ended.
+type Progress = Result<Vec<Change>, Run>;
+
 #[derive(Default)]
 pub struct Jobs {
     /// Every owner that is due or running.
     held: HashMap<Arc<str>, Vec<Held>>,
     due: VecDeque<Arc<str>>,
-    running: JoinSet<(Arc<str>, Vec<Change>)>,
+    running: JoinSet<(Arc<str>, Progress)>,
+    waiting: JoinSet<(Arc<str>, Vec<Change>)>,
 }
 
 impl Jobs {
@@ -73,13 +81,32 @@ impl Jobs {
         if !jobs.is_empty() {
             self.held.insert(owner.clone(), held);
             let store = store.clone();
-            self.running.spawn(async move { (owner, run(&store, jobs, log).await) });
+            self.spawn(owner, Box::pin(async move { run(&store, jobs, log).await }));
         }
     }
 
-    /// Waits for a run to end. The caller commits the deletions before it starts another.
+    fn spawn(&mut self, owner: Arc<str>, mut run: Run) {
+        self.running.spawn(async move {
+            let deletions = timeout(LONGEST_IN_PLACE, &mut run).await;
+            (owner, deletions.map_err(|_| run))
+        });
+    }
+
+    /// Waits for a run to end or to give up its place. The caller commits the deletions before it
+    /// starts another.
     pub async fn finished(&mut self) -> Option<(Arc<str>, Vec<Change>)> {
-        let (owner, deletions) = self.running.join_next().await?.ok()?;
+        let (owner, deletions) = tokio::select! {
+            Some(ended) = self.waiting.join_next() => ended.ok()?,
+            Some(ended) = self.running.join_next() => match ended.ok()? {
+                (owner, Ok(deletions)) => (owner, deletions),
+                (owner, Err(run)) => {
+                    let waiter = owner.clone();
+                    self.waiting.spawn(async move { (waiter, run.await) });
+                    return Some((owner, Vec::new()));
+                }
+            },
+            else => return None,
+        };
         self.due.push_back(owner.clone());
         Some((owner, deletions))
     }
@@ -109,4 +136,24 @@ async fn run(
         deletions.push(JOBS.change(key, None));
     }
     deletions
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn runs_that_hang_give_up_their_places_and_their_owners_start_no_second() {
+        let mut jobs = Jobs::default();
+        (0..=OWNERS_RUNNING_MAX).for_each(|nth| jobs.wake(nth.to_string().into(), None));
+        while let Some(owner) = jobs.take_due() {
+            jobs.spawn(owner, Box::pin(std::future::pending()));
+        }
+        jobs.wake("0".into(), None);
+        timeout(Duration::from_secs(1), async { while jobs.finished().await.is_some() {} })
+            .await
+            .unwrap_err();
+        assert_eq!(jobs.take_due(), Some(OWNERS_RUNNING_MAX.to_string().into()));
+        assert_eq!(jobs.take_due(), None);
+    }
 }

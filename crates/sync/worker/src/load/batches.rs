@@ -2,11 +2,11 @@
 //!
 //! No store has more than one call from each worker to get through, and those shrink while that
 //! takes long. So a backlog waits here, where nothing times out or is sent twice. A dead partition
-//! holds back only the users who need it.
+//! holds back only the users who need it, and a user who cannot be read goes behind the others.
 
 use std::{sync::Arc, time::Duration};
 
-use halyard_model::PartitionId;
+use halyard_model::{Error, PartitionId, Result};
 use halyard_protocol::{At, Query, history::MANY_USERS};
 use ruma::OwnedUserId;
 use tokio::time::{Instant, sleep};
@@ -22,37 +22,52 @@ pub const PATIENCE: Duration = Duration::from_secs(25);
 
 impl<T> Waiting<T> {
     pub async fn serve<B: Backend, Q: Query<Reply = Vec<T>>>(
-        mut self,
+        self,
         shared: Arc<Shared<B>>,
         partition: PartitionId,
         query: fn(Vec<OwnedUserId>) -> Q,
     ) {
+        let shared = &*shared;
+        let read = move |users| async move {
+            let frontier = shared.directory.read().routed.clone();
+            let value = shared.backend.read(&frontier, partition, query(users)).await?;
+            Ok(At { position: frontier.position, value })
+        };
+        self.in_batches(partition, read).await;
+    }
+
+    async fn in_batches<F: Future<Output = Result<At<Vec<T>>>>>(
+        mut self,
+        partition: PartitionId,
+        read: impl Fn(Vec<OwnedUserId>) -> F,
+    ) {
         let mut size = MANY_USERS;
         while let Some(first) = self.0.recv().await {
-            let (mut batch, mut most) = (vec![first], MOST_USERS);
-            while !batch.is_empty() {
+            let (mut batch, mut most, mut last) = (vec![first], MOST_USERS, None);
+            while !batch.is_empty() || last.is_some() {
                 let more = std::iter::from_fn(|| self.0.try_recv().ok());
-                batch.extend(more.take(MOST_USERS - batch.len()));
-                let frontier = shared.directory.read().routed.clone();
+                batch.extend(more.take(MOST_USERS.saturating_sub(batch.len())));
+                batch.extend(last.take());
                 let (count, began) = (batch.len().min(most).min(size), Instant::now());
-                let users = batch[..count].iter().map(|asked| asked.user.clone()).collect();
-                let reply = shared.backend.read(&frontier, partition, query(users)).await;
+                let reply = read(batch[..count].iter().map(|it| it.user.clone()).collect()).await;
                 size = next_size(count, began.elapsed());
+                let is_busy = matches!(reply, Err(Error::Overloaded { .. }));
                 match reply {
-                    Ok(values) => {
+                    Ok(At { position, value: values }) => {
                         batch.drain(..values.len()).zip(values).for_each(|(asked, value)| {
-                            _ = asked.reply.send(Ok(At { position: frontier.position, value }));
+                            _ = asked.reply.send(Ok(At { position, value }));
                         })
                     }
-                    // Too large together. Only a user who is too large alone is refused.
-                    Err(error) if error.is_refusal() => match count / 2 {
-                        0 => _ = batch.remove(0).reply.send(Err(error)),
-                        half => most = half,
-                    },
+                    // They are too large together, or one changes faster than it can be read.
+                    Err(error) if count > 1 && (is_busy || error.is_refusal()) => most = count / 2,
+                    Err(error) if error.is_refusal() => _ = batch.remove(0).reply.send(Err(error)),
                     Err(error) => {
                         tracing::warn!(%error, %partition, users = batch.len(), "cannot load users");
                         for asked in batch.extract_if(.., |it| it.since.elapsed() >= PATIENCE) {
                             _ = asked.reply.send(Err(error.clone()));
+                        }
+                        if is_busy && !batch.is_empty() {
+                            (last, most) = (Some(batch.remove(0)), MOST_USERS);
                         }
                         pause_after_failure().await;
                     }
@@ -75,7 +90,11 @@ pub async fn pause_after_failure() {
 
 #[cfg(test)]
 mod tests {
+    use futures::future::join_all;
+    use halyard_model::Position;
+
     use super::*;
+    use crate::cache::misses::Batches;
 
     /// The size and the wait that batches settle at, when a store serves each worker in turn.
     fn settled(workers: u32, each_user: Duration) -> (usize, Duration) {
@@ -89,5 +108,28 @@ mod tests {
         assert_eq!(settled(2, Duration::from_micros(50)).0, MOST_USERS);
         assert!((SLOW / 2..=SLOW).contains(&settled(77, Duration::from_micros(50)).1));
         assert_eq!(settled(77, Duration::from_micros(500)).0, MANY_USERS);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_user_who_changes_faster_than_they_can_be_read_holds_back_nobody_else() {
+        let user = |nth: u64| OwnedUserId::try_from(format!("@u{nth}:a")).unwrap();
+        let (batches, waiting) = Batches::new();
+        tokio::spawn(waiting.in_batches(PartitionId(0), move |users| async move {
+            sleep(Duration::from_millis(20)).await;
+            match users.contains(&user(0)) {
+                true => Err(Error::Overloaded { retry_after_ms: 100 }),
+                false => Ok(At { position: Position(1), value: users }),
+            }
+        }));
+        let load = async |nth| {
+            sleep(Duration::from_millis(nth / 100 * 700)).await;
+            let began = Instant::now();
+            (batches.ask(user(nth)).await.map(|loaded| loaded.value), began.elapsed())
+        };
+        let loads = join_all((0..1000).map(load)).await;
+        assert!(loads[0].0.is_err());
+        for (nth, (loaded, took)) in (0..).zip(loads).skip(1) {
+            assert!(loaded == Ok(user(nth)) && took < Duration::from_secs(2), "{nth}: {took:?}");
+        }
     }
 }
