@@ -7,6 +7,7 @@ use halyard_account_api::import::Importer;
 use halyard_cluster::{Cluster, Feed};
 use halyard_http::{Limiter, Services, Settings};
 use halyard_identity::Identity;
+use halyard_log::doubts;
 use halyard_model::Role;
 use halyard_peers::{PeerSettings, Peers};
 use halyard_replica::{Disk, DiskConfig, Host};
@@ -108,6 +109,7 @@ impl Node {
         let Self { config, network, .. } = self;
         let node = &config.node;
         let host = |role| self.storage.as_ref().filter(|_| node.has(role)).map(|(_, host)| host);
+        self.vitals.host.iter().for_each(doubts::raise);
         if let Some(host) = host(Role::Log) {
             halyard_log::start(host, network, config.bootstrap()).await?;
         }
@@ -117,6 +119,9 @@ impl Node {
         let cluster =
             Cluster::join(network.clone(), config.seeds(), node.name.clone(), entry).await;
         self.monitor.watch_cluster(cluster.clone());
+        if let Some(host) = &self.vitals.host {
+            network.spawn(doubts::settle(host.clone(), cluster.clone()));
+        }
         if node.has(Role::Store) || node.has(Role::Sync) {
             signing_key::require_shared(&cluster, &self.identity).await?;
         }

@@ -5,6 +5,8 @@
 //!
 //! [`Frontier`]: halyard_model::Frontier
 
+mod audits;
+pub mod doubts;
 mod founding;
 mod leader;
 mod machine;

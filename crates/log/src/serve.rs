@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use halyard_cluster::{
-    admin,
+    admin::{self, AuditAll},
     calls::{GetFrontier, Heartbeat},
     shards::GetShards,
 };
 use halyard_wire::{Message, Network};
 
 use crate::{
+    audits::Audits,
     leader::Leader,
     map::Keeper,
     recovery::{Peek, Peeked, Renew, Suspend},
@@ -23,6 +24,8 @@ pub fn register(network: &Network, leader: &Arc<Leader>, keeper: &Arc<Keeper>) {
     });
     serve(network, leader, async |leader, Suspend| leader.suspend());
     serve(network, leader, async |leader, Renew(partitions)| leader.renew(partitions).await);
+    let audits = Arc::new(Audits::new(network, leader.clone()));
+    serve(network, &audits, async |audits, AuditAll| audits.of_all().await);
     serve(network, keeper, async |keeper, heartbeat: Heartbeat| keeper.hear(heartbeat));
     serve(network, keeper, async |keeper, GetShards(known)| keeper.shards_or_newer(known));
     serve(network, keeper, async |keeper, request: admin::Request| keeper.obey(request).await);

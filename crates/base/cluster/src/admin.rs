@@ -1,6 +1,6 @@
 //! An operator's view of the cluster, and the changes that an operator can ask for.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use halyard_model::{Frontier, PartitionId, Result};
 use halyard_protocol::Declined;
@@ -43,7 +43,23 @@ pub struct Audit;
 
 impl Message for Audit {
     const NAME: &'static str = "store.Audit";
-    type Reply = Vec<(PartitionId, Loss)>;
+    type Reply = Audited;
+}
+
+/// The partitions that could be compared with the log. `None` is for one that agrees.
+pub type Audited = BTreeMap<PartitionId, Option<Loss>>;
+
+/// Has the log's leader put an [`Audit`] to every store, after this call was made.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct AuditAll;
+
+impl Message for AuditAll {
+    const NAME: &'static str = "log.AuditAll";
+    type Reply = Result<Audited, Declined>;
+
+    fn is_costly(&self) -> bool {
+        true
+    }
 }
 
 /// Which of a partition and the log lacks history that the other has.

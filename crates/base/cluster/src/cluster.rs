@@ -15,6 +15,7 @@ use tokio::sync::watch;
 
 use crate::{
     Batcher,
+    admin::{AuditAll, Audited},
     bodies::{Bodies, Source},
     calls::{GetFrontier, Report},
     heartbeats::Heartbeats,
@@ -196,6 +197,11 @@ impl Cluster {
     /// The log's state at a fence, for a node that does not follow the feed.
     pub async fn frontier(&self) -> Result<Arc<Frontier>> {
         self.0.frontiers.submit(()).await
+    }
+
+    /// Compares every partition that has a leader with the log, as both are after this call.
+    pub async fn audit(&self) -> Result<Audited> {
+        self.0.links.ask_log_leader(AuditAll).await
     }
 
     /// Says who a partition's voters are while this node leads it, and `None` when it does not.

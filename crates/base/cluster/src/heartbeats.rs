@@ -69,17 +69,20 @@ impl Heartbeats {
         self.links.network.spawn(self.delay.get_or_init(Arc::default).clone().run());
     }
 
-    /// Returns once the map shows this node as live, and keeps it so until the network closes.
+    /// Returns once the map has this node at its address, and reports until the network closes.
+    ///
+    /// It does not wait to be marked live. A log that is sealed or full could not do that, and may
+    /// be waiting for this node.
     pub async fn join(self: &Arc<Self>) {
         let Links { network, name, node: own, map, .. } = &*self.links;
         network.on(async |Greet| ());
         let mut warned = false;
         loop {
             self.be_heard("waiting for the log; a majority of its nodes must be up").await;
-            let listed = map.borrow().nodes.get(name).filter(|node| node.live).cloned();
+            let listed = map.borrow().nodes.get(name).cloned();
             match listed {
                 Some(node) if node.address == own.address => break,
-                Some(node) if !std::mem::replace(&mut warned, true) => tracing::warn!(
+                Some(node) if node.live && !std::mem::replace(&mut warned, true) => tracing::warn!(
                     "waiting for the node named {name} at {} to stop; each node needs a name of \
                      its own",
                     node.address

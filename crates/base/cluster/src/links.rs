@@ -174,6 +174,15 @@ impl Links {
         self.to_log.ask(&self.network, search, || self.ways_to_log(), message).await.reply
     }
 
+    /// Asks the log's leader what no relay passes on.
+    pub async fn ask_log_leader<T>(&self, message: impl Repeatable<T>) -> Result<T> {
+        let members = || self.candidates(self.log_members(&self.map.borrow()));
+        Route::default()
+            .ask(&self.network, Search::for_leader("the log"), members, message)
+            .await
+            .reply
+    }
+
     /// Asks each of the log's own nodes in turn, and gives up after one round.
     pub async fn ask_log_directly<T>(&self, message: impl Repeatable<T>) -> Option<T> {
         let members = self.log_members(&self.map.borrow());

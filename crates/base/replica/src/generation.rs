@@ -7,7 +7,9 @@
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Generation(u64);
 
 impl Generation {
@@ -33,26 +35,25 @@ impl Generation {
 /// The generation that a replica belongs to.
 pub struct Allegiance {
     generation: Generation,
-    /// An operator has included this replica in a forced recovery.
-    pub may_advance: bool,
+    /// An operator has included this replica in a forced recovery, which starts this generation.
+    pub invited_to: Option<Generation>,
 }
 
 impl Allegiance {
     pub fn to(term: u64) -> Self {
-        Self { generation: Generation::of(term), may_advance: false }
+        Self { generation: Generation::of(term), invited_to: None }
     }
 
     /// Whether the replica may take part in `term`. One without entries has nothing to get wrong.
     pub fn admits(&mut self, term: u64, is_blank: bool) -> bool {
-        if is_blank || self.may_advance {
+        if is_blank || Some(Generation::of(term)) <= self.invited_to {
             self.follow(term);
         }
         Generation::of(term) <= self.generation
     }
 
     pub fn follow(&mut self, term: u64) {
-        if Generation::of(term) > self.generation {
-            *self = Self::to(term);
-        }
+        self.generation = self.generation.max(Generation::of(term));
+        self.invited_to.take_if(|invited| *invited <= Generation::of(term));
     }
 }

@@ -11,6 +11,7 @@ use tokio_util::sync::DropGuard;
 
 use crate::{
     disk::View,
+    doubt::Doubt,
     host::Host,
     machine::Machine,
     proposals::{Leadership, Pending, Proposals, ProposeError},
@@ -107,6 +108,11 @@ impl<M: Machine> Group<M> {
         self.0.replica.is_ready()
     }
 
+    /// That of the node. See [`Host::set_doubt`].
+    pub fn doubt(&self) -> watch::Receiver<Option<Doubt>> {
+        self.0.replica.doubt.clone()
+    }
+
     /// To be called on every replica, also on one that is no longer wanted. The leader acts on it.
     pub fn set_members(&self, members: Members) {
         self.0.replica.members.send_replace(members);
@@ -121,8 +127,9 @@ impl<M: Machine> Group<M> {
             let unwanted = members.wait_for(|members| !members.wants(replica.name())).await;
             let wanted =
                 unwanted.map(|members| members.wanted.clone()).expect("we hold the sender");
-            let peers = replica.ask(&wanted).await;
-            if let Ok(own) = replica.report()
+            if let Ok(before) = replica.report()
+                && let peers = replica.compare_with(&before, &wanted, None).await
+                && let Ok(own) = replica.report()
                 && peers.values().any(|peer| is_removed(&own, peer))
                 && !members.borrow().wants(replica.name())
             {

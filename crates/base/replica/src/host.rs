@@ -8,10 +8,13 @@ use std::{
 
 use futures::future::join_all;
 use halyard_wire::Network;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::watch;
 
 use crate::{
     disk::{Disk, View},
+    doubt::Doubt,
+    generation::Generation,
     group::Group,
     machine::Machine,
     net::{self, Probe, Refusal},
@@ -19,6 +22,7 @@ use crate::{
     proposals::{Applier, Proposals},
     recovery::Report,
     replica::{Phase, Replica, Status, StopGuard, stored_report},
+    rivals::Fingerprint,
     starting,
     storage::{Pause, StateMachine, Storage},
     types::{GroupId, Members},
@@ -35,12 +39,22 @@ pub struct Replicas {
     open: RwLock<BTreeMap<GroupId, Weak<Replica>>>,
     /// Keeps the opening and deleting of a replica apart from reports read from its disk.
     changing: tokio::sync::RwLock<()>,
+    /// Groups that were forced before their replicas had been opened.
+    forced: Mutex<BTreeMap<GroupId, Generation>>,
+    doubt: watch::Sender<Option<Doubt>>,
+}
+
+enum Found<'a> {
+    Open(Arc<Replica>),
+    Stored(Option<Box<Storage>>, tokio::sync::RwLockReadGuard<'a, ()>),
 }
 
 impl Host {
     pub fn new(disk: Disk, network: Network) -> Self {
-        let (pulse, open, changing) = Default::default();
-        let replicas = Arc::new(Replicas { disk, network: network.clone(), pulse, open, changing });
+        let (pulse, open, changing, forced, doubt) = Default::default();
+        let replicas =
+            Replicas { disk, network: network.clone(), pulse, open, changing, forced, doubt };
+        let replicas = Arc::new(replicas);
         network.spawn(replicas.pulse.clone().run());
         net::register(&network, &Arc::downgrade(&replicas));
         Self(replicas)
@@ -61,7 +75,7 @@ impl Host {
         machine: M,
         members: Members,
     ) -> io::Result<Group<M>> {
-        let Replicas { disk, network, pulse, open, changing } = &*self.0;
+        let Replicas { disk, network, pulse, open, changing, forced, doubt } = &*self.0;
         let _changing = changing.write().await;
         if let Some(earlier) = self.0.get(group) {
             assert!(earlier.stop.is_cancelled(), "{group} is already open");
@@ -79,7 +93,10 @@ impl Host {
             pulse.clone(),
             storage,
             members,
+            doubt.subscribe(),
         ));
+        let mut forced = forced.lock();
+        replica.allegiance.lock().invited_to = forced.remove(&group);
         open.write().insert(group, Arc::downgrade(&replica));
         network.spawn(starting::run(StopGuard(replica.clone()), machine, proposals.clone()));
         Ok(Group::new(self.clone(), replica, proposals))
@@ -89,14 +106,31 @@ impl Host {
         self.0.all().iter().map(|replica| replica.status()).collect()
     }
 
-    /// Lets this node's replica go on with the peers that answer, in a new generation. Every node
-    /// that answers must be told. If a disk is an old copy, writes that only the silent peers hold
-    /// are lost, so only an operator may ask for this.
-    pub fn force_recovery(&self, group: GroupId) {
-        if let Some(replica) = self.0.get(group) {
-            tracing::warn!(%group, "an operator ended the wait for peers");
-            replica.allegiance.lock().may_advance = true;
+    /// While there is one, the node's replicas leave the lead to those that have none.
+    pub fn set_doubt(&self, doubt: Option<Doubt>) {
+        self.0.doubt.send_if_modified(|held| std::mem::replace(held, doubt) != doubt);
+    }
+
+    pub fn doubt(&self) -> Option<Doubt> {
+        *self.0.doubt.borrow()
+    }
+
+    /// Lets this node's replica go on with the peers that answer, in `generation`. Every node
+    /// of the [`majority`](crate::majority) must be told, and no other. If a disk is an old copy,
+    /// writes that only the others hold are lost, so only an operator may ask for this.
+    pub fn force_recovery(&self, group: GroupId, generation: Generation) {
+        tracing::warn!(%group, "an operator included this node in a forced recovery");
+        let mut forced = self.0.forced.lock();
+        match self.0.get(group) {
+            Some(replica) => replica.allegiance.lock().invited_to = Some(generation),
+            None => drop(forced.insert(group, generation)),
         }
+    }
+
+    /// For the leader of a group that was forced although it was not waiting.
+    pub async fn begin_generation(&self, group: GroupId, generation: Generation) -> io::Result<()> {
+        let Some(replica) = self.0.get(group) else { return Ok(()) };
+        replica.enter_term(generation.first_term()).await
     }
 
     /// The rows of a replica, which applies nothing more until the pause is dropped.
@@ -142,17 +176,36 @@ impl Replicas {
     }
 
     /// Answered in every phase, so that a cluster which restarts whole comes back.
-    pub async fn report(&self, Probe { group, node }: Probe) -> Result<Report, Refusal> {
+    pub async fn report(&self, probe: Probe) -> Result<Report, Refusal> {
+        Ok(match self.find(probe).await? {
+            Found::Open(replica) => replica.report()?,
+            Found::Stored(storage, _changing) => stored_report(&self.disk, storage.as_deref())?,
+        })
+    }
+
+    pub async fn fingerprint(
+        &self,
+        probe: Probe,
+        index: u64,
+    ) -> Result<Option<Fingerprint>, Refusal> {
+        Ok(match self.find(probe).await? {
+            Found::Open(replica) => replica.storage.fingerprint(index).await?,
+            Found::Stored(Some(storage), _changing) => storage.fingerprint(index).await?,
+            Found::Stored(None, _) => None,
+        })
+    }
+
+    async fn find(&self, Probe { group, node }: Probe) -> Result<Found<'_>, Refusal> {
         if node != self.disk.node() {
             return Err(Refusal::NoSuchReplica);
         }
         if let Some(replica) = self.get(group) {
-            return Ok(replica.report()?);
+            return Ok(Found::Open(replica));
         }
-        let _changing = self.changing.read().await;
-        match self.get(group) {
-            Some(replica) => Ok(replica.report()?),
-            None => Ok(stored_report(&self.disk, Storage::load(&self.disk, group)?.as_ref())?),
-        }
+        let changing = self.changing.read().await;
+        Ok(match self.get(group) {
+            Some(replica) => Found::Open(replica),
+            None => Found::Stored(Storage::load(&self.disk, group)?.map(Box::new), changing),
+        })
     }
 }

@@ -41,7 +41,7 @@ pub async fn lead<M: Machine>(
         until_leading_is(raft, true).await?;
         replica.reach(Phase::Ready).await;
         // Once this is applied, so is everything that any earlier leadership will ever commit.
-        let Ok(opening) = raft.write_blank().await else {
+        let Ok(opening) = raft.client_write(Proposal::opening()).await else {
             sleep(RETRY_INTERVAL).await;
             continue;
         };
@@ -180,7 +180,7 @@ async fn steer(replica: &Replica, raft: &Raft) -> io::Result<ReplicaId> {
 
 /// Whether there is surely nothing to do, which spares a healthy group all probes.
 fn is_settled(replica: &Replica, raft: &Raft) -> bool {
-    if !replica.can_lead() || replica.pulse.limp() >= LIMPING {
+    if !replica.can_lead() || replica.pulse.limp() >= LIMPING || replica.doubt.borrow().is_some() {
         return false;
     }
     let metrics = raft.metrics();

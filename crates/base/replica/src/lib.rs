@@ -8,6 +8,7 @@ mod backoff;
 mod backup;
 mod campaign;
 mod disk;
+mod doubt;
 mod generation;
 mod group;
 mod host;
@@ -19,8 +20,10 @@ mod plan;
 mod proposals;
 mod recovery;
 mod replica;
+mod rivals;
 mod starting;
 mod storage;
+mod survey;
 mod types;
 
 pub use backup::Export;
@@ -28,7 +31,9 @@ pub use disk::{
     Disk, DiskConfig, Expired, FORMAT_VERSION, OLDEST_FORMAT_VERSION, OpenError, Scan, View,
     lower_priority,
 };
+pub use doubt::Doubt;
 pub use fjall::Slice;
+pub use generation::Generation;
 pub use group::{Group, NotLeader};
 pub use host::Host;
 pub use machine::{Batch, Machine};
@@ -36,4 +41,5 @@ pub use net::ListPartitions;
 pub use proposals::{Leadership, LeadershipLost, Pending, ProposeError};
 pub use replica::{Phase, Status};
 pub use storage::Pause;
+pub use survey::{Majority, majority};
 pub use types::{GroupId, Member, Members, encode};

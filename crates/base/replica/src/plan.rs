@@ -15,6 +15,8 @@ const MAX_LAG: u64 = 500;
 /// A node that is usually this late gives way to one that is much less so.
 pub const LIMPING: Duration = Duration::from_millis(50);
 const MUCH_LESS: u32 = 4;
+/// Nodes that started together are cleared of doubt within less.
+const LASTING_DOUBT: Duration = Duration::from_secs(1);
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Step {
@@ -83,6 +85,12 @@ impl Group<'_> {
             // Far apart, so that neither undoes the other while all nodes are about equally busy.
             let is_well = report.limp <= own.limp.max(LIMPING / 2);
             let is_much_better = own.limp >= LIMPING.max(MUCH_LESS * report.limp);
+            // A leader in doubt takes no writes, which outweighs any limp.
+            let (is_well, is_much_better) = match (own.in_doubt_for, report.in_doubt_for) {
+                (None, Some(_)) => (false, false),
+                (Some(doubted), None) => (is_well, is_much_better || doubted >= LASTING_DOUBT),
+                _ => (is_well, is_much_better),
+            };
             // Every handover interrupts writes, so a second choice is not worth one.
             (must_go || is_much_better || (rank == 0 && is_well)).then_some((!is_well, rank, id))
         });

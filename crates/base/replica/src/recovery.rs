@@ -5,8 +5,15 @@
 //! highest term that they report bounds its forgotten votes, and the most recent log that they
 //! report holds every entry that it helped to commit.
 //!
+//! That covers quorums that were complete. A silent leader or candidate may still be counting what
+//! the replica has forgotten, and complete its quorum with a peer that has already answered. So if
+//! any voter is silent, the peers must first enter a later term, and only then are they heard.
+//!
 //! Only the newest membership needs covering. Nothing newer was committed, or one of the peers
 //! heard would have it; and a change always passes through a joint membership that names both sides.
+//!
+//! A [rival](crate::rivals) cannot speak for the history that this replica belongs to, so it counts
+//! as silent.
 //!
 //! No IO happens here; the caller supplies the reports.
 
@@ -40,6 +47,16 @@ pub struct Report {
     pub can_lead: bool,
     /// How late its node has lately been with all its work.
     pub limp: Duration,
+    /// Raft takes it for the leader, perhaps of a term that has ended.
+    pub is_elected: bool,
+    /// It leads, and a quorum has lately answered.
+    pub has_quorum: bool,
+    /// See [`Doubt`](crate::Doubt).
+    pub in_doubt_for: Option<Duration>,
+    pub knows_of_loss: bool,
+    /// Of the replica that asked, which is the one to find that out.
+    #[serde(skip)]
+    pub is_rival: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,6 +64,8 @@ pub struct History {
     pub term: u64,
     pub last: Option<LogId>,
     pub applied: Option<LogId>,
+    /// Until the replica is opened this may be beyond `applied`, which is what the rows reflect.
+    pub applied_count: u64,
     /// The newest in its log, committed or not.
     pub membership: StoredMembership,
 }
@@ -65,16 +84,27 @@ pub enum Verdict {
     Join { term: u64, floor: Option<LogId> },
 }
 
-/// With `forced`, an operator has accepted that those who do not answer may know more.
-pub fn judge(me: &str, members: &Members, reports: &Reports, forced: bool) -> Verdict {
-    let histories = || reports.values().filter_map(|report| report.history.as_ref());
-    let with_members = histories().filter(|history| history.membership.log_id().is_some());
-    let Some(newest) = with_members.max_by_key(|history| history.last) else {
-        return judge_founding(me, members, reports, forced);
+/// Whether a voter that did not answer could be counting on the asker's earlier life.
+pub fn may_be_counted_on(me: &str, reports: &Reports) -> bool {
+    newest_membership(reports).is_some_and(|membership| {
+        reports[me].id.is_some_and(|id| membership.get_node(&id).is_some())
+            && membership.voter_ids().any(|id| report_of(id, membership, reports).is_none())
+    })
+}
+
+/// With `forced`, an operator has accepted that those who do not answer may know more, and has
+/// named the generation that goes on without them.
+pub fn judge(
+    me: &str,
+    members: &Members,
+    reports: &Reports,
+    forced: Option<Generation>,
+) -> Verdict {
+    let Some(membership) = newest_membership(reports) else {
+        return judge_founding(me, members, reports, forced.is_some());
     };
-    let membership = newest.membership.membership();
     let node = |id: &ReplicaId| membership.get_node(id).expect("every voter has a node");
-    let report = |id: &ReplicaId| reports.get(&node(id).name).filter(|it| it.id == Some(*id));
+    let report = |id: &ReplicaId| report_of(*id, membership, reports);
     let own_id = reports[me].id;
 
     let mut missing = BTreeSet::new();
@@ -86,7 +116,13 @@ pub fn judge(me: &str, members: &Members, reports: &Reports, forced: bool) -> Ve
             missing.extend(unheard);
         }
     }
-    if !missing.is_empty() && !forced {
+    // Raft would have this replica follow a rival that leads, however few agree with that one.
+    let is_ruled =
+        |id: &ReplicaId| reports.get(&node(id).name).is_some_and(|it| it.is_rival && it.is_elected);
+    let rulers = Vec::from_iter(membership.voter_ids().filter(is_ruled));
+    missing.extend(&rulers);
+    let may_go_without = forced.is_some() && has_majority(reports);
+    if !missing.is_empty() && !may_go_without {
         return Verdict::Wait(missing.into_iter().map(node).cloned().collect());
     }
 
@@ -97,14 +133,37 @@ pub fn judge(me: &str, members: &Members, reports: &Reports, forced: bool) -> Ve
     });
     let own = reports[me].history.as_ref().filter(|own| own.last.is_some());
     let is_left_behind = own.is_some_and(|own| Generation::of(own.term) < Generation::of(term));
-    match (is_left_behind, forced) {
-        (true, false) => Verdict::Wait(Vec::new()),
-        (false, true) => {
-            let left = Generation::of(floor.map_or(0, |floor| floor.leader_id.term));
-            Verdict::Join { term: term.max(left.next().first_term()), floor }
-        }
-        _ => Verdict::Join { term, floor },
+    match forced {
+        Some(generation) => Verdict::Join { term: term.max(generation.first_term()), floor },
+        None if is_left_behind => Verdict::Wait(Vec::new()),
+        None => Verdict::Join { term, floor },
     }
+}
+
+fn newest_membership(reports: &Reports) -> Option<&Membership> {
+    let allies = reports.values().filter(|report| !report.is_rival);
+    let histories = allies.filter_map(|report| report.history.as_ref());
+    let with_members = histories.filter(|history| history.membership.log_id().is_some());
+    Some(with_members.max_by_key(|history| history.last)?.membership.membership())
+}
+
+fn report_of<'a>(
+    id: ReplicaId,
+    membership: &Membership,
+    reports: &'a Reports,
+) -> Option<&'a Report> {
+    let report = reports.get(&membership.get_node(&id)?.name)?;
+    (report.id == Some(id) && !report.is_rival).then_some(report)
+}
+
+/// Whether these replicas could elect a leader.
+pub fn has_majority(reports: &Reports) -> bool {
+    newest_membership(reports).is_some_and(|membership| {
+        membership.get_joint_config().iter().all(|voters| {
+            let heard = voters.iter().filter_map(|id| report_of(*id, membership, reports));
+            heard.count() > voters.len() / 2
+        })
+    })
 }
 
 fn judge_founding(me: &str, members: &Members, reports: &Reports, forced: bool) -> Verdict {
@@ -136,7 +195,11 @@ pub fn is_removed(own: &Report, peer: &Report) -> bool {
     let (Some(id), Some(theirs)) = (own.id, &peer.history) else { return false };
     let own_membership = own.history.as_ref().and_then(|history| *history.membership.log_id());
     let is_committed = *theirs.membership.log_id() <= theirs.applied;
+    // An operator has given up the history of an earlier generation.
+    let own_term = own.history.as_ref().map_or(0, |history| history.term);
+    let is_superseded = Generation::of(own_term) < Generation::of(theirs.term);
     peer.is_ready
+        && (!peer.is_rival || is_superseded)
         && is_committed
         && theirs.applied >= own_membership
         && theirs.membership.get_node(&id).is_none()
@@ -156,12 +219,12 @@ mod tests {
         let voters = voters.iter().map(|ids| ids.iter().copied().collect()).collect();
         let last = Some(LogId::new_term_index(1, index));
         let membership = StoredMembership::new(last, Membership::new(voters, nodes).unwrap());
-        let history = Some(History { term, last, applied: None, membership });
+        let history = Some(History { term, last, applied: None, applied_count: 0, membership });
         (id.to_string(), Report { id: Some(id), history, ..Report::default() })
     }
 
     fn verdict_of_1<const N: usize>(reports: [(String, Report); N]) -> Verdict {
-        judge("1", &Members::default(), &reports.into(), false)
+        judge("1", &Members::default(), &reports.into(), None)
     }
 
     fn join(term: u64, index: u64) -> Verdict {
@@ -194,6 +257,20 @@ mod tests {
         let old = |id| report(id, 1, 5, &[&[1, 2, 3]]);
         let joint = report(3, 1, 8, &[&[1, 2, 3], &[1, 3, 4]]);
         assert_eq!(verdict_of_1([old(1), old(2), joint]), Verdict::Wait(vec![node(4)]));
+    }
+
+    #[test]
+    fn a_rival_counts_as_silent_and_is_waited_for_if_it_leads() {
+        let rival =
+            |(name, report), is_elected| (name, Report { is_rival: true, is_elected, ..report });
+        let three = |id| report(id, 1, 5, &[&[1, 2, 3]]);
+        let reports = [three(1), three(2), rival(three(3), false)];
+        assert_eq!(verdict_of_1(reports), Verdict::Wait(vec![node(3)]));
+
+        let five = |id| report(id, 1, 5, &[&[1, 2, 3, 4, 5]]);
+        let with = |fifth| verdict_of_1([five(1), five(2), five(3), five(4), fifth]);
+        assert_eq!(with(rival(report(5, 3, 9, &[&[1, 2, 3, 4, 5]]), false)), join(1, 5));
+        assert_eq!(with(rival(five(5), true)), Verdict::Wait(vec![node(5)]));
     }
 
     #[test]

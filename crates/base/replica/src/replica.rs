@@ -5,26 +5,24 @@ use std::{io, sync::Arc, time::Duration};
 use arc_swap::ArcSwapOption;
 use futures::future::join_all;
 use halyard_wire::Network;
-use openraft::async_runtime::WatchReceiver;
+use openraft::{async_runtime::WatchReceiver, raft::VoteRequest};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::{
-    sync::{Notify, watch},
-    time::timeout,
-};
+use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
     disk::Disk,
+    doubt::Doubt,
     generation::Allegiance,
-    net::{Incoming, Probe},
+    net::Incoming,
     pace::{Pace, Pulse},
     recovery::{Report, Reports},
     storage::{Applied, Storage},
-    types::{GroupId, LogId, Member, Members, Raft},
+    survey::Survey,
+    types::{GroupId, LogId, Member, Members, NOBODY, Raft, Vote},
 };
 
-const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,6 +38,8 @@ pub enum Phase {
 pub struct Status {
     pub group: GroupId,
     pub phase: Phase,
+    /// While it waits, the nodes that hold another history of the group.
+    pub rivals: Vec<String>,
     pub term: u64,
     /// It leads, and has a quorum.
     pub leads: bool,
@@ -59,8 +59,12 @@ pub struct Replica {
     pub storage: Storage,
     pub members: watch::Sender<Members>,
     pub phase: watch::Sender<Phase>,
+    pub rivals: Mutex<Vec<String>>,
+    pub doubt: watch::Receiver<Option<Doubt>>,
     /// Absent while waiting, which is what keeps the replica out of every quorum.
     pub raft: ArcSwapOption<Raft>,
+    /// Held while Raft takes over the stored vote.
+    pub starting: tokio::sync::Mutex<()>,
     /// While catching up, the log that a candidate must have to get this replica's vote.
     pub floor: Mutex<Option<LogId>>,
     pub incoming: tokio::sync::Mutex<Option<Incoming>>,
@@ -82,6 +86,7 @@ impl Replica {
         pulse: Arc<Pulse>,
         storage: Storage,
         members: Members,
+        doubt: watch::Receiver<Option<Doubt>>,
     ) -> Self {
         Self {
             group,
@@ -93,7 +98,10 @@ impl Replica {
             storage,
             members: watch::Sender::new(members),
             phase: watch::Sender::new(Phase::Waiting(Vec::new())),
+            rivals: Mutex::default(),
+            doubt,
             raft: ArcSwapOption::empty(),
+            starting: tokio::sync::Mutex::new(()),
             floor: Mutex::new(None),
             incoming: tokio::sync::Mutex::new(None),
             opening: watch::Sender::new(None),
@@ -120,12 +128,19 @@ impl Replica {
     }
 
     pub fn report(&self) -> io::Result<Report> {
+        // Before the log is read, since a leader is expected to hold what was committed by then.
+        let is_elected = self.raft.load().as_ref().is_some_and(|raft| raft.is_leader());
+        let (has_quorum, doubt) = (self.opening.borrow().is_some(), *self.doubt.borrow());
         let stored = stored_report(&self.disk, Some(&self.storage))?;
         Ok(Report {
             wanted: self.members.borrow().wanted_names(),
             is_ready: self.is_ready(),
             can_lead: self.can_lead(),
             limp: self.pulse.limp(),
+            is_elected,
+            has_quorum,
+            in_doubt_for: doubt.map(|doubt| doubt.since.elapsed()),
+            knows_of_loss: doubt.is_some_and(|doubt| doubt.is_loss_known),
             ..stored
         })
     }
@@ -136,14 +151,59 @@ impl Replica {
 
     /// The reports of those among `nodes` that answer in time.
     pub async fn ask(&self, nodes: &[Member]) -> Reports {
+        let survey = &Survey::new(&self.network, self.group);
+        self.gather(nodes, |peer| async move { survey.report(&peer).await }).await
+    }
+
+    /// The same, and finds which are rivals of this replica as it was at `own`. With a `term`,
+    /// each must first enter that.
+    pub async fn compare_with(&self, own: &Report, nodes: &[Member], term: Option<u64>) -> Reports {
+        let survey = &Survey::new(&self.network, self.group);
+        let fingerprint = |index| async move { self.storage.fingerprint(index).await.ok() };
+        let ask = |peer| async move {
+            if let Some(term) = term {
+                survey.enter_term(&peer, term).await?;
+            }
+            survey.compared(own, fingerprint, &peer).await
+        };
+        self.gather(nodes, ask).await
+    }
+
+    async fn gather<F: Future<Output = Option<Report>>>(
+        &self,
+        nodes: &[Member],
+        ask: impl Fn(Member) -> F,
+    ) -> Reports {
         let peers = nodes.iter().filter(|node| node.name != self.name());
-        let calls = peers.map(|node| async move {
-            let address = self.members.borrow().locate(node).address.clone();
-            let probe = Probe { group: self.group, node: node.name.clone() };
-            let answer = timeout(PROBE_TIMEOUT, self.network.call(&address, probe)).await;
-            Some((node.name.clone(), answer.ok()?.ok()?.ok()?))
+        let calls = peers.map(|node| {
+            let asking = ask(self.members.borrow().locate(node).clone());
+            async move { Some((node.name.clone(), asking.await?)) }
         });
-        join_all(calls).await.into_iter().flatten().collect()
+        join_all(Vec::from_iter(calls)).await.into_iter().flatten().collect()
+    }
+
+    /// Refuses the leaders of earlier terms from now on, and votes for no one in this one. A
+    /// replica that is left out of the term's generation takes part in none of that anyway.
+    pub async fn enter_term(&self, term: u64) -> io::Result<()> {
+        let _starting = self.starting.lock().await;
+        if self.stop.is_cancelled() || !self.admits(term) {
+            return Ok(());
+        }
+        let Some(raft) = self.raft.load_full() else { return self.storage.adopt_term(term).await };
+        let led = raft.is_leader() && self.storage.term() < term;
+        while let Some(vote) = self.storage.log.vote().filter(|vote| vote.leader_id.term < term) {
+            // As from a candidate with the best of logs, to which the leader has handed over.
+            let request = VoteRequest {
+                vote: Vote::new(term, NOBODY),
+                last_log_id: Some(LogId::new_term_index(u64::MAX, 0)),
+                leadership_transfer_from: Some(vote),
+            };
+            raft.vote(request).await.map_err(io::Error::other)?;
+        }
+        if led {
+            raft.trigger().elect(false).await.map_err(io::Error::other)?;
+        }
+        Ok(())
     }
 
     /// The leader as far as this replica knows, even one that has lost its quorum.
@@ -167,6 +227,7 @@ impl Replica {
         Status {
             group: self.group,
             phase,
+            rivals: self.rivals.lock().clone(),
             term: self.storage.term(),
             leads: self.opening.borrow().is_some(),
             leader: self.leader().map(|leader| leader.name),

@@ -16,7 +16,7 @@ use crate::{
     net::Peers,
     pace::TICK,
     proposals::Proposals,
-    recovery::{Verdict, judge},
+    recovery::{Reports, Verdict, judge, may_be_counted_on},
     replica::{Phase, Replica, StopGuard},
     storage::StateMachine,
     types::{LogId, Raft},
@@ -97,13 +97,15 @@ async fn serve<M: Machine>(
         Admission::Joined { floor } => (floor, false),
     };
     *replica.floor.lock() = floor;
+    replica.rivals.lock().clear();
     replica.allegiance.lock().follow(storage.term());
 
     let config = raft_config(replica).validate().expect("the settings are constants");
-    let peers = Peers::new(replica);
+    let (peers, starting) = (Peers::new(replica), replica.starting.lock().await);
     let raft = Raft::new(storage.id, Arc::new(config), peers, storage.log.clone(), machine).await;
     let raft = Arc::new(raft.map_err(io::Error::other)?);
     replica.raft.store(Some(raft.clone()));
+    drop(starting);
     replica.phase.send_replace(Phase::CatchingUp);
 
     let leading = lead(replica, &raft, proposals);
@@ -127,10 +129,19 @@ enum Admission {
 
 async fn wait_for_peers(replica: &Replica) -> io::Result<Admission> {
     let (group, storage) = (replica.group, &replica.storage);
-    let mut tries = 0;
+    let (mut tries, mut later_term) = (0, None);
     loop {
         tries += 1;
-        match survey(replica, tries % WIDER_TRY == 0).await? {
+        let (verdict, reports) = survey(replica, tries % WIDER_TRY == 0, later_term).await?;
+        let is_forced = replica.allegiance.lock().invited_to.is_some();
+        match verdict {
+            Verdict::Join { term, .. }
+                if later_term.is_none()
+                    && !is_forced
+                    && may_be_counted_on(replica.name(), &reports) =>
+            {
+                later_term = Some(term + 1);
+            }
             Verdict::Found(membership) => {
                 tracing::info!(%group, "founding the group");
                 let from_seed = storage.has_seed()?;
@@ -139,12 +150,22 @@ async fn wait_for_peers(replica: &Replica) -> io::Result<Admission> {
             }
             Verdict::Join { term, floor } => {
                 storage.drop_seed().await?;
+                let _starting = replica.starting.lock().await;
                 storage.adopt_term(term).await?;
                 return Ok(Admission::Joined { floor });
             }
             Verdict::Wait(nodes) => {
                 let names: Vec<_> = nodes.into_iter().map(|node| node.name).collect();
-                if tries % COMPLAINING_TRY == 2 * WIDER_TRY {
+                let rivals = reports.into_iter().filter(|(_, report)| report.is_rival);
+                let rivals = Vec::from_iter(rivals.map(|(name, _)| name));
+                let is_time_to_complain = tries % COMPLAINING_TRY == 2 * WIDER_TRY;
+                if is_time_to_complain && !rivals.is_empty() {
+                    tracing::error!(
+                        "{} holds another history of {group} than {rivals:?}, and takes no part \
+                         in it. See \"History is lost\" in the runbook.",
+                        replica.name()
+                    );
+                } else if is_time_to_complain {
                     tracing::warn!(
                         "{} is not voting in {group} yet: it needs {names:?} to confirm that its \
                          disk is up to date, and voting from an old disk could lose acknowledged \
@@ -152,6 +173,7 @@ async fn wait_for_peers(replica: &Replica) -> io::Result<Admission> {
                         replica.name()
                     );
                 }
+                *replica.rivals.lock() = rivals;
                 replica.phase.send_replace(Phase::Waiting(names));
                 sleep(ASK_INTERVAL).await;
             }
@@ -159,10 +181,16 @@ async fn wait_for_peers(replica: &Replica) -> io::Result<Admission> {
     }
 }
 
-/// Asks the wanted members, then whichever nodes their answers show to matter.
-async fn survey(replica: &Replica, widely: bool) -> io::Result<Verdict> {
+/// Asks the wanted members, then whichever nodes their answers show to matter. With a `term`, only
+/// those that have entered it are heard.
+async fn survey(
+    replica: &Replica,
+    widely: bool,
+    term: Option<u64>,
+) -> io::Result<(Verdict, Reports)> {
     let members = replica.members.borrow().clone();
-    let mut reports = replica.own_report()?;
+    let own = replica.report()?;
+    let mut reports = Reports::from([(replica.name().to_owned(), own.clone())]);
     let mut asked = BTreeSet::new();
     let mut next = members.wanted.clone();
     if widely {
@@ -170,15 +198,16 @@ async fn survey(replica: &Replica, widely: bool) -> io::Result<Verdict> {
     }
     loop {
         next.retain(|node| asked.insert(node.name.clone()));
-        reports.extend(replica.ask(&next).await);
-        match judge(replica.name(), &members, &reports, false) {
+        reports.extend(replica.compare_with(&own, &next, term).await);
+        match judge(replica.name(), &members, &reports, None) {
             Verdict::Wait(nodes) if nodes.iter().any(|node| !asked.contains(&node.name)) => {
                 next = nodes;
             }
-            Verdict::Wait(_) if replica.allegiance.lock().may_advance => {
-                return Ok(judge(replica.name(), &members, &reports, true));
+            Verdict::Wait(_) => {
+                let forced = replica.allegiance.lock().invited_to;
+                return Ok((judge(replica.name(), &members, &reports, forced), reports));
             }
-            verdict => return Ok(verdict),
+            verdict => return Ok((verdict, reports)),
         }
     }
 }
@@ -214,7 +243,7 @@ async fn catch_up(
         if !may_campaign
             && !is_led
             && tries % WIDER_TRY == 0
-            && let Verdict::Join { floor: fresh, .. } = survey(replica, false).await?
+            && let (Verdict::Join { floor: fresh, .. }, _) = survey(replica, false, None).await?
         {
             floor = floor.min(fresh);
             *replica.floor.lock() = floor;

@@ -83,6 +83,14 @@ pub struct Proposal {
     pub entry: Bytes,
 }
 
+impl Proposal {
+    /// Begins a leadership. It follows nothing, so no machine sees it. It is random, so that two
+    /// histories differ as soon as each has had a leader.
+    pub fn opening() -> Self {
+        Self { serial: Serial { run: rand::random(), number: u64::MAX }, entry: Bytes::new() }
+    }
+}
+
 impl fmt::Display for Proposal {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{} bytes", self.entry.len())

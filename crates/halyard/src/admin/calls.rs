@@ -2,7 +2,7 @@
 
 use halyard_cluster::Feed;
 use halyard_log::recovery::Progress;
-use halyard_replica::{GroupId, Host, Status};
+use halyard_replica::{Generation, GroupId, Host, Status};
 use halyard_wire::{Message, Network};
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +25,8 @@ pub struct Inspected {
     pub is_disk_full: bool,
     /// It has passed on records that the log no longer has.
     pub is_ahead_of_log: bool,
+    /// Since it started, not every partition has agreed with the log.
+    pub is_in_doubt: bool,
     pub replicas: Vec<Status>,
     /// Those on its disk, whether or not they are open.
     pub partitions: Vec<GroupId>,
@@ -32,11 +34,20 @@ pub struct Inspected {
 
 /// Includes the node's replica of a group in a forced recovery.
 #[derive(Serialize, Deserialize)]
-pub struct Force(pub GroupId);
+pub struct Force(pub GroupId, pub Generation);
 
 impl Message for Force {
     const NAME: &'static str = "node.Force";
     type Reply = ();
+}
+
+/// Has the leader of a group that was forced take it into this generation.
+#[derive(Serialize, Deserialize)]
+pub struct BeginGeneration(pub GroupId, pub Generation);
+
+impl Message for BeginGeneration {
+    const NAME: &'static str = "node.BeginGeneration";
+    type Reply = Result<(), String>;
 }
 
 /// Has a partition's leader forget what it holds in memory, and say what its rows hold.
@@ -52,9 +63,14 @@ impl Message for TakeStock {
 pub fn serve(network: &Network, vitals: Vitals) {
     if let Some(host) = &vitals.host {
         let forcing = host.clone();
-        network.on(move |Force(group)| {
-            forcing.force_recovery(group);
+        network.on(move |Force(group, generation)| {
+            forcing.force_recovery(group, generation);
             async {}
+        });
+        let beginning = host.clone();
+        network.on(move |BeginGeneration(group, generation)| {
+            let host = beginning.clone();
+            async move { host.begin_generation(group, generation).await.map_err(|it| it.to_string()) }
         });
         let leading = host.clone();
         network.on(move |TakeStock(group)| take_stock(leading.clone(), group));
@@ -67,6 +83,7 @@ pub fn serve(network: &Network, vitals: Vitals) {
             is_started: vitals.cluster.get().is_some(),
             is_disk_full: vitals.host.as_ref().is_some_and(|host| host.disk().is_full()),
             is_ahead_of_log: vitals.feed.get().is_some_and(Feed::is_ahead_of_log),
+            is_in_doubt: vitals.host.as_ref().is_some_and(|host| host.doubt().is_some()),
             replicas: vitals.replicas(),
             partitions: vitals
                 .host

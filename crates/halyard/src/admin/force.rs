@@ -4,18 +4,19 @@
 //! in a new epoch from what the partitions then hold. The seal is durable, so if this is cut short
 //! the cluster refuses requests until it has been run again.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Error, Result, bail, ensure};
 use futures::future::{join_all, try_join_all};
 use halyard_log::recovery::{Renew, Suspend};
 use halyard_model::{Epoch, Role};
-use halyard_replica::{GroupId, Phase};
+use halyard_replica::{Generation, GroupId, Majority, Member, Phase};
 use itertools::Itertools;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::{
-    calls::{Force, TakeStock},
+    calls::{BeginGeneration, Force, TakeStock},
     lost,
     remote::{Remote, Survey},
 };
@@ -42,7 +43,7 @@ pub async fn run(remote: &Remote, is_accepted: bool) -> Result<()> {
         !stuck.is_empty() || !lost.is_empty() || survey.is_sealed,
         "no group is waiting; there is nothing to force"
     );
-    ensure_majorities(&survey)?;
+    ensure_majorities(remote, &survey).await?;
     ensure_same_partitions(remote, &survey)?;
     ensure!(
         is_accepted || lost.is_empty(),
@@ -67,8 +68,9 @@ pub async fn run(remote: &Remote, is_accepted: bool) -> Result<()> {
     }
     ensure!(is_accepted, "a forced recovery was cut short. To finish it, add --accept-lost-writes");
 
-    let ended = persist(async || seal(remote).await).await.context("cannot seal the log")?;
-    persist(async || renew(remote, ended).await)
+    let forcing = Forcing { remote, generations: Mutex::default() };
+    let ended = persist(async || forcing.seal().await).await.context("cannot seal the log")?;
+    persist(async || forcing.renew(ended).await)
         .await
         .context("the log stays sealed until this is run again, or a backup is restored")?;
     println!("The cluster is in a new epoch. Replace the lost nodes before restarting any other.");
@@ -100,20 +102,38 @@ fn stuck_groups(survey: &Survey) -> Vec<GroupId> {
     survey.groups().map(|(group, ..)| group).filter(is_stuck).collect()
 }
 
-/// A group without a majority would keep the log sealed, and so stop all the others too. A store
-/// that still waits for the log has not opened its replicas, so those are taken on trust at first.
-fn ensure_majorities(survey: &Survey) -> Result<()> {
-    for (group, _, placement) in survey.groups() {
-        let is_empty = |node| survey.replicas(group).any(|it| it.0 == node && it.1.last_index == 0);
-        let remaining = survey.answering().filter(|(node, _)| {
-            placement.holders().any(|holder| holder == node) && !is_empty(*node)
-        });
-        ensure!(
-            survey.leader(group).is_some() || remaining.count() > placement.replicas.len() / 2,
-            "most copies of {group} ({}) are silent or empty, and forcing cannot make up a \
-             majority. Start them with their data, or restore a backup",
-            placement.replicas.join(", ")
-        );
+/// The nodes with which `group` can go on. Any other is left behind.
+async fn majority(remote: &Remote, survey: &Survey, group: GroupId) -> Result<Majority> {
+    let placed = match survey.groups().find(|it| it.0 == group) {
+        Some((.., placement)) => placement.holders().collect_vec(),
+        // Any store may hold a partition of a log that is empty.
+        None => {
+            survey.map.nodes.iter().filter(|it| it.1.serves(Role::Store)).map(|it| it.0).collect()
+        }
+    };
+    let holders = survey.answering().filter(|(name, node)| {
+        placed.iter().any(|placed| placed == name)
+            || node.partitions.contains(&group)
+            || node.replicas.iter().any(|replica| replica.group == group)
+    });
+    let member = |name: &str| Member { name: name.into(), address: survey.address(name).into() };
+    let holders = holders.map(|(name, _)| member(name)).collect_vec();
+    let found = halyard_replica::majority(&remote.network, group, &holders).await;
+    let has_all = |found: &Majority| placed.iter().all(|name| found.nodes.contains(name));
+    found.filter(|found| !found.is_unfounded || has_all(found)).with_context(|| {
+        format!(
+            "most copies of {group} ({}) are silent, empty or of different histories, and forcing \
+             cannot make up a majority. Start them with their data, or restore a backup",
+            placed.iter().format(", ")
+        )
+    })
+}
+
+/// A group without a majority would keep the log sealed, and so stop all the others too.
+async fn ensure_majorities(remote: &Remote, survey: &Survey) -> Result<()> {
+    let groups = survey.groups().map(|(group, ..)| group).chain(lost::orphans(survey));
+    for group in groups.filter(|group| survey.leader(*group).is_none()) {
+        majority(remote, survey, group).await?;
     }
     Ok(())
 }
@@ -130,48 +150,80 @@ fn ensure_same_partitions(remote: &Remote, survey: &Survey) -> Result<()> {
     Ok(())
 }
 
-async fn force(remote: &Remote, survey: &Survey, group: GroupId) -> Result<()> {
-    let nodes = survey.replicas(group).map(|(node, _)| survey.address(node));
-    try_join_all(nodes.map(|address| remote.call(address, Force(group)))).await.map(drop)
+/// One run of the command.
+struct Forcing<'a> {
+    remote: &'a Remote,
+    /// Each is chosen once, so that repeated attempts do not leave each other behind.
+    generations: Mutex<BTreeMap<GroupId, Generation>>,
 }
 
-/// Returns the epoch that has ended.
-async fn seal(remote: &Remote) -> Result<Epoch> {
-    let survey = remote.survey().await?;
-    if survey.is_sealed {
-        return Ok(survey.frontier.epoch);
+impl Forcing<'_> {
+    async fn force(&self, survey: &Survey, group: GroupId) -> Result<Generation> {
+        let Majority { nodes, next_generation, .. } = majority(self.remote, survey, group).await?;
+        let generation = *self.generations.lock().entry(group).or_insert(next_generation);
+        let addresses = nodes.iter().map(|node| survey.address(node));
+        try_join_all(addresses.map(|it| self.remote.call(it, Force(group, generation)))).await?;
+        Ok(generation)
     }
-    // Before the log is forced, so that no leader serves from what may be a shortened log.
-    let log_nodes = survey.replicas(GroupId::LOG).map(|(node, _)| survey.address(node));
-    try_join_all(log_nodes.map(|address| remote.call(address, Suspend))).await?;
-    if stuck_groups(&survey).contains(&GroupId::LOG) {
-        force(remote, &survey, GroupId::LOG).await?;
-    }
-    bail!("the log has no leader")
-}
 
-async fn renew(remote: &Remote, ended: Epoch) -> Result<()> {
-    let survey = &remote.survey().await?;
-    let leader = |group| {
+    /// A group with a leader may be running on old disks. The newer ones must not pass for its own
+    /// if they return, so it starts a new generation too. Fails until it has.
+    async fn force_despite_leader(&self, survey: &Survey, group: GroupId) -> Result<()> {
         let leader = survey.leader(group).with_context(|| format!("{group} has no leader"))?;
-        anyhow::Ok(survey.address(leader))
-    };
-    let log = leader(GroupId::LOG)?;
-    // The reply to an earlier attempt may have been lost.
-    if !survey.is_sealed && survey.frontier.epoch != ended {
-        return Ok(());
+        let is_suspect = survey.answering().any(|(name, node)| name == leader && node.is_in_doubt)
+            || survey.replicas(group).any(|(_, replica)| !replica.rivals.is_empty());
+        let term = survey.replicas(group).find(|it| it.0 == leader).map(|it| it.1.term);
+        let chosen = self.generations.lock().get(&group).copied();
+        if !is_suspect || (chosen.is_some() && term.map(Generation::of) >= chosen) {
+            return Ok(());
+        }
+        let begin = BeginGeneration(group, self.force(survey, group).await?);
+        self.remote.call(survey.address(leader), begin).await?.map_err(Error::msg)?;
+        bail!("{group} has not begun a new generation")
     }
-    ensure_majorities(survey)?;
-    try_join_all(stuck_groups(survey).into_iter().map(|group| force(remote, survey, group)))
-        .await?;
 
-    let partitions = survey.groups().filter(|(_, role, _)| *role == Role::Store);
-    let leaders = partitions.map(|(group, ..)| Ok((group, leader(group)?)));
-    let stocks = leaders.collect::<Result<Vec<_>>>()?.into_iter().map(async |(group, address)| {
-        let stock = remote.call(address, TakeStock(group)).await?;
-        stock.with_context(|| format!("{group} changed its leader"))
-    });
-    let stocks = join_all(stocks).await.into_iter().try_collect()?;
-    let renewed = remote.call(log, Renew(stocks)).await?;
-    renewed.ok().context("the log changed its leader")
+    /// Returns the epoch that has ended.
+    async fn seal(&self) -> Result<Epoch> {
+        let remote = self.remote;
+        let survey = remote.survey().await?;
+        if survey.is_sealed {
+            return Ok(survey.frontier.epoch);
+        }
+        // Before the log is forced, so that no leader serves from what may be a shortened log.
+        let log_nodes = survey.replicas(GroupId::LOG).map(|(node, _)| survey.address(node));
+        try_join_all(log_nodes.map(|address| remote.call(address, Suspend))).await?;
+        if stuck_groups(&survey).contains(&GroupId::LOG) {
+            self.force(&survey, GroupId::LOG).await?;
+        }
+        bail!("the log has no leader")
+    }
+
+    async fn renew(&self, ended: Epoch) -> Result<()> {
+        let remote = self.remote;
+        let survey = &remote.survey().await?;
+        let leader = |group| {
+            let leader = survey.leader(group).with_context(|| format!("{group} has no leader"))?;
+            anyhow::Ok(survey.address(leader))
+        };
+        let log = leader(GroupId::LOG)?;
+        // The reply to an earlier attempt may have been lost.
+        if !survey.is_sealed && survey.frontier.epoch != ended {
+            return Ok(());
+        }
+        try_join_all(stuck_groups(survey).into_iter().map(|group| self.force(survey, group)))
+            .await?;
+        let led = survey.groups().map(|(group, ..)| self.force_despite_leader(survey, group));
+        join_all(led).await.into_iter().collect::<Result<()>>()?;
+
+        let partitions = survey.groups().filter(|(_, role, _)| *role == Role::Store);
+        let leaders = partitions.map(|(group, ..)| Ok((group, leader(group)?)));
+        let stocks =
+            leaders.collect::<Result<Vec<_>>>()?.into_iter().map(async |(group, address)| {
+                let stock = remote.call(address, TakeStock(group)).await?;
+                stock.with_context(|| format!("{group} changed its leader"))
+            });
+        let stocks = join_all(stocks).await.into_iter().try_collect()?;
+        let renewed = remote.call(log, Renew(stocks)).await?;
+        renewed.ok().context("the log changed its leader")
+    }
 }

@@ -11,6 +11,23 @@ use super::remote::{Remote, Survey};
 
 /// One line for each cause.
 pub async fn history(remote: &Remote, survey: &Survey) -> Vec<String> {
+    [disagreements_with_log(remote, survey).await, rivalries(survey)].concat()
+}
+
+fn rivalries(survey: &Survey) -> Vec<String> {
+    let replicas = survey.groups().flat_map(|(group, _, placement)| {
+        survey.replicas(group).filter(|(node, _)| placement.holders().any(|it| it == node))
+    });
+    let parted = replicas.filter(|(_, replica)| !replica.rivals.is_empty());
+    let groups = parted.map(|(node, replica)| ((node, &replica.rivals), replica.group));
+    let line = |((node, rivals), groups): ((_, &Vec<_>), Vec<_>)| {
+        let (rivals, groups) = (rivals.join(", "), groups.iter().join(", "));
+        format!("{node} holds another history than {rivals} of {groups}")
+    };
+    groups.into_group_map().into_iter().sorted().map(line).collect()
+}
+
+async fn disagreements_with_log(remote: &Remote, survey: &Survey) -> Vec<String> {
     if survey.is_sealed || survey.leader(GroupId::LOG).is_none() {
         return Vec::new();
     }
@@ -22,7 +39,8 @@ pub async fn history(remote: &Remote, survey: &Survey) -> Vec<String> {
     // A store that does not answer is reported as down.
     let stores = survey.answering().filter(|(_, node)| !node.partitions.is_empty());
     let audits = join_all(stores.map(|(name, _)| remote.call(survey.address(name), Audit))).await;
-    let losses = audits.into_iter().flatten().flatten().sorted_by_key(|(id, _)| *id);
+    let findings = audits.into_iter().flatten().flatten().sorted_by_key(|(id, _)| *id);
+    let losses = findings.filter_map(|(id, loss)| Some((id, loss?)));
     let causes =
         causes.chain(losses.map(|(id, loss)| (loss.words(), GroupId(id.0.into()).to_string())));
     let by_cause = causes.into_group_map().into_iter().sorted();

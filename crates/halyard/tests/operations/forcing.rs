@@ -1,15 +1,17 @@
 //! Going on without a node that the others are waiting for.
 
-use std::fs;
+use std::{fs, time::Duration};
 
 use anyhow::Result;
 use halyard::{config::Config, node::DISK_FAILED};
+use halyard_cluster::admin::{self, Request};
 use halyard_log::recovery::Suspend;
 use halyard_sim::Method;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     load::Load,
-    site::{LOGS, STORES, SYNCS, Site, assert_refused, copy_dir},
+    site::{LOGS, PATIENCE, STORES, SYNCS, Site, assert_refused, copy_dir},
 };
 
 const FORCE: &str = "force-recovery --accept-lost-writes";
@@ -65,6 +67,75 @@ async fn a_cluster_that_restarts_with_one_empty_disk_can_be_forced_but_not_with_
     site.until("status", "waiting for node-1 and node-2: log").await?;
     assert_refused(site.admin(FORCE).await, "restore a backup");
     Ok(())
+}
+
+#[tokio::test]
+async fn a_store_that_was_marked_down_before_the_log_stopped_takes_part_in_forcing() -> Result<()> {
+    let mut site = Site::of(&[&LOGS[..], &["store-1", "sync-1"]].concat()).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    let said = load.said();
+    site.kill(&["store-1"]).await?;
+    until_marked_down(&site, "store-1").await?;
+    site.kill(&LOGS).await?;
+    site.start(&["log-1", "log-2", "store-1"])?;
+    site.until("status", "waiting for log-3: log").await?;
+    site.admin(FORCE).await?;
+    load.take_reset().await?;
+    assert_eq!(load.said(), said);
+    load.step().await
+}
+
+async fn until_marked_down(site: &Site, node: &str) -> Result<()> {
+    let config = Config::load(&site.config("log-1"))?;
+    let (network, log) = (config.network("operator")?, config.log_addresses());
+    timeout(PATIENCE, async {
+        while admin::ask(&network, &log, Request::Status).await?.frontier.map.nodes[node].live {
+            sleep(Duration::from_millis(100)).await;
+        }
+        Ok(())
+    })
+    .await?
+}
+
+#[tokio::test]
+async fn a_partition_that_is_short_of_copies_is_found_before_the_log_is_sealed() -> Result<()> {
+    let all = [&LOGS[..], &STORES, &SYNCS[..1]].concat();
+    let mut site = Site::of(&all).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    site.kill(&all).await?;
+    // As if they had started without their volumes.
+    STORES[..2].iter().try_for_each(|node| fs::rename(site.data(node), site.path(node)))?;
+    site.start(&all[1..])?;
+    site.until("status", "waiting for log-1: log").await?;
+    assert_refused(site.admin(FORCE).await, "cannot make up a majority");
+
+    site.kill(&STORES[..2]).await?;
+    for node in &STORES[..2] {
+        fs::remove_dir_all(site.data(node))?;
+        fs::rename(site.path(node), site.data(node))?;
+    }
+    site.start(&["log-1", "store-1", "store-2"])?;
+    site.settle().await?;
+    load.step().await
+}
+
+#[tokio::test]
+async fn a_log_of_five_can_be_forced_with_three_but_not_with_two() -> Result<()> {
+    let logs = [&LOGS[..], &["log-4", "log-5"]].concat();
+    let mut site = Site::of(&[&logs[..], &["store-1", "sync-1"]].concat()).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    let said = load.said();
+    site.kill(&logs).await?;
+    site.start(&logs[3..])?;
+    site.until("status", "waiting for log-1 and log-2 and log-3: log").await?;
+    assert_refused(site.admin(FORCE).await, "cannot make up a majority");
+
+    site.start(&["log-3"])?;
+    site.until("status", "waiting for log-1 and log-2: log").await?;
+    site.admin(FORCE).await?;
+    load.take_reset().await?;
+    assert_eq!(load.said(), said);
+    load.step().await
 }
 
 /// Two of the three go back to old disks, and the third, which has the rest, falls silent. Every

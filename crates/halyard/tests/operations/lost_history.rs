@@ -3,10 +3,12 @@
 use std::{fs, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
+use halyard::node::DISK_FAILED;
 use halyard_sim::{Method, escape};
 
 use crate::{
-    load::{Load, RESET},
+    load::{Counter, Load, RESET},
     site::{LOGS, STORES, Site, assert_refused, copy_dir},
 };
 
@@ -41,9 +43,14 @@ async fn count(load: &mut Load, steps: usize) -> Result<()> {
     Ok(())
 }
 
+async fn until_listening(site: &Site) {
+    while !site.is_healthy(SYNC[0]).await.unwrap_or(false) {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
 /// A write gets a 503 that has these words.
-async fn ensure_refused(load: &Load, words: &str) -> Result<()> {
-    let counter = &load.0[0];
+async fn ensure_refused(counter: &Counter, words: &str) -> Result<()> {
     let path = format!("/rooms/{}/state/refused/", escape(&counter.room));
     let body = serde_json::json!({});
     let reply = counter.syncer.device.request_once(Method::PUT, &path, Some(&body)).await?;
@@ -64,7 +71,7 @@ async fn stores_that_were_all_rolled_back_refuse_until_they_are_put_right_or_for
 
     swap_disks(&mut site, &STORES).await?;
     site.until("status", lost).await?;
-    ensure_refused(&load, "missing from partition-").await?;
+    ensure_refused(&load.0[0], "missing from partition-").await?;
     assert_refused(site.admin("force-recovery").await, "start the nodes with those instead");
     swap_disks(&mut site, &STORES).await?;
     site.settle().await?;
@@ -93,10 +100,8 @@ async fn a_log_that_was_rolled_back_whole_logs_nobody_out_and_forcing_loses_noth
     site.start(&SYNC)?;
     site.until("status", "history is lost: the log lacks positions that it gave to partition-")
         .await?;
-    while !site.is_healthy("sync-1").await.unwrap_or(false) {
-        tokio::time::sleep(Duration::from_millis(20)).await;
-    }
-    ensure_refused(&load, "the log lacks positions").await?;
+    until_listening(&site).await;
+    ensure_refused(&load.0[0], "the log lacks positions").await?;
     site.admin(FORCE).await?;
     load.take_reset().await?;
     assert_eq!(load.said(), said);
@@ -115,13 +120,123 @@ async fn an_empty_log_is_not_founded_over_stores_with_data_and_forcing_loses_not
         LOGS.iter().try_for_each(|node| fs::remove_dir_all(site.data(node)))?;
         site.start(&restarted)?;
         site.until("status", "history is lost: the log is empty, but the stores hold").await?;
-        ensure_refused(&load, "the log").await?;
+        ensure_refused(&load.0[0], "the log").await?;
         site.admin(FORCE).await?;
         load.take_reset().await?;
         assert_eq!(load.said(), said);
         load.during(site.settle()).await?;
     }
     Ok(())
+}
+
+/// With `is_emptied`, the nodes first start with no disks at all, instead of old copies.
+async fn return_one_at_a_time(group: [&str; 3], other: &str, is_emptied: bool) -> Result<()> {
+    let mut site = Site::of(&[&group[..], &[other], &SYNC].concat()).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    match is_emptied {
+        true => group.iter().try_for_each(|node| fs::create_dir(site.path(node)))?,
+        false => copy_disks(&mut site, &group).await?,
+    }
+    count(&mut load, 2).await?;
+    swap_disks(&mut site, &group).await?;
+    site.until("status", "history is lost").await?;
+
+    let [first, second, third] = group;
+    for (node, rivals) in [(first, format!("{second}, {third}")), (second, third.into())] {
+        swap_disks(&mut site, &[node]).await?;
+        site.until("status", &format!("{node} holds another history than {rivals} of")).await?;
+    }
+    swap_disks(&mut site, &[third]).await?;
+    site.settle().await?;
+    load.step().await
+}
+
+#[tokio::test]
+async fn newer_disks_that_return_to_the_stores_one_at_a_time_are_kept() -> Result<()> {
+    return_one_at_a_time(STORES, LOGS[0], false).await
+}
+
+#[tokio::test]
+async fn newer_disks_that_return_to_the_log_one_at_a_time_are_kept() -> Result<()> {
+    return_one_at_a_time(LOGS, STORES[0], false).await
+}
+
+#[tokio::test]
+async fn disks_that_return_one_at_a_time_to_stores_that_started_empty_are_kept() -> Result<()> {
+    return_one_at_a_time(STORES, LOGS[0], true).await
+}
+
+#[tokio::test]
+async fn a_newer_disk_that_returns_after_forcing_is_set_aside() -> Result<()> {
+    let mut site = Site::of(&[&LOGS[..1], &STORES, &SYNC].concat()).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    copy_disks(&mut site, &STORES).await?;
+    count(&mut load, 2).await?;
+    swap_disks(&mut site, &STORES).await?;
+    site.until("status", "history is lost").await?;
+    site.admin(FORCE).await?;
+    load.take_reset().await?;
+    load.step().await?;
+
+    swap_disks(&mut site, &STORES[..1]).await?;
+    assert_eq!(site.ended(STORES[0]).await?.code(), Some(DISK_FAILED));
+    site.start(&STORES[..1])?;
+    load.during(site.settle()).await?;
+    assert!(site.data(STORES[0]).join("set-aside-1").exists());
+    Ok(())
+}
+
+#[tokio::test]
+async fn forcing_between_two_histories_keeps_the_one_that_most_copies_hold() -> Result<()> {
+    let mut site = Site::of(&[&LOGS[..1], &STORES, &SYNC].concat()).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    copy_disks(&mut site, &STORES).await?;
+    count(&mut load, 2).await?;
+    let said = load.said();
+    swap_disks(&mut site, &STORES).await?;
+    site.until("status", "history is lost").await?;
+    swap_disks(&mut site, &STORES[..2]).await?;
+    site.until("status", "store-2 holds another history than store-3 of").await?;
+
+    site.admin(FORCE).await?;
+    load.take_reset().await?;
+    assert_eq!(load.said(), said);
+    assert_eq!(site.ended(STORES[2]).await?.code(), Some(DISK_FAILED));
+    load.step().await
+}
+
+/// Only one room is written to after the copy, so the other partitions agree with the log.
+async fn write_to_quiet_partitions(group: [&str; 3], other: &str) -> Result<()> {
+    let others = [other, SYNC[0]];
+    let mut site = Site::of(&[&group[..], &others].concat()).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    copy_disks(&mut site, &group).await?;
+    let mut writer = Load(load.0.split_off(load.0.len() - 1));
+    count(&mut writer, 3).await?;
+    let restart_everything = async |site: &mut Site| {
+        site.kill(&others).await?;
+        swap_disks(site, &group).await?;
+        site.start(&others)
+    };
+
+    restart_everything(&mut site).await?;
+    site.until("status", "history is lost").await?;
+    until_listening(&site).await;
+    try_join_all(load.0.iter().map(|counter| ensure_refused(counter, ""))).await?;
+
+    restart_everything(&mut site).await?;
+    site.settle().await?;
+    tokio::try_join!(load.step(), writer.step()).map(drop)
+}
+
+#[tokio::test]
+async fn no_partition_takes_writes_on_stores_that_were_rolled_back() -> Result<()> {
+    write_to_quiet_partitions(STORES, LOGS[0]).await
+}
+
+#[tokio::test]
+async fn no_partition_takes_writes_under_a_log_that_was_rolled_back() -> Result<()> {
+    write_to_quiet_partitions(LOGS, STORES[0]).await
 }
 
 async fn roll_back_every_disk(keepers: &[&str], workers: &[&str]) -> Result<()> {

@@ -8,19 +8,21 @@ use std::{
 use halyard_wire::{Message, Network};
 use openraft::{
     EntryPayload,
+    async_runtime::WatchReceiver,
     raft::{SnapshotResponse, TransferLeaderResponse, VoteResponse},
 };
 
 use super::{
-    Append, Appended, AskVote, InstallSnapshot, LargeAppend, ListPartitions, Probe, Refusal,
-    SnapshotPiece, TakeOver, To,
+    Append, Appended, AskFingerprint, AskVote, EnterTerm, InstallSnapshot, LargeAppend,
+    ListPartitions, Probe, Refusal, SnapshotPiece, TakeOver, To,
 };
 use crate::{
     disk::{Space, Tree, blocking},
     host::Replicas,
     replica::Replica,
+    rivals::are_apart,
     storage::SnapshotRows,
-    types::{Entry, Raft, Types, Vote},
+    types::{Entry, LogId, Raft, Types, Vote},
 };
 
 /// The pieces of a snapshot that have arrived so far.
@@ -31,7 +33,11 @@ pub struct Incoming {
 
 pub fn register(network: &Network, host: &Weak<Replicas>) {
     on(network, host, |host, probe: Probe| async move { host.report(probe).await });
+    on(network, host, |host, AskFingerprint(probe, index)| async move {
+        host.fingerprint(probe, index).await
+    });
     on(network, host, |host, ListPartitions| async move { Ok(host.disk.partitions()?) });
+    on(network, host, enter_term);
     on(network, host, append);
     on(network, host, |host, LargeAppend(large)| append(host, large));
     on(network, host, vote);
@@ -74,8 +80,35 @@ fn led(host: &Replicas, to: To, leader: &Vote) -> Result<(Arc<Replica>, Arc<Raft
     running(host, to)
 }
 
+/// For a rival that the replica did not meet when it started. It will at its next start.
+fn ensure_no_rival(
+    replica: &Replica,
+    raft: &Raft,
+    leader: &Vote,
+    mut offered: impl Iterator<Item = LogId>,
+) -> Result<(), Refusal> {
+    let applied = raft.metrics().borrow_watched().last_applied;
+    // A deposed leader may hold entries that were never committed, and Raft refuses it.
+    if applied.is_some_and(|applied| offered.any(|offered| are_apart(offered, applied)))
+        && leader.leader_id.term >= replica.storage.term()
+    {
+        replica.disk.fail(format!(
+            "the leader of {} holds another history than this node. See \"History is lost\" in \
+             the runbook",
+            replica.group
+        ));
+        return Err(Refusal::Recovering);
+    }
+    Ok(())
+}
+
 fn failed(error: impl Display) -> Refusal {
     Refusal::Failed(error.to_string())
+}
+
+async fn enter_term(host: Arc<Replicas>, EnterTerm(to, term): EnterTerm) -> Result<(), Refusal> {
+    let replica = host.get(to.group).filter(|replica| replica.name() == to.node);
+    Ok(replica.ok_or(Refusal::NoSuchReplica)?.enter_term(term).await?)
 }
 
 async fn append(
@@ -83,8 +116,11 @@ async fn append(
     Append(to, mut request, cue): Append,
 ) -> Result<Appended, Refusal> {
     let (replica, raft) = led(&host, to, &request.vote)?;
+    let offered = request.entries.iter().map(|entry| entry.log_id);
+    ensure_no_rival(&replica, &raft, &request.vote, offered.chain(request.prev_log_id))?;
     replica.pace.follow(cue, &replica.pulse);
-    let has_data = |entry: &Entry| matches!(entry.payload, EntryPayload::Normal(_));
+    let has_data =
+        |entry: &Entry| matches!(&entry.payload, EntryPayload::Normal(it) if !it.entry.is_empty());
     if replica.disk.space() == Space::Exhausted && request.entries.iter().any(has_data) {
         return Err(Refusal::DiskFull);
     }
@@ -149,5 +185,6 @@ async fn install_snapshot(
     let arrived = replica.incoming.lock().await.take_if(|incoming| incoming.transfer == transfer);
     let draft = arrived.ok_or(Refusal::TransferReplaced)?.draft;
     let snapshot = SnapshotRows::of(draft)?;
+    ensure_no_rival(&replica, &raft, &vote, snapshot.meta.last_log_id.into_iter())?;
     raft.install_full_snapshot(vote, snapshot).await.map_err(failed)
 }

@@ -22,6 +22,7 @@ pub use self::{
 use crate::{
     pace::Cue,
     recovery::Report,
+    rivals::Fingerprint,
     storage::Piece,
     types::{GroupId, LogId, ReplicaId, Types, Vote},
 };
@@ -57,6 +58,14 @@ pub struct Probe {
     pub group: GroupId,
     pub node: String,
 }
+
+/// Of the entry at this index.
+#[derive(Serialize, Deserialize)]
+pub struct AskFingerprint(pub Probe, pub u64);
+
+/// Has a replica refuse the leaders and candidates of earlier terms.
+#[derive(Serialize, Deserialize)]
+pub struct EnterTerm(pub Probe, pub u64);
 
 /// Asks for [`Disk::partitions`](crate::Disk::partitions).
 #[derive(Serialize, Deserialize)]
@@ -139,6 +148,8 @@ macro_rules! messages {
 
 messages! {
     Probe: "replica.probe", Urgent -> Report;
+    AskFingerprint: "replica.fingerprint", Urgent -> Option<Fingerprint>;
+    EnterTerm: "replica.enter_term", Urgent -> ();
     ListPartitions: "replica.list_partitions", Urgent -> Vec<GroupId>;
     Append: "replica.append", Urgent -> Appended;
     LargeAppend: "replica.large_append", Bulk -> Appended;

@@ -9,7 +9,7 @@ mod tests;
 
 use std::io;
 
-use openraft::{EntryPayload, LogIdOptionExt, storage::RaftLogStorage};
+use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader, storage::RaftLogStorage};
 
 pub use self::{
     log::Log,
@@ -20,6 +20,7 @@ use crate::{
     disk::{Disk, Kind, RESERVED, blocking},
     generation::Generation,
     recovery::History,
+    rivals::Fingerprint,
     types::{Entry, GroupId, LogId, Membership, NOBODY, ReplicaId, StoredMembership, Vote, encode},
 };
 
@@ -70,12 +71,20 @@ impl Storage {
         let is_unapplied = |it: &StoredMembership| it.log_id().next_index() > applied.next_index();
         let membership = logged.filter(is_unapplied).unwrap_or(membership);
         let last = last.max(applied);
+        let applied_count = applied.next_index().max(self.rows.lost()?.end);
         Ok((term.is_some() || last.is_some()).then(|| History {
             term: term.max(last.map(|last| last.leader_id.term)).unwrap_or_default(),
             last,
             applied,
+            applied_count,
             membership,
         }))
+    }
+
+    /// `None` if the log does not hold that entry.
+    pub async fn fingerprint(&self, index: u64) -> io::Result<Option<Fingerprint>> {
+        let entries = self.log.clone().try_get_log_entries(index..=index).await?;
+        blocking(move || Ok(entries.first().map(Fingerprint::of))).await
     }
 
     pub fn term(&self) -> u64 {

@@ -19,7 +19,7 @@ use bytes::Bytes;
 use futures::executor::block_on;
 use halyard_link_proxy::{Valve, Way};
 use halyard_replica::{
-    Disk, DiskConfig, Group, GroupId, Host, Member, Members, OpenError, Phase, Status,
+    Disk, DiskConfig, Generation, Group, GroupId, Host, Member, Members, OpenError, Phase, Status,
 };
 use halyard_wire::Network;
 use tokio::runtime::{Builder, Runtime};
@@ -158,6 +158,16 @@ impl Cluster {
         self.deaf[node].store(deaf, Ordering::Relaxed);
     }
 
+    /// Gives each of the two an address for the other at which nobody answers.
+    pub fn part(&mut self, one: usize, other: usize) {
+        let nowhere = listen();
+        for (from, to) in [(one, other), (other, one)] {
+            self.routes[from][to] = address(&nowhere);
+        }
+        self.listeners.push(nowhere);
+        self.want(&self.wanted.clone());
+    }
+
     /// Keeps a copy of a running node's disk, for [`Self::roll_back`].
     pub fn copy_disk(&mut self, node: usize) {
         self.kill(node);
@@ -179,8 +189,21 @@ impl Cluster {
         copy_dir(&self.dir(node).with_extension("old"), &self.dir(node));
     }
 
+    /// Exchanges a stopped node's disk with its copy.
+    pub fn swap_disks(&self, node: usize) {
+        let [disk, copy, spare] = ["", "old", "spare"].map(|it| self.dir(node).with_extension(it));
+        for (from, to) in [(&disk, &spare), (&copy, &disk), (&spare, &copy)] {
+            fs::rename(from, to).unwrap();
+        }
+    }
+
     pub fn wipe(&self, node: usize) {
         fs::remove_dir_all(self.dir(node)).unwrap();
+    }
+
+    /// Into the second generation.
+    pub fn force(&self, nodes: Range<usize>) {
+        nodes.for_each(|node| self.node(node).host.force_recovery(GROUP, Generation::of(0).next()));
     }
 
     pub fn open_error(&self, config: DiskConfig) -> OpenError {

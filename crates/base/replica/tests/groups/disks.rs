@@ -48,7 +48,7 @@ fn a_leader_that_was_only_asleep_during_a_forced_recovery_gives_up_its_disk() {
     cluster.roll_back(1);
     cluster.start(1);
     drop(behind);
-    (1..3).for_each(|node| cluster.node(node).host.force_recovery(GROUP));
+    cluster.force(1..3);
     cluster.write_through(&[1, 2], 10, 100);
 
     drop(asleep);
@@ -312,6 +312,30 @@ fn a_leader_with_a_full_disk_gives_way() {
     cluster.write(10);
     fs::remove_file(cluster.dir(0).join("ballast")).unwrap();
     cluster.settle();
+}
+
+/// Full disks only hold the entry back, while the leader's heartbeats pass.
+#[test]
+fn of_five_what_a_replica_acknowledged_before_it_was_rolled_back_makes_no_quorum() {
+    let mut cluster = with_small_disks(5);
+    cluster.copy_disk(1);
+    (2..5).for_each(|node| fill(&cluster, node));
+    let (leader, before) = (&cluster.node(0).group, cluster.status(0).last_index);
+    let leadership = eventually("node 0 leads", || *leader.leadership().borrow());
+    let pending = leader.propose(leadership, (u64::MAX, Bytes::new())).unwrap();
+    eventually("node 1 has it", || (cluster.status(1).last_index > before).then_some(()));
+    // Its answer to this follows the one to the entry.
+    drop(leader.propose(leadership, (u64::MAX - 1, Bytes::new())));
+    eventually("and the next", || (cluster.status(1).last_index > before + 1).then_some(()));
+
+    cluster.kill(1);
+    cluster.part(0, 1);
+    cluster.roll_back(1);
+    cluster.start(1);
+    let waits = || matches!(cluster.status(1).phase, Phase::Waiting(_));
+    eventually("node 1 votes", || (!waits()).then_some(()));
+    fs::remove_file(cluster.dir(2).join("ballast")).unwrap();
+    assert!(block_on(pending).is_err(), "a write was acknowledged that only two of five hold");
 }
 
 /// fjall's checksums leave out each batch's sequence number, which decides whose write wins.

@@ -133,7 +133,7 @@ fn an_operator_can_end_the_wait_for_a_node_that_is_gone() {
     let mut cluster = Cluster::started(3, 1);
     cluster.kill(2);
     cluster.restart(1);
-    (0..2).for_each(|node| cluster.node(node).host.force_recovery(crate::cluster::GROUP));
+    cluster.force(0..2);
     cluster.write(10);
     cluster.want(&[0, 1, 3]);
     cluster.start(3);

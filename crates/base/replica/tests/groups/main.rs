@@ -8,4 +8,5 @@ mod failover;
 mod fuzz;
 mod members;
 mod register;
+mod rivals;
 mod schedules;

@@ -137,11 +137,26 @@ impl Hosted {
         Ok(())
     }
 
+    /// This partition may agree with the log only because it was quiet while the others moved on.
+    async fn outcome_of_doubt(&self) -> Result<()> {
+        let mut doubts = self.group.doubt();
+        match doubts.wait_for(|doubt| doubt.is_none_or(|doubt| doubt.is_loss_known)).await {
+            Ok(doubt) if doubt.is_none() => Ok(()),
+            _ => Err(Error::unavailable(
+                "history is lost in another partition, and this node's disk may be as old. See \
+                 \"History is lost\" in the runbook",
+            )),
+        }
+    }
+
     /// Returns once a new leader may decide. While it knows that it may not, it refuses `tasks`.
     pub async fn agree_with_log(&self, store: &Store, tasks: &mut mpsc::UnboundedReceiver<Task>) {
         loop {
             let (refusal, pause) = match audit(&store.0.cluster, self).await {
-                Ok(Finding::Agrees) => return,
+                Ok(Finding::Agrees) => match self.outcome_of_doubt().await {
+                    Ok(()) => return,
+                    Err(refusal) => (refusal, PAUSE_AFTER_LOSS),
+                },
                 Ok(Finding::Behind) => (Error::unavailable("the leader changed"), PAUSE_IN_DOUBT),
                 Ok(Finding::Lost(loss)) => (self.refusal(loss), PAUSE_AFTER_LOSS),
                 Err(error) => (Error::unavailable(error), PAUSE_IN_DOUBT),
@@ -166,13 +181,14 @@ pub(super) fn serve(store: &Store) {
         async move {
             let hosted = Vec::from_iter(store.0.hosted.iter().filter_map(|it| it.read().clone()));
             let led = hosted.iter().filter(|hosted| hosted.inbox.read().is_some());
-            let losses = led.map(async |hosted| {
+            let findings = led.map(async |hosted| {
                 match timeout(LOG_WAIT, audit(&store.0.cluster, hosted)).await {
-                    Ok(Ok(Finding::Lost(loss))) => Some((hosted.id, loss)),
+                    Ok(Ok(Finding::Lost(loss))) => Some((hosted.id, Some(loss))),
+                    Ok(Ok(Finding::Agrees)) => Some((hosted.id, None)),
                     _ => None,
                 }
             });
-            join_all(Vec::from_iter(losses)).await.into_iter().flatten().collect()
+            join_all(Vec::from_iter(findings)).await.into_iter().flatten().collect()
         }
     });
 }

@@ -173,7 +173,12 @@ async fn lead_when_elected(store: &Store, hosted: &Arc<Hosted>) {
         let deposed = async { drop(leaderships.wait_for(|held| *held != Some(leadership)).await) };
         let lead = async {
             hosted.agree_with_log(store, &mut tasks).await;
-            Leader::run(store, hosted, leadership, tasks).await
+            let mut doubts = hosted.group.doubt();
+            tokio::select! {
+                biased;
+                _ = doubts.wait_for(Option::is_some) => "history may be lost",
+                stumble = Leader::run(store, hosted, leadership, tasks) => stumble,
+            }
         };
         let stumbled = tokio::select! {
             () = deposed => None,

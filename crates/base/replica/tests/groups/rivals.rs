@@ -1,0 +1,73 @@
+//! Two histories of one group, after all its disks went back and it ran on them.
+
+use std::ops::Range;
+
+use futures::FutureExt;
+use halyard_replica::Phase;
+
+use crate::cluster::{Cluster, eventually, name};
+
+fn swap(cluster: &mut Cluster, nodes: Range<usize>) {
+    nodes.clone().for_each(|node| cluster.kill(node));
+    nodes.clone().for_each(|node| cluster.swap_disks(node));
+    nodes.for_each(|node| cluster.start(node));
+}
+
+fn until_led(cluster: &Cluster, nodes: Range<usize>) {
+    eventually("a leader", || nodes.clone().find(|node| cluster.leads(*node)));
+}
+
+/// The copies are cold, so that both histories go on in the same term.
+fn copied(size: usize) -> Cluster {
+    let mut cluster = Cluster::started(size, 0);
+    (0..size).for_each(|node| cluster.kill(node));
+    (0..size).for_each(|node| cluster.copy_stopped_disk(node));
+    (0..size).for_each(|node| cluster.start(node));
+    cluster
+}
+
+#[test]
+fn newer_disks_that_return_one_at_a_time_wait_for_each_other() {
+    let mut cluster = copied(3);
+    cluster.write(50);
+    cluster.settle();
+    swap(&mut cluster, 0..3);
+    until_led(&cluster, 0..3);
+
+    for node in 0..2 {
+        swap(&mut cluster, node..node + 1);
+        let phase = eventually("it has asked its peers", || {
+            let status = cluster.status(node);
+            (!status.rivals.is_empty() || !matches!(status.phase, Phase::Waiting(_)))
+                .then_some(status.phase)
+        });
+        assert!(matches!(phase, Phase::Waiting(_)), "{} is {phase:?}", name(node));
+    }
+    swap(&mut cluster, 2..3);
+    cluster.write(10);
+    cluster.settle();
+}
+
+/// It never restarts, so only the leader's calls can show it the other history.
+#[test]
+fn a_replica_that_slept_while_the_others_went_back_stops_and_keeps_its_rows() {
+    let mut cluster = copied(5);
+    cluster.write(50);
+    cluster.settle();
+    let asleep = cluster.pause(4);
+    swap(&mut cluster, 0..4);
+    until_led(&cluster, 0..4);
+    // Until their term is beyond the sleeper's.
+    while cluster.status(0).term <= cluster.status(4).term {
+        (0..4).for_each(|node| cluster.kill(node));
+        (0..4).for_each(|node| cluster.start(node));
+        until_led(&cluster, 0..4);
+    }
+
+    drop(asleep);
+    let cause = eventually("node 4 stops", || cluster.node(4).host.disk().failed().now_or_never());
+    assert!(cause.contains("another history"), "{cause}");
+    cluster.restart(4);
+    eventually("it names its rivals", || (cluster.status(4).rivals.len() == 4).then_some(()));
+    cluster.assert_holds_all(4);
+}
