@@ -48,6 +48,11 @@ impl Graph<'_> {
         rules::check(&self.rules.authorization, event, &self.lookup(state))
     }
 
+    /// Judges an event by a state that may be far newer than its place in the graph.
+    pub(crate) fn check_as_news(&self, event: &Node, state: State) -> Check {
+        rules::check_as_news(&self.rules.authorization, event, &self.lookup(state))
+    }
+
     fn lookup(&self, state: State) -> impl Fn(&str, &str) -> Option<Arc<Node>> {
         move |kind, key| Some(self.in_force(self.at_key(state, &StateKey::new(kind, key))?))
     }

@@ -90,7 +90,7 @@ impl Graph<'_> {
         let cited = Vec::from_iter(event.auth.iter().filter_map(|no| entry(&self.node(*no))));
         let corrected = self.forest.with(inherited, cited);
         let state = self.resolve_with_tips(corrected)?;
-        Ok(self.check_against(event, state).is_ok().then_some(state))
+        Ok(self.check_as_news(event, state).is_ok().then_some(state))
     }
 
     /// The search ends at our own events, which were resolved against our tips.
@@ -121,7 +121,7 @@ impl Graph<'_> {
         before: State,
     ) -> Result<Option<State>> {
         let resolved = self.resolve_with_tips(before)?;
-        if self.check_against(event, resolved).is_err() {
+        if self.check_as_news(event, resolved).is_err() {
             return Ok(None);
         }
         self.settle()?;
@@ -129,11 +129,11 @@ impl Graph<'_> {
         for cited in self.new_auth_events(event) {
             let wins = |slot| self.forest.get(resolved, slot) == cited.no;
             let counts = cited.pdu.membership.is_some() || cited.slot.is_some_and(wins);
-            if counts && self.check_against(&cited, state).is_ok() {
+            if counts && self.check_as_news(&cited, state).is_ok() {
                 state = self.forest.with(state, entry(&cited));
             }
         }
-        Ok(self.check_against(event, state).is_ok().then_some(resolved))
+        Ok(self.check_as_news(event, state).is_ok().then_some(resolved))
     }
 
     /// An event's auth chain without that of current state, oldest first.

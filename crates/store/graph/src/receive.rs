@@ -240,7 +240,7 @@ impl Graph<'_> {
             self.settle()?;
             intake.present = self.head.current;
         }
-        let fails = self.check_against(event, intake.present).is_err();
+        let fails = self.check_as_news(event, intake.present).is_err();
         // Current state knows nothing of a gap, nor of a branch of the past.
         let follows_past =
             || parents.iter().filter_map(|id| self.find(id)).any(|it| self.is_past(&it));

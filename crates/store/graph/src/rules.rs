@@ -30,13 +30,23 @@ pub(crate) fn require(holds: bool, otherwise: &str) -> Check {
 }
 
 pub(crate) fn check(rules: &AuthorizationRules, event: &Node, state: Lookup) -> Check {
+    check_with(rules, event, state, true)
+}
+
+/// As [`check`], in a state that is not the event's own. The creator's first join needs no right
+/// to join and no particular sender, so anyone can write one, and it must earn nothing there.
+pub(crate) fn check_as_news(rules: &AuthorizationRules, event: &Node, state: Lookup) -> Check {
+    check_with(rules, event, state, false)
+}
+
+fn check_with(rules: &AuthorizationRules, event: &Node, state: Lookup, may_found: bool) -> Check {
     if *event.event_type() == TimelineEventType::RoomCreate {
         return Ok(());
     }
     let room = Room::new(rules, state)?;
     room.check_federation(event.sender().server_name().as_str())?;
     match event.event_type() {
-        TimelineEventType::RoomMember => room.check_member(event),
+        TimelineEventType::RoomMember => room.check_member(event, may_found),
         _ => room.check_other(event),
     }
 }
@@ -145,7 +155,7 @@ impl<'a> Room<'a> {
         }
     }
 
-    fn check_member(&self, event: &Node) -> Check {
+    fn check_member(&self, event: &Node, may_found: bool) -> Check {
         use Membership::*;
 
         let sender = event.sender().as_str();
@@ -158,7 +168,7 @@ impl<'a> Room<'a> {
             require(self.may(sender, action) && self.power(sender) > self.power(target), lacking)
         };
         match event.pdu.membership.ok_or("the membership is unknown")? {
-            Join if self.is_founding_join(event) => Ok(()),
+            Join if may_found && self.is_founding_join(event) => Ok(()),
             Join | Knock if sender != target => Err("users join and knock for themselves".into()),
             Join | Knock | Invite if was == Ban => Err("the user is banned".into()),
             Join => self.check_join(event, was),

@@ -56,7 +56,7 @@ impl Graph<'_> {
             }
         }
         for ((_, event), slot) in steps {
-            if self.check_against(&self.node(event), state).is_ok() {
+            if self.check_as_news(&self.node(event), state).is_ok() {
                 state = self.forest.with(state, [(slot, event)]);
             }
         }

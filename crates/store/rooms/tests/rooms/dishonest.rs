@@ -1,14 +1,14 @@
 //! Servers that lie about state, withhold parents, backdate and replay. `A <- B` means that B cites
 //! A as a parent.
 
-use halyard_graph::testing::{LOCAL_SERVER, member};
-use halyard_identity::ROOM_VERSIONS;
+use halyard_graph::testing::{LOCAL_SERVER, Place, member, unsigned_event};
+use halyard_identity::{ROOM_VERSIONS, rules_of};
 use halyard_model::StateKey;
 use halyard_protocol::{
     history::{ReadEvent, ReadState},
     rooms::{Source, Walk},
 };
-use ruma::RoomVersionId::{V10, V11};
+use ruma::RoomVersionId::{V10, V11, V12};
 
 use crate::*;
 
@@ -440,5 +440,28 @@ fn a_rejected_event_is_refused_each_time_that_it_comes() {
     let event = scene.history.append(message(CARA, "no member"));
     for _ in 0..2 {
         assert_eq!(scene.refused(scene.history.push(&[&event])), [&*event]);
+    }
+}
+
+/// The auth rules pass any join for the creator whose only parent is the create event.
+#[test]
+fn nobody_founds_a_room_a_second_time() {
+    for (version, has_create) in ROOM_VERSIONS.into_iter().cycle().zip([true, false].repeat(3)) {
+        let (mut scene, _) = Scene::closed_since_we_joined(version.clone());
+        let create = scene.history.events[0].clone();
+        if has_create {
+            scene.push(&[&create]);
+        }
+        let before = (scene.state(), scene.tips());
+        let rules = rules_of(&version).unwrap();
+        let parents = [create.clone()];
+        let auth = if version == V12 { &[][..] } else { &parents };
+        let place = Place { parents: &parents, auth, depth: 100, ts: 100 };
+        let join = member(CARA, ADMIN, "join");
+        let join = unsigned_event(&rules, Some(&scene.history.room), &join, place);
+        let state_before = vec![(join.id.clone(), vec![create])];
+        let request = ReceiveEvents { events: vec![join], state_before, ..scene.history.push(&[]) };
+        assert_eq!(scene.receive(request), None);
+        assert_eq!((scene.state(), scene.tips()), before);
     }
 }
