@@ -198,9 +198,21 @@ impl Graph<'_> {
         chain
     }
 
-    /// Pruned if history visibility hides it from all of a server's users. An outlier's visibility
-    /// is unknown, but outliers are state that any server in the room may fetch.
+    /// Pruned if history visibility hides it from all of a server's users. A redaction must reach
+    /// whoever could see its target, and before version 11 a pruned one names none.
     fn as_seen_by(&self, event: &Node, members: &[SlotNo]) -> SignedEvent {
+        let target = || self.find(&event.pdu.redacts(&self.rules)?);
+        match self.is_visible(event, members)
+            || target().is_some_and(|target| self.is_visible(&target, members))
+        {
+            true => self.for_peers(&self.readable(event)),
+            false => self.for_peers(&event.pdu.pruned(&self.rules)),
+        }
+    }
+
+    /// State is never hidden from a server: it may become current there, and `/state` gives it all.
+    /// An outlier's visibility is unknown, but outliers are state.
+    fn is_visible(&self, event: &Node, members: &[SlotNo]) -> bool {
         let doubt = self.doubt(event.id());
         let sees = |state| match doubt.map_or_else(|| self.visibility(state), |it| it.visibility) {
             Visibility::WorldReadable | Visibility::Shared => true,
@@ -208,10 +220,7 @@ impl Graph<'_> {
                 .iter()
                 .any(|slot| closed.admits(self.membership_for(event, doubt, state, *slot), false)),
         };
-        match event.states.is_none_or(|states| sees(states.before) || sees(states.after)) {
-            true => self.for_peers(&self.readable(event)),
-            false => self.for_peers(&event.pdu.pruned(&self.rules)),
-        }
+        event.is_state() || event.states.is_none_or(|states| sees(states.before))
     }
 
     /// Every event leaves the graph this way. Signing is the dearest step of a message, so one in a

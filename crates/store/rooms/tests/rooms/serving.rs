@@ -10,7 +10,7 @@ use halyard_protocol::{
         ReceiveEvents, Source, Walk,
     },
 };
-use ruma::RoomVersionId::V11;
+use ruma::RoomVersionId::{V10, V11};
 use serde_json::{Value, json};
 
 use crate::*;
@@ -64,6 +64,34 @@ fn a_server_sees_history_only_as_far_as_its_users_may() {
     let after = scene.remote(message(BOB, "after"));
     assert_eq!(scene.pdu_for("c.test", &during).unwrap()["content"]["body"], "during");
     assert_eq!(status(scene.pdu_for("c.test", &after)), 403);
+}
+
+#[test]
+fn state_is_served_whole_whatever_the_history_visibility() {
+    let (mut scene, _) = Scene::joined(V11);
+    scene.remote(setting(ADMIN, "history_visibility", json!({"history_visibility": "joined"})));
+    let fork = scene.history.last();
+    let topic = scene.remote(setting(ADMIN, "topic", json!({"topic": "plans"})));
+    let join = scene.history.add(&[&fork], member("@cara:c.test", "@cara:c.test", "join"));
+    scene.receive(ReceiveEvents { source: Source::Handshake, ..scene.history.push(&[&join]) });
+    assert_eq!(scene.sent_to("c.test"), [scene.pdu(&join), scene.pdu(&topic)]);
+    assert_eq!(scene.pdu_for("c.test", &topic).unwrap(), scene.pdu(&topic));
+}
+
+/// In version 10, what is left of a hidden redaction names no target.
+#[test]
+fn a_redaction_is_served_whole_to_whoever_could_see_its_target() {
+    let (mut scene, _) = Scene::joined(V10);
+    let cara = |membership| member("@cara:c.test", "@cara:c.test", membership);
+    scene.remote(setting(ADMIN, "history_visibility", json!({"history_visibility": "joined"})));
+    let unseen = scene.remote(message(BOB, "unseen"));
+    scene.remote(cara("join"));
+    let seen = scene.remote(message(BOB, "seen"));
+    scene.remote(cara("leave"));
+    let [of_unseen, of_seen] = [&unseen, &seen].map(|it| scene.remote(redaction(BOB, it)));
+    scene.remote(cara("join"));
+    assert_eq!(scene.pdu_for("c.test", &of_seen).unwrap(), scene.pdu(&of_seen));
+    assert!(scene.pdu_for("c.test", &of_unseen).unwrap()["redacts"].is_null());
 }
 
 #[test]

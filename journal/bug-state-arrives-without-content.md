@@ -1,0 +1,26 @@
+# State reached a joining server without its content
+
+Found by the model-run test of federation.
+
+## How it showed
+
+In a room with history visibility `joined`, encryption was turned on between a server's `make_join` and its `send_join`, or on
+the other side of a split. That server then held `{}` for encryption, the topic or the ACL, for good.
+
+## Cause
+
+The event's own state has no member of that server, so we served it redacted, as we would a message. It then became current
+state there.
+
+## Fix
+
+History visibility no longer applies to the state events that we serve. A server in the room could always have them by `/state`.
+
+Another server may still strip them for us. So if a fetched state event has no content, and the room may hide its history, we
+ask for the state at the branch's newest events and take the copy in it. That costs one fetch of the whole state, also
+where the event was rightly redacted. A stripped event that is no longer in that state stays as it is.
+
+## Test
+
+`state_is_served_whole_whatever_the_history_visibility` in `crates/store/rooms/tests/rooms/serving.rs`, and
+`state_that_is_fetched_without_its_content_is_fetched_again_as_state` in `crates/halyard/tests/federation/fetching.rs`.
