@@ -10,6 +10,8 @@ use halyard_protocol::rooms::{ReceiveEvents, Source};
 use itertools::Itertools;
 use ruma::{EventId, OwnedEventId, RoomId};
 
+type Needs = fn(&Pdu) -> Vec<&OwnedEventId>;
+
 #[derive(Default)]
 pub struct Branch {
     /// Each with its place in the order of arrival.
@@ -19,6 +21,10 @@ pub struct Branch {
     /// Parents that neither the room nor this branch has, each with one child that we do.
     open: HashMap<OwnedEventId, OwnedEventId>,
     lost: HashSet<OwnedEventId>,
+    /// Events that can get no place, but may yet be needed as auth events or state.
+    set_aside: HashMap<OwnedEventId, Pdu>,
+    /// Events that have their place in the room, so that nothing is needed for them.
+    placed: HashSet<OwnedEventId>,
     /// The count and size of all that was ever added, which is what the limits are on.
     pub added: usize,
     pub bytes: usize,
@@ -77,11 +83,27 @@ impl Branch {
     }
 
     pub fn holds(&self, id: &EventId) -> bool {
-        self.events.contains_key(id) || self.outliers.contains_key(id)
+        self.events.contains_key(id) || self.outliers.contains_key(id) || self.placed.contains(id)
     }
 
-    fn all(&self) -> impl Iterator<Item = &Pdu> {
-        self.events.values().map(|(_, event)| event).chain(self.outliers.values())
+    pub fn events(&self) -> impl Iterator<Item = &Pdu> {
+        self.events.values().map(|(_, event)| event)
+    }
+
+    pub fn ids(&self) -> Vec<OwnedEventId> {
+        self.events.keys().cloned().collect()
+    }
+
+    pub fn note_placed(&mut self, ids: impl IntoIterator<Item = OwnedEventId>) {
+        self.placed.extend(ids);
+    }
+
+    fn unplaced(&self) -> impl Iterator<Item = &Pdu> {
+        self.events().filter(|event| !self.placed.contains(&event.signed.id))
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Pdu> {
+        self.unplaced().chain(self.outliers.values())
     }
 
     /// Takes the room's word for which parents are missing.
@@ -95,8 +117,7 @@ impl Branch {
     }
 
     fn unbridged(&self) -> impl Iterator<Item = &Pdu> {
-        let events = self.events.values().map(|(_, event)| event);
-        events.filter(|event| !self.state_before.contains_key(&event.signed.id))
+        self.unplaced().filter(|event| !self.state_before.contains_key(&event.signed.id))
     }
 
     /// The events to walk back from, which together cite every open parent that may yet be had.
@@ -113,7 +134,16 @@ impl Branch {
     }
 
     pub fn is_wanted(&self, id: &EventId) -> bool {
-        self.open.contains_key(id) && !self.lost.contains(id)
+        self.open.contains_key(id) && !self.is_given_up(id)
+    }
+
+    fn is_given_up(&self, id: &EventId) -> bool {
+        self.lost.contains(id) || self.set_aside.contains_key(id)
+    }
+
+    /// Whether neither the room nor this branch gives this parent a place.
+    pub fn lacks_parent(&self, id: &EventId) -> bool {
+        self.open.contains_key(id) || self.set_aside.contains_key(id)
     }
 
     /// Adds the events of `page` that open parents lead to, as far as they are `unknown` to the
@@ -124,7 +154,7 @@ impl Branch {
         unknown: &HashSet<OwnedEventId>,
     ) -> Option<Vec<OwnedEventId>> {
         let page = page.into_iter().map(|event| (event.signed.id.clone(), event));
-        let mut page: HashMap<_, _> = page.filter(|(id, _)| !self.lost.contains(id)).collect();
+        let mut page: HashMap<_, _> = page.filter(|(id, _)| !self.is_given_up(id)).collect();
         let mut wanted =
             page.keys().filter(|id| self.open.contains_key(*id)).cloned().collect_vec();
         let (progress, mut known) = (!wanted.is_empty(), Vec::new());
@@ -146,7 +176,7 @@ impl Branch {
 
     /// The events that need the state before them, because a parent of theirs is still open.
     pub fn gaps(&self) -> Vec<OwnedEventId> {
-        let cut_off = |event: &&Pdu| event.prev_events.iter().any(|id| self.open.contains_key(id));
+        let cut_off = |event: &&Pdu| event.prev_events.iter().any(|id| self.lacks_parent(id));
         self.unbridged().filter(cut_off).map(|event| event.signed.id.clone()).collect()
     }
 
@@ -172,18 +202,98 @@ impl Branch {
         self.remove(ids, |event| event.auth_events.iter().chain(&event.prev_events).collect());
     }
 
-    fn remove(&mut self, mut ids: Vec<OwnedEventId>, needs: fn(&Pdu) -> Vec<&OwnedEventId>) {
-        if ids.is_empty() {
-            return;
+    /// Gives up on a place for this event. Its children stay, and now need their state.
+    pub fn set_aside(&mut self, id: &EventId) {
+        self.state_before.remove(id);
+        self.set_aside.extend(self.events.remove_entry(id).map(|(id, (_, event))| (id, event)));
+    }
+
+    /// Sets aside `ids` and their descendants, up to those that are `spared`.
+    pub fn set_aside_from(&mut self, mut ids: Vec<OwnedEventId>, spared: impl Fn(&Pdu) -> bool) {
+        let mut children = self.dependants(|event| event.prev_events.iter().collect());
+        while let Some(id) = ids.pop() {
+            if self.event(&id).is_some_and(|event| !spared(event)) {
+                self.set_aside(&id);
+                ids.extend(children.remove(&id).unwrap_or_default());
+            }
         }
+    }
+
+    /// Those of `ids` that were set aside become outliers.
+    pub fn recall(&mut self, ids: &[OwnedEventId]) {
+        let recalled = ids.iter().filter_map(|id| self.set_aside.get(id)).cloned().collect_vec();
+        self.add_outliers(recalled);
+    }
+
+    /// The events that no other of the branch has as a parent.
+    pub fn heads(&self) -> Vec<OwnedEventId> {
+        let parents: HashSet<_> = self.events().flat_map(|event| &event.prev_events).collect();
+        self.events.keys().filter(|id| !parents.contains(id)).cloned().collect()
+    }
+
+    /// The state events that came without their content.
+    pub fn stripped_state(&self) -> impl Iterator<Item = &Pdu> {
+        self.all().filter(|event| event.fails_hash && event.state_key.is_some())
+    }
+
+    /// Puts a whole copy in the place of one that it holds.
+    pub fn restore(&mut self, whole: Pdu) {
+        let id = &whole.signed.id;
+        let held = self.events.get_mut(id).map(|(_, event)| event).or(self.outliers.get_mut(id));
+        if let Some(held) = held.filter(|_| !whole.fails_hash) {
+            *held = whole;
+        }
+    }
+
+    /// Takes out the outliers and the older half of the events, which cites none of the rest.
+    pub fn split_off_older(&mut self) -> Option<Self> {
+        let mut order = self.parents_first();
+        order.truncate(order.len() / 2);
+        if order.is_empty() {
+            return None;
+        }
+        let mut older = Self { lost: self.lost.clone(), ..Self::default() };
+        older.add_outliers(std::mem::take(&mut self.outliers).into_values());
+        for id in order {
+            older.state_before.extend(self.state_before.remove_entry(&id));
+            older.add(self.events.remove(&id)?.1);
+        }
+        Some(older)
+    }
+
+    fn parents_first(&self) -> Vec<OwnedEventId> {
+        let newest_first = self.events.values().sorted_unstable_by_key(|(place, _)| *place);
+        let mut pending = Vec::from_iter(newest_first.map(|(_, event)| (event, false)));
+        let (mut seen, mut order) = (HashSet::new(), Vec::new());
+        while let Some((event, follows_parents)) = pending.pop() {
+            if follows_parents {
+                order.push(event.signed.id.clone());
+            } else if seen.insert(&event.signed.id) {
+                pending.push((event, true));
+                let cited = event.prev_events.iter().chain(&event.auth_events);
+                pending.extend(cited.filter_map(|id| Some((self.event(id)?, false))));
+            }
+        }
+        order
+    }
+
+    fn dependants(&self, needs: Needs) -> HashMap<OwnedEventId, Vec<OwnedEventId>> {
         let edges = self.all().flat_map(|event| {
             needs(event).into_iter().map(|needed| (needed.clone(), event.signed.id.clone()))
         });
-        let mut dependants = edges.into_group_map();
+        edges.into_group_map()
+    }
+
+    fn remove(&mut self, mut ids: Vec<OwnedEventId>, needs: Needs) {
+        if ids.is_empty() {
+            return;
+        }
+        let mut dependants = self.dependants(needs);
         while let Some(id) = ids.pop() {
             ids.extend(dependants.remove(&id).unwrap_or_default());
             self.events.remove(&id);
             self.outliers.remove(&id);
+            self.set_aside.remove(&id);
             self.state_before.remove(&id);
             self.lost.insert(id);
         }

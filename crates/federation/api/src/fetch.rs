@@ -25,7 +25,7 @@ use tokio::time::{Instant, timeout};
 use crate::{
     branch::Branch,
     history::MAX_MISSING_EVENTS,
-    originals::restore_originals,
+    originals::{restore_originals, restore_state},
     room::{current_state, servers},
 };
 
@@ -36,6 +36,7 @@ const MAX_WALK_TIME: Duration = Duration::from_secs(60);
 const MAX_BRANCH_BYTES: usize = 112 << 20;
 const MAX_FETCH_TIME: Duration = Duration::from_secs(300);
 const MAX_GAPS: usize = 50;
+const MAX_LATE_REMOVALS: usize = 50;
 /// Giving up on one event can open a gap before another, which takes a further round.
 const MAX_ROUNDS: usize = 6;
 const MAX_AUTH_DEPTH: usize = 100;
@@ -82,6 +83,8 @@ pub fn removed_user<'a>(services: &Services, event: &'a Pdu) -> Option<&'a UserI
 impl Fetch<'_> {
     /// Commits all of `branch` that can be completed. What is given up is no longer in it.
     pub async fn commit(&self, branch: &mut Branch, source: Source) -> Result<Rejected> {
+        let unplaced = self.unknown(branch.ids(), true).await?;
+        branch.note_placed(branch.ids().into_iter().filter(|id| !unplaced.contains(id)));
         let committed = timeout(MAX_FETCH_TIME, self.rounds(branch, source)).await;
         committed.map_err(|_| Error::unavailable(format!("{} is too slow", self.server)))?
     }
@@ -93,9 +96,14 @@ impl Fetch<'_> {
                 return Ok(Vec::new());
             }
             let command = branch.command(&self.room, source.clone());
-            let (parents, outliers, tips) = match self.services.cluster.write(command).await? {
-                Received::Done { rejected } => return Ok(rejected),
-                Received::Missing { parents, outliers, tips } => (parents, outliers, tips),
+            let (parents, outliers, tips) = match self.services.cluster.write(command).await {
+                Ok(Received::Done { rejected }) => return Ok(rejected),
+                Ok(Received::Missing { parents, outliers, tips }) => (parents, outliers, tips),
+                Err(error @ Error::Refused { status: 413, .. }) if self.is_news => {
+                    let older = branch.split_off_older().ok_or(error)?;
+                    return Box::pin(self.in_turn(older, branch)).await;
+                }
+                Err(error) => return Err(error),
             };
             // What the room misses although we gave it is malformed.
             let unusable = parents.iter().filter(|id| branch.event(id).is_some());
@@ -107,8 +115,20 @@ impl Fetch<'_> {
             }
             self.bridge_gaps(branch).await?;
             self.fetch_auth_events(branch, outliers).await?;
+            if self.is_news {
+                restore_state(self, branch).await?;
+            }
         }
         Err(Error::invalid_param("The events' history cannot be completed"))
+    }
+
+    /// Commits the two halves of a branch that was too large for one commit.
+    async fn in_turn(&self, mut older: Branch, newer: &mut Branch) -> Result<Rejected> {
+        let ids = older.ids();
+        let mut rejected = self.rounds(&mut older, Source::Transaction).await?;
+        newer.note_placed(ids.into_iter().filter(|id| older.holds(id)));
+        rejected.extend(self.rounds(newer, Source::Transaction).await?);
+        Ok(rejected)
     }
 
     async fn walk(
@@ -182,38 +202,54 @@ impl Fetch<'_> {
 
     async fn lacking(
         &self,
-        branch: &Branch,
+        branch: &mut Branch,
         mut ids: Vec<OwnedEventId>,
     ) -> Result<Vec<OwnedEventId>> {
         ids.sort_unstable();
         ids.dedup();
+        branch.recall(&ids);
         ids.retain(|id| !branch.holds(id));
         self.unknown(ids, false).await
     }
 
+    /// An event whose state is refused gets no place, which leaves a gap before its children.
     async fn bridge_gaps(&self, branch: &mut Branch) -> Result<()> {
-        let mut gaps = branch.gaps();
-        if !gaps.is_empty() && !servers(self.services, &self.room).await?.contains(&self.server) {
-            // Its own user may have joined in the gap. About others' events it has no say.
-            let is_foreign = |id: &mut OwnedEventId| {
-                branch.event(id).is_some_and(|event| event.sender.server_name() != self.server)
-            };
-            let foreign = gaps.extract_if(.., is_foreign).collect();
-            branch.abandon(foreign);
-        }
-        branch.abandon(gaps.split_off(gaps.len().min(MAX_GAPS)));
-        for event in gaps {
-            metrics::counter!("halyard_federation_gaps_total").increment(1);
-            let state = match unless_refused(self.state_before(branch, &event).await)? {
-                Some(state) => Some(state),
-                None => self.state_for_removal(branch, &event).await?,
-            };
-            match state.filter(|_| branch.event(&event).is_some()) {
-                Some(state) => branch.bridge(event, state),
-                None => branch.abandon(vec![event]),
+        let is_removal = |event: &Pdu| removed_user(self.services, event).is_some();
+        let mut asked = 0;
+        loop {
+            let mut gaps = branch.gaps();
+            if gaps.is_empty() {
+                return Ok(());
+            }
+            if !servers(self.services, &self.room).await?.contains(&self.server) {
+                // Its own user may have joined in the gap. About others' events it has no say.
+                let is_foreign = |id: &mut OwnedEventId| {
+                    branch.event(id).is_some_and(|event| event.sender.server_name() != self.server)
+                };
+                let foreign = gaps.extract_if(.., is_foreign).collect();
+                branch.abandon(foreign);
+            }
+            // The last of the requests are kept for removals of our users.
+            let limit = if asked < MAX_GAPS { MAX_GAPS } else { MAX_GAPS + MAX_LATE_REMOVALS };
+            if asked >= MAX_GAPS {
+                let is_spared = |event: &Pdu| asked < limit && is_removal(event);
+                branch.set_aside_from(gaps.clone(), is_spared);
+                gaps.retain(|id| branch.event(id).is_some());
+            }
+            gaps.truncate(limit - asked);
+            asked += gaps.len();
+            for event in gaps {
+                metrics::counter!("halyard_federation_gaps_total").increment(1);
+                let state = match unless_refused(self.state_before(branch, &event).await)? {
+                    Some(state) => Some(state),
+                    None => self.state_for_removal(branch, &event).await?,
+                };
+                match state.filter(|_| branch.event(&event).is_some()) {
+                    Some(state) => branch.bridge(event, state),
+                    None => branch.set_aside(&event),
+                }
             }
         }
-        Ok(())
     }
 
     async fn state_before(
@@ -221,30 +257,44 @@ impl Fetch<'_> {
         branch: &mut Branch,
         event: &EventId,
     ) -> Result<Vec<OwnedEventId>> {
-        let (peers, room) = (&self.services.peers, &self.room);
-        let request = get_room_state_ids::v1::Request::new(event.into(), room.clone());
-        let ids = peers.send(&self.server, request).await?;
+        let request = get_room_state_ids::v1::Request::new(event.into(), self.room.clone());
+        let ids = self.services.peers.send(&self.server, request).await?;
         let lacking =
             self.lacking(branch, [ids.auth_chain_ids, ids.pdu_ids.clone()].concat()).await?;
-        let found = if lacking.len() <= FETCHED_SINGLY {
-            self.fetch_each(lacking.clone()).await?
+        let mut found;
+        if lacking.len() > FETCHED_SINGLY {
+            found = self.whole_state(event).await?;
         } else {
-            let request = get_room_state::v1::Request::new(event.into(), room.clone());
-            let state = peers.send_within(&self.server, request, Limits::BULK).await?;
-            state.pdus.into_iter().chain(state.auth_chain).collect()
-        };
+            found = self.fetch_each(lacking.clone()).await?;
+            // A server that we have left gives as state what it no longer gives as events.
+            if found.len() < lacking.len() {
+                found = unless_refused(self.whole_state(event).await)?.unwrap_or(found);
+            }
+        }
         self.take_outliers(branch, lacking, found).await?;
         Ok(ids.pdu_ids)
     }
 
+    /// The state before an event, and its auth chain.
+    pub async fn whole_state(&self, event: &EventId) -> Result<Vec<Box<RawValue>>> {
+        let request = get_room_state::v1::Request::new(event.into(), self.room.clone());
+        let state = self.services.peers.send_within(&self.server, request, Limits::BULK).await?;
+        Ok(state.pdus.into_iter().chain(state.auth_chain).collect())
+    }
+
     /// A server that has removed our last user answers us no more. That user must still learn of
-    /// it, so the event is judged against the state that we have.
+    /// it, and of what comes with it and continues what we have. So these are judged against the
+    /// state that we have.
     async fn state_for_removal(
         &self,
         branch: &Branch,
         event: &EventId,
     ) -> Result<Option<Vec<OwnedEventId>>> {
-        if branch.event(event).and_then(|event| removed_user(self.services, event)).is_none() {
+        let is_removal = |event: &Pdu| removed_user(self.services, event).is_some();
+        let continues = |event: &Pdu| event.prev_events.iter().any(|id| !branch.lacks_parent(id));
+        let is_due =
+            |event: &Pdu| is_removal(event) || continues(event) && branch.events().any(is_removal);
+        if !branch.event(event).is_some_and(is_due) {
             return Ok(None);
         }
         let state = current_state(self.services, &self.room, None).await?;
@@ -258,8 +308,9 @@ impl Fetch<'_> {
     ) -> Result<()> {
         for _ in 0..MAX_AUTH_DEPTH {
             wanted.extend(branch.cited_auth_events());
+            let held = branch.added;
             let lacking = self.lacking(branch, std::mem::take(&mut wanted)).await?;
-            if lacking.is_empty() {
+            if lacking.is_empty() && branch.added == held {
                 break;
             }
             let asked = lacking.iter().take(MAX_AUTH_EVENTS_A_STEP).cloned().collect();

@@ -4,8 +4,10 @@
 mod backfill;
 mod converging;
 mod dishonest;
+mod fetching;
 mod outage;
 mod receiving;
+mod removals;
 mod sending;
 mod serving;
 mod taking_over;

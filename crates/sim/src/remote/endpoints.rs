@@ -90,6 +90,11 @@ impl RemoteServer {
         self.0.canned.lock().insert(path.to_owned(), body);
     }
 
+    /// Answers 403 at such a path from now on.
+    pub fn refuse(&self, path: &str) {
+        self.answer(path, Value::Null);
+    }
+
     /// Holds back the next answer at a path that contains `part`. Once it is ready, the receiver
     /// gets a value, and the answer leaves when that is dropped.
     pub fn hold_answer(&self, part: &str) -> oneshot::Receiver<oneshot::Sender<()>> {
@@ -165,6 +170,7 @@ impl RemoteServer {
     ) -> Result<Option<Value>> {
         let path = percent_decode_str(path).decode_utf8()?;
         if let Some(answer) = self.0.canned.lock().get(&*path) {
+            ensure!(!answer.is_null(), "the script refuses this");
             return Ok(Some(answer.clone()));
         }
         let values = |name| query.iter().filter(move |pair| pair.0 == name).map(|pair| &*pair.1);

@@ -3,39 +3,69 @@
 //!
 //! An audience lists the local users whose membership at the event is not the one that the commit
 //! leaves them with. That list is carried from parent to child, so a long branch costs one
-//! comparison with current state and then only its own changes.
+//! comparison with current state and then only its own changes. The lists share their structure,
+//! as states do.
 
-use std::{collections::BTreeMap, rc::Rc};
-
-use halyard_model::{Audience, Membership};
+use halyard_model::{Audience, Error, Membership, Result, Visibility};
 use ruma::OwnedUserId;
 use rustc_hash::FxHashMap;
 
 use crate::{
     Graph, Node, SlotNo,
+    doubt::MAX_CHANGES_SEARCHED,
     graph::HISTORY_VISIBILITY,
-    storage::{State, States},
+    storage::{Doubt, State, States},
+    trie::{Forest, Trie},
 };
 
-#[derive(Clone, Copy)]
+/// What one exception takes in memory, besides its user's id.
+const EXCEPTION_BYTES: usize = 40;
+/// What looking at a standing is charged, so that the allowance bounds time too.
+const LOOK_BYTES: usize = 2;
+
 struct Standing {
+    user: OwnedUserId,
     slot: SlotNo,
     at_event: Option<Membership>,
     after_commit: Option<Membership>,
 }
 
-type Differing = Rc<BTreeMap<OwnedUserId, Standing>>;
+impl Standing {
+    /// The exception for an event at which the user had this membership, if it needs one.
+    fn exception(&self, at_event: Option<Membership>, under: Visibility) -> Option<Exception> {
+        let joined_since = self.after_commit == Some(Membership::Join);
+        (under.admits(at_event, joined_since) != under.admits(self.after_commit, joined_since))
+            .then(|| (self.user.clone(), at_event))
+    }
+}
+
+type Exception = (OwnedUserId, Option<Membership>);
 
 pub(crate) struct Audiences<'g> {
     graph: &'g Graph<'g>,
-    known: FxHashMap<State, Differing>,
+    /// Maps from slots to places in `standings`, counted from 1. They are never stored.
+    lists: Forest<'g>,
+    standings: Vec<Standing>,
+    known: FxHashMap<State, Trie>,
     latest: State,
+    /// What a list last came to. Most events leave the list as it was.
+    last: (Trie, Visibility, Vec<Exception>),
+    /// N changes of our users' memberships can need N² exceptions, so a commit has only so many.
+    bytes_left: usize,
 }
 
 impl<'g> Audiences<'g> {
     pub fn new(graph: &'g Graph<'g>) -> Self {
         let latest = graph.head.published;
-        Self { graph, known: FxHashMap::from_iter([(latest, Differing::default())]), latest }
+        Self {
+            graph,
+            lists: Forest::new(graph.storage, 0),
+            standings: Vec::new(),
+            known: FxHashMap::from_iter([(latest, Trie::EMPTY)]),
+            latest,
+            last: Default::default(),
+            bytes_left: graph.audience_bytes,
+        }
     }
 
     /// To be called for each placed event, parents first.
@@ -52,61 +82,99 @@ impl<'g> Audiences<'g> {
         }
     }
 
-    pub fn of(&self, event: &Node) -> Audience {
+    /// Refused as too large once the commit's audiences outgrow their allowance.
+    pub fn of(&mut self, event: &Node) -> Result<Audience> {
         let (graph, States { before, after }) = (self.graph, states(event));
         let doubt = graph.doubts.get(event.id()).copied();
         let mut visibility = doubt.map_or_else(|| graph.visibility(before), |it| it.visibility);
         if after != before && event.slot == Some(HISTORY_VISIBILITY) {
             visibility = visibility.min(graph.visibility(after));
         }
-        let mut differing = self.known[&before].clone();
-        if doubt.is_some() {
-            for standing in Rc::make_mut(&mut differing).values_mut() {
-                standing.at_event = graph.membership_for(event, doubt, before, standing.slot);
+        let list = self.known[&before];
+        let mut exceptions = if doubt.is_some() {
+            self.exceptions(event, doubt, visibility)?
+        } else {
+            if (self.last.0, self.last.1) != (list, visibility) {
+                self.last = (list, visibility, self.exceptions(event, None, visibility)?);
             }
-        }
-        if let Some((user, slot)) =
-            event.pdu.member().filter(|user| graph.is_local(user)).zip(event.slot)
-        {
-            let at_event = [graph.membership_for(event, doubt, before, slot), event.pdu.membership]
+            self.last.2.clone()
+        };
+        if let Some(own) = self.standing(event) {
+            let at_event = [graph.membership_for(event, doubt, before, own.slot), own.at_event]
                 .into_iter()
                 .max_by_key(|held| {
                     (*held == Some(Membership::Join), *held == Some(Membership::Invite))
                 })
                 .flatten();
-            let after_commit = graph.membership_at(graph.head.published, slot);
-            Rc::make_mut(&mut differing)
-                .insert(user.to_owned(), Standing { slot, at_event, after_commit });
+            let start = exceptions.partition_point(|(user, _)| *user < own.user);
+            let end = exceptions.partition_point(|(user, _)| *user <= own.user);
+            exceptions.splice(start..end, own.exception(at_event, visibility));
         }
-        let matters = |standing: &Standing| {
-            let joined_since = standing.after_commit == Some(Membership::Join);
-            visibility.admits(standing.at_event, joined_since)
-                != visibility.admits(standing.after_commit, joined_since)
+        self.spend(exceptions.iter().map(|(user, _)| EXCEPTION_BYTES + user.as_str().len()).sum())?;
+        Ok(Audience { visibility, exceptions })
+    }
+
+    /// Those that the state before `event` calls for, sorted by user.
+    fn exceptions(
+        &mut self,
+        event: &Node,
+        doubt: Option<Doubt>,
+        visibility: Visibility,
+    ) -> Result<Vec<Exception>> {
+        let before = states(event).before;
+        let mut exceptions = Vec::new();
+        for place in self.lists.values(self.known[&before]) {
+            self.spend(LOOK_BYTES)?;
+            let standing = &self.standings[place as usize - 1];
+            let at_event = match doubt {
+                Some(_) => self.graph.membership_for(event, doubt, before, standing.slot),
+                None => standing.at_event,
+            };
+            exceptions.extend(standing.exception(at_event, visibility));
+        }
+        exceptions.sort_unstable_by(|(one, _), (other, _)| one.cmp(other));
+        Ok(exceptions)
+    }
+
+    fn spend(&mut self, bytes: usize) -> Result<()> {
+        self.bytes_left = self.bytes_left.checked_sub(bytes).ok_or_else(|| {
+            Error::too_large("the events change too many local users' memberships for one commit")
+        })?;
+        Ok(())
+    }
+
+    /// How the local user whose membership `event` sets stands just after it.
+    fn standing(&self, event: &Node) -> Option<Standing> {
+        let user = event.pdu.member().filter(|user| self.graph.is_local(user))?;
+        let slot = event.slot?;
+        let after_commit = self.graph.membership_at(self.graph.head.published, slot);
+        Some(Standing { user: user.to_owned(), slot, at_event: event.pdu.membership, after_commit })
+    }
+
+    /// Only a join or an invite opens an event to anyone. In doubt, so can an earlier one.
+    fn may_matter(&self, &Standing { slot, at_event, after_commit, .. }: &Standing) -> bool {
+        let graph = self.graph;
+        let opens = |held| matches!(held, Some(Membership::Join | Membership::Invite));
+        let ever_opened = || {
+            let now = graph.at_slot(graph.head.current, slot).into_iter();
+            let held = now.flat_map(|now| graph.memberships_up_to(now));
+            held.take(MAX_CHANGES_SEARCHED).any(|held| opens(held.pdu.membership))
         };
-        let exceptions = differing.iter().filter(|(_, standing)| matters(standing));
-        let exceptions =
-            exceptions.map(|(user, standing)| (user.clone(), standing.at_event)).collect();
-        Audience { visibility, exceptions }
+        at_event != after_commit
+            && (opens(at_event) || opens(after_commit) || !graph.doubts.is_empty() && ever_opened())
     }
 
     fn derive(&mut self, from: State, to: State) {
-        let graph = self.graph;
-        let mut differing = self.known[&from].clone();
-        for slot in graph.forest.diff(from, to) {
-            let event = graph.node(if slot.new == 0 { slot.old } else { slot.new });
-            let Some(user) = event.pdu.member().filter(|user| graph.is_local(user)) else {
-                continue;
-            };
-            let at_event = event.pdu.membership.filter(|_| slot.new != 0);
-            let after_commit = graph.membership_at(graph.head.published, slot.key);
-            if at_event == after_commit {
-                Rc::make_mut(&mut differing).remove(user);
-            } else {
-                Rc::make_mut(&mut differing)
-                    .insert(user.to_owned(), Standing { slot: slot.key, at_event, after_commit });
-            }
+        let mut changes = Vec::new();
+        for slot in self.graph.forest.diff(from, to) {
+            let event = self.graph.node(if slot.new == 0 { slot.old } else { slot.new });
+            let Some(mut standing) = self.standing(&event) else { continue };
+            standing.at_event = standing.at_event.filter(|_| slot.new != 0);
+            let matters = self.may_matter(&standing);
+            self.standings.extend(matters.then_some(standing));
+            changes.push((slot.key, if matters { self.standings.len() as u32 } else { 0 }));
         }
-        self.known.insert(to, differing);
+        self.known.insert(to, self.lists.with(self.known[&from], changes));
         self.latest = to;
     }
 }

@@ -3,7 +3,8 @@
 use std::{collections::HashMap, sync::Arc};
 
 use halyard_model::{
-    Delta, Event, Json, MemberExtra, Membership, Replaced, TimelineEvent, Transaction, Unsigned,
+    Delta, Event, Json, MemberExtra, Membership, Replaced, Result, TimelineEvent, Transaction,
+    Unsigned,
 };
 use itertools::Itertools;
 use ruma::{OwnedEventId, OwnedServerName};
@@ -56,7 +57,7 @@ pub(crate) enum Shown {
 }
 
 impl Graph<'_> {
-    pub(crate) fn describe_change(&mut self) -> Change {
+    pub(crate) fn describe_change(&mut self) -> Result<Change> {
         self.publish_current();
         let mut change = Change::default();
         let mut outgoing = Vec::new();
@@ -86,7 +87,7 @@ impl Graph<'_> {
             rendered.insert(node.no, event.clone());
             list.push(TimelineEvent {
                 event,
-                audience: audiences.of(&node),
+                audience: audiences.of(&node)?,
                 backfill: shown != Shown::Live,
             });
         }
@@ -121,7 +122,7 @@ impl Graph<'_> {
             outgoing.retain(|event| !self.awaits_signature(&event.pdu));
         }
         change.outgoing = outgoing.iter().map(|event| self.for_peers(&event.pdu).pdu).collect();
-        change
+        Ok(change)
     }
 
     /// Out-of-band memberships stay laid over current state until a local user is joined again.

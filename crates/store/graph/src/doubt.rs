@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// How many values of one key are looked back through. A false state can also make them a cycle.
-const MAX_CHANGES_SEARCHED: usize = 64;
+pub(crate) const MAX_CHANGES_SEARCHED: usize = 64;
 
 impl Graph<'_> {
     /// Records which of this turn's events rest on a claim. Descent from one ends at our own

@@ -38,6 +38,10 @@ pub(crate) const JOIN_RULES: SlotNo = 2;
 pub(crate) const HISTORY_VISIBILITY: SlotNo = 3;
 pub(crate) const SERVER_ACL: SlotNo = 4;
 
+const MAX_AUDIENCE_BYTES: usize = 256 << 20;
+/// For events that their sender can bring again in several commits.
+pub(crate) const MAX_BRANCH_AUDIENCE_BYTES: usize = 32 << 20;
+
 /// What is the same for all of a homeserver's rooms.
 #[derive(Clone)]
 pub struct Server {
@@ -73,6 +77,8 @@ pub struct Graph<'a> {
     pub(crate) departures: BTreeMap<OwnedServerName, EventNo>,
     pub(crate) doubts: HashMap<OwnedEventId, Doubt>,
     pub(crate) has_rejoined: bool,
+    /// How much the audiences of this turn's events may take.
+    pub(crate) audience_bytes: usize,
     nodes: RefCell<FxHashMap<EventNo, Arc<Node>>>,
     numbers: RefCell<HashMap<OwnedEventId, EventNo>>,
     written_nodes: BTreeSet<EventNo>,
@@ -104,6 +110,7 @@ impl<'a> Graph<'a> {
             departures: BTreeMap::new(),
             doubts: HashMap::new(),
             has_rejoined: false,
+            audience_bytes: MAX_AUDIENCE_BYTES,
             head,
             nodes: RefCell::default(),
             numbers: RefCell::default(),
@@ -123,7 +130,7 @@ impl<'a> Graph<'a> {
         self.keep_chain_near_current();
         self.note_doubts();
         let seal = self.new_seal();
-        let change = self.describe_change();
+        let change = self.describe_change()?;
         let nodes = self.written_nodes.iter().map(|no| self.node(*no)).collect();
         let pages = self.forest.into_pages();
         self.head.pages += pages.len() as u32;

@@ -87,7 +87,7 @@ impl Graph<'_> {
     }
 
     /// A member event, then the one that it replaced, and so on.
-    fn memberships_up_to(&self, last: Arc<Node>) -> impl Iterator<Item = Arc<Node>> {
+    pub(crate) fn memberships_up_to(&self, last: Arc<Node>) -> impl Iterator<Item = Arc<Node>> {
         std::iter::successors(Some(last), |later| self.replaced_membership(later))
     }
 

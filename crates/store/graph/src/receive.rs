@@ -14,6 +14,7 @@ use crate::{
     Graph, Node,
     batch::{Arrival, Batch},
     change::{Placement, Shown},
+    graph::MAX_BRANCH_AUDIENCE_BYTES,
     past::JoinedAt,
     pdu::Pdu,
     storage::{State, States, Verdict},
@@ -84,6 +85,9 @@ impl Graph<'_> {
         let order = batch.in_order().ok_or_else(|| {
             Error::invalid_param("the state given for an event holds one of its descendants")
         })?;
+        if matches!(source, Source::Transaction) && request.events.len() > 1 {
+            self.audience_bytes = MAX_BRANCH_AUDIENCE_BYTES;
+        }
         let joined_at = OnceCell::new();
         self.mark_late_arrivals(&batch, &joined_at);
 
