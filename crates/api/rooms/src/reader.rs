@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use halyard_answer::{PageToken, Viewer, render_event};
 use halyard_http::{Ctx, not_in};
-use halyard_model::{Error, Event, Frontier, Membership, Position, Result, StateKey, Visibility};
+use halyard_model::{
+    Error, Event, Frontier, HISTORY_VISIBILITY, Membership, Position, Result, StateKey, Visibility,
+};
 use halyard_protocol::{
     Owned, Query,
     history::{Entry, MemberRoom, ReadEvent, ReadState, RoomOf, State},
 };
 use ruma::{EventId, OwnedDeviceId, OwnedRoomId, OwnedUserId, UserId, serde::Raw};
-use serde::Deserialize;
 
 /// Which keys of a room's state to read.
 pub enum Select {
@@ -78,23 +79,8 @@ impl Reader {
         self.viewer().last_stay_end().ok_or_else(|| not_in(&self.room))
     }
 
-    /// `at`, unless history visibility hides that moment from the user. Then their next join, or
-    /// `None` for the newest that they may see.
-    pub async fn visible_from(&self, at: Position) -> Result<Option<Position>> {
-        let viewer = self.viewer();
-        let then = viewer.membership_at(at);
-        if then == Some(Membership::Join) {
-            return Ok(Some(at));
-        }
-        let mut later = viewer.memberships.iter().filter(|change| change.position > at);
-        let next_join = later.find(|change| change.value == Some(Membership::Join));
-        if self.visibility_at(at).await?.admits(then, next_join.is_some()) {
-            return Ok(Some(at));
-        }
-        Ok(next_join.map(|change| change.position))
-    }
-
-    /// The state at `at`, or the newest that the user may see if that is earlier.
+    /// The state at `at`, or the newest that the user may see if that is earlier. A time that history
+    /// visibility hides from them stands for their next join.
     pub async fn state(&self, at: Option<Position>, select: Select) -> Result<Vec<Arc<Event>>> {
         Ok(self.state_and_deleted(at, select).await?.events)
     }
@@ -102,8 +88,16 @@ impl Reader {
     /// Like [`Self::state`], and also the selected keys that resolution has deleted.
     pub async fn state_and_deleted(&self, at: Option<Position>, select: Select) -> Result<State> {
         let reach = self.reach().await?;
-        let at = at.map_or(reach, |at| at.min(reach));
-        if self.is_joined() || self.viewer().last_stay_end() != Some(at) {
+        let (viewer, mut at) = (self.viewer(), at.map_or(reach, |at| at.min(reach)));
+        let ends_stay = |at| viewer.upto(at).last_stay_end() == Some(at);
+        if viewer.membership_at(at) != Some(Membership::Join) {
+            let seen = viewer.sees_state_from(at, self.visibility_at(at).await?);
+            if seen == Some(at) {
+                return self.read_state(at, &select).await;
+            }
+            at = if ends_stay(at) { at } else { seen.unwrap_or(reach) };
+        }
+        if !ends_stay(at) {
             return self.read_state(at, &select).await;
         }
         // The commit that removed the user may be a merge. Of it, they see only their own removal.
@@ -144,14 +138,9 @@ impl Reader {
     }
 
     async fn visibility_at(&self, at: Position) -> Result<Visibility> {
-        #[derive(Deserialize)]
-        struct Content {
-            history_visibility: Visibility,
-        }
-        let key = Select::Keys(vec![StateKey::new("m.room.history_visibility", "")]);
+        let key = Select::Keys(vec![StateKey::new(HISTORY_VISIBILITY, "")]);
         let events = self.read_state(at, &key).await?.events;
-        let content = events.first().and_then(|event| event.content.parse::<Content>().ok());
-        Ok(content.map(|content| content.history_visibility).unwrap_or_default())
+        Ok(Visibility::set_by(events.first().map(|event| &**event)))
     }
 
     async fn read_state(&self, at: Position, select: &Select) -> Result<State> {

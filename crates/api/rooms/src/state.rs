@@ -61,10 +61,7 @@ async fn one_state(ctx: Ctx, request: Client<one::Request>) -> ApiResult<one::Re
 async fn members(ctx: Ctx, request: Client<members::Request>) -> ApiResult<members::Response> {
     let Client { user, device, body } = request;
     let reader = Reader::open(ctx, body.room_id, user, device).await?;
-    let at = match reader.parse_token(body.at.as_deref())? {
-        Some(token) => reader.visible_from(token.position()).await?,
-        None => None,
-    };
+    let at = reader.parse_token(body.at.as_deref())?.map(|token| token.position());
     let parse = |name: MembershipState| serde_json::from_value(name.as_str().into()).ok();
     let (is, is_not) = (body.membership.map(parse), body.not_membership.map(parse));
     // Given both, the spec wants the members who meet either.

@@ -130,6 +130,7 @@ pub struct Receipt {
 pub struct RoomTotals {
     pub joined: u32,
     pub invited: u32,
+    /// For good, even if resolution deletes the event: clients never stop encrypting.
     pub encrypted: bool,
     pub tally: Tally,
 }

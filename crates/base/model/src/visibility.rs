@@ -3,7 +3,9 @@
 use ruma::{OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};
 
-use crate::Membership;
+use crate::{Event, Membership};
+
+pub const HISTORY_VISIBILITY: &str = "m.room.history_visibility";
 
 /// Ordered from the most open to the most closed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -17,6 +19,16 @@ pub enum Visibility {
 }
 
 impl Visibility {
+    /// That of a room whose [`HISTORY_VISIBILITY`] is `event`.
+    pub fn set_by(event: Option<&Event>) -> Self {
+        #[derive(Deserialize)]
+        struct Content {
+            history_visibility: Visibility,
+        }
+        let content = event.and_then(|event| event.content.parse::<Content>().ok());
+        content.map(|content| content.history_visibility).unwrap_or_default()
+    }
+
     /// Whether an event is shown to a user who had this membership at it.
     pub fn admits(self, at_event: Option<Membership>, joined_since: bool) -> bool {
         match (self, at_event) {

@@ -66,6 +66,31 @@ async fn an_old_token_shows_no_members_from_a_time_that_is_hidden_from_her() -> 
     .await
 }
 
+#[tokio::test]
+async fn her_own_decline_opens_no_state_of_a_time_that_is_hidden_from_her() -> Result<()> {
+    before_alice_joins(async |s: Story| {
+        let set_topic = async |text| {
+            s.olive.set_state(&s.room, "m.room.topic", "", json!({"topic": text})).await
+        };
+        set_visibility(&s, "joined").await?;
+        set_topic("secret").await?;
+        s.olive.post(&s.path("invite"), json!({ "user_id": s.alice.user_id })).await?;
+        s.alice.leave(&s.room).await?;
+        let decline = s.olive.state_id(&s.room, "m.room.member", &s.alice.user_id).await?;
+        set_topic("passing").await?;
+        set_topic("present").await?;
+        s.join(&s.alice).await?;
+        set_topic("next").await?;
+
+        each(Watchers::new(&s.alice, 3).sync().await?, |seen| !seen.mentions("secret"));
+        let context =
+            s.alice.get(&s.path(&format!("context/{decline}?limit=0"))).await?.to_string();
+        assert!(context.contains("present") && !context.contains("secret"), "{context}");
+        Ok(())
+    })
+    .await
+}
+
 /// `base <- Alice is banned <- a topic <- a message`, all in one commit.
 #[tokio::test]
 async fn the_commit_that_removes_her_shows_nothing_from_after_the_removal() -> Result<()> {

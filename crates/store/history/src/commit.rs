@@ -55,9 +55,7 @@ pub fn commit(
     }
     gaps::file_late(txn, server_name, room, &mut timeline, &precedes);
     let encryption = StateKey::new("m.room.encryption", "");
-    if let Some(delta) = body.deltas.iter().find(|delta| delta.key == encryption) {
-        body.totals.encrypted = delta.new.is_some();
-    }
+    body.totals.encrypted |= body.deltas.iter().any(|delta| delta.key == encryption);
     let mut moves: Vec<_> = body.deltas.iter().filter_map(Move::of).collect();
     members::apply(txn, room, &moves, &mut body.totals);
     let has_remote_newcomer = moves.iter().any(|it| it.from.is_none() && !is_local(&it.user));

@@ -70,13 +70,12 @@ impl DeviceLists {
             return Ok(lists);
         }
 
+        if !room.totals(upto).await?.encrypted {
+            return Ok(lists);
+        }
         let steps = if was_joined { room.steps(after, upto).await? } else { Few::new() };
         let mut states = steps.iter().filter_map(|step| step.state.as_ref());
         let encryption_changed = states.any(|state| state.get(ENCRYPTION).is_some());
-        let encrypted = room.totals(upto).await?.encrypted;
-        if !encrypted && !encryption_changed {
-            return Ok(lists);
-        }
         for step in &steps {
             if let Some(users) = &step.rekeyed {
                 lists.left.subtract(&users.clone().into());
@@ -86,10 +85,8 @@ impl DeviceLists {
                 Box::pin(lists.part_from(room, users.clone(), step.position, tokens)).await?;
             }
         }
-        if !encrypted {
-            Box::pin(lists.part_from(room, room.present(upto).await?, upto, tokens)).await?;
-        } else if !was_joined || stay_end.is_some() || encryption_changed {
-            // A room may note no change of keys while the user is out, or while it is unencrypted.
+        if !was_joined || stay_end.is_some() || encryption_changed {
+            // A room may note no change of keys while the user is out, or before it is encrypted.
             lists.changed.overlay(room.present(upto).await?);
         }
         Ok(lists)

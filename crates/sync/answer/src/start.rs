@@ -1,11 +1,12 @@
 //! What the keys that a timeline changes held where it starts.
 //!
 //! A client that applies a timeline's state events shows each event in the state before it. Every
-//! other key has one value to give, its current one.
+//! other key has one value to give, its current one. If the timeline starts at a time whose state is
+//! hidden from the user, the values are those at their join.
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use halyard_model::{Cursor, MEMBER, Position, Result};
+use halyard_model::{Cursor, HISTORY_VISIBILITY, MEMBER, Membership, Position, Result, Visibility};
 
 use crate::{Few, Merged, Placed, Question, RoomSource, Selection, Shown};
 
@@ -24,19 +25,14 @@ pub(crate) async fn state_at_start(
     let Some(first) = timeline.first().map(|first| first.entry.cursor) else { return Ok(state) };
     let before = first.position.previous();
     let events = timeline.iter().map(|placed| &placed.shown.event);
-    // Each key, and whether its first event here replaced anything.
-    let keys: BTreeMap<_, _> = (events.clone().rev())
-        .filter_map(|event| {
-            let key = (event.kind.as_str(), event.state_key.as_deref()?);
-            Some((key, event.unsigned.replaces_state.is_some()))
+    // Each key's first event here.
+    let keys: BTreeMap<_, _> = (timeline.iter().rev())
+        .filter_map(|placed| {
+            let event = &placed.shown.event;
+            Some(((event.kind.as_str(), event.state_key.as_deref()?), *placed))
         })
         .collect();
 
-    if let Some(held) = held.filter(|held| *held < before) {
-        for changed in room.steps(held, before).await?.iter().filter_map(|it| it.state.as_ref()) {
-            state.extend(keys.keys().filter_map(|key| changed.get(*key)).cloned());
-        }
-    }
     if first.index > 0 {
         let earlier = room.timeline(Cursor::end_of(before), first, MOST_EVENTS_SEARCHED).await?;
         let viewer = question.viewer(room);
@@ -50,19 +46,59 @@ pub(crate) async fn state_at_start(
         state.extend(earlier.map(|placed| Shown::new(placed.shown.event.clone())));
     }
 
-    let is_owed = |(kind, key): (&str, &str)| {
+    let is_owed = |(kind, key): Key| {
         let is_sender = kind == MEMBER && events.clone().any(|event| event.sender == key);
-        held.is_none() || (question.filter.is_lazy() && is_sender)
+        let had_value = keys[&(kind, key)].shown.event.unsigned.replaces_state.is_some();
+        had_value && (held.is_none() || (question.filter.is_lazy() && is_sender))
     };
-    let lacking = keys.iter().filter(|(key, had_value)| **had_value && state.get(**key).is_none());
-    let (members, others): (Vec<_>, Vec<_>) =
-        lacking.map(|(key, _)| *key).filter(|key| is_owed(*key)).partition(|key| key.0 == MEMBER);
-    let users: Few<_> = members.iter().map(|(_, user)| *user).collect();
-    let members = room.members(before, &users).await?;
-    state.extend(members.into_iter().filter(|member| !member.is_tombstone()));
-    if !others.is_empty() {
-        let all = room.state(before, Selection::AllButMembers).await?;
-        state.extend(others.iter().filter_map(|key| all.get(*key)).cloned());
+    let may_lack = |key: &Key| state.get(*key).is_none() && (held.is_some() || is_owed(*key));
+    let (mut open, mut hidden) = (Vec::from_iter(keys.keys().copied().filter(may_lack)), vec![]);
+    let shown_at = if open.is_empty() { None } else { state_shown(question, room, before).await? };
+    if shown_at != Some(before) {
+        (open, hidden) = open.into_iter().partition(|key| *key == (MEMBER, question.user.as_str()));
+        hidden.retain(|key| shown_at.is_some_and(|at| at < keys[key].entry.cursor.position));
+    }
+    for (mut keys, at) in [(open, before), (hidden, shown_at.unwrap_or(before))] {
+        if let Some(held) = held.filter(|held| *held < at && !keys.is_empty()) {
+            for changed in room.steps(held, at).await?.iter().filter_map(|it| it.state.as_ref()) {
+                state.extend(keys.iter().filter_map(|key| changed.get(*key)).cloned());
+            }
+        }
+        keys.retain(|key| state.get(*key).is_none() && is_owed(*key));
+        state.extend(values(room, keys, at).await?);
     }
     Ok(state)
+}
+
+type Key<'a> = (&'a str, &'a str);
+
+/// The first position from `at` on whose state the user may see.
+async fn state_shown(
+    question: &Question<'_>,
+    room: &impl RoomSource,
+    at: Position,
+) -> Result<Option<Position>> {
+    let viewer = question.viewer(room);
+    if viewer.membership_at(at) == Some(Membership::Join) {
+        return Ok(Some(at));
+    }
+    let state = room.state(at, Selection::AllButMembers).await?;
+    let setting = state.get((HISTORY_VISIBILITY, "")).map(|shown| &*shown.event);
+    Ok(viewer.sees_state_from(at, Visibility::set_by(setting)))
+}
+
+async fn values(
+    room: &impl RoomSource,
+    keys: Vec<Key<'_>>,
+    at: Position,
+) -> Result<Few<Arc<Shown>>> {
+    let (members, others): (Vec<_>, Vec<_>) = keys.into_iter().partition(|key| key.0 == MEMBER);
+    let users: Few<_> = members.iter().map(|(_, user)| *user).collect();
+    let mut values = room.members(at, &users).await?;
+    values.retain(|member| !member.is_tombstone());
+    if !others.is_empty() {
+        let all = room.state(at, Selection::AllButMembers).await?;
+        values.extend(others.iter().filter_map(|key| all.get(*key)).cloned());
+    }
+    Ok(values)
 }

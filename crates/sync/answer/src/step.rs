@@ -20,7 +20,7 @@ pub struct Step {
     /// The last value of each key that changed. A deleted key stays, as a tombstone: leaving it
     /// out would look like "unchanged" to the client.
     pub state: Option<Arc<StateList>>,
-    /// Members who arrived or whose keys changed, and who are still there.
+    /// Members whose event or keys changed, and who are still there.
     pub(crate) rekeyed: Option<Arc<UserList>>,
     /// Members who went and did not come back.
     pub(crate) departed: Option<Arc<UserList>>,
@@ -42,7 +42,8 @@ impl Step {
         for delta in deltas.filter(|delta| delta.key.is_member()) {
             let old = delta.old.as_ref().and_then(|old| old.membership);
             let new = delta.new.as_ref().and_then(|new| new.membership);
-            if old != new && (is_present(old) || is_present(new)) {
+            // One commit can hold a departure and a return, and keys may change unannounced between.
+            if is_present(old) || is_present(new) {
                 present.insert(&delta.key.key, is_present(new));
             }
         }

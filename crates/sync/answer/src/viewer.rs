@@ -1,6 +1,6 @@
 //! One user's standing in one room over time, and the history that it lets them see.
 
-use halyard_model::{MEMBER, Membership, Position};
+use halyard_model::{MEMBER, Membership, Position, Visibility};
 use halyard_protocol::{At, history::Entry};
 use ruma::UserId;
 
@@ -30,6 +30,19 @@ impl Viewer<'_> {
     pub fn last_stay_end(self) -> Option<Position> {
         let mut pairs = self.memberships.windows(2);
         Some(pairs.rfind(|pair| is_join(&pair[0]) && !is_join(&pair[1]))?[1].position)
+    }
+
+    /// Whether the user was joined at `position`, and has been ever since.
+    pub fn has_stayed_since(self, position: Position) -> bool {
+        self.memberships.last().is_some_and(|last| is_join(last) && last.position <= position)
+    }
+
+    /// The first position from `at` on whose state the user may see, where `visibility` is the
+    /// room's at `at`. Being shown an event, such as one's own ban, gives no right to its state.
+    pub fn sees_state_from(self, at: Position, visibility: Visibility) -> Option<Position> {
+        let mut later = self.memberships.iter().filter(|change| change.position > at);
+        let next_join = later.find(|change| is_join(change)).map(|change| change.position);
+        visibility.admits(self.membership_at(at), next_join.is_some()).then_some(at).or(next_join)
     }
 
     pub fn can_see(self, entry: &Entry) -> bool {

@@ -148,6 +148,20 @@ fn only_members_of_encrypted_rooms_have_key_changes_noted() {
 }
 
 #[test]
+fn key_changes_are_noted_after_resolution_has_deleted_encryption() {
+    let mut room = Room::with(&["ann"]);
+    let plain = room.0.position();
+    room.send([state("secret", "m.room.encryption", json!({}))]);
+    let deletion = Delta { key: StateKey::new("m.room.encryption", ""), old: None, new: None };
+    let after = room.commit(RoomChange { deltas: vec![deletion], ..RoomChange::default() });
+    room.0.write(NoteKeyChange { room: room_id(), user: user("ann") }).unwrap();
+    let changes = |after, upto| room.0.read(ReadChanges { room: room_id(), after, upto }).unwrap();
+    assert_eq!(changes(after, room.0.position()).key_changes.len(), 1);
+    assert!(room.body(after).totals.encrypted && room.standing("ann").latest.value.encrypted);
+    assert!(!changes(Position(0), plain).totals.encrypted);
+}
+
+#[test]
 fn a_room_is_forgotten_from_leaving_until_the_membership_next_changes() {
     let mut room = Room::with(&["ann"]);
     let forget = Forget { room: room_id(), user: user("ann") };

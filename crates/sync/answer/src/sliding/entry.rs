@@ -126,8 +126,11 @@ impl Occasion<'_> {
         let (last, viewer) = (self.question, self.question.viewer(room));
         let Some(own) = viewer.memberships.last() else { return Ok(None) };
         let is_joined = own.value == Some(Membership::Join);
-        let was_joined = |base| viewer.membership_at(base) == Some(Membership::Join);
-        let base = claims.base().filter(|base| !is_joined || was_joined(*base));
+        // A client may drop a room when it is told that its user is out.
+        let told = viewer.upto(last.since.position().unwrap_or_default());
+        let base = claims.base().filter(|base| !is_joined || told.has_stayed_since(*base));
+        // It may also have been told by an answer whose `pos` it did not keep.
+        let full_state = is_joined && base.is_some_and(|base| !viewer.has_stayed_since(base));
         let has_just_left = last.since.position().is_some_and(|last| own.position > last);
         let since = match base {
             Some(base) => Since::Position(base),
@@ -135,7 +138,7 @@ impl Occasion<'_> {
             None if has_just_left && !is_listed(own.value) => Since::Position(Position(0)),
             None => Since::Nothing,
         };
-        let question = &Question { since, filter: &claims.filter(), ..*last };
+        let question = &Question { since, full_state, filter: &claims.filter(), ..*last };
         let (changed_at, change) = self.settings_change;
         let change = if question.is_news(changed_at) { change } else { SettingsChange::default() };
         let Some(mut update) = room_update(question, room, Vec::new(), change).await? else {
@@ -181,7 +184,7 @@ impl Occasion<'_> {
         joined: &mut Joined,
     ) -> Result<()> {
         let (last, viewer) = (self.question, self.question.viewer(room));
-        let was_out = |at: Position| viewer.membership_at(at) != Some(Membership::Join);
+        let was_out = |at: Position| !viewer.has_stayed_since(at);
         let held = claims.held();
         let returns = held.is_some_and(was_out) || last.since.position().is_some_and(was_out);
         let stale = if returns || !contents.timeline.limited { viewer.first_join() } else { held };

@@ -56,10 +56,6 @@ impl ListFilter {
         Ok(self)
     }
 
-    pub fn is_empty(&self) -> bool {
-        *self == Self::default()
-    }
-
     /// The part of the verdict that takes no read.
     pub fn may_hold(&self, room: &RoomId, own: Option<Membership>, direct: &DirectRooms) -> bool {
         is_listed(own)

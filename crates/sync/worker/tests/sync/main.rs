@@ -11,6 +11,7 @@ mod history;
 mod loads;
 mod model;
 mod neighbours;
+mod returns;
 mod rooms;
 mod slider;
 mod sliding;

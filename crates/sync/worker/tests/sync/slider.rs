@@ -1,5 +1,5 @@
 //! A sliding sync client that applies responses as matrix-sdk does. It merges, ignores `initial`,
-//! and keeps its rooms when its connection starts again.
+//! keeps its rooms when its connection starts again, and drops the state of one that it has left.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -113,5 +113,8 @@ impl SlidRoom {
         self.timeline.retain(|known| !new.contains(known));
         self.timeline.extend(new);
         self.notifications = entry["notification_count"].as_u64().unwrap_or(0);
+        if ["leave", "ban"].contains(&self.membership.as_str()) {
+            self.state.clear();
+        }
     }
 }

@@ -18,7 +18,7 @@ fn encryption_only(since: &Value) -> Value {
     json!({"conn_id": "e", "extensions": {"e2ee": {"enabled": true}, "to_device": to_device}})
 }
 
-fn with_rooms(count: usize) -> (World, Slider) {
+pub fn with_rooms(count: usize) -> (World, Slider) {
     let world = World::new();
     for name in (0..count).map(|number| number.to_string()) {
         world.send(&name, [encryption(), member("ann", "join"), member("bob", "join")]);

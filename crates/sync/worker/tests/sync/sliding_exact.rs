@@ -166,6 +166,8 @@ impl Truth {
 struct Case<'a> {
     history: &'a History,
     now: Position,
+    /// Of the request's `pos`.
+    last: Option<Position>,
     truth: &'a Truth,
     ask: &'a Ask,
     slider: &'a Slider,
@@ -174,18 +176,18 @@ struct Case<'a> {
 
 impl Case<'_> {
     /// Ann's membership, and when it began.
-    fn standing(&self, name: Name) -> Option<(Membership, Position)> {
-        let own = self.history.member_room(&room(name), &user("ann"), self.now)?;
+    fn standing(&self, name: Name, at: Position) -> Option<(Membership, Position)> {
+        let own = self.history.member_room(&room(name), &user("ann"), at)?;
         let last = own.memberships.last()?;
         Some((last.value.unwrap_or(Membership::Leave), last.position))
     }
 
     /// Most recently active first.
-    fn listed(&self, filter: Option<(Name, bool)>) -> Vec<Name> {
+    fn listed(&self, filter: Option<(Name, bool)>, now: Position) -> Vec<Name> {
         let active = |name: Name| {
-            let (membership, since) = self.standing(name)?;
+            let (membership, since) = self.standing(name, now)?;
             let id = room(name);
-            let at = if membership == Membership::Join { self.now } else { since };
+            let at = if membership == Membership::Join { now } else { since };
             let is = |what| match what {
                 "is_invite" => membership == Membership::Invite,
                 "is_dm" => self.truth.direct.contains(name),
@@ -204,15 +206,25 @@ impl Case<'_> {
         let mut wanted = Vec::from_iter(self.ask.subscriptions.iter().map(|it| (*it, SUBSCRIBED)));
         let main = self.ask.last.map(|last| ("main", None, last, self.ask.main()));
         let second = self.ask.second.map(|it| ("second", Some((it.0, it.1)), it.2, SECOND));
+        let mut fallen_out = Vec::new();
         for (list, filter, last, asked) in main.into_iter().chain(second) {
-            let listed = self.listed(filter);
+            let listed = self.listed(filter, self.now);
             assert_eq!(self.response["lists"][list]["count"], listed.len(), "the count of {list}");
+            let before = self.last.into_iter().flat_map(|last| self.listed(filter, last));
+            fallen_out.extend(before.filter(|name| !listed.contains(name)));
             wanted.extend(listed.into_iter().take(last + 1).map(|name| (name, asked)));
         }
+        let has_lists = self.ask.last.is_some() || self.ask.second.is_some();
         for name in ROOMS {
             let entry = &self.response["rooms"][room(name).as_str()];
-            let is_wanted = wanted.iter().any(|it| it.0 == name);
-            assert!(entry.is_null() || is_wanted || !self.listed(None).contains(&name), "{name}");
+            let is_joined = |at| matches!(self.standing(name, at), Some((Membership::Join, _)));
+            let stay_ended = self.last.is_some_and(is_joined) && !is_joined(self.now);
+            assert!(entry.is_object() || !stay_ended || !has_lists, "the end of {name} is untold");
+            let may_come = wanted.iter().any(|it| it.0 == name)
+                || stay_ended
+                || fallen_out.contains(&name)
+                || !self.listed(None, self.now).contains(&name);
+            assert!(entry.is_null() || may_come, "{name}");
             let (visible, shown) = (self.visible(name), items(&entry["timeline"]));
             let mut rest = visible.iter();
             assert!(shown.into_iter().all(|it| rest.any(|id| it["event_id"] == *id)), "private");
@@ -235,7 +247,7 @@ impl Case<'_> {
     fn check_room(&self, name: Name, asked: Asked) {
         let id = room(name);
         let held = self.slider.rooms.get(id.as_str()).cloned().unwrap_or_default();
-        let Some((membership, _)) = self.standing(name) else {
+        let Some((membership, _)) = self.standing(name, self.now) else {
             return assert!(held.membership.is_empty());
         };
         assert_eq!(json!(membership), held.membership, "the membership of {name}");
@@ -323,10 +335,21 @@ async fn run(acts: Vec<Act>) {
             slider.rooms.values_mut().for_each(|room| room.typists.clear());
         }
         let worker = &workers[ask.worker % workers.len()];
+        let pos = slider.client.params.since.as_ref();
+        let pos = pos.map(|pos| worker.tokens().parse_page(pos, &world.lock().frontier));
+        let pos = pos.map(|pos| pos.unwrap().position());
         let response = &slider.sync(worker, &ask.body()).await;
         let (now, truth) = (world.position(), &truth);
-        Case { history: &world.lock().history, now, truth, ask: &ask, slider: &slider, response }
-            .check();
+        Case {
+            history: &world.lock().history,
+            now,
+            last: pos,
+            truth,
+            ask: &ask,
+            slider: &slider,
+            response,
+        }
+        .check();
 
         // On any other worker, that answer has left nothing to send.
         let again = slider.clone().sync(&workers[1], &ask.body()).await;

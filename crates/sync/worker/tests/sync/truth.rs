@@ -102,14 +102,12 @@ pub struct TrueRoom {
     pub typists: BTreeSet<String>,
     /// When `typists` last changed.
     pub typed: u64,
+    /// Clients never stop encrypting.
+    was_encrypted: bool,
     unreads: Unreads,
 }
 
 impl TrueRoom {
-    fn is_encrypted(&self) -> bool {
-        self.state.contains_key(&slot(ENCRYPTION))
-    }
-
     fn has_joined(&self, name: Name) -> bool {
         self.state.get(&slot(name)).is_some_and(|own| own.membership == Some(Membership::Join))
     }
@@ -157,7 +155,7 @@ impl Truth {
                 let id = user(who);
                 self.keys.insert(id.to_string(), clock);
                 for (name, room) in &self.rooms {
-                    if room.is_encrypted() && room.present().any(|one| one == id.as_str()) {
+                    if room.was_encrypted && room.present().any(|one| one == id.as_str()) {
                         world.commit(name, Change::default(), |it| it.key_changes.push(id.clone()));
                     }
                 }
@@ -243,6 +241,7 @@ impl Truth {
                 here.seat_ann(new.as_ref());
             }
         }
+        here.was_encrypted |= here.state.contains_key(&slot(ENCRYPTION));
         if !was_joined && here.has_joined("ann") {
             here.unreads.join(0);
         }
@@ -266,8 +265,7 @@ impl Truth {
 
     /// The keys of everyone else for whom Ann encrypts.
     pub fn shared_keys(&self) -> BTreeMap<String, u64> {
-        let rooms =
-            self.rooms.values().filter(|room| room.section == "join" && room.is_encrypted());
+        let rooms = self.rooms.values().filter(|room| room.section == "join" && room.was_encrypted);
         let others = rooms.flat_map(TrueRoom::present).filter(|id| *id != user("ann").as_str());
         others.map(|id| (id.clone(), self.keys.get(id).copied().unwrap_or(0))).collect()
     }

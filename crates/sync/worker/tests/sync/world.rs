@@ -224,7 +224,9 @@ impl World {
             .unwrap_or_default();
         tally.notifying +=
             change.timeline.iter().filter(|event| event.state_key.is_none()).count() as u64;
-        let encrypted = state.contains_key(&StateKey::new("m.room.encryption", ""));
+        let encryption = StateKey::new("m.room.encryption", "");
+        let encrypted = state.contains_key(&encryption)
+            || inner.history.slots(&room, now).contains_key(&encryption);
         let totals = RoomTotals {
             joined: count(Membership::Join),
             invited: count(Membership::Invite),

@@ -98,7 +98,8 @@ impl<'a, B: Backend> Survey<'a, B> {
             if state.count > list.size {
                 return Ok(None);
             }
-            for place in now.into_iter().chain(self.departed(list, rooms).await?) {
+            let departed = self.departed(list, state, rooms, &now).await?;
+            for place in now.into_iter().chain(departed) {
                 let base = before.binary_search(&place).is_ok().then_some(last);
                 claims[place].add_list(Claim { wants: &list.wants, base });
             }
@@ -116,8 +117,9 @@ impl<'a, B: Backend> Survey<'a, B> {
         for (list, state) in self.request.lists.iter().zip(&mut lists) {
             let mut unplaced = self.held_by(list, &rooms, 0..rooms.len(), upto).await?;
             state.count = unplaced.len();
+            let departed = self.departed(list, state, &rooms, &unplaced).await?;
             let cutoff = ranking.keep_most_active(&mut unplaced, list.size).await?;
-            unplaced.extend(self.departed(list, &rooms).await?);
+            unplaced.extend(departed);
             let mut claim = |place: usize, base| {
                 claims[place].add_list(Claim { wants: &list.wants, base });
             };
@@ -161,18 +163,31 @@ impl<'a, B: Backend> Survey<'a, B> {
         Box::pin(judged.try_filter_map(|place| async move { Ok(place) }).try_collect()).await
     }
 
-    /// The rooms that the user has left since the last answer. They are told whatever the range,
-    /// because no later window will hold them.
-    async fn departed(&self, list: &ListRequest, rooms: &[OwnRoom]) -> Result<Few<usize>> {
+    /// The rooms that are told whatever the range, because no later window may hold them: those
+    /// that have fallen out of the list's filter since the last answer, and those that the user is
+    /// out of. The latter pass any filter, since the client may hold a room from an earlier one.
+    /// `held` are the places that the list holds now, sorted.
+    async fn departed(
+        &self,
+        list: &ListRequest,
+        state: &ListState,
+        rooms: &[OwnRoom],
+        held: &[usize],
+    ) -> Result<Few<usize>> {
         let Some(last) = self.last else { return Ok(Few::new()) };
-        let has_left = |own: &At<_>| !is_listed(own.value) && own.position > last;
-        let places = (0..rooms.len()).filter(|place| {
-            last_change(&rooms[*place], self.frontier.position).is_some_and(has_left)
-        });
-        match list.filter.is_empty() {
-            true => Ok(places.collect()),
-            false => self.held_by(list, rooms, places, last).await,
-        }
+        let is_out = |place: &usize| {
+            let was_joined = membership(&rooms[*place], last) == Some(Membership::Join);
+            last_change(&rooms[*place], self.frontier.position).is_some_and(|own| {
+                own.position > last
+                    && own.value != Some(Membership::Join)
+                    && (was_joined || !is_listed(own.value))
+            })
+        };
+        let changed = (0..rooms.len()).filter(|place| rooms[*place].changed > last);
+        let (mut departed, mut others): (Few<_>, Few<_>) = changed.partition(is_out);
+        others.retain(|place| !state.windows.is_empty() && held.binary_search(place).is_err());
+        departed.extend(self.held_by(list, rooms, others.into_iter(), last).await?);
+        Ok(departed)
     }
 
     fn with_subscriptions(
