@@ -13,7 +13,7 @@ To-device content is passed on as text, and was checked only for depth and the r
 ## Fix
 
 A number too large for a float is treated like the reserved key: a client's body that has one is refused, and in what another server sends it
-becomes `null`.
+becomes `null`. So does one in a message that is already stored, when that is read.
 
 ## Test
 

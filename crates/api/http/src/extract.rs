@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use halyard_budget::Party;
+use halyard_budget::{Party, contain};
 use halyard_identity::{MAX_NESTING, RESERVED_KEY, breaks_parsers, nests_too_deeply};
 use halyard_model::{AccessToken, Error, Result};
 use halyard_worker::{Device, IfLocked};
@@ -74,7 +74,9 @@ impl Incoming {
         let mut path_args: Vec<_> = self.path_args.iter().map(String::as_str).collect();
         // A path may leave off a last, empty parameter, such as a state key.
         path_args.resize(path_args.len().max(R::_path_parameters().len()), "");
-        R::try_from_http_request(request, &path_args).map_err(|error| match error {
+        let decoded = contain("request", || R::try_from_http_request(request, &path_args));
+        let decoded = decoded.map_err(|_| Error::bad_json("The request could not be decoded"))?;
+        decoded.map_err(|error| match error {
             FromHttpRequestError::Deserialization(DeserializationError::Json(error)) => {
                 json_error(&error)
             }

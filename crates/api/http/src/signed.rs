@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use halyard_budget::Party;
-use halyard_identity::without_reserved_keys;
+use halyard_identity::defused;
 use ruma::{OwnedServerName, api::IncomingRequest};
 
 use crate::{ApiResult, Extract, Incoming, Services};
@@ -24,7 +24,7 @@ impl<R: IncomingRequest + Send + 'static> Extract for Signed<R> {
         services.server_limiter.check(origin.as_str())?;
         incoming.admit::<R>(Party::named(&origin)).await?;
         incoming.take_share(origin.as_str(), None).await?;
-        if let Cow::Owned(renamed) = without_reserved_keys(incoming.request.body()) {
+        if let Cow::Owned(renamed) = defused(incoming.request.body()) {
             *incoming.request.body_mut() = renamed.into();
         }
         Ok(Self { origin, body: incoming.decode()? })

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use halyard_answer::render_event;
+use halyard_budget::contain;
 use halyard_model::{AccountData, Event, MEMBER, StateKey};
 use ruma::{
     OwnedRoomId, OwnedUserId, UserId,
@@ -58,7 +59,13 @@ pub struct Notification {
 
 impl Scene {
     pub fn judge(&self, events: &[Arc<Event>]) -> Vec<Notification> {
-        let Rules { ruleset, ignored } = &*self.rules;
+        let Ok(context) = contain("push context", || self.context()) else { return Vec::new() };
+        let judge =
+            |event: &Arc<Event>| contain("push", || self.judge_one(event, &context)).ok()?;
+        events.iter().filter_map(judge).collect()
+    }
+
+    fn context(&self) -> PushConditionRoomCtx {
         let name = self.content(MEMBER, self.user.as_str())["displayname"].take();
         let name = name.as_str().unwrap_or(self.user.localpart()).to_owned();
         let mut context = PushConditionRoomCtx::new(
@@ -68,15 +75,17 @@ impl Scene {
             name,
         );
         context.power_levels = self.power_levels().map(Into::into);
+        context
+    }
 
-        let heard =
-            events.iter().filter(|it| ignored["ignored_users"].get(it.sender.as_str()).is_none());
-        let judged = heard.filter_map(|event| {
-            let shown = serde_json::from_str(render_event(event, Some(&self.room), None).get());
-            let actions = rules::actions(ruleset, &shown.ok()?, &context);
-            actions.iter().any(Action::should_notify).then(|| self.word(event, actions))
-        });
-        judged.collect()
+    fn judge_one(&self, event: &Event, context: &PushConditionRoomCtx) -> Option<Notification> {
+        let Rules { ruleset, ignored } = &*self.rules;
+        if ignored["ignored_users"].get(event.sender.as_str()).is_some() {
+            return None;
+        }
+        let shown = serde_json::from_str(render_event(event, Some(&self.room), None).get()).ok()?;
+        let actions = rules::actions(ruleset, &shown, context);
+        actions.iter().any(Action::should_notify).then(|| self.word(event, actions))
     }
 
     fn word(&self, event: &Event, actions: &[Action]) -> Notification {

@@ -1,4 +1,5 @@
-//! Shares out a node: who is [admitted](admit), and the memory that answers take while they are built.
+//! Shares out a node: who is [admitted](admit), the memory that answers take while they are built, and
+//! what a [panic](contain) may cost.
 //!
 //! Each request runs with a [tab](with_tab), and is charged for what it reads from the stores, hears
 //! from other servers and renders. An ordinary request stays within what is free, and touches
@@ -10,6 +11,7 @@ mod drawn;
 mod gate;
 mod json;
 mod limit;
+mod panics;
 mod party;
 mod queue;
 mod ranks;
@@ -21,6 +23,7 @@ pub use admission::{Access, admit, take_share, work_of, writes_are_waiting};
 pub use budget::{Budget, Share};
 pub use gate::{Claim, Gate, Pass, overloaded};
 pub use json::parsed_size;
+pub use panics::{abort_on_other_panics, contain, uncontained};
 pub use party::Party;
 pub use requeue::requeue;
 pub use tab::{

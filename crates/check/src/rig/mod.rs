@@ -185,7 +185,7 @@ impl Rig {
             .nodes
             .into_iter()
             .chain(self.spares)
-            .flat_map(|node| node.unprovoked_exits)
+            .flat_map(|node| [node.contained_panics(), node.unprovoked_exits].concat())
             .collect())
     }
 }

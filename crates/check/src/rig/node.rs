@@ -93,6 +93,14 @@ impl Node {
         terms.filter_map(|(_, term)| term.split(' ').next()?.parse().ok()).max()
     }
 
+    /// A node goes on after these, but each is a bug.
+    pub fn contained_panics(&self) -> Vec<String> {
+        let log = fs::read(self.path("log")).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
+        let lines = log.lines().filter(|line| line.contains("a panic was contained"));
+        lines.map(|line| format!("{}: {line}", self.name)).collect()
+    }
+
     /// Does nothing if the node is running.
     pub fn start(&mut self) -> Result<()> {
         if self.supervisor.is_some() {

@@ -15,9 +15,7 @@ use ruma::{
     serde::Base64,
     signatures::{self, JsonError, KeyPair, Signature},
 };
-pub use untrusted::{
-    MAX_NESTING, RESERVED_KEY, breaks_parsers, nests_too_deeply, without_reserved_keys,
-};
+pub use untrusted::{MAX_NESTING, RESERVED_KEY, breaks_parsers, defused, nests_too_deeply};
 
 /// The room versions that we can take part in.
 pub const ROOM_VERSIONS: [RoomVersionId; 3] =

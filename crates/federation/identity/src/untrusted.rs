@@ -42,7 +42,7 @@ pub fn breaks_parsers(json: &[u8]) -> bool {
 
 /// Renames each use of the reserved key, and makes each such number null. An event that had one then
 /// fails its content hash and is kept redacted, and whatever came with it is unharmed.
-pub fn without_reserved_keys(json: &[u8]) -> Cow<'_, [u8]> {
+pub fn defused(json: &[u8]) -> Cow<'_, [u8]> {
     let (mut mended, mut copied) = (Vec::new(), 0);
     for (hazard, stand_in) in hazards(json) {
         mended.extend_from_slice(&json[copied..hazard.start]);
@@ -110,7 +110,7 @@ mod tests {
         let json =
             br#"{"a\"":"$serde_json::private::RawValue","\u0024serde_json::private::RawValue" :1}"#;
         let renamed = br#"{"a\"":"$serde_json::private::RawValue","org.halyard.reserved" :1}"#;
-        assert_eq!(*without_reserved_keys(json), *renamed);
+        assert_eq!(*defused(json), *renamed);
         assert!(breaks_parsers(json) && !breaks_parsers(renamed));
     }
 
@@ -119,7 +119,7 @@ mod tests {
         let long = "1".repeat(5000);
         let json = format!(r#"[{long},-1e999,"{long}",1e308,0.{long},true]"#);
         let mended = format!(r#"[null,null,"{long}",1e308,0.{long},true]"#);
-        assert_eq!(*without_reserved_keys(json.as_bytes()), *mended.as_bytes());
+        assert_eq!(*defused(json.as_bytes()), *mended.as_bytes());
     }
 
     #[test]
@@ -133,6 +133,6 @@ mod tests {
     #[test]
     fn text_that_is_cut_short_is_left_to_the_parser() {
         let json = br#"{"a\\":["\"",{}]}"#;
-        assert!((0..json.len()).all(|end| *without_reserved_keys(&json[..end]) == json[..end]));
+        assert!((0..json.len()).all(|end| *defused(&json[..end]) == json[..end]));
     }
 }

@@ -1,8 +1,8 @@
 //! Signs the requests that we send, and verifies those that we get.
 
 use bytes::{Bytes, BytesMut};
-use halyard_budget::{on_a_tab, step_aside};
-use halyard_identity::{Identity, canonical, without_reserved_keys};
+use halyard_budget::{contain, on_a_tab, step_aside};
+use halyard_identity::{Identity, canonical, defused};
 use halyard_model::{Error, Json, Result};
 use halyard_protocol::outgoing::Payload;
 use http::{Method, header::AUTHORIZATION};
@@ -65,13 +65,16 @@ impl Peers {
                 self.0.transport.exchange(self.identity(), server, request, limits).await?;
             let (parts, body) = response.into_parts();
             let decode = by_size(body.len(), move || {
-                let body = without_reserved_keys(&body);
-                let response = http::Response::from_parts(parts, &body[..]);
-                <R::IncomingResponse>::try_from_http_response_inner(response)
+                contain("answer", || {
+                    let body = defused(&body);
+                    let response = http::Response::from_parts(parts, &body[..]);
+                    <R::IncomingResponse>::try_from_http_response_inner(response)
+                })
             });
-            decode
-                .await
-                .map_err(|error| bad_answer(format!("{server}'s answer is malformed: {error}")))
+            let malformed =
+                |error: String| bad_answer(format!("{server}'s answer is malformed: {error}"));
+            let decoded = decode.await.map_err(|error| malformed(error.to_string()))?;
+            decoded.map_err(|error| malformed(error.to_string()))
         })
         .await
     }

@@ -155,3 +155,14 @@ fn a_logout_hides_a_long_inbox_at_once_and_deletes_it_in_small_commits() {
     assert_eq!(steps, [Some(256), Some(512), Some(600), None, None]);
     assert_eq!(inbox(&store, "PHONE"), [(601, 600)]);
 }
+
+#[test]
+fn a_stored_number_that_no_client_can_parse_is_read_as_null() {
+    let mut store = with_devices(&["PHONE"]);
+    let event =
+        serde_json::value::RawValue::from_string(format!("[{}]", "1".repeat(5000))).unwrap();
+    let deliveries = vec![Delivery { id: 1, messages: vec![(None, Json::from(&*event))] }];
+    store.write(DeliverToDevice { user: ann(), deliveries, now_ts: 0 }).unwrap();
+    let query = ReadToDevice { user: ann(), device: "PHONE".into(), after: 0, limit: 1 };
+    assert!(store.read(query).unwrap()[0].event.as_str() == "[null]");
+}

@@ -10,6 +10,7 @@ use futures::{
     future::BoxFuture,
     stream::{FuturesOrdered, FuturesUnordered},
 };
+use halyard_budget::contain;
 use halyard_model::{CommitNo, Error, Parcel, ParcelId, Result};
 use halyard_replica::{Leadership, ProposeError};
 use itertools::Itertools;
@@ -286,7 +287,10 @@ fn decide(task: Task, rows: Rows, pace: Pace, memo: Memo) -> Decided {
     }
     let kept_for = (!task.tells_repeats).then_some(task.request);
     let answer = |txn: &mut Txn| txn.answer(kept_for, &task.decide);
-    let (verdict, memo) = Txn::run(rows, task.owner.clone(), pace, memo, answer);
+    // What it has written so far, and the memo, are its own and go with it.
+    let (verdict, memo) =
+        contain(task.name, || Txn::run(rows, task.owner.clone(), pace, memo, answer))
+            .unwrap_or_else(|error| (Verdict::Reply(Err(error)), Memo::default()));
     let outcome = match verdict {
         Verdict::NeedsTime(payer) => Err(payer),
         Verdict::Reply(reply) => {

@@ -3,6 +3,7 @@
 use std::{io, sync::Arc};
 
 use bytes::Bytes;
+use halyard_budget::uncontained;
 use halyard_model::{CommitNo, Position};
 use halyard_replica::{Batch, Machine, Slice, View};
 use tokio::sync::watch;
@@ -68,8 +69,27 @@ impl Machine for Ledger {
 }
 
 /// A node that cannot read its disk stops, and the other replicas carry on.
-fn read<T>(result: io::Result<T>) -> T {
-    result.unwrap_or_else(|error| panic!("cannot read a partition's rows: {error}"))
+fn read<T>(from_disk: impl FnOnce() -> io::Result<T>) -> T {
+    uncontained(|| {
+        from_disk().unwrap_or_else(|error| panic!("cannot read a partition's rows: {error}"))
+    })
+}
+
+/// Takes each step of a scan through [`read`].
+struct Reading<I>(I);
+
+impl<T, I: Iterator<Item = io::Result<T>>> Iterator for Reading<I> {
+    type Item = T;
+
+    fn next(&mut self) -> Option<T> {
+        read(|| self.0.next().transpose())
+    }
+}
+
+impl<T, I: DoubleEndedIterator<Item = io::Result<T>>> DoubleEndedIterator for Reading<I> {
+    fn next_back(&mut self) -> Option<T> {
+        read(|| self.0.next_back().transpose())
+    }
 }
 
 fn stamped(row: Slice) -> Stamped {
@@ -78,18 +98,18 @@ fn stamped(row: Slice) -> Stamped {
 
 impl Applied for View {
     fn get(&self, key: &[u8]) -> Option<Stamped> {
-        read(View::get(self, key)).map(stamped)
+        read(|| View::get(self, key)).map(stamped)
     }
 
     fn range(&self, start: &[u8], end: &[u8]) -> Scan<'_, Stamped> {
-        let rows = View::range(self, bounds(start, end)).map(read);
+        let rows = Reading(uncontained(|| View::range(self, bounds(start, end))));
         Box::new(rows.map(|(key, row)| (key.into(), stamped(row))))
     }
 }
 
 impl Target for Batch {
     fn get(&self, key: &[u8]) -> Option<Stamped> {
-        read(Batch::get(self, key)).map(stamped)
+        read(|| Batch::get(self, key)).map(stamped)
     }
 
     fn set(&mut self, key: Bytes, row: Written) {

@@ -1,9 +1,12 @@
 //! Takes commands and queries from the network to the partition that they name.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
-use halyard_budget::{Budget, Claim, Party, Share};
+use halyard_budget::{Budget, Claim, Party, Share, contain};
 use halyard_model::Error;
 use halyard_protocol::{
     Allowance, Command, Declined, Import, Imports, Measured, Query, Read, Stamp, Write,
@@ -60,6 +63,7 @@ pub(crate) fn serve_command<C: Command>(store: &Store) {
             let (caller, reply) = oneshot::channel();
             let stamp = stamp.map(|stamp| (stamp, hosted.clone()));
             let task = Task {
+                name: C::NAME,
                 owner: command.owner().into(),
                 request,
                 tells_repeats: command.tells_repeats(),
@@ -102,6 +106,7 @@ pub(crate) fn serve_imports<C: Import>(store: &Store) {
             let task = |command: C| {
                 let ((caller, reply), decide) = (oneshot::channel(), decide.clone());
                 let task = Task {
+                    name: C::NAME,
                     owner: command.owner().into(),
                     request: new_request_id(),
                     tells_repeats: true,
@@ -142,6 +147,7 @@ fn in_doubt(_: RecvError) -> Result<Bytes, Error> {
 
 pub(crate) fn serve_query<Q: Query>(store: &Store, pace: Pace) {
     let (serving, answer) = (store.clone(), store.0.builder.handler::<Answer<Q>>(Q::NAME));
+    let answer: Answer<Q> = Arc::new(move |view, query| contain(Q::NAME, || answer(view, query))?);
     let took = metrics::histogram!("halyard_partition_query_seconds", "query" => Q::NAME);
     store.0.cluster.network().on(move |Read { partition, horizon, allowance, query }: Read<Q>| {
         let (store, answer, took) = (serving.clone(), answer.clone(), took.clone());

@@ -19,6 +19,8 @@ pub type Caller = oneshot::Sender<Result<Bytes>>;
 type Decide = Box<dyn Fn(&mut Txn) -> Result<Bytes> + Send>;
 
 pub struct Task {
+    /// The command's.
+    pub name: &'static str,
     pub owner: Arc<str>,
     pub request: u128,
     pub tells_repeats: bool,

@@ -1,0 +1,96 @@
+//! A panic in each place that contains one costs that piece of work, and nothing else.
+//!
+//! Failpoints are set from inside a process, so the server runs in this one.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use axum::{Json, Router, routing::post};
+use clap::Parser;
+use halyard::local::{ServeArgs, serve};
+use halyard_sim::{Homeserver, Launch, Method, Remotes, Topology, free_address};
+use serde_json::{Value, json};
+use tokio::{net::TcpListener, sync::mpsc, time::timeout};
+
+const NOTIFY: &str = "/_matrix/push/v1/notify";
+const PATIENCE: Duration = Duration::from_secs(60);
+
+#[derive(Parser)]
+struct Serve {
+    #[command(flatten)]
+    args: ServeArgs,
+}
+
+/// The next such work panics when it has done everything else.
+fn arm(work: &str) {
+    fail::cfg(work, "1*panic(on purpose)").unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_server_goes_on_giving_right_answers() -> Result<()> {
+    let (remotes, folder) = (Remotes::start(&["far.test"]).await?, tempfile::tempdir()?);
+    let (gateway, (take, mut pushed)) =
+        (TcpListener::bind("127.0.0.1:0").await?, mpsc::unbounded_channel());
+    let (mut launch, listen) = (Launch::new("", Topology::Serve), free_address()?);
+    let peers =
+        remotes.peers().into_iter().chain([format!("push.test=http://{}", gateway.local_addr()?)]);
+    launch.flags.extend(peers.map(|peer| format!("--peer={peer}")));
+    let notify = async move |Json(body): Json<Value>| _ = take.send(body);
+    tokio::spawn(axum::serve(gateway, Router::new().route(NOTIFY, post(notify))).into_future());
+    let server = Homeserver::new(&launch.server_name, &[format!("http://{listen}")])?;
+    remotes.connect(&server);
+
+    let story = async {
+        while !server.is_healthy().await {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        let (ann, bob) = (server.register("ann").await?, server.register("bob").await?);
+        let room = bob.join(&ann.create_room(json!({ "preset": "public_chat" })).await?).await?;
+        let far = remotes.get("far.test")?;
+        far.answer("/v1/query/profile", json!({ "displayname": "Fay" }));
+        for (work, path, status) in [
+            ("request", "/account/whoami", 400),
+            ("Query.ListDevices", "/devices", 500),
+            ("answer", "/profile/@fay:far.test", 502),
+        ] {
+            let right = ann.get(path).await?;
+            arm(work);
+            assert_eq!(ann.request_once(Method::GET, path, None).await?.status, status, "{work}");
+            assert_eq!(ann.get(path).await?, right);
+        }
+
+        // Neither its rows nor the room's memo survive a command, so its retry is a new one.
+        let send = async |body: &str| {
+            let path = format!("/rooms/{room}/send/m.room.message/1");
+            ann.request_once(Method::PUT, &path, Some(&json!({ "body": body }))).await
+        };
+        let newest = async || bob.get(&format!("/rooms/{room}/messages?dir=b&limit=2")).await;
+        let before = newest().await?["chunk"][0]["event_id"].take();
+        arm("Command.SendEvent");
+        assert_eq!(send("lost").await?.status, 500);
+        assert_eq!(send("kept").await?.status, 200);
+        let after = newest().await?["chunk"].take();
+        assert_eq!(
+            (&after[0]["content"]["body"], &after[1]["event_id"]),
+            (&json!("kept"), &before)
+        );
+
+        let pusher = json!({
+            "kind": "http", "app_id": "app", "pushkey": "phone", "lang": "en",
+            "app_display_name": "App", "device_display_name": "Phone",
+            "data": { "url": format!("https://push.test{NOTIFY}") },
+        });
+        bob.post("/pushers/set", pusher).await?;
+        arm("push");
+        ann.say(&room, "lost").await?;
+        let kept = ann.say(&room, "kept").await?;
+        assert_eq!(pushed.recv().await.context("a push")?["notification"]["event_id"], kept);
+        anyhow::Ok(())
+    };
+    // The first word, `serve`, passes for the program's name.
+    let Serve { args } = Serve::parse_from(launch.arguments(folder.path(), listen));
+    tokio::select! {
+        ended = serve(args) => ended.and(Err(anyhow::anyhow!("the server ended"))),
+        told = timeout(PATIENCE, story) => told?,
+    }
+}
