@@ -62,9 +62,10 @@ pub async fn create_room(ctx: Ctx, request: Client<Request>) -> ApiResult<Respon
         tracing::warn!(%room, %error, "a new room was not listed in the directory");
     }
     for invite in remote_invites {
-        if let Err(error) = halyard_federation::invite(&ctx, &room, invite).await {
-            tracing::warn!(%room, %error, "a new room's remote invite failed");
-        }
+        // This fails only if the invite can be neither made nor stored.
+        halyard_federation::invite_or_keep_trying(&ctx, &room, invite)
+            .await
+            .map_err(Error::in_doubt)?;
     }
     Ok(Response::new(room))
 }

@@ -53,6 +53,7 @@ pub async fn serve(
     draining: CancellationToken,
 ) {
     ctx.cluster.report_serving_clients();
+    halyard_federation::run_errands(ctx.clone());
     let slow_readers = SlowReaders::new(SLOW_READERS_BYTES);
     let routes = crate::routes();
     let server = Arc::new(Server {

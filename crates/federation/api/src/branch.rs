@@ -28,6 +28,8 @@ pub struct Branch {
     /// The count and size of all that was ever added, which is what the limits are on.
     pub added: usize,
     pub bytes: usize,
+    /// Some of its history could not be checked, so what was given up may do better later.
+    pub lacks_keys: bool,
 }
 
 impl Branch {

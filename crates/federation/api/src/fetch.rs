@@ -172,15 +172,16 @@ impl Fetch<'_> {
         branch: &mut Branch,
         page: Vec<Box<RawValue>>,
     ) -> Result<Option<Vec<OwnedEventId>>> {
-        let page = self.check(page).await?;
+        let page = self.check(branch, page).await?;
         let parents = page.iter().flat_map(|event| event.prev_events.clone()).collect();
         let unknown = self.unknown(parents, true).await?;
         Ok(branch.extend(page, &unknown.into_iter().collect()))
     }
 
-    async fn check(&self, events: Vec<Box<RawValue>>) -> Result<Vec<Pdu>> {
+    async fn check(&self, branch: &mut Branch, events: Vec<Box<RawValue>>) -> Result<Vec<Pdu>> {
         metrics::counter!("halyard_federation_events_fetched_total").increment(events.len() as u64);
         let checked = self.services.peers.check_events(&self.room, &self.rules, events).await;
+        branch.lacks_keys |= !checked.unchecked.is_empty();
         let mut passed = checked.settled()?.passed;
         if self.is_news {
             restore_originals(self.services, &self.room, &self.rules, &self.server, &mut passed)
@@ -338,7 +339,7 @@ impl Fetch<'_> {
         found: Vec<Box<RawValue>>,
     ) -> Result<()> {
         let mut wanted: HashSet<_> = wanted.into_iter().collect();
-        let mut found = self.check(found).await?;
+        let mut found = self.check(branch, found).await?;
         found.retain(|event| wanted.remove(&event.signed.id));
         let bytes: usize = found.iter().map(|event| event.signed.pdu.as_str().len()).sum();
         if branch.bytes + bytes > MAX_BRANCH_BYTES {

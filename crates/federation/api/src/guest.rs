@@ -1,6 +1,6 @@
 //! Lets one of our users join, leave or knock on a room that we are not in, through a server that is.
 
-use std::{collections::HashSet, time::Instant};
+use std::{collections::HashSet, slice, time::Instant};
 
 use halyard_cluster::{current_stamp, stamped};
 use halyard_http::{Ctx, Services};
@@ -9,7 +9,7 @@ use halyard_model::{Error, MEMBER, Membership, Result, SignedEvent};
 use halyard_peers::{Limits, bad_answer, now_ms};
 use halyard_protocol::{
     Disorder,
-    rooms::{CheckOrder, Draft, ReadRoomVersion, Received, RecordMembership, Source},
+    rooms::{CheckOrder, Draft, ReadRoomVersion, Received, RecordMembership},
 };
 use itertools::Itertools;
 use ruma::{
@@ -23,10 +23,11 @@ use ruma::{
 use serde_json::{Value, json, value::RawValue};
 
 use crate::{
-    branch::Branch,
-    joining::while_marked,
+    joining::{LONGEST_JOIN, while_marked},
+    omitted::join_command,
     preview,
     room::{check_order, member_event, servers},
+    unsent::owe_leave,
 };
 
 const SERVERS_TRIED: usize = 8;
@@ -51,11 +52,12 @@ pub async fn knock(
     via: Vec<OwnedServerName>,
 ) -> Result<()> {
     let guest = Guest { services, room, draft: &draft };
-    first_success(guest.candidates(via).await?, |server| guest.knock(server)).await
+    let servers = guest.candidates(via).await?;
+    while_marked(services, room, first_success(servers, |server| guest.knock(server))).await
 }
 
 /// Rejects an invite or takes back a knock. If no server will hear of it, it still ends for our
-/// user, who would otherwise be stuck with an invite from a server that is gone.
+/// user, who would otherwise be stuck with an invite from a server that is gone. They are told later.
 pub async fn leave(services: &Services, room: &RoomId, draft: Draft) -> Result<()> {
     let guest = Guest { services, room, draft: &draft };
     let own = member_event(services, room, &draft.sender).await?;
@@ -74,18 +76,35 @@ pub async fn leave(services: &Services, room: &RoomId, draft: Draft) -> Result<(
             .then_some(())
             .ok_or_else(|| Error::unavailable("the membership has just changed"));
     }
-    let servers = guest.candidates(Vec::new()).await?;
-    let event = match first_success(servers, |server| guest.leave(server, &version)).await {
-        Ok(event) => event,
-        Err(error) if Disorder::of(&error).is_some() => return Err(error),
-        Err(error) => {
-            tracing::debug!(%room, %error, "leaving without telling the room");
-            let place = json!({ "prev_events": [own.id], "auth_events": [own.id], "depth": 0 });
-            guest.sign(&place, &version)?
-        }
+    let mut servers = guest.candidates(Vec::new()).await?;
+    servers.truncate(SERVERS_TRIED);
+    let leaving = async {
+        let told = first_success(servers.clone(), |server| guest.leave(server, async { Ok(()) }));
+        let event = match told.await {
+            Ok(event) => event,
+            Err(error) if Disorder::of(&error).is_some() => return Err(error),
+            Err(error) => {
+                tracing::debug!(%room, %error, "leaving without telling the room");
+                owe_leave(services, room, &draft.sender, &servers).await?;
+                let place = json!({ "prev_events": [own.id], "auth_events": [own.id], "depth": 0 });
+                guest.sign(&place, &version)?
+            }
+        };
+        let record = RecordMembership { room: room.into(), version, event, stripped_state: None };
+        services.cluster.write(record).await
     };
-    let record = RecordMembership { room: room.into(), version, event, stripped_state: None };
-    services.cluster.write(record).await
+    while_marked(services, room, leaving).await
+}
+
+/// Gives `server` a leave and records nothing, if at the last moment that `is_still_due`.
+pub async fn tell_of_leave(
+    services: &Services,
+    room: &RoomId,
+    draft: &Draft,
+    server: OwnedServerName,
+    is_still_due: impl Future<Output = Result<()>>,
+) -> Result<()> {
+    Guest { services, room, draft }.leave(server, is_still_due).await.map(drop)
 }
 
 /// Tries servers in turn. A server's verdict says more than another's silence, so it is kept.
@@ -139,6 +158,11 @@ impl Guest<'_> {
         Ok(event)
     }
 
+    /// What `server` is about to be given may yet be refused here, or this node may die.
+    async fn prepare_to_undo(&self, server: &OwnedServerName) -> Result<()> {
+        owe_leave(self.services, self.room, &self.draft.sender, slice::from_ref(server)).await
+    }
+
     /// Only the event's place in the graph and its authoriser come from `template`.
     fn sign(&self, template: &Value, version: &RoomVersionId) -> Result<SignedEvent> {
         let mut content: serde_json::Map<_, _> =
@@ -170,6 +194,7 @@ impl Guest<'_> {
         let template = peers.send(&server, request).await?;
         let version = template.room_version.unwrap_or(RoomVersionId::V1);
         let ours = self.complete(&template.event, &version).await?;
+        self.prepare_to_undo(&server).await?;
         let request = send_join::Request::new(room.into(), ours.id.clone(), ours.pdu.to_raw());
         let answer = peers.send_within(&server, request, Limits::BULK).await?.room_state;
         let fetched = started.elapsed();
@@ -193,12 +218,14 @@ impl Guest<'_> {
         );
         let (checked, events) = (started.elapsed(), state.passed.len());
         let dropped = state.dropped.len();
-        let (owned, source) = (room.to_owned(), Source::RemoteJoin(version));
-        let command = tokio::task::spawn_blocking(move || {
-            Branch::of_join(join, state.passed, chain.passed).command(&owned, source)
-        });
-        let command = command.await.map_err(Error::unavailable)?;
-        if command.events.is_empty() {
+        let owned = room.to_owned();
+        let command =
+            tokio::task::spawn_blocking(move || join_command(&owned, version, join, state, chain));
+        let command = command.await.map_err(Error::unavailable)??;
+        if started.elapsed() > LONGEST_JOIN {
+            return Err(Error::unavailable("the join took too long"));
+        }
+        if command.receive.events.is_empty() {
             return Err(bad_answer(format!("{server} gave no state that authorises our join")));
         }
         let received = self.services.cluster.write(command).await?;
@@ -220,6 +247,7 @@ impl Guest<'_> {
         let template = services.peers.send(&server, request).await?;
         let version = template.room_version;
         let event = self.complete(&template.event, &version).await?;
+        self.prepare_to_undo(&server).await?;
         let request = send_knock::Request::new(room.into(), event.id.clone(), event.pdu.to_raw());
         let shown = services.peers.send(&server, request).await?.knock_room_state;
         let shown = preview::check(services, room, &rules_of(&version)?, shown).await;
@@ -228,10 +256,18 @@ impl Guest<'_> {
         services.cluster.write(record).await
     }
 
-    async fn leave(&self, server: OwnedServerName, version: &RoomVersionId) -> Result<SignedEvent> {
+    async fn leave(
+        &self,
+        server: OwnedServerName,
+        is_still_due: impl Future<Output = Result<()>>,
+    ) -> Result<SignedEvent> {
         let (peers, room) = (&self.services.peers, self.room);
         let request = make_leave::Request::new(room.into(), self.draft.sender.clone());
-        let event = self.complete(&peers.send(&server, request).await?.event, version).await?;
+        let template = peers.send(&server, request).await?;
+        let known = self.services.read(ReadRoomVersion { room: room.into() }).await?;
+        let version = known.or(template.room_version).unwrap_or(RoomVersionId::V1);
+        let event = self.complete(&template.event, &version).await?;
+        is_still_due.await?;
         let request = send_leave::Request::new(room.into(), event.id.clone(), event.pdu.to_raw());
         peers.send(&server, request).await?;
         Ok(event)

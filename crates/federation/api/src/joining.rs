@@ -2,7 +2,8 @@
 //!
 //! Other servers send us a room's events from the moment that they have our join, which is before
 //! we have its state. The mark that says so is a short lease, so that a node which dies while
-//! joining holds nobody up for long. If it lapses early, those events are fetched when next cited.
+//! joining holds nobody up for long. That node may only be paused or have a slow clock, so for a while
+//! after a lease has lapsed such events are [parked](crate::parking), and not dropped.
 
 use std::time::Duration;
 
@@ -16,7 +17,11 @@ use tokio::{
     time::{sleep, timeout},
 };
 
+use crate::room::is_resident;
+
 const LEASE_MS: u64 = 20_000;
+/// A join that takes longer than this must not be committed, since its lapsed mark is then ignored.
+pub const LONGEST_JOIN: Duration = Duration::from_secs(600);
 const RENEW_EVERY: Duration = Duration::from_secs(3);
 /// How long a transaction waits before it is put off.
 const WAIT: Duration = Duration::from_secs(10);
@@ -46,10 +51,20 @@ pub async fn while_marked(
     tokio::join!(join, renew).0
 }
 
+pub fn stalled_join() -> Error {
+    Error::unavailable("a join of the room has stalled")
+}
+
 pub async fn await_joins(services: &Services, room: &RoomId) -> Result<()> {
     let ended = async {
-        while services.read(ReadJoining { room: room.into() }).await? > Some(now_ms()) {
-            sleep(POLL).await;
+        while let Some(until_ms) = services.read(ReadJoining { room: room.into() }).await? {
+            match now_ms().checked_sub(until_ms).map(Duration::from_millis) {
+                None => sleep(POLL).await,
+                Some(lapsed) if lapsed > LONGEST_JOIN || is_resident(services, room).await? => {
+                    break;
+                }
+                Some(_) => return Err(stalled_join()),
+            }
         }
         Ok(())
     };

@@ -6,6 +6,7 @@
 mod backfill;
 mod branch;
 mod edus;
+mod errands;
 mod fetch;
 mod guest;
 mod history;
@@ -13,16 +14,21 @@ mod host;
 mod invites;
 mod joining;
 mod keys;
+mod omitted;
 mod originals;
+mod parking;
 mod preview;
 mod room;
 mod transaction;
+mod unsent;
 
 pub use backfill::backfill;
+pub use errands::run_errands;
 pub use guest::{join, knock, leave};
 use halyard_http::Routes;
 pub use invites::invite;
 pub use room::member_of;
+pub use unsent::invite_or_keep_trying;
 
 pub fn routes() -> Routes {
     keys::routes()

@@ -1,7 +1,7 @@
 //! Takes in a transaction: each room's events as one commit, and all rooms at once.
 //!
-//! The answer is 200 only when every event in it is committed or refused for good. Otherwise it is
-//! a 5xx, and the sender repeats the transaction, which has no second effect.
+//! The answer is 200 only when every event in it is committed, refused for good or parked.
+//! Otherwise it is a 5xx, and the sender repeats the transaction, which has no second effect.
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -11,7 +11,7 @@ use std::{
 use futures::future::join_all;
 use halyard_http::{ApiResult, Ctx, Services, Signed};
 use halyard_identity::rules_of;
-use halyard_model::{Error, Result};
+use halyard_model::{Error, Json, Result};
 use halyard_peers::Pdu;
 use halyard_protocol::rooms::{AdmitServer, ReadRoomVersion, ReceiveFrom, Received, Source};
 use quick_cache::sync::Cache;
@@ -29,6 +29,7 @@ use crate::{
     invites::receive_withdrawal,
     joining::await_joins,
     originals::restore_originals,
+    parking::judge_or_park,
     room::{admit, is_resident},
 };
 
@@ -39,7 +40,7 @@ const MAX_EDUS: usize = 100;
 /// next transaction only after the answer, so each read before the write would slow its backlog.
 static VERSIONS: LazyLock<Cache<OwnedRoomId, RoomVersionId>> = LazyLock::new(|| Cache::new(50_000));
 
-type Verdicts = BTreeMap<OwnedEventId, Result<(), String>>;
+pub type Verdicts = BTreeMap<OwnedEventId, Result<(), String>>;
 
 pub async fn receive(ctx: Ctx, request: Signed<send::Request>) -> ApiResult<send::Response> {
     let Signed { origin, body } = request;
@@ -95,21 +96,14 @@ async fn into_room(
     room: OwnedRoomId,
     Part { events, has_state, edus }: Part,
 ) -> Result<Verdicts> {
-    let known = VERSIONS.get(&room);
     // The events may be the joins that entitle the EDUs' senders, or an ACL that denies them. A
     // room that is not known may be one that we are still joining.
-    let edus_follow = has_state || known.is_none();
+    let edus_follow = has_state || VERSIONS.get(&room).is_none();
     let taking_events = async {
         if events.is_empty() {
             return Ok(Verdicts::new());
         }
-        let version = match known {
-            Some(version) => Some(version),
-            None => read_version(ctx, &room).await?,
-        };
-        // Without the room's version, its events have no ids to report on.
-        let Some(version) = version else { return Ok(Verdicts::new()) };
-        take_events(ctx, origin, room.clone(), version, events).await
+        judge_or_park(ctx, origin, &room, events).await
     };
     let taking_edus = async {
         let Some(edus) = edus else { return Ok(()) };
@@ -137,19 +131,27 @@ async fn read_version(services: &Services, room: &RoomId) -> Result<Option<RoomV
     read().await
 }
 
-async fn take_events(
+/// Also returns the events that could not be judged for want of a key.
+pub async fn judge(
     ctx: &Ctx,
     origin: &OwnedServerName,
-    room: OwnedRoomId,
-    version: RoomVersionId,
+    room: &RoomId,
     events: Vec<Box<RawValue>>,
-) -> Result<Verdicts> {
+) -> Result<(Verdicts, Vec<Json>)> {
+    let version = match VERSIONS.get(room) {
+        Some(version) => Some(version),
+        None => read_version(ctx, room).await?,
+    };
+    // Without the room's version, its events have no ids to report on.
+    let Some(version) = version else { return Ok(Default::default()) };
+    let room = room.to_owned();
     let rules = rules_of(&version)?;
     let mut checked = ctx.peers.check_events(&room, &rules, events).await.settled()?;
     restore_originals(ctx, &room, &rules, origin, &mut checked.passed).await?;
     let mut verdicts: Verdicts =
         checked.passed.iter().map(|event| (event.signed.id.clone(), Ok(()))).collect();
-    let rejected = match commit(ctx, origin, room, version, checked.passed).await {
+    let mut unjudged = Vec::from_iter(checked.unchecked.into_iter().map(|event| event.pdu));
+    let rejected = match commit(ctx, origin, room, version, checked.passed, &mut unjudged).await {
         Ok(rejected) => rejected,
         Err(error) if error.is_refusal() => {
             verdicts.keys().map(|id| (id.clone(), error.to_string())).collect()
@@ -164,7 +166,7 @@ async fn take_events(
         tracing::debug!(%origin, ?id, %why, "dropped an event");
         verdicts.extend(id.map(|id| (id, Err(why.to_string()))));
     }
-    Ok(verdicts)
+    Ok((verdicts, unjudged))
 }
 
 async fn commit(
@@ -173,6 +175,7 @@ async fn commit(
     room: OwnedRoomId,
     version: RoomVersionId,
     events: Vec<Pdu>,
+    unjudged: &mut Vec<Json>,
 ) -> Result<Rejected> {
     if events.is_empty() {
         return Ok(Vec::new());
@@ -199,13 +202,14 @@ async fn commit(
     let fetching = tokio::spawn(async move {
         let _permit = permit;
         let fetch = Fetch { services: &ctx, server, room, rules, is_news: true };
-        let mut rejected = fetch.commit(&mut branch, Source::Transaction).await?;
-        let given_up =
-            events.into_iter().map(|event| event.signed.id).filter(|id| !branch.holds(id));
-        rejected.extend(given_up.map(|id| (id, "its history could not be fetched".to_owned())));
-        Ok(rejected)
+        fetch.commit(&mut branch, Source::Transaction).await.map(|rejected| (rejected, branch))
     });
-    fetching.await.map_err(Error::unavailable)?
+    let (mut rejected, branch) = fetching.await.map_err(Error::unavailable)??;
+    for event in events.into_iter().map(|it| it.signed).filter(|it| !branch.holds(&it.id)) {
+        rejected.push((event.id, "its history could not be fetched".to_owned()));
+        unjudged.extend(branch.lacks_keys.then_some(event.pdu));
+    }
+    Ok(rejected)
 }
 
 async fn from_outside(

@@ -6,6 +6,7 @@
 
 use std::{
     collections::{BTreeMap, HashMap},
+    slice,
     sync::Arc,
 };
 
@@ -24,7 +25,7 @@ use serde_json::value::RawValue;
 
 use crate::{
     Peers,
-    keys::{Need, verifying},
+    keys::{Need, all_met, verifying},
 };
 
 /// A batch this small is checked sooner than it is handed to another thread.
@@ -66,14 +67,18 @@ pub struct Checked {
     pub passed: Vec<Pdu>,
     /// With the id, if the event is sound enough to have one.
     pub dropped: Vec<(Option<OwnedEventId>, Error)>,
-    /// Set if some were dropped for want of a key that may yet be had.
+    /// Those of the dropped that lack only a key, which may yet be had some day.
+    pub unchecked: Vec<SignedEvent>,
+    /// Set if such a key may soon be had.
     pub postponed: Option<Error>,
+    /// Set if our own archive of keys failed.
+    pub failure: Option<Error>,
 }
 
 impl Checked {
     /// For callers that would rather try again than do without an event.
     pub fn settled(mut self) -> Result<Self> {
-        self.postponed.take().map_or(Ok(self), Err)
+        self.failure.take().or(self.postponed.take()).map_or(Ok(self), Err)
     }
 }
 
@@ -121,8 +126,12 @@ impl Peers {
                 Err(dropped) => checked.dropped.push(dropped),
             }
         }
-        let (keys, postponed) = self.keys_for(&sound).await;
-        checked.postponed = postponed;
+        let keys = self.keys_for(&sound, &mut checked).await;
+        let lacks_key = |event: &&Unverified| {
+            !event.needs.iter().all(|(server, need)| all_met(slice::from_ref(need), &keys[server]))
+        };
+        checked.unchecked =
+            sound.iter().filter(lacks_key).map(|it| it.pdu.signed.clone()).collect();
         let rules = rules.clone();
         for outcome in self.on_cores(sound, move |event| verify(event, &keys, &rules)).await {
             match outcome {
@@ -145,23 +154,24 @@ impl Peers {
         checked.passed.pop().ok_or_else(|| checked.dropped.remove(0).1)
     }
 
-    async fn keys_for(&self, events: &[Unverified]) -> (Keys, Option<Error>) {
+    async fn keys_for(&self, events: &[Unverified], checked: &mut Checked) -> Keys {
         let mut needs = HashMap::<_, Vec<_>>::new();
         for (server, need) in events.iter().flat_map(|event| &event.needs) {
             needs.entry(server.clone()).or_default().push(need.clone());
         }
         let mut lookups = stream::iter(needs)
-            .map(|(server, needs)| async move { (self.keys(&server, &needs).await, server) })
+            .map(|(server, needs)| async move { (self.look_up(&server, &needs).await, server) })
             .buffer_unordered(KEY_FETCHES_AT_ONCE);
-        let (mut keys, mut postponed) = (Keys::new(), None);
+        let mut keys = Keys::new();
         while let Some((found, server)) = lookups.next().await {
-            let found = found.unwrap_or_else(|error| {
-                postponed = Some(error);
-                self.keys_at_hand(&server)
+            let (found, postponed) = found.unwrap_or_else(|error| {
+                checked.failure = Some(error);
+                (self.keys_at_hand(&server), None)
             });
+            checked.postponed = checked.postponed.take().or(postponed);
             keys.insert(server, found);
         }
-        (keys, postponed)
+        keys
     }
 
     /// Maps `items` in order. A batch waits for cores one task at a time, so that batches alternate,

@@ -146,14 +146,25 @@ impl Peers {
         server: &ServerName,
         needs: &[Need],
     ) -> Result<Arc<[ServerKey]>> {
+        let (keys, postponed) = self.look_up(server, needs).await?;
+        postponed.map_or(Ok(keys), Err)
+    }
+
+    /// The same, but fails only if the archive does. If the rest may soon be had, it says why not yet.
+    pub(crate) async fn look_up(
+        &self,
+        server: &ServerName,
+        needs: &[Need],
+    ) -> Result<(Arc<[ServerKey]>, Option<Error>)> {
         if self.identity().is_ours(server) {
             let held = self.own_keys_held().await?.lock().clone();
-            return if all_met(needs, &held) { Ok(held) } else { self.reload_own_keys().await };
+            let keys = if all_met(needs, &held) { held } else { self.reload_own_keys().await? };
+            return Ok((keys, None));
         }
         let known = entry(&self.0.keyring.servers, server);
         let held = || known.keys.lock().clone();
         if all_met(needs, &held()) {
-            return Ok(held());
+            return Ok((held(), None));
         }
         let mut fetching = known.fetching.lock().await;
         let due = fetching.not_before.is_none_or(|time| time <= Instant::now());
@@ -164,9 +175,9 @@ impl Peers {
             Some((outage, error @ Error::Unavailable(_)))
                 if outage.may_soon_end(Instant::now()) && !all_met(needs, &held()) =>
             {
-                Err(error.clone())
+                Ok((held(), Some(error.clone())))
             }
-            _ => Ok(held()),
+            _ => Ok((held(), None)),
         }
     }
 

@@ -1,6 +1,6 @@
 //! Talks to other homeservers: finds them, signs what we send, and checks what they signed.
 //!
-//! Failures that may pass (no connection, a timeout, 401, 429, 502 to 504) are
+//! Failures that may pass (no connection, a timeout, 401, 429, a 5xx other than 501) are
 //! [`Error::Unavailable`]. Any other failure is a refusal, which a retry would only repeat.
 
 mod address;
@@ -20,6 +20,7 @@ use halyard_identity::Identity;
 #[cfg(doc)]
 use halyard_model::Error;
 pub use keyring::{KeyArchive, adopt_keys, former_keys};
+pub use outage::Outage;
 use quick_cache::sync::Cache;
 pub use requests::{Download, Receipt, by_size};
 use ruma::{MilliSecondsSinceUnixEpoch, OwnedServerName, ServerName};

@@ -251,7 +251,7 @@ fn failure(server: &ServerName, response: &http::Response<Bytes>) -> Error {
     };
     match status {
         // A 401 usually means that the server could not fetch our key just now.
-        401 | 408 | 429 | 502..=504 => Error::Unavailable(message),
+        401 | 408 | 429 | 500 | 502..=599 => Error::Unavailable(message),
         400 | 403 | 404 | 413 => Error::refused(status, code, message),
         _ => bad_answer(message),
     }

@@ -67,6 +67,7 @@ async fn handle(
                 return refuse(StatusCode::UNAUTHORIZED, "M_UNAUTHORIZED", format!("{error:#}"));
             }
         },
+        None if server.0.withholds_keys.load(Relaxed) => Ok(None),
         None if uri.path() == "/_matrix/key/v2/server" => server.keys().map(Some),
         None => Ok(None),
     };
@@ -82,6 +83,11 @@ impl RemoteServer {
     /// While offline, the server answers every request with 503.
     pub fn set_offline(&self, offline: bool) {
         self.0.offline.store(offline, Relaxed);
+    }
+
+    /// Meanwhile it answers requests for its keys with 404.
+    pub fn withhold_keys(&self, withholds: bool) {
+        self.0.withholds_keys.store(withholds, Relaxed);
     }
 
     /// Gives a fixed answer at a path relative to `/_matrix/federation`, such as

@@ -18,6 +18,7 @@ mod doubt;
 mod graph;
 mod levels;
 mod local;
+mod omitted;
 mod outline;
 mod past;
 mod pdu;

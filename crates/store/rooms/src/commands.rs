@@ -11,7 +11,7 @@ use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, RoomVersionId};
 use serde_json::Value;
 
 use crate::{
-    creation, invites, order,
+    creation, invites, omitted, order,
     tables::{HEADS, TRANSACTIONS},
     turn::{Turn, unknown_room},
 };
@@ -122,10 +122,17 @@ pub fn receive_events(server: &Server, txn: &mut Txn, command: ReceiveEvents) ->
         Source::Backfill(before) => turn.gap_before = Some(before),
         Source::Transaction | Source::Handshake => {}
     }
-    if turn.gap_before.is_some() || !turn.run(|graph| Ok(graph.is_plain_continuation(&command)))? {
+    let omitted = omitted::among(&turn, &command);
+    if turn.gap_before.is_some()
+        || !omitted.is_empty()
+        || !turn.run(|graph| Ok(graph.is_plain_continuation(&command)))?
+    {
         turn.txn.need_time()?;
     }
-    let received = turn.run(|graph| graph.receive(&command))?;
+    // The other events may rest on the omitted ones.
+    let (restored, received) = turn
+        .run(|graph| Ok((graph.restore_omitted(&command, &omitted)?, graph.receive(&command)?)))?;
+    omitted::forget(turn.txn, &command.room, &restored);
     if let Received::Done { rejected } = &received {
         metrics::counter!("halyard_room_events_rejected_total").increment(rejected.len() as u64);
     }

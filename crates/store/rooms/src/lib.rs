@@ -6,7 +6,9 @@
 mod cache;
 mod commands;
 mod creation;
+mod errands;
 mod invites;
+mod omitted;
 mod order;
 mod queries;
 mod tables;
@@ -21,6 +23,7 @@ use halyard_partition::{Builder, Txn, View};
 /// `Server::new(identity)` resolves state as the spec says.
 pub fn register(builder: &mut Builder, server: Server) {
     let server = Arc::new(server);
+    errands::register(builder);
     invites::register(builder);
     builder
         .command(command(&server, commands::create_room))
@@ -32,6 +35,7 @@ pub fn register(builder: &mut Builder, server: Server) {
         .command(command(&server, commands::prepare_event))
         .command(command(&server, commands::receive_events))
         .command(command(&server, commands::receive_from))
+        .slow_command(command(&server, omitted::join_room))
         .command(command(&server, commands::record_membership))
         .quick_query(queries::read_room_version)
         .query(queries::find_event)

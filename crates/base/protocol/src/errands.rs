@@ -1,0 +1,113 @@
+//! Business with other servers that could not be finished when it came up.
+//!
+//! A room's partition stores it, and one sync node tries it again until it is done. Unlike a job,
+//! an errand may wait for days, and needs a node that talks to other servers.
+
+use halyard_model::{ClusterMap, Json, Node, PartitionId, Role};
+use halyard_wire::Message;
+use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId, RoomId};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Owned, request,
+    rooms::{ReceiveEvents, Received},
+};
+
+/// Part of the disk format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Task {
+    /// The items are events that the subject, a server, sent and that we could not judge yet.
+    Judge,
+    /// The items are events that a join's state had to do without, for want of a key.
+    CompleteState,
+    /// The items are invites of the subject, a user.
+    Invite,
+    /// The items are servers that may hold the subject, our user, for joined, knocking or invited.
+    Leave,
+}
+
+/// Part of the disk format.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Errand {
+    pub room: OwnedRoomId,
+    pub task: Task,
+    pub subject: String,
+}
+
+impl Errand {
+    pub fn new(room: &RoomId, task: Task, subject: impl ToString) -> Self {
+        Self { room: room.into(), task, subject: subject.to_string() }
+    }
+}
+
+/// The node that runs a partition's errands.
+pub fn runner(map: &ClusterMap, partition: PartitionId) -> Option<(&str, &Node)> {
+    map.owner_among(Role::Sync, &format!("errands/{}", partition.0))
+}
+
+/// Tells the [`runner`] of a new errand, which it would otherwise find only later.
+impl Message for Errand {
+    const NAME: &'static str = "errands.Errand";
+    type Reply = ();
+}
+
+/// Starts the errand, or adds to its items. Refused with 413 if they would be too many.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AddErrand {
+    pub errand: Errand,
+    pub items: Vec<Json>,
+}
+request!(Command AddErrand by errand -> ());
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListErrands;
+request!(Query ListErrands in Bulk -> Vec<Errand>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadErrand {
+    pub errand: Errand,
+}
+request!(Query ReadErrand in Bulk by errand -> Option<(Load, Vec<Json>)>);
+
+/// How much an errand holds. Part of the disk format.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Load {
+    pub last_added_ms: u64,
+    pub items: u64,
+    pub bytes: u64,
+}
+
+/// Replaces an errand's items by those that are left, and ends it if there are none. It does nothing
+/// if they have changed since they were `read`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SettleErrand {
+    pub errand: Errand,
+    pub read: Load,
+    pub left: Vec<Json>,
+}
+request!(Command SettleErrand in Bulk by errand -> ());
+
+/// Takes a local user's join through another server, and remembers what its state lacks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JoinRoom {
+    pub user: OwnedUserId,
+    pub receive: ReceiveEvents,
+    /// The events that wait for a key, and those that they authorise.
+    pub omitted: Vec<Json>,
+    /// Those of them that are in the state before the join.
+    pub omitted_state: Vec<OwnedEventId>,
+}
+request!(Command JoinRoom in Bulk -> Received);
+
+impl Owned for JoinRoom {
+    fn owner(&self) -> &str {
+        self.receive.room.as_str()
+    }
+}
+
+/// An errand's owner is its room.
+impl AsRef<str> for Errand {
+    fn as_ref(&self) -> &str {
+        self.room.as_str()
+    }
+}

@@ -1,0 +1,154 @@
+//! Runs the [errands](halyard_protocol::errands) of the partitions that fall to this node.
+//!
+//! Two nodes may run one at the same time while the map changes, so every task can be repeated.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use halyard_http::Ctx;
+use halyard_model::{ClusterMap, Json, PartitionId, Result};
+use halyard_peers::{back_off, now_ms};
+use halyard_protocol::errands::{Errand, ListErrands, ReadErrand, SettleErrand, Task, runner};
+use tokio::{
+    sync::{Notify, Semaphore, mpsc},
+    task::JoinSet,
+    time::{Instant, sleep, timeout},
+};
+
+use crate::{omitted, parking, unsent};
+
+/// After its last item was added.
+const KEPT_FOR_MS: u64 = 7 * 24 * 3600 * 1000;
+/// Nothing is given up before this node has tried for this long, so a clock's jump loses nothing.
+const TRIED_AT_LEAST: Duration = Duration::from_secs(3600);
+/// Finds the errands that this node was not told of.
+const SWEEP_EVERY: Duration = Duration::from_secs(60);
+const SWEEP_AGAIN_AFTER: Duration = Duration::from_secs(2);
+const SHORTEST_PAUSE: Duration = Duration::from_millis(200);
+/// For each kind of task, so that none holds up another.
+const ATTEMPTS_AT_ONCE: usize = 32;
+
+/// Runs until the cluster's network closes.
+pub fn run_errands(ctx: Ctx) {
+    let (found, mut arrivals) = mpsc::unbounded_channel();
+    let (network, told) = (ctx.cluster.network().clone(), found.clone());
+    network.on::<Errand>(move |errand| {
+        let _ = told.send((errand, true));
+        async {}
+    });
+    network.spawn(keep_sweeping(ctx.clone(), found));
+    network.spawn(async move {
+        let (mut running, mut tasks) = (HashMap::<Errand, Arc<Notify>>::new(), JoinSet::new());
+        let mut permits = HashMap::new();
+        loop {
+            let (errand, has_grown) = tokio::select! {
+                Some(arrival) = arrivals.recv() => arrival,
+                Some(Ok(ended)) = tasks.join_next() => {
+                    // It may have been started anew just as its task found it done.
+                    let grown = running.remove(&ended).expect("it was running");
+                    match timeout(Duration::ZERO, grown.notified()).await {
+                        Ok(()) => (ended, true),
+                        Err(_) => continue,
+                    }
+                }
+                else => return,
+            };
+            if let Some(grown) = running.get(&errand) {
+                has_grown.then(|| grown.notify_one());
+                continue;
+            }
+            let grown = running.entry(errand.clone()).or_default().clone();
+            let permits = permits.entry(errand.task);
+            let permits = permits.or_insert_with(|| Arc::new(Semaphore::new(ATTEMPTS_AT_ONCE)));
+            tasks.spawn(pursue(ctx.clone(), errand, grown, permits.clone()));
+        }
+    });
+}
+
+fn is_ours(ctx: &Ctx, map: &ClusterMap, partition: PartitionId) -> bool {
+    runner(map, partition).is_some_and(|(name, _)| name == ctx.cluster.name())
+}
+
+async fn keep_sweeping(ctx: Ctx, found: mpsc::UnboundedSender<(Errand, bool)>) {
+    let sweep = async |partition| {
+        loop {
+            let Ok(frontier) = ctx.feed.fresh().await else {
+                sleep(SWEEP_AGAIN_AFTER).await;
+                continue;
+            };
+            let listed = ctx.cluster.read_partition(&frontier, partition, ListErrands).await;
+            let pause = if listed.is_ok() { SWEEP_EVERY } else { SWEEP_AGAIN_AFTER };
+            listed.into_iter().flatten().for_each(|errand| drop(found.send((errand, false))));
+            sleep(pause).await;
+        }
+    };
+    let own =
+        |map: &ClusterMap| Vec::from_iter(map.partition_ids().filter(|id| is_ours(&ctx, map, *id)));
+    let mut maps = ctx.cluster.watch_map();
+    loop {
+        let partitions = own(&maps.borrow());
+        tokio::select! {
+            _ = join_all(partitions.iter().copied().map(sweep)), if !partitions.is_empty() => {}
+            is_open = async { maps.wait_for(|map| own(map) != partitions).await.is_ok() } => {
+                if !is_open {
+                    return;
+                }
+            }
+        }
+    }
+}
+
+/// Returns the errand once it is done, or falls to another node.
+async fn pursue(ctx: Ctx, errand: Errand, grown: Arc<Notify>, permits: Arc<Semaphore>) -> Errand {
+    let mut started = Instant::now();
+    loop {
+        let map = ctx.cluster.map();
+        if !is_ours(&ctx, &map, map.partition_of(errand.room.as_str())) {
+            return errand;
+        }
+        let permit = permits.acquire().await;
+        match Box::pin(attempt(&ctx, &errand, started.elapsed())).await {
+            Ok(true) => return errand,
+            Ok(false) => {}
+            Err(error) => tracing::debug!(?errand, %error, "an errand will be tried again"),
+        }
+        drop(permit);
+        sleep(SHORTEST_PAUSE).await;
+        let pause = back_off(started.elapsed()).saturating_sub(SHORTEST_PAUSE);
+        if timeout(pause, grown.notified()).await.is_ok() {
+            started = Instant::now();
+        }
+    }
+}
+
+/// Says whether the errand is over.
+async fn attempt(ctx: &Ctx, errand: &Errand, tried_for: Duration) -> Result<bool> {
+    let Some((read, items)) = ctx.read(ReadErrand { errand: errand.clone() }).await? else {
+        return Ok(true);
+    };
+    let (count, age_ms) = (items.len(), now_ms().abs_diff(read.last_added_ms));
+    let is_kept = age_ms < KEPT_FOR_MS || tried_for < TRIED_AT_LEAST;
+    let left = match carry_out(ctx, errand, items, age_ms).await {
+        Ok(left) if is_kept || left.is_empty() => left,
+        Err(error) if is_kept && !error.is_refusal() => return Err(error),
+        outcome => {
+            tracing::info!(?errand, error = ?outcome.err(), "gave up an errand");
+            Vec::new()
+        }
+    };
+    if left.len() < count || left.is_empty() {
+        ctx.cluster.write(SettleErrand { errand: errand.clone(), read, left }).await?;
+    }
+    Ok(false)
+}
+
+/// Returns the items that are left.
+async fn carry_out(ctx: &Ctx, errand: &Errand, items: Vec<Json>, age_ms: u64) -> Result<Vec<Json>> {
+    let Errand { room, task, subject } = errand;
+    match task {
+        Task::Judge => parking::judge_again(ctx, room, subject, items).await,
+        Task::CompleteState => omitted::complete_state(ctx, room, items).await,
+        Task::Invite => unsent::invite_again(ctx, room, items).await,
+        Task::Leave => unsent::leave_again(ctx, room, subject, items, age_ms).await,
+    }
+}

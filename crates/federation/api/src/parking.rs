@@ -1,0 +1,78 @@
+//! Stores the events of a transaction that cannot be judged yet, where putting it off would hold up
+//! all else that its sender has for us. An errand then judges them.
+
+use std::sync::LazyLock;
+
+use halyard_http::Ctx;
+use halyard_model::{Error, Json, Result};
+use halyard_peers::Outage;
+use halyard_protocol::errands::{AddErrand, Errand, Task};
+use quick_cache::sync::Cache;
+use ruma::{OwnedRoomId, OwnedServerName, RoomId};
+use serde_json::value::RawValue;
+use tokio::time::Instant;
+
+use crate::{
+    fetch::unless_refused,
+    joining::stalled_join,
+    room::admit,
+    transaction::{Verdicts, judge},
+};
+
+/// As many as one transaction holds, so that the limits on a fetch mean the same.
+const JUDGED_AT_ONCE: usize = 50;
+
+static PUT_OFF: LazyLock<Cache<(OwnedServerName, OwnedRoomId), Outage>> =
+    LazyLock::new(|| Cache::new(10_000));
+
+/// Fails only if the sender should try again.
+pub async fn judge_or_park(
+    ctx: &Ctx,
+    origin: &OwnedServerName,
+    room: &RoomId,
+    events: Vec<Box<RawValue>>,
+) -> Result<Verdicts> {
+    let key = (origin.clone(), room.to_owned());
+    let is_admitted =
+        async || unless_refused(admit(ctx, room, origin).await).map(|it| it.is_some());
+    let park = async |items| {
+        let errand = Errand::new(room, Task::Judge, origin);
+        unless_refused(ctx.cluster.write(AddErrand { errand, items }).await)
+    };
+    let error = match judge(ctx, origin, room, events.clone()).await {
+        Ok((verdicts, unjudged)) => {
+            PUT_OFF.remove(&key);
+            if !unjudged.is_empty() && is_admitted().await? {
+                park(unjudged).await?;
+            }
+            return Ok(verdicts);
+        }
+        Err(error @ Error::Unavailable(_)) => error,
+        Err(error) => return Err(error),
+    };
+    let (now, earlier) = (Instant::now(), PUT_OFF.get(&key));
+    let outage = Outage::after_failure(earlier, now);
+    PUT_OFF.insert(key, outage);
+    if error != stalled_join() && (outage.may_soon_end(now) || !is_admitted().await?) {
+        return Err(error);
+    }
+    let parked = park(events.iter().map(|event| Json::from(&**event)).collect()).await?;
+    parked.map(|()| Verdicts::new()).ok_or(error)
+}
+
+/// Returns the events that still cannot be judged.
+pub async fn judge_again(
+    ctx: &Ctx,
+    room: &RoomId,
+    origin: &str,
+    events: Vec<Json>,
+) -> Result<Vec<Json>> {
+    let (origin, mut left) = (origin.try_into().map_err(Error::invalid_param)?, Vec::new());
+    for events in events.chunks(JUDGED_AT_ONCE) {
+        match judge(ctx, &origin, room, events.iter().map(Json::to_raw).collect()).await {
+            Ok((_, unjudged)) => left.extend(unjudged),
+            Err(_) => left.extend_from_slice(events),
+        }
+    }
+    Ok(left)
+}

@@ -1,0 +1,193 @@
+//! What could not be settled with another server at the time is settled later.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use halyard_sim::{
+    Device, Dialect, Draft, Launch, Launched, Method, RemoteServer, Remotes, Topology, escape,
+};
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
+use serde_json::{Value, json};
+use tokio::time::{sleep, timeout};
+
+const MOD: &str = "@mod:host.test";
+const CAROL: &str = "@carol:third.test";
+const TOM: &str = "@tom:third.test";
+
+/// A public room of `host`, which Ann has not joined. We have never fetched the key of `third`.
+struct Stage {
+    server: Launched,
+    host: RemoteServer,
+    third: RemoteServer,
+    ann: Device,
+    room: String,
+    _remotes: Remotes,
+}
+
+impl Stage {
+    async fn start(topology: Topology) -> Result<Self> {
+        let remotes = Remotes::start(&["host.test", "third.test"]).await?;
+        let server = Launch::new(env!("CARGO_BIN_EXE_halyard"), topology).start(&remotes).await?;
+        let [host, third] = [0, 1].map(|index| remotes.servers()[index].clone());
+        let ann = server.homeserver.register("ann").await?;
+        let room = host.create_room(MOD, "11", "public")?;
+        Ok(Self { server, host, third, ann, room, _remotes: remotes })
+    }
+
+    fn join_path(&self) -> String {
+        format!("/join/{}?via=host.test", escape(&self.room))
+    }
+
+    async fn join(&self) -> Result<String> {
+        self.ann.post(&self.join_path(), json!({})).await?;
+        self.ann.state_id(&self.room, "m.room.member", "@ann:halyard.test").await
+    }
+
+    /// In Ann's copy of a room.
+    async fn membership(&self, room: &str, user: &str) -> Result<Value> {
+        let state = self.ann.state(room).await?;
+        let event = state.iter().find(|event| event["state_key"] == user);
+        Ok(event.map_or(Value::Null, |event| event["content"]["membership"].clone()))
+    }
+
+    async fn until_joined(&self, user: &str) -> Result<()> {
+        until(user, async || Ok(self.membership(&self.room, user).await? == "join")).await
+    }
+
+    async fn until_host_has_ann_as(&self, membership: &str) -> Result<()> {
+        let is_so = async || {
+            let tip = self.host.tips(&self.room)?.pop().context("a room has a tip")?;
+            Ok(self.host.pdu(&self.room, &tip).await?.content()["membership"] == membership)
+        };
+        until(membership, is_so).await
+    }
+}
+
+async fn until(what: &str, holds: impl AsyncFn() -> Result<bool>) -> Result<()> {
+    let wait = async {
+        while !holds().await? {
+            sleep(Duration::from_millis(50)).await;
+        }
+        Ok(())
+    };
+    timeout(Duration::from_secs(60), wait).await.with_context(|| format!("waiting for {what}"))?
+}
+
+#[tokio::test]
+async fn members_whose_key_a_join_lacked_return_even_if_the_room_has_closed() -> Result<()> {
+    let mut s = Stage::start(Topology::Serve).await?;
+    s.third.build(&s.room, Draft::join(CAROL)).await?;
+    s.third.build(&s.room, Draft::member(CAROL, "@dan:host.test", "invite")).await?;
+    s.host.build(&s.room, Draft::join("@dan:host.test")).await?;
+    s.third.set_offline(true);
+    let join = s.join().await?;
+    s.host.send(&s.room, Draft::join_rule(MOD, "invite")).await?;
+    let mut syncer = s.ann.syncer(Dialect::StateAfter, false);
+    syncer.sync().await?;
+    assert_eq!(s.membership(&s.room, CAROL).await?, Value::Null);
+
+    s.server.kill_all();
+    s.server.restart().await?;
+    s.third.set_offline(false);
+    s.until_joined(CAROL).await?;
+    s.until_joined("@dan:host.test").await?;
+    s.third.send(&s.room, Draft::message(CAROL, "on an old event").after([join])).await?;
+    assert!(syncer.sync().await?.to_string().contains("on an old event"));
+    syncer.check_state(&s.room).await?;
+    s.until_joined(CAROL).await
+}
+
+#[tokio::test]
+async fn a_join_is_put_off_while_it_would_lose_the_rooms_encryption() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let levels = json!({ "users": { MOD: 100, CAROL: 50 } });
+    s.host.build(&s.room, Draft::state(MOD, "m.room.power_levels", "", levels)).await?;
+    s.third.build(&s.room, Draft::join(CAROL)).await?;
+    let megolm = json!({ "algorithm": "m.megolm.v1.aes-sha2" });
+    let set = s.third.build(&s.room, Draft::state(CAROL, "m.room.encryption", "", megolm)).await?;
+    s.third.set_offline(true);
+    let reply = s.ann.request_once(Method::POST, &s.join_path(), Some(&json!({}))).await?;
+    assert_eq!(reply.status, 503);
+    // The host took that join, and we did not.
+    s.until_host_has_ann_as("leave").await?;
+
+    s.third.set_offline(false);
+    s.join().await?;
+    assert_eq!(s.ann.state_id(&s.room, "m.room.encryption", "").await?, set);
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_event_that_comes_while_the_joining_node_is_paused_is_kept() -> Result<()> {
+    let s = Stage::start(Topology::Cluster { log: 1, store: 1, relay: 0, sync: 2 }).await?;
+    let mut workers = s.server.nodes()?;
+    workers.retain(|node| node.client_url.is_some());
+    let use_only = |at: usize| s.server.homeserver.set_urls(workers[at].client_url.as_slice());
+    let signal = |signal| kill(Pid::from_raw(workers[0].pid as i32), signal);
+    use_only(0)?;
+    let held = s.host.hold_answer("/send_join/");
+    let meanwhile = async {
+        let answer = held.await?;
+        signal(Signal::SIGSTOP)?;
+        use_only(1)?;
+        let sent = s.host.send(&s.room, Draft::join("@dan:host.test")).await;
+        drop(answer);
+        signal(Signal::SIGCONT)?;
+        sent
+    };
+    tokio::try_join!(s.join(), meanwhile)?;
+    s.until_joined("@dan:host.test").await
+}
+
+#[tokio::test]
+async fn a_new_rooms_invite_reaches_a_server_that_was_down_when_it_was_made() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    s.third.set_offline(true);
+    let room = s.ann.create_room(json!({ "invite": [CAROL, TOM] })).await?;
+    s.ann.moderate(&room, "ban", TOM).await?;
+    s.third.set_offline(false);
+    until("the invite", async || Ok(s.membership(&room, CAROL).await? == "invite")).await?;
+    assert_eq!(s.membership(&room, TOM).await?, "ban");
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_invite_that_was_declined_while_its_server_was_down_ends_there_too() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    s.host.invite(&s.room, MOD, "@ann:halyard.test").await?;
+    s.host.set_offline(true);
+    s.ann.leave(&s.room).await?;
+    s.host.set_offline(false);
+    s.until_host_has_ann_as("leave").await
+}
+
+#[tokio::test]
+async fn an_event_whose_signer_gives_no_key_is_judged_once_it_does() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    s.join().await?;
+    s.third.withhold_keys(true);
+    let join = s.third.build(&s.room, Draft::join(CAROL)).await?;
+    ensure!(s.host.deliver(&s.room, &[join]).await.is_err(), "it cannot be checked");
+    s.third.withhold_keys(false);
+    s.until_joined(CAROL).await
+}
+
+#[tokio::test]
+async fn the_ban_of_a_user_whose_server_gives_no_key_costs_no_later_event() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    s.join().await?;
+    s.third.withhold_keys(true);
+    s.third.build(&s.room, Draft::join(CAROL)).await?;
+    s.third.build(&s.room, Draft::message(CAROL, "buy this")).await?;
+    let ban = s.host.build(&s.room, Draft::member(MOD, CAROL, "ban")).await?;
+    ensure!(s.host.deliver(&s.room, &[ban]).await.is_err(), "it cannot be checked");
+    s.host.send(&s.room, Draft::join("@dan:host.test")).await?;
+    s.host.send(&s.room, Draft::message(MOD, "that is better")).await?;
+    s.until_joined("@dan:host.test").await?;
+
+    s.third.withhold_keys(false);
+    until("the ban", async || Ok(s.membership(&s.room, CAROL).await? == "ban")).await
+}

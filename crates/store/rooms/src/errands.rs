@@ -1,0 +1,93 @@
+//! Stores the rooms' [errands](halyard_protocol::errands), which sync nodes run.
+
+use halyard_model::{Error, Json, Result};
+use halyard_partition::{Builder, Job, Table, Txn, View};
+use halyard_protocol::errands::{
+    AddErrand, Errand, ListErrands, Load, ReadErrand, SettleErrand, runner,
+};
+use ruma::MilliSecondsSinceUnixEpoch;
+use serde::{Deserialize, Serialize};
+
+/// By room, task and subject. The room is plain text, so that the whole table can be listed.
+const ERRANDS: Table<(String, u8, String), (Errand, Load)> = Table::new(181);
+const ITEMS: Table<(String, u8, String, u64), Json> = Table::new(182);
+
+const MAX_ITEMS: u64 = 5000;
+const MAX_BYTES: u64 = 16 << 20;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct AnnounceErrand(Errand);
+
+impl Job for AnnounceErrand {
+    const NAME: &'static str = "AnnounceErrand";
+    const RUNS_APART: bool = true;
+}
+
+pub fn register(builder: &mut Builder) {
+    builder
+        .command(add_within_limits)
+        .slow_command(settle)
+        .query(|view, ListErrands| Ok(ERRANDS.scan(view, ()).map(|row| row.value.0).collect()))
+        .query(read)
+        .job(|cluster, AnnounceErrand(errand)| async move {
+            let map = cluster.map();
+            if let Some((_, node)) = runner(&map, map.partition_of(errand.room.as_str())) {
+                // A runner that misses this finds the errand by itself.
+                let _ = cluster.network().call(&node.address, errand).await;
+            }
+            Ok(())
+        });
+}
+
+fn key(errand: &Errand) -> (&str, u8, &str) {
+    (errand.room.as_str(), errand.task as u8, &errand.subject)
+}
+
+fn add_within_limits(txn: &mut Txn, AddErrand { errand, items }: AddErrand) -> Result<()> {
+    let load = add(txn, errand, &items);
+    if load.items > MAX_ITEMS || load.bytes > MAX_BYTES {
+        return Err(Error::too_large("too much is waiting already"));
+    }
+    Ok(())
+}
+
+pub fn add(txn: &mut Txn, errand: Errand, items: &[Json]) -> Load {
+    let held = ERRANDS.get(txn, key(&errand)).map(|(_, load)| load).unwrap_or_default();
+    let last_added_ms = MilliSecondsSinceUnixEpoch::now().get().into();
+    let load = append(txn, &errand, Load { last_added_ms, ..held }, items);
+    txn.enqueue(&AnnounceErrand(errand));
+    load
+}
+
+fn append(txn: &mut Txn, errand: &Errand, mut load: Load, items: &[Json]) -> Load {
+    let (room, task, subject) = key(errand);
+    for item in items {
+        ITEMS.put(txn, (room, task, subject, load.items), item);
+        load.items += 1;
+        load.bytes += item.as_str().len() as u64;
+    }
+    ERRANDS.put(txn, key(errand), &(errand.clone(), load));
+    load
+}
+
+pub fn end(txn: &mut Txn, errand: &Errand) {
+    if ERRANDS.contains(txn, key(errand)) {
+        ERRANDS.delete(txn, key(errand));
+        ITEMS.clear(txn, key(errand));
+    }
+}
+
+fn settle(txn: &mut Txn, SettleErrand { errand, read, left }: SettleErrand) -> Result<()> {
+    if ERRANDS.get(txn, key(&errand)).is_some_and(|(_, load)| load == read) {
+        end(txn, &errand);
+        if !left.is_empty() {
+            append(txn, &errand, Load { items: 0, bytes: 0, ..read }, &left);
+        }
+    }
+    Ok(())
+}
+
+fn read(view: &View, ReadErrand { errand }: ReadErrand) -> Result<Option<(Load, Vec<Json>)>> {
+    let items = || ITEMS.scan(view, key(&errand)).map(|row| row.value).collect();
+    Ok(ERRANDS.get(view, key(&errand)).map(|(_, load)| (load, items())))
+}
