@@ -181,6 +181,11 @@ impl Unread {
         for alert in raised {
             let count = alert.count_for(user, ignored);
             let backlog = match &alert.thread {
+                _ if count.notifications == 0 => continue,
+                // It may be one of those that are counted together.
+                Some(root) if !self.unlisted.is_empty() && !self.threads.contains_key(root) => {
+                    return None;
+                }
                 Some(root) => self.threads.entry(root.clone()).or_default(),
                 None => &mut self.main,
             };
@@ -207,7 +212,7 @@ impl Unread {
             self.threads.retain(|_, thread| !thread.is_empty());
             self.unlist_oldest_threads();
         }
-        Some(self)
+        (self.unlisted.is_empty() || self.threads.len() >= THREADS_LISTED).then_some(self)
     }
 
     /// They are what the tally has gained beyond the commit's alerts.

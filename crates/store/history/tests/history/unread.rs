@@ -128,7 +128,9 @@ fn threads_beyond_those_listed_still_count_and_come_up_as_others_are_read() {
         let relation = json!({ "rel_type": "m.thread", "event_id": format!("${root}") });
         let at =
             room.send([message(&format!("in{root}"), "ann", json!({ "m.relates_to": relation }))]);
-        followed = followed.after(&room.body(at), &user("bob"), &Ignored::new()).unwrap();
+        let stored = || room.unread_at(at, "bob", &Ignored::new());
+        followed =
+            followed.after(&room.body(at), &user("bob"), &Ignored::new()).unwrap_or_else(stored);
     }
     let listed = |room: &Room| room.unread_at(room.0.position(), "bob", &Ignored::new()).threads;
     assert_eq!(followed.total().notifications, roots.len() as u64);
@@ -144,4 +146,26 @@ fn threads_beyond_those_listed_still_count_and_come_up_as_others_are_read() {
         (listed(&room).len(), listed(&room).contains_key(&id("root1"))),
         (THREADS_LISTED, true)
     );
+}
+
+#[test]
+fn a_worker_leaves_it_to_the_store_when_an_unlisted_thread_may_come_up() {
+    let mut room = Room::with(&["ann", "bob"]);
+    let roots = Vec::from_iter((0..=THREADS_LISTED).map(|number| format!("root{number}")));
+    room.send(roots.iter().map(|root| message(root, "bob", json!({}))));
+    let reply = |name: &str, root: &str| {
+        let relation = json!({ "rel_type": "m.thread", "event_id": format!("${root}") });
+        message(name, "ann", json!({ "m.relates_to": relation }))
+    };
+    room.send(roots.iter().map(|root| reply(&format!("in{root}"), root)));
+    let nobody = &Ignored::new();
+    let mut before = room.unread_at(room.0.position(), "bob", nobody);
+    for (root, is_listed) in [("root7", true), ("root0", false)] {
+        let at = room.send([reply(&format!("again{root}"), root)]);
+        let stored = room.unread_at(at, "bob", nobody);
+        let followed = before.after(&room.body(at), &user("bob"), nobody).map(|it| it.threads);
+        assert_eq!(stored.threads[&id(root)].count.notifications, 2);
+        assert_eq!(followed.as_ref(), is_listed.then_some(&stored.threads));
+        before = stored;
+    }
 }
