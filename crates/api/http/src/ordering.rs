@@ -53,7 +53,7 @@ pub(crate) async fn handle_in_order<X: Extract, R, Handling: Future<Output = Api
         let Err(ApiError::Standard(error)) = &outcome else { return outcome };
         match Disorder::of(error) {
             None => return outcome,
-            Some(Disorder::Overtaken) if has_hung_up || may_have_left() => break,
+            Some(_) if has_hung_up || may_have_left() => break,
             Some(_) => incoming.is_repeat = true,
         }
     }

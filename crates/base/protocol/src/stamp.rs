@@ -13,11 +13,9 @@ use std::sync::{
 };
 
 use halyard_model::{CommitNo, Era, Error, Frontier, Position, Result};
-use ruma::MilliSecondsSinceUnixEpoch;
 use serde::{Deserialize, Serialize};
 
 const OVERTAKEN: &str = "ORG_HALYARD_OVERTAKEN";
-const TIED: &str = "ORG_HALYARD_TIED";
 
 /// Part of the disk format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,7 +28,7 @@ pub struct Stamp {
 enum Origin {
     /// A job's that names no era. It is only read from rows.
     BareJob,
-    /// The time never lets a write through. It only picks between the two kinds of [`Disorder`].
+    /// Earlier releases kept their clock in `ms`. Nothing reads it.
     Request { era: Era, process: u64, count: u64, ms: u64 },
     /// The client had hung up already, so what it has written since is unknown.
     Abandoned,
@@ -41,24 +39,17 @@ enum Origin {
 /// Why a write was refused for its stamp. With a new one it may succeed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Disorder {
-    /// By all signs the key's last write was sent after this one.
+    /// The key's last write may have been sent after this one.
     Overtaken,
-    /// It seems to have been sent before this one, but nothing proves that.
-    Tied,
 }
 
 impl Disorder {
     pub fn of(error: &Error) -> Option<Self> {
-        match error {
-            Error::Refused { code, .. } if code == OVERTAKEN => Some(Self::Overtaken),
-            Error::Refused { code, .. } if code == TIED => Some(Self::Tied),
-            _ => None,
-        }
+        matches!(error, Error::Refused { code, .. } if code == OVERTAKEN).then_some(Self::Overtaken)
     }
 
     pub fn refuse(self) -> Result<()> {
-        let code = if self == Self::Tied { TIED } else { OVERTAKEN };
-        Err(Error::refused(503, code, "A later write may have set this value"))
+        Err(Error::refused(503, OVERTAKEN, "A later write may have set this value"))
     }
 }
 
@@ -82,8 +73,7 @@ impl Stamp {
         static PROCESS: LazyLock<u64> = LazyLock::new(rand::random);
         static COUNT: AtomicU64 = AtomicU64::new(0);
         let (process, count) = (*PROCESS, COUNT.fetch_add(1, SeqCst));
-        let ms = MilliSecondsSinceUnixEpoch::now().get().into();
-        let origin = Origin::Request { era: fenced.era(), process, count, ms };
+        let origin = Origin::Request { era: fenced.era(), process, count, ms: 0 };
         Self { position: fenced.position, origin }
     }
 
@@ -125,13 +115,7 @@ impl Stamp {
             (
                 Origin::Request { process, count, .. },
                 Origin::Request { process: other, count: counted, .. },
-            ) if process == other => match count >= counted {
-                true => Ok(()),
-                false => Disorder::Overtaken.refuse(),
-            },
-            (Origin::Request { ms, .. }, Origin::Request { ms: other, .. }) if ms >= other => {
-                Disorder::Tied.refuse()
-            }
+            ) if process == other && count >= counted => Ok(()),
             _ => Disorder::Overtaken.refuse(),
         }
     }
@@ -158,7 +142,7 @@ mod tests {
             (request(5, 1, 11, 0), last, None),
             (last, last, None),
             (request(5, 1, 9, 999), last, Some(Overtaken)),
-            (request(5, 2, 11, 999), last, Some(Tied)),
+            (request(5, 2, 11, 999), last, Some(Overtaken)),
             (request(5, 2, 11, 0), last, Some(Overtaken)),
             (Stamp::ABANDONED, job(0), Some(Overtaken)),
             (job(6), last, None),
