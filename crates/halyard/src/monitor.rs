@@ -11,6 +11,8 @@ use halyard_replica::{GroupId, Host, Phase, Status};
 use halyard_status::Monitor;
 use tokio::net::TcpListener;
 
+const HUNG_DISK_SECONDS: u64 = 5;
+
 /// What a node can say about itself, from the moment that it listens.
 #[derive(Clone)]
 pub struct Vitals {
@@ -27,6 +29,14 @@ pub struct Vitals {
 impl Vitals {
     pub fn replicas(&self) -> Vec<Status> {
         self.host.as_ref().map(Host::statuses).unwrap_or_default()
+    }
+
+    pub fn hindrance(&self) -> Option<String> {
+        let waited = self.host.as_ref().map(|host| host.disk().waited().as_secs());
+        match waited.filter(|seconds| *seconds >= HUNG_DISK_SECONDS) {
+            Some(seconds) => Some(format!("its disk has not answered for {seconds} s")),
+            None => Some(self.services.get()?.worker.hindrance()?.to_string()),
+        }
     }
 
     fn serving_clients(&self) -> Result<Ctx, Error> {

@@ -120,7 +120,10 @@ impl Replica {
     }
 
     pub fn can_lead(&self) -> bool {
-        self.is_ready() && !self.disk.is_full() && !self.closing.is_cancelled()
+        self.is_ready()
+            && !self.disk.is_full()
+            && !self.disk.stalls()
+            && !self.closing.is_cancelled()
     }
 
     pub async fn reach(&self, phase: Phase) {

@@ -23,6 +23,8 @@ pub struct Inspected {
     /// All of its roles run.
     pub is_started: bool,
     pub is_disk_full: bool,
+    /// Why it cannot do its work, though it runs.
+    pub hindrance: Option<String>,
     /// It has passed on records that the log no longer has.
     pub is_ahead_of_log: bool,
     /// Since it started, not every partition has agreed with the log.
@@ -82,6 +84,7 @@ pub fn serve(network: &Network, vitals: Vitals) {
             version: env!("CARGO_PKG_VERSION").into(),
             is_started: vitals.cluster.get().is_some(),
             is_disk_full: vitals.host.as_ref().is_some_and(|host| host.disk().is_full()),
+            hindrance: vitals.hindrance(),
             is_ahead_of_log: vitals.feed.get().is_some_and(Feed::is_ahead_of_log),
             is_in_doubt: vitals.host.as_ref().is_some_and(|host| host.doubt().is_some()),
             replicas: vitals.replicas(),

@@ -15,6 +15,7 @@ use tabwriter::TabWriter;
 use tokio::time::{Instant, sleep};
 
 use super::{
+    calls::Inspected,
     lost,
     remote::{Remote, Survey},
 };
@@ -114,6 +115,9 @@ impl Report {
                 (_, "starting") => format!("{name} is starting"),
                 (_, "disk-full") => format!("{name}'s disk is nearly full"),
                 (_, "draining") => format!("{name} is draining, with {replicas} replicas to go"),
+                (Ok(Inspected { hindrance: Some(cause), .. }), "up") => {
+                    format!("{name} cannot serve ({cause})")
+                }
                 _ => continue,
             });
         }

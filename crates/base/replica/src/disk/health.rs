@@ -25,7 +25,7 @@ pub enum Space {
 }
 
 pub struct Health {
-    config: DiskConfig,
+    pub config: DiskConfig,
     directory: Directory,
     failure: watch::Sender<Option<String>>,
     space: AtomicU8,

@@ -16,6 +16,7 @@ mod journal;
 mod manifest;
 mod mirror;
 mod runway;
+mod stalls;
 mod tiers;
 mod tree;
 mod view;
@@ -26,7 +27,7 @@ use std::{
     io,
     path::{Path, PathBuf},
     sync::Arc,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use fjall::{
@@ -190,6 +191,16 @@ impl Disk {
     /// Whether proposals are refused for lack of space.
     pub fn is_full(&self) -> bool {
         self.space() != Space::Enough
+    }
+
+    /// For how long the writes that are under way have waited for the disk.
+    pub fn waited(&self) -> Duration {
+        self.0.writer.stalls.lock().waited(Instant::now())
+    }
+
+    /// Whether the disk is stalled, or lately was.
+    pub(crate) fn stalls(&self) -> bool {
+        self.0.writer.stalls.lock().is_recent(Instant::now())
     }
 
     /// The groups that have a replica here.

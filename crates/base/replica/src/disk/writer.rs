@@ -15,7 +15,9 @@ use std::{
 use fjall::{Database, Keyspace, OwnedWriteBatch, PersistMode, Snapshot};
 use parking_lot::{Mutex, RwLock};
 
-use super::{Kind, company::Company, directory::SyncCount, health::Health, runway::Runway};
+use super::{
+    Kind, company::Company, directory::SyncCount, health::Health, runway::Runway, stalls::Stalls,
+};
 use crate::types::{GroupId, encode};
 
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -34,6 +36,7 @@ pub struct Writer {
     jobs: mpsc::Sender<Job>,
     snapshot: Arc<RwLock<Arc<Snapshot>>>,
     company: Arc<Mutex<Company>>,
+    pub stalls: Arc<Mutex<Stalls>>,
     thread: Option<JoinHandle<()>>,
 }
 
@@ -49,6 +52,7 @@ impl Writer {
         let (jobs, queue) = mpsc::channel();
         let snapshot = Arc::new(RwLock::new(Arc::new(db.snapshot())));
         let company = Arc::<Mutex<Company>>::default();
+        let stalls = Arc::<Mutex<Stalls>>::default();
         let rounds = Rounds {
             db,
             raft,
@@ -57,9 +61,10 @@ impl Writer {
             runway,
             snapshot: snapshot.clone(),
             company: company.clone(),
+            stalls: stalls.clone(),
         };
         let thread = thread::Builder::new().name("disk".into()).spawn(move || rounds.run(queue))?;
-        Ok(Self { jobs, snapshot, company, thread: Some(thread) })
+        Ok(Self { jobs, snapshot, company, stalls, thread: Some(thread) })
     }
 
     pub fn submit(&self, batch: OwnedWriteBatch, done: Done) {
@@ -115,6 +120,7 @@ struct Rounds {
     runway: Runway,
     snapshot: Arc<RwLock<Arc<Snapshot>>>,
     company: Arc<Mutex<Company>>,
+    stalls: Arc<Mutex<Stalls>>,
 }
 
 impl Rounds {
@@ -130,6 +136,7 @@ impl Rounds {
                 deadline.map_or(check, |at| at.saturating_duration_since(Instant::now()));
             thread::park_timeout(patience.min(check));
             gathered = Instant::now();
+            self.stalls.lock().begin_round(gathered);
             // Gathered first, so that a steady stream of writes cannot put off the sync.
             let jobs: Vec<Job> = queue.try_iter().collect();
             is_idle = jobs.is_empty();
@@ -157,6 +164,7 @@ impl Rounds {
                 synced.into_iter().for_each(|done| done(self.health.status()));
                 self.runway.keep_ahead();
             }
+            self.stalls.lock().end_round(Instant::now());
             if space_checked.elapsed() >= SPACE_CHECK_INTERVAL {
                 self.health.measure_space();
                 space_checked = Instant::now();
@@ -170,6 +178,7 @@ impl Rounds {
     }
 
     fn sync(&mut self) {
+        fail::fail_point!(&format!("sync {}", self.health.config.dir.display()));
         self.commit(self.db.batch().durability(Some(PersistMode::SyncData)));
         self.attempt(|| Ok(self.syncs.record()?));
     }

@@ -205,3 +205,13 @@ fn a_journal_that_is_gone_because_its_writes_are_in_tables_is_not() {
     let folder = Folder::written_until(|dir| !dir.join("db/0.jnl").exists());
     folder.open().unwrap();
 }
+
+#[test]
+fn a_leader_whose_disk_hangs_gives_way() {
+    let mut cluster = Cluster::started(3, 0);
+    let hang = fail::FailGuard::new(format!("sync {}", cluster.dir(0).display()), "pause").unwrap();
+    cluster.write(1);
+    cluster.write_through(&[1, 2], 10, 100);
+    drop(hang);
+    cluster.settle();
+}

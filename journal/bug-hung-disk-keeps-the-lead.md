@@ -1,0 +1,24 @@
+# A leader whose disk hung kept the lead, and the status was in order
+
+Found by the model-run test of recorded requests.
+
+## How it showed
+
+One store's `fsync` calls were held. A partition that it led went on through its followers for about 10 MB, and then took no write for
+as long as the fault lasted.
+
+## Cause
+
+A leader commits with its followers' acknowledgements, so its own disk was missed only once its memory for rows was full. Its timer was
+on time, so it did not limp, and nothing else made it hand over.
+
+## Fix
+
+A node whose disk has taken a second over one round of writes cannot lead, until 10 s after that round. It hands over to a member that
+can. After 5 s the status names it.
+
+A single sync of over a second now costs a handover, and one more when the lead returns.
+
+## Test
+
+`a_leader_whose_disk_hangs_gives_way`, in `crates/base/replica/tests/groups/damage.rs`.

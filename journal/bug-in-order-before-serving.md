@@ -1,0 +1,20 @@
+# `status --wait` succeeded before the sync node served
+
+Found by the model-run test of the operator's tools.
+
+## How it showed
+
+Straight after `status --wait`, the only sync node's `/health` was sometimes 503. A rolling restart stops the next node at that moment.
+
+## Cause
+
+A node counted as up once its roles had started. A worker can serve only when it has also heard from the log and has every partition's
+roster.
+
+## Fix
+
+Each node reports what its `/health` would say, and the status lists that as a problem.
+
+## Test
+
+`the_status_names_a_sync_node_that_runs_and_cannot_serve`, in `crates/halyard/tests/operations/nodes.rs`.
