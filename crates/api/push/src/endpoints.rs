@@ -45,9 +45,9 @@ async fn set(ctx: Ctx, request: Client<set::Request>) -> ApiResult<set::Response
     if settings.as_str().len() > SETTINGS_BYTES {
         return Err(Error::too_large(format!("A pusher has at most {SETTINGS_BYTES} bytes")).into());
     }
-    let (now, set_ts) =
-        (ctx.feed.current().position, MilliSecondsSinceUnixEpoch::now().get().into());
-    let pusher = Some(Pusher { device, settings, set_ts, since: now, cursor: now });
+    let (log, set_ts) = (ctx.feed.current(), MilliSecondsSinceUnixEpoch::now().get().into());
+    let (since, cursor) = (log.position, log.position);
+    let pusher = Some((Pusher { device, settings, set_ts, since, cursor }, log.epoch));
     ctx.cluster.write(SetPusher { id: id.clone(), pusher }).await?;
     if !post.append {
         take_from_others(&ctx, id).await?;

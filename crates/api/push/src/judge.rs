@@ -6,7 +6,7 @@ use halyard_answer::render_event;
 use halyard_budget::contain;
 use halyard_model::{AccountData, Event, MEMBER, StateKey};
 use ruma::{
-    OwnedRoomId, OwnedUserId, UserId,
+    OwnedEventId, OwnedRoomId, OwnedUserId, UserId,
     events::room::power_levels::{RoomPowerLevels, RoomPowerLevelsEventContent},
     push::{Action, PushConditionRoomCtx, Ruleset},
 };
@@ -51,6 +51,8 @@ pub struct Scene {
 }
 
 pub struct Notification {
+    pub room: OwnedRoomId,
+    pub event: OwnedEventId,
     ids: Map<String, Value>,
     /// What a pusher with the format `event_id_only` is not told.
     details: Map<String, Value>,
@@ -112,7 +114,13 @@ impl Scene {
             "room_name": self.content("m.room.name", "")["name"].as_str(),
         });
         details["room_alias"] = self.content("m.room.canonical_alias", "")["alias"].as_str().into();
-        Notification { ids: fields(ids), details: fields(details), tweaks: tweaks.collect() }
+        Notification {
+            room: self.room.clone(),
+            event: event.id.clone(),
+            ids: fields(ids),
+            details: fields(details),
+            tweaks: tweaks.collect(),
+        }
     }
 
     fn find(&self, kind: &str, key: &str) -> Option<&Arc<Event>> {

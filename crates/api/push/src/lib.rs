@@ -7,6 +7,7 @@
 mod endpoints;
 mod glob;
 mod judge;
+mod places;
 mod pusher;
 mod recall;
 mod registry;

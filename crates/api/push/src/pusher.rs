@@ -3,12 +3,14 @@
 use std::{collections::HashSet, convert::identity, sync::Arc, time::Duration};
 
 use halyard_answer::Viewer;
-use halyard_model::{Cursor, Event, Frontier, Hint, Json, Membership, Position, Result, StateKey};
+use halyard_model::{
+    Cursor, Epoch, Error, Event, Frontier, Hint, Json, Membership, Position, Result, StateKey,
+};
 use halyard_protocol::{
     At,
     accounts::LoadAccounts,
-    history::{Entry, ReadChanges, ReadState, ReadTimeline},
-    push::{AdvancePusher, PusherId, ReadPusher, SetPusher},
+    history::{Entry, ReadChanges, ReadEvent, ReadState, ReadTimeline},
+    push::{AdvancePusher, DropPusher, Pusher, PusherId, ReadPusher},
 };
 use ruma::{MilliSecondsSinceUnixEpoch, OwnedRoomId};
 use serde_json::Value;
@@ -27,12 +29,16 @@ const STALE_AFTER_MS: u64 = 24 * 3600 * 1000;
 const SAVE_PUSHED_WITHIN: Duration = Duration::from_secs(2);
 const SAVE_SILENT_WITHIN: Duration = Duration::from_secs(60);
 const LONGEST_RETRY_PAUSE: Duration = Duration::from_secs(600);
+/// An event that was read longer ago than this is looked up again, in case it has been redacted.
+const READ_IS_RECENT: Duration = Duration::from_millis(500);
 
 struct Task<'a> {
     shared: &'a Shared,
     id: &'a PusherId,
     watcher: &'a Arc<Watcher>,
     since: Position,
+    /// Of every position here. The task starts again in the next.
+    epoch: Epoch,
     cursor: Position,
     /// Those that the user is in or invited to, or was after the cursor.
     rooms: Vec<Arc<Watched>>,
@@ -65,13 +71,12 @@ pub async fn serve(shared: Arc<Shared>, id: PusherId, watcher: Arc<Watcher>) {
 impl<'a> Task<'a> {
     /// Returns false if there is no such pusher, and true if it went while being served.
     async fn run(shared: &'a Shared, id: &'a PusherId, watcher: &'a Arc<Watcher>) -> Result<bool> {
-        let permit = shared.reading.acquire().await;
-        let Some(stored) = shared.ctx.read(ReadPusher { id: id.clone() }).await? else {
-            return Ok(false);
-        };
-        drop(permit);
-        // A forced recovery may have taken the log back.
-        let cursor = stored.cursor.min(shared.ctx.feed.current().position);
+        let place = shared.place_to_read(id.user.as_str()).await;
+        let log = shared.ctx.feed.fresh().await?;
+        let found = shared.ctx.cluster.read(&log, ReadPusher { id: id.clone() }).await?;
+        let Some((stored, epoch)) = found else { return Ok(false) };
+        drop(place);
+        let cursor = resume_at(stored.cursor, epoch, &log);
         // From here on, no change of the user's rooms or account goes unnoted.
         let noted =
             shared.registry.lock().watch(watcher, HashSet::from([Hint::of(id.user.as_str())]));
@@ -80,11 +85,12 @@ impl<'a> Task<'a> {
             id,
             watcher,
             since: stored.since,
+            epoch: log.epoch,
             cursor,
             rooms: Vec::new(),
             memberships_since: noted,
             account_since: noted,
-            save_by: None,
+            save_by: (epoch != Some(log.epoch)).then(Instant::now),
         };
         let mut due = DueRooms::default();
         task.load_rooms(&mut due).await?;
@@ -96,7 +102,7 @@ impl<'a> Task<'a> {
 
     /// Adds to `due` the rooms that were not watched before.
     async fn load_rooms(&mut self, due: &mut DueRooms) -> Result<()> {
-        let _permit = self.shared.reading.acquire().await;
+        let _place = self.shared.place_to_read(self.id.user.as_str()).await;
         let mut rooms = self.shared.ctx.worker.rooms_of(&self.id.user).await?;
         rooms.retain(|room| {
             matches!(room.membership(), Some(Membership::Join | Membership::Invite))
@@ -117,6 +123,10 @@ impl<'a> Task<'a> {
     /// Returns false once the pusher is gone. `rooms` keeps what is due until it has been read.
     async fn round(&mut self, rooms: &mut DueRooms) -> Result<bool> {
         let (due, frontier) = self.shared.registry.lock().take(self.watcher);
+        let began = Instant::now();
+        if frontier.epoch != self.epoch {
+            return Err(Error::unavailable("the log is in another epoch"));
+        }
         due.rooms.0.into_iter().for_each(|(room, span)| rooms.add(room, span));
         if due.account {
             self.account_since = frontier.position;
@@ -140,7 +150,7 @@ impl<'a> Task<'a> {
                 let notifications;
                 (notifications, after) = self.read_page(&frontier, &room, (from, upto)).await?;
                 for notification in notifications {
-                    if !self.push(&notification).await? {
+                    if !self.push(&notification, began).await? {
                         return Ok(false);
                     }
                 }
@@ -159,8 +169,8 @@ impl<'a> Task<'a> {
             {
                 return;
             }
-            let advance =
-                AdvancePusher { id: self.id.clone(), since: self.since, cursor: self.cursor };
+            let Self { since, cursor, epoch, .. } = *self;
+            let advance = AdvancePusher { id: self.id.clone(), since, cursor, epoch };
             let failed = self.shared.ctx.cluster.write(advance).await.is_err();
             self.save_by = failed.then(|| Instant::now() + SAVE_PUSHED_WITHIN);
         }
@@ -172,11 +182,10 @@ impl<'a> Task<'a> {
         self.save_by = Some(self.save_by.map_or(deadline, |earlier| earlier.min(deadline)));
     }
 
-    /// The pusher's settings and their time, unless it has been deleted.
-    async fn current(&self) -> Result<Option<(Value, u64)>> {
+    /// The pusher as it is now, unless it has been deleted.
+    async fn current(&self) -> Result<Option<Pusher>> {
         let stored = self.shared.ctx.read(ReadPusher { id: self.id.clone() }).await?;
-        let stored = stored.filter(|pusher| pusher.since == self.since);
-        Ok(stored.map(|pusher| (pusher.settings.parse().unwrap_or_default(), pusher.set_ts)))
+        Ok(stored.map(|(pusher, _)| pusher).filter(|pusher| pusher.since == self.since))
     }
 
     /// What to push of a room's next events up to `upto`, and where to go on if there are more.
@@ -187,9 +196,10 @@ impl<'a> Task<'a> {
         (after, upto): (Cursor, Position),
     ) -> Result<(Vec<Notification>, Option<Cursor>)> {
         let (shared, user) = (self.shared, &self.id.user);
-        let (recall, _permit) = (&shared.recall, shared.reading.acquire().await);
+        let recall = &shared.recall;
+        let place = shared.place_to_read(room.as_str()).await;
         let viewer = Viewer { user, memberships }.upto(frontier.position);
-        let state = |at, keys| {
+        let state = |since, at, keys| {
             let query = ReadState {
                 room: room.clone(),
                 at,
@@ -198,11 +208,13 @@ impl<'a> Task<'a> {
                 keys,
                 deleted: false,
             };
-            recall.read((frontier, at), room.as_str(), query, |state| state.events)
+            recall.read((frontier, since), room.as_str(), query, |state| state.events)
         };
-        let own_member = || state(self.memberships_since, vec![StateKey::member(user)]);
+        let own_since = self.memberships_since;
+        let own_member = || state(own_since, own_since, vec![StateKey::member(user)]);
 
-        let (mut events, mut next) = (Vec::new(), None);
+        // Nothing is told of the room from after the last event that the user may see.
+        let (mut events, mut next, mut seen) = (Vec::new(), None, after.position);
         let joined = stay_after(viewer, after.position).map(Cursor::start_of);
         let before = Cursor::end_of(upto);
         if let Some(after) = joined.map(|it| it.max(after)).filter(|after| *after < before) {
@@ -220,13 +232,18 @@ impl<'a> Task<'a> {
                     && viewer.membership_at(entry.cursor.position) == Some(Membership::Join)
                     && viewer.can_see(entry)
             };
-            events.extend(page.entries.iter().filter(is_news).map(|it| it.event.event.clone()));
+            for entry in page.entries.iter().filter(is_news) {
+                events.push(entry.event.event.clone());
+                seen = entry.cursor.position;
+            }
         }
-        let is_invited = viewer.memberships.last().is_some_and(|last| {
-            last.value == Some(Membership::Invite) && last.position > self.cursor
-        });
-        if is_invited && next.is_none() {
+        let invite = viewer
+            .memberships
+            .last()
+            .filter(|last| last.value == Some(Membership::Invite) && last.position > self.cursor);
+        if let Some(invite) = invite.filter(|_| next.is_none()) {
             events.extend(own_member().await?.iter().cloned());
+            seen = invite.position;
         }
         let now = u64::from(MilliSecondsSinceUnixEpoch::now().get());
         events.retain(|event: &Arc<Event>| {
@@ -245,41 +262,50 @@ impl<'a> Task<'a> {
         });
         let totals = ReadChanges { room: room.clone(), after: upto, upto };
         let totals = recall.read((frontier, upto), room.as_str(), totals, |it| it.totals);
-        let (rules, totals, own, state) =
-            futures::try_join!(rules, totals, own_member(), state(upto, judge::keys(&events)))?;
+        let (rules, totals, own, state) = futures::try_join!(
+            rules,
+            totals,
+            own_member(),
+            state(upto, seen, judge::keys(&events))
+        )?;
         let state = own.iter().chain(&*state).cloned().collect();
         let scene =
             Scene { user: user.clone(), room: room.clone(), joined: totals.joined, rules, state };
         self.save_within(SAVE_SILENT_WITHIN);
-        // A user's own patterns may take long.
-        let judging = tokio::task::spawn_blocking(move || scene.judge(&events));
+        drop(place);
+        let place = shared.judging.take(user.clone()).await;
+        let judging = tokio::task::spawn_blocking(move || (scene.judge(&events), drop(place)).0);
         Ok((judging.await.unwrap_or_default(), next))
     }
 
     /// Tries until the gateway takes or refuses it. Returns false once the pusher is gone.
-    async fn push(&mut self, notification: &Notification) -> Result<bool> {
+    async fn push(&mut self, notification: &Notification, read: Instant) -> Result<bool> {
         let (ctx, mut pause) = (&self.shared.ctx, RETRY_PAUSE);
         loop {
-            let Some((settings, set_ts)) = self.current().await? else { return Ok(false) };
+            let Some(pusher) = self.current().await? else { return Ok(false) };
+            let settings: Value = pusher.settings.parse().unwrap_or_default();
             let url = settings["data"]["url"].as_str().unwrap_or_default();
-            let body = Json::of(&notification.body(&settings, set_ts));
-            let permit = self.shared.sending.acquire().await;
+            let body = Json::of(&notification.body(&settings, pusher.set_ts));
+            let place = self.shared.sending.take(url.to_owned()).await;
+            if read.elapsed() > READ_IS_RECENT && self.is_redacted(notification).await? {
+                break;
+            }
             let answer = ctx.peers.notify_gateway(url, &body).await;
-            drop(permit);
+            drop(place);
             let outcome = if answer.is_ok() { "sent" } else { "failed" };
             metrics::counter!("halyard_pushes_total", "outcome" => outcome).increment(1);
             match answer {
                 Ok(answer) => {
                     let answer: Value = serde_json::from_slice(&answer).unwrap_or_default();
                     let mut rejected = answer["rejected"].as_array().into_iter().flatten();
-                    if rejected.any(|key| *key == self.id.key) {
-                        ctx.cluster.write(SetPusher { id: self.id.clone(), pusher: None }).await?;
-                        return Ok(false);
+                    if !rejected.any(|key| *key == self.id.key) {
+                        break;
                     }
-                    break;
+                    // If it has been set again meanwhile, it stays and is tried again.
+                    ctx.cluster.write(DropPusher { id: self.id.clone(), rejected: pusher }).await?;
                 }
                 // The gateway will never take this one.
-                Err(halyard_model::Error::Refused { status: 400 | 413, .. }) => break,
+                Err(Error::Refused { status: 400 | 413, .. }) => break,
                 Err(error) => tracing::debug!(%error, user = %self.id.user, "a push failed"),
             }
             sleep(pause).await;
@@ -287,6 +313,20 @@ impl<'a> Task<'a> {
         }
         self.save_within(SAVE_PUSHED_WITHIN);
         Ok(true)
+    }
+
+    async fn is_redacted(&self, Notification { room, event, .. }: &Notification) -> Result<bool> {
+        let query = ReadEvent { room: room.clone(), event: event.clone() };
+        let found = self.shared.ctx.read(query).await?;
+        Ok(found.is_some_and(|entry| entry.event.event.unsigned.redacted_because.is_some()))
+    }
+}
+
+/// A new epoch gives out again the positions after its start, which a cursor may have passed.
+fn resume_at(cursor: Position, epoch: Option<Epoch>, log: &Frontier) -> Position {
+    match log.reigns.first().filter(|_| epoch.is_some_and(|epoch| epoch != log.epoch)) {
+        Some((began, _)) => cursor.min(*began),
+        None => cursor.min(log.position),
     }
 }
 

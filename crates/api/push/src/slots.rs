@@ -2,26 +2,28 @@
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
+use futures::future::join_all;
 use halyard_cluster::Update;
 use halyard_http::Ctx;
-use halyard_model::{ClusterMap, Error, Result};
+use halyard_model::{ClusterMap, Epoch, Error, PartitionId, Result};
 use halyard_protocol::push::{FindPushers, PusherChanged, PusherId, push_owner, push_slot};
 use parking_lot::Mutex;
-use tokio::{
-    sync::{Notify, Semaphore},
-    task::JoinSet,
-    time::sleep,
-};
+use ruma::OwnedUserId;
+use tokio::{sync::Notify, task::JoinSet, time::sleep};
 
 use crate::{
+    places::{Place, Places},
     pusher,
     recall::Recall,
     registry::{Registry, Watcher},
 };
 
 /// Pushers that read the stores at once. The others' rounds grow meanwhile, and so get cheaper.
-const READING_AT_ONCE: usize = 16;
+const READING_AT_ONCE: usize = 64;
+const READING_A_PARTITION: usize = 16;
+const JUDGING_AT_ONCE: usize = 16;
 const SENDING_AT_ONCE: usize = 512;
+const SENDING_TO_A_GATEWAY: usize = 256;
 /// The wait after the cluster itself failed to answer.
 pub const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
@@ -29,8 +31,11 @@ pub struct Shared {
     pub ctx: Ctx,
     pub registry: Mutex<Registry>,
     pub recall: Recall,
-    pub reading: Semaphore,
-    pub sending: Semaphore,
+    reading: Places<PartitionId>,
+    /// A user's own patterns may take long.
+    pub judging: Places<OwnedUserId>,
+    /// By the gateway's URL.
+    pub sending: Places<String>,
     /// Locked before the registry. Dropping a set ends its task.
     tasks: Mutex<HashMap<PusherId, JoinSet<()>>>,
     has_pushers: Notify,
@@ -43,8 +48,9 @@ pub fn start(ctx: Ctx) {
         registry: Mutex::new(Registry::new(ctx.feed.current())),
         recall: Recall::new(ctx.cluster.clone()),
         ctx,
-        reading: Semaphore::new(READING_AT_ONCE),
-        sending: Semaphore::new(SENDING_AT_ONCE),
+        reading: Places::new(READING_AT_ONCE, READING_A_PARTITION),
+        judging: Places::new(JUDGING_AT_ONCE, 1),
+        sending: Places::new(SENDING_AT_ONCE, SENDING_TO_A_GATEWAY),
         tasks: Mutex::default(),
         has_pushers: Notify::new(),
     });
@@ -75,6 +81,11 @@ impl Drop for Stop<'_> {
 }
 
 impl Shared {
+    pub async fn place_to_read(&self, owner: &str) -> Place {
+        let partition = self.ctx.cluster.map().partition_of(owner);
+        self.reading.take(partition).await
+    }
+
     fn owns(&self, map: &ClusterMap, slot: u8) -> bool {
         push_owner(map, slot).is_some_and(|(name, _)| name == self.ctx.cluster.name())
     }
@@ -99,12 +110,14 @@ impl Shared {
 
     async fn follow_map(self: &Arc<Self>) {
         let mut maps = self.ctx.cluster.watch_map();
-        let mut listed = (0, Vec::new());
+        let mut listed = (0, Vec::new(), Epoch(0));
         loop {
             let map = maps.borrow_and_update().clone();
             let slots: Vec<u8> = (0..=u8::MAX).filter(|slot| self.owns(&map, *slot)).collect();
             // In a version that we did not see, another node may have been told of our pushers.
-            if slots != listed.1 || map.version > listed.0 + 1 {
+            // A new epoch may have pushers that the last one had deleted.
+            let epoch = self.ctx.feed.current().epoch;
+            if slots != listed.1 || map.version > listed.0 + 1 || epoch != listed.2 {
                 if let Err(error) = self.take_over(&slots).await {
                     tracing::debug!(%error, "the pushers will be listed again");
                     sleep(RETRY_PAUSE).await;
@@ -112,7 +125,7 @@ impl Shared {
                 }
                 sleep(RETRY_PAUSE).await;
             }
-            listed = (map.version, slots);
+            listed = (map.version, slots, epoch);
             if maps.changed().await.is_err() {
                 return;
             }
@@ -127,12 +140,16 @@ impl Shared {
         for (id, _) in self.tasks.lock().extract_if(is_lost) {
             self.registry.lock().remove(&id);
         }
-        for partition in frontier.map.partition_ids().filter(|_| !slots.is_empty()) {
+        let frontier = &frontier;
+        let list = |partition| async move {
             let query = FindPushers::InSlots(slots.to_vec());
-            let found = self.ctx.cluster.read_partition(&frontier, partition, query).await?;
+            let found = self.ctx.cluster.read_partition(frontier, partition, query).await?;
             found.into_iter().for_each(|id| self.serve(id));
-        }
-        Ok(())
+            Ok(())
+        };
+        // One that is down keeps back only its own.
+        let partitions = frontier.map.partition_ids().filter(|_| !slots.is_empty());
+        join_all(partitions.map(list)).await.into_iter().collect()
     }
 
     async fn follow_records(&self) {

@@ -20,6 +20,16 @@ fn listed(content: &Json) -> Result<Vec<String>> {
     Ok(main.into_iter().chain(alt_aliases.unwrap_or_default()).collect())
 }
 
+fn not_ours(alias: impl std::fmt::Display) -> Error {
+    Error::refused(400, "M_BAD_ALIAS", format!("{alias} does not name this room"))
+}
+
+/// No alias can lead to a new room but the one that is made with it.
+pub fn check_initial(proposed: &Json, own: Option<&RoomAliasId>) -> Result<()> {
+    let is_other = |name: &String| own.is_none_or(|own| own != name.as_str());
+    listed(proposed)?.into_iter().find(is_other).map_or(Ok(()), |name| Err(not_ours(name)))
+}
+
 pub async fn check(
     services: &Services,
     room: &RoomId,
@@ -37,9 +47,7 @@ pub async fn check(
             .map_err(|error| Error::invalid_param(format!("{name} is not an alias: {error}")))?;
         match halyard_account_api::resolve_alias(services, alias).await {
             Ok((found, _)) if found == room => Ok(()),
-            Ok(_) | Err(Error::Refused { status: 404, .. }) => {
-                Err(Error::refused(400, "M_BAD_ALIAS", format!("{alias} does not name this room")))
-            }
+            Ok(_) | Err(Error::Refused { status: 404, .. }) => Err(not_ours(alias)),
             Err(error) => Err(error),
         }
     });

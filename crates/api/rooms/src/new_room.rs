@@ -16,7 +16,7 @@ use ruma::{
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use crate::send::invitee;
+use crate::{canonical_alias, send::invitee};
 
 pub const DEFAULT_VERSION: RoomVersionId = RoomVersionId::V12;
 /// The whole room is one commit, and its partition signs each event.
@@ -93,6 +93,9 @@ impl<'a> NewRoom<'a> {
             let event: InitialState = raw.deserialize_as_unchecked().map_err(Error::bad_json)?;
             let draft = self.state(&event.kind, &event.state_key, event.content.into());
             invitee(&draft)?;
+            if draft.kind == "m.room.canonical_alias" {
+                canonical_alias::check_initial(&draft.content, alias)?;
+            }
             initial.push(draft);
         }
         let overridden = |preset: &Draft| {

@@ -1,6 +1,6 @@
 //! Sliding sync's endpoint. A usual request bypasses the router, as `/sync` does.
 
-use std::{future::poll_fn, io, pin::pin, sync::Arc};
+use std::{future::poll_fn, io, pin::pin, sync::Arc, time::Duration};
 
 use axum::{
     Router,
@@ -8,12 +8,12 @@ use axum::{
     response::{IntoResponse, Response},
     routing::post,
 };
-use halyard_http::{ApiError, Ctx, read_body};
+use halyard_http::{ApiError, Connection, Ctx, read_body};
 use halyard_model::Result;
 use halyard_worker::SlidingRequest;
 use http::{HeaderValue, header};
 use quick_cache::{Weighter, sync::Cache};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::{socket::Socket, sync::Asked};
@@ -24,6 +24,7 @@ pub const LARGEST_USUAL_BODY: u64 = 80 << 10;
 const LARGEST_BODY: usize = 256 << 10;
 const PARSED_BYTES: u64 = 32 << 20;
 const TYPICAL_WEIGHT: u64 = 4 << 10;
+const HANG_UP_NOTICED_WITHIN: Duration = Duration::from_secs(5);
 
 /// Parsed bodies, by their hash. A client repeats its body, and most send the very same one.
 pub struct Bodies(Cache<[u8; 32], Arc<SlidingRequest>, ByWeight>);
@@ -84,12 +85,21 @@ pub fn route(ctx: Ctx, draining: CancellationToken) -> Router {
 
 async fn answer(ctx: &Ctx, draining: &CancellationToken, request: Request) -> Result<Response> {
     let (parts, body) = request.into_parts();
-    let (body, _charge) = read_body(body, LARGEST_BODY).await?;
+    let (body, charge) = read_body(body, LARGEST_BODY).await?;
     let authorization = parts.headers.get(header::AUTHORIZATION).map(HeaderValue::as_bytes);
     let mut asked =
         Asked::parse(parts.uri.query().unwrap_or_default(), authorization, false, true)?;
     asked.params.sliding = Some(Arc::new(SlidingRequest::parse(&body)?));
-    let patience = async { _ = draining.run_until_cancelled(sleep(asked.timeout)).await };
+    // A poll may park for minutes, and what is left of its body is small.
+    drop((body, charge));
+    let connection = parts.extensions.get::<Connection>().copied();
+    let hung_up = async {
+        while !connection.is_some_and(Connection::has_ended) {
+            sleep(HANG_UP_NOTICED_WITHIN).await;
+        }
+    };
+    let patience =
+        async { _ = draining.run_until_cancelled(timeout(asked.timeout, hung_up)).await };
     let body = asked.answer(ctx, pin!(patience)).await?;
     Ok(([(header::CONTENT_TYPE, "application/json")], body.pieces.concat()).into_response())
 }

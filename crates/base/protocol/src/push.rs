@@ -1,6 +1,6 @@
 //! Pushers. Each is kept with its account, and served by the sync node that has the user's slot.
 
-use halyard_model::{ClusterMap, Hint, Json, Node, Position, Role};
+use halyard_model::{ClusterMap, Epoch, Hint, Json, Node, Position, Role};
 use halyard_wire::Message;
 use ruma::{OwnedDeviceId, OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};
@@ -46,13 +46,14 @@ macro_rules! owned_by_user {
         }
     )*};
 }
-owned_by_user!(SetPusher, AdvancePusher, ReadPusher);
+owned_by_user!(SetPusher, AdvancePusher, DropPusher, ReadPusher);
 
 /// `None` deletes it. One that is set again keeps its cursor.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SetPusher {
     pub id: PusherId,
-    pub pusher: Option<Pusher>,
+    /// With the epoch of its cursor.
+    pub pusher: Option<(Pusher, Epoch)>,
 }
 request!(Command SetPusher -> ());
 
@@ -62,16 +63,26 @@ pub struct AdvancePusher {
     pub id: PusherId,
     pub since: Position,
     pub cursor: Position,
+    pub epoch: Epoch,
 }
 request!(Command AdvancePusher -> () {
     const GIVES_WAY: bool = true;
 });
 
+/// Deletes a pusher that its gateway has rejected, unless it has been set again since.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DropPusher {
+    pub id: PusherId,
+    pub rejected: Pusher,
+}
+request!(Command DropPusher -> ());
+
+/// With the epoch of its cursor, unless that was stored before disk format 4.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadPusher {
     pub id: PusherId,
 }
-request!(Query ReadPusher -> Option<Pusher>);
+request!(Query ReadPusher -> Option<(Pusher, Option<Epoch>)>);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListPushers {

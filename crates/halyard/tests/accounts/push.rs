@@ -6,7 +6,11 @@ use std::sync::{
 };
 
 use axum::{Json, Router, http::StatusCode, routing::post};
-use tokio::{net::TcpListener, sync::mpsc, time::timeout};
+use tokio::{
+    net::TcpListener,
+    sync::{mpsc, oneshot},
+    time::timeout,
+};
 
 use super::*;
 
@@ -15,6 +19,8 @@ const PATH: &str = "/_matrix/push/v1/notify";
 struct Gateway {
     taken: mpsc::UnboundedReceiver<Value>,
     is_down: Arc<AtomicBool>,
+    /// A call for a [`slow_pusher`] waits for its answer here. Given none, it is taken.
+    waiting: mpsc::UnboundedReceiver<oneshot::Sender<(StatusCode, Value)>>,
 }
 
 impl Gateway {
@@ -22,10 +28,19 @@ impl Gateway {
     async fn with_stage(topology: Topology) -> Result<(Self, Stage)> {
         let ((take, taken), is_down) =
             (mpsc::unbounded_channel(), Arc::new(AtomicBool::new(false)));
-        let fails = is_down.clone();
+        let (fails, (wait, waiting)) = (is_down.clone(), mpsc::unbounded_channel());
         let notify = async move |Json(mut body): Json<Value>| {
             if fails.load(SeqCst) {
                 return Err(StatusCode::INTERNAL_SERVER_ERROR);
+            }
+            if body["notification"]["devices"][0]["data"]["is_slow"] == true {
+                let (answer, answered) = oneshot::channel();
+                _ = wait.send(answer);
+                match answered.await {
+                    Ok((StatusCode::OK, answer)) => return Ok(Json(answer)),
+                    Ok((status, _)) => return Err(status),
+                    Err(_) => {}
+                }
             }
             _ = take.send(body["notification"].take());
             Ok(Json(json!({ "rejected": ["stale"] })))
@@ -34,7 +49,11 @@ impl Gateway {
         let mut launch = Launch::new(env!("CARGO_BIN_EXE_halyard"), topology);
         launch.flags.push(format!("--peer=push.test=http://{}", listener.local_addr()?));
         tokio::spawn(axum::serve(listener, Router::new().route(PATH, post(notify))).into_future());
-        Ok((Self { taken, is_down }, Stage::launch(launch).await?))
+        Ok((Self { taken, is_down, waiting }, Stage::launch(launch).await?))
+    }
+
+    async fn next_call(&mut self) -> Result<oneshot::Sender<(StatusCode, Value)>> {
+        Ok(timeout(Duration::from_secs(60), self.waiting.recv()).await?.unwrap())
     }
 
     async fn next(&mut self) -> Result<Value> {
@@ -48,6 +67,12 @@ fn pusher(key: &str) -> Value {
         "app_display_name": "App", "device_display_name": "Phone",
         "data": { "url": format!("https://push.test{PATH}"), "own": 1 },
     })
+}
+
+fn slow_pusher(key: &str) -> Value {
+    let mut pusher = pusher(key);
+    pusher["data"]["is_slow"] = true.into();
+    pusher
 }
 
 async fn keys_of(device: &Device) -> Result<Vec<String>> {
@@ -256,5 +281,39 @@ async fn many_fields_under_a_long_key_take_little_memory_to_judge() -> Result<()
     let fields: Value = (0..3600).map(|number| (format!("{number:x}"), 0)).collect();
     let after = peak_mib_after(json!({ ".".repeat(32_000): fields })).await?;
     assert!(after < before + 100, "from {before} to {after} MiB");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_push_that_waited_tells_nothing_redacted_and_nothing_from_after_a_ban() -> Result<()> {
+    let (mut gateway, stage) = Gateway::with_stage(Topology::Serve).await?;
+    let (ann, bob, room) = (&stage.ann, &stage.bob, &stage.room().await?);
+    let rename = |name: &str| ann.set_state(room, "m.room.name", "", json!({ "name": name }));
+    rename("before").await?;
+    bob.post("/pushers/set", slow_pusher("phone")).await?;
+    let secret = ann.say(room, "secret").await?;
+    let call = gateway.next_call().await?;
+    bob.post("/pushers/set", pusher("phone")).await?;
+    ann.put(&format!("/rooms/{room}/redact/{secret}/1"), json!({})).await?;
+    let last = ann.say(room, "last").await?;
+    ann.moderate(room, "ban", &bob.user_id).await?;
+    rename("after").await?;
+    _ = call.send((StatusCode::SERVICE_UNAVAILABLE, Value::Null));
+    let pushed = gateway.next().await?;
+    assert_eq!((&pushed["event_id"], &pushed["room_name"]), (&json!(last), &json!("before")));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_late_rejection_spares_a_pusher_that_was_set_again() -> Result<()> {
+    let (mut gateway, stage) = Gateway::with_stage(Topology::Serve).await?;
+    let (ann, bob, room) = (&stage.ann, &stage.bob, &stage.room().await?);
+    bob.post("/pushers/set", slow_pusher("phone")).await?;
+    let event = ann.say(room, "hello").await?;
+    let call = gateway.next_call().await?;
+    bob.post("/pushers/set", pusher("phone")).await?;
+    _ = call.send((StatusCode::OK, json!({ "rejected": ["phone"] })));
+    assert_eq!(gateway.next().await?["event_id"], event);
+    assert_eq!(keys_of(bob).await?, ["phone"]);
     Ok(())
 }

@@ -73,7 +73,10 @@ async fn a_room_cannot_advertise_another_rooms_alias() -> Result<()> {
     let s = Stage::start().await?;
     let [own, taken, unknown] =
         ["own", "taken", "unknown"].map(|name| format!("#{name}:{}", s.server.homeserver.name()));
-    s.eve.create_room(json!({ "room_alias_name": "taken" })).await?;
+    let initial = json!([{ "type": "m.room.canonical_alias", "content": { "alias": taken } }]);
+    s.eve.create_room(json!({ "room_alias_name": "taken", "initial_state": initial })).await?;
+    let borrowing = json!({ "initial_state": initial });
+    assert_eq!(status(&s.alice, Method::POST, "/createRoom", borrowing).await?, 400);
     let directory = format!("/directory/room/{}", escape(&own));
     s.alice.put(&directory, json!({ "room_id": s.room })).await?;
 

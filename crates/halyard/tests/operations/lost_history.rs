@@ -16,7 +16,7 @@ const FORCE: &str = "force-recovery --accept-lost-writes";
 const SYNC: [&str; 1] = ["sync-1"];
 
 /// Restarts the nodes, and copies their disks in between.
-async fn copy_disks(site: &mut Site, nodes: &[&str]) -> Result<()> {
+pub async fn copy_disks(site: &mut Site, nodes: &[&str]) -> Result<()> {
     site.kill(nodes).await?;
     for node in nodes {
         copy_dir(&site.data(node), &site.path(node)).await?;
@@ -26,7 +26,7 @@ async fn copy_disks(site: &mut Site, nodes: &[&str]) -> Result<()> {
 }
 
 /// Restarts the nodes, each with its disk and its copy exchanged.
-async fn swap_disks(site: &mut Site, nodes: &[&str]) -> Result<()> {
+pub async fn swap_disks(site: &mut Site, nodes: &[&str]) -> Result<()> {
     site.kill(nodes).await?;
     for node in nodes {
         fs::rename(site.data(node), site.path("swapping"))?;

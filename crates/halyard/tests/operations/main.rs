@@ -11,4 +11,5 @@ mod load;
 mod lost_history;
 mod moving;
 mod nodes;
+mod pushing;
 mod site;

@@ -64,7 +64,7 @@ pub struct Site {
     pub homeserver: Homeserver,
     machines: BTreeMap<String, Machine>,
     running: BTreeMap<String, Child>,
-    peers: BTreeMap<String, String>,
+    pub peers: BTreeMap<String, String>,
     dir: TempDir,
 }
 

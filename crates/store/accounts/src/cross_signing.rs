@@ -130,8 +130,13 @@ fn add_signature(
     let names_it =
         |key: &&Json| SignedKey::stored(key).public_keys().values().any(|p| *p == name.id);
     if let Some(stored) = own.master.as_ref().filter(names_it) {
-        let rows = DEVICES.scan(txn, (user,));
-        let devices: Vec<_> = rows.flat_map(|row| signer(&row.value.keys)).collect();
+        // A device signs only under its own id, so no signature is checked more than once.
+        let device = |id: &String| {
+            let device: &DeviceId = id.strip_prefix("ed25519:")?.into();
+            Some(SignedKey::stored(&DEVICES.get(txn, (user, device))?.keys?).with_only(id))
+        };
+        let devices: Vec<_> =
+            SignedKey::parse(signed)?.signed_with(user).filter_map(device).collect();
         if let Some(master) = merge(stored, signed, user, &devices)? {
             SIGNING_KEYS.put(txn, user, &SigningKeys { master: Some(master), ..own });
             changed.master = true;

@@ -4,15 +4,15 @@ use halyard_cluster::Cluster;
 use halyard_model::{Error, Result};
 use halyard_partition::{Builder, Job, Txn, View};
 use halyard_protocol::push::{
-    AdvancePusher, FindPushers, ListPushers, Pusher, PusherChanged, PusherId, ReadPusher,
-    SetPusher, push_owner, push_slot,
+    AdvancePusher, DropPusher, FindPushers, ListPushers, Pusher, PusherChanged, PusherId,
+    ReadPusher, SetPusher, push_owner, push_slot,
 };
 use ruma::{DeviceId, UserId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     devices,
-    tables::{PUSH_KEYS, PUSHERS},
+    tables::{CURSOR_EPOCHS, PUSH_KEYS, PUSHERS},
 };
 
 const MAX_PUSHERS: usize = 20;
@@ -30,8 +30,12 @@ pub fn register(builder: &mut Builder) {
     builder
         .command(set)
         .command(advance)
+        .command(drop_rejected)
         .job(announce)
-        .quick_query(|view, ReadPusher { id }| Ok(PUSHERS.get(view, (id.user, id.app, id.key))))
+        .quick_query(|view, ReadPusher { id }| {
+            let key = (&id.user, &id.app, &id.key);
+            Ok(PUSHERS.get(view, key).map(|pusher| (pusher, CURSOR_EPOCHS.get(view, key))))
+        })
         .quick_query(|view, ListPushers { user }| {
             Ok(PUSHERS.scan(view, (user,)).map(|row| row.value).collect())
         })
@@ -41,7 +45,7 @@ pub fn register(builder: &mut Builder) {
 fn set(txn: &mut Txn, SetPusher { id, pusher }: SetPusher) -> Result<()> {
     let key = (&id.user, &id.app, &id.key);
     txn.in_order(&["pusher", &id.app, &id.key])?;
-    let Some(pusher) = pusher else {
+    let Some((pusher, epoch)) = pusher else {
         delete(txn, id);
         return Ok(());
     };
@@ -55,6 +59,7 @@ fn set(txn: &mut Txn, SetPusher { id, pusher }: SetPusher) -> Result<()> {
         return Err(Error::forbidden(message));
     }
     PUSHERS.put(txn, key, &pusher);
+    CURSOR_EPOCHS.put(txn, key, &epoch);
     PUSH_KEYS.put(txn, (&id.app, &id.key, &id.user), &());
     txn.enqueue(&AnnouncePusher(id));
     Ok(())
@@ -63,6 +68,7 @@ fn set(txn: &mut Txn, SetPusher { id, pusher }: SetPusher) -> Result<()> {
 fn delete(txn: &mut Txn, id: PusherId) {
     if PUSHERS.contains(txn, (&id.user, &id.app, &id.key)) {
         PUSHERS.delete(txn, (&id.user, &id.app, &id.key));
+        CURSOR_EPOCHS.delete(txn, (&id.user, &id.app, &id.key));
         PUSH_KEYS.delete(txn, (&id.app, &id.key, &id.user));
         txn.enqueue(&AnnouncePusher(id));
     }
@@ -76,10 +82,19 @@ pub fn clear(txn: &mut Txn, user: &UserId, device: &DeviceId) {
     }
 }
 
-fn advance(txn: &mut Txn, AdvancePusher { id, since, cursor }: AdvancePusher) -> Result<()> {
+fn advance(txn: &mut Txn, AdvancePusher { id, since, cursor, epoch }: AdvancePusher) -> Result<()> {
     let key = (&id.user, &id.app, &id.key);
     if let Some(pusher) = PUSHERS.get(txn, key).filter(|pusher| pusher.since == since) {
         PUSHERS.put(txn, key, &Pusher { cursor, ..pusher });
+        CURSOR_EPOCHS.put(txn, key, &epoch);
+    }
+    Ok(())
+}
+
+fn drop_rejected(txn: &mut Txn, DropPusher { id, rejected }: DropPusher) -> Result<()> {
+    let stored = PUSHERS.get(txn, (&id.user, &id.app, &id.key));
+    if stored.is_some_and(|stored| stored == Pusher { cursor: stored.cursor, ..rejected }) {
+        delete(txn, id);
     }
     Ok(())
 }

@@ -69,6 +69,17 @@ impl SignedKey {
         &self.public_keys
     }
 
+    /// The ids of the keys with which `user` claims to have signed it.
+    pub fn signed_with(&self, user: &UserId) -> impl Iterator<Item = &String> {
+        self.signatures.get(user.as_str()).into_iter().flat_map(Texts::keys)
+    }
+
+    /// As a signer that has only this one of its public keys.
+    pub fn with_only(mut self, id: &str) -> Self {
+        self.public_keys.retain(|other, _| other == id);
+        self
+    }
+
     /// Whether the two differ in nothing but their signatures.
     pub fn same_key(&self, other: &Self) -> bool {
         self.body == other.body

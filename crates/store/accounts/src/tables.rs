@@ -2,7 +2,7 @@
 //!
 //! Each that a query reads is `Recent` or undoable, or its reader looks at the rows' commits.
 
-use halyard_model::{CommitNo, Json, KeyCounts};
+use halyard_model::{CommitNo, Epoch, Json, KeyCounts};
 use halyard_partition::{Recent, Table};
 use halyard_protocol::accounts::{Backup, Credentials, PreKey, Profile, SigningKeys};
 use halyard_protocol::push::Pusher;
@@ -84,6 +84,8 @@ pub const SHARERS: Table<(String, User), u64> = Table::new(164);
 pub const PUSHERS: Table<(User, AppId, PushKey), Pusher> = Table::new(170).undoable();
 /// The same pushers, all of a partition's together.
 pub const PUSH_KEYS: Table<(AppId, PushKey, User), ()> = Table::new(171).undoable();
+/// The epoch in which each pusher's cursor is a position.
+pub const CURSOR_EPOCHS: Table<(User, AppId, PushKey), Epoch> = Table::new(172).undoable();
 
 #[derive(Serialize, Deserialize)]
 pub struct AccountRow {

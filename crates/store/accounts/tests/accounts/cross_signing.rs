@@ -144,3 +144,17 @@ fn a_signature_on_another_user_is_shown_only_to_its_maker_and_only_on_that_key()
     assert_eq!(shown(ann(), &Signer::new(None)), None);
     assert_eq!(shown(owned_user_id!("@cara:hs.test"), &bobs), None);
 }
+
+/// Otherwise each signature would be checked against every device that lists its id.
+#[test]
+fn a_device_signs_only_under_its_own_id() {
+    let mut store = with_devices(&["PHONE"]);
+    let (own, other) = (Identity::new(), Signer::new(Some("OTHER")));
+    let mut device = identity("unused");
+    device["keys"]["ed25519:OTHER"] = other.public.clone().into();
+    store.write(upload(Some(&device))).unwrap();
+    publish(&mut store, own.keys(), false).unwrap();
+    let master = other.sign(own.master.key(&ann(), "master"));
+    let outcome = add_signature(&mut store, ann(), &own.master.public, &master);
+    assert_eq!(refusal(outcome), "M_INVALID_SIGNATURE");
+}
