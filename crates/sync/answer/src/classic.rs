@@ -131,12 +131,10 @@ impl Response<'_> {
     }
 
     fn state(&self, out: &mut Writer, room: &RoomId, state: &Merged<Arc<Shown>>) {
-        let write = |out: &mut Writer, shown: &Arc<Shown>| self.event(out, room, shown);
-        if self.question.filter.keeps_events_whole() {
-            state.write(out, write);
-        } else {
-            out.array(|out| state.iter().for_each(|shown| write(out.element(), shown)));
-        }
+        let shared =
+            |out: &mut Vec<u8>, shown: &Arc<Shown>| self.as_filtered(out, room, shown, None);
+        let alone = |out: &mut Writer, shown: &Arc<Shown>| self.event(out, room, shown);
+        state.write_in(out, self.question.filter.style(), shared, alone);
     }
 
     fn event(&self, out: &mut Writer, room: &RoomId, shown: &Shown) {
@@ -144,15 +142,25 @@ impl Response<'_> {
         match (own_transaction(&shown.event, user, device), filter.keeps_events_whole()) {
             (None, true) => shown.share(out),
             (Some(transaction), true) => shown.write_for_sender(out.text(), transaction),
-            (transaction, false) => {
-                let mut whole = Vec::new();
-                shown.write(&mut whole, filter.wants_room_ids().then_some(room), transaction);
-                match serde_json::from_slice::<Value>(&whole) {
-                    Ok(event) => out.value(&filter.project(event)),
-                    // Nested too deeply to take apart. The spec allows more fields than asked for.
-                    Err(_) => out.raw(whole),
-                }
-            }
+            (transaction, false) => self.as_filtered(out.text(), room, shown, transaction),
+        }
+    }
+
+    fn as_filtered(
+        &self,
+        out: &mut Vec<u8>,
+        room: &RoomId,
+        shown: &Shown,
+        transaction: Option<&str>,
+    ) {
+        let (filter, start) = (self.question.filter, out.len());
+        shown.write(out, filter.wants_room_ids().then_some(room), transaction);
+        // One that is nested too deeply stays whole. The spec allows more fields than asked for.
+        if !filter.keeps_events_whole()
+            && let Ok(event) = serde_json::from_slice::<Value>(&out[start..])
+        {
+            out.truncate(start);
+            out.value(&filter.project(event));
         }
     }
 }

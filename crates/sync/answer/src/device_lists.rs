@@ -3,15 +3,10 @@
 //! This follows deltas and key changes in encrypted rooms. It never looks at timeline events or at
 //! the filter, so a member who comes or goes by resolution alone counts like any other.
 
-use std::sync::Arc;
-
 use halyard_model::{Membership, Position, Result};
 use ruma::{OwnedUserId, UserId};
 
-use crate::{
-    Few, Merged, RoomSource, Since, UserList, Viewer, list::Item, source::read_each,
-    step::ENCRYPTION,
-};
+use crate::{Few, Merged, RoomSource, Since, Viewer, source::read_each, step::ENCRYPTION};
 
 /// No user is in both lists.
 #[derive(Debug, Default)]
@@ -29,18 +24,19 @@ impl DeviceLists {
         rooms: &[impl RoomSource],
         own_keys_changed: bool,
     ) -> Result<Self> {
-        let mut all = Self::default();
         let after = match since {
-            Since::Nothing => return Ok(all),
+            Since::Nothing => return Ok(Self::default()),
             Since::Position(position) => position,
             Since::LostEpoch => Position(0),
         };
+        let (mut changed, mut left) = (Few::new(), Few::new());
         let read = |room| Self::of_room(room, user, after, upto);
         let take = |lists: Self| {
-            all.changed.overlay(lists.changed);
-            all.left.overlay(lists.left);
+            changed.push(lists.changed);
+            left.push(lists.left);
         };
         read_each(rooms, read, take).await?;
+        let mut all = Self { changed: Merged::fold(changed), left: Merged::fold(left) };
         if own_keys_changed || since == Since::LostEpoch {
             all.changed.extend([user.to_owned()]);
         }
@@ -65,7 +61,8 @@ impl DeviceLists {
             if let Some(end) = stay_end.filter(|_| was_joined)
                 && room.totals(after).await?.encrypted
             {
-                Box::pin(lists.part_from(room, room.present(after).await?, end, tokens)).await?;
+                let users = room.present(after).await?.into();
+                lists.left = Box::pin(unshared(room, users, end, tokens)).await?;
             }
             return Ok(lists);
         }
@@ -76,35 +73,34 @@ impl DeviceLists {
         let steps = if was_joined { room.steps(after, upto).await? } else { Few::new() };
         let mut states = steps.iter().filter_map(|step| step.state.as_ref());
         let encryption_changed = states.any(|state| state.get(ENCRYPTION).is_some());
+        // Each user stays only in the list of what they did last.
+        let moves = steps.iter().flat_map(|step| [&step.rekeyed, &step.departed]);
+        lists.changed = Merged::fold(moves.flatten().cloned());
+        let mut left = Vec::new();
         for step in &steps {
-            if let Some(users) = &step.rekeyed {
-                lists.left.subtract(&users.clone().into());
-                lists.changed.overlay(users.clone());
-            }
-            if let Some(users) = &step.departed {
-                Box::pin(lists.part_from(room, users.clone(), step.position, tokens)).await?;
+            if let Some(users) = step.departed.as_ref().map(|users| lists.changed.take(users)) {
+                left.push(Box::pin(unshared(room, users, step.position, tokens)).await?);
             }
         }
+        lists.left = Merged::fold(left);
         if !was_joined || stay_end.is_some() || encryption_changed {
             // A room may note no change of keys while the user is out, or before it is encrypted.
             lists.changed.overlay(room.present(upto).await?);
         }
         Ok(lists)
     }
+}
 
-    /// Notes that from `at` on, `room` is no longer shared with `users`.
-    async fn part_from(
-        &mut self,
-        room: &impl RoomSource,
-        users: Arc<UserList>,
-        at: Position,
-        tokens: [Position; 2],
-    ) -> Result<()> {
-        let elsewhere = room.still_shared(&users, at, tokens).await?;
-        let mut gone = Merged::from(users);
-        self.changed.subtract(&gone);
-        elsewhere.iter().for_each(|user| gone.remove(user.key()));
-        self.left.overlay(gone);
-        Ok(())
+/// Those of `users`, with whom `room` is not shared from `at` on, who share no other.
+async fn unshared(
+    room: &impl RoomSource,
+    mut users: Merged<OwnedUserId>,
+    at: Position,
+    tokens: [Position; 2],
+) -> Result<Merged<OwnedUserId>> {
+    for layer in users.layers().iter_mut().filter(|layer| layer.len() > 0) {
+        let elsewhere = room.still_shared(layer.list(), at, tokens).await?;
+        elsewhere.into_iter().for_each(|place| layer.leave_out(place));
     }
+    Ok(users)
 }

@@ -7,7 +7,7 @@ use ruma::{
 };
 use serde_json::{Map, Value};
 
-use crate::{EventFilter, Selection, sieve::Lists};
+use crate::{EventFilter, Selection, list::Style, sieve::Lists};
 
 const DEFAULT_TIMELINE_LIMIT: usize = 10;
 const MAX_TIMELINE_LIMIT: usize = 1000;
@@ -30,6 +30,7 @@ pub struct Filter {
     wants_room_ids: bool,
     /// `event_fields`, each split into its path, and sorted.
     fields: Option<Vec<Vec<String>>>,
+    style: Style,
 }
 
 impl Filter {
@@ -41,14 +42,17 @@ impl Filter {
             Vec::from_iter(event_fields.iter().flatten().map(|field| split_path(field)));
         fields.sort_unstable();
         let ephemeral = EventFilter::from(room.ephemeral);
+        let wants_room_ids = event_format == EventFormat::Federation;
+        let is_plain = fields.is_empty() && !wants_room_ids;
         Ok(Self {
+            style: if is_plain { Style::PLAIN } else { Style::of((&fields, wants_room_ids)) },
             wants_typing: ephemeral.allows_type("m.typing"),
             wants_receipts: ephemeral.allows_type("m.receipt"),
             wants_left_rooms: room.include_leave,
             counts_by_thread: room.timeline.unread_thread_notifications,
             is_lazy: !room.state.lazy_load_options.is_disabled(),
             wants_deleted: false,
-            wants_room_ids: event_format == EventFormat::Federation,
+            wants_room_ids,
             fields: Some(fields).filter(|fields| !fields.is_empty()),
             rooms: Lists::new(room.rooms, room.not_rooms),
             timeline: room.timeline.into(),
@@ -99,7 +103,12 @@ impl Filter {
 
     /// Whether events can be sent just as they were rendered for everyone.
     pub(crate) fn keeps_events_whole(&self) -> bool {
-        self.fields.is_none() && !self.wants_room_ids
+        self.style == Style::PLAIN
+    }
+
+    /// Names how it renders events.
+    pub(crate) fn style(&self) -> Style {
+        self.style
     }
 
     pub(crate) fn wants_room_ids(&self) -> bool {

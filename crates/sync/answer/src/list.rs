@@ -1,31 +1,31 @@
-//! Long lists that many responses share, and each response's few differences from them.
+//! Lists that many responses share, and what is worked out from them once for all.
 //!
-//! A commit may change 20,000 keys for 10,000 devices. Its list is rendered and deflated once, in
-//! blocks. A response refers to the longest list that it needs and notes its exceptions, so its
-//! cost follows those and the number of blocks, not the number of items.
+//! A commit may change 20,000 keys for 10,000 devices, and so may 400 commits. A list is rendered and
+//! deflated in blocks. Readers who leave out the same items of a block, or filter it alike, share
+//! that too.
 
 use std::{
-    collections::BTreeSet,
-    hash::{BuildHasher, RandomState},
-    ops::Range,
+    hash::{BuildHasher, Hash, RandomState},
     sync::{
         Arc, LazyLock,
         atomic::{AtomicU64, Ordering},
     },
 };
 
+use parking_lot::Mutex;
 use ruma::OwnedUserId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{
-    Few, Shown,
-    body::{Block, Writer},
-    json::JsonText,
-};
+use crate::{Few, Shown, body::Block, json::JsonText};
 
-const ITEMS_PER_BLOCK: usize = 128;
+/// The items of a block that are left out, one bit for each.
+pub(crate) type Mask = u128;
+
+pub const ITEMS_PER_BLOCK: usize = Mask::BITS as usize;
 /// Making a list of this many items takes long enough to belong off the async threads.
 pub const LONG_LIST: usize = 4 * ITEMS_PER_BLOCK;
+/// Of each block's forms, and of each list's siftings.
+const MOST_KEPT: usize = 4;
 
 pub type StateList = List<Arc<Shown>>;
 pub type UserList = List<OwnedUserId>;
@@ -66,6 +66,55 @@ impl Item for OwnedUserId {
     }
 }
 
+/// Names a way to render or sift items. It is keyed, so that no client can pass its own for another's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Style(u64);
+
+impl Style {
+    pub const PLAIN: Self = Self(0);
+
+    pub fn of(description: impl Hash) -> Self {
+        static KEYS: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+        Self(KEYS.hash_one(description))
+    }
+}
+
+/// How a block is rendered.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Form {
+    pub left_out: Mask,
+    pub style: Style,
+    /// Otherwise it starts with a comma.
+    pub is_first: bool,
+}
+
+/// The few values that were last asked for, oldest first.
+#[derive(Debug)]
+struct Kept<K, V>(Mutex<Vec<(K, V)>>);
+
+impl<K: PartialEq, V: Clone> Kept<K, V> {
+    fn new() -> Self {
+        Self(Mutex::default())
+    }
+
+    fn find(&self, is_wanted: impl Fn(&K) -> bool) -> Option<V> {
+        self.0.lock().iter().find(|(key, _)| is_wanted(key)).map(|(_, value)| value.clone())
+    }
+
+    fn get_or_make(&self, wanted: K, make: impl FnOnce() -> V) -> V {
+        let mut kept = self.0.lock();
+        let value = match kept.iter().position(|(key, _)| *key == wanted) {
+            Some(place) => kept.remove(place).1,
+            None => make(),
+        };
+        if kept.len() == MOST_KEPT {
+            kept.remove(0);
+        }
+        kept.push((wanted, value.clone()));
+        value
+    }
+}
+
 /// Items sorted by key.
 #[derive(Debug)]
 pub struct List<T> {
@@ -75,37 +124,45 @@ pub struct List<T> {
     bytes: usize,
     /// Each item's place, after a hash of its key, sorted. A search then looks at no other item.
     index: Few<(u32, u32)>,
-    /// Empty for a short list. Every block but the first starts with a comma.
-    blocks: Vec<Arc<Block>>,
+    /// Empty unless the list is shared.
+    blocks: Box<[Kept<Form, Arc<Block>>]>,
+    /// What each filter leaves out.
+    sifted: Kept<Style, Arc<[Mask]>>,
 }
 
 impl<T: Item> List<T> {
-    /// Keeps the last item for each key.
-    pub fn new(mut items: Vec<T>) -> Arc<Self> {
+    /// Keeps the last item for each key. Its blocks are shared if it is long.
+    pub fn new(items: Vec<T>) -> Arc<Self> {
+        Self::sharing_from(LONG_LIST, items)
+    }
+
+    /// What some commits changed. A response may need hundreds of these, so short ones are shared too.
+    pub(crate) fn of_changes(items: Vec<T>) -> Arc<Self> {
+        Self::sharing_from(2, items)
+    }
+
+    /// For one response.
+    pub(crate) fn unshared(items: Vec<T>) -> Arc<Self> {
+        Self::sharing_from(usize::MAX, items)
+    }
+
+    fn sharing_from(fewest: usize, mut items: Vec<T>) -> Arc<Self> {
         static MADE: AtomicU64 = AtomicU64::new(0);
         let kept = sort_keeping_last(&mut items);
         items.truncate(kept);
-        let render = |(index, chunk): (usize, &[T])| {
-            let mut text = Vec::new();
-            for item in chunk {
-                if index > 0 || !text.is_empty() {
-                    text.push(b',');
-                }
-                item.write(&mut text);
-            }
-            let block = Block::shared(text.into_boxed_slice().into());
-            // Now, while this is off the async threads.
-            block.deflated();
-            block
-        };
-        let blocks = match items.len() {
-            LONG_LIST.. => items.chunks(ITEMS_PER_BLOCK).enumerate().map(render).collect(),
-            _ => Vec::new(),
-        };
+        let count = if kept < fewest { 0 } else { kept.div_ceil(ITEMS_PER_BLOCK) };
+        let blocks = std::iter::repeat_with(Kept::new).take(count).collect();
         let mut index: Few<_> = items.iter().map(|item| hash(item.key())).zip(0..).collect();
         index.sort_unstable();
-        let (identity, bytes) = (MADE.fetch_add(1, Ordering::Relaxed), bytes_of(&items));
-        Arc::new(Self { identity, items, bytes, index, blocks })
+        let (identity, bytes) =
+            (MADE.fetch_add(1, Ordering::Relaxed), items.iter().map(Item::bytes).sum());
+        let list = Self { identity, items, bytes, index, blocks, sifted: Kept::new() };
+        for number in (0..count).filter(|_| kept >= LONG_LIST) {
+            // Now, while this is off the async threads.
+            let form = Form { left_out: 0, style: Style::PLAIN, is_first: number == 0 };
+            list.rendered(number, form, |out, item| item.write(out)).deflated();
+        }
+        Arc::new(list)
     }
 
     /// Names this list among all in the process, for caching what follows from it.
@@ -118,33 +175,107 @@ impl<T: Item> List<T> {
     }
 
     pub fn get(&self, key: (&str, &str)) -> Option<&T> {
-        self.place_of(key).map(|place| &self.items[place])
+        self.place_of(hash(key), || key).map(|place| &self.items[place])
     }
 
-    fn place_of(&self, key: (&str, &str)) -> Option<usize> {
-        let wanted = hash(key);
+    /// The places of the keys that `other` has too, at a cost that follows its length.
+    pub fn places_of<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = usize> {
+        other.hashes().filter_map(|(hash, place)| self.place_of(hash, || other.items[place].key()))
+    }
+
+    /// `wanted` is the key's hash. The key itself is seldom needed.
+    pub(crate) fn place_of<'k>(
+        &self,
+        wanted: u32,
+        key: impl Fn() -> (&'k str, &'k str),
+    ) -> Option<usize> {
         let from = &self.index[self.index.partition_point(|(hash, _)| *hash < wanted)..];
         let alike = from.iter().take_while(|(hash, _)| *hash == wanted);
-        alike.map(|(_, place)| *place as usize).find(|place| self.items[*place].key() == key)
+        alike.map(|(_, place)| *place as usize).find(|place| self.items[*place].key() == key())
+    }
+
+    /// Each key's hash, with its place.
+    pub(crate) fn hashes(&self) -> impl Iterator<Item = (u32, usize)> {
+        self.index.iter().map(|(hash, place)| (*hash, *place as usize))
+    }
+
+    pub(crate) fn bytes_per_item(&self) -> usize {
+        self.bytes.div_ceil(self.items.len().max(1))
+    }
+
+    pub(crate) fn is_shared(&self) -> bool {
+        !self.blocks.is_empty()
+    }
+
+    pub(crate) fn part(&self, block: usize, left_out: Mask) -> Part<'_, T> {
+        let all = self.items.chunks(ITEMS_PER_BLOCK).nth(block).unwrap_or_default();
+        Part { all, left_out }
+    }
+
+    pub(crate) fn has_rendered(&self, block: usize, left_out: Mask, style: Style) -> bool {
+        let is_alike = |form: &Form| form.left_out == left_out && form.style == style;
+        self.blocks.get(block).is_some_and(|forms| forms.find(is_alike).is_some())
+    }
+
+    /// The list must be shared.
+    pub(crate) fn rendered(
+        &self,
+        block: usize,
+        form: Form,
+        write: impl Fn(&mut Vec<u8>, &T),
+    ) -> Arc<Block> {
+        self.blocks[block].get_or_make(form, || {
+            let mut text = Vec::new();
+            for item in self.part(block, form.left_out).items() {
+                if !form.is_first || !text.is_empty() {
+                    text.push(b',');
+                }
+                write(&mut text, item);
+            }
+            Block::shared(text.into_boxed_slice().into())
+        })
+    }
+
+    /// What the filter that `style` names leaves out, if that is known.
+    pub(crate) fn sifted(&self, style: Style) -> Option<Arc<[Mask]>> {
+        self.sifted.find(|known| *known == style)
+    }
+
+    /// The same, from whether it lets each item through. Those are looked at only if it is unknown.
+    pub(crate) fn sift(&self, style: Style, verdicts: impl Iterator<Item = bool>) -> Arc<[Mask]> {
+        let sift = || {
+            let mut masks = vec![0; self.items.len().div_ceil(ITEMS_PER_BLOCK)];
+            for (place, _) in verdicts.enumerate().filter(|(_, is_kept)| !is_kept) {
+                masks[place / ITEMS_PER_BLOCK] |= 1 << (place % ITEMS_PER_BLOCK);
+            }
+            masks.into()
+        };
+        if self.is_shared() { self.sifted.get_or_make(style, sift) } else { sift() }
+    }
+}
+
+/// What a response has of one block.
+pub(crate) struct Part<'a, T> {
+    all: &'a [T],
+    pub left_out: Mask,
+}
+
+impl<'a, T> Part<'a, T> {
+    pub fn len(&self) -> u32 {
+        self.all.len() as u32 - self.left_out.count_ones()
+    }
+
+    pub fn items(self) -> impl Iterator<Item = &'a T> {
+        let kept =
+            self.all.iter().enumerate().filter(move |(bit, _)| self.left_out >> bit & 1 == 0);
+        kept.map(|(_, item)| item)
     }
 }
 
 /// Seeded at random, because other servers choose state keys.
-fn hash((kind, key): (&str, &str)) -> u32 {
+pub(crate) fn hash((kind, key): (&str, &str)) -> u32 {
     static SEED: LazyLock<u64> = LazyLock::new(|| RandomState::new().hash_one(()));
     xxh3_64_with_seed(key.as_bytes(), xxh3_64_with_seed(kind.as_bytes(), *SEED)) as u32
-}
-
-fn bytes_of(items: &[impl Item]) -> usize {
-    items.iter().map(Item::bytes).sum()
-}
-
-fn places_of(block: usize) -> Range<usize> {
-    block * ITEMS_PER_BLOCK..(block + 1) * ITEMS_PER_BLOCK
-}
-
-fn find<T: Item>(items: &[T], key: (&str, &str)) -> Option<usize> {
-    items.binary_search_by(|item| item.key().cmp(&key)).ok()
 }
 
 /// Returns how many items at the front are to be kept.
@@ -158,151 +289,4 @@ fn sort_keeping_last<T: Item>(items: &mut [T]) -> usize {
         }
     }
     kept
-}
-
-/// One response's list: a shared one, less some items and plus others.
-#[derive(Debug)]
-pub struct Merged<T> {
-    shared: Option<Arc<List<T>>>,
-    /// Places in `shared`.
-    left_out: BTreeSet<usize>,
-    /// Sorted, and with no key that `shared` still supplies.
-    added: Few<T>,
-}
-
-impl<T> Default for Merged<T> {
-    fn default() -> Self {
-        Self { shared: None, left_out: BTreeSet::new(), added: Few::new() }
-    }
-}
-
-impl<T: Item> Merged<T> {
-    pub fn len(&self) -> usize {
-        self.shared_items().len() - self.left_out.len() + self.added.len()
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.len() == 0
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = &T> {
-        let shared = self.shared_items().iter().enumerate();
-        let kept = shared.filter(|(index, _)| !self.left_out.contains(index));
-        kept.map(|(_, item)| item).chain(&self.added)
-    }
-
-    pub fn get(&self, key: (&str, &str)) -> Option<&T> {
-        let shared = self.shared_place(key).filter(|index| !self.left_out.contains(index));
-        match shared {
-            Some(index) => Some(&self.shared_items()[index]),
-            None => find(&self.added, key).map(|index| &self.added[index]),
-        }
-    }
-
-    /// Takes in `newer`, whose items replace those with the same keys.
-    pub(crate) fn overlay(&mut self, newer: impl Into<Self>) {
-        let mut newer = newer.into();
-        if newer.shared_items().len() > self.shared_items().len() {
-            let older = self.iter().filter(|item| newer.get(item.key()).is_none());
-            let older: Vec<_> = older.cloned().collect();
-            newer.extend(older);
-            *self = newer;
-        } else if !newer.is_empty() {
-            self.extend(newer.iter().cloned());
-        }
-    }
-
-    /// Takes in `items`, which replace those with the same keys.
-    pub(crate) fn extend(&mut self, items: impl IntoIterator<Item = T>) {
-        let sorted = self.added.len();
-        for item in items {
-            self.left_out.extend(self.shared_place(item.key()));
-            self.added.push(item);
-        }
-        // Folding a flood of commits, each with one delta, must not sort the rest again for each.
-        if let [item] = &self.added[sorted..] {
-            match self.added[..sorted].binary_search_by(|known| known.key().cmp(&item.key())) {
-                Ok(place) => drop(self.added.swap_remove(place)),
-                Err(place) => self.added[place..].rotate_right(1),
-            }
-            return;
-        }
-        let kept = sort_keeping_last(&mut self.added);
-        self.added.truncate(kept);
-    }
-
-    pub(crate) fn remove(&mut self, key: (&str, &str)) {
-        self.left_out.extend(self.shared_place(key));
-        if let Some(index) = find(&self.added, key) {
-            self.added.remove(index);
-        }
-    }
-
-    /// Removes every key of `other`, at a cost that follows the shorter of the two.
-    pub(crate) fn subtract(&mut self, other: &Self) {
-        if self.len() <= other.len() {
-            return self.retain(|item| other.get(item.key()).is_none());
-        }
-        other.iter().for_each(|item| self.remove(item.key()));
-    }
-
-    /// Asks about the items in the order of [`Self::iter`].
-    pub(crate) fn retain(&mut self, mut keep: impl FnMut(&T) -> bool) {
-        for (place, item) in self.shared.iter().flat_map(|list| list.items.iter().enumerate()) {
-            if !self.left_out.contains(&place) && !keep(item) {
-                self.left_out.insert(place);
-            }
-        }
-        self.added.retain(|item| keep(item));
-    }
-
-    /// At most how much a response must render for itself.
-    pub(crate) fn unshared_bytes(&self, splices: bool) -> usize {
-        let shared = match &self.shared {
-            Some(list) if splices && !list.blocks.is_empty() => {
-                let chunks = list.items.chunks(ITEMS_PER_BLOCK).enumerate();
-                let broken = chunks.filter(|(number, _)| !self.is_whole(*number));
-                broken.map(|(_, chunk)| bytes_of(chunk)).sum()
-            }
-            Some(list) if self.left_out.is_empty() => list.bytes,
-            _ => return self.iter().map(Item::bytes).sum(),
-        };
-        shared + bytes_of(&self.added)
-    }
-
-    fn is_whole(&self, block: usize) -> bool {
-        self.left_out.range(places_of(block)).next().is_none()
-    }
-
-    /// Writes the array, splicing each block that is whole and giving other items to `write`.
-    pub(crate) fn write(&self, out: &mut Writer, write: impl Fn(&mut Writer, &T)) {
-        out.array(|out| {
-            let blocks = self.shared.as_ref().map_or(&[][..], |list| &list.blocks);
-            for (number, chunk) in self.shared_items().chunks(ITEMS_PER_BLOCK).enumerate() {
-                let (places, whole) = (places_of(number), self.is_whole(number));
-                out.break_if_long();
-                match blocks.get(number) {
-                    Some(block) if whole && out.is_at_start() == (number == 0) => out.splice(block),
-                    _ => (places.zip(chunk))
-                        .filter(|(place, _)| !self.left_out.contains(place))
-                        .for_each(|(_, item)| write(out.element(), item)),
-                }
-            }
-            self.added.iter().for_each(|item| write(out.element(), item));
-        });
-    }
-
-    fn shared_place(&self, key: (&str, &str)) -> Option<usize> {
-        self.shared.as_ref()?.place_of(key)
-    }
-
-    fn shared_items(&self) -> &[T] {
-        self.shared.as_ref().map_or(&[], |list| &list.items)
-    }
-}
-
-impl<T> From<Arc<List<T>>> for Merged<T> {
-    fn from(list: Arc<List<T>>) -> Self {
-        Self { shared: Some(list), ..Self::default() }
-    }
 }

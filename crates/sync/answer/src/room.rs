@@ -12,7 +12,7 @@ use ruma::RoomId;
 
 use crate::{
     Few, Filter, Joined, Merged, Question, RoomSource, Selection, SettingsChange, Shown, Since,
-    Summary, Timeline, ahead::reading_ahead, list::Item, start::state_at_start,
+    Step, Summary, Timeline, ahead::reading_ahead, list::Item, start::state_at_start,
 };
 
 /// Each takes a read, and an ignored user can send any number.
@@ -227,8 +227,7 @@ impl Stay {
         let may_hold_stale = viewer.first_join().filter(|_| returns || is_reset);
         let mut state = Merged::default();
         if let Some(after) = continues.or(may_hold_stale) {
-            let steps = room.steps(after, at).await?;
-            steps.iter().filter_map(|step| step.state.clone()).for_each(|list| state.overlay(list));
+            state = Step::fold(&room.steps(after, at).await?);
         }
         let is_whole = continues.is_none() || question.full_state;
         if is_whole {

@@ -5,7 +5,7 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use halyard_model::{AccountData, Event};
+use halyard_model::{AccountData, Event, Json};
 use ruma::{
     OwnedRoomId, OwnedUserId, RoomId, UInt, UserId,
     api::client::filter::{self, RoomEventFilter, UrlFilter},
@@ -14,7 +14,7 @@ use serde::de::IgnoredAny;
 use tokio::task::yield_now;
 use wildmatch::WildMatchPattern;
 
-use crate::{Merged, Shown};
+use crate::{Merged, Shown, list::Style};
 
 const WILDCARDS_BETWEEN_PAUSES: usize = 256;
 /// Trying this many costs less than remembering the verdict.
@@ -62,14 +62,15 @@ pub struct EventFilter {
     /// Each with the verdict on the types that it matches. Denials come first.
     wildcards: Vec<(WildMatchPattern<'*', '\0'>, bool)>,
     url: Option<UrlFilter>,
+    style: Style,
     /// The caller's to apply.
     pub(crate) limit: usize,
 }
 
 impl Default for EventFilter {
     fn default() -> Self {
-        let (rooms, senders, types) = Default::default();
-        Self { rooms, senders, types, wildcards: Vec::new(), url: None, limit: usize::MAX }
+        let (rooms, senders, types, style) = Default::default();
+        Self { rooms, senders, types, wildcards: Vec::new(), url: None, style, limit: usize::MAX }
     }
 }
 
@@ -80,6 +81,7 @@ impl From<RoomEventFilter> for EventFilter {
         let wildcards = denied.chain(allowed).filter(|(pattern, _)| pattern.contains('*'));
         let limit = |limit: UInt| usize::try_from(limit).ok();
         Self {
+            style: Style::of(Json::of(&filter).as_str()),
             wildcards: wildcards
                 .map(|(text, verdict)| (WildMatchPattern::new(text), verdict))
                 .collect(),
@@ -119,12 +121,21 @@ impl EventFilter {
         if self.allows_all(room) {
             return;
         }
-        let (mut sieve, mut verdicts) = (self.sieve(), Vec::new());
-        for shown in state.iter() {
-            verdicts.push(sieve.allows(room, &shown.event).await);
+        let mut sieve = self.sieve();
+        for layer in state.layers() {
+            let list = layer.list().clone();
+            let left_out = match list.sifted(self.style) {
+                Some(known) => known,
+                None => {
+                    let mut verdicts = Vec::new();
+                    for shown in list.items() {
+                        verdicts.push(sieve.allows(room, &shown.event).await);
+                    }
+                    list.sift(self.style, verdicts.into_iter())
+                }
+            };
+            layer.leave_out_all(&left_out);
         }
-        let mut verdicts = verdicts.into_iter();
-        state.retain(|_| verdicts.next() == Some(true));
     }
 
     /// Whether it lets every event of `room` through, so that none need be looked at.

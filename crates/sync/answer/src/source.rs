@@ -115,14 +115,14 @@ pub trait RoomSource: Sync {
     /// All of the user's account data for this room.
     fn account_data(&self) -> impl Future<Output = Result<Vec<AccountData>>> + Send;
 
-    /// Those of `users` who at `at` are present in an encrypted room that the user is joined to
+    /// The places of `users` who at `at` are present in an encrypted room that the user is joined to
     /// at both of `tokens`.
     fn still_shared(
         &self,
         users: &UserList,
         at: Position,
         tokens: [Position; 2],
-    ) -> impl Future<Output = Result<Vec<OwnedUserId>>> + Send;
+    ) -> impl Future<Output = Result<Vec<usize>>> + Send;
 }
 
 /// Reads every room, and gives `take` the results in order.

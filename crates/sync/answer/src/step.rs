@@ -8,7 +8,7 @@ use halyard_model::{
 use halyard_protocol::history::Entry;
 use ruma::{OwnedUserId, UserId};
 
-use crate::{Few, List, Shown, StateList, UserList, list::Item};
+use crate::{Few, List, Merged, Shown, StateList, UserList, list::Item};
 
 pub(crate) const ENCRYPTION: (&str, &str) = ("m.room.encryption", "");
 
@@ -54,6 +54,11 @@ impl Step {
         Self { position, state, rekeyed: those(true), departed: those(false) }
     }
 
+    /// The last value of each key that `steps` change.
+    pub(crate) fn fold(steps: &[Arc<Self>]) -> Merged<Arc<Shown>> {
+        Merged::fold(steps.iter().filter_map(|step| step.state.clone()))
+    }
+
     pub fn is_empty(&self) -> bool {
         self.state.is_none() && self.rekeyed.is_none()
     }
@@ -71,7 +76,7 @@ pub fn is_present(membership: Option<Membership>) -> bool {
 }
 
 fn list_of<T: Item>(items: impl Iterator<Item = T>) -> Option<Arc<List<T>>> {
-    Some(items.collect::<Vec<_>>()).filter(|items| !items.is_empty()).map(List::new)
+    Some(items.collect::<Vec<_>>()).filter(|items| !items.is_empty()).map(List::of_changes)
 }
 
 /// An event in its place in the timeline.

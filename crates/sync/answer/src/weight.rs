@@ -2,7 +2,10 @@
 
 use halyard_model::AccountData;
 
-use crate::{Contents, Filter, Section, Update, list::Item};
+use crate::{
+    Contents, Filter, Section, Update,
+    list::{Item, Style},
+};
 
 const ROOM_BYTES: usize = 4000;
 const RECEIPT_BYTES: usize = 200;
@@ -14,10 +17,10 @@ const TAKING_APART_FACTOR: usize = 16;
 impl Update<'_> {
     /// Roughly. Blocks that responses share are not counted.
     pub fn weight(&self, filter: &Filter, accepts_gzip: bool) -> usize {
-        let is_whole = filter.keeps_events_whole();
+        let (is_whole, style) = (filter.keeps_events_whole(), filter.style());
         let of_contents =
             |Contents { timeline, state, state_at_start, account_data, .. }: &Contents| {
-                let state = state.unshared_bytes(is_whole) + state_at_start.unshared_bytes(false);
+                let state = state.unshared_bytes(style) + state_at_start.unshared_bytes(style);
                 timeline.bytes + state + of_data(account_data)
             };
         let rooms = self.rooms.iter().map(|room| match &room.section {
@@ -30,7 +33,8 @@ impl Update<'_> {
             }
         });
         let (rooms, lists) = (rooms.sum::<usize>(), &self.device_lists);
-        let users = lists.changed.unshared_bytes(true) + lists.left.unshared_bytes(true);
+        let users =
+            lists.changed.unshared_bytes(Style::PLAIN) + lists.left.unshared_bytes(Style::PLAIN);
         let to_device: usize = self.to_device.iter().map(|event| event.as_str().len()).sum();
         let besides = of_data(&self.account_data) + to_device + users;
         let taking_apart =

@@ -7,7 +7,10 @@ use halyard_model::{Cursor, MEMBER, Membership, Position, Result};
 use super::{Wants, is_listed, wants::RoomExtensions};
 use crate::{
     Contents, Few, Filter, Joined, Merged, Placed, Question, RoomSource, RoomUpdate, Section,
-    SettingsChange, Shown, Since, list::Item, room::room_update, source::read_each,
+    SettingsChange, Shown, Since, Step,
+    list::{Item, Style},
+    room::room_update,
+    source::read_each,
 };
 
 /// The events that move a room up a client's list.
@@ -190,8 +193,7 @@ impl Occasion<'_> {
         let stale = if returns || !contents.timeline.limited { viewer.first_join() } else { held };
         let mut state = Merged::default();
         if let Some(after) = stale {
-            let steps = room.steps(after, last.upto).await?;
-            steps.iter().filter_map(|step| step.state.clone()).for_each(|list| state.overlay(list));
+            state = Step::fold(&room.steps(after, last.upto).await?);
         }
         state.overlay(std::mem::take(&mut contents.state));
         let mut named = Vec::from_iter(claims.wants().flat_map(Wants::named_members));
@@ -211,10 +213,18 @@ impl Occasion<'_> {
         let (user, state) = (self.question.user, &mut contents.state);
         entry.name = state.get(("m.room.name", "")).cloned();
         entry.avatar = state.get(("m.room.avatar", "")).cloned();
-        state.retain(|shown| {
-            (left && shown.key() == (MEMBER, user.as_str()))
-                || claims.wants().any(|wants| wants.allows(shown.key(), user))
-        });
+        let own = claims.wants().flat_map(Wants::own_types).chain(left.then_some(MEMBER));
+        let own: Few<_> =
+            own.filter_map(|kind| state.get((kind, user.as_str()))).cloned().collect();
+        let style = claims.wants().map(|wants| wants.style(user));
+        let style = style.reduce(|one, other| Style::of((one, other))).unwrap_or_default();
+        for layer in state.layers() {
+            let allows = |it: &Arc<Shown>| claims.wants().any(|wants| wants.allows(it.key(), user));
+            let left_out = layer.list().sift(style, layer.list().items().iter().map(allows));
+            layer.leave_out_all(&left_out);
+        }
+        let lost: Few<_> = own.into_iter().filter(|own| state.get(own.key()).is_none()).collect();
+        state.extend(lost);
     }
 }
 

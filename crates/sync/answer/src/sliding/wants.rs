@@ -4,6 +4,8 @@ use halyard_model::{Error, MEMBER, Result};
 use ruma::UserId;
 use serde::Serialize;
 
+use crate::list::Style;
+
 const ANY: &str = "*";
 const OWN: &str = "$ME";
 const LAZY: &str = "$LAZY";
@@ -23,6 +25,8 @@ pub struct Wants {
     state: Vec<(String, String)>,
     pub extensions: RoomExtensions,
     pub(super) all_members: bool,
+    #[serde(skip)]
+    style: Style,
 }
 
 impl Wants {
@@ -37,16 +41,28 @@ impl Wants {
             let message = format!("required_state may have {MOST_STATE_PATTERNS} entries");
             return Err(Error::invalid_param(message));
         }
-        let wants = Self { timeline_limit, state, extensions, all_members: false };
+        let style = Style::of(&state);
+        let wants = Self { timeline_limit, state, extensions, all_members: false, style };
         Ok(Self { all_members: wants.has_key(MEMBER, ANY), ..wants })
     }
 
     /// A lazy client is sent every member who changes, so that it never holds a stale one.
+    /// The keys of [`Self::own_types`] come besides.
     pub(super) fn allows(&self, (kind, key): (&str, &str), user: &UserId) -> bool {
         (kind == MEMBER && self.has(MEMBER, LAZY))
             || self.has_key(kind, key)
             || self.has_key(kind, ANY)
-            || (key == user.as_str() && self.has_key(kind, OWN))
+            || (key == user.as_str() && self.has(ANY, OWN))
+    }
+
+    /// The same for all of whom [`Self::allows`] says the same.
+    pub(super) fn style(&self, user: &UserId) -> Style {
+        if self.has(ANY, OWN) { Style::of((self.style, user)) } else { self.style }
+    }
+
+    /// The types of which it asks for the user's own key.
+    pub(super) fn own_types(&self) -> impl Iterator<Item = &str> {
+        self.state.iter().filter(|(_, key)| key == OWN).map(|(kind, _)| kind.as_str())
     }
 
     /// The members that it asks for by id.

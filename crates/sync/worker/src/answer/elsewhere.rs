@@ -48,21 +48,21 @@ pub struct Elsewhere<'a, B> {
 }
 
 impl<B: Backend> Elsewhere<'_, B> {
-    /// Those in any room, `but` one, that `reader` is joined to at both `tokens`.
+    /// The places of those in any room, `but` one, that `reader` is joined to at both `tokens`.
     pub async fn shared_with(
         &self,
         reader: &User,
         but: &RoomId,
         tokens: [Position; 2],
-    ) -> Result<Vec<OwnedUserId>> {
+    ) -> Result<Vec<usize>> {
         let (others, users) = (self.others(reader, but, tokens).await?, self.users.items());
         if users.len() > MOST_ASKED_SINGLY {
             return self.ask(users, Leavers::List(self.users.identity()), others.iter()).await;
         }
         let mut found = Vec::new();
-        for user in users {
+        for (place, user) in users.iter().enumerate() {
             if self.is_in_any(user, reader, &others).await? {
-                found.push(user.clone());
+                found.push(place);
             }
         }
         Ok(found)
@@ -120,13 +120,13 @@ impl<B: Backend> Elsewhere<'_, B> {
         Ok(!self.ask(users, leavers, unknown.into_iter()).await?.is_empty())
     }
 
-    /// Those of `users` whom the stores find in any of `rooms`.
+    /// The places of `users` whom the stores find in any of `rooms`.
     async fn ask<'a>(
         &self,
         users: &[OwnedUserId],
         leavers: Leavers,
         rooms: impl Iterator<Item = &'a Other>,
-    ) -> Result<Vec<OwnedUserId>> {
+    ) -> Result<Vec<usize>> {
         let mut by_partition: BTreeMap<_, Vec<_>> = BTreeMap::new();
         rooms.for_each(|other| by_partition.entry(self.partition(other)).or_default().push(other));
         let reads: Vec<_> = by_partition
@@ -139,7 +139,7 @@ impl<B: Backend> Elsewhere<'_, B> {
             for (place, memberships) in members.flatten() {
                 let user = &users[*place];
                 if is_present(Viewer { user, memberships }.membership_at(self.at)) {
-                    found.push(user.clone());
+                    found.push(*place);
                 }
             }
         }

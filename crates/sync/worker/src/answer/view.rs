@@ -145,6 +145,7 @@ impl<'a, B: Backend> View<'a, B> {
                 Ok((Arc::new(step), weight))
             };
             steps.push(self.remembered(Fact::Step(span), fold).await?);
+            tokio::task::consume_budget().await;
         }
         Ok(steps)
     }
@@ -415,7 +416,7 @@ impl<B: Backend> RoomSource for View<'_, B> {
         users: &UserList,
         at: Position,
         tokens: [Position; 2],
-    ) -> Result<Vec<OwnedUserId>> {
+    ) -> Result<Vec<usize>> {
         let Self { shared, user, frontier, .. } = *self;
         Elsewhere { shared, frontier, users, at }.shared_with(user, self.id(), tokens).await
     }

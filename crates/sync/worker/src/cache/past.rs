@@ -3,7 +3,7 @@
 //! A range is widened to one of a few that end at the same position. The reply carries positions,
 //! so each reader cuts off what its token already covers.
 
-use halyard_answer::{Few, LONG_LIST, Step};
+use halyard_answer::{Few, ITEMS_PER_BLOCK, Step};
 use halyard_model::{Position, RoomTotals};
 use halyard_protocol::{At, history::Changes};
 
@@ -18,8 +18,9 @@ pub fn widen(after: Position, upto: Position) -> Position {
 /// What changed in a room over a range.
 pub struct Past {
     changes: Changes,
-    /// The commits with long lists. Each makes a step of its own, whatever range it is read in.
-    long: Vec<Position>,
+    /// Where steps end, oldest first. These are the same for every reader, so only the step in
+    /// which a token falls is made for it alone. A long commit is a step, whatever range it is in.
+    cuts: Vec<Position>,
 }
 
 /// A run of commits, named by the first and last that changed anything.
@@ -33,10 +34,18 @@ pub struct Span {
 
 impl Past {
     pub fn new(changes: Changes) -> Self {
-        let commits = changes.deltas.chunk_by(|a, b| a.position == b.position);
-        let long =
-            commits.filter(|all| all.len() >= LONG_LIST).map(|all| all[0].position).collect();
-        Self { changes, long }
+        let (mut cuts, mut since_cut) = (Vec::new(), 0);
+        for commit in changes.deltas.chunk_by(|a, b| a.position == b.position).rev() {
+            let position = commit[0].position;
+            cuts.extend((commit.len() >= ITEMS_PER_BLOCK).then_some(position));
+            since_cut += commit.len();
+            if since_cut >= ITEMS_PER_BLOCK {
+                cuts.push(position.previous());
+                since_cut = 0;
+            }
+        }
+        cuts.reverse();
+        Self { changes, cuts }
     }
 
     /// At the range's end.
@@ -53,8 +62,7 @@ impl Past {
 
     /// Spans that cover every change after `after`, oldest first.
     pub fn spans_after(&self, mut after: Position) -> Few<Span> {
-        let long = &self.long[self.long.partition_point(|position| *position <= after)..];
-        let ends = long.iter().flat_map(|position| [position.previous(), *position]);
+        let ends = self.cuts[self.cuts.partition_point(|cut| *cut <= after)..].iter().copied();
         let span = |upto| self.span(std::mem::replace(&mut after, upto), upto);
         ends.chain([Position(u64::MAX)]).filter_map(span).collect()
     }

@@ -7,6 +7,7 @@ mod costs;
 mod counter;
 mod exact;
 mod faults;
+mod floods;
 mod history;
 mod loads;
 mod model;

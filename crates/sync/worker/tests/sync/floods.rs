@@ -1,0 +1,114 @@
+//! A mass change is rendered once for its readers, however it arrives and whatever they filter.
+//! What a response renders for itself is counted as the bytes that it shares with no other.
+
+use std::collections::{BTreeSet, HashSet};
+
+use halyard_model::{MEMBER, Position, StateKey};
+use halyard_worker::{Body, Worker};
+use serde_json::json;
+
+use crate::{client::*, slider::*, world::*};
+
+const COMMITS: usize = 400;
+const JOINS_PER_COMMIT: usize = 8;
+
+fn assert_mostly_shared(body: &Body, other: &Body) {
+    let others: HashSet<_> = other.pieces.iter().map(|piece| piece.as_ptr()).collect();
+    let own = body.pieces.iter().filter(|piece| !others.contains(&piece.as_ptr()));
+    let (own, all) = (own.map(|piece| piece.len()).sum::<usize>(), body.pieces.concat().len());
+    assert!(own < all / 8, "{own} of {all} bytes were rendered for one device");
+}
+
+fn assert_exact(world: &World, client: &Client) {
+    let state = world.lock().history.state(&room("r"), Position(u64::MAX));
+    let state = state.into_iter().map(|(key, event)| (key, event.id.to_string()));
+    assert_eq!(client.rooms[room("r").as_str()].state, state.collect());
+}
+
+async fn reader(world: &World, worker: &Worker<World>, name: &str) -> Client {
+    let mut client = Client::new(world, name);
+    world.send("r", [member(name, "join")]);
+    client.sync(worker).await;
+    client
+}
+
+fn names(commit: usize) -> impl Iterator<Item = String> {
+    (0..JOINS_PER_COMMIT).map(move |number| format!("m{commit}-{number}"))
+}
+
+/// There are more commits than a worker keeps, and later ones undo parts of earlier ones.
+#[tokio::test(start_paused = true)]
+async fn a_backlog_of_joins_is_rendered_once_for_devices_with_different_tokens() {
+    let world = World::new();
+    let warm = world.worker();
+    world.send("r", [encryption()]);
+    let mut readers = Vec::new();
+    for commit in 0..COMMITS {
+        if commit < 2 {
+            readers.push(reader(&world, &warm, ["ann", "bob"][commit]).await);
+        }
+        let leaver = (commit % 2 == 1).then(|| member(&format!("m{}-0", commit / 2), "leave"));
+        world.send("r", names(commit).map(|name| member(&name, "join")).chain(leaver));
+    }
+    for worker in [warm, world.worker()] {
+        let mut bodies = Vec::new();
+        for mut client in readers.clone() {
+            bodies.push(client.ask(&worker).await.unwrap());
+            let response = parse(bodies.last().unwrap());
+            client.apply(&response);
+            assert_exact(&world, &client);
+            let [changed, left] = ["changed", "left"].map(|list| {
+                Vec::from_iter(items(&response["device_lists"][list]).map(|it| it.as_str()))
+            });
+            let all = BTreeSet::from_iter(changed.iter().chain(&left));
+            assert_eq!((left.len(), all.len()), (COMMITS / 2, changed.len() + left.len()));
+            assert!(all.len() >= (COMMITS - 1) * JOINS_PER_COMMIT);
+        }
+        assert_mostly_shared(&bodies[1], &bodies[0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_merge_is_rendered_once_under_any_filter_and_though_some_share_another_room() {
+    let world = World::new();
+    let worker = world.worker();
+    let everyone = || (0..COMMITS).flat_map(names);
+    let joins = |step| everyone().step_by(step).map(|name| member(&name, "join"));
+    world.send("r", joins(1).chain([encryption()]));
+    world.send("s", joins(10).chain([encryption(), member("ann", "join"), member("bob", "join")]));
+    let readers = [reader(&world, &worker, "ann").await, reader(&world, &worker, "bob").await];
+    let some = Vec::from_iter(everyone().step_by(7).map(|name| user(&name)));
+    let named = everyone().step_by(13).map(|name| json!([MEMBER, user(&name)]));
+    let sliding =
+        json!({"lists": {"l": list(9, 1, named.chain([json!([MEMBER, "$ME"])]).collect())}});
+    let mut sliders = ["ann", "bob"].map(|name| Slider::new(&world, name));
+    for slider in &mut sliders {
+        slider.sync(&worker, &sliding).await;
+    }
+    // Those logins have taken the place of the first ones.
+    let readers = [0, 1].map(|number| Client {
+        access_token: sliders[number].client.access_token.clone(),
+        ..readers[number].clone()
+    });
+    let state = everyone().map(|name| (StateKey::member(user(&name)), None)).collect();
+    world.commit("r", Change { state, ..Change::default() }, |_| {});
+
+    let all = COMMITS * JOINS_PER_COMMIT;
+    for (filter, count) in [
+        (json!({"event_fields": ["type", "state_key"]}), all),
+        (json!({"room": {"state": {"not_senders": some}}}), all - some.len()),
+        (json!({"room": {"state": {"not_types": [MEMBER]}}}), 0),
+    ] {
+        let [ann, bob] = readers.clone().map(|client| client.filtered(filter.clone()));
+        let [first, second] = [ann.ask(&worker).await.unwrap(), bob.ask(&worker).await.unwrap()];
+        assert_mostly_shared(&second, &first);
+        let response = parse(&second);
+        assert_eq!(pluck(&joined(&response, "r")["state_after"], "/state_key").len(), count);
+        assert_eq!(items(&response["device_lists"]["left"]).count(), all - all / 10);
+    }
+    let [ann, bob] = sliders.map(|slider| slider.client);
+    let [first, second] = [ann.ask(&worker).await.unwrap(), bob.ask(&worker).await.unwrap()];
+    assert_mostly_shared(&second, &first);
+    let state = &parse(&second)["rooms"][room("r").as_str()]["required_state"];
+    assert_eq!(items(state).count(), all.div_ceil(13));
+}
