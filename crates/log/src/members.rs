@@ -1,14 +1,22 @@
 //! Tells the log's replica which nodes it should be on, and where they are.
 //!
 //! The map has the addresses, but only a working log can change it. So a node that is silent at
-//! the map's address is also looked for at the configured one. Either may be the older.
+//! the map's address is looked for at every other that is known for it: the configured one, the
+//! one from which it has greeted this node, and those that other log nodes use. The map's comes
+//! first, so that a second process under a name does not displace the first.
 
-use std::{future, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    future, mem,
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::future::join_all;
 use halyard_model::{ClusterMap, Role};
 use halyard_replica::{Group, Member, Members};
 use halyard_wire::{Lane, Message, Network};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::watch,
@@ -20,13 +28,15 @@ use crate::machine::LogMachine;
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 const ANSWER_WAIT: Duration = Duration::from_secs(1);
 
+/// Says who calls, and from where.
 #[derive(Serialize, Deserialize)]
-struct AskName;
+struct Greet(Member);
 
-impl Message for AskName {
-    const NAME: &'static str = "log.AskName";
+impl Message for Greet {
+    const NAME: &'static str = "log.Greet";
     const LANE: Lane = Lane::Urgent;
-    type Reply = String;
+    /// Who answers, and where it takes the log's nodes to be.
+    type Reply = (String, Vec<Member>);
 }
 
 pub fn of(map: &ClusterMap) -> Members {
@@ -40,6 +50,14 @@ pub fn of(map: &ClusterMap) -> Members {
     }
 }
 
+struct Finder {
+    network: Network,
+    own: Member,
+    in_use: Mutex<Vec<Member>>,
+    /// The addresses heard for each name since the last look.
+    hints: Mutex<BTreeMap<String, BTreeSet<String>>>,
+}
+
 pub fn follow(
     network: &Network,
     own_name: &str,
@@ -47,19 +65,28 @@ pub fn follow(
     mut maps: watch::Receiver<Arc<ClusterMap>>,
     configured: Arc<ClusterMap>,
 ) {
-    let (own_name, asking) = (own_name.to_owned(), network.clone());
-    network.on(move |AskName| future::ready(own_name.clone()));
+    let own = Member { name: own_name.into(), address: network.address().into() };
+    let (in_use, hints) = Default::default();
+    let finder = Arc::new(Finder { network: network.clone(), own, in_use, hints });
+    let greeted = finder.clone();
+    network.on(move |Greet(caller)| {
+        greeted.note([caller]);
+        future::ready((greeted.own.name.clone(), greeted.in_use.lock().clone()))
+    });
     network.spawn(async move {
-        // An empty replica has no map yet.
-        drop(maps.wait_for(|map| map.version > 0).await);
         let mut moved = Vec::new();
         loop {
-            let listed = of(&maps.borrow_and_update());
+            let map = maps.borrow_and_update().clone();
+            // An empty replica has no map yet.
+            let listed = of(if map.version > 0 { &map } else { &configured });
             let look = async {
                 loop {
-                    group.set_members(relocated(listed.clone(), &moved));
+                    let members = relocated(listed.clone(), &moved);
+                    *finder.in_use.lock() = all(&members).cloned().collect();
+                    group.set_members(members);
                     sleep(LOOK_EVERY).await;
-                    moved = find_moved(&asking, &listed, &configured).await;
+                    finder.note(all(&of(&configured)).chain(&moved).cloned());
+                    moved = finder.find_moved(&listed, group.is_ready()).await;
                 }
             };
             tokio::select! {
@@ -70,17 +97,44 @@ pub fn follow(
     });
 }
 
-/// The members that answer only at their configured address, with that address.
-async fn find_moved(network: &Network, listed: &Members, configured: &ClusterMap) -> Vec<Member> {
-    let all = listed.wanted.iter().chain(&listed.others);
-    let searches = all.map(async |Member { name, address }| {
-        let other = &configured.nodes.get(name)?.address;
-        let has_moved = other != address
-            && !is_at(network, name, address).await
-            && is_at(network, name, other).await;
-        has_moved.then(|| Member { name: name.clone(), address: other.clone() })
-    });
-    join_all(searches).await.into_iter().flatten().collect()
+impl Finder {
+    fn note(&self, heard: impl IntoIterator<Item = Member>) {
+        let mut hints = self.hints.lock();
+        for Member { name, address } in heard {
+            hints.entry(name).or_default().insert(address);
+        }
+    }
+
+    /// The members that answer only at another address than the listed one, with that address.
+    async fn find_moved(&self, listed: &Members, is_ready: bool) -> Vec<Member> {
+        let hints = mem::take(&mut *self.hints.lock());
+        // Otherwise this node has nothing to tell, and nothing to ask.
+        let greets_all = !is_ready || all(listed).all(|member| *member != self.own);
+        let peers = all(listed).filter(|member| member.name != self.own.name);
+        let searches = peers.map(async |Member { name, address }| {
+            let others = hints.get(name).into_iter().flatten().filter(|other| *other != address);
+            let others = Vec::from_iter(others);
+            if (others.is_empty() && !greets_all) || self.is_at(name, address).await {
+                return None;
+            }
+            let answers = join_all(others.iter().map(|other| self.is_at(name, other))).await;
+            let (found, _) = others.into_iter().zip(answers).find(|(_, is_there)| *is_there)?;
+            Some(Member { name: name.clone(), address: found.clone() })
+        });
+        let found = join_all(searches).await.into_iter().flatten();
+        found.chain([self.own.clone()]).collect()
+    }
+
+    async fn is_at(&self, name: &str, address: &str) -> bool {
+        let greeting = self.network.call(address, Greet(self.own.clone()));
+        let Ok(Ok((found, theirs))) = timeout(ANSWER_WAIT, greeting).await else { return false };
+        self.note(theirs);
+        found == name
+    }
+}
+
+fn all(members: &Members) -> impl Iterator<Item = &Member> {
+    members.wanted.iter().chain(&members.others)
 }
 
 fn relocated(mut members: Members, moved: &[Member]) -> Members {
@@ -90,9 +144,4 @@ fn relocated(mut members: Members, moved: &[Member]) -> Members {
         }
     }
     members
-}
-
-async fn is_at(network: &Network, name: &str, address: &str) -> bool {
-    let answer = timeout(ANSWER_WAIT, network.call(address, AskName)).await;
-    matches!(answer, Ok(Ok(found)) if found == name)
 }

@@ -1,5 +1,7 @@
 //! Plans that change: other addresses, more machines, and a log node to spare.
 
+use std::fs;
+
 use anyhow::Result;
 use serde_json::{Value, json};
 
@@ -16,6 +18,45 @@ async fn a_cluster_whose_nodes_all_get_new_addresses_goes_on_with_its_tokens() -
     site.kill(&all).await?;
     site.replan(&all, &[]).await?;
     site.start(&all)?;
+    site.settle().await?;
+    load.step().await
+}
+
+/// Gives new addresses to `moved`, and leaves the files of `uninformed` as they were.
+async fn readdress(site: &mut Site, moved: &[&str], uninformed: &[&str]) -> Result<()> {
+    let old = uninformed.iter().map(|node| fs::read(site.config(node)));
+    let old = old.collect::<Result<Vec<_>, _>>()?;
+    site.replan(moved, &[]).await?;
+    Ok(uninformed.iter().zip(old).try_for_each(|(node, old)| fs::write(site.config(node), old))?)
+}
+
+const WITH_THREE_LOGS: [&str; 5] = ["log-1", "log-2", "log-3", "store-1", "sync-1"];
+
+#[tokio::test]
+async fn log_nodes_find_one_that_moved_though_their_files_have_its_old_address() -> Result<()> {
+    let mut site = Site::of(&WITH_THREE_LOGS).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    site.kill(&LOGS).await?;
+    readdress(&mut site, &LOGS[..1], &LOGS[1..]).await?;
+    site.start(&LOGS)?;
+    site.settle().await?;
+
+    // Now it has no map either.
+    site.kill(&["log-3"]).await?;
+    fs::remove_dir_all(site.data("log-3"))?;
+    site.start(&["log-3"])?;
+    site.settle().await?;
+    load.step().await
+}
+
+#[tokio::test]
+async fn a_log_leader_that_keeps_running_finds_the_two_others_at_their_new_addresses() -> Result<()>
+{
+    let mut site = Site::of(&WITH_THREE_LOGS).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    site.kill(&LOGS[1..]).await?;
+    readdress(&mut site, &LOGS[1..], &[]).await?;
+    site.start(&LOGS[1..])?;
     site.settle().await?;
     load.step().await
 }
