@@ -97,10 +97,10 @@ impl ClusterMap {
 
     /// The node of this role that `key` belongs to. When a node comes or goes, only its own keys
     /// move. Two nodes can disagree for a moment, so ownership must never be needed for safety.
+    /// A drained node owns nothing, unless only such nodes are live.
     pub fn owner_among(&self, role: Role, key: &str) -> Option<(&str, &Node)> {
-        let serving = self.nodes.iter().filter(|(_, node)| node.serves(role));
-        serving
-            .map(|(name, node)| (name.as_str(), node))
-            .max_by_key(|(name, _)| affinity(name, key))
+        let live = self.nodes.iter().filter(|(_, node)| node.live && node.roles.contains(&role));
+        live.map(|(name, node)| (name.as_str(), node))
+            .max_by_key(|(name, node)| (!node.draining, affinity(name, key)))
     }
 }

@@ -18,10 +18,11 @@ fn listed<'a>(map: &'a mut ClusterMap, name: &str) -> Result<&'a mut Node> {
 }
 
 fn drain(map: &mut ClusterMap, name: &str) -> Result<()> {
-    let mut senders = map.nodes.iter().filter(|(_, node)| node.serves(Role::Sync));
-    if senders.clone().count() == 1 && senders.all(|(sender, _)| sender == name) {
+    let has_successor =
+        map.nodes.iter().any(|(other, node)| other != name && node.serves(Role::Sync));
+    if listed(map, name)?.roles.contains(&Role::Sync) && !has_successor {
         return Err(Error::forbidden(format!(
-            "{name} is the only sync node, so nothing would be sent to other servers; add one first"
+            "{name} is the only sync node, so none would take over its clients; add one first"
         )));
     }
     listed(map, name)?.draining = true;
@@ -54,5 +55,23 @@ mod tests {
         let mut map = ClusterMap { nodes, ..ClusterMap::default() };
         let drained = ["a", "a", "b"].map(|it| apply(&mut map, &Request::Drain(it.into())).is_ok());
         assert_eq!(drained, [true, true, false]);
+
+        map.nodes.get_mut("b").unwrap().live = false;
+        assert!(apply(&mut map, &Request::Drain("b".into())).is_err(), "nor while it is down");
+    }
+
+    #[test]
+    fn a_drained_sync_node_does_the_work_for_as_long_as_no_other_can() {
+        let nodes = ["a", "b"].map(|name| (name.into(), Node::new(name, [Role::Sync]))).into();
+        let mut map = ClusterMap { nodes, ..ClusterMap::default() };
+        let owns_all = |map: &ClusterMap, name| {
+            (0..20).all(|key| map.owner_among(Role::Sync, &key.to_string()).unzip().0 == Some(name))
+        };
+        apply(&mut map, &Request::Drain("a".into())).unwrap();
+        assert!(owns_all(&map, "b"));
+        map.nodes.get_mut("b").unwrap().live = false;
+        assert!(owns_all(&map, "a"));
+        apply(&mut map, &Request::Remove("b".into())).unwrap();
+        assert!(owns_all(&map, "a"));
     }
 }
