@@ -2,7 +2,7 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use openraft::ReadPolicy;
+use openraft::{LogIdOptionExt, ReadPolicy, async_runtime::WatchReceiver};
 use tokio::{
     sync::watch,
     time::{Instant, sleep},
@@ -142,6 +142,12 @@ impl<M: Machine> Group<M> {
     /// Waits for a moment that the node's groups share, so that periodic work wakes it only once.
     pub async fn tick(&self) {
         self.0.replica.pulse.ticks(1).await;
+    }
+
+    /// Of the oldest entry that the replica's log still holds, once it has recovered.
+    pub fn first_index(&self) -> u64 {
+        let raft = self.0.replica.raft.load();
+        raft.as_ref().map_or(0, |raft| raft.metrics().borrow_watched().purged.next_index())
     }
 
     pub fn status(&self) -> Status {

@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     io,
-    sync::{Arc, Weak},
+    sync::{Arc, Weak, atomic::AtomicUsize},
 };
 
 use futures::future::join_all;
@@ -42,6 +42,8 @@ pub struct Replicas {
     /// Groups that were forced before their replicas had been opened.
     forced: Mutex<BTreeMap<GroupId, Generation>>,
     doubt: watch::Sender<Option<Doubt>>,
+    /// The bytes of entries taken since the disk was exhausted.
+    pub overdrawn: AtomicUsize,
 }
 
 enum Found<'a> {
@@ -51,9 +53,17 @@ enum Found<'a> {
 
 impl Host {
     pub fn new(disk: Disk, network: Network) -> Self {
-        let (pulse, open, changing, forced, doubt) = Default::default();
-        let replicas =
-            Replicas { disk, network: network.clone(), pulse, open, changing, forced, doubt };
+        let (pulse, open, changing, forced, doubt, overdrawn) = Default::default();
+        let replicas = Replicas {
+            disk,
+            network: network.clone(),
+            pulse,
+            open,
+            changing,
+            forced,
+            doubt,
+            overdrawn,
+        };
         let replicas = Arc::new(replicas);
         network.spawn(replicas.pulse.clone().run());
         net::register(&network, &Arc::downgrade(&replicas));
@@ -75,7 +85,7 @@ impl Host {
         machine: M,
         members: Members,
     ) -> io::Result<Group<M>> {
-        let Replicas { disk, network, pulse, open, changing, forced, doubt } = &*self.0;
+        let Replicas { disk, network, pulse, open, changing, forced, doubt, .. } = &*self.0;
         let _changing = changing.write().await;
         if let Some(earlier) = self.0.get(group) {
             assert!(earlier.stop.is_cancelled(), "{group} is already open");

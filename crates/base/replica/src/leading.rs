@@ -3,7 +3,11 @@
 
 use std::{convert::Infallible, io, pin::pin, time::Duration};
 
-use futures::{StreamExt, stream::FuturesOrdered};
+use futures::{
+    StreamExt,
+    future::ready,
+    stream::{FuturesOrdered, FuturesUnordered},
+};
 use openraft::{
     ChangeMembers, Instant, ServerState, async_runtime::WatchReceiver, impls::ProgressResponder,
     raft::WriteOption,
@@ -18,8 +22,10 @@ use crate::{
     pace::{Pulse, TICK},
     plan::{LIMPING, Step, next_step},
     proposals::Proposals,
+    recovery::Reports,
     replica::{Phase, Replica},
-    types::{LogId, Proposal, Raft, ReplicaId},
+    survey::Survey,
+    types::{LogId, Members, Membership, Proposal, Raft, ReplicaId},
 };
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(5);
@@ -160,7 +166,7 @@ async fn steer(replica: &Replica, raft: &Raft) -> io::Result<ReplicaId> {
         let mut reports = replica.own_report()?;
         reports.extend(replica.ask(&members.wanted).await);
         let stored = raft.metrics().borrow_watched().membership_config.clone();
-        let change = match next_step(replica.name(), stored.membership(), &members, &reports) {
+        let change = match possible_step(replica, stored.membership(), &members, reports).await {
             Some(Step::HandOver(successor)) => return Ok(successor),
             _ if is_closing => {
                 replica.stop.cancel();
@@ -176,6 +182,35 @@ async fn steer(replica: &Replica, raft: &Raft) -> io::Result<ReplicaId> {
             tracing::debug!(group = %replica.group, %error, "the change will be tried again");
         }
     }
+}
+
+/// A node that answers may still be unable to call anyone, so a successor must first show that it can.
+async fn possible_step(
+    replica: &Replica,
+    membership: &Membership,
+    members: &Members,
+    mut reports: Reports,
+) -> Option<Step> {
+    loop {
+        let step = next_step(replica.name(), membership, members, &reports)?;
+        let Step::HandOver(successor) = step else { return Some(step) };
+        let node = members.locate(membership.get_node(&successor)?);
+        if Survey::new(&replica.network, replica.group).rehearse(node).await {
+            return Some(step);
+        }
+        reports.get_mut(&node.name)?.can_lead = false;
+    }
+}
+
+pub async fn reaches_majority(replica: &Replica, raft: &Raft) -> bool {
+    let stored = raft.metrics().borrow_watched().membership_config.clone();
+    let peers = stored.voter_ids().filter(|id| *id != replica.storage.id);
+    let members = replica.members.borrow().clone();
+    let survey = Survey::new(&replica.network, replica.group);
+    let peers = peers.filter_map(|id| stored.get_node(&id)).map(|node| members.locate(node));
+    let calls = FuturesUnordered::from_iter(peers.map(|node| survey.report(node)));
+    let needed = calls.len().div_ceil(2);
+    calls.filter_map(ready).take(needed).count().await == needed
 }
 
 /// Whether there is surely nothing to do, which spares a healthy group all probes.

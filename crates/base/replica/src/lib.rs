@@ -18,6 +18,7 @@ mod net;
 mod pace;
 mod plan;
 mod proposals;
+mod rebuilds;
 mod recovery;
 mod replica;
 mod rivals;

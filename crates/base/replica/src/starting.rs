@@ -16,6 +16,7 @@ use crate::{
     net::Peers,
     pace::TICK,
     proposals::Proposals,
+    rebuilds::Rebuilds,
     recovery::{Reports, Verdict, judge, may_be_counted_on},
     replica::{Phase, Replica, StopGuard},
     storage::StateMachine,
@@ -101,7 +102,8 @@ async fn serve<M: Machine>(
     replica.allegiance.lock().follow(storage.term());
 
     let config = raft_config(replica).validate().expect("the settings are constants");
-    let (peers, starting) = (Peers::new(replica), replica.starting.lock().await);
+    let rebuilds = Rebuilds::default();
+    let (peers, starting) = (Peers::new(replica, rebuilds.clone()), replica.starting.lock().await);
     let raft = Raft::new(storage.id, Arc::new(config), peers, storage.log.clone(), machine).await;
     let raft = Arc::new(raft.map_err(io::Error::other)?);
     replica.raft.store(Some(raft.clone()));
@@ -117,7 +119,7 @@ async fn serve<M: Machine>(
         )
     };
     let (heartbeats, purging) =
-        (send_heartbeats(replica, &raft), purge_old_entries(replica, &raft));
+        (send_heartbeats(replica, &raft), purge_old_entries(replica, &raft, &rebuilds));
     let (never, ..) = tokio::try_join!(leading, following, heartbeats, purging)?;
     Ok(never)
 }

@@ -8,7 +8,7 @@ use tokio::time::timeout;
 
 use crate::{
     generation::Generation,
-    net::{AskFingerprint, EnterTerm, Probe, Refusal},
+    net::{AskFingerprint, EnterTerm, Probe, Refusal, Rehearse},
     recovery::{Report, Reports, has_majority},
     rivals::{Comparison, Fingerprint, compare},
     types::{GroupId, Member},
@@ -42,6 +42,10 @@ impl<'a> Survey<'a> {
 
     pub async fn report(&self, node: &Member) -> Option<Report> {
         self.call(node, self.probe(node)).await
+    }
+
+    pub async fn rehearse(&self, node: &Member) -> bool {
+        self.call(node, Rehearse(self.probe(node))).await == Some(true)
     }
 
     pub async fn enter_term(&self, node: &Member, term: u64) -> Option<()> {

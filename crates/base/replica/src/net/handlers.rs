@@ -2,28 +2,32 @@
 
 use std::{
     fmt::Display,
-    sync::{Arc, Weak},
+    sync::{Arc, Weak, atomic::Ordering::Relaxed},
 };
 
 use halyard_wire::{Message, Network};
 use openraft::{
     EntryPayload,
     async_runtime::WatchReceiver,
-    raft::{SnapshotResponse, TransferLeaderResponse, VoteResponse},
+    raft::{AppendEntriesRequest, SnapshotResponse, TransferLeaderResponse, VoteResponse},
 };
 
 use super::{
     Append, Appended, AskFingerprint, AskVote, EnterTerm, InstallSnapshot, LargeAppend,
-    ListPartitions, Probe, Refusal, SnapshotPiece, TakeOver, To,
+    ListPartitions, Probe, Refusal, Rehearse, SnapshotPiece, TakeOver, To,
 };
 use crate::{
     disk::{Space, Tree, blocking},
     host::Replicas,
+    leading::reaches_majority,
     replica::Replica,
     rivals::are_apart,
     storage::SnapshotRows,
-    types::{Entry, LogId, Raft, Types, Vote},
+    types::{Entry, LogId, Raft, Types, Vote, entry_bytes},
 };
+
+/// For all of a node's groups, until its disk has room again.
+const OVERDRAFT_BYTES: usize = 8 << 20;
 
 /// The pieces of a snapshot that have arrived so far.
 pub struct Incoming {
@@ -38,6 +42,7 @@ pub fn register(network: &Network, host: &Weak<Replicas>) {
     });
     on(network, host, |host, ListPartitions| async move { Ok(host.disk.partitions()?) });
     on(network, host, enter_term);
+    on(network, host, rehearse);
     on(network, host, append);
     on(network, host, |host, LargeAppend(large)| append(host, large));
     on(network, host, vote);
@@ -61,6 +66,10 @@ where
 fn addressed(host: &Replicas, to: To) -> Result<Arc<Replica>, Refusal> {
     let replica = host.get(to.group).filter(|replica| replica.storage.id == to.replica);
     replica.ok_or(Refusal::NoSuchReplica)
+}
+
+fn named(host: &Replicas, to: &Probe) -> Result<Arc<Replica>, Refusal> {
+    host.get(to.group).filter(|replica| replica.name() == to.node).ok_or(Refusal::NoSuchReplica)
 }
 
 fn running(host: &Replicas, to: To) -> Result<(Arc<Replica>, Arc<Raft>), Refusal> {
@@ -102,13 +111,41 @@ fn ensure_no_rival(
     Ok(())
 }
 
+/// An exhausted disk takes no new writes. It takes a little of the older ones, without which a
+/// replica that restarted would never be ready, and a new leader could never serve.
+fn ensure_room(
+    host: &Replicas,
+    replica: &Replica,
+    request: &AppendEntriesRequest<Types>,
+) -> Result<(), Refusal> {
+    if replica.disk.space() != Space::Exhausted {
+        host.overdrawn.store(0, Relaxed);
+        return Ok(());
+    }
+    let (floor, term) = (*replica.floor.lock(), request.vote.leader_id.term);
+    let is_old = |entry: &Entry| Some(entry.log_id) <= floor || entry.log_id.leader_id.term < term;
+    let has_data =
+        |entry: &&Entry| matches!(&entry.payload, EntryPayload::Normal(it) if !it.entry.is_empty());
+    let data = || request.entries.iter().filter(has_data);
+    let bytes: usize = data().map(entry_bytes).sum();
+    let draw = |drawn| Some(drawn + bytes).filter(|drawn| *drawn <= OVERDRAFT_BYTES);
+    let is_taken =
+        data().all(is_old) && host.overdrawn.fetch_update(Relaxed, Relaxed, draw).is_ok();
+    is_taken.then_some(()).ok_or(Refusal::DiskFull)
+}
+
 fn failed(error: impl Display) -> Refusal {
     Refusal::Failed(error.to_string())
 }
 
 async fn enter_term(host: Arc<Replicas>, EnterTerm(to, term): EnterTerm) -> Result<(), Refusal> {
-    let replica = host.get(to.group).filter(|replica| replica.name() == to.node);
-    Ok(replica.ok_or(Refusal::NoSuchReplica)?.enter_term(term).await?)
+    Ok(named(&host, &to)?.enter_term(term).await?)
+}
+
+async fn rehearse(host: Arc<Replicas>, Rehearse(to): Rehearse) -> Result<bool, Refusal> {
+    let replica = named(&host, &to)?;
+    let raft = replica.raft.load_full().ok_or(Refusal::Recovering)?;
+    Ok(reaches_majority(&replica, &raft).await)
 }
 
 async fn append(
@@ -119,11 +156,7 @@ async fn append(
     let offered = request.entries.iter().map(|entry| entry.log_id);
     ensure_no_rival(&replica, &raft, &request.vote, offered.chain(request.prev_log_id))?;
     replica.pace.follow(cue, &replica.pulse);
-    let has_data =
-        |entry: &Entry| matches!(&entry.payload, EntryPayload::Normal(it) if !it.entry.is_empty());
-    if replica.disk.space() == Space::Exhausted && request.entries.iter().any(has_data) {
-        return Err(Refusal::DiskFull);
-    }
+    ensure_room(&host, &replica, &request)?;
     // Raft would remember a commit beyond this replica's log, and as leader announce it. After a
     // forced recovery, that entry may no longer exist.
     let sent = request.entries.last().map(|entry| entry.log_id).or(request.prev_log_id);

@@ -67,6 +67,10 @@ pub struct AskFingerprint(pub Probe, pub u64);
 #[derive(Serialize, Deserialize)]
 pub struct EnterTerm(pub Probe, pub u64);
 
+/// Asks whether a replica can call a majority of the voters, as it would have to as their leader.
+#[derive(Serialize, Deserialize)]
+pub struct Rehearse(pub Probe);
+
 /// Asks for [`Disk::partitions`](crate::Disk::partitions).
 #[derive(Serialize, Deserialize)]
 pub struct ListPartitions;
@@ -150,6 +154,7 @@ messages! {
     Probe: "replica.probe", Urgent -> Report;
     AskFingerprint: "replica.fingerprint", Urgent -> Option<Fingerprint>;
     EnterTerm: "replica.enter_term", Urgent -> ();
+    Rehearse: "replica.rehearse", Urgent -> bool;
     ListPartitions: "replica.list_partitions", Urgent -> Vec<GroupId>;
     Append: "replica.append", Urgent -> Appended;
     LargeAppend: "replica.large_append", Bulk -> Appended;

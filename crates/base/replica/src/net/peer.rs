@@ -24,6 +24,7 @@ use crate::{
     disk::{View, blocking},
     generation::Allegiance,
     pace::{Pace, Pulse},
+    rebuilds::Rebuilds,
     replica::Replica,
     storage::{Pieces, SnapshotRows},
     types::{GroupId, Member, Members, ReplicaId, Types, Vote, entry_bytes},
@@ -44,10 +45,11 @@ pub struct Peers {
     allegiance: Arc<Mutex<Allegiance>>,
     pace: Pace,
     pulse: Arc<Pulse>,
+    rebuilds: Rebuilds,
 }
 
 impl Peers {
-    pub fn new(replica: &Replica) -> Self {
+    pub fn new(replica: &Replica, rebuilds: Rebuilds) -> Self {
         let (network, members) = (replica.network.clone(), replica.members.subscribe());
         let (allegiance, pace) = (replica.allegiance.clone(), replica.pace.clone());
         Self {
@@ -57,6 +59,7 @@ impl Peers {
             allegiance,
             pace,
             pulse: replica.pulse.clone(),
+            rebuilds,
         }
     }
 }
@@ -126,6 +129,7 @@ impl Peer {
                 return self.heed(&response.vote).map(|()| response);
             }
             self.call(SnapshotPiece { to, transfer, is_first, piece }, DATA_CALL_TIMEOUT).await?;
+            self.peers.rebuilds.note_piece(to.replica);
             (pieces, is_first) = (rest, false);
         }
     }
@@ -146,8 +150,10 @@ impl RaftNetworkV2<Types> for Peer {
             1..LARGE_APPEND_BYTES => self.call(append, DATA_CALL_TIMEOUT).await?,
             _ => self.call(LargeAppend(append), DATA_CALL_TIMEOUT).await?,
         };
-        if let Appended::HigherVote(vote) = &appended {
-            self.heed(vote)?;
+        match &appended {
+            Appended::HigherVote(vote) => self.heed(vote)?,
+            Appended::Upto(_) if bytes > 0 => self.peers.rebuilds.note_entries(self.to.replica),
+            _ => {}
         }
         Ok(appended.into())
     }

@@ -8,6 +8,7 @@ use std::{convert::Infallible, io};
 use openraft::{LogIdOptionExt, async_runtime::WatchReceiver};
 
 use crate::{
+    rebuilds::Rebuilds,
     replica::Replica,
     types::{LogId, Raft},
 };
@@ -15,21 +16,32 @@ use crate::{
 const TICKS_BETWEEN_PURGES: u32 = 10;
 /// A follower further behind than this, or than the log's limit in bytes, gets a snapshot.
 const KEPT_ENTRIES: u64 = 20_000;
+/// What was kept for a rebuild goes in steps, since Raft waits for each.
+const MOST_AT_ONCE: u64 = 50_000;
 
-pub async fn purge_old_entries(replica: &Replica, raft: &Raft) -> io::Result<Infallible> {
+pub async fn purge_old_entries(
+    replica: &Replica,
+    raft: &Raft,
+    rebuilds: &Rebuilds,
+) -> io::Result<Infallible> {
     loop {
         replica.pulse.ticks(TICKS_BETWEEN_PURGES).await;
-        let (snapshot, purged) = {
+        let (snapshot, purged, matched) = {
             let metrics = raft.metrics();
             let now = metrics.borrow_watched();
-            (now.snapshot, now.purged)
+            (now.snapshot, now.purged, now.replication.clone().unwrap_or_default())
         };
         let Some(snapshot) = snapshot else { continue };
         let unwanted = snapshot.index.checked_sub(KEPT_ENTRIES).max(replica.storage.log.excess());
-        let Some(upto) = unwanted.min(Some(snapshot.index)) else { continue };
-        if upto >= purged.next_index() {
-            replica.storage.rows.persist(LogId { index: upto, ..snapshot }).await?;
-            raft.trigger().purge_log(upto).await.map_err(io::Error::other)?;
+        let Some(unwanted) = unwanted.min(Some(snapshot.index)) else { continue };
+        let held_by = |follower| matched.get(&follower).copied().flatten().next_index();
+        let mut end = (unwanted + 1).min(purged.next_index() + MOST_AT_ONCE);
+        if !replica.disk.is_full() {
+            end = end.min(rebuilds.first_needed(unwanted + 1, held_by));
+        }
+        if end > purged.next_index() {
+            replica.storage.rows.persist(LogId { index: end - 1, ..snapshot }).await?;
+            raft.trigger().purge_log(end - 1).await.map_err(io::Error::other)?;
         }
     }
 }

@@ -7,7 +7,7 @@ use std::{
     ops::Range,
     path::{Path, PathBuf},
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicBool, Ordering},
         mpsc,
     },
@@ -24,7 +24,7 @@ use halyard_replica::{
 use halyard_wire::Network;
 use tokio::runtime::{Builder, Runtime};
 
-use crate::register::{Register, digest, numbers};
+use crate::register::{Gated, digest, numbers};
 
 pub const GROUP: GroupId = GroupId(7);
 const PATIENCE: Duration = Duration::from_secs(90);
@@ -47,9 +47,10 @@ pub fn name(node: usize) -> String {
 }
 
 pub struct Running {
-    pub group: Group<Register>,
+    pub group: Group<Gated>,
     pub host: Host,
     pub runtime: Runtime,
+    pub gate: Arc<Mutex<()>>,
 }
 
 pub struct Cluster {
@@ -58,6 +59,8 @@ pub struct Cluster {
     listeners: Vec<TcpListener>,
     /// For each node, the addresses through which it reaches the others.
     routes: Vec<Vec<String>>,
+    misdirected: Vec<(usize, usize)>,
+    nowhere: TcpListener,
     deaf: Vec<Arc<AtomicBool>>,
     _proxies: Runtime,
     wanted: Vec<usize>,
@@ -85,6 +88,8 @@ impl Cluster {
             running: (0..nodes).map(|_| None).collect(),
             routes: routes.collect(),
             listeners,
+            misdirected: Vec::new(),
+            nowhere: listen(),
             deaf,
             _proxies: proxies,
             wanted: wanted.to_vec(),
@@ -121,21 +126,22 @@ impl Cluster {
     pub fn start(&mut self, node: usize) {
         let disk = Disk::open(self.disk_config(node)).unwrap();
         let runtime = runtime();
-        let listener = &self.listeners[node];
+        let (listener, gate) = (&self.listeners[node], Arc::default());
         let (host, group) = runtime.block_on(async {
             let network = Network::new(&[2; 32], address(listener));
             let listener = tokio::net::TcpListener::from_std(listener.try_clone().unwrap());
             tokio::spawn(network.serve(listener.unwrap()));
             let host = Host::new(disk, network);
-            let group = host.open(GROUP, Register, self.members(node)).await.unwrap();
+            let group =
+                host.open(GROUP, Gated(Arc::clone(&gate)), self.members(node)).await.unwrap();
             (host, group)
         });
-        self.running[node] = Some(Running { group, host, runtime });
+        self.running[node] = Some(Running { group, host, runtime, gate });
     }
 
     /// Drops every task where it stands.
     pub fn kill(&mut self, node: usize) {
-        let Running { group, host, runtime } = self.running[node].take().unwrap();
+        let Running { group, host, runtime, .. } = self.running[node].take().unwrap();
         drop((runtime, group, host));
     }
 
@@ -158,13 +164,10 @@ impl Cluster {
         self.deaf[node].store(deaf, Ordering::Relaxed);
     }
 
-    /// Gives each of the two an address for the other at which nobody answers.
-    pub fn part(&mut self, one: usize, other: usize) {
-        let nowhere = listen();
-        for (from, to) in [(one, other), (other, one)] {
-            self.routes[from][to] = address(&nowhere);
-        }
-        self.listeners.push(nowhere);
+    /// Gives each caller an address for its callee at which nobody answers, and all others the
+    /// right ones.
+    pub fn misdirect(&mut self, calls: &[(usize, usize)]) {
+        self.misdirected = calls.to_vec();
         self.want(&self.wanted.clone());
     }
 
@@ -218,7 +221,10 @@ impl Cluster {
     }
 
     fn members(&self, node: usize) -> Members {
-        let member = |to: usize| Member { name: name(to), address: self.routes[node][to].clone() };
+        let member = |to: usize| match self.misdirected.contains(&(node, to)) {
+            true => Member { name: name(to), address: address(&self.nowhere) },
+            false => Member { name: name(to), address: self.routes[node][to].clone() },
+        };
         let others = (0..self.running.len()).filter(|other| !self.wanted.contains(other));
         // Spare nodes that were never started are not yet in the cluster's map.
         let others = others.filter(|other| self.dir(*other).exists());

@@ -314,6 +314,27 @@ fn a_leader_with_a_full_disk_gives_way() {
     cluster.settle();
 }
 
+#[test]
+fn a_group_whose_disks_filled_in_turn_is_ready_again_after_a_restart() {
+    let mut cluster = with_small_disks(3);
+    cluster.settle();
+    (1..3).for_each(|node| fill(&cluster, node));
+    let (leader, before) = (&cluster.node(0).group, cluster.status(0).last_index);
+    let leadership = eventually("node 0 leads", || *leader.leadership().borrow());
+    drop(leader.propose(leadership, (u64::MAX, Bytes::new())));
+    eventually("only it has the entry", || (cluster.status(0).last_index > before).then_some(()));
+    fill(&cluster, 0);
+    for node in [1, 2, 0] {
+        cluster.restart(node);
+        eventually("it is ready", || cluster.node(node).group.is_ready().then_some(()));
+    }
+    let passes = |node: usize| {
+        let node = cluster.node(node);
+        node.runtime.block_on(node.group.read_barrier()).ok()
+    };
+    eventually("a read passes the barrier", || (0..3).find_map(passes));
+}
+
 /// Full disks only hold the entry back, while the leader's heartbeats pass.
 #[test]
 fn of_five_what_a_replica_acknowledged_before_it_was_rolled_back_makes_no_quorum() {
@@ -329,7 +350,7 @@ fn of_five_what_a_replica_acknowledged_before_it_was_rolled_back_makes_no_quorum
     eventually("and the next", || (cluster.status(1).last_index > before + 1).then_some(()));
 
     cluster.kill(1);
-    cluster.part(0, 1);
+    cluster.misdirect(&[(0, 1), (1, 0)]);
     cluster.roll_back(1);
     cluster.start(1);
     let waits = || matches!(cluster.status(1).phase, Phase::Waiting(_));

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::executor::block_on;
 use halyard_replica::{LeadershipLost, NotLeader, Phase, ProposeError};
 
-use crate::cluster::{Cluster, eventually, name};
+use crate::cluster::{A_WHILE, Cluster, eventually, name};
 
 /// Prints the time that it took.
 fn write_without_node_0(cluster: &mut Cluster, fault: &str, since: Instant) {
@@ -105,6 +105,20 @@ fn a_leader_without_a_quorum_stops_leading_and_fails_its_proposals() {
 }
 
 #[test]
+fn the_preferred_leader_is_not_handed_the_lead_while_it_can_call_nobody() {
+    let mut cluster = Cluster::started(3, 0);
+    cluster.misdirect(&[(0, 1), (0, 2)]);
+    cluster.write_through(&[1, 2], 10, 100);
+    let until = Instant::now() + A_WHILE;
+    while Instant::now() < until {
+        // It passes no pre-vote, so only a handover makes it begin a term.
+        let [own, one, other] = [0, 1, 2].map(|node| cluster.status(node).term);
+        assert!(own <= one.max(other), "node 0 campaigns");
+        sleep(Duration::from_millis(1));
+    }
+}
+
+#[test]
 fn a_leader_hands_over_before_it_shuts_down() {
     let mut cluster = Cluster::started(3, 0);
     let (node, since) = (cluster.node(0), Instant::now());
@@ -150,6 +164,34 @@ fn a_follower_that_fell_off_the_log_catches_up_from_a_snapshot_of_many_pieces() 
     cluster.restart(2);
     cluster.write(10);
     cluster.settle();
+}
+
+#[test]
+fn a_follower_needs_one_snapshot_however_much_is_written_while_it_takes_that() {
+    let mut cluster = Cluster::started(3, 0);
+    cluster.kill(2);
+    cluster.write_through(&[0, 1], 21_000, 1);
+    eventually("the log is purged", || {
+        (0..2).all(|node| cluster.node(node).group.first_index() > 100).then_some(())
+    });
+    cluster.misdirect(&[(0, 2), (1, 2)]);
+    cluster.start(2);
+    let gate = cluster.node(2).gate.clone();
+    let installing = gate.lock().unwrap();
+    cluster.misdirect(&[]);
+    let taken = eventually("it has the rows", || {
+        Some(cluster.status(2).applied_index).filter(|applied| *applied > 21_000)
+    });
+
+    cluster.write_through(&[0, 1], 21_000, 1);
+    // The other follower shows when a leader would have purged.
+    let purged = |node: usize| cluster.node(node).group.first_index() > taken + 1;
+    eventually("the log is purged again", || (0..2).any(purged).then_some(()));
+    sleep(A_WHILE);
+    assert!(!(0..2).all(purged), "the entries that follow the snapshot are gone");
+    drop(installing);
+    cluster.settle();
+    eventually("they are not kept for ever", || (0..2).all(purged).then_some(()));
 }
 
 #[test]

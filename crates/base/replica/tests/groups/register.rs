@@ -1,6 +1,9 @@
 //! A machine that keeps numbered values, and a digest that shows any difference in their order.
 
-use std::io;
+use std::{
+    io,
+    sync::{Arc, Mutex},
+};
 
 use halyard_replica::{Batch, Machine, View};
 
@@ -22,6 +25,25 @@ impl Machine for Register {
         batch.put(DIGEST, crc32fast::hash(&chained).to_be_bytes());
         batch.put([&b"n"[..], &number.to_be_bytes()].concat(), &value[..]);
         Ok(())
+    }
+}
+
+/// A register that finishes installing no snapshot while its gate is locked.
+pub struct Gated(pub Arc<Mutex<()>>);
+
+impl Machine for Gated {
+    type Entry = (u64, bytes::Bytes);
+    type Outcome = ();
+
+    fn load(&mut self, _: &View) -> io::Result<()> {
+        if self.0.try_lock().is_err() {
+            tokio::task::block_in_place(|| drop(self.0.lock()));
+        }
+        Ok(())
+    }
+
+    fn apply(&mut self, term: u64, entry: Self::Entry, batch: &mut Batch) -> io::Result<()> {
+        Register.apply(term, entry, batch)
     }
 }
 
