@@ -40,9 +40,9 @@ pub fn start(cluster: &Cluster, feed: &Feed) {
     pass_up(cluster, async |cluster, GetShards(known)| cluster.shards_or_newer(known).await);
 
     let bodies = Arc::new(PackedBodies::default());
-    pass_up(cluster, move |cluster, FetchPackedBody { partition, commit }| {
+    pass_up(cluster, move |cluster, wanted: FetchPackedBody| {
         let bodies = bodies.clone();
-        async move { bodies.get(&cluster, partition, commit).await }
+        async move { bodies.get(&cluster, wanted).await }
     });
 }
 

@@ -3,7 +3,7 @@
 //! An ordered commit never changes within an era, so nothing here is ever invalidated.
 
 use bytes::Bytes;
-use halyard_cluster::Cluster;
+use halyard_cluster::{Cluster, calls::FetchPackedBody};
 use halyard_model::{CommitNo, Era, PartitionId, Result};
 use quick_cache::{
     DefaultHashBuilder, OptionsBuilder, Weighter,
@@ -42,19 +42,13 @@ impl Default for PackedBodies {
 
 impl PackedBodies {
     /// Concurrent requests for one body wait for one fetch.
-    pub async fn get(
-        &self,
-        cluster: &Cluster,
-        partition: PartitionId,
-        commit: CommitNo,
-    ) -> Result<Bytes> {
+    pub async fn get(&self, cluster: &Cluster, wanted: FetchPackedBody) -> Result<Bytes> {
+        let key = (wanted.era, wanted.partition, wanted.commit);
         metrics::counter!("halyard_relay_body_requests_total").increment(1);
         let fetch = async {
             metrics::counter!("halyard_relay_body_fetches_total").increment(1);
-            cluster.packed_body(partition, commit).await
+            cluster.packed_body(wanted).await
         };
-        // Not the feed's era: the worker may have seen a new one first.
-        let era = cluster.fence().await?.era;
-        self.0.get_or_insert_async(&(era, partition, commit), fetch).await
+        self.0.get_or_insert_async(&key, fetch).await
     }
 }

@@ -64,15 +64,17 @@ impl Bodies {
         Ok(commits.iter().map(|commit| fetched[commit].clone()).collect())
     }
 
-    pub async fn get_large(&self, partition: PartitionId, commit: CommitNo) -> Result<Commit> {
-        match self.links.ask_relay(FetchPackedBody { partition, commit }).await {
+    pub async fn get_large(&self, fetch: FetchPackedBody) -> Result<Commit> {
+        let FetchPackedBody { partition, commit, .. } = fetch;
+        match self.links.ask_relay(fetch).await {
             Some(packed) => off_thread(move || unpack(&packed)).await,
             None => self.links.ask_replica(partition, FetchLargeBody { partition, commit }).await,
         }
     }
 
-    pub async fn get_packed(&self, partition: PartitionId, commit: CommitNo) -> Result<Bytes> {
-        if let Some(packed) = self.links.ask_relay(FetchPackedBody { partition, commit }).await {
+    pub async fn get_packed(&self, fetch: FetchPackedBody) -> Result<Bytes> {
+        let FetchPackedBody { partition, commit, .. } = fetch;
+        if let Some(packed) = self.links.ask_relay(fetch).await {
             return Ok(packed);
         }
         let body = self.links.ask_replica(partition, FetchLargeBody { partition, commit }).await?;

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use halyard_exchange::Tail;
-use halyard_model::{ClusterMap, CommitNo, Frontier, MapChange, Node, PartitionId};
+use halyard_model::{ClusterMap, CommitNo, Era, Frontier, MapChange, Node, PartitionId};
 use halyard_protocol::Declined;
 use halyard_wire::{Lane, Message};
 use serde::{Deserialize, Serialize};
@@ -54,6 +54,8 @@ pub struct Report {
     pub node: Node,
     /// The partitions that it leads, each with the names of its voters.
     pub leading: BTreeMap<PartitionId, Vec<String>>,
+    /// Its disk has no room for another replica.
+    pub is_full: bool,
     /// How long its work has lately waited for a thread, if it serves clients.
     pub delay: Option<std::time::Duration>,
 }
@@ -61,6 +63,8 @@ pub struct Report {
 /// Asks a relay for a large body, which it fetches and compresses once for all who want it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FetchPackedBody {
+    /// As of a fence that the first caller passed, so that no relay needs a way to the log.
+    pub era: Era,
     pub partition: PartitionId,
     pub commit: CommitNo,
 }

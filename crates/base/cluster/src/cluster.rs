@@ -1,6 +1,6 @@
 //! The handle through which a node writes, reads, appends and fences.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -17,7 +17,7 @@ use crate::{
     Batcher,
     admin::{AuditAll, Audited},
     bodies::{Bodies, Source},
-    calls::{GetFrontier, Report},
+    calls::{FetchPackedBody, GetFrontier, Report},
     heartbeats::Heartbeats,
     links::{Links, Seeds},
     reads,
@@ -151,12 +151,13 @@ impl Cluster {
     }
 
     pub async fn large_body(&self, partition: PartitionId, commit: CommitNo) -> Result<Commit> {
-        self.0.bodies.get_large(partition, commit).await
+        let era = self.fence().await?.era;
+        self.0.bodies.get_large(FetchPackedBody { era, partition, commit }).await
     }
 
     /// A large body in the compressed form in which relays keep and pass it on.
-    pub async fn packed_body(&self, partition: PartitionId, commit: CommitNo) -> Result<Bytes> {
-        self.0.bodies.get_packed(partition, commit).await
+    pub async fn packed_body(&self, fetch: FetchPackedBody) -> Result<Bytes> {
+        self.0.bodies.get_packed(fetch).await
     }
 
     /// Hands `records` to the log, in order. Repeats and records after a hole are left out, so a
@@ -212,6 +213,11 @@ impl Cluster {
             Some(voters) => leading.insert(partition, voters),
             None => leading.remove(&partition),
         };
+    }
+
+    /// While its disk is full, no replica is moved to this node.
+    pub fn report_full(&self, is_full: bool) {
+        self.0.heartbeats.is_full.store(is_full, Relaxed);
     }
 
     /// From now on this node reports its queueing delay, and is dealt shards.

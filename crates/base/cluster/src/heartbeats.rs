@@ -2,7 +2,10 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -43,6 +46,7 @@ pub struct Heartbeats {
     pub links: Arc<Links>,
     pub reports: Batcher<Vec<Report>, ()>,
     pub leading: Mutex<BTreeMap<PartitionId, Vec<String>>>,
+    pub is_full: AtomicBool,
     delay: OnceLock<Arc<DelayMeter>>,
 }
 
@@ -62,7 +66,8 @@ impl Heartbeats {
                 }
             },
         );
-        Arc::new(Self { links, reports, leading: Mutex::default(), delay: OnceLock::new() })
+        let (leading, is_full, delay) = Default::default();
+        Arc::new(Self { links, reports, leading, is_full, delay })
     }
 
     pub fn report_delay(&self) {
@@ -135,6 +140,7 @@ impl Heartbeats {
             name: name.clone(),
             node: node.clone(),
             leading: self.leading.lock().clone(),
+            is_full: self.is_full.load(Relaxed),
             delay: self.delay.get().map(|meter| meter.read()),
         }]
     }

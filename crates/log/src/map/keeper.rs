@@ -113,11 +113,15 @@ impl Keeper {
         let (nodes, is_lost) = (&map.nodes, &|name: &str| liveness.is_lost(name));
         self.dealer.lock().tick(TICK, &map, is_lost);
 
+        let full = liveness.full();
         let led = &before.partition_ids().map(|id| liveness.led(id)).collect_vec();
-        placement::improve(Facts { role: Role::Store, nodes, is_lost, led }, &mut map.partitions);
+        placement::improve(
+            Facts { role: Role::Store, nodes, is_lost, full, led },
+            &mut map.partitions,
+        );
 
         let log = self.log_as_led();
-        let facts = Facts { role: Role::Log, nodes, is_lost, led: &[log.as_ref()] };
+        let facts = Facts { role: Role::Log, nodes, is_lost, full, led: &[log.as_ref()] };
         placement::improve(facts, std::slice::from_mut(&mut map.log));
         map
     }

@@ -3,7 +3,10 @@
 //! Time is counted in the keeper's own ticks, so a jump of the clock or a pause of its process
 //! declares nobody dead. A new leader starts every node's silence from zero.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use halyard_cluster::calls::Report;
 use halyard_model::{ClusterMap, Node, PartitionId};
@@ -17,6 +20,7 @@ const LOST_AFTER: Duration = Duration::from_secs(15);
 pub struct Liveness {
     now: Duration,
     heard: BTreeMap<String, (Node, Duration)>,
+    full: BTreeSet<String>,
     led: BTreeMap<PartitionId, (Led, Duration)>,
 }
 
@@ -32,7 +36,7 @@ impl Liveness {
         self.now += elapsed;
     }
 
-    pub fn hear(&mut self, map: &ClusterMap, Report { name, node, leading, .. }: Report) {
+    pub fn hear(&mut self, map: &ClusterMap, Report { name, node, leading, is_full, .. }: Report) {
         // A name passes to another address only once its holder is dead.
         if map.nodes.get(&name).is_some_and(|held| held.live && held.address != node.address) {
             return;
@@ -40,6 +44,10 @@ impl Liveness {
         for (partition, voters) in leading {
             self.led.insert(partition, (Led { leader: name.clone(), voters }, self.now));
         }
+        match is_full {
+            true => self.full.insert(name.clone()),
+            false => self.full.remove(&name),
+        };
         self.heard.insert(name, (node, self.now));
     }
 
@@ -58,6 +66,11 @@ impl Liveness {
 
     pub fn is_lost(&self, name: &str) -> bool {
         self.silence(name) >= LOST_AFTER
+    }
+
+    /// The nodes whose disks were full when they last reported.
+    pub fn full(&self) -> &BTreeSet<String> {
+        &self.full
     }
 
     /// `None` if no node has lately claimed to lead the partition.
@@ -79,7 +92,7 @@ mod tests {
 
     fn report(name: &str, address: &str) -> Report {
         let node = Node::new(address, [Role::Store]);
-        Report { name: name.into(), node, leading: BTreeMap::new(), delay: None }
+        Report { name: name.into(), node, leading: BTreeMap::new(), is_full: false, delay: None }
     }
 
     fn after_hearing(address: &str) -> (Liveness, ClusterMap) {

@@ -26,8 +26,18 @@ pub struct Facts<'a> {
     pub role: Role,
     pub nodes: &'a BTreeMap<String, Node>,
     pub is_lost: &'a dyn Fn(&str) -> bool,
+    /// The nodes that have no room for another replica.
+    pub full: &'a BTreeSet<String>,
     /// One for each group; `None` if it has no leader.
     pub led: &'a [Option<&'a Led>],
+}
+
+impl Facts<'_> {
+    /// The place of a replica that is yet to be copied to a full disk, which would never end.
+    fn stranded(&self, placement: &Placement, led: &Led) -> Option<usize> {
+        let is_stranded = |name| self.full.contains(name) && !led.voters.contains(name);
+        placement.replicas.iter().position(is_stranded).filter(|_| placement.moving)
+    }
 }
 
 /// The map of a new cluster.
@@ -43,7 +53,8 @@ pub fn first(Bootstrap { nodes, partitions }: Bootstrap) -> Result<ClusterMap, &
     }
 
     let mut partitions = vec![Placement::default(); partitions.into()];
-    let facts = Facts { role: Role::Store, nodes: &nodes, is_lost: &|_| false, led: &[] };
+    let full = &BTreeSet::new();
+    let facts = Facts { role: Role::Store, nodes: &nodes, is_lost: &|_| false, full, led: &[] };
     let mut planner = Planner::new(facts, &mut partitions);
     let mut leads = BTreeMap::<&str, isize>::new();
     for (group, slot) in (0..planner.groups.len()).cartesian_product(0..COPIES) {
@@ -81,7 +92,7 @@ struct Planner<'a> {
     groups: &'a mut [Placement],
     /// How many replicas each serving node has.
     load: BTreeMap<&'a str, usize>,
-    /// Moves under way. One that is stuck without a leader does not hold up the others.
+    /// Moves under way. One that is stuck, without a leader or without room, does not hold up the others.
     moves: usize,
 }
 
@@ -95,7 +106,9 @@ impl<'a> Planner<'a> {
         let moves = groups
             .iter()
             .zip(facts.led)
-            .filter(|(group, led)| group.moving && led.is_some())
+            .filter(|(group, led)| {
+                group.moving && led.is_some_and(|led| facts.stranded(group, led).is_none())
+            })
             .count();
         Self { facts, groups, load, moves }
     }
@@ -121,7 +134,8 @@ impl<'a> Planner<'a> {
         let holds = |node: &str| self.groups[group].replicas.iter().any(|held| held == node);
         // Ties differ by group, so that a lost node's replicas are rebuilt from many others.
         let salt = group.to_string();
-        let outside = self.load.iter().filter(|(node, _)| !holds(node));
+        let outside =
+            self.load.iter().filter(|(node, _)| !holds(node) && !self.facts.full.contains(**node));
         outside
             .min_by_key(|(node, load)| (**load, tie(node), affinity(node, &salt)))
             .map(|(node, _)| *node)
@@ -129,16 +143,18 @@ impl<'a> Planner<'a> {
 
     fn repair(&mut self) {
         let copies = copies(self.facts.role, self.load.len());
-        for group in (0..self.groups.len()).filter(|&group| self.facts.led[group].is_some()) {
-            let Placement { replicas, moving, .. } = &self.groups[group];
+        for group in 0..self.groups.len() {
+            let Some(led) = self.facts.led[group] else { continue };
+            let placement @ Placement { replicas, moving, .. } = &self.groups[group];
             let lost = replicas.iter().position(|name| (self.facts.is_lost)(name));
+            let lost = lost.or(self.facts.stranded(placement, led));
             let unwanted = replicas.iter().position(|name| {
                 let node = &self.facts.nodes[name];
                 node.draining || !node.roles.contains(&self.facts.role)
             });
             let is_wanting = lost.or(unwanted).is_some() || replicas.len() < copies;
             let slot = match moving {
-                // A move may be waiting for the very node that was lost.
+                // A move may be waiting for the very node that was lost, or has filled up.
                 true if lost.is_some() => lost,
                 false if is_wanting && self.moves < self.move_limit() => lost.or(unwanted),
                 _ => continue,
@@ -185,7 +201,8 @@ impl<'a> Planner<'a> {
     }
 
     fn shift_a_replica(&mut self) -> bool {
-        let by_load = self.load.iter().sorted_by_key(|(_, load)| **load).collect_vec();
+        let with_room = self.load.iter().filter(|(node, _)| !self.facts.full.contains(**node));
+        let by_load = with_room.sorted_by_key(|(_, load)| **load).collect_vec();
         let shifts =
             (0..self.groups.len()).filter(|&group| self.is_steady(group)).filter_map(|group| {
                 let replicas = &self.groups[group].replicas;

@@ -68,8 +68,13 @@ async fn a_stream_of_reports_goes_upward_in_ten_calls_a_second() {
     let (started, mut reporting) = (Instant::now(), JoinSet::new());
     for n in 0..200 {
         let node = Node::new("", [Role::Sync]);
-        let report =
-            Report { name: format!("sync-{n}"), node, leading: BTreeMap::new(), delay: None };
+        let report = Report {
+            name: format!("sync-{n}"),
+            node,
+            leading: BTreeMap::new(),
+            is_full: false,
+            delay: None,
+        };
         let relay = relay.clone();
         reporting.spawn(async move { relay.report(vec![report]).await.unwrap() });
         tokio::time::sleep(std::time::Duration::from_millis(2)).await;

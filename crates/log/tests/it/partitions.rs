@@ -3,7 +3,7 @@
 use std::{future::pending, sync::Arc};
 
 use futures::future::try_join_all;
-use halyard_cluster::Source;
+use halyard_cluster::{Source, calls::FetchPackedBody};
 use halyard_model::{Commit, CommitNo, Error};
 use halyard_protocol::{Declined, FetchBodies, FetchLargeBody, Read, Write, request};
 use itertools::Itertools;
@@ -111,4 +111,18 @@ async fn a_large_body_leaves_the_stores_once_for_all_workers() {
         assert_eq!(worker.large_body(PARTITION, LARGE).await, Ok(Commit::Silent));
     }
     assert_eq!(*fetches.lock(), 1);
+}
+
+#[tokio::test]
+async fn a_relay_serves_a_large_body_without_a_way_to_the_log() {
+    let cluster = start().await;
+    for name in STORES {
+        cluster.node(name).await.0.network().on::<FetchLargeBody>(async |_| Ok(Commit::Silent));
+    }
+    let (worker, _) = cluster.node("sync-1").await;
+    let relay = cluster.node("relay-1").await.0.network().address().to_owned();
+    let era = worker.fence().await.unwrap().era;
+    let _paused = cluster.pause("log-1");
+    let fetch = FetchPackedBody { era, partition: PARTITION, commit: CommitNo(1) };
+    worker.network().call(&relay, fetch).await.unwrap().unwrap();
 }

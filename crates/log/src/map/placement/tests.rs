@@ -6,6 +6,7 @@ use super::*;
 struct World {
     map: ClusterMap,
     lost: BTreeSet<String>,
+    full: BTreeSet<String>,
 }
 
 fn store(n: usize) -> String {
@@ -16,7 +17,8 @@ impl World {
     fn new(stores: usize, partitions: u16) -> Self {
         let stores = (0..stores).map(|n| (store(n), Node::new(store(n), [Role::Store])));
         let nodes = stores.chain([("log".into(), Node::new("log", [Role::Log]))]).collect();
-        Self { map: first(Bootstrap { nodes, partitions }).unwrap(), lost: BTreeSet::new() }
+        let (lost, full) = Default::default();
+        Self { map: first(Bootstrap { nodes, partitions }).unwrap(), lost, full }
     }
 
     fn add(&mut self, n: usize) {
@@ -43,7 +45,8 @@ impl World {
     fn step(&mut self, led: &[Option<Led>]) {
         let led = &led.iter().map(Option::as_ref).collect_vec();
         let is_lost = &|name: &str| self.lost.contains(name);
-        let facts = Facts { role: Role::Store, nodes: &self.map.nodes, is_lost, led };
+        let facts =
+            Facts { role: Role::Store, nodes: &self.map.nodes, is_lost, full: &self.full, led };
         improve(facts, &mut self.map.partitions);
     }
 
@@ -85,6 +88,26 @@ fn a_new_cluster_is_even_and_needs_no_move() {
     let before = world.map.clone();
     world.settle();
     assert_eq!(world.map, before);
+}
+
+#[test]
+fn a_drain_goes_round_a_full_disk_whether_that_filled_before_or_during_the_moves() {
+    for steps_before in [0, 1] {
+        let mut world = World::new(5, 32);
+        world.node(0).draining = true;
+        world.add(5);
+        let mut led = world.as_placed();
+        (0..steps_before).for_each(|_| world.step(&led));
+        world.full.insert(store(5));
+        for _ in 0..100 {
+            world.step(&led);
+            // No copy to the full disk ever ends.
+            let placed = world.as_placed().into_iter().zip(led);
+            let ends = |to: &Option<Led>| to.iter().all(|to| !to.voters.contains(&store(5)));
+            led = placed.map(|(to, from)| if ends(&to) { to } else { from }).collect();
+        }
+        assert_eq!((world.replicas_on(0), world.replicas_on(5), world.moving()), (0, 0, 0));
+    }
 }
 
 #[test]
@@ -196,7 +219,13 @@ fn a_fourth_log_node_is_a_spare_and_a_log_that_began_with_four_lets_a_lost_one_g
     for (lost, left) in [("", &["a", "b", "c", "d"][..]), ("b", &["a", "c", "d"])] {
         let is_lost = &|name: &str| name == lost;
         improve(
-            Facts { role: Role::Log, nodes: &map.nodes, is_lost, led: &[Some(&led)] },
+            Facts {
+                role: Role::Log,
+                nodes: &map.nodes,
+                is_lost,
+                full: &BTreeSet::new(),
+                led: &[Some(&led)],
+            },
             &mut log,
         );
         assert_eq!(log[0].replicas, left);
@@ -215,7 +244,13 @@ fn the_log_has_five_members_while_there_are_five_nodes_for_it() {
         for _ in 0..4 {
             let led = Led { leader: "a".into(), voters: map.log.replicas.clone() };
             let is_lost = &|name: &str| lost.contains(name);
-            let facts = Facts { role: Role::Log, nodes: &map.nodes, is_lost, led: &[Some(&led)] };
+            let facts = Facts {
+                role: Role::Log,
+                nodes: &map.nodes,
+                is_lost,
+                full: &BTreeSet::new(),
+                led: &[Some(&led)],
+            };
             improve(facts, std::slice::from_mut(&mut map.log));
         }
         assert_eq!(map.log.replicas.iter().sorted().join(""), members);

@@ -25,6 +25,7 @@ const UNANSWERED_MAX: usize = 8192;
 /// How long a reader waits for this replica to catch up, before it is sent to another.
 const CATCH_UP_WAIT: Duration = Duration::from_millis(500);
 const PAUSE_BEFORE_LEADING_AGAIN: Duration = Duration::from_millis(20);
+const REPORT_ROOM_EVERY: Duration = Duration::from_secs(1);
 
 pub(super) struct Hosted {
     pub id: PartitionId,
@@ -76,6 +77,13 @@ impl Store {
 pub(super) async fn follow_map(store: Store, partition: PartitionId) {
     let Err(error) = hold_when_placed(&store, partition).await;
     panic!("cannot keep partition {partition} on this node's disk: {error}");
+}
+
+pub(super) async fn report_room(store: Store) {
+    loop {
+        store.0.cluster.report_full(store.0.host.disk().is_full());
+        tokio::time::sleep(REPORT_ROOM_EVERY).await;
+    }
 }
 
 async fn hold_when_placed(store: &Store, partition: PartitionId) -> io::Result<Infallible> {

@@ -71,6 +71,7 @@ impl Builder {
         store.0.builder.mounts.iter().for_each(|mount| mount(&store));
         audit::serve(&store);
         bodies::serve(&store);
+        cluster.network().spawn(hosting::report_room(store.clone()));
         for partition in map.partition_ids() {
             cluster.network().spawn(hosting::follow_map(store.clone(), partition));
         }
