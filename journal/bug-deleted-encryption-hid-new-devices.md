@@ -10,7 +10,8 @@ must, but were told that everyone had `left`, and of no later device. A new devi
 A room counted as encrypted only while current state had the event.
 
 ## Fix
-A room that was ever encrypted stays so, for noting changes of keys and for device lists.
+A room that was ever encrypted stays so, for noting changes of keys and for device lists. Earlier releases stored such a room as
+unencrypted, so a read of totals that says so looks whether the key was ever set. That is one more point read for an unencrypted room.
 
 ## Test
 `key_changes_are_noted_after_resolution_has_deleted_encryption` in `crates/store/history/tests/history/state.rs`. The truth of the

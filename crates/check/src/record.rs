@@ -365,9 +365,6 @@ pub enum Outcome {
 pub struct Answer {
     pub token: String,
     pub reset: bool,
-    /// The client fetches everyone's keys again, as it does after `M_UNKNOWN_POS`.
-    #[serde(default)]
-    pub distrusts_keys: bool,
     pub rooms: Vec<RoomAnswer>,
     /// In the order in which a client of this dialect applies them.
     pub changes: Vec<Entry>,

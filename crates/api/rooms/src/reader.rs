@@ -152,6 +152,11 @@ impl Reader {
         };
         let room = self.room.clone();
         let query = ReadState { room, at, non_members, members, keys, deleted: true };
-        self.read(query).await
+        let mut state = self.read(query).await?;
+        // A room that is world-readable now may not have been when its state was set.
+        if !self.is_joined() && self.viewer().last_stay_end().is_none_or(|end| end < at) {
+            state.events = state.events.into_iter().map(Event::without_prev_content).collect();
+        }
+        Ok(state)
     }
 }

@@ -1,7 +1,10 @@
 //! An event as clients see it. Parents, auth events and signatures stay in the store.
 
+use std::sync::Arc;
+
 use ruma::{OwnedDeviceId, OwnedEventId, OwnedUserId};
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 
 use crate::Json;
 
@@ -70,6 +73,24 @@ impl Event {
                 .into_iter()
                 .flatten();
         300 + parts.chain([&self.content]).map(|json| json.as_str().len()).sum::<usize>()
+    }
+
+    /// For a reader who may not see what it replaced. What is left is how clients tell a direct chat,
+    /// and an invite or a knock that was turned down, of which they may get no timeline.
+    pub fn without_prev_content(mut self: Arc<Self>) -> Arc<Self> {
+        let Some(previous) = &self.unsigned.prev_content else { return self };
+        let previous: Value = previous.parse().unwrap_or_default();
+        let left = match (previous["membership"].as_str(), self.membership) {
+            (Some(was @ ("invite" | "knock")), Some(Membership::Leave)) => {
+                Some(json!({"membership": was}))
+            }
+            (Some("invite"), Some(Membership::Join)) if previous["is_direct"] == true => {
+                Some(json!({"membership": "invite", "is_direct": true}))
+            }
+            _ => None,
+        };
+        Arc::make_mut(&mut self).unsigned.prev_content = left.as_ref().map(Json::of);
+        self
     }
 
     /// The slot that this event fills, if it is a state event.

@@ -25,7 +25,8 @@ pub const MANY_USERS: usize = 32;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RoomsOf {
     pub users: Vec<OwnedUserId>,
-    /// Also count what is unread in each joined room, as if the user ignored nobody.
+    /// Also count what is unread in each joined room, as if the user ignored nobody, and name who
+    /// sent the invites that are open.
     pub counted: bool,
 }
 request!(Query RoomsOf -> Vec<Vec<MemberRoom>> {
@@ -78,6 +79,8 @@ pub struct MemberRoom {
     /// Each change of the user's membership in current state, oldest first. `None` is a deleted
     /// key. A new member event is a change if [`Membership::is_change`].
     pub memberships: Vec<At<Option<Membership>>>,
+    /// If asked for: the sender of each of the invites with which `memberships` ends.
+    pub inviters: Vec<At<OwnedUserId>>,
     /// The user forgot the room since their membership last changed.
     pub forgotten: bool,
     pub unread: Option<Unread>,

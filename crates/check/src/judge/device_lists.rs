@@ -13,7 +13,7 @@ pub struct Fetched<'a> {
 
 pub fn judge<'a>(case: &mut Case<'a, '_>, changes: &[Notice], fetched: &mut Fetched<'a>) {
     let Case { reader, poll, answer, complete_until, .. } = *case;
-    if poll.since.is_none() || answer.distrusts_keys {
+    if poll.since.is_none() {
         fetched.everyone = poll.span.end;
     }
     fetched.listed.extend(answer.changed_users.iter().map(|user| (&**user, poll.span.end)));

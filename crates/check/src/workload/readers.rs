@@ -3,7 +3,6 @@
 use std::{sync::Arc, time::Duration};
 
 use halyard_sim::{Method, Reply, escape, sliding};
-use itertools::Itertools;
 use rand::{RngExt, seq::IndexedRandom};
 use serde_json::{Value, json};
 use tokio::{
@@ -155,20 +154,11 @@ impl Poller {
         let token = since.map(|answer| answer.token.clone());
         let start = self.caller.run.now();
         let request = self.request(token.as_deref(), wait);
-        let mut attempt = self.caller.attempt(&request, wait + SILENCE).await;
-        // This is sliding sync's reset, and is judged as one.
-        let starts_again =
-            matches!(&attempt, Attempt::Answered(it) if it.body["errcode"] == "M_UNKNOWN_POS");
-        if starts_again {
-            // A lazy initial sync may leave members out, so it could not be judged exactly.
-            self.lazy = false;
-            let request = self.request(token.as_deref().map(sliding::without_pos), Duration::ZERO);
-            attempt = self.caller.attempt(&request, SILENCE).await;
-        }
+        let attempt = self.caller.attempt(&request, wait + SILENCE).await;
         let span = Span { start, end: self.caller.run.now() };
         let outcome = match attempt {
             Attempt::Answered(reply) if reply.status == 200 && self.section == SLIDING => {
-                self.read_sliding(&reply, starts_again)
+                self.read_sliding(&reply)
             }
             Attempt::Answered(reply) if reply.status == 200 => {
                 Outcome::Answered(self.read(&reply.body))
@@ -181,22 +171,12 @@ impl Poller {
         self.reader.polls.push(Poll { since: self.since, span, outcome });
     }
 
-    fn read_sliding(&self, reply: &Reply, starts_again: bool) -> Outcome {
+    fn read_sliding(&self, reply: &Reply) -> Outcome {
         let body = sliding::as_sync(&reply.body.to_string(), &self.reader.user);
-        let mut answer = match body.and_then(|body| Ok(body.parse()?)) {
-            Ok(body) => self.read(&body),
-            Err(error) => return Outcome::Refused { status: 200, body: format!("{error:#}") },
-        };
-        (answer.reset, answer.distrusts_keys) = (starts_again, starts_again);
-        answer.rooms.iter_mut().for_each(|room| room.limited |= starts_again);
-        if starts_again {
-            // The list is whole, so a room that it lacks is one that the user is no longer in.
-            let answers = self.reader.polls.iter().filter_map(Poll::answer);
-            let known = answers.flat_map(|answer| &answer.changes).map(|(key, _)| key);
-            let own = known.filter(|key| key.kind == MEMBER && key.name == self.reader.user);
-            answer.changes.splice(..0, own.unique().map(|key| (key.clone(), None)));
+        match body.and_then(|body| Ok(body.parse()?)) {
+            Ok(body) => Outcome::Answered(self.read(&body)),
+            Err(error) => Outcome::Refused { status: 200, body: format!("{error:#}") },
         }
-        Outcome::Answered(answer)
     }
 
     fn read(&self, body: &Value) -> Answer {

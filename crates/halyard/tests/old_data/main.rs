@@ -106,7 +106,7 @@ async fn open(kind: Kind, archive: &Path) -> Result<()> {
     for (path, body, then) in kept.queries {
         if kind == Kind::Backup && path.contains("pos=") {
             let reply = ann.request(Method::POST, &path, Some(&body)).await?;
-            ensure!(reply.body["errcode"] == "M_UNKNOWN_POS", "POST {path} gives {}", reply.body);
+            ensure!(reply.body["org.halyard.reset"] == true, "POST {path} gives {}", reply.body);
             continue;
         }
         let now = ann.post(&path, body).await?;

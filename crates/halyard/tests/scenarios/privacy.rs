@@ -91,6 +91,31 @@ async fn her_own_decline_opens_no_state_of_a_time_that_is_hidden_from_her() -> R
     .await
 }
 
+#[tokio::test]
+async fn state_does_not_repeat_a_value_that_is_hidden_from_her() -> Result<()> {
+    before_alice_joins(async |s: Story| {
+        let set =
+            async |kind, text| s.olive.set_state(&s.room, kind, "", json!({"text": text})).await;
+        set("x.open", "shared").await?;
+        set("x.open", "present").await?;
+        set_visibility(&s, "joined").await?;
+        set("x.closed", "secret").await?;
+        set("x.closed", "present").await?;
+        s.join(&s.alice).await?;
+
+        let mut alice = Watchers::new(&s.alice, 1);
+        each(alice.sync().await?, |seen| !seen.mentions("secret"));
+        let state = s.alice.get(&s.path("state")).await?.to_string();
+        assert!(state.contains(r#"{"text":"shared"}"#) && !state.contains("secret"), "{state}");
+        set("x.closed", "next").await?;
+        each(alice.sync().await?, |seen| {
+            seen.timeline(&s.room)[0]["unsigned"]["prev_content"]["text"] == "present"
+        });
+        Ok(())
+    })
+    .await
+}
+
 /// `base <- Alice is banned <- a topic <- a message`, all in one commit.
 #[tokio::test]
 async fn the_commit_that_removes_her_shows_nothing_from_after_the_removal() -> Result<()> {

@@ -33,16 +33,13 @@ pub fn request(token: Option<&str>, timeout: Duration, limit: u64, lazy: bool) -
     (format!("{PATH}?timeout={}{pos}", timeout.as_millis()), body)
 }
 
-/// What a client keeps of `token` after `M_UNKNOWN_POS`.
-pub fn without_pos(token: &str) -> &str {
-    &token[token.find(THEN).unwrap_or(token.len())..]
-}
-
 type Raws<'a> = Vec<&'a RawValue>;
 
 #[derive(Deserialize)]
 struct Response<'a> {
     pos: &'a str,
+    #[serde(default, rename = "org.halyard.reset")]
+    reset: bool,
     #[serde(borrow, default)]
     rooms: BTreeMap<&'a str, Entry<'a>>,
     #[serde(borrow)]
@@ -91,6 +88,8 @@ impl<T> Default for Extension<'_, T> {
 #[derive(Serialize)]
 struct Sync<'a> {
     next_batch: String,
+    #[serde(rename = "org.halyard.reset", skip_serializing_if = "std::ops::Not::not")]
+    reset: bool,
     rooms: BTreeMap<&'static str, BTreeMap<&'a str, Room<'a>>>,
     to_device: Events<'a>,
     account_data: Events<'a>,
@@ -122,7 +121,7 @@ struct Timeline<'a> {
 
 /// The response that `user` would have had from `/sync` with `use_state_after`.
 pub fn as_sync(response: &str, user: &str) -> Result<String> {
-    let Response { pos, rooms, extensions } =
+    let Response { pos, reset, rooms, extensions } =
         serde_json::from_str(response).context("malformed sliding sync response")?;
     let Extensions { to_device, e2ee, account_data, receipts, typing } = extensions;
     let mut all = BTreeMap::<&str, (&str, Room)>::new();
@@ -138,6 +137,7 @@ pub fn as_sync(response: &str, user: &str) -> Result<String> {
     }
     let mut sync = Sync {
         next_batch: format!("{pos}{THEN}{}", to_device.next_batch),
+        reset,
         rooms: BTreeMap::new(),
         to_device: Events { events: to_device.events },
         account_data: Events { events: account_data.events },

@@ -54,7 +54,7 @@ pub fn commit(
         gaps::fill(txn, server_name, room, &before, events);
     }
     gaps::file_late(txn, server_name, room, &mut timeline, &precedes);
-    let encryption = StateKey::new("m.room.encryption", "");
+    let encryption = totals::encryption();
     body.totals.encrypted |= body.deltas.iter().any(|delta| delta.key == encryption);
     let mut moves: Vec<_> = body.deltas.iter().filter_map(Move::of).collect();
     members::apply(txn, room, &moves, &mut body.totals);
@@ -89,6 +89,10 @@ pub fn commit(
     let restated: Vec<_> = restated.iter().filter_map(Move::of).collect();
     members::apply(txn, room, &restated, &mut body.totals);
     moves.extend(restated.into_iter().filter(|change| is_local(&change.user)));
+    let values = body.deltas.iter_mut().filter_map(|delta| delta.new.as_mut());
+    for new in values.filter(|new| new.unsigned.prev_content.is_some()) {
+        *new = events::event(txn, room, &new.id);
+    }
     memo.follow(&body);
     body.sender = lone_sender(&body)
         .and_then(|user| memo.member_event(user, || member_event(txn, room, user, THIS_COMMIT)));

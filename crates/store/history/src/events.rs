@@ -43,8 +43,11 @@ pub fn indexed(rows: &Rows, room: &RoomId, id: &EventId) -> Stored {
     find(rows, room, id).expect("an event is stored with its index rows")
 }
 
+/// The event as a part of state, which every later member is shown. If history visibility hides its
+/// time from some of them, only its copy in the timeline says what it replaced.
 pub fn event(rows: &Rows, room: &RoomId, id: &EventId) -> Arc<Event> {
-    indexed(rows, room, id).shown.event
+    let TimelineEvent { event, audience, .. } = indexed(rows, room, id).shown;
+    if audience.visibility > Visibility::Shared { event.without_prev_content() } else { event }
 }
 
 pub fn put(txn: &mut Txn, room: &RoomId, stored: &Stored) {

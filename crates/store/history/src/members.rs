@@ -222,11 +222,22 @@ pub fn rooms_of(view: &View, query: RoomsOf) -> Result<Vec<Vec<MemberRoom>>> {
             let count =
                 || unread::count(view, &own.room, user, &Ignored::new(), own.latest.value.tally);
             let unread = (query.counted && own.membership() == Some(Membership::Join)).then(count);
-            MemberRoom { unread, ..own }
+            let inviters = if query.counted { inviters(view, user, &own) } else { Vec::new() };
+            MemberRoom { unread, inviters, ..own }
         };
         rooms.map(with_counts).collect()
     };
     Ok(query.users.iter().take_while(|_| view.has_time()).map(rooms).collect())
+}
+
+fn inviters(view: &View, user: &UserId, own: &MemberRoom) -> Vec<At<OwnedUserId>> {
+    let mut invites = own.memberships.rsplit(|change| change.value != Some(Membership::Invite));
+    let inviter = |&At { position, .. }: &At<_>| {
+        let invite =
+            state::holder(view, &own.room, &StateKey::member(user), view.commit_at(position));
+        Some(At { position, value: invite?.sender })
+    };
+    invites.next().into_iter().flatten().filter_map(inviter).collect()
 }
 
 pub fn room_of(view: &View, RoomOf { room, user }: RoomOf) -> Result<Option<MemberRoom>> {
@@ -254,5 +265,5 @@ fn member_room(
             .and_then(|forgot| view.at(forgot))
             .is_some_and(|forgot| forgot.position > last.position);
     let latest = latest(&room)?;
-    Some(MemberRoom { room, memberships, forgotten, unread: None, latest })
+    Some(MemberRoom { room, memberships, inviters: Vec::new(), forgotten, unread: None, latest })
 }

@@ -47,9 +47,14 @@ fn row_key<'a>(room: &'a RoomId, key: &'a StateKey) -> (&'a RoomId, bool, &'a st
     (room, key.is_member(), &key.kind, &key.key)
 }
 
-fn holder(rows: &Rows, room: &RoomId, key: &StateKey, at: CommitNo) -> Option<Replaced> {
+pub fn holder(rows: &Rows, room: &RoomId, key: &StateKey, at: CommitNo) -> Option<Replaced> {
     let (_, slot) = STATE.stamped_at(rows, row_key(room, key), at)?;
     (!slot.deleted).then_some(slot.event)
+}
+
+/// Whether the key has an event at `at`, or had one before.
+pub fn was_ever_set(rows: &Rows, room: &RoomId, key: &StateKey, at: CommitNo) -> bool {
+    STATE.stamped_at(rows, row_key(room, key), at).is_some()
 }
 
 pub fn event_at(rows: &Rows, room: &RoomId, key: &StateKey, at: CommitNo) -> Option<Arc<Event>> {

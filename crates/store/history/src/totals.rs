@@ -1,10 +1,10 @@
 //! Each room's running totals, and which commit touched it last.
 
-use halyard_model::{CommitNo, RoomTotals};
+use halyard_model::{CommitNo, RoomTotals, StateKey};
 use halyard_partition::{Rows, THIS_COMMIT, Table, Txn};
 use ruma::{OwnedRoomId, RoomId};
 
-use crate::timeline;
+use crate::{state, timeline};
 
 /// Rewritten by every commit of the room.
 const NEWEST: Table<OwnedRoomId, RoomTotals> = Table::new(23);
@@ -17,6 +17,17 @@ pub fn at(rows: &Rows, room: &RoomId, at: CommitNo) -> RoomTotals {
 
 /// The totals just after `at`, and a commit up to `at` since which the room has not changed.
 pub fn stamped_at(rows: &Rows, room: &RoomId, at: CommitNo) -> (CommitNo, RoomTotals) {
+    let (commit, mut totals) = stored_at(rows, room, at);
+    // Disk formats 2 and 3 cleared the flag when the key was deleted.
+    totals.encrypted = totals.encrypted || state::was_ever_set(rows, room, &encryption(), at);
+    (commit, totals)
+}
+
+pub fn encryption() -> StateKey {
+    StateKey::new("m.room.encryption", "")
+}
+
+fn stored_at(rows: &Rows, room: &RoomId, at: CommitNo) -> (CommitNo, RoomTotals) {
     match NEWEST.stamped(rows, room).unwrap_or_default() {
         (commit, totals) if commit <= at => (commit, totals),
         _ => {

@@ -48,9 +48,7 @@ impl Response<'_> {
         let mut out = Writer::with_capacity(256 + ROOM_BYTES * update.rooms.len());
         out.object(|out| {
             out.field("next_batch").quoted(|out| self.tokens.write_sync(out, &self.next_batch));
-            if self.question.since == Since::LostEpoch {
-                out.field("org.halyard.reset").raw("true");
-            }
+            mark_reset(out, self.question);
             if !update.rooms.is_empty() {
                 out.field("rooms").object(|out| self.rooms(out, &mut update.rooms));
             }
@@ -162,6 +160,12 @@ impl Response<'_> {
             out.truncate(start);
             out.value(&filter.project(event));
         }
+    }
+}
+
+pub(crate) fn mark_reset(out: &mut Writer, question: &Question) {
+    if question.since == Since::LostEpoch {
+        out.field("org.halyard.reset").raw("true");
     }
 }
 

@@ -6,7 +6,9 @@
 
 use std::{collections::BTreeSet, pin::pin, sync::Arc};
 
-use halyard_model::{AccountData, Cursor, MEMBER, Membership, Position, Result};
+use halyard_model::{
+    AccountData, Cursor, MEMBER, Membership, Position, Replaced, Result, StateKey,
+};
 use halyard_protocol::At;
 use ruma::RoomId;
 
@@ -14,9 +16,6 @@ use crate::{
     Few, Filter, Joined, Merged, Question, RoomSource, Selection, SettingsChange, Shown, Since,
     Step, Summary, Timeline, ahead::reading_ahead, list::Item, start::state_at_start,
 };
-
-/// Each takes a read, and an ignored user can send any number.
-const MOST_INVITES_SEARCHED: usize = 16;
 
 #[derive(Debug)]
 pub struct RoomUpdate<'a> {
@@ -63,54 +62,52 @@ pub(crate) async fn room_update<'a>(
 ) -> Result<Option<RoomUpdate<'a>>> {
     let own = question.viewer(room).memberships.last();
     let Some(own) = own.filter(|_| question.filter.allows_room(room.id())) else { return Ok(None) };
+    // The past of the ignore list is not kept, so any change may have hidden or uncovered an invite.
+    let is_retold = match question.since {
+        Since::Nothing => false,
+        Since::Position(since) => change.ignored && question.viewer(room).is_still_invited(since),
+        Since::LostEpoch => true,
+    };
     let section = match own.value {
         Some(Membership::Join) => {
             reading_ahead(question, room, pin!(joined(question, room, data, change))).await?
         }
-        _ if question.is_news(own.position) || question.full_state => {
-            Box::pin(outside(question, room, data)).await?
+        _ if is_retold || question.is_news(own.position) || question.full_state => {
+            Box::pin(outside(question, room, data, is_retold)).await?
         }
         _ => None,
     };
     Ok(section.map(|section| RoomUpdate { id: room.id(), section }))
 }
 
-/// The section of a user who is not joined. An ignored user's invite counts as not having happened,
-/// so that it hides nothing that came before it.
+/// The section of a user who is not joined. With `is_retold` it is given even if it is no news.
 async fn outside(
     question: &Question<'_>,
     room: &impl RoomSource,
     data: Vec<AccountData>,
+    is_retold: bool,
 ) -> Result<Option<Section>> {
-    let changes = question.viewer(room).memberships;
-    // The last position at which a change was still the newest.
-    let end_of = |place: usize| changes.get(place + 1).map(|next| next.position.previous());
-    let end_of = |place| end_of(place).unwrap_or(question.upto);
-    let other = changes.iter().rposition(|change| change.value != Some(Membership::Invite));
-    let invites = other.map_or(0, |place| place + 1)..changes.len();
-    for place in invites.rev().take(MOST_INVITES_SEARCHED) {
-        let moved_at = changes[place].position;
-        if !question.is_news(moved_at) && !question.full_state {
-            return Ok(None);
-        }
-        let own = own_member(question, room, end_of(place)).await?;
-        if let Some(own) = own.filter(|own| !question.settings.ignores(&own.event.sender)) {
-            return Ok(Some(Section::Invite(preview(question, room, own, moved_at).await?)));
-        }
-    }
-    let Some(place) = other else { return Ok(None) };
-    // A join that an invite replaces ends all the same.
-    let place = place + usize::from(changes[place].value == Some(Membership::Join));
-    let At { position: moved_at, value } = changes[place];
-    let is_knock = value == Some(Membership::Knock);
-    if !(question.is_news(moved_at) || (is_knock && question.full_state)) {
+    let viewer = question.viewer(room);
+    let nowhere = is_retold.then_some(At { position: Position(0), value: None });
+    let Some(At { position: moved_at, value }) =
+        viewer.heeded(room.inviters(), question.settings).or(nowhere)
+    else {
+        return Ok(None);
+    };
+    let is_previewed = matches!(value, Some(Membership::Invite | Membership::Knock));
+    if !(is_retold || question.is_news(moved_at) || (is_previewed && question.full_state)) {
         return Ok(None);
     }
-    if !is_knock {
-        return left(question, room, moved_at, end_of(place), data).await;
+    // The last position at which that change was still the newest.
+    let next = viewer.memberships.iter().find(|next| next.position > moved_at);
+    let own_at = next.filter(|_| moved_at > Position(0)).map(|next| next.position.previous());
+    let own_at = own_at.unwrap_or(question.upto);
+    if !is_previewed {
+        return left(question, room, moved_at, own_at, data).await;
     }
-    let Some(own) = own_member(question, room, end_of(place)).await? else { return Ok(None) };
-    Ok(Some(Section::Knock(preview(question, room, own, moved_at).await?)))
+    let Some(own) = own_member(question, room, own_at).await? else { return Ok(None) };
+    let section = if value == Some(Membership::Invite) { Section::Invite } else { Section::Knock };
+    Ok(Some(section(preview(question, room, own, moved_at).await?)))
 }
 
 async fn own_member(
@@ -159,17 +156,37 @@ async fn left(
     {
         return Ok(None);
     }
-    let mut stay = match question.viewer(room).last_stay_end().filter(|end| question.is_news(*end))
-    {
+    let viewer = question.viewer(room);
+    // An invite or a knock takes the place of the end of a stay, so the device may still lack that.
+    let was_listed_outside = question.since.position().is_some_and(|since| {
+        matches!(viewer.membership_at(since), Some(Membership::Invite | Membership::Knock))
+    });
+    let mut stay = match viewer.last_stay_end() {
         // The deltas of the commit that removes the user are not theirs to see.
-        Some(end) => Stay::read(question, room, end.previous(), end).await?,
-        None => {
-            let after = Cursor::end_of(moved_at.previous());
-            let timeline = Timeline::read(question, room, after, moved_at).await?;
+        Some(end) if question.is_news(end) => {
+            Stay::read(question, room, end.previous(), end).await?
+        }
+        Some(end) if was_listed_outside && question.is_news(moved_at) => {
+            Stay::read(question, room, end.previous(), moved_at).await?
+        }
+        _ => {
+            let after = moved_at.0.checked_sub(1).filter(|_| question.is_news(moved_at));
+            let after = Cursor::end_of(after.map_or(moved_at, Position));
+            let mut timeline = Timeline::read(question, room, after, moved_at).await?;
+            timeline
+                .events
+                .retain(|it| it.shown.event.slot() == Some(StateKey::member(question.user)));
             Stay { timeline, state: Merged::default(), at: None, continues: None, is_whole: false }
         }
     };
-    stay.state.extend(own_member(question, room, own_at).await?);
+    // An ignored invite is shown as deleted, or a client would take it up.
+    let own = own_member(question, room, own_at).await?.map(|own| match own.event.membership {
+        Some(Membership::Invite) => {
+            Shown::tombstone(&StateKey::member(question.user), &Replaced::from(&*own.event))
+        }
+        _ => own,
+    });
+    stay.state.extend(own);
     Ok(Some(Section::Leave(stay.into_contents(question, room, Vec::new(), data).await?)))
 }
 
@@ -217,10 +234,12 @@ impl Stay {
         let earlier_end = since.and_then(|since| viewer.upto(since).last_stay_end());
         let returns = continues.is_none() && earlier_end.is_some();
 
-        let after = continues.or(earlier_end).map_or(Cursor::START, Cursor::end_of);
+        let before_this = earlier_end.filter(|end| *end <= at);
+        let after = continues.or(before_this).map_or(Cursor::START, Cursor::end_of);
         let mut timeline = Timeline::read(question, room, after, upto).await?;
-        // The end of an earlier stay is not sent to someone who is invited back meanwhile.
-        timeline.limited |= is_reset || returns;
+        // What the device was sent while its user was out, such as a decline, does not lead up to this.
+        let was_shown_out = since.is_some_and(|since| viewer.upto(since).was_ever_removed());
+        timeline.limited |= is_reset || returns || (continues.is_none() && was_shown_out);
 
         // Clients merge full state into what they hold, so one that holds anything from an
         // earlier stay also needs every deletion and every changed member since that began.

@@ -30,7 +30,7 @@ enum Mute {
 /// which nothing has happened.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SettingsChange {
-    pub(crate) ignored: bool,
+    pub ignored: bool,
     pub(crate) rules: bool,
 }
 
@@ -90,6 +90,10 @@ impl Settings {
             Some((room.to_owned(), Mute::Wholly))
         });
         self.muted = partly.chain(wholly).collect();
+    }
+
+    pub fn ignores_anyone(&self) -> bool {
+        self.ignored.is_some()
     }
 
     pub(crate) fn ignores(&self, user: &UserId) -> bool {

@@ -60,6 +60,9 @@ pub trait RoomSource: Sync {
     /// Each change of the user's membership, oldest first.
     fn memberships(&self) -> &[At<Option<Membership>>];
 
+    /// Who sent the user's invites, oldest first. It has at least those that are open.
+    fn inviters(&self) -> &[At<OwnedUserId>];
+
     /// Who is typing, and when that last changed.
     fn typing(&self) -> Option<At<impl Iterator<Item = &OwnedUserId> + Clone>>;
 

@@ -2,7 +2,9 @@
 
 use halyard_model::{MEMBER, Membership, Position, Visibility};
 use halyard_protocol::{At, history::Entry};
-use ruma::UserId;
+use ruma::{OwnedUserId, UserId};
+
+use crate::Settings;
 
 #[derive(Clone, Copy)]
 pub struct Viewer<'a> {
@@ -22,6 +24,29 @@ impl Viewer<'_> {
         self.upto(position).memberships.last()?.value
     }
 
+    /// The change that says where the room goes. An ignored user's invite counts as not having
+    /// happened, except that it ends a stay.
+    pub fn heeded(
+        self,
+        inviters: &[At<OwnedUserId>],
+        settings: &Settings,
+    ) -> Option<At<Option<Membership>>> {
+        let is_ignored = |change: &At<_>| {
+            let found = inviters.binary_search_by_key(&change.position, |it| it.position);
+            found.is_ok_and(|place| settings.ignores(&inviters[place].value))
+        };
+        match &self.memberships[self.memberships.iter().rposition(|it| !is_ignored(it))?..] {
+            [own, next, ..] if is_join(own) => Some(At { position: next.position, value: None }),
+            rest => rest.first().cloned(),
+        }
+    }
+
+    /// Whether a device at `since` may be wrong about an open invite, if the ignore list has changed.
+    pub fn is_still_invited(self, since: Position) -> bool {
+        [since, Position(u64::MAX)].map(|at| self.membership_at(at))
+            == [Some(Membership::Invite); 2]
+    }
+
     pub fn first_join(self) -> Option<Position> {
         Some(self.memberships.iter().find(|change| is_join(change))?.position)
     }
@@ -30,6 +55,12 @@ impl Viewer<'_> {
     pub fn last_stay_end(self) -> Option<Position> {
         let mut pairs = self.memberships.windows(2);
         Some(pairs.rfind(|pair| is_join(&pair[0]) && !is_join(&pair[1]))?[1].position)
+    }
+
+    /// Whether the user has ever left, declined, or been kicked or banned.
+    pub fn was_ever_removed(self) -> bool {
+        let mut values = self.memberships.iter().map(|change| change.value);
+        values.any(|value| matches!(value, Some(Membership::Leave | Membership::Ban)))
     }
 
     /// Whether the user was joined at `position`, and has been ever since.

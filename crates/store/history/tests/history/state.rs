@@ -162,6 +162,18 @@ fn key_changes_are_noted_after_resolution_has_deleted_encryption() {
 }
 
 #[test]
+fn a_load_names_who_sent_each_open_invite() {
+    let mut room = Room::with(&[]);
+    let moves = [("bob", "invite"), ("ann", "leave"), ("cara", "invite"), ("dan", "invite")];
+    for (sender, membership) in moves {
+        let event = member(sender, "ann", membership);
+        room.send([halyard_model::Event { sender: user(sender), ..event }]);
+    }
+    let rooms = room.0.read(RoomsOf { users: vec![user("ann")], counted: true }).unwrap();
+    assert!(rooms[0][0].inviters.iter().map(|it| &it.value).eq(&["cara", "dan"].map(user)));
+}
+
+#[test]
 fn a_room_is_forgotten_from_leaving_until_the_membership_next_changes() {
     let mut room = Room::with(&["ann"]);
     let forget = Forget { room: room_id(), user: user("ann") };

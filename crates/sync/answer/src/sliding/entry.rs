@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use halyard_model::{Cursor, MEMBER, Membership, Position, Result};
+use halyard_protocol::At;
 
 use super::{Wants, is_listed, wants::RoomExtensions};
 use crate::{
@@ -127,22 +128,33 @@ impl Occasion<'_> {
         claims: &Claims<'_>,
     ) -> Result<Option<(RoomUpdate<'a>, Entry)>> {
         let (last, viewer) = (self.question, self.question.viewer(room));
-        let Some(own) = viewer.memberships.last() else { return Ok(None) };
+        let Some(newest) = viewer.memberships.last() else { return Ok(None) };
+        let heeded = viewer.heeded(room.inviters(), last.settings);
+        let own = heeded.clone().unwrap_or(At { position: newest.position, value: None });
         let is_joined = own.value == Some(Membership::Join);
         // A client may drop a room when it is told that its user is out.
         let told = viewer.upto(last.since.position().unwrap_or_default());
         let base = claims.base().filter(|base| !is_joined || told.has_stayed_since(*base));
         // It may also have been told by an answer whose `pos` it did not keep.
         let full_state = is_joined && base.is_some_and(|base| !viewer.has_stayed_since(base));
-        let has_just_left = last.since.position().is_some_and(|last| own.position > last);
-        let since = match base {
-            Some(base) => Since::Position(base),
-            // Unlike `Nothing`, this tells of a room that the user has also forgotten.
-            None if has_just_left && !is_listed(own.value) => Since::Position(Position(0)),
-            None => Since::Nothing,
+        let (changed_at, change) = self.settings_change;
+        let was_told = |last| heeded.as_ref().is_none_or(|own| own.position <= last);
+        let since = match (base, last.since) {
+            (Some(base), _) => Since::Position(base),
+            (None, Since::Position(last)) if !is_listed(own.value) && !was_told(last) => {
+                // Unlike `Nothing`, this tells of a room that the user has also forgotten.
+                Since::Position(Position(0))
+            }
+            // Its invite may have been sent before its sender was ignored.
+            (None, Since::Position(last))
+                if !is_listed(own.value) && change.ignored && viewer.is_still_invited(last) =>
+            {
+                Since::Position(last)
+            }
+            (None, Since::LostEpoch) => Since::LostEpoch,
+            (None, _) => Since::Nothing,
         };
         let question = &Question { since, full_state, filter: &claims.filter(), ..*last };
-        let (changed_at, change) = self.settings_change;
         let change = if question.is_news(changed_at) { change } else { SettingsChange::default() };
         let Some(mut update) = room_update(question, room, Vec::new(), change).await? else {
             return Ok(None);

@@ -9,7 +9,9 @@ use crate::{
     Body, Contents, Joined, PageToken, Question, RoomUpdate, Section, Shown, SyncToken, Tokens,
     Update,
     body::Writer,
-    classic::{ROOM_BYTES, count_fields, device_lists, key_counts, receipts, stripped, typed},
+    classic::{
+        ROOM_BYTES, count_fields, device_lists, key_counts, mark_reset, receipts, stripped, typed,
+    },
     event::own_transaction,
     json::JsonText,
     list::Item,
@@ -43,6 +45,7 @@ impl Answer<'_> {
             });
             let connection = Connection::after(self.request, lists);
             out.field("pos").plain(&connection.print(self.tokens, &self.token));
+            mark_reset(out, self.question);
             out.field("rooms").object(|out| {
                 let rooms = self.update.rooms.iter().zip(&self.entries);
                 for (room, entry) in rooms.filter(|(_, entry)| !entry.is_empty) {

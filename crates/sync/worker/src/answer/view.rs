@@ -221,6 +221,10 @@ impl<B: Backend> RoomSource for View<'_, B> {
         &self.standing.memberships
     }
 
+    fn inviters(&self) -> &[At<OwnedUserId>] {
+        &self.standing.inviters
+    }
+
     fn typing(&self) -> Option<At<impl Iterator<Item = &OwnedUserId> + Clone>> {
         let At { position, value } = self.followed.as_ref()?.typing.as_ref()?;
         Some(At { position: *position, value: value.iter().filter_map(Typist::if_still_typing) })

@@ -9,7 +9,7 @@ use halyard_answer::{Few, Prepared};
 use halyard_model::{Hint, MEMBER, Membership, Position};
 use halyard_protocol::{At, history::MemberRoom};
 use parking_lot::RwLock;
-use ruma::{OwnedRoomId, RoomId};
+use ruma::{OwnedRoomId, OwnedUserId, RoomId};
 use smallvec::SmallVec;
 
 use super::{
@@ -24,6 +24,8 @@ const RECENT_ROOMS: usize = 32;
 pub struct Standing {
     pub room: OwnedRoomId,
     pub memberships: Few<At<Option<Membership>>>,
+    /// The sender of each invite that was open when the user was loaded, or has come since.
+    pub inviters: Vec<At<OwnedUserId>>,
 }
 
 #[derive(Clone)]
@@ -68,8 +70,8 @@ impl Memberships {
         rooms.sort_by_cached_key(|own| Hint::of(own.value.room.as_str()));
         let mut all = Self { rooms: Vec::with_capacity(rooms.len()), ..Self::default() };
         for At { position: as_of, value } in rooms {
-            let MemberRoom { room, memberships, unread, latest, .. } = value;
-            let place = all.add(Standing { room, memberships: memberships.into() });
+            let MemberRoom { room, memberships, inviters, unread, latest, .. } = value;
+            let place = all.add(Standing { room, memberships: memberships.into(), inviters });
             let known = Known { as_of, latest, unread };
             all.follow_if_joined(user, directory, place, known);
         }
@@ -89,12 +91,20 @@ impl Memberships {
         let Some(own) = own else { return };
         let value = own.event.membership.filter(|_| !own.is_tombstone());
         let place = self.find(room).unwrap_or_else(|| {
-            self.add(Standing { room: room.to_owned(), memberships: Few::new() })
+            self.add(Standing {
+                room: room.to_owned(),
+                memberships: Few::new(),
+                inviters: Vec::new(),
+            })
         });
         let standing = &mut self.rooms[place as usize].standing;
         if standing.memberships.last().is_none_or(|last| Membership::is_change(last.value, value)) {
             let position = step.position;
-            Arc::make_mut(standing).memberships.push(At { position, value });
+            let standing = Arc::make_mut(standing);
+            standing.memberships.push(At { position, value });
+            if value == Some(Membership::Invite) {
+                standing.inviters.push(At { position, value: own.event.sender.clone() });
+            }
             let latest = At { position, value: commit.totals };
             let known = Known { as_of: position, latest, unread: None };
             self.follow_if_joined(user, directory, place, known);

@@ -147,12 +147,18 @@ impl History {
     }
 
     pub fn member_room(&self, room: &RoomId, user: &UserId, now: Position) -> Option<MemberRoom> {
-        let mut memberships = Vec::<At<_>>::new();
+        let (mut memberships, mut inviters) = (Vec::<At<_>>::new(), Vec::new());
         for (position, commit) in self.of_room(room, now) {
             if let Some(own) = commit.deltas.iter().find(|delta| delta.key.key == user.as_str()) {
                 let value = own.new.as_ref().and_then(|event| event.membership);
                 if memberships.last().is_none_or(|last| Membership::is_change(last.value, value)) {
                     memberships.push(At { position, value });
+                    match own.new.as_ref().filter(|_| value == Some(Membership::Invite)) {
+                        Some(invite) => {
+                            inviters.push(At { position, value: invite.sender.clone() })
+                        }
+                        None => inviters.clear(),
+                    }
                 }
             }
         }
@@ -161,7 +167,7 @@ impl History {
         let latest = At { position, value: last.totals };
         let unread = Some(self.unread(room, user, &Ignored::new(), now));
         let (room, forgotten) = (room.to_owned(), false);
-        Some(MemberRoom { room, memberships, forgotten, unread, latest })
+        Some(MemberRoom { room, memberships, inviters, forgotten, unread, latest })
     }
 
     /// Without a counter, histories have no threads, and their redactions withdraw nothing.

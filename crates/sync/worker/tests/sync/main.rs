@@ -9,6 +9,7 @@ mod exact;
 mod faults;
 mod floods;
 mod history;
+mod ignored;
 mod loads;
 mod model;
 mod neighbours;

@@ -121,3 +121,38 @@ async fn a_timeline_that_starts_with_her_decline_shows_no_state_of_that_time() {
         assert_eq!(pluck(&room["state"], "/content/topic"), ["present"]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_join_after_a_decline_is_limited_since_its_timeline_has_the_decline_again() {
+    let (world, worker, mut ann) = ann_and_bob().await;
+    world.send("p", [member("bob", "join"), member("ann", "invite")]);
+    world.send("p", [member("ann", "leave")]);
+    ann.sync(&worker).await;
+    world.send("p", [member("ann", "join")]);
+    assert_eq!(joined(&ann.sync(&worker).await, "p")["timeline"]["limited"], true);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_end_of_a_stay_that_an_invite_covered_comes_with_the_decline() {
+    let (world, worker, mut ann) = ann_and_bob().await;
+    let steps = [message("bob", "last"), member("ann", "leave"), member("ann", "invite")];
+    steps.into_iter().for_each(|event| world.send("r", [event]));
+    ann.sync(&worker).await;
+    world.send("r", [message("bob", "hidden"), member("ann", "leave")]);
+    let response = ann.sync(&worker).await;
+    let timeline = &response["rooms"]["leave"][room("r").as_str()]["timeline"];
+    assert_eq!(
+        (pluck(timeline, "/content/body"), &timeline["limited"]),
+        (vec!["last"], &json!(true))
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn someone_who_never_joined_gets_only_her_own_events_when_she_is_out() {
+    let (world, worker, mut ann) = ann_and_bob().await;
+    let change = Change::of([member("bob", "join"), member("ann", "ban")]);
+    world.commit("p", Change { visibility: Visibility::WorldReadable, ..change }, |_| {});
+    let response = ann.sync(&worker).await;
+    let timeline = &response["rooms"]["leave"][room("p").as_str()]["timeline"];
+    assert_eq!(pluck(timeline, "/state_key"), [user("ann")]);
+}

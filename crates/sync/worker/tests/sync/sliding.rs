@@ -162,7 +162,7 @@ async fn device_lists_cover_every_room_without_a_list() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_a_foreign_pos_or_lost_history_is_unknown() {
+async fn only_a_foreign_pos_is_unknown() {
     let (world, mut ann) = with_rooms(1);
     let (worker, mut bob) = (world.worker(), Slider::new(&world, "bob"));
     bob.sync(&worker, &room_list(0)).await;
@@ -182,13 +182,31 @@ async fn only_a_foreign_pos_or_lost_history_is_unknown() {
     refusal(&ann, &pos, encryption_only(&Value::Null), "conn_id").await;
     refusal(&ann, &pos[..pos.len() - 4], room_list(0), "did not issue").await;
     refusal(&ann, "5/s72594_4483", room_list(0), "did not issue").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_lost_history_a_connection_is_reset_and_told_of_the_rooms_that_its_user_is_out_of() {
+    let (world, mut ann) = with_rooms(3);
+    world.send("0", [member("ann", "leave")]);
+    world.send("1", [member("ann", "invite")]);
+    world.send("2", [message("bob", "later")]);
+    let (worker, mut body) = (world.worker(), room_list(0));
+    body["extensions"]["e2ee"] = json!({"enabled": true});
+    ann.sync(&worker, &body).await;
 
     let mut restored = (*world.lock().frontier).clone();
     restored.epoch = Epoch(2);
     let restored = Arc::new(restored);
     world.lock().frontier = restored.clone();
     world.lock().announce(Update::Restart(restored));
-    refusal(&ann, &pos, room_list(0), "restored").await;
+    let response = ann.sync(&worker, &body).await;
+    assert_eq!(response["org.halyard.reset"], true);
+    let held = ["0", "1", "2"].map(|name| &ann.rooms[room(name).as_str()].membership);
+    assert_eq!(held, ["leave", "invite", "join"]);
+    assert_eq!([&entry(&response, "2")["initial"], &entry(&response, "2")["limited"]], [true; 2]);
+    let changed = &response["extensions"]["e2ee"]["device_lists"]["changed"];
+    assert!(items(changed).any(|id| id == user("bob").as_str()));
+    assert_eq!(count_rooms(&ann.sync(&worker, &body).await), 0);
 }
 
 #[tokio::test(start_paused = true)]

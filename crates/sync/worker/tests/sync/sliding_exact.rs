@@ -21,6 +21,7 @@ use serde_json::{Map, Value, json};
 use crate::{
     exact::{Made, Plan, in_paused_time, plan, play},
     history::History,
+    ignored::{ignore_list, invite_from},
     slider::*,
     world::*,
 };
@@ -39,6 +40,9 @@ enum Act {
     Encrypt(Name, bool),
     SetData(Option<Name>),
     SetDirect(BTreeSet<Name>),
+    /// From Bob, or from Eve.
+    Invite(Name, bool),
+    IgnoreEve(bool),
     Type(Name, bool),
     Ask(Ask),
     /// The last request again, if it has been answered.
@@ -98,6 +102,8 @@ fn act() -> impl Strategy<Value = Act> {
         2 => option::weighted(0.8, room()).prop_map(Act::SetData),
         1 => btree_set(room(), 0..4).prop_map(Act::SetDirect),
         2 => (room(), any::<bool>()).prop_map(|(room, starts)| Act::Type(room, starts)),
+        4 => (room(), any::<bool>()).prop_map(|(room, by_eve)| Act::Invite(room, by_eve)),
+        2 => any::<bool>().prop_map(Act::IgnoreEve),
         6 => ask().prop_map(Act::Ask),
         6 => Just(Act::Repeat),
     ]
@@ -152,6 +158,7 @@ impl Ask {
 struct Truth {
     data: BTreeMap<(Option<String>, String), Value>,
     direct: BTreeSet<Name>,
+    ignores_eve: bool,
     /// Where Bob is typing.
     typing: BTreeSet<Name>,
 }
@@ -178,8 +185,17 @@ impl Case<'_> {
     /// Ann's membership, and when it began.
     fn standing(&self, name: Name, at: Position) -> Option<(Membership, Position)> {
         let own = self.history.member_room(&room(name), &user("ann"), at)?;
-        let last = own.memberships.last()?;
-        Some((last.value.unwrap_or(Membership::Leave), last.position))
+        let mut standing = None;
+        for change in own.memberships {
+            let state = self.history.state(&room(name), change.position);
+            let sender = state.get(&StateKey::member(user("ann"))).map(|event| &event.sender);
+            if !(self.truth.ignores_eve && sender == Some(&user("eve"))) {
+                standing = Some((change.value.unwrap_or(Membership::Leave), change.position));
+            } else if matches!(standing, Some((Membership::Join, _))) {
+                standing = Some((Membership::Leave, change.position));
+            }
+        }
+        standing
     }
 
     /// Most recently active first.
@@ -234,6 +250,11 @@ impl Case<'_> {
     }
 
     fn visible(&self, name: Name) -> Vec<String> {
+        self.timeline(name).into_iter().flatten().collect()
+    }
+
+    /// `None` for each event that is hidden from Ann.
+    fn timeline(&self, name: Name) -> Vec<Option<String>> {
         let (id, ann) = (room(name), user("ann"));
         let Some(own) = self.history.member_room(&id, &ann, self.now) else { return Vec::new() };
         let viewer = Viewer { user: &ann, memberships: &own.memberships };
@@ -241,14 +262,14 @@ impl Case<'_> {
             let (cursor, gap) = (Cursor { position, index: 0 }, false);
             commit.timeline.iter().map(move |event| Entry { cursor, event: event.clone(), gap })
         });
-        entries.filter(|it| viewer.can_see(it)).map(|it| it.event.event.id.to_string()).collect()
+        entries.map(|it| viewer.can_see(&it).then(|| it.event.event.id.to_string())).collect()
     }
 
     fn check_room(&self, name: Name, asked: Asked) {
         let id = room(name);
         let held = self.slider.rooms.get(id.as_str()).cloned().unwrap_or_default();
         let Some((membership, _)) = self.standing(name, self.now) else {
-            return assert!(held.membership.is_empty());
+            return assert!(["", "leave"].contains(&held.membership.as_str()));
         };
         assert_eq!(json!(membership), held.membership, "the membership of {name}");
         if membership != Membership::Join {
@@ -271,9 +292,18 @@ impl Case<'_> {
 
         let visible = self.visible(name);
         assert!(visible.ends_with(&held.timeline), "the timeline of {name} has a hole");
-        assert!(held.timeline.len() >= visible.len().min(1), "the timeline of {name} is stale");
+        // In a whole room the search ends, as `limited`, once more than the limit were hidden.
+        let owed = |limit: usize| {
+            let (all, mut hidden) = (self.timeline(name), 0);
+            let searched = all.iter().rev().take_while(|id| {
+                hidden += usize::from(id.is_none());
+                hidden <= limit || !held.came_whole_and_limited
+            });
+            searched.flatten().count().min(limit)
+        };
+        assert!(held.timeline.len() >= owed(1), "the timeline of {name} is stale");
         if entry["initial"] == true {
-            assert!(held.timeline.len() >= visible.len().min(asked.limit));
+            assert!(held.timeline.len() >= owed(asked.limit));
         }
         let unread = self.history.unread(&id, &user("ann"), &Ignored::new(), self.now);
         assert_eq!(json!(held.notifications), json!(unread.total().notifications), "{name}");
@@ -316,6 +346,14 @@ async fn run(acts: Vec<Act>) {
                 let ids = Vec::from_iter(names.iter().map(|name| room(name)));
                 truth.set_data(&world, None, "m.direct", json!({"@bob:here": ids}));
                 truth.direct = names;
+            }
+            Act::Invite(name, by_eve) => {
+                world.send(name, [invite_from(if by_eve { "eve" } else { "bob" })]);
+            }
+            Act::IgnoreEve(ignores) => {
+                let list = ignore_list(if ignores { &["eve"] } else { &[] });
+                truth.set_data(&world, None, "m.ignored_user_list", list);
+                truth.ignores_eve = ignores;
             }
             Act::Type(name, starts) => {
                 _ = if starts { truth.typing.insert(name) } else { truth.typing.remove(name) };

@@ -19,7 +19,7 @@ pub const ROOMS: [Name; 3] = ["a", "b", "c"];
 const OTHERS: [Name; 2] = ["bob", "cara"];
 /// Ann ignores him.
 pub const PEST: Name = "pest";
-/// Only talks, and Ann ignores her at times.
+/// Only talks and invites, and Ann ignores her at times.
 const BORE: Name = "bore";
 const TALKERS: [Name; 4] = [READERS[0], READERS[1], BORE, PEST];
 pub const ENCRYPTION: Name = "m.room.encryption";
@@ -60,13 +60,13 @@ pub fn act() -> impl Strategy<Value = Act> {
     let key = || select(&["ann", "ann", "ann", "bob", "bob", "cara", "m.room.topic", ENCRYPTION]);
     let memberships =
         &["join", "join", "join", "invite", "invite", "knock", "leave", "leave", "ban"];
-    let put = (key(), weighted(0.85, select(memberships)), select(&["bob", PEST]))
+    let put = (key(), weighted(0.85, select(memberships)), select(&["bob", PEST, BORE]))
         .prop_map(|(key, membership, sender)| Put { key, membership, sender });
     prop_oneof![
         10 => (room(), vec(put, 1..3), any::<bool>())
             .prop_map(|(room, puts, is_merge)| Act::Commit { room, puts, is_merge }),
         12 => (room(), talk()).prop_map(|(room, talk)| Act::Talk(room, talk)),
-        1 => any::<bool>().prop_map(Act::IgnoreBore),
+        2 => any::<bool>().prop_map(Act::IgnoreBore),
         1 => room().prop_map(Act::Mute),
         1 => (room(), key()).prop_map(|(room, key)| Act::Redact(room, key)),
         3 => other().prop_map(Act::Rekey),
@@ -96,9 +96,11 @@ pub struct Truth {
 #[derive(Clone, Default)]
 pub struct TrueRoom {
     pub state: BTreeMap<StateKey, Arc<Event>>,
-    /// Where Ann belongs, and her invite or knock. The pest's invites never count.
+    /// Where Ann belongs, and her invite or knock. Those of people whom she ignores do not count.
     pub section: Name,
     pub preview: Option<Arc<Event>>,
+    /// Each value that her key has had.
+    own: Vec<Option<Arc<Event>>>,
     pub typists: BTreeSet<String>,
     /// When `typists` last changed.
     pub typed: u64,
@@ -118,9 +120,14 @@ impl TrueRoom {
         self.state.iter().filter(move |(_, event)| is_present(event)).map(|(key, _)| &key.key)
     }
 
-    fn seat_ann(&mut self, own: Option<&Arc<Event>>) {
+    fn seat_ann(&mut self, ignored: &Ignored) {
+        (self.section, self.preview) = ("", None);
+        self.own.clone().iter().for_each(|own| self.move_ann(own.as_ref(), ignored));
+    }
+
+    fn move_ann(&mut self, own: Option<&Arc<Event>>, ignored: &Ignored) {
         let section = match own.and_then(|own| own.membership) {
-            Some(Membership::Invite) if own.is_some_and(|own| own.sender == user(PEST)) => {
+            Some(Membership::Invite) if own.is_some_and(|own| ignored.contains(&own.sender)) => {
                 if self.section == "join" {
                     self.section = "leave";
                 }
@@ -181,6 +188,7 @@ impl Truth {
 
     pub fn ignore(&mut self, world: &World, names: &[Name]) {
         self.ignored = names.iter().copied().map(user).collect();
+        self.rooms.values_mut().for_each(|room| room.seat_ann(&self.ignored));
         let users = Value::from_iter(self.ignored.iter().map(|id| (id.as_str(), json!({}))));
         self.set_data(world, None, "m.ignored_user_list", json!({"ignored_users": users}));
     }
@@ -238,7 +246,8 @@ impl Truth {
             let old = here.state.remove(key);
             here.state.extend(new.clone().map(|new| (key.clone(), new)));
             if *key == slot("ann") && old != *new {
-                here.seat_ann(new.as_ref());
+                here.own.push(new.clone());
+                here.seat_ann(&self.ignored);
             }
         }
         here.was_encrypted |= here.state.contains_key(&slot(ENCRYPTION));
@@ -254,8 +263,9 @@ impl Truth {
         let Some(held) = here.state.get_mut(&key) else { return };
         Arc::make_mut(held).content = Json::of(&json!({"membership": held.membership}));
         let held = held.clone();
-        if here.preview.as_ref().is_some_and(|preview| preview.id == held.id) {
-            here.preview = Some(held.clone());
+        if key == slot("ann") {
+            *here.own.last_mut().unwrap() = Some(held.clone());
+            here.seat_ann(&self.ignored);
         }
         world.commit(name, Change::default(), |commit| {
             commit.redacted.push(held.clone());

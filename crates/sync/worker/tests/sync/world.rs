@@ -233,11 +233,6 @@ impl World {
             encrypted,
             tally,
         };
-        let users = deltas
-            .iter()
-            .filter(|delta| delta.key.is_member())
-            .map(|delta| Hint::of(&delta.key.key))
-            .collect();
         let audience = Audience { visibility: change.visibility, exceptions: Vec::new() };
         let place = |event| TimelineEvent { event, audience: audience.clone(), backfill: false };
         let sender = match (&change.timeline[..], &deltas[..]) {
@@ -259,6 +254,8 @@ impl World {
             totals,
         };
         adjust(&mut body);
+        let members = body.deltas.iter().filter(|delta| delta.key.is_member());
+        let users = members.map(|delta| Hint::of(&delta.key.key)).collect();
         if let Some(counter) = &mut inner.history.counter {
             counter.count(&mut body, now.next());
         }

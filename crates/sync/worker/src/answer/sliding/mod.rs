@@ -73,6 +73,8 @@ impl<B: Backend> Poll<'_, B> {
         let mut own = own.await??;
         self.check_pos(&own)?;
         let (since, last) = (own.since, own.since.position());
+        let (is_reset, new) = (since == Since::LostEpoch, Connection::default());
+        let connection = if is_reset { &new } else { connection };
         if own.filter.is_none() {
             Box::pin(self.look_up_filter(user, frontier)).await?;
         }
@@ -91,7 +93,17 @@ impl<B: Backend> Poll<'_, B> {
         });
         let (typing, typing_ended, followed_upto) = typing.await?;
 
-        let survey = Survey { shared, user, frontier, request, connection, last, direct: &direct };
+        let survey = Survey {
+            shared,
+            user,
+            frontier,
+            request,
+            connection,
+            since,
+            direct: &direct,
+            settings: &own.settings,
+            settings_change: data.last_settings_change().1,
+        };
         let (mut wanted, lists) = survey.run(&data.written).await?;
         data.reach_back_for(&wanted).await?;
         let settings_change = data.last_settings_change();
@@ -126,7 +138,8 @@ impl<B: Backend> Poll<'_, B> {
         data.complete(&mut account_data, connection, rooms.iter().zip(&entries)).await?;
 
         let mut device_lists = DeviceLists::default();
-        if let Some(last) = last.filter(|_| request.e2ee) {
+        if request.e2ee && since != Since::Nothing {
+            let last = last.unwrap_or_default();
             let changed = user.with_rooms(upto, |rooms| rooms.changed_since(last, [].into_iter()));
             let views = View::open_all(shared, user, frontier, changed.await?).await;
             let own_keys = own.keys_changed > last;
@@ -167,9 +180,6 @@ impl<B: Backend> Poll<'_, B> {
 
     fn check_pos(&self, own: &Own) -> Result<()> {
         match &self.token {
-            _ if own.since == Since::LostEpoch => {
-                Err(unknown_pos("The pos is from before this server was restored or rolled back"))
-            }
             Ok(Some(token)) if token.device != own.tag => {
                 Err(unknown_pos("The pos is another device's"))
             }

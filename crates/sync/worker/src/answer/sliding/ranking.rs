@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use halyard_answer::{Few, sliding::Window};
 use halyard_model::{Membership, Position, Result};
 
-use super::survey::{Survey, last_change};
+use super::survey::Survey;
 use crate::{
     Backend,
     cache::memberships::{Activity, OwnRoom},
@@ -93,7 +93,7 @@ impl<'a, B: Backend> Ranking<'a, B> {
     fn last_active(&self, place: usize, at: Position) -> Result<Position, Position> {
         let (room, Activity { last, as_of }) = (&self.rooms[place], self.known[place]);
         let bound = room.changed.min(at);
-        match last_change(room, at) {
+        match self.survey.heeded(room, at) {
             // What happens in a room is not for those outside it to see.
             Some(own) if own.value != Some(Membership::Join) || own.position == bound => {
                 Ok(own.position)

@@ -4,7 +4,7 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use halyard_answer::{
-    Few, Settings,
+    Few, Settings, SettingsChange, Since, Viewer,
     sliding::{
         Claim, Claims, Connection, DirectRooms, ListRequest, ListState, Request, Window, is_listed,
     },
@@ -23,15 +23,20 @@ use crate::{
     shared::Shared,
 };
 
+const JOINED: Option<Membership> = Some(Membership::Join);
+
 pub struct Survey<'a, B> {
     pub shared: &'a Shared<B>,
     pub user: &'a User,
     pub frontier: &'a Frontier,
     pub request: &'a Request,
     pub connection: &'a Connection,
-    /// The position of the connection's last answer.
-    pub last: Option<Position>,
+    /// The connection's last answer.
+    pub since: Since,
     pub direct: &'a DirectRooms,
+    pub settings: &'a Settings,
+    /// Since the last answer.
+    pub settings_change: SettingsChange,
 }
 
 pub struct Wanted<'a> {
@@ -58,11 +63,12 @@ impl<'a, B: Backend> Survey<'a, B> {
         }
         let states = || request.lists.iter().map(|list| connection.state_of(list, self.direct));
         let mut lists = Vec::from_iter(states());
-        let is_complete =
-            |list: &ListState| list.windows[..] == *self.last.map(Window::of_all).as_slice();
-        if let Some(last) = self.last
+        let is_complete = |list: &ListState| {
+            list.windows[..] == *self.since.position().map(Window::of_all).as_slice()
+        };
+        if let Some(last) = self.since.position()
             && lists.iter().all(is_complete)
-            && !data.iter().any(|data| Settings::depend_on(&data.value))
+            && !self.settings_change.is_any()
         {
             let changed = user.with_rooms(upto, |rooms| {
                 let with_data = data.iter().filter_map(|data| data.value.room.as_deref());
@@ -83,13 +89,22 @@ impl<'a, B: Backend> Survey<'a, B> {
         Box::pin(self.among_all(lists)).await
     }
 
-    /// `None` if a list has outgrown its range.
+    /// `None` if a list has outgrown its range, or it is unknown what it held.
     async fn among_changed(
         &self,
         rooms: &[OwnRoom],
         lists: &mut [ListState],
         last: Position,
     ) -> Result<Option<Few<Claims<'a>>>> {
+        let lacks_inviter = |room: &OwnRoom| {
+            self.viewer(room, last).memberships.last().is_some_and(|own| {
+                own.value == Some(Membership::Invite)
+                    && room.standing.inviters.iter().all(|known| known.position != own.position)
+            })
+        };
+        if self.settings.ignores_anyone() && rooms.iter().any(lacks_inviter) {
+            return Ok(None);
+        }
         let mut claims = Few::from_elem(Claims::default(), rooms.len());
         for (list, state) in self.request.lists.iter().zip(lists) {
             let before = self.held_by(list, rooms, 0..rooms.len(), last).await?;
@@ -149,14 +164,17 @@ impl<'a, B: Backend> Survey<'a, B> {
         places: impl Iterator<Item = usize>,
         at: Position,
     ) -> Result<Few<usize>> {
-        let may_hold =
-            |own: &OwnRoom| filter.may_hold(&own.standing.room, membership(own, at), self.direct);
+        let may_hold = |own: &OwnRoom| {
+            filter.may_hold(&own.standing.room, self.membership(own, at), self.direct)
+        };
         let places: Few<_> = places.filter(|place| may_hold(&rooms[*place])).collect();
         if !filter.reads_state() {
             return Ok(places);
         }
         let judge = |place: usize| async move {
-            let view = self.open(&rooms[place]).await;
+            let outside = self.heeded(&rooms[place], at).filter(|own| own.value != JOINED);
+            let (view, at) =
+                (self.open(&rooms[place]).await, outside.map_or(at, |own| own.position));
             Ok(filter.holds(&view, &self.user.id, at).await?.then_some(place))
         };
         let judged = stream::iter(places).map(judge).buffered(READS_AT_ONCE);
@@ -174,17 +192,30 @@ impl<'a, B: Backend> Survey<'a, B> {
         rooms: &[OwnRoom],
         held: &[usize],
     ) -> Result<Few<usize>> {
-        let Some(last) = self.last else { return Ok(Few::new()) };
-        let is_out = |place: &usize| {
-            let was_joined = membership(&rooms[*place], last) == Some(Membership::Join);
-            last_change(&rooms[*place], self.frontier.position).is_some_and(|own| {
-                own.position > last
-                    && own.value != Some(Membership::Join)
-                    && (was_joined || !is_listed(own.value))
-            })
+        let now = self.frontier.position;
+        let last = match self.since {
+            Since::Nothing => return Ok(Few::new()),
+            Since::Position(last) => last,
+            Since::LostEpoch => {
+                let is_out = |own| self.membership(own, now) != JOINED;
+                return Ok((0..rooms.len()).filter(|place| is_out(&rooms[*place])).collect());
+            }
         };
-        let changed = (0..rooms.len()).filter(|place| rooms[*place].changed > last);
-        let (mut departed, mut others): (Few<_>, Few<_>) = changed.partition(is_out);
+        let may_be_unheeded = |room: &OwnRoom| {
+            self.settings_change.ignored && self.viewer(room, now).is_still_invited(last)
+        };
+        let is_out = |place: &usize| {
+            let (room, own) = (&rooms[*place], self.heeded(&rooms[*place], now));
+            let value = own.as_ref().and_then(|own| own.value);
+            match own.is_some_and(|own| own.position > last) {
+                _ if is_listed(value) => value != JOINED && self.membership(room, last) == JOINED,
+                is_news => is_news || may_be_unheeded(room),
+            }
+        };
+        let changed =
+            |place: &usize| rooms[*place].changed > last || may_be_unheeded(&rooms[*place]);
+        let (mut departed, mut others): (Few<_>, Few<_>) =
+            (0..rooms.len()).filter(changed).partition(is_out);
         others.retain(|place| !state.windows.is_empty() && held.binary_search(place).is_err());
         departed.extend(self.held_by(list, rooms, others.into_iter(), last).await?);
         Ok(departed)
@@ -197,11 +228,11 @@ impl<'a, B: Backend> Survey<'a, B> {
     ) -> Vec<Wanted<'a>> {
         let wanted = |(own, mut claims): (OwnRoom, Claims<'a>)| {
             if let Some(subscription) = self.request.subscription(&own.standing.room) {
-                let base = self.last.filter(|_| self.connection.has(subscription));
+                let base = self.since.position().filter(|_| self.connection.has(subscription));
                 claims.add_subscription(Claim { wants: &subscription.wants, base });
             }
             (!claims.is_empty()).then(|| {
-                let is_joined = membership(&own, self.frontier.position) == Some(Membership::Join);
+                let is_joined = self.membership(&own, self.frontier.position) == JOINED;
                 Wanted { own, claims, is_joined }
             })
         };
@@ -212,13 +243,17 @@ impl<'a, B: Backend> Survey<'a, B> {
         let room = Few::from_elem(room.clone(), 1);
         View::open_all(self.shared, self.user, self.frontier, room).await.remove(0)
     }
-}
 
-/// The user's last change of membership up to `at`.
-pub fn last_change(room: &OwnRoom, at: Position) -> Option<&At<Option<Membership>>> {
-    room.standing.memberships.iter().rfind(|change| change.position <= at)
-}
+    /// The user's last change of membership up to `at` that is no ignored invite.
+    pub fn heeded(&self, room: &OwnRoom, at: Position) -> Option<At<Option<Membership>>> {
+        self.viewer(room, at).heeded(&room.standing.inviters, self.settings)
+    }
 
-fn membership(room: &OwnRoom, at: Position) -> Option<Membership> {
-    last_change(room, at)?.value
+    fn membership(&self, room: &OwnRoom, at: Position) -> Option<Membership> {
+        self.heeded(room, at)?.value
+    }
+
+    fn viewer<'r>(&'r self, room: &'r OwnRoom, at: Position) -> Viewer<'r> {
+        Viewer { user: &self.user.id, memberships: &room.standing.memberships }.upto(at)
+    }
 }

@@ -1,0 +1,19 @@
+# Ignored invites hid a real one, and an invite hid the end of a stay
+
+Found by the model-run test of sync.
+
+## How it showed
+A real invite was missed behind 16 from an ignored user. And a device that slept through a message, a kick and an invite never got the
+message, even when its user then declined.
+
+## Cause
+Each invite's sender took a read, so only 16 were searched. A room is in one section, and `invite` has no timeline.
+
+## Fix
+The senders of open invites come with the user's load, so all are searched. The end of a stay comes with the `leave` that follows an
+invite or a knock. No token says whether the device had it already, so that timeline is `limited`. While the invite is open, `/messages`
+has those events. Listing the room in both sections was rejected: a client that applies `leave` last would lose the invite.
+
+## Test
+`a_real_invite_is_found_behind_any_number_of_them_in_few_reads` in `crates/sync/worker/tests/sync/ignored.rs`, and
+`the_end_of_a_stay_that_an_invite_covered_comes_with_the_decline` in `returns.rs` there.
