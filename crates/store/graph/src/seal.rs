@@ -1,6 +1,6 @@
 //! Keeps what we already hold from servers that got in on another's word.
 //!
-//! A rejoin or a claim can bring a way into the room that our own state would have refused, such as
+//! A rejoin, a claim or an old branch can bring a way into the room that our own state would have refused, such as
 //! an invite that a banned user backdated. Whoever comes in by it can invite others, so the messages
 //! held until then are sealed against every server that was not in the room.
 
@@ -11,7 +11,7 @@ use halyard_model::Membership;
 use crate::{
     EventNo, Graph, Node,
     graph::{JOIN_RULES, POWER_LEVELS},
-    storage::{Seal, State},
+    storage::{Seal, State, Verdict},
 };
 
 impl Graph<'_> {
@@ -23,10 +23,11 @@ impl Graph<'_> {
         }
         let changes = self.forest.diff(known, self.head.current).into_iter();
         let on_word = changes.filter_map(|slot| {
+            let (old, new) = (self.node_if(slot.old), self.node_if(slot.new)?);
             // Only a rejoin or a claim puts an outlier into a state.
-            let new =
-                self.node_if(slot.new).filter(|it| self.has_rejoined || it.states.is_none())?;
-            opens_room(self.node_if(slot.old).as_deref(), &new).then_some(new.no)
+            let is_on_word = self.has_rejoined || new.states.is_none();
+            (is_on_word && opens_room(old.as_deref(), &new) || is_backdated(old.as_deref(), &new))
+                .then_some(new.no)
         });
         if self.would_have_admitted(&Vec::from_iter(on_word)) {
             return None;
@@ -66,12 +67,24 @@ impl Graph<'_> {
     }
 }
 
+/// Whether resolution has let in by an old branch someone whom our state refused. It takes power to
+/// overturn a ban, join rules or power levels, so those are left to it.
+fn is_backdated(old: Option<&Node>, new: &Node) -> bool {
+    new.verdict == Verdict::SoftFailed
+        && !is_ban(old)
+        && !matches!(new.slot, Some(JOIN_RULES | POWER_LEVELS))
+        && opens_room(old, new)
+}
+
+fn is_ban(event: Option<&Node>) -> bool {
+    event.is_some_and(|event| event.pdu.membership == Some(Membership::Ban))
+}
+
 /// Whether a change of state can let anyone in.
 fn opens_room(old: Option<&Node>, new: &Node) -> bool {
-    let was_ban = old.is_some_and(|old| old.pdu.membership == Some(Membership::Ban));
     match new.pdu.membership {
         Some(Membership::Join | Membership::Invite) => true,
-        Some(membership) => was_ban && membership != Membership::Ban,
+        Some(membership) => is_ban(old) && membership != Membership::Ban,
         None => {
             matches!(new.slot, Some(JOIN_RULES | POWER_LEVELS))
                 || *new.pdu.fields.kind == ruma::events::TimelineEventType::RoomThirdPartyInvite

@@ -161,6 +161,22 @@ fn a_claim_opens_what_we_held_to_nobody_whom_it_smuggles_in() {
     assert!(!scene.is_served("c.test", &secret));
 }
 
+/// `fork <- {closing <- secret, Cara joins <- she is renamed} <- knock`, all true to the rules.
+#[test]
+fn a_join_that_is_backdated_to_a_public_time_opens_nothing_that_we_held() {
+    let (mut scene, fork) = Scene::joined(V11);
+    let backdated = ["join", "join"].map(|it| scene.history.append(member(CARA, CARA, it)));
+    let closing = setting(ADMIN, "join_rules", json!({"join_rule": "knock"}));
+    let closing = scene.history.add(&[&fork], closing);
+    scene.push(&[&closing]);
+    let secret = scene.remote(message(ADMIN, "secret"));
+    assert_eq!(scene.push(&[&backdated[0], &backdated[1]]), None);
+    let knocker = "@knocker:c.test";
+    let knock = scene.history.add(&[&secret, &backdated[1]], member(knocker, knocker, "knock"));
+    assert!(deltas(&scene.push(&[&knock]).unwrap()).contains(&(CARA, Some(&backdated[1]))));
+    assert!(!scene.is_served("c.test", &secret) && scene.is_served("b.test", &secret));
+}
+
 #[test]
 fn a_replay_from_before_our_join_is_in_no_sync() {
     let (mut scene, old) = Scene::closed_since_we_joined(V11);
