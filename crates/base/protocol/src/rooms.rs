@@ -154,6 +154,21 @@ pub struct RecordMembership {
 }
 request!(Command RecordMembership by room -> ());
 
+/// The same for the user's own knock or leave, unless a later change has come during its handshake.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecordOwnMembership {
+    pub record: RecordMembership,
+    /// The user's member event before the handshake.
+    pub seen: Option<OwnedEventId>,
+}
+request!(Command RecordOwnMembership -> ());
+
+impl crate::Owned for RecordOwnMembership {
+    fn owner(&self) -> &str {
+        self.record.room.as_str()
+    }
+}
+
 /// Changes no state. It is refused if a later write of the draft's sender has set the draft's key.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckOrder {

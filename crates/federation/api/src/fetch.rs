@@ -126,6 +126,7 @@ impl Fetch<'_> {
     async fn in_turn(&self, mut older: Branch, newer: &mut Branch) -> Result<Rejected> {
         let ids = older.ids();
         let mut rejected = self.rounds(&mut older, Source::Transaction).await?;
+        newer.lacks_keys |= older.lacks_keys;
         newer.note_placed(ids.into_iter().filter(|id| older.holds(id)));
         rejected.extend(self.rounds(newer, Source::Transaction).await?);
         Ok(rejected)

@@ -9,7 +9,7 @@ use halyard_model::{Error, MEMBER, Membership, Result, SignedEvent};
 use halyard_peers::{Limits, bad_answer, now_ms};
 use halyard_protocol::{
     Disorder,
-    rooms::{CheckOrder, Draft, ReadRoomVersion, Received, RecordMembership},
+    rooms::{CheckOrder, Draft, ReadRoomVersion, Received, RecordMembership, RecordOwnMembership},
 };
 use itertools::Itertools;
 use ruma::{
@@ -91,7 +91,7 @@ pub async fn leave(services: &Services, room: &RoomId, draft: Draft) -> Result<(
             }
         };
         let record = RecordMembership { room: room.into(), version, event, stripped_state: None };
-        services.cluster.write(record).await
+        services.cluster.write(RecordOwnMembership { record, seen: Some(own.id.clone()) }).await
     };
     while_marked(services, room, leaving).await
 }
@@ -242,6 +242,7 @@ impl Guest<'_> {
 
     async fn knock(&self, server: OwnedServerName) -> Result<()> {
         let Self { services, room, draft } = *self;
+        let seen = member_event(services, room, &draft.sender).await?.map(|own| own.id.clone());
         let mut request = make_knock::Request::new(room.into(), draft.sender.clone());
         request.ver = ROOM_VERSIONS.into();
         let template = services.peers.send(&server, request).await?;
@@ -253,7 +254,7 @@ impl Guest<'_> {
         let shown = preview::check(services, room, &rules_of(&version)?, shown).await;
         let stripped_state = Some(shown);
         let record = RecordMembership { room: room.into(), version, event, stripped_state };
-        services.cluster.write(record).await
+        services.cluster.write(RecordOwnMembership { record, seen }).await
     }
 
     async fn leave(

@@ -8,10 +8,10 @@ use halyard_model::{Error, Membership, Result};
 use halyard_peers::{Pdu, bad_answer};
 use halyard_protocol::{
     accounts::ReadCredentials,
-    rooms::{AdmitServer, Draft, PrepareEvent, RecordMembership},
+    rooms::{Draft, PrepareEvent, RecordMembership},
 };
 use ruma::{
-    OwnedEventId, OwnedUserId, RoomId, RoomVersionId,
+    OwnedEventId, OwnedUserId, RoomId, RoomVersionId, ServerName,
     api::{
         IncomingRequest, Metadata, error::DeserializationError,
         federation::membership::create_invite::v2,
@@ -89,9 +89,8 @@ pub async fn receive(ctx: Ctx, request: Signed<Invitation>) -> ApiResult<v2::Res
     let Signed { origin, body: Invitation(body) } = request;
     let (room, version) = (body.room_id, body.room_version);
     let rules = rules_of(&version).map_err(|_| incompatible(&version))?;
-    let known = ctx.read(AdmitServer { room: room.clone(), server: origin.clone() }).await?;
-    // Of a room that we are not in, we may know only what an earlier inviter claimed.
-    if known.is_some_and(|known| known != version) && is_resident(&ctx, &room).await? {
+    // Of a room that we are not in, we know only a stale ACL, or what an earlier inviter claimed.
+    if is_resident(&ctx, &room).await? && admit(&ctx, &room, &origin).await? != version {
         return Err(Error::invalid_param(format!("{room} is not of version {version}")).into());
     }
     let invite = ctx.peers.check_event(&room, &rules, body.event).await?;
@@ -120,9 +119,10 @@ pub async fn receive(ctx: Ctx, request: Signed<Invitation>) -> ApiResult<v2::Res
 
 /// In a room that we are not in, the only event that concerns us ends an invite or a knock. We
 /// cannot run the auth rules on it, so it must cite that event, and only an inviter's server can
-/// take an invite back.
+/// take an invite back, or vouch for another that did.
 pub async fn receive_withdrawal(
     services: &Services,
+    origin: &ServerName,
     room: &RoomId,
     version: &RoomVersionId,
     event: Pdu,
@@ -131,7 +131,9 @@ pub async fn receive_withdrawal(
     let user = crate::fetch::removed_user(services, &event).ok_or_else(irrelevant)?;
     let pending = member_event(services, room, user).await?.ok_or_else(irrelevant)?;
     let entitled = match pending.membership {
-        Some(Membership::Invite) => pending.sender.server_name() == event.sender.server_name(),
+        Some(Membership::Invite) => {
+            [origin, event.sender.server_name()].contains(&pending.sender.server_name())
+        }
         Some(Membership::Knock) => true,
         _ => false,
     };

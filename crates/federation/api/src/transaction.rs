@@ -16,7 +16,7 @@ use halyard_peers::Pdu;
 use halyard_protocol::rooms::{AdmitServer, ReadRoomVersion, ReceiveFrom, Received, Source};
 use quick_cache::sync::Cache;
 use ruma::{
-    OwnedEventId, OwnedRoomId, OwnedServerName, RoomId, RoomVersionId,
+    OwnedEventId, OwnedRoomId, OwnedServerName, RoomId, RoomVersionId, ServerName,
     api::federation::transactions::send_transaction_message::v1 as send,
 };
 use serde::{Deserialize, de::IgnoredAny};
@@ -30,7 +30,7 @@ use crate::{
     joining::await_joins,
     originals::restore_originals,
     parking::judge_or_park,
-    room::{admit, is_resident},
+    room::{admit, is_resident, not_resident, servers},
 };
 
 const MAX_PDUS: usize = 50;
@@ -174,7 +174,7 @@ async fn commit(
     origin: &OwnedServerName,
     room: OwnedRoomId,
     version: RoomVersionId,
-    events: Vec<Pdu>,
+    mut events: Vec<Pdu>,
     unjudged: &mut Vec<Json>,
 ) -> Result<Rejected> {
     if events.is_empty() {
@@ -189,41 +189,58 @@ async fn commit(
         return Ok(rejected);
     }
     await_joins(ctx, &room).await?;
-    if admit(ctx, &room, origin).await? != version {
+    if read_version(ctx, &room).await?.ok_or_else(|| not_resident(&room))? != version {
         VERSIONS.remove(&room);
         return Err(Error::unavailable("the events were checked by another version's rules"));
     }
-    if !is_resident(ctx, &room).await? {
-        return from_outside(ctx, &room, &version, events).await;
+    let members = servers(ctx, &room).await?;
+    if !members.contains(&ctx.server_name) {
+        events = withdraw(ctx, origin, &room, &version, events).await?;
+        // A member's events may be a merge that undoes the removal of our last user.
+        if events.is_empty() || !members.contains(origin) {
+            return Ok(refuse(events, "this server is not in the room"));
+        }
+        branch = Branch::new(events.clone());
     }
+    admit(ctx, &room, origin).await?;
     let permit = ctx.peers.fetch_permit(origin).await;
-    let (ctx, server, rules) = (ctx.clone(), origin.clone(), rules_of(&version)?);
+    let (services, server, rules) = (ctx.clone(), origin.clone(), rules_of(&version)?);
+    let in_room = room.clone();
     // A long fetch outlives the sender's patience. Its next try then finds the work done.
     let fetching = tokio::spawn(async move {
         let _permit = permit;
-        let fetch = Fetch { services: &ctx, server, room, rules, is_news: true };
+        let fetch = Fetch { services: &services, server, room: in_room, rules, is_news: true };
         fetch.commit(&mut branch, Source::Transaction).await.map(|rejected| (rejected, branch))
     });
     let (mut rejected, branch) = fetching.await.map_err(Error::unavailable)??;
-    for event in events.into_iter().map(|it| it.signed).filter(|it| !branch.holds(&it.id)) {
-        rejected.push((event.id, "its history could not be fetched".to_owned()));
-        unjudged.extend(branch.lacks_keys.then_some(event.pdu));
+    events.retain(|event| !branch.holds(&event.signed.id));
+    // What was committed may have taken us out of the room.
+    if !events.is_empty() && !is_resident(ctx, &room).await? {
+        events = withdraw(ctx, origin, &room, &version, events).await?;
     }
+    if branch.lacks_keys {
+        unjudged.extend(events.iter().map(|event| event.signed.pdu.clone()));
+    }
+    rejected.extend(refuse(events, "its history could not be fetched"));
     Ok(rejected)
 }
 
-async fn from_outside(
+/// Takes the events that end an invite or a knock in a room that we are not in. Returns the others.
+async fn withdraw(
     services: &Services,
+    origin: &ServerName,
     room: &RoomId,
     version: &RoomVersionId,
     events: Vec<Pdu>,
-) -> Result<Rejected> {
-    let mut rejected = Vec::new();
+) -> Result<Vec<Pdu>> {
+    let mut others = Vec::new();
     for event in events {
-        let id = event.signed.id.clone();
-        if unless_refused(receive_withdrawal(services, room, version, event).await)?.is_none() {
-            rejected.push((id, "this server is not in the room".to_owned()));
-        }
+        let taken = receive_withdrawal(services, origin, room, version, event.clone()).await;
+        others.extend(unless_refused(taken)?.is_none().then_some(event));
     }
-    Ok(rejected)
+    Ok(others)
+}
+
+fn refuse(events: Vec<Pdu>, why: &str) -> Rejected {
+    events.into_iter().map(|event| (event.signed.id, why.to_owned())).collect()
 }

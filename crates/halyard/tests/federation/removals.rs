@@ -5,7 +5,7 @@ use anyhow::Result;
 use halyard_sim::{Device, Draft, Topology, escape};
 use serde_json::json;
 
-use crate::{FAY, Stage};
+use crate::{FAY, NED, Stage, eventually};
 
 /// Where a first sync lists the room.
 async fn section(device: &Device, room: &str) -> Result<&'static str> {
@@ -13,6 +13,30 @@ async fn section(device: &Device, room: &str) -> Result<&'static str> {
     let rooms = device.get(&format!("/sync?filter={filter}")).await?["rooms"].take();
     let mut sections = ["join", "invite", "knock", "leave"].into_iter();
     Ok(sections.find(|name| rooms[name][room].is_object()).unwrap_or("none"))
+}
+
+/// Sends these in one transaction, of which any may be refused.
+async fn offer(s: &Stage, room: &str, ids: &[&String]) -> Result<()> {
+    let mut events = Vec::new();
+    for id in ids {
+        events.push(json!(s.far.pdu(room, id).await?.json));
+    }
+    s.far.transaction(events, Vec::new()).await.map(drop)
+}
+
+/// The far server gives us neither the room's history nor this event.
+fn shut_out(s: &Stage, room: &str, event: &str) {
+    for endpoint in ["get_missing_events", "state_ids", "state"] {
+        s.far.refuse(&format!("/v1/{endpoint}/{room}"));
+    }
+    s.far.refuse(&format!("/v1/event/{event}"));
+}
+
+/// A room of [`FAY`]'s that Alice has joined.
+async fn joined(s: &Stage) -> Result<String> {
+    let room = s.far.create_room(FAY, "11", "public")?;
+    s.alice.join_via(&room, s.far.name()).await?;
+    Ok(room)
 }
 
 /// `old <- {racing, join} <- warning <- ban`. The host answers a banned server nothing.
@@ -29,18 +53,121 @@ async fn a_ban_is_heard_although_someone_spoke_during_the_join() -> Result<()> {
         let racing = s.far.build(&room, racing.after([&old])).await?;
         let warning = s.far.build(&room, Draft::message(FAY, "go away")).await?;
         let ban = s.far.build(&room, Draft::member(FAY, &s.alice.user_id, "ban")).await?;
-        for endpoint in ["get_missing_events", "state_ids", "state"] {
-            s.far.refuse(&format!("/v1/{endpoint}/{room}"));
-        }
-        s.far.refuse(&format!("/v1/event/{racing}"));
+        shut_out(&s, &room, &racing);
 
-        let mut events = Vec::new();
-        for id in [&join, &racing, &warning, &ban] {
-            events.push(json!(s.far.pdu(&room, id).await?.json));
-        }
-        s.far.transaction(events, Vec::new()).await?;
+        offer(&s, &room, &[&join, &racing, &warning, &ban]).await?;
         assert_eq!(section(&s.alice, &room).await?, "leave");
         s.alice.get(&format!("/rooms/{}/event/{}", escape(&room), escape(&warning))).await?;
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_ban_that_comes_with_the_kick_ends_the_invite_between_them() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let (room, alice) = (joined(&s).await?, &s.alice.user_id);
+    let kick = s.far.build(&room, Draft::member(FAY, alice, "leave")).await?;
+    let invite = s.far.invite(&room, FAY, alice).await?;
+    let ban = s.far.build(&room, Draft::member(FAY, alice, "ban")).await?;
+    shut_out(&s, &room, &invite);
+    s.far.deliver(&room, &[kick, ban]).await?;
+    assert_eq!(section(&s.alice, &room).await?, "leave");
+    Ok(())
+}
+
+/// `base <- {ban <- aside, demotion} <- merge`, where we have heard only of the ban.
+#[tokio::test]
+async fn a_ban_that_a_merge_undoes_is_undone_here_too() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let room = joined(&s).await?;
+    let levels = |users| Draft::state(FAY, "m.room.power_levels", "", json!({ "users": users }));
+    s.near.send(&room, Draft::join(NED)).await?;
+    let base = s.far.send(&room, levels(json!({ FAY: 100, NED: 50 }))).await?;
+    s.near.send(&room, Draft::member(NED, &s.alice.user_id, "ban")).await?;
+    s.near.build(&room, Draft::message(NED, "aside")).await?;
+    let demotion = s.far.build(&room, levels(json!({ FAY: 100 })).after([&base])).await?;
+    let merge = s.far.build(&room, Draft::message(FAY, "merge")).await?;
+    assert_eq!(section(&s.alice, &room).await?, "leave");
+
+    s.far.deliver(&room, &[demotion, merge]).await?;
+    assert_eq!(section(&s.alice, &room).await?, "join");
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_older_kick_does_not_end_a_newer_invite() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let (room, alice) = (joined(&s).await?, &s.alice.user_id);
+    let kick = s.far.build(&room, Draft::member(FAY, alice, "leave")).await?;
+    s.alice.leave(&room).await?;
+    eventually("the leave arrives", || s.far.tips(&room).is_ok_and(|tips| tips.len() == 2)).await?;
+    s.far.invite(&room, FAY, alice).await?;
+    s.far.deliver(&room, &[kick]).await?;
+    assert_eq!(section(&s.alice, &room).await?, "invite");
+
+    s.far.send(&room, Draft::member(FAY, alice, "leave")).await?;
+    assert_eq!(section(&s.alice, &room).await?, "leave");
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_invite_outlasts_the_knock_or_rejection_that_it_answers() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    for is_knock in [true, false] {
+        let room = s.far.create_room(FAY, "11", "knock")?;
+        let (path, handshake) = if is_knock {
+            (format!("/knock/{}?via={}", escape(&room), s.far.name()), "send_knock")
+        } else {
+            s.far.invite(&room, FAY, &s.alice.user_id).await?;
+            (format!("/rooms/{}/leave", escape(&room)), "send_leave")
+        };
+        let held = s.far.hold_answer(handshake);
+        let inviting = async {
+            let _answer = held.await?;
+            s.far.invite(&room, FAY, &s.alice.user_id).await
+        };
+        tokio::try_join!(s.alice.post(&path, json!({})), inviting)?;
+        assert_eq!(section(&s.alice, &room).await?, "invite", "{handshake}");
+    }
+    Ok(())
+}
+
+/// The invitee's server cannot judge a third server's ban, so it takes the inviter's word.
+#[tokio::test]
+async fn the_inviters_server_passes_on_a_third_servers_ban() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let sam = s.stranger.user("sam");
+    s.alice.set_power(&s.room, &[(FAY, 50)]).await?;
+    s.alice.post(&format!("/rooms/{}/invite", escape(&s.room)), json!({ "user_id": sam })).await?;
+    let invite = s.alice.state_id(&s.room, "m.room.member", &sam).await?;
+    let ban = s.far.send(&s.room, Draft::member(FAY, &sam, "ban").after([invite])).await?;
+    let has_ban = || s.stranger.received_pdus().iter().any(|event| event.id == *ban);
+    eventually("the ban is passed on", has_ban).await
+}
+
+#[tokio::test]
+async fn a_third_servers_ban_ends_an_invite_on_the_inviters_word() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let room = s.far.create_room(FAY, "11", "public")?;
+    s.far.invite(&room, FAY, &s.alice.user_id).await?;
+    let ban = s.near.build(&room, Draft::member(NED, &s.alice.user_id, "ban")).await?;
+    assert!(s.near.deliver(&room, &[&ban]).await.is_err());
+    assert_eq!(section(&s.alice, &room).await?, "invite");
+    s.far.deliver(&room, &[&ban]).await?;
+    assert_eq!(section(&s.alice, &room).await?, "leave");
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_acl_of_a_room_that_we_have_left_stops_no_invite() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let (room, alice) = (joined(&s).await?, &s.alice.user_id);
+    let acl = json!({ "allow": ["*"], "deny": [s.near.name()] });
+    s.far.send(&room, Draft::state(FAY, "m.room.server_acl", "", acl)).await?;
+    assert!(s.near.invite(&room, NED, alice).await.is_err());
+    s.alice.leave(&room).await?;
+
+    s.near.invite(&room, NED, alice).await?;
+    assert_eq!(section(&s.alice, &room).await?, "invite");
     Ok(())
 }

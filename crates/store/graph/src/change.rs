@@ -11,7 +11,7 @@ use ruma::{OwnedEventId, OwnedServerName};
 use rustc_hash::FxHashMap;
 use serde_json::json;
 
-use crate::{EventNo, Graph, Node, audience::Audiences, pdu::Pdu, storage::Verdict};
+use crate::{EventNo, Graph, Node, SlotNo, audience::Audiences, pdu::Pdu, storage::Verdict};
 
 #[derive(Debug, Default)]
 pub struct Change {
@@ -32,8 +32,8 @@ pub struct Change {
     pub outgoing: Vec<Json>,
     /// Servers that must get `outgoing` even if it takes their last member out of the room.
     pub departing: Vec<OwnedServerName>,
-    /// Events for one server alone, which has just joined.
-    pub welcome: Option<(OwnedServerName, Vec<Json>)>,
+    /// Events for one server alone: it has just joined, or an invite of ours to it has ended.
+    pub addressed: Vec<(OwnedServerName, Vec<Json>)>,
 }
 
 /// An event that got its place in the graph during this turn.
@@ -71,7 +71,7 @@ impl Graph<'_> {
             if ours {
                 outgoing.push(node.clone());
                 change.departing.extend(self.departing_server(&node));
-                change.welcome = self.welcome(&node);
+                change.addressed.extend(self.welcome(&node));
             }
             if let Shown::Late(Some(descendant)) = shown {
                 change.precedes.insert(node.id().clone(), self.node(descendant).id().clone());
@@ -105,6 +105,11 @@ impl Graph<'_> {
             self.count_joined(old.as_deref(), -1);
             self.count_joined(new.as_deref(), 1);
             self.note_departure(old.as_deref(), new.as_deref());
+            if let Some((old, new)) = old.as_ref().zip(new.as_ref())
+                && let Some(server) = self.uninvited_server(old, new)
+            {
+                change.addressed.push((server, vec![self.for_peers(&self.readable(new)).pdu]));
+            }
             // An out-of-band event gets a new number when it arrives in the graph.
             if old.as_ref().map(|old| old.id()) == new.as_ref().map(|new| new.id()) {
                 continue;
@@ -125,7 +130,8 @@ impl Graph<'_> {
         Ok(change)
     }
 
-    /// Out-of-band memberships stay laid over current state until a local user is joined again.
+    /// An out-of-band membership stays laid over current state until a local user is joined again,
+    /// or the event itself or one that follows from it is current. Any other may be older.
     fn publish_current(&mut self) {
         let current = self.head.current;
         if self.head.published == self.current_at_start {
@@ -136,10 +142,34 @@ impl Graph<'_> {
         let mut added = changes.iter().filter_map(|slot| self.node_if(slot.new));
         self.head.published = match added.any(|event| self.joins_local_user(&event) == Some(true)) {
             true => current,
-            false => self
-                .forest
-                .with(self.head.published, changes.iter().map(|slot| (slot.key, slot.new))),
+            false => {
+                let changes = changes.iter().filter(|slot| !self.outranks(slot.key, slot.new));
+                let changes = Vec::from_iter(changes.map(|slot| (slot.key, slot.new)));
+                self.forest.with(self.head.published, changes)
+            }
         };
+    }
+
+    /// Whether the slot shows an out-of-band membership that `new` does not follow from.
+    fn outranks(&self, slot: SlotNo, new: EventNo) -> bool {
+        let shown = self.at_slot(self.head.published, slot);
+        shown.filter(|shown| shown.verdict == Verdict::OutOfBand).is_some_and(|shown| {
+            let mut earlier =
+                self.node_if(new).into_iter().flat_map(|it| self.memberships_up_to(it));
+            earlier.all(|earlier| earlier.id() != shown.id())
+        })
+    }
+
+    /// The server whose user's invite `new` ends, if we made it and a third server ended it. Outside
+    /// the room, that server takes only the inviter's word.
+    fn uninvited_server(&self, old: &Node, new: &Node) -> Option<OwnedServerName> {
+        let (user, sender) = (new.pdu.member()?, &new.pdu.fields.sender);
+        let is_due = old.pdu.membership == Some(Membership::Invite)
+            && matches!(new.pdu.membership?, Membership::Leave | Membership::Ban)
+            && self.is_local(&old.pdu.fields.sender)
+            && !(self.is_local(user) || self.is_local(sender))
+            && sender.server_name() != user.server_name();
+        is_due.then(|| user.server_name().to_owned())
     }
 
     /// `None` unless the event is a join.

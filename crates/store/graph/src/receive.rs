@@ -139,6 +139,15 @@ impl Graph<'_> {
         Ok(())
     }
 
+    /// Whether a local user's own knock or leave is out of date: their membership has changed since
+    /// it was `seen`, and the event does not follow from the change.
+    pub fn is_overtaken(&self, event: &SignedEvent, seen: Option<&EventId>) -> bool {
+        let Ok(pdu) = Pdu::parse(event.clone()) else { return false };
+        let shown = pdu.key().and_then(|key| self.at_key(self.head.published, &key));
+        shown
+            .is_some_and(|it| Some(&**it.id()) != seen && !pdu.fields.auth_events.contains(it.id()))
+    }
+
     /// Whether the graph has an event: with its state, if it is to be a parent.
     pub fn holds(&self, id: &EventId, as_parent: bool) -> bool {
         self.find(id).is_some_and(|event| !as_parent || event.states.is_some())

@@ -5,7 +5,7 @@ use halyard_model::{Error, Json, Result};
 use halyard_partition::Txn;
 use halyard_protocol::rooms::{
     CreateRoom, Draft, ImportRoom, PrepareEvent, ReceiveEvents, ReceiveFrom, Received,
-    RecordMembership, SendEvent, SendEvents, Source,
+    RecordMembership, RecordOwnMembership, SendEvent, SendEvents, Source,
 };
 use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, RoomVersionId};
 use serde_json::Value;
@@ -148,6 +148,20 @@ pub fn record_membership(server: &Server, txn: &mut Txn, command: RecordMembersh
         invites::hold(turn.txn, command);
     }
     Ok(())
+}
+
+pub fn record_own_membership(
+    server: &Server,
+    txn: &mut Txn,
+    RecordOwnMembership { record, seen }: RecordOwnMembership,
+) -> Result<()> {
+    let is_overtaken = Turn::new(server, txn, &record.room)
+        .with_version(&record.version)?
+        .run(|graph| Ok(graph.is_overtaken(&record.event, seen.as_deref())))?;
+    match is_overtaken {
+        true => order::of_handshake(txn, &record.event),
+        false => record_membership(server, txn, record),
+    }
 }
 
 /// `is_long` holds for a restricted join too: it may search all our members for one to vouch for it.

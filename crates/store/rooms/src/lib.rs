@@ -37,6 +37,7 @@ pub fn register(builder: &mut Builder, server: Server) {
         .command(command(&server, commands::receive_from))
         .slow_command(command(&server, omitted::join_room))
         .command(command(&server, commands::record_membership))
+        .command(command(&server, commands::record_own_membership))
         .quick_query(queries::read_room_version)
         .query(queries::find_event)
         .query(query(&server, queries::admit_server))

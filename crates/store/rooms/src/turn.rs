@@ -91,7 +91,7 @@ impl<'a> Turn<'a> {
             earlier,
             outgoing,
             departing,
-            welcome,
+            addressed,
         } = change;
         if is_federated {
             invites::forget_arrived(self.txn, self.room, &deltas);
@@ -112,8 +112,8 @@ impl<'a> Turn<'a> {
         destinations.sort_unstable();
         destinations.dedup();
         halyard_outgoing::send_pdus(self.txn, destinations, outgoing);
-        if let Some((newcomer, tips)) = welcome {
-            halyard_outgoing::send_pdus(self.txn, vec![newcomer], tips);
+        for (server, events) in addressed {
+            halyard_outgoing::send_pdus(self.txn, vec![server], events);
         }
     }
 
