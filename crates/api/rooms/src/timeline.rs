@@ -95,9 +95,7 @@ async fn walk_upto(reader: &Reader, walk: &Walk<'_>, filled: Option<Position>) -
     if let Some(gap) = filled {
         let to = Some(PageToken::after(Cursor::start_of(gap)));
         let walked = Walk { to, relation: None, ..*walk }.run(reader).await?;
-        if walked.end != walk.from {
-            return Ok(Walked { more: true, ..walked });
-        }
+        return Ok(Walked { more: true, ..walked });
     }
     walk.run(reader).await
 }

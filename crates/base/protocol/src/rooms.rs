@@ -1,6 +1,8 @@
 //! Writes to a room's event graph, and what other homeservers may ask about it.
 
-use halyard_model::{Json, SignedEvent, Transaction};
+use std::collections::HashMap;
+
+use halyard_model::{Json, Position, SignedEvent, Transaction};
 use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId, RoomVersionId};
 use serde::{Deserialize, Serialize};
 
@@ -141,7 +143,27 @@ pub enum Received {
     Done { rejected: Vec<(OwnedEventId, String)> },
     /// Nothing was committed. Fetch these, or the state before their children, and ask again.
     /// One that was in the request is malformed, and must be done without.
-    Missing { parents: Vec<OwnedEventId>, outliers: Vec<OwnedEventId>, tips: Vec<OwnedEventId> },
+    Missing {
+        parents: Vec<OwnedEventId>,
+        outliers: Vec<OwnedEventId>,
+        tips: Vec<OwnedEventId>,
+        /// Our way into the room. What precedes it is history, and is not to be walked.
+        entry: Option<Moment>,
+    },
+}
+
+/// When an event was written, by its author's word.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Moment {
+    pub depth: u64,
+    pub origin_server_ts: u64,
+}
+
+impl Moment {
+    /// A liar can lower the depth of events that are built on its own, but not their timestamps.
+    pub fn precedes(self, other: Self) -> bool {
+        self.depth < other.depth && self.origin_server_ts < other.origin_server_ts
+    }
 }
 
 /// A local user's invite, knock or leave in a room that no local user is joined to.
@@ -235,3 +257,11 @@ pub struct FindUnknown {
     pub as_parents: bool,
 }
 request!(Query FindUnknown by room -> Vec<OwnedEventId>);
+
+/// The parents that are missing from before the commit at `position`, each with an event of it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadGap {
+    pub room: OwnedRoomId,
+    pub position: Position,
+}
+request!(Query ReadGap by room -> HashMap<OwnedEventId, OwnedEventId>);

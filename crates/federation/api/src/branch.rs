@@ -6,7 +6,7 @@
 use std::collections::{HashMap, HashSet};
 
 use halyard_peers::Pdu;
-use halyard_protocol::rooms::{ReceiveEvents, Source};
+use halyard_protocol::rooms::{Moment, ReceiveEvents, Source};
 use itertools::Itertools;
 use ruma::{EventId, OwnedEventId, RoomId};
 
@@ -20,6 +20,10 @@ pub struct Branch {
     state_before: HashMap<OwnedEventId, Vec<OwnedEventId>>,
     /// Parents that neither the room nor this branch has, each with one child that we do.
     open: HashMap<OwnedEventId, OwnedEventId>,
+    /// Our way into the room, and the open parents that only events from before it cite. To walk
+    /// on from those would bring the room's whole history as news.
+    pub entry: Option<Moment>,
+    history: HashSet<OwnedEventId>,
     lost: HashSet<OwnedEventId>,
     /// Events that can get no place, but may yet be needed as auth events or state.
     set_aside: HashMap<OwnedEventId, Pdu>,
@@ -113,9 +117,26 @@ impl Branch {
         let missing: HashSet<_> = missing.into_iter().collect();
         let edges = self.unbridged().flat_map(|child| {
             let parents = child.prev_events.iter().filter(|parent| missing.contains(*parent));
-            parents.map(|parent| (parent.clone(), child.signed.id.clone()))
+            parents.map(|parent| (parent.clone(), child.signed.id.clone(), self.is_history(child)))
         });
-        self.open = edges.collect();
+        let edges = edges.collect_vec();
+        (self.open, self.history) = Default::default();
+        edges.into_iter().for_each(|(parent, child, old)| self.open_parent(parent, child, old));
+    }
+
+    fn is_history(&self, event: &Pdu) -> bool {
+        let written = || event.signed.pdu.parse::<Moment>();
+        self.entry.is_some_and(|entry| written().is_ok_and(|it| it.precedes(entry)))
+    }
+
+    fn open_parent(&mut self, parent: OwnedEventId, child: OwnedEventId, is_history: bool) {
+        if !is_history {
+            self.history.remove(&parent);
+            self.open.insert(parent, child);
+        } else if !self.open.contains_key(&parent) {
+            self.history.insert(parent.clone());
+            self.open.insert(parent, child);
+        }
     }
 
     fn unbridged(&self) -> impl Iterator<Item = &Pdu> {
@@ -136,7 +157,7 @@ impl Branch {
     }
 
     pub fn is_wanted(&self, id: &EventId) -> bool {
-        self.open.contains_key(id) && !self.is_given_up(id)
+        self.open.contains_key(id) && !self.is_given_up(id) && !self.history.contains(id)
     }
 
     fn is_given_up(&self, id: &EventId) -> bool {
@@ -157,18 +178,18 @@ impl Branch {
     ) -> Option<Vec<OwnedEventId>> {
         let page = page.into_iter().map(|event| (event.signed.id.clone(), event));
         let mut page: HashMap<_, _> = page.filter(|(id, _)| !self.is_given_up(id)).collect();
-        let mut wanted =
-            page.keys().filter(|id| self.open.contains_key(*id)).cloned().collect_vec();
+        let mut wanted = page.keys().filter(|id| self.is_wanted(id)).cloned().collect_vec();
         let (progress, mut known) = (!wanted.is_empty(), Vec::new());
         while let Some(id) = wanted.pop() {
             let Some(event) = page.remove(&id) else { continue };
             self.open.remove(&id);
+            let is_history = self.is_history(&event);
             for parent in &event.prev_events {
                 if !unknown.contains(parent) {
                     known.push(parent.clone());
                 } else if !self.events.contains_key(parent) {
-                    self.open.insert(parent.clone(), id.clone());
-                    wanted.push(parent.clone());
+                    self.open_parent(parent.clone(), id.clone(), is_history);
+                    wanted.extend((!is_history).then(|| parent.clone()));
                 }
             }
             self.add(event);

@@ -98,7 +98,10 @@ impl Fetch<'_> {
             let command = branch.command(&self.room, source.clone());
             let (parents, outliers, tips) = match self.services.cluster.write(command).await {
                 Ok(Received::Done { rejected }) => return Ok(rejected),
-                Ok(Received::Missing { parents, outliers, tips }) => (parents, outliers, tips),
+                Ok(Received::Missing { parents, outliers, tips, entry }) => {
+                    branch.entry = entry.filter(|_| self.is_news);
+                    (parents, outliers, tips)
+                }
                 Err(error @ Error::Refused { status: 413, .. }) if self.is_news => {
                     let older = branch.split_off_older().ok_or(error)?;
                     return Box::pin(self.in_turn(older, branch)).await;

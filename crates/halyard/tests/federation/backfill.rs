@@ -4,7 +4,7 @@ use anyhow::Result;
 use halyard_sim::{Device, Dialect, Draft, Topology, escape};
 use serde_json::json;
 
-use crate::{FAY, Stage};
+use crate::{FAY, NED, Stage};
 
 /// The bodies of all that `device` can page back through, oldest first.
 async fn history(device: &Device, room: &str, limit: usize) -> Result<Vec<String>> {
@@ -181,5 +181,117 @@ async fn our_next_event_does_not_cite_the_tip_before_a_filled_gap() -> Result<()
 
     let next = s.alice.say(&s.room, "next").await?;
     assert_eq!(s.json(&next).await?["prev_events"], json!([hello]));
+    Ok(())
+}
+
+/// A redaction without power is hidden until its target is known. Here it ends a page, or fills one.
+#[tokio::test]
+async fn backfill_goes_on_behind_hidden_events() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    for (redactions, later) in [(1, 99), (210, 0)] {
+        let room = s.far.create_room(FAY, "11", "public")?;
+        s.near.build(&room, Draft::join(NED)).await?;
+        let typo = s.near.build(&room, Draft::message(NED, "typo")).await?;
+        let mut said = chat(&s, &room, "early", 3).await?;
+        for _ in 0..redactions {
+            s.near.build(&room, redaction(NED, &typo)).await?;
+        }
+        said.extend(chat(&s, &room, "late", later).await?);
+        s.alice.join_via(&room, s.far.name()).await?;
+        assert_eq!(history(&s.alice, &room, 30).await?, said);
+    }
+    Ok(())
+}
+
+fn redaction(sender: &str, target: &str) -> Draft {
+    Draft::new(sender, "m.room.redaction", json!({ "redacts": target }))
+}
+
+/// `base <- {aside, 150 messages} <- 50 messages`, where the page that has the merge lacks `aside`.
+#[tokio::test]
+async fn backfill_fetches_the_short_side_of_a_fork() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let room = s.far.create_room(FAY, "12", "public")?;
+    let base = s.far.tips(&room)?;
+    chat(&s, &room, "long", 150).await?;
+    let aside = s.far.build(&room, Draft::message(FAY, "aside").after(base)).await?;
+    chat(&s, &room, "after", 50).await?;
+    s.alice.join_via(&room, s.far.name()).await?;
+    s.far.set_hidden(&room, &aside, true)?;
+    assert_eq!(history(&s.alice, &room, 100).await?.len(), 200);
+    s.far.set_hidden(&room, &aside, false)?;
+    assert_eq!(history(&s.alice, &room, 100).await?.len(), 201);
+    Ok(())
+}
+
+#[tokio::test]
+async fn history_is_fetched_although_a_later_join_was_answered_first() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let bob = s.server.homeserver.register("bob").await?;
+    let room = s.far.create_room(FAY, "12", "public")?;
+    let said = chat(&s, &room, "old", 3).await?;
+    let mut between = String::new();
+    let held = s.far.hold_answer("send_join");
+    let overtaking = async {
+        let _answer = held.await?;
+        between = s.far.build(&room, Draft::new(FAY, "m.reaction", json!({}))).await?;
+        s.alice.join_via(&room, s.far.name()).await
+    };
+    tokio::try_join!(bob.join_via(&room, s.far.name()), overtaking)?;
+    s.far.deliver(&room, &[between]).await?;
+    assert_eq!(history(&s.alice, &room, 10).await?, said);
+    Ok(())
+}
+
+/// `base <- one <- two <- hidden <- last`, where nothing can be fetched when `hidden` comes.
+#[tokio::test]
+async fn a_gap_behind_a_hidden_event_is_told_and_filled() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    for last_is_ours in [false, true] {
+        let room = s.far.create_room(FAY, "11", "public")?;
+        s.alice.join_via(&room, s.far.name()).await?;
+        s.near.send(&room, Draft::join(NED)).await?;
+        let since =
+            s.alice.get("/sync").await?["next_batch"].as_str().map(escape).expect("a token");
+        s.near.build(&room, Draft::message(NED, "one")).await?;
+        let two = s.near.build(&room, Draft::message(NED, "two")).await?;
+        s.near.set_hidden(&room, &two, true)?;
+        s.near.send(&room, redaction(NED, &two)).await?;
+        s.near.set_hidden(&room, &two, false)?;
+        match last_is_ours {
+            true => s.alice.say(&room, "last").await?,
+            false => s.near.send(&room, Draft::message(NED, "last")).await?,
+        };
+
+        let synced = s.alice.get(&format!("/sync?since={since}")).await?;
+        assert_eq!(synced["rooms"]["join"][&room]["timeline"]["limited"], true);
+        assert_eq!(history(&s.alice, &room, 10).await?, ["one", "last"]);
+    }
+    Ok(())
+}
+
+/// `old <- {crossing, just before <- join} <- welcome`
+#[tokio::test]
+async fn a_message_that_crosses_our_join_brings_no_history_as_news() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let room = s.far.create_room(FAY, "12", "public")?;
+    let old = |body: &str| Draft { timestamp: Some(1_000), ..Draft::message(FAY, body) };
+    let mut fork = String::new();
+    for body in ["one", "two"] {
+        fork = s.far.build(&room, old(body)).await?;
+    }
+    s.far.build(&room, old("just before")).await?;
+    s.alice.join_via(&room, s.far.name()).await?;
+    let since = s.alice.get("/sync").await?["next_batch"].as_str().map(escape).expect("a token");
+    s.far.build(&room, old("crossing").after([fork])).await?;
+    s.far.send(&room, Draft::message(FAY, "welcome")).await?;
+
+    let synced = s.alice.get(&format!("/sync?since={since}")).await?;
+    let news =
+        synced["rooms"]["join"][&room]["timeline"]["events"].as_array().into_iter().flatten();
+    let news = Vec::from_iter(news.map(|event| &event["content"]["body"]));
+    assert_eq!(news, ["crossing", "welcome"]);
+    let all = history(&s.alice, &room, 10).await?;
+    assert_eq!(all, ["one", "two", "just before", "crossing", "welcome"]);
     Ok(())
 }

@@ -50,7 +50,8 @@ pub(crate) struct Placement {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Shown {
     Live,
-    /// After an event that references it, so only `/messages` has it. That event may be known.
+    /// After an event that references it, so only `/messages` has it. Unless that event is known,
+    /// it goes before our join.
     Late(Option<EventNo>),
     InGap,
     Never,
@@ -59,7 +60,7 @@ pub(crate) enum Shown {
 impl Graph<'_> {
     pub(crate) fn describe_change(&mut self) -> Result<Change> {
         self.publish_current();
-        let mut change = Change::default();
+        let mut change = Change { gap: self.passes_gap, ..Change::default() };
         let mut outgoing = Vec::new();
         let mut rendered = FxHashMap::default();
         let placed = std::mem::take(&mut self.placed);
@@ -67,14 +68,16 @@ impl Graph<'_> {
         for Placement { event, shown, gap, ours, transaction } in placed {
             let node = self.node(event);
             audiences.follow(&node);
-            change.gap |= gap && matches!(shown, Shown::Live | Shown::Never);
+            change.gap |= gap && shown == Shown::Live;
             if ours {
                 outgoing.push(node.clone());
                 change.departing.extend(self.departing_server(&node));
                 change.addressed.extend(self.welcome(&node));
             }
-            if let Shown::Late(Some(descendant)) = shown {
-                change.precedes.insert(node.id().clone(), self.node(descendant).id().clone());
+            if let Shown::Late(descendant) = shown
+                && let Some(later) = self.shown_after(descendant)
+            {
+                change.precedes.insert(node.id().clone(), later.id().clone());
             }
             let list = match shown {
                 Shown::Live | Shown::Late(_) => &mut change.timeline,

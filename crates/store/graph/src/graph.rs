@@ -77,6 +77,11 @@ pub struct Graph<'a> {
     pub(crate) departures: BTreeMap<OwnedServerName, EventNo>,
     pub(crate) doubts: HashMap<OwnedEventId, Doubt>,
     pub(crate) has_rejoined: bool,
+    /// As in [`Writes`].
+    pub(crate) entry: Option<EventNo>,
+    pub(crate) missing: HashMap<OwnedEventId, Option<OwnedEventId>>,
+    /// A live event follows a gap that only hidden events had shown.
+    pub(crate) passes_gap: bool,
     /// How much the audiences of this turn's events may take.
     pub(crate) audience_bytes: usize,
     nodes: RefCell<FxHashMap<EventNo, Arc<Node>>>,
@@ -110,6 +115,9 @@ impl<'a> Graph<'a> {
             departures: BTreeMap::new(),
             doubts: HashMap::new(),
             has_rejoined: false,
+            entry: None,
+            missing: HashMap::new(),
+            passes_gap: false,
             audience_bytes: MAX_AUDIENCE_BYTES,
             head,
             nodes: RefCell::default(),
@@ -138,9 +146,21 @@ impl<'a> Graph<'a> {
         let slots = self.written_slots.into_iter().collect();
         let caveats = self.written_caveats.into_iter().collect();
         let doubts = self.doubts.into_iter().collect();
-        let Self { head, departures, .. } = self;
+        let Self { head, departures, entry, missing, .. } = self;
         Ok(Some((
-            Writes { head, nodes, pages, marks, caveats, doubts, seal, departures, slots },
+            Writes {
+                head,
+                entry,
+                missing,
+                nodes,
+                pages,
+                marks,
+                caveats,
+                doubts,
+                seal,
+                departures,
+                slots,
+            },
             change,
         )))
     }

@@ -117,6 +117,7 @@ impl Graph<'_> {
         self.advance_tips(&parents, Some(&node));
         self.settle()?;
         self.apply_redaction(&node, self.head.current);
+        self.follow_hidden_parents(&node, &parents);
         let shown = Shown::Live;
         self.placed.push(Placement { event: node.no, shown, gap: false, ours: true, transaction });
         Ok(node.id().clone())

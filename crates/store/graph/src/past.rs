@@ -7,15 +7,12 @@
 use std::{cell::OnceCell, sync::Arc};
 
 use halyard_model::Membership;
+use halyard_protocol::rooms::Moment;
 
 use crate::{Graph, Node, storage::State};
 
-/// When the longest stay of a local user began. Only an event's own server can choose these.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct JoinedAt {
-    depth: u64,
-    ts: u64,
-}
+/// When the longest stay of a local user began, if one is joined.
+pub(crate) type JoinedAt = Option<Moment>;
 
 impl Graph<'_> {
     /// Whether an event that is about to be placed is of the past. `joined_at` keeps a costly search
@@ -35,19 +32,22 @@ impl Graph<'_> {
     }
 
     pub(crate) fn precedes_our_join(&self, event: &Node, joined_at: &OnceCell<JoinedAt>) -> bool {
-        event.pdu.fields.depth < joined_at.get_or_init(|| self.joined_at()).depth
+        joined_at
+            .get_or_init(|| self.joined_at())
+            .is_some_and(|it| event.pdu.fields.depth < it.depth)
     }
 
-    /// A liar can lower the depth of events that are built on its own, but not their timestamps.
     pub(crate) fn was_written_before_our_join(
         &self,
         event: &Node,
         joined_at: &OnceCell<JoinedAt>,
     ) -> bool {
-        self.precedes_our_join(event, joined_at)
-            && joined_at
-                .get()
-                .is_some_and(|it| u64::from(event.pdu.fields.origin_server_ts.get()) < it.ts)
+        joined_at.get_or_init(|| self.joined_at()).is_some_and(|it| event.pdu.moment().precedes(it))
+    }
+
+    /// As in [`crate::Storage::entry`].
+    pub(crate) fn entry(&self) -> Option<Arc<Node>> {
+        self.node_if(self.entry.or_else(|| self.storage.entry())?)
     }
 
     pub(crate) fn is_past(&self, event: &Node) -> bool {
@@ -72,18 +72,13 @@ impl Graph<'_> {
         }
     }
 
-    /// Nothing precedes it if no local user is joined.
     fn joined_at(&self) -> JoinedAt {
         let is_join = |event: &Node| event.pdu.membership == Some(Membership::Join);
         let slots = self.storage.member_slots(&self.server.identity.server_name).into_iter();
         let members = slots.filter_map(|slot| self.at_slot(self.head.current, slot));
         // A change of profile is a join too.
         let joins = members.flat_map(|it| self.memberships_up_to(it).take_while(|it| is_join(it)));
-        let first = joins.min_by_key(|join| join.pdu.fields.depth);
-        first.map_or_else(JoinedAt::default, |join| JoinedAt {
-            depth: join.pdu.fields.depth,
-            ts: join.pdu.fields.origin_server_ts.get().into(),
-        })
+        joins.map(|join| join.pdu.moment()).min_by_key(|moment| moment.depth)
     }
 
     /// A member event, then the one that it replaced, and so on.

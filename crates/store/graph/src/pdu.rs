@@ -8,6 +8,7 @@ use std::{
 
 use halyard_identity::{MAX_EVENT_BYTES, rules_for};
 use halyard_model::{Json, Membership, SignedEvent, StateKey};
+use halyard_protocol::rooms::Moment;
 use ruma::{
     CanonicalJsonObject, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, OwnedUserId,
     RoomId, UserId, events::TimelineEventType, room_version_rules::RoomVersionRules,
@@ -154,6 +155,13 @@ impl Pdu {
         match self.fields.origin_server_ts.get().into() {
             0 => field_of(self.signed.pdu.as_str(), "origin_server_ts").unwrap_or(0),
             later => later,
+        }
+    }
+
+    pub(crate) fn moment(&self) -> Moment {
+        Moment {
+            depth: self.fields.depth,
+            origin_server_ts: self.fields.origin_server_ts.get().into(),
         }
     }
 

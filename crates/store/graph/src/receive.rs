@@ -11,7 +11,7 @@ use halyard_protocol::rooms::{ReceiveEvents, Received, Source};
 use ruma::{EventId, OwnedEventId};
 
 use crate::{
-    Graph, Node,
+    EventNo, Graph, Node,
     batch::{Arrival, Batch},
     change::{Placement, Shown},
     graph::MAX_BRANCH_AUDIENCE_BYTES,
@@ -272,8 +272,11 @@ impl Graph<'_> {
         let mut orphans = Vec::new();
         let is_join = matches!(intake.source, Source::RemoteJoin(_));
         self.has_rejoined |= is_join;
-        if is_join && self.head.joined_local == 0 && !self.takes_back_known_state(footing.before) {
-            self.forget_tips();
+        if is_join && self.head.joined_local == 0 {
+            self.entry = Some(event.no);
+            if !self.takes_back_known_state(footing.before) {
+                self.forget_tips();
+            }
         }
         self.add_caveat(event.id(), |caveats| {
             orphans = std::mem::take(&mut caveats.orphans);
@@ -281,6 +284,9 @@ impl Graph<'_> {
             caveats.is_on_claim = footing.basis == Basis::Claim && !is_join;
             caveats.is_past = footing.is_past;
         });
+        if !orphans.is_empty() {
+            self.missing.insert(event.id().clone(), None);
+        }
         if footing.basis == Basis::Claim {
             self.await_parents(event);
         }
@@ -296,15 +302,6 @@ impl Graph<'_> {
     /// Works a placed event into the timeline, and into the estimate of current state.
     fn show(&mut self, event: &Arc<Node>, footing: Footing, intake: &mut Intake) {
         let marks = self.marks(event.id());
-        if event.verdict == Verdict::Accepted {
-            self.mark_late(
-                self.ancestors_of(event),
-                marks.precedes.or(Some(event.no)),
-                intake.batch,
-            );
-        } else if marks.late {
-            self.mark_late(self.ancestors_of(event), marks.precedes, intake.batch);
-        }
         let mut shown = Shown::Never;
         if event.verdict == Verdict::Accepted {
             let Footing { before, is_past, .. } = footing;
@@ -324,8 +321,37 @@ impl Graph<'_> {
             }
         }
         let gap = footing.basis == Basis::Claim;
+        if shown != Shown::Never || marks.late || matches!(intake.source, Source::Backfill(_)) {
+            let precedes = marks.precedes.or((shown != Shown::Never).then_some(event.no));
+            let mut missing =
+                self.mark_late(self.ancestors_of(event), precedes, Some(intake.batch));
+            self.passes_gap |= shown == Shown::Live && !missing.is_empty();
+            missing.extend(if gap { self.missing_parents(event.id()) } else { Vec::new() });
+            if !missing.is_empty()
+                && let Some(listed) = self.gap_for(event, shown, precedes, intake.source)
+            {
+                self.note_missing(missing, &listed);
+            }
+        }
         let ours = matches!(intake.source, Source::Handshake);
         self.placed.push(Placement { event: event.no, shown, gap, ours, transaction: None });
+    }
+
+    /// The event before whose commit `event`'s missing ancestors belong.
+    fn gap_for(
+        &self,
+        event: &Node,
+        shown: Shown,
+        precedes: Option<EventNo>,
+        source: &Source,
+    ) -> Option<OwnedEventId> {
+        let entry = self.entry().filter(|join| event.pdu.moment().precedes(join.pdu.moment()));
+        match (source, shown, entry) {
+            (Source::Backfill(listed), ..) => Some(listed.clone()),
+            (_, Shown::Never, _) => Some(self.shown_after(precedes)?.id().clone()),
+            (_, Shown::Live, Some(join)) => Some(join.id().clone()),
+            _ => Some(event.id().clone()),
+        }
     }
 
     /// A repeated handshake is answered like the first, so its event must still hold, and a knock

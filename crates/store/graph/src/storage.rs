@@ -1,6 +1,9 @@
 //! What is kept of a room's graph, and how it is read.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
 
 use halyard_model::{StateKey, Visibility};
 use ruma::{
@@ -39,6 +42,8 @@ pub trait Storage {
     /// The last event that a server could read when a user of its last ceased to be joined in
     /// current state, or 0 if none ever has.
     fn departure(&self, server: &ServerName) -> EventNo;
+    /// The join through another server by which we last came into the room, if one is recorded.
+    fn entry(&self) -> Option<EventNo>;
     fn slot(&self, key: &StateKey) -> Option<SlotNo>;
     /// The member slot of each of a server's users who ever had one.
     fn member_slots(&self, server: &ServerName) -> Vec<SlotNo>;
@@ -55,6 +60,10 @@ pub struct Writes {
     pub seal: Option<Seal>,
     pub departures: BTreeMap<OwnedServerName, EventNo>,
     pub slots: Vec<(StateKey, SlotNo)>,
+    pub entry: Option<EventNo>,
+    /// Parents that history lacks, each with an event of the timeline whose commit it goes before.
+    /// `None` ends such a row, and an earlier row for the same parent stands.
+    pub missing: HashMap<OwnedEventId, Option<OwnedEventId>>,
 }
 
 /// The root of a room's graph.

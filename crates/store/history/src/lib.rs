@@ -27,6 +27,7 @@ use halyard_partition::Builder;
 pub use members::servers;
 pub use memo::HistoryMemo;
 use ruma::ServerName;
+pub use timeline::{read_event, read_timeline};
 
 pub fn register(builder: &mut Builder, server_name: &ServerName) {
     let (server_name, ours) = (server_name.to_owned(), server_name.to_owned());

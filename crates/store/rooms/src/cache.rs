@@ -125,6 +125,10 @@ impl Storage for CachedRows<'_> {
         self.rows.seal()
     }
 
+    fn entry(&self) -> Option<EventNo> {
+        self.rows.entry()
+    }
+
     fn departure(&self, server: &ServerName) -> EventNo {
         self.rows.departure(server)
     }

@@ -7,6 +7,7 @@ mod cache;
 mod commands;
 mod creation;
 mod errands;
+mod gaps;
 mod invites;
 mod omitted;
 mod order;
@@ -44,6 +45,7 @@ pub fn register(builder: &mut Builder, server: Server) {
         .quick_query(query(&server, queries::read_allowed_rooms))
         .query(query(&server, queries::read_graph))
         .query(query(&server, queries::read_outline))
+        .query(query(&server, gaps::read_gap))
         .query(query(&server, queries::find_unknown));
 }
 

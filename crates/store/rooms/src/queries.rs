@@ -62,7 +62,7 @@ pub fn find_unknown(server: &Server, view: &View, query: FindUnknown) -> Result<
 }
 
 /// `None` if the room is unknown.
-fn read<R>(
+pub fn read<R>(
     server: &Server,
     view: &View,
     room: &RoomId,

@@ -32,6 +32,9 @@ const CAVEATS: Table<(OwnedRoomId, OwnedEventId), Caveats> = Table::new(75);
 const DEPARTURES: Table<(OwnedRoomId, OwnedServerName), EventNo> = Table::new(76).undoable();
 const DOUBTS: Table<(OwnedRoomId, OwnedEventId), Doubt> = Table::new(77).undoable();
 const SEALS: Table<(OwnedRoomId,), Seal> = Table::new(78).undoable();
+const ENTRIES: Table<(OwnedRoomId,), EventNo> = Table::new(190);
+/// As in [`Writes::missing`].
+pub const MISSING: Table<(OwnedRoomId, OwnedEventId), OwnedEventId> = Table::new(191);
 
 pub struct RoomRows<'a> {
     pub rows: &'a Rows,
@@ -65,6 +68,10 @@ impl Storage for RoomRows<'_> {
 
     fn seal(&self) -> Option<Seal> {
         SEALS.get(self.rows, (self.room,))
+    }
+
+    fn entry(&self) -> Option<EventNo> {
+        ENTRIES.get(self.rows, (self.room,))
     }
 
     fn departure(&self, server: &ServerName) -> EventNo {
@@ -107,6 +114,14 @@ pub fn write(txn: &mut Txn, room: &RoomId, earlier: &Head, writes: &Writes) {
     writes.doubts.iter().for_each(|(id, doubt)| DOUBTS.put(txn, (room, id), doubt));
     writes.seal.iter().for_each(|seal| SEALS.put(txn, (room,), seal));
     writes.departures.iter().for_each(|(server, last)| DEPARTURES.put(txn, (room, server), last));
+    writes.entry.iter().for_each(|entry| ENTRIES.put(txn, (room,), entry));
+    for (parent, listed) in &writes.missing {
+        match listed {
+            Some(_) if MISSING.contains(txn, (room, parent)) => {}
+            Some(listed) => MISSING.put(txn, (room, parent), listed),
+            None => MISSING.delete(txn, (room, parent)),
+        }
+    }
     writes.slots.iter().for_each(|(key, slot)| SLOTS.put(txn, slot_key(room, key), slot));
 }
 

@@ -1,10 +1,11 @@
-//! Marks the events that must not be shown live, because a descendant of theirs has been shown.
+//! Marks the events that must not be shown live, because a descendant of theirs has been shown,
+//! and records those that are missing.
 //!
 //! Having been fetched is no evidence of that: any server can make us fetch an honest event.
 
 use std::{cell::OnceCell, collections::HashSet, sync::Arc};
 
-use ruma::OwnedEventId;
+use ruma::{EventId, OwnedEventId, events::TimelineEventType};
 
 use crate::{
     EventNo, Graph, Marks, Node,
@@ -25,7 +26,7 @@ impl Graph<'_> {
                 self.mark(pdu.id(), |marks| marks.late = true);
             }
             if let Marks { late: true, precedes, .. } = self.marks(pdu.id()) {
-                self.mark_late(pdu.references().cloned().collect(), precedes, batch);
+                self.mark_late(pdu.references().cloned().collect(), precedes, Some(batch));
             }
         }
     }
@@ -63,26 +64,70 @@ impl Graph<'_> {
         ancestors
     }
 
-    /// Marks these and all that they reference, through every event that is not in the timeline.
+    /// Marks these and all that they reference, through every event that may not be in the timeline.
+    /// Returns the missing parents that nothing had led to before.
     pub(super) fn mark_late(
         &mut self,
         mut pending: Vec<OwnedEventId>,
         precedes: Option<EventNo>,
-        batch: &Batch,
-    ) {
-        let note = |marks: &mut Marks| {
-            marks.late = true;
-            marks.precedes = marks.precedes.into_iter().chain(precedes).min();
-        };
+        batch: Option<&Batch>,
+    ) -> Vec<OwnedEventId> {
+        let mut missing = Vec::new();
         while let Some(id) = pending.pop() {
             let held = self.find(&id);
-            if !held.as_ref().is_some_and(|held| held.is_established()) && self.mark(&id, note) {
-                match (held, batch.get(&id)) {
+            if held.as_ref().is_some_and(|held| !may_be_hidden(held)) {
+                continue;
+            }
+            let mut is_new = false;
+            let has_changed = self.mark(&id, |marks| {
+                is_new = !std::mem::replace(&mut marks.late, true);
+                marks.precedes = marks.precedes.into_iter().chain(precedes).min();
+            });
+            if has_changed {
+                match (held, batch.and_then(|batch| batch.get(&id))) {
                     (Some(held), _) => pending.extend(self.ancestors_of(&held)),
                     (None, Some(arrival)) => pending.extend(arrival.pdu.references().cloned()),
                     (None, None) => {}
                 }
+                if is_new && !self.caveats(&id).orphans.is_empty() {
+                    missing.push(id);
+                }
             }
         }
+        missing
     }
+
+    /// What a late event goes before: its earliest shown descendant if known, or else our join.
+    pub(crate) fn shown_after(&self, descendant: Option<EventNo>) -> Option<Arc<Node>> {
+        descendant.map(|it| self.node(it)).or_else(|| self.entry())
+    }
+
+    /// Does for a local event what `show` does for another server's.
+    pub(crate) fn follow_hidden_parents(&mut self, event: &Node, parents: &[Arc<Node>]) {
+        let hidden = parents.iter().filter(|parent| may_be_hidden(parent));
+        let hidden = hidden.map(|parent| parent.id().clone()).collect();
+        let missing = self.mark_late(hidden, Some(event.no), None);
+        self.passes_gap |= !missing.is_empty();
+        self.note_missing(missing, event.id());
+    }
+
+    /// Records that these parents belong before the commit of the event `listed`.
+    pub(super) fn note_missing(&mut self, parents: Vec<OwnedEventId>, listed: &OwnedEventId) {
+        for parent in parents.into_iter().filter(|id| id.as_str().len() <= ruma::ID_MAX_BYTES) {
+            self.missing.entry(parent).or_insert_with(|| Some(listed.clone()));
+        }
+    }
+
+    /// The parents of an event that have no place in the graph.
+    pub fn missing_parents(&self, id: &EventId) -> Vec<OwnedEventId> {
+        let mut parents =
+            self.find(id).map_or_else(Vec::new, |it| it.pdu.fields.prev_events.clone());
+        parents.retain(|parent| self.state_after(parent).is_none());
+        parents
+    }
+}
+
+/// A redaction is withheld although it is accepted, unless it is known to be authorised.
+fn may_be_hidden(event: &Node) -> bool {
+    !event.is_established() || event.pdu.fields.kind == TimelineEventType::RoomRedaction
 }

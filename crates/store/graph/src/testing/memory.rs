@@ -23,6 +23,7 @@ pub struct MemoryRoom {
     caveats: HashMap<OwnedEventId, Caveats>,
     doubts: HashMap<OwnedEventId, Doubt>,
     seal: Option<Seal>,
+    entry: Option<EventNo>,
     departures: HashMap<OwnedServerName, EventNo>,
     slots: HashMap<StateKey, SlotNo>,
     /// How many events and pages have been read.
@@ -42,6 +43,7 @@ impl MemoryRoom {
             caveats: HashMap::new(),
             doubts: HashMap::new(),
             seal: None,
+            entry: None,
             departures: HashMap::new(),
             slots: HashMap::new(),
             reads: Cell::new(0),
@@ -61,6 +63,7 @@ impl MemoryRoom {
         self.caveats.extend(writes.caveats);
         self.doubts.extend(writes.doubts);
         self.seal = writes.seal.or(self.seal);
+        self.entry = writes.entry.or(self.entry);
         self.departures.extend(writes.departures);
         self.slots.extend(writes.slots);
         Ok((reply, change))
@@ -117,6 +120,10 @@ impl Storage for MemoryRoom {
 
     fn seal(&self) -> Option<Seal> {
         self.seal
+    }
+
+    fn entry(&self) -> Option<EventNo> {
+        self.entry
     }
 
     fn departure(&self, server: &ServerName) -> EventNo {

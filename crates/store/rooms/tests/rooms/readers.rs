@@ -2,7 +2,7 @@
 
 use halyard_graph::testing::member;
 use halyard_model::{Membership::Join, StateKey, Visibility};
-use halyard_protocol::rooms::Walk;
+use halyard_protocol::{history::ReadEvent, rooms::Walk};
 use ruma::RoomVersionId::V11;
 
 use crate::*;
@@ -180,8 +180,9 @@ fn a_join_that_is_backdated_to_a_public_time_opens_nothing_that_we_held() {
 #[test]
 fn a_replay_from_before_our_join_is_in_no_sync() {
     let (mut scene, old) = Scene::closed_since_we_joined(V11);
-    let commit = scene.receive(scene.claiming(&old, &old)).unwrap();
-    assert!(timeline(&commit).is_empty() && !commit.gap);
+    assert_eq!(scene.receive(scene.claiming(&old, &old)), None);
+    let query = ReadEvent { room: scene.history.room.clone(), event: old };
+    assert!(scene.partition.read(query).unwrap().unwrap().cursor.index < 0);
 }
 
 #[test]

@@ -65,7 +65,8 @@ fn a_gap_is_flagged_and_its_events_come_as_backfill() {
     let join = scene.history.append(member(CARA, CARA, "join"));
     let hello = scene.history.append(message(CARA, "hello"));
     let mut request = scene.history.push(&[&hello]);
-    let Ok(Received::Missing { parents, outliers, tips }) = scene.partition.write(request.clone())
+    let Ok(Received::Missing { parents, outliers, tips, .. }) =
+        scene.partition.write(request.clone())
     else {
         panic!("the parent is missing")
     };

@@ -1,0 +1,50 @@
+//! Says what is missing from a gap in a room's timeline.
+
+use std::collections::HashMap;
+
+use halyard_graph::Server;
+use halyard_history::{read_event, read_timeline};
+use halyard_model::{Cursor, Result};
+use halyard_partition::View;
+use halyard_protocol::{
+    history::{ReadEvent, ReadTimeline},
+    rooms::ReadGap,
+};
+use ruma::OwnedEventId;
+
+use crate::{queries::read, tables::MISSING};
+
+const MAX_ROWS_READ: usize = 10_000;
+/// Disk formats 2 and 3 have no rows of missing parents, so a commit's oldest events are looked at too.
+const OLDEST_EXAMINED: u32 = 20;
+
+pub fn read_gap(
+    server: &Server,
+    view: &View,
+    ReadGap { room, position }: ReadGap,
+) -> Result<HashMap<OwnedEventId, OwnedEventId>> {
+    let mut open = HashMap::new();
+    for row in MISSING.scan(view, (&room,)).take(MAX_ROWS_READ) {
+        let listed = read_event(view, ReadEvent { room: room.clone(), event: row.value.clone() })?;
+        if listed.is_some_and(|listed| listed.cursor.position == position) {
+            open.insert(row.key.1, row.value);
+        }
+    }
+    let oldest = ReadTimeline {
+        room: room.clone(),
+        after: Cursor::start_of(position),
+        before: Cursor::end_of(position),
+        backwards: false,
+        limit: OLDEST_EXAMINED,
+    };
+    let oldest = read_timeline(view, oldest)?.entries;
+    read(server, view, &room, |graph| {
+        for id in oldest.iter().map(|entry| &entry.event.event.id) {
+            let parents = graph.missing_parents(id).into_iter();
+            let unrecorded = parents.filter(|parent| !MISSING.contains(view, (&room, parent)));
+            open.extend(unrecorded.map(|parent| (parent, id.clone())));
+        }
+        Ok(())
+    })?;
+    Ok(open)
+}
