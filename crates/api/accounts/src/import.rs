@@ -96,7 +96,8 @@ impl Importer {
         }
         let log_in = |device_id: OwnedDeviceId| {
             let secret = self.token_secret(&user, &device_id);
-            let (login, access_token) = login_with_secret(&user, device_id.clone(), None, secret)?;
+            let (login, access_token) =
+                login_with_secret(&user, device_id.clone(), None, secret, Default::default())?;
             Ok((login, ImportedDevice { device_id, access_token }))
         };
         let (logins, devices) = devices.into_iter().map(log_in).collect::<Result<_>>()?;

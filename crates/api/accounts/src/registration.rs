@@ -4,7 +4,7 @@ use futures::future::OptionFuture;
 use halyard_http::{ApiResult, Ctx, Open, Routes, Services};
 use halyard_model::{Error, Result};
 use halyard_protocol::accounts::{
-    CreateAccount, FindRegistrationToken, ReadCredentials, RefundRegistrationToken,
+    CreateAccount, FindRegistrationToken, IsAdmitted, ReadCredentials, RefundRegistrationToken,
     SpendRegistrationToken, name_in_use,
 };
 use ruma::{
@@ -47,12 +47,15 @@ async fn register(
         return Err(Error::forbidden("Guest accounts are not offered").into());
     }
     ctx.login_limiter.check_address(address)?;
-    check_registration_possible(&ctx).await?;
+    if !is_retry(&ctx, &body).await? {
+        check_registration_possible(&ctx).await?;
+    }
     let user = match &body.username {
         Some(name) => free_user_id(&ctx, name).await?,
         None => UserId::new(&ctx.server_name),
     };
-    let (login, token) = new_login(&user, body.device_id, body.initial_device_display_name)?;
+    let (login, token) =
+        new_login(&user, body.device_id, body.initial_device_display_name, Default::default())?;
     let auth = body.auth.as_ref();
     let registration_token = match (ctx.settings.open_registration, auth) {
         (true, Some(AuthData::Dummy(_))) => None,
@@ -104,6 +107,15 @@ async fn check_token(
 ) -> ApiResult<check_token::v1::Response> {
     ctx.login_limiter.check_address(address)?;
     Ok(check_token::v1::Response::new(find_token(&ctx, Some(token_hash(&body.token))).await?))
+}
+
+/// Whether an earlier attempt has spent the token on this name. That may have been the last use of all.
+async fn is_retry(services: &Services, request: &register::v3::Request) -> Result<bool> {
+    let user = request.username.as_ref().map(|name| new_user_id(name, &services.server_name));
+    let (Some(Ok(user)), Some(AuthData::RegistrationToken(given))) = (user, &request.auth) else {
+        return Ok(false);
+    };
+    services.read(IsAdmitted { token_hash: token_hash(&given.token), user }).await
 }
 
 async fn check_registration_possible(services: &Services) -> Result<()> {

@@ -2,12 +2,13 @@
 
 use halyard_http::{ApiResult, Client, Ctx, Extract, Incoming, Open, Routes, Services};
 use halyard_identity::RESERVED_KEY;
-use halyard_model::{AccessToken, Error, Result, Session};
+use halyard_model::{AccessToken, Error, Life, Result, Session};
 use halyard_protocol::accounts::{
-    CheckedPassword, DeleteDevices, Devices, Login, ReadCredentials, SetPassword, StartSession,
+    CheckedPassword, DeleteDevices, Devices, Login, ReadCredentials, ReadLife, SetPassword,
+    StartSession,
 };
 use ruma::{
-    OwnedDeviceId, OwnedUserId, UserId,
+    DeviceId, OwnedDeviceId, OwnedUserId, UserId,
     api::client::{
         account::{change_password, whoami},
         session::{get_login_types, login, logout, logout_all},
@@ -33,9 +34,10 @@ pub fn new_login(
     user: &UserId,
     device: Option<OwnedDeviceId>,
     display_name: Option<String>,
+    life: Life,
 ) -> Result<(Login, String)> {
-    let device = device.unwrap_or_else(ruma::DeviceId::new);
-    login_with_secret(user, device, display_name, rand::random())
+    let device = device.unwrap_or_else(DeviceId::new);
+    login_with_secret(user, device, display_name, rand::random(), life)
 }
 
 pub fn login_with_secret(
@@ -43,15 +45,20 @@ pub fn login_with_secret(
     device: OwnedDeviceId,
     display_name: Option<String>,
     secret: u128,
+    life: Life,
 ) -> Result<(Login, String)> {
+    check_device_id(&device)?;
+    check_name(display_name.as_deref())?;
+    let token = AccessToken::issue_for(user, secret, life);
+    let session = Session { device, token_hash: AccessToken::hash(&token) };
+    Ok((Login { session, display_name, ts: now_ts(), life }, token))
+}
+
+fn check_device_id(device: &DeviceId) -> Result<()> {
     if ["", "*", RESERVED_KEY].contains(&device.as_str()) {
         return Err(Error::invalid_param(format!("A device id cannot be {:?}", device.as_str())));
     }
-    check_name(Some(device.as_str()))?;
-    check_name(display_name.as_deref())?;
-    let token = AccessToken::issue(user, secret);
-    let session = Session { device, token_hash: AccessToken::hash(&token) };
-    Ok((Login { session, display_name, ts: now_ts() }, token))
+    check_name(Some(device.as_str()))
 }
 
 pub fn identified_user(services: &Services, identifier: &UserIdentifier) -> Option<OwnedUserId> {
@@ -126,8 +133,16 @@ async fn log_in(
     };
     let wrong = || Error::forbidden("The user name or password is wrong");
     let user = user.ok_or_else(wrong)?;
-    let (login, token) = new_login(&user, body.device_id, body.initial_device_display_name)?;
+    body.device_id.as_deref().map_or(Ok(()), check_device_id)?;
     let checked = check_password(&ctx, &user, &given.password).await?.ok_or_else(wrong)?;
+    let life = match body.device_id.clone() {
+        Some(device) => {
+            let known = ctx.read(ReadLife { user: user.clone(), device }).await?;
+            known.unwrap_or_else(|| Life(rand::random()))
+        }
+        None => Life::default(),
+    };
+    let (login, token) = new_login(&user, body.device_id, body.initial_device_display_name, life)?;
     let device = login.session.device.clone();
     ctx.cluster.write(StartSession { user: user.clone(), checked, login }).await?;
     Ok(login::v3::Response::new(user, token, device))

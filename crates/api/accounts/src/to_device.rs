@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, future::try_join, stream};
-use halyard_http::{ApiResult, Client, Ctx, Routes, Sender, Services};
+use halyard_http::{ApiResult, Client, Ctx, Repeatable, Routes, Sender, Services};
 use halyard_identity::nests_too_deeply;
 use halyard_model::{Error, Json, Result};
 use halyard_protocol::{
@@ -130,13 +130,18 @@ fn parts(messages: DirectDeviceMessages) -> Vec<DirectDeviceMessages> {
 
 async fn send(
     ctx: Ctx,
-    Sender(Client { user, device, body }): Sender<send::v3::Request>,
+    Repeatable(life, Sender(Client { user, device, body })): Repeatable<Sender<send::v3::Request>>,
 ) -> ApiResult<send::v3::Response> {
     let kind = body.event_type.to_string();
     check(&kind, &body.messages)?;
     let batch = |part: usize, messages| {
-        let id =
-            hash(&[user.as_str(), device.as_str(), &kind, body.txn_id.as_str(), &part.to_string()]);
+        let id = hash(&[
+            user.as_str(),
+            device.as_str(),
+            &kind,
+            body.txn_id.as_str(),
+            &life.scope(&part.to_string()),
+        ]);
         let id = format!("{id:032x}").into();
         let mut batch = DirectDeviceContent::new(user.clone(), body.event_type.clone(), id);
         batch.messages = messages;

@@ -8,7 +8,7 @@ use std::{
 use bytes::Bytes;
 use halyard_budget::{Party, contain};
 use halyard_identity::{MAX_NESTING, RESERVED_KEY, breaks_parsers, nests_too_deeply};
-use halyard_model::{AccessToken, Error, Result};
+use halyard_model::{AccessToken, Error, Life, Result};
 use halyard_worker::{Device, IfLocked};
 use http::{HeaderValue, Method, header::AUTHORIZATION};
 use ipnetwork::IpNetwork;
@@ -188,5 +188,18 @@ impl<R: IncomingRequest + Send + 'static> Extract for Sender<R> {
 
     async fn extract(services: &Services, incoming: Incoming) -> ApiResult<Self> {
         Client::extract(services, incoming).await.map(Self)
+    }
+}
+
+/// A device's request with a transaction id, which counts only within this life of the device.
+pub struct Repeatable<E>(pub Life, pub E);
+
+impl<E: Extract> Extract for Repeatable<E> {
+    type Request = E::Request;
+    const BODY_LIMIT: usize = E::BODY_LIMIT;
+    const IS_ORDERED: bool = E::IS_ORDERED;
+
+    async fn extract(services: &Services, incoming: Incoming) -> ApiResult<Self> {
+        Ok(Self(incoming.access_token()?.life, E::extract(services, incoming).await?))
     }
 }

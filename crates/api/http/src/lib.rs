@@ -19,7 +19,7 @@ mod tally;
 pub use admin::admin_post;
 pub use body::read as read_body;
 pub use error::{ApiError, ApiResult, Refusal};
-pub use extract::{Client, Extract, Incoming, Open, Sender, access_token};
+pub use extract::{Client, Extract, Incoming, Open, Repeatable, Sender, access_token};
 pub use limiter::Limiter;
 pub use ordering::Connection;
 pub use routes::{JsonReply, PeerAddress, Reply, Routes, SpeltOut};

@@ -1,12 +1,16 @@
 //! Stamps a client's writes, so that none that it gave up on lands over a later one.
 
-use std::{os::fd::RawFd, time::Duration};
+use std::{
+    os::fd::{BorrowedFd, RawFd},
+    time::Duration,
+};
 
 use halyard_cluster::stamped;
 use halyard_model::Error;
 use halyard_protocol::{Disorder, Stamp};
 use nix::{
     errno::Errno,
+    poll::{PollFd, PollFlags, PollTimeout, poll},
     sys::socket::{MsgFlags, recv},
 };
 use tokio::time::Instant;
@@ -27,7 +31,22 @@ impl Connection {
     /// Asks the kernel, since after a pause the runtime may not have heard yet.
     pub fn has_ended(self) -> bool {
         let peeked = recv(self.0, &mut [0], MsgFlags::MSG_PEEK | MsgFlags::MSG_DONTWAIT);
-        !matches!(peeked, Ok(1..) | Err(Errno::EAGAIN | Errno::EINTR))
+        match peeked {
+            Ok(1..) => self.ends_after_unread_bytes(),
+            other => !matches!(other, Err(Errno::EAGAIN | Errno::EINTR)),
+        }
+    }
+
+    /// A client may have sent its next request before it hung up.
+    fn ends_after_unread_bytes(self) -> bool {
+        #[cfg(target_os = "linux")]
+        let half_closed = PollFlags::from_bits_retain(nix::libc::POLLRDHUP);
+        #[cfg(not(target_os = "linux"))]
+        let half_closed = PollFlags::POLLHUP;
+        // SAFETY: the server keeps the socket open for as long as the handler runs.
+        #[expect(unsafe_code, reason = "the socket is lent to `hyper` meanwhile")]
+        let socket = unsafe { BorrowedFd::borrow_raw(self.0) };
+        poll(&mut [PollFd::new(socket, half_closed)], PollTimeout::ZERO) == Ok(1)
     }
 }
 
@@ -58,4 +77,32 @@ pub(crate) async fn handle_in_order<X: Extract, R, Handling: Future<Output = Api
         }
     }
     Err(Error::unavailable("a later request has written the same thing").into())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        io::{Read, Write},
+        net::{TcpListener, TcpStream},
+        os::fd::AsRawFd,
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_hang_up_is_seen_behind_bytes_that_have_not_been_read() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (mut socket, _) = listener.accept().unwrap();
+        let connection = Connection(socket.as_raw_fd());
+        client.write_all(b"two requests").unwrap();
+        socket.read_exact(&mut [0]).unwrap();
+        assert!(!connection.has_ended());
+        drop(client);
+        let deadline = Instant::now() + Duration::from_secs(10);
+        while !connection.has_ended() {
+            assert!(Instant::now() < deadline, "the end never showed");
+            std::thread::yield_now();
+        }
+    }
 }

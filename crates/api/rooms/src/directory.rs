@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 
+use futures::future::join_all;
 use halyard_account_api::{ask_server, moderates};
 use halyard_http::{ApiResult, Client, Ctx, Open, Routes, Services};
 use halyard_model::{Error, Result};
@@ -22,7 +23,7 @@ use ruma::{
     room::RoomSummary,
 };
 
-use crate::people::search_term;
+use crate::{people::search_term, summary::with_true_alias};
 
 const LARGEST_PAGE: u32 = 100;
 
@@ -109,7 +110,8 @@ async fn page(services: &Services, request: filtered::Request) -> Result<filtere
     response.prev_batch = rooms.first().filter(|_| has_earlier).map(|it| print_token(true, &it.0));
     response.next_batch = rooms.last().filter(|_| has_later).map(|it| print_token(false, &it.0));
     let summaries = rooms.iter().filter_map(|(_, summary)| summary.parse::<RoomSummary>().ok());
-    response.chunk = summaries.map(Into::into).collect();
+    let summaries = join_all(summaries.map(|summary| with_true_alias(services, summary))).await;
+    response.chunk = summaries.into_iter().map(Into::into).collect();
     Ok(response)
 }
 

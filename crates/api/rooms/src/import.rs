@@ -9,6 +9,7 @@ use halyard_http::Ctx;
 use halyard_model::{Error, Membership, Result};
 use halyard_protocol::{
     accounts::{Likeness, ReadLikenesses, ResolveAlias},
+    history::RoomOf,
     rooms::{Draft, ImportRoom, SendEvents},
 };
 use ruma::{
@@ -108,7 +109,10 @@ async fn prepare(ctx: &Ctx, accounts: &Accounts, entry: &Entry) -> Result<Import
     for member in members {
         drafts.push(accounts.join_of(ctx, member)?);
     }
-    if let Some(alias) = alias {
+    // The alias of a room that was made earlier may have been deleted since.
+    if let Some(alias) = alias
+        && ctx.read(RoomOf { room: room.clone(), user: creator.clone() }).await?.is_none()
+    {
         claim_again(ctx, &alias, &room, creator).await?;
     }
     Ok(ImportRoom { room, version: new_room.version, create, drafts })

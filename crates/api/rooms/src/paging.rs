@@ -1,6 +1,6 @@
 //! Walks a room's timeline, keeping what one reader may see and asked for.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use halyard_answer::{EventFilter, MOST_TIMELINE_BYTES, PageToken};
 use halyard_model::{Cursor, Event, Position, Result};
@@ -8,10 +8,8 @@ use halyard_protocol::{
     accounts::LoadAccounts,
     history::{Entry, Page, ReadRelations, ReadTimeline},
 };
-use ruma::{
-    OwnedEventId, OwnedUserId, api::client::filter::RoomEventFilter,
-    events::ignored_user_list::IgnoredUserListEventContent,
-};
+use ruma::{OwnedEventId, OwnedUserId, api::client::filter::RoomEventFilter};
+use serde::{Deserialize, de::IgnoredAny};
 
 use crate::reader::Reader;
 
@@ -144,10 +142,16 @@ fn gap_before(entry: &Entry) -> Option<Position> {
 }
 
 pub async fn ignored_users(reader: &Reader) -> Result<HashSet<OwnedUserId>> {
+    /// As for sync, an entry that is no user id spoils no other.
+    #[derive(Deserialize)]
+    struct List {
+        ignored_users: HashMap<String, IgnoredAny>,
+    }
     let accounts = reader.read_for(&reader.user, LoadAccounts { users: vec![reader.user.clone()] });
     let settings = accounts.await?.into_iter().flatten().flat_map(|account| account.settings);
     let lists = settings
         .filter(|data| data.room.is_none() && data.kind == "m.ignored_user_list")
-        .filter_map(|data| data.content.parse::<IgnoredUserListEventContent>().ok());
-    Ok(lists.flat_map(|list| list.ignored_users.into_keys()).collect())
+        .filter_map(|data| data.content.parse::<List>().ok());
+    let names = lists.flat_map(|list| list.ignored_users.into_keys());
+    Ok(names.filter_map(|name| name.try_into().ok()).collect())
 }

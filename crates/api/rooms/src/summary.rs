@@ -6,11 +6,12 @@ use halyard_account_api::{ask_server, resolve_alias};
 use halyard_http::{ApiResult, Client, Ctx, Extract, Incoming, Open, Services};
 use halyard_model::{Error, Event, Membership, Result};
 use halyard_protocol::{
+    accounts::ResolveAlias,
     finding::{DescribeRoom, shown_join_rule},
     history::{ReadServers, RoomOf},
 };
 use ruma::{
-    OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, ServerName, UserId,
+    OwnedRoomAliasId, OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, ServerName, UserId,
     api::{
         client::room::get_summary::v1::{Request, Response},
         federation::space::get_hierarchy::v1 as remote,
@@ -95,7 +96,21 @@ pub async fn describe_here(
         }))
     };
     let children = found.children.iter().map(|event| strip(event)).collect();
-    Ok(found.summary.parse().ok().map(|summary| Described { summary, children }))
+    let Ok(summary) = found.summary.parse() else { return Ok(None) };
+    Ok(Some(Described { summary: with_true_alias(services, summary).await, children }))
+}
+
+/// A room's state goes on naming an alias of ours that was deleted, and that may now lead elsewhere.
+/// It is left out then, and also while its partition does not say.
+pub async fn with_true_alias(services: &Services, mut summary: RoomSummary) -> RoomSummary {
+    let is_ours = |alias: &mut OwnedRoomAliasId| alias.server_name() == services.server_name;
+    if let Some(alias) = summary.canonical_alias.take_if(is_ours) {
+        let (frontier, query) = (services.feed.current(), ResolveAlias { alias: alias.clone() });
+        let named = timeout(PATIENCE, services.cluster.read(&frontier, query)).await;
+        let is_true = matches!(named, Ok(Ok(Some((room, _)))) if room == summary.room_id);
+        summary.canonical_alias = is_true.then_some(alias);
+    }
+    summary
 }
 
 /// `None` unless one of the first few servers answers soon.

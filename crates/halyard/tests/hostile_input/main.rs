@@ -1,11 +1,10 @@
 //! What a user or another server must not be able to make the server do or reveal.
-//!
-//! These build in a profile where a panic drops one connection. In a release it stops the node.
 
 mod clients;
 mod json;
 mod odd_values;
 mod servers;
+mod sweep;
 
 use anyhow::Result;
 use halyard_sim::{

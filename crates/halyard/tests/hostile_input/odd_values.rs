@@ -82,3 +82,32 @@ async fn a_to_device_message_cannot_hold_an_endless_number() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_malformed_entry_in_an_ignore_list_spoils_no_other() -> Result<()> {
+    let s = Stage::start().await?;
+    let path = format!("/user/{}/account_data/m.ignored_user_list", s.alice.user_id);
+    s.alice.put(&path, json!({ "ignored_users": { FAY: {}, "@spammer": 1 } })).await?;
+    let said = s.far.send(&s.room, Draft::message(FAY, "nasty").after([&s.base])).await?;
+    assert!(!s.alice.get(&s.path("messages?dir=b")).await?.to_string().contains(&said));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_room_is_not_described_by_an_alias_that_has_gone_to_another() -> Result<()> {
+    let s = Stage::start().await?;
+    let settings = json!({ "room_alias_name": "shed", "visibility": "public" });
+    let room = s.alice.create_room(settings).await?;
+    let alias = format!("#shed:{}", s.server.homeserver.name());
+    let shown = async || {
+        let summary = s.eve.get(&format!("/_matrix/client/v1/room_summary/{room}")).await?;
+        let listed = s.eve.get("/publicRooms").await?["chunk"][0].take();
+        anyhow::Ok([summary, listed].map(|room| room["canonical_alias"] == alias))
+    };
+    assert_eq!(shown().await?, [true; 2]);
+    let path = format!("/directory/room/{}", escape(&alias));
+    s.alice.call(Method::DELETE, &path, None).await?;
+    s.alice.put(&path, json!({ "room_id": s.room })).await?;
+    assert_eq!(shown().await?, [false; 2]);
+    Ok(())
+}

@@ -218,6 +218,10 @@ async fn a_registration_token_lets_in_as_many_people_as_it_was_made_for() -> Res
         let reply = site.homeserver.request(Method::POST, path, Some(&body)).await?;
         assert_eq!(reply.status == 200, is_let_in, "{reply:?}");
     }
+    // A retry of the last use gets as far as its name, though registration is closed by now.
+    let body = json!({ "username": "bob", "password": Device::PASSWORD, "auth": auth });
+    let retry = site.homeserver.request(Method::POST, "/_matrix/client/v3/register", Some(&body));
+    assert_eq!(retry.await?.body["errcode"], "M_USER_IN_USE");
     Ok(())
 }
 

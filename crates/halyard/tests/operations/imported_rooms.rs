@@ -9,6 +9,7 @@ use std::{
 };
 
 use anyhow::Result;
+use halyard_sim::Method;
 use serde_json::{Value, json};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -45,7 +46,7 @@ async fn rooms_are_made_with_their_members_or_not_at_all_and_only_once() -> Resu
     let at_once =
         futures::future::try_join_all((0..4).map(|_| post(&admin, "rooms", batch.clone())));
     let mut answers = at_once.await?;
-    answers.push(post(&admin, "rooms", batch).await?);
+    answers.push(post(&admin, "rooms", batch.clone()).await?);
     assert!(answers.iter().all(|answer| *answer == answers[0]), "{answers:?}");
     let rooms = answers[0].1["rooms"].as_array().expect("it lists them");
     let codes = Vec::from_iter(rooms.iter().map(|room| room["errcode"].as_str().unwrap_or("made")));
@@ -67,6 +68,12 @@ async fn rooms_are_made_with_their_members_or_not_at_all_and_only_once() -> Resu
         assert_eq!(own.unwrap()["content"], json!({ "membership": "join", "displayname": user }));
         assert_eq!(state.len(), 6 + names.len());
     }
+
+    let (creator, alias) =
+        (site.homeserver.login("u0").await?, format!("/directory/room/%23old:{SERVER}"));
+    creator.call(Method::DELETE, &alias, None).await?;
+    assert_eq!(post(&admin, "rooms", batch).await?, answers[0]);
+    assert_eq!(creator.request(Method::GET, &alias, None).await?.status, 404);
     Ok(())
 }
 

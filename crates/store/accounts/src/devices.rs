@@ -1,9 +1,9 @@
 //! A device exists exactly as long as it has a session. Its keys and inbox go when it does.
 
-use halyard_model::{AccountChange, Error, Result, Session};
+use halyard_model::{AccountChange, Error, Life, Result, Session};
 use halyard_partition::{Builder, Rows, Txn};
 use halyard_protocol::{
-    accounts::{DeleteDevices, DeviceInfo, Devices, ListDevices, Login, RenameDevice},
+    accounts::{DeleteDevices, DeviceInfo, Devices, ListDevices, Login, ReadLife, RenameDevice},
     writers::{Pass, ReadPasses},
 };
 use ruma::{DeviceId, OwnedDeviceId, UserId};
@@ -11,7 +11,7 @@ use ruma::{DeviceId, OwnedDeviceId, UserId};
 use crate::{
     accounts::require_unchanged,
     device_keys, inbox, pre_keys, pushers,
-    tables::{DEVICE_LISTS, DEVICES, DeviceRow, KEY_COUNTS, LOCKED, SESSIONS},
+    tables::{DEVICE_LISTS, DEVICES, DeviceRow, KEY_COUNTS, LIVES, LOCKED, SESSIONS},
 };
 
 const MAX_DEVICES: usize = 1000;
@@ -29,6 +29,10 @@ pub fn register(builder: &mut Builder) {
             delete(txn, &user, devices)
         })
         .command(rename)
+        .quick_query(|view, ReadLife { user, device }| {
+            let key = (&user, &device);
+            Ok(DEVICES.contains(view, key).then(|| LIVES.get(view, key).unwrap_or_default()))
+        })
         .query(|view, ListDevices { user }| {
             let devices = DEVICES.scan(view, (user,)).map(|row| DeviceInfo {
                 device: row.key.1,
@@ -85,13 +89,16 @@ pub fn check_count(devices: usize) -> Result<()> {
 
 /// The caller has checked that there is room for the device.
 pub fn log_in(txn: &mut Txn, user: &UserId, login: Login) {
-    let Login { session, display_name, ts } = login;
+    let Login { session, display_name, ts, life } = login;
     let row = match DEVICES.get(txn, (user, &session.device)) {
         Some(known) => DeviceRow { last_login_ts: ts, ..known },
         None => DeviceRow { display_name, last_login_ts: ts, keys: None },
     };
     DEVICES.put(txn, (user, &session.device), &row);
     SESSIONS.put(txn, (user, &session.device), session.token_hash);
+    if life != Life::default() {
+        LIVES.put(txn, (user, &session.device), &life);
+    }
     if let Some(mut devices) = DEVICE_LISTS.get(txn, user) {
         devices.push(session.device.clone());
         list(txn, user, devices);
@@ -120,6 +127,7 @@ pub fn delete(txn: &mut Txn, user: &UserId, which: Devices) -> Result<()> {
         }
         DEVICES.delete(txn, (user, &device));
         SESSIONS.delete(txn, (user, &device));
+        LIVES.delete(txn, (user, &device));
         KEY_COUNTS.delete(txn, (user, &device));
         pre_keys::clear(txn, user, &device);
         inbox::clear(txn, user, &device);

@@ -3,7 +3,8 @@
 use halyard_model::Result;
 use halyard_partition::{Builder, Txn};
 use halyard_protocol::accounts::{
-    CreateRegistrationToken, FindRegistrationToken, RefundRegistrationToken, SpendRegistrationToken,
+    CreateRegistrationToken, FindRegistrationToken, IsAdmitted, RefundRegistrationToken,
+    SpendRegistrationToken,
 };
 
 use crate::tables::{ADMITTED, REGISTRATION_TOKENS, SHARERS, TokenRow};
@@ -16,6 +17,9 @@ pub fn register(builder: &mut Builder) {
         })
         .command(spend)
         .command(refund)
+        .quick_query(|view, IsAdmitted { token_hash, user }| {
+            Ok(ADMITTED.contains(view, (token_hash, user)))
+        })
         .query(|view, FindRegistrationToken { token_hash, now_ts }| {
             Ok(match token_hash {
                 Some(hash) => {

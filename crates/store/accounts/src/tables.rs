@@ -2,7 +2,7 @@
 //!
 //! Each that a query reads is `Recent` or undoable, or its reader looks at the rows' commits.
 
-use halyard_model::{CommitNo, Epoch, Json, KeyCounts};
+use halyard_model::{CommitNo, Epoch, Json, KeyCounts, Life};
 use halyard_partition::{Recent, Table};
 use halyard_protocol::accounts::{Backup, Credentials, PreKey, Profile, SigningKeys};
 use halyard_protocol::push::Pusher;
@@ -24,6 +24,8 @@ pub const ACCOUNTS: Table<User, AccountRow> = Table::new(112).undoable();
 /// The hash of each device's access token.
 pub const SESSIONS: Recent<(User, Device), [u8; 32]> = Recent::new(113).undoable();
 pub const DEVICES: Table<(User, Device), DeviceRow> = Table::new(114).undoable();
+/// No row means the default.
+pub const LIVES: Table<(User, Device), Life> = Table::new(129).undoable();
 /// The ids of all of a user's devices, which spares a command a scan. Not every user has a row.
 pub const DEVICE_LISTS: Table<User, Vec<Device>> = Table::new(119);
 /// Written by each change of profile, for the sake of the row's commit.
@@ -77,7 +79,7 @@ pub const BACKUP_KEYS: Table<(User, BackupVersion, Room, String), Json> =
 pub const ALIASES: Table<Alias, (Room, User)> = Table::new(160).undoable();
 pub const ALIASES_BY_ROOM: Table<(Room, Alias), ()> = Table::new(161).undoable();
 pub const REGISTRATION_TOKENS: Table<String, TokenRow> = Table::new(162).undoable();
-pub const ADMITTED: Table<(String, User), ()> = Table::new(163);
+pub const ADMITTED: Table<(String, User), ()> = Table::new(163).undoable();
 /// How many requests besides the first share an admission. No row means none.
 pub const SHARERS: Table<(String, User), u64> = Table::new(164);
 

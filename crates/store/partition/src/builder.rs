@@ -141,7 +141,7 @@ impl Builder {
     }
 
     pub(crate) fn body(&self, rows: &Rows, commit: CommitNo, summary: &Summary) -> Commit {
-        let mut body = decode(&summary.outline);
+        let mut body = summary.outline(rows, commit);
         if let (Commit::Room(room), Some(fill)) = (&mut body, self.fill_room) {
             fill(rows, commit, Arc::make_mut(room));
         }

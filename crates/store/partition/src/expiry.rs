@@ -3,7 +3,7 @@
 use halyard_model::CommitNo;
 use halyard_replica::Expired;
 
-use crate::ledger::{COMMITS, REPLIES};
+use crate::ledger::{COMMITS, OUTLINES, REPLIES};
 
 /// How many commits keep their body and their reply. It must outlast the log's tail, from which
 /// workers learn what to fetch, and the time for which callers resend a request.
@@ -18,6 +18,7 @@ pub(crate) fn due(before: CommitNo, after: CommitNo) -> Option<Vec<Expired>> {
         let values_below = Some(oldest_kept.0.to_be_bytes().into());
         vec![
             Expired { keys: COMMITS.keys(CommitNo(0)..oldest_kept), values_below: None },
+            Expired { keys: OUTLINES.keys((CommitNo(0), 0)..(oldest_kept, 0)), values_below: None },
             Expired { keys: REPLIES.keys(0..u128::MAX), values_below },
         ]
     })
@@ -41,7 +42,7 @@ mod tests {
             let (key, row) = Packed::new(&[change], commit).rows().next().unwrap();
             rules.iter().any(|rule| rule.covers(&key, || row.as_ref().ok_or(())).unwrap())
         };
-        let summary = Summary::new(&Draft::silent(Vec::new()), None, CommitNo(0));
+        let summary = Summary::new(&mut Draft::silent(Vec::new()), None, CommitNo(0));
         let reply = Err(halyard_model::Error::forbidden("no"));
         for (commit, has_expired) in [(COMMITS_AT_ONCE, true), (COMMITS_AT_ONCE + 1, false)] {
             let commit = CommitNo(commit);

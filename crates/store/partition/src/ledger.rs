@@ -13,15 +13,17 @@ use halyard_model::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Table, positions,
+    Rows, THIS_COMMIT, Table, positions,
     rows::{Change, Packed, Stamped, Written, decode, encode},
-    staging::{DEFERRED, Piece, Staged},
+    staging::{DEFERRED, PIECE_BYTES, Piece, Staged},
     txn::Draft,
 };
 
 pub(crate) const HEAD: Table<(), Head> = Table::new(0);
 /// The recent commits. Those after [`Head::recorded`] are the outbox to the log.
 pub(crate) const COMMITS: Table<CommitNo, Summary> = Table::new(1);
+/// In pieces, each [`Summary::outline`] that is too large for one row.
+pub(crate) const OUTLINES: Table<(CommitNo, u32), Bytes> = Table::new(10);
 /// The replies of the recent commits, by request id.
 pub(crate) const REPLIES: Table<u128, Result<Reply>> = Table::new(4);
 pub(crate) const JOBS: Table<(String, CommitNo, u32), QueuedJob> = Table::new(5);
@@ -49,17 +51,34 @@ pub(crate) struct Summary {
     /// [`Head::recorded`] once this commit is applied.
     pub recorded: CommitNo,
     pub notice: Notice,
-    /// An encoded [`Commit`], without the events that history's tables hold.
+    /// An encoded [`Commit`], without the events that history's tables hold. Empty if it is in
+    /// [`OUTLINES`].
     pub outline: Bytes,
     /// About how large the whole body is.
     pub body_bytes: usize,
 }
 
 impl Summary {
-    pub fn new(draft: &Draft, request: Option<u128>, recorded: CommitNo) -> Self {
-        let outline = outline(&draft.body);
+    /// A summary travels in one Raft entry, so a room's large outline goes among the draft's rows.
+    pub fn new(draft: &mut Draft, request: Option<u128>, recorded: CommitNo) -> Self {
+        let mut outline = outline(&draft.body);
         let body_bytes = outline.len() + event_bytes(&draft.body);
+        if outline.len() > PIECE_BYTES && draft.notice.room.is_some() {
+            let whole = std::mem::take(&mut outline);
+            draft.changes.extend((0_u32..).zip(whole.chunks(PIECE_BYTES)).map(
+                |(number, piece)| {
+                    OUTLINES.change((THIS_COMMIT, number), Some(&whole.slice_ref(piece)))
+                },
+            ));
+        }
         Self { request, recorded, notice: draft.notice.clone(), outline, body_bytes }
+    }
+
+    pub fn outline(&self, rows: &Rows, commit: CommitNo) -> Commit {
+        if !self.outline.is_empty() {
+            return decode(&self.outline);
+        }
+        decode(&Vec::from_iter(OUTLINES.scan(rows, (commit,)).map(|row| row.value)).concat())
     }
 
     pub fn record(&self, partition: PartitionId, commit: CommitNo) -> CommitRecord {

@@ -83,12 +83,12 @@ impl MemoryPartition {
     }
 
     fn apply(&mut self, mut draft: Draft) {
+        let summary = Summary::new(&mut draft, None, self.head.commit);
         let (adopts, pieces) = staging::split(&mut draft.changes).unzip();
         for piece in pieces.into_iter().flatten() {
             self.head.apply(Entry { piece: Some(piece), ..Entry::default() }, &mut self.applied);
         }
         let positions = (self.head.commit > self.head.recorded).then(|| self.position());
-        let summary = Summary::new(&draft, None, self.head.commit);
         let commits = vec![Sealed::new(self.head.commit.next(), &summary, draft.changes, adopts)];
         let entry =
             Entry { positions: positions.into_iter().collect(), commits, ..Entry::default() };

@@ -1,6 +1,6 @@
 //! Accounts, their passwords, profiles and devices, and the tokens that allow registration.
 
-use halyard_model::{Error, Session};
+use halyard_model::{Error, Life, Session};
 use ruma::{OwnedDeviceId, OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};
 
@@ -35,7 +35,17 @@ pub struct Login {
     /// Ignored if the device exists.
     pub display_name: Option<String>,
     pub ts: u64,
+    /// As the session's token has it.
+    pub life: Life,
 }
+
+/// `None` if there is no such device.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadLife {
+    pub user: OwnedUserId,
+    pub device: OwnedDeviceId,
+}
+request!(Query ReadLife by user -> Option<Life>);
 
 /// `None` if there is no such account.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -193,3 +203,11 @@ pub struct FindRegistrationToken {
     pub now_ts: u64,
 }
 request!(Query FindRegistrationToken -> bool);
+
+/// Whether one of the token's uses has been spent on this name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IsAdmitted {
+    pub token_hash: String,
+    pub user: OwnedUserId,
+}
+request!(Query IsAdmitted by token_hash -> bool);

@@ -20,7 +20,12 @@ fn ann() -> OwnedUserId {
 
 fn login(device: &str, token: u8) -> Login {
     let session = Session { device: device.into(), token_hash: [token; 32] };
-    Login { session, display_name: Some(format!("Ann's {device}")), ts: 1 }
+    Login {
+        session,
+        display_name: Some(format!("Ann's {device}")),
+        ts: 1,
+        life: Default::default(),
+    }
 }
 
 fn checked() -> CheckedPassword {

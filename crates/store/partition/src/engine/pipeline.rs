@@ -45,8 +45,8 @@ pub struct Prepared {
 }
 
 impl Prepared {
-    pub fn whole(draft: Draft, request: Option<u128>) -> Self {
-        let summary = Summary::new(&draft, request, CommitNo(0));
+    pub fn whole(mut draft: Draft, request: Option<u128>) -> Self {
+        let summary = Summary::new(&mut draft, request, CommitNo(0));
         let body = Body { commit: draft.body, bytes: summary.body_bytes };
         let Draft { changes, keeps_undo, .. } = draft;
         Self { summary, body, changes, unsent: VecDeque::new(), adopts: None, keeps_undo }
@@ -177,8 +177,10 @@ impl Pipeline {
 
 #[cfg(test)]
 mod tests {
+    use halyard_model::{Commit, Hint, RoomCommit};
+
     use super::*;
-    use crate::{Rows, THIS_COMMIT, Table};
+    use crate::{Rows, THIS_COMMIT, Table, ledger::COMMITS, rows::encode};
 
     const ROW: Table<u8, u8> = Table::new(250);
 
@@ -224,6 +226,39 @@ mod tests {
             }
         }
         assert_eq!((head.commit, read(&applied, &Overlay::new())), (CommitNo(2), Some(3)));
+    }
+
+    /// As of a redaction of a state event that very many replaced.
+    #[test]
+    fn no_entry_is_large_however_much_a_commits_body_holds_besides_its_events() {
+        let room = ruma::owned_room_id!("!room:test");
+        let user = ruma::UserId::parse(format!("@{}:test", "a".repeat(200))).unwrap();
+        let body = RoomCommit {
+            room,
+            timeline: Vec::new(),
+            gap: false,
+            deltas: Vec::new(),
+            sender: None,
+            redacted: Vec::new(),
+            receipts: Vec::new(),
+            key_changes: vec![user; 20_000],
+            read_marks: Vec::new(),
+            unread: Default::default(),
+            forgotten_by: None,
+            totals: Default::default(),
+        };
+        let mut draft = Draft { body: Commit::Room(body.into()), ..Draft::silent(Vec::new()) };
+        draft.notice.room = Some(Hint::of("!room:test"));
+        let (body, mut head, mut applied) = (draft.body.clone(), Head::default(), Overlay::new());
+        let mut pipeline = Pipeline::new(PartitionId(0), head, vec![]);
+        pipeline.commit(Prepared::whole(draft, None).cut_if_large(), nothing_owed());
+        while head.commit == CommitNo(0) {
+            let entry = pipeline.take_entry().0;
+            assert!(encode(&entry).len() < 3 * PIECE_BYTES);
+            head.apply(entry, &mut applied);
+        }
+        let rows = Rows::new(Arc::new(applied), Overlay::new(), THIS_COMMIT);
+        assert!(COMMITS.get(&rows, head.commit).unwrap().outline(&rows, head.commit) == body);
     }
 
     #[test]

@@ -1,0 +1,21 @@
+# A hang-up behind pipelined bytes was missed, so an abandoned write won
+
+Found by the model-run test of recorded requests.
+
+## How it showed
+
+A client sent two writes on one connection to a paused worker, hung up, and wrote the first key again elsewhere. When the worker resumed, the
+abandoned value landed.
+
+## Cause
+
+The worker peeked at the socket for its end, and saw the second request instead.
+
+## Fix
+
+If there are unread bytes, it asks the kernel whether the other side has closed (`POLLRDHUP`). A close that is stuck behind more bytes than
+the socket holds has not arrived, and is as invisible as a cut cable.
+
+## Test
+
+`a_hang_up_is_seen_behind_bytes_that_have_not_been_read` in `crates/api/http/src/ordering.rs`.
