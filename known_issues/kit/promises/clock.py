@@ -1,0 +1,28 @@
+"""Moves one node's wall clock, with a library that `cc` builds."""
+
+import os
+import subprocess
+from unittest import mock
+
+from .cluster import Node
+
+SOURCE = """
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+
+int clock_gettime(clockid_t clock, struct timespec *now) {
+    int outcome = syscall(SYS_clock_gettime, clock, now);
+    if (clock == CLOCK_REALTIME) now->tv_sec += OFFSET;
+    return outcome;
+}
+"""
+
+
+def restart_later(node: Node, hours: int) -> None:
+    """Stops the node, and starts it as if so much time had passed since the script began."""
+    library = node.folder / f"clock{hours}.so"
+    subprocess.run(["cc", "-shared", "-fPIC", f"-DOFFSET={hours * 3600}", "-xc", "-", "-o", library], input=SOURCE.encode(), check=True)
+    node.stop()
+    with mock.patch.dict(os.environ, {"LD_PRELOAD": str(library)}):
+        node.start()

@@ -1,0 +1,94 @@
+"""Runs the scripts that the README's known issues link to, as tests that are expected to fail.
+
+A script exits with 1 and prints `BUG: ...` while its fault shows, with 0 when it does not, and
+with 2 when it cannot tell. Some faults are races, so one counts as gone only after several plays.
+"""
+
+import argparse
+import os
+import re
+import signal
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+from queue import SimpleQueue
+from tempfile import TemporaryDirectory
+
+HERE = Path(__file__).resolve().parent
+PLAYS = 3
+PATIENCE_S = 600
+PORTS_EACH = 100
+CORES_EACH = 4
+
+
+def listed() -> list[str]:
+    """Each script with its arguments, once."""
+    readme = (HERE.parent / "README.md").read_text()
+    links = re.findall(r'\(known_issues/(\S+\.py)(?: "(.+?)")?\)', readme)
+    return list(dict.fromkeys(" ".join(link).strip() for link in links))
+
+
+def play(script: str, first_port: int) -> tuple[int | None, str]:
+    """Its exit code and what it printed. No process of it stays behind."""
+    with TemporaryDirectory(prefix="known-") as scratch:
+        log = Path(scratch) / "output"
+        settings = {"PROMISES_PORT": str(first_port), "PYTHONPATH": str(HERE / "kit")}
+        with log.open("w") as output:
+            process = subprocess.Popen(
+                [sys.executable, "-B", *script.split()],
+                cwd=HERE,
+                env=os.environ | settings | {"TMPDIR": scratch},
+                stdout=output,
+                stderr=output,
+                start_new_session=True,
+            )
+        with suppress(subprocess.TimeoutExpired):
+            process.wait(PATIENCE_S)
+        code = process.poll()
+        with suppress(ProcessLookupError):
+            os.killpg(process.pid, signal.SIGKILL)
+        process.wait()
+        return code, log.read_text(errors="replace")
+
+
+def is_as_expected(script: str, control: bool, ports: SimpleQueue[int]) -> bool:
+    first_port, began = ports.get(), time.monotonic()
+    try:
+        for _ in range(1 if control else PLAYS):
+            code, output = play(script + " --control" * control, first_port)
+            verdict = re.search("^HOLDS.*" if control else "^BUG: .*", output, re.MULTILINE)
+            if verdict and code == (0 if control else 1):
+                print(f"{script} ({time.monotonic() - began:.0f} s): {verdict[0][:160]}")
+                return True
+    finally:
+        ports.put(first_port)
+    advice = "If it is fixed, delete it and its known issue" if code == 0 else "It could not tell"
+    print(f"FAILED {script}: exit code {code}. {advice}\n{output[-3000:]}")
+    return False
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("word", nargs="?", default="")
+    parser.add_argument("--control", action="store_true")
+    parser.add_argument("--first-port", type=int, default=10000)
+    parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // CORES_EACH))
+    options = parser.parse_args()
+    scripts = [script for script in listed() if options.word in script]
+    if not scripts:
+        parser.error("no known issue has such a script")
+
+    ports: SimpleQueue[int] = SimpleQueue()
+    for job in range(options.jobs):
+        ports.put(options.first_port + job * PORTS_EACH)
+    with ThreadPoolExecutor(options.jobs) as pool:
+        outcomes = list(pool.map(lambda it: is_as_expected(it, options.control, ports), scripts))
+    print(f"{sum(outcomes)} passed, {outcomes.count(False)} failed")
+    return 0 if all(outcomes) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

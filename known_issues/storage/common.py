@@ -1,0 +1,56 @@
+"""What these scripts share: a verdict, and messages whose acknowledgements are remembered."""
+
+import asyncio
+import base64
+import os
+import sys
+import traceback
+from collections.abc import Awaitable, Callable
+
+from aiohttp import ClientSession
+from promises.client import Device, eventually, request
+from promises.cluster import Cluster
+
+CONTROL = "--control" in sys.argv
+
+
+def run(case: Callable[[], Awaitable[str | None]]) -> None:
+    """`case` returns what went wrong, or `None`. An exception means that it could not tell."""
+    try:
+        fault = asyncio.run(case())
+    except Exception:
+        traceback.print_exc()
+        print("CANNOT TELL")
+        sys.exit(2)
+    print(f"BUG: {fault}" if fault else "HOLDS")
+    sys.exit(1 if fault else 0)
+
+
+async def first_user(session: ClientSession, cluster: Cluster, name: str = "ann") -> Device:
+    """Waits for the workers, which may listen a moment after the status is in order."""
+    for url in cluster.urls:
+        await healthy(session, url)
+    return await Device.register(session, cluster.urls[0], name)
+
+
+async def healthy(session: ClientSession, url: str, seconds: float = 20) -> bool:
+    async def answers() -> bool:
+        return (await request(session, "GET", url + "/health", patience=2)).status == 200
+
+    return await eventually(answers, seconds)
+
+
+def noise(size: int) -> str:
+    """Text that does not compress."""
+    return base64.b64encode(os.urandom(size))[:size].decode()
+
+
+async def send(device: Device, room: str, names: list[str], size: int = 0) -> None:
+    for name in names:
+        await device.must("PUT", f"/rooms/{room}/send/m.room.message/{name}", {"body": name, "pad": noise(size)})
+
+
+async def problems(cluster: Cluster, seconds: int) -> list[str]:
+    """What `status` still complains of after so long."""
+    code, _ = await cluster.admin("status", "--wait", str(seconds))
+    return [] if code == 0 else (await cluster.status())["problems"]

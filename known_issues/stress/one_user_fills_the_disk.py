@@ -1,0 +1,29 @@
+"""One user cannot stop everyone's writes.
+
+The store has a disk of 300 MiB. Ann stores account data, 1 MB at a time, until she is refused. Then Bob sends a message.
+With `--control` she stops at 10 MB.
+"""
+
+import os
+
+from common import CONTROL, healthy, run, running
+from promises.client import Device, open_session
+
+
+async def case():
+    async with running(single=True) as cluster, open_session() as session:
+        (node,) = cluster.nodes.values()
+        node.stop()
+        node.config.write_text(node.config.read_text().replace("[node]\n", "[node]\ndisk_quota_mib = 300\n", 1))
+        node.start()
+        await healthy(cluster)
+        ann, bob = [await Device.register(session, node.url, name) for name in ("ann", "bob")]
+        room = await bob.create_room()
+        for number in range(10 if CONTROL else 2000):
+            stored = await ann.call("PUT", f"/user/{ann.user}/account_data/pad{number}", {"pad": os.urandom(500_000).hex()})
+            if stored.status != 200 and (reply := await bob.call("PUT", f"/rooms/{room}/send/m.test/{number}", {})).status != 200:
+                return f"after {number} MB of Ann's, Bob gets {reply}"
+        return None
+
+
+run(case)
