@@ -1,7 +1,6 @@
 """What the scripts of this folder share: verdicts, a push gateway, and a look at nodes that ended by themselves."""
 
 import asyncio
-import re
 import sys
 import traceback
 from collections.abc import AsyncIterator, Awaitable, Callable
@@ -35,13 +34,6 @@ async def healthy(cluster: Cluster, seconds: float = 30) -> bool:
 
 def dead(cluster: Cluster) -> list[str]:
     return [node.name for node in cluster.nodes.values() if node.exit_code() is not None]
-
-
-def last_words(cluster: Cluster, name: str) -> str:
-    text = (cluster.folder / f"{name}.log").read_text(errors="replace")
-    found = re.findall(r"panicked at [^\n]*\n[^\n]*|[^\n]*overflowed its stack|memory allocation of[^\n]*", text)
-    words = re.sub(r"(?<= )/\S*/(?=[\w.-]+/src/)", "", found[-1]).replace("\n", " ")[:260] if found else "no panic logged"
-    return f"{name} ended with {cluster.nodes[name].exit_code()}: {words}"
 
 
 def resident_mib(cluster: Cluster, name: str, field: str = "VmHWM") -> int:

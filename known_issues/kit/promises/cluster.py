@@ -4,7 +4,6 @@ import asyncio
 import json
 import os
 import shutil
-import signal
 import subprocess
 import tempfile
 from collections.abc import AsyncIterator, Iterator, Mapping
@@ -78,12 +77,6 @@ class Node:
         self.kill()
         self.start()
 
-    def pause(self) -> None:
-        self._signal(signal.SIGSTOP)
-
-    def resume(self) -> None:
-        self._signal(signal.SIGCONT)
-
     def exit_code(self) -> int | None:
         """Set only if the node ended by itself."""
         return self.process.poll() if self.process else None
@@ -100,10 +93,6 @@ class Node:
     @property
     def _copy(self) -> Path:
         return self.data.with_suffix(".old")
-
-    def _signal(self, number: int) -> None:
-        assert self.process, f"{self.name} is down"
-        self.process.send_signal(number)
 
     def plan_entry(self) -> str:
         entry: dict[str, Any] = {"name": self.name, "roles": self.roles, "address": self.address}
