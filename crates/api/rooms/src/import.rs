@@ -66,7 +66,7 @@ pub async fn import_members(ctx: Ctx, Members { room, users }: Members) -> Resul
     let accounts = Accounts::read(&ctx, users.clone());
     let ((room, _), accounts) = futures::try_join!(locate(&ctx, room, Vec::new()), accounts)?;
     let drafts = users.iter().map(|user| accounts.join_of(&ctx, user)).collect::<Result<_>>()?;
-    ctx.cluster.write(SendEvents { room: room.clone(), drafts }).await?;
+    ctx.cluster.write(SendEvents::new(room.clone(), drafts)).await?;
     Ok(Joined { room_id: room })
 }
 

@@ -19,6 +19,8 @@ use serde_json::{Value, json};
 use crate::{canonical_alias, send::invitee};
 
 pub const DEFAULT_VERSION: RoomVersionId = RoomVersionId::V12;
+/// Above an admin's, where creators outrank every level.
+pub const CREATORS_TOMBSTONE_LEVEL: i64 = 150;
 /// The whole room is one commit, and its partition signs each event.
 const MAX_LISTED: usize = 1000;
 
@@ -166,7 +168,7 @@ impl<'a> NewRoom<'a> {
                 "m.room.name": 50,
                 "m.room.power_levels": 100,
                 "m.room.server_acl": 100,
-                "m.room.tombstone": if self.creators_outrank_all() { 150 } else { 100 },
+                "m.room.tombstone": if self.creators_outrank_all() { CREATORS_TOMBSTONE_LEVEL } else { 100 },
             },
             "events_default": 0,
             "state_default": 50,

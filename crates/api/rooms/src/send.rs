@@ -1,6 +1,6 @@
 //! Sending messages, state and redactions.
 
-use halyard_http::{ApiResult, Client, Ctx, Routes, Sender};
+use halyard_http::{ApiResult, Client, Ctx, Repeatable, Routes, Sender};
 use halyard_model::{Error, Json, MEMBER, Membership, Result, StateKey, Transaction};
 use halyard_protocol::rooms::{Draft, SendEvent};
 use ruma::{
@@ -28,26 +28,30 @@ pub fn routes() -> Routes {
 
 async fn send_message(
     ctx: Ctx,
-    message: AsWritten<Sender<message::Request>>,
+    message: AsWritten<Repeatable<Sender<message::Request>>>,
 ) -> ApiResult<message::Response> {
-    let AsWritten { mut path_args, request: Sender(Client { user, device, body }) } = message;
+    let AsWritten { mut path_args, request } = message;
+    let Repeatable(life, Sender(Client { user, device, body })) = request;
     let kind = path_args.swap_remove(1);
     let content = (&body.body).into();
     let draft = Draft { sender: user, kind, state_key: None, content };
-    let transaction = Some(Transaction { device, id: body.txn_id.to_string() });
+    let transaction = Some((Transaction { device, id: body.txn_id.to_string() }, life));
     let event = SendEvent { transaction, ..plain_send(&body.room_id, draft) };
     Ok(message::Response::new(send_as_member(&ctx, event).await?))
 }
 
-async fn redact(ctx: Ctx, request: Client<redact::Request>) -> ApiResult<redact::Response> {
-    let Client { user, device, body } = request;
+async fn redact(
+    ctx: Ctx,
+    request: Repeatable<Client<redact::Request>>,
+) -> ApiResult<redact::Response> {
+    let Repeatable(life, Client { user, device, body }) = request;
     let mut content = json!({ "redacts": body.event_id });
     if let Some(reason) = body.reason {
         content["reason"] = reason.into();
     }
     let (kind, content) = ("m.room.redaction".to_owned(), Json::of(&content));
     let draft = Draft { sender: user, kind, state_key: None, content };
-    let transaction = Some(Transaction { device, id: body.txn_id.to_string() });
+    let transaction = Some((Transaction { device, id: body.txn_id.to_string() }, life));
     let event = SendEvent { transaction, ..plain_send(&body.room_id, draft) };
     Ok(redact::Response::new(send_as_member(&ctx, event).await?))
 }

@@ -1,17 +1,18 @@
 //! Room upgrades. The new room is whole before the tombstone points to it, so a request that fails
-//! earlier leaves the old room as it was.
+//! earlier leaves the old room as it was. One that fails later is finished by its repeat.
 
 use std::sync::Arc;
 
 use halyard_http::{ApiResult, Client, Ctx, Services};
-use halyard_model::{Event, Json, MEMBER, Membership, Result};
+use halyard_model::{Error, Event, Json, MEMBER, Membership, Result, StateKey};
 use halyard_protocol::{
     accounts::{CreateAlias, ListAliases},
     finding::{ReadBans, SetListed},
+    history::ReadState,
     rooms::{CreateRoom, Draft, PrepareEvent, SendEvents},
 };
 use ruma::{
-    RoomId, UserId,
+    OwnedRoomId, OwnedUserId, RoomId, RoomVersionId, UserId,
     api::client::room::{
         create_room,
         upgrade_room::v3::{Request, Response},
@@ -22,19 +23,21 @@ use serde_json::{Value, json};
 use crate::{
     create::create_event,
     directory::is_listed,
-    membership::{MemberChange, plain_send, send_as_member},
-    new_room::NewRoom,
+    membership::MemberChange,
+    new_room::{CREATORS_TOMBSTONE_LEVEL, NewRoom},
     reader::{Reader, Select},
     threads::raw,
 };
 
+const CREATE: &str = "m.room.create";
+const ENCRYPTION: &str = "m.room.encryption";
 const POWER_LEVELS: &str = "m.room.power_levels";
 const JOIN_RULES: &str = "m.room.join_rules";
 const CANONICAL_ALIAS: &str = "m.room.canonical_alias";
 const TOMBSTONE: &str = "m.room.tombstone";
 const CARRIED_OVER: [&str; 9] = [
     "m.room.avatar",
-    "m.room.encryption",
+    ENCRYPTION,
     "m.room.guest_access",
     "m.room.history_visibility",
     "m.room.name",
@@ -69,12 +72,16 @@ pub async fn upgrade(ctx: Ctx, request: Client<Request>) -> ApiResult<Response> 
         reader.read(ReadBans { room: old.clone() }),
     )?;
     state.extend(bans);
+    if let Some((new, founder)) = successor(&ctx, old, &state, &body.new_version).await? {
+        move_addresses(&ctx, old, &new, &founder).await?;
+        return Ok(Response::new(new));
+    }
     let outranks = rules.explicitly_privilege_room_creators;
     let others = if outranks { &body.additional_creators[..] } else { &[] };
     let creators: Vec<&UserId> = others.iter().map(|it| &**it).chain([&*user]).collect();
     let mut creation = json!({ "predecessor": { "room_id": old } });
     for field in ["type", "m.federate"] {
-        if let Some(value) = content(&state, "m.room.create").get(field) {
+        if let Some(value) = content(&state, CREATE).get(field) {
             creation[field] = value.clone();
         }
     }
@@ -92,6 +99,7 @@ pub async fn upgrade(ctx: Ctx, request: Client<Request>) -> ApiResult<Response> 
         Some(Membership::Ban) => {
             !creators.iter().any(|it| event.state_key.as_deref() == Some(it.as_str()))
         }
+        _ if event.kind == ENCRYPTION => true,
         _ => CARRIED_OVER.contains(&event.kind.as_str()) && event.content.as_str() != "{}",
     };
     let copy = |event: &Arc<Event>| {
@@ -103,6 +111,10 @@ pub async fn upgrade(ctx: Ctx, request: Client<Request>) -> ApiResult<Response> 
                 .into_iter()
                 .for_each(|it| it.retain(|key, _| kept.contains(&&**key)));
         }
+        // Clients go on encrypting after that event is redacted.
+        if event.kind == ENCRYPTION && content == json!({}) {
+            content["algorithm"] = "m.megolm.v1.aes-sha2".into();
+        }
         draft(&event.kind, event.state_key.as_deref().unwrap_or(""), &content)
     };
     let mut drafts: Vec<_> = state.iter().filter(is_carried_over).map(copy).collect();
@@ -111,28 +123,57 @@ pub async fn upgrade(ctx: Ctx, request: Client<Request>) -> ApiResult<Response> 
     drafts.extend(alias.iter().map(|alias| draft(CANONICAL_ALIAS, "", alias)));
     drafts.extend(find(&state, JOIN_RULES).map(copy));
     let levels = content(&state, POWER_LEVELS);
-    drafts.push(draft(POWER_LEVELS, "", &carried_levels(levels.clone(), &creators, outranks)));
+    drafts.push(draft(POWER_LEVELS, "", &carried_levels(&state, &user, &creators, outranks)));
 
     let join = vec![MemberChange::own(&user, Membership::Join, None).draft(&ctx).await?];
     let version = body.new_version;
     ctx.cluster.write(CreateRoom { room: new.clone(), version, create, drafts: join }).await?;
     for drafts in drafts.chunks(DRAFTS_A_COMMIT) {
-        ctx.cluster.write(SendEvents { room: new.clone(), drafts: drafts.to_vec() }).await?;
+        ctx.cluster.write(SendEvents::new(new.clone(), drafts.to_vec())).await?;
     }
-    send_as_member(&ctx, plain_send(old, tombstone(&new))).await?;
 
-    // The upgrade stands now, so an error here would only make the client do a second one.
-    let mut closing = vec![draft(POWER_LEVELS, "", &closed(levels))];
-    closing.extend(alias.map(|_| draft(CANONICAL_ALIAS, "", &json!({}))));
-    for draft in closing.into_iter().rev() {
-        _ = send_as_member(&ctx, plain_send(old, draft)).await;
-    }
-    if let Err(error) = move_addresses(&ctx, old, &new, &user).await {
-        tracing::warn!(%old, %new, %error, "an upgraded room's aliases or listing stayed behind");
-    }
+    let mut closing = Vec::from_iter(alias.map(|_| draft(CANONICAL_ALIAS, "", &json!({}))));
+    closing.push(draft(POWER_LEVELS, "", &closed(levels)));
+    let seen = find(&state, TOMBSTONE).map(|event| event.id.clone());
+    let (drafts, expects) = (vec![tombstone(&new)], Some((StateKey::new(TOMBSTONE, ""), seen)));
+    let replace = SendEvents { room: old.clone(), drafts, if_allowed: closing, expects };
+    ctx.cluster.write(replace).await?;
+    move_addresses(&ctx, old, &new, &user).await.map_err(Error::in_doubt)?;
     Ok(Response::new(new))
 }
 
+/// The room that an upgrade has put in place of `old`, and its maker, if we hold it. A second would
+/// split the members.
+async fn successor(
+    services: &Services,
+    old: &RoomId,
+    state: &[Arc<Event>],
+    version: &RoomVersionId,
+) -> Result<Option<(OwnedRoomId, OwnedUserId)>> {
+    let named = content(state, TOMBSTONE)["replacement_room"].take();
+    let Ok(room) = serde_json::from_value::<OwnedRoomId>(named) else { return Ok(None) };
+    let frontier = services.feed.current();
+    let query = ReadState {
+        room: room.clone(),
+        at: frontier.position,
+        non_members: false,
+        members: false,
+        keys: vec![StateKey::new(CREATE, "")],
+        deleted: false,
+    };
+    let found = services.cluster.read(&frontier, query).await?.events;
+    let create = content(&found, CREATE);
+    if create["predecessor"]["room_id"] != old.as_str() {
+        return Ok(None);
+    }
+    if create["room_version"] != version.as_str() {
+        let message = format!("This room has been replaced. Upgrade {room} instead");
+        return Err(Error::refused(400, "M_BAD_STATE", message));
+    }
+    Ok(found.first().map(|create| (room, create.sender.clone())))
+}
+
+/// An alias counts only while its `user` has a membership in its room.
 async fn move_addresses(
     services: &Services,
     old: &RoomId,
@@ -143,7 +184,11 @@ async fn move_addresses(
     let aliases = services.cluster.read_all(&frontier, ListAliases { room: old.into() }).await?;
     for alias in aliases.concat() {
         let (room, creator, replaces) = (new.into(), user.into(), Some(old.into()));
-        services.cluster.write(CreateAlias { alias, room, creator, replaces }).await?;
+        match services.cluster.write(CreateAlias { alias, room, creator, replaces }).await {
+            // Another request has moved it.
+            Err(Error::Refused { status: 409, .. }) => {}
+            moved => moved?,
+        }
     }
     if is_listed(services, old).await? {
         for (room, is_listed) in [(new.into(), true), (old.into(), false)] {
@@ -179,17 +224,36 @@ fn local_aliases(services: &Services, canonical: Value) -> Value {
     kept
 }
 
-/// Creators who outrank every level may not be listed, and others must be.
-fn carried_levels(mut levels: Value, creators: &[&UserId], outranks: bool) -> Value {
+/// Everyone keeps their level. Only creators who outrank every level may not be listed.
+fn carried_levels(
+    state: &[Arc<Event>],
+    upgrader: &UserId,
+    creators: &[&UserId],
+    outranks: bool,
+) -> Value {
+    let (mut levels, create) = (content(state, POWER_LEVELS), content(state, CREATE));
+    let version = create["room_version"].as_str().and_then(|it| it.try_into().ok());
+    let rules = version.and_then(|version| halyard_identity::rules_of(&version).ok());
+    let outranked = rules.is_some_and(|it| it.authorization.explicitly_privilege_room_creators);
+    let founder = find(state, CREATE).map(|event| &*event.sender);
+    let mut others = create["additional_creators"].as_array().into_iter().flatten();
+    let was_creator = founder == Some(upgrader) || others.any(|it| it == upgrader.as_str());
+
     let mut users = levels["users"].as_object().cloned().unwrap_or_default();
-    for creator in creators {
-        if outranks {
-            users.remove(creator.as_str());
-        } else {
-            users.entry(creator.as_str()).or_insert(json!(100));
-        }
-    }
+    let had_power_unlisted = match outranked {
+        true => was_creator.then_some(upgrader),
+        false => founder.filter(|_| find(state, POWER_LEVELS).is_none()),
+    };
+    users.extend(had_power_unlisted.map(|user| (user.to_string(), json!(100))));
+    users.retain(|user, _| !outranks || !creators.iter().any(|it| it.as_str() == user));
     levels["users"] = users.into();
+    // Whoever upgrades the new room becomes its only creator, so an admin must not be able to.
+    if outranks && !outranked {
+        let mut events = levels["events"].as_object().cloned().unwrap_or_default();
+        let level = events.get(TOMBSTONE).and_then(Value::as_i64).unwrap_or(0);
+        events.insert(TOMBSTONE.into(), level.max(CREATORS_TOMBSTONE_LEVEL).into());
+        levels["events"] = events.into();
+    }
     levels
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use halyard_model::{Json, Position, SignedEvent, Transaction};
+use halyard_model::{Json, Life, Position, SignedEvent, StateKey, Transaction};
 use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId, RoomVersionId};
 use serde::{Deserialize, Serialize};
 
@@ -54,7 +54,7 @@ pub struct SendEvent {
     pub room: OwnedRoomId,
     pub draft: Draft,
     /// A repeat, from the same sender with the same event type, returns the first event's id.
-    pub transaction: Option<Transaction>,
+    pub transaction: Option<(Transaction, Life)>,
     /// Refuse unless the draft's target has one of these memberships now. Empty means any.
     pub target_is: Vec<halyard_model::Membership>,
     /// For a join: those of [`ReadAllowedRooms`] that the sender is joined to. The store alone
@@ -72,6 +72,16 @@ request!(Command SendEvent by room -> OwnedEventId {
 pub struct SendEvents {
     pub room: OwnedRoomId,
     pub drafts: Vec<Draft>,
+    /// These follow in the same commit, but for any that the room's rules refuse.
+    pub if_allowed: Vec<Draft>,
+    /// Refused as [overtaken](crate::Disorder) unless this key of current state still has this event.
+    pub expects: Option<(StateKey, Option<OwnedEventId>)>,
+}
+
+impl SendEvents {
+    pub fn new(room: OwnedRoomId, drafts: Vec<Draft>) -> Self {
+        Self { room, drafts, if_allowed: Vec::new(), expects: None }
+    }
 }
 request!(Command SendEvents in Bulk by room -> () {
     const GIVES_WAY: bool = true;

@@ -145,3 +145,53 @@ async fn an_upgrade_carries_state_bans_and_addresses_over_and_closes_the_old_roo
     }
     Ok(())
 }
+
+async fn upgrade(device: &Device, room: &str, version: &str) -> Result<String> {
+    let path = format!("/rooms/{room}/upgrade");
+    let answer = device.post(&path, json!({ "new_version": version }));
+    Ok(answer.await?["replacement_room"].as_str().unwrap().to_owned())
+}
+
+#[tokio::test]
+async fn an_upgrade_gives_nobody_power_and_keeps_encryption_that_was_redacted() -> Result<()> {
+    let stage = Stage::new().await?;
+    let (ann, bob) = (&stage.ann, &stage.bob);
+    let levels = json!({ "users_default": 50, "events": { "m.room.tombstone": 50, "m.room.power_levels": 100 } });
+    let settings = json!({
+        "preset": "public_chat", "room_version": "10", "power_level_content_override": levels,
+    });
+    let first = bob.join(&ann.create_room(settings).await?).await?;
+    let megolm = json!({ "algorithm": "m.megolm.v1.aes-sha2" });
+    let encryption = ann.set_state(&first, "m.room.encryption", "", megolm.clone()).await?;
+    ann.put(&format!("/rooms/{first}/redact/{encryption}/1"), json!({})).await?;
+
+    let second = upgrade(bob, &first, "11").await?;
+    let state = async |kind: &str| bob.get(&format!("/rooms/{second}/state/m.room.{kind}")).await;
+    assert_eq!(state("power_levels").await?["users"], json!({ &ann.user_id: 100 }));
+    assert_eq!(state("encryption").await?, megolm);
+
+    let third = upgrade(ann, &ann.join(&second).await?, "12").await?;
+    ann.set_power(&bob.join(&third).await?, &[(&bob.user_id, 100)]).await?;
+    let (path, again) = (format!("/rooms/{third}/upgrade"), json!({ "new_version": "12" }));
+    assert_eq!(attempt(bob, Method::POST, &path, again).await?, "403 M_FORBIDDEN");
+    Ok(())
+}
+
+#[tokio::test]
+async fn upgrades_that_race_or_repeat_agree_on_one_room() -> Result<()> {
+    let stage = Stage::new().await?;
+    let (ann, bob) = (&stage.ann, &stage.bob);
+    let settings =
+        json!({ "visibility": "public", "room_version": "10", "room_alias_name": "deck" });
+    let old = bob.join(&ann.create_room(settings).await?).await?;
+    ann.set_power(&old, &[(&bob.user_id, 100)]).await?;
+    let before = sync(ann, &Value::Null).await?;
+    let (new, his) = futures::try_join!(upgrade(ann, &old, "11"), upgrade(bob, &old, "11"))?;
+    assert_eq!([&his, &upgrade(ann, &old, "11").await?], [&new; 2]);
+    assert_eq!(ann.get("/directory/room/%23deck:halyard.test").await?["room_id"], new);
+    assert_eq!(column(&ann.get("/publicRooms").await?["chunk"], "room_id"), [&new]);
+    let events = sync(ann, &before).await?["rooms"]["join"][&old]["timeline"]["events"].take();
+    let closing = ["m.room.tombstone", "m.room.canonical_alias", "m.room.power_levels"];
+    assert_eq!(column(&events, "type"), closing);
+    Ok(())
+}

@@ -94,3 +94,26 @@ async fn a_deactivated_account_leaves_its_rooms_and_cannot_log_in() -> Result<()
     eventually("Bob has left", async || Ok(stage.ann.get(&path).await?["membership"] == "leave"))
         .await
 }
+
+#[tokio::test]
+async fn transaction_ids_outlast_a_new_login_but_not_their_device() -> Result<()> {
+    let stage = Stage::new().await?;
+    let (room, mut bot) = (stage.room().await?, stage.ann.clone());
+    let mut login = password_of("ann", Device::PASSWORD);
+    login["device_id"] = "BOT".into();
+    let mut events = Vec::new();
+    for logs_out in [false, true, false] {
+        let session = stage.open(Method::POST, "/v3/login", Some(login.clone())).await?.ok()?;
+        bot.access_token = session["access_token"].as_str().unwrap().into();
+        events.push(bot.put(&format!("/rooms/{room}/send/m.room.message/1"), json!({})).await?);
+        let note = json!({ "messages": { &stage.bob.user_id: { "*": {} } } });
+        bot.put("/sendToDevice/org.example.note/1", note).await?;
+        if logs_out {
+            bot.post("/logout", json!({})).await?;
+        }
+    }
+    assert!(events[0] == events[1] && events[1] != events[2], "{events:?}");
+    let notes = sync(&stage.bob, &Value::Null).await?["to_device"]["events"].take();
+    assert_eq!(column(&notes, "type").len(), 2);
+    Ok(())
+}

@@ -3,6 +3,7 @@
 use halyard_graph::{Graph, Head, Server};
 use halyard_model::{Error, Json, Result};
 use halyard_partition::Txn;
+use halyard_protocol::Disorder;
 use halyard_protocol::rooms::{
     CreateRoom, Draft, ImportRoom, PrepareEvent, ReceiveEvents, ReceiveFrom, Received,
     RecordMembership, RecordOwnMembership, SendEvent, SendEvents, Source,
@@ -46,7 +47,8 @@ pub fn import_room(server: &Server, txn: &mut Txn, command: ImportRoom) -> Resul
 
 pub fn send_event(server: &Server, txn: &mut Txn, command: SendEvent) -> Result<OwnedEventId> {
     let SendEvent { room, draft, transaction, target_is, member_of } = command;
-    let endpoint = endpoint(&draft);
+    let (transaction, life) = transaction.unzip();
+    let endpoint = life.unwrap_or_default().scope(&endpoint(&draft));
     let key = transaction
         .as_ref()
         .map(|transaction| (&room, &draft.sender, &transaction.device, &endpoint, &transaction.id));
@@ -71,10 +73,24 @@ pub fn send_event(server: &Server, txn: &mut Txn, command: SendEvent) -> Result<
 }
 
 pub fn send_events(server: &Server, txn: &mut Txn, command: SendEvents) -> Result<()> {
-    let SendEvents { room, drafts } = command;
+    let SendEvents { room, drafts, if_allowed, expects } = command;
+    if expects.is_some() {
+        drafts.iter().try_for_each(|draft| order::of_draft(txn, draft))?;
+    }
     need_time_if_many(txn, &drafts)?;
     let mut turn = draft_turn(server, txn, &room, false)?;
-    turn.run(|graph| send_all(graph, &drafts))
+    turn.run(|graph| {
+        if expects.as_ref().is_some_and(|(key, event)| graph.current_id(key) != *event) {
+            return Disorder::Overtaken.refuse();
+        }
+        send_all(graph, &drafts)?;
+        for draft in &if_allowed {
+            if graph.prepare(draft, &[], now_ms()).is_ok() {
+                graph.send(draft, &[], None, now_ms())?;
+            }
+        }
+        Ok(())
+    })
 }
 
 fn need_time_if_many(txn: &mut Txn, drafts: &[Draft]) -> Result<()> {

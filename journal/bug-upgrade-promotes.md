@@ -1,0 +1,19 @@
+# An upgrade raised its maker from level 50 to 100
+
+Found by the model-run test of reported bugs.
+
+## How it showed
+
+A member who had 50 by `users_default`, and could send a tombstone, upgraded the room and had 100 in the new one.
+
+## Cause
+
+An upgrader who was not listed in `users` was taken for a version 12 creator, whose power is not listed either.
+
+## Fix
+
+Only someone who really was a creator, or founded a room that has no levels, is given 100.
+
+## Test
+
+`an_upgrade_gives_nobody_power_and_keeps_encryption_that_was_redacted` in `crates/halyard/tests/accounts/finding.rs`.
