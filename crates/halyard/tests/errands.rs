@@ -191,3 +191,44 @@ async fn the_ban_of_a_user_whose_server_gives_no_key_costs_no_later_event() -> R
     s.third.withhold_keys(false);
     until("the ban", async || Ok(s.membership(&s.room, CAROL).await? == "ban")).await
 }
+
+#[tokio::test]
+async fn a_ban_that_a_join_lacked_ends_the_stay_that_it_should_have_prevented() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let eve = s.server.homeserver.register("eve").await?;
+    let levels = json!({ "users": { MOD: 100, CAROL: 50 } });
+    s.host.build(&s.room, Draft::state(MOD, "m.room.power_levels", "", levels)).await?;
+    s.third.build(&s.room, Draft::join(CAROL)).await?;
+    s.third.build(&s.room, Draft::member(CAROL, &eve.user_id, "ban")).await?;
+    s.third.set_offline(true);
+    s.join().await?;
+    eve.join(&s.room).await?;
+    let said = s.ann.say(&s.room, "hello").await?;
+    s.third.set_offline(false);
+    s.until_joined(CAROL).await?;
+    assert_eq!(s.membership(&s.room, &eve.user_id).await?, "ban");
+    until("the message", async || Ok(s.third.received_pdus().iter().any(|it| it.id == said))).await
+}
+
+#[tokio::test]
+async fn a_declined_invite_that_a_neighbours_join_brings_back_ends_again() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let bob = s.server.homeserver.register("bob").await?;
+    s.host.invite(&s.room, MOD, &bob.user_id).await?;
+    s.host.transaction(Vec::new(), Vec::new()).await?;
+    s.host.set_offline(true);
+    bob.leave(&s.room).await?;
+    s.ann.join_via(&s.room, "third.test").await?;
+    until("the leave", async || Ok(s.membership(&s.room, &bob.user_id).await? == "leave")).await
+}
+
+#[tokio::test]
+async fn a_join_that_a_fetch_could_not_check_is_judged_once_it_can_be() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    s.join().await?;
+    s.third.withhold_keys(true);
+    s.third.build(&s.room, Draft::join(CAROL)).await?;
+    s.host.send(&s.room, Draft::message(MOD, "welcome")).await?;
+    s.third.withhold_keys(false);
+    s.until_joined(CAROL).await
+}

@@ -4,7 +4,8 @@
 //! hash onto a few [`Slots`], and each slot is served by one sync node, so the number of nodes that
 //! read a queue does not grow with the cluster.
 
-use halyard_model::{CommitNo, Hint, Json};
+use halyard_model::{ClusterMap, CommitNo, Hint, Json, Node, Role};
+use halyard_wire::Message;
 use ruma::{OwnedRoomId, OwnedServerName};
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +29,11 @@ impl Slots {
     pub fn iter(self) -> impl Iterator<Item = u8> {
         (0..u8::BITS as u8).filter(move |slot| self.0 & (1 << slot) != 0)
     }
+}
+
+/// The node that serves a slot.
+pub fn owner(map: &ClusterMap, slot: u8) -> Option<(&str, &Node)> {
+    map.owner_among(Role::Sync, &format!("sender/{slot}"))
 }
 
 impl FromIterator<u8> for Slots {
@@ -66,6 +72,19 @@ pub struct QueueEdu {
     pub edu: Json,
 }
 request!(Command QueueEdu by owner -> ());
+
+/// Tells a sender that an event in a queue now reads as `pdu`, in case it holds a copy. Part of the
+/// disk format.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RedactedInQueue {
+    pub destinations: Vec<OwnedServerName>,
+    pub pdu: Json,
+}
+
+impl Message for RedactedInQueue {
+    const NAME: &'static str = "sender.RedactedInQueue";
+    type Reply = ();
+}
 
 /// One page of a partition's queue, cut down to some destinations.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -123,6 +142,22 @@ pub struct SaveProgress {
 }
 request!(Command SaveProgress by queue -> ());
 
+/// Keeps enough of what we gave up sending to a server for it to fetch the rest: each room's newest
+/// event, and whose keys changed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NoteMissed {
+    pub server: OwnedServerName,
+    pub payloads: Vec<Payload>,
+}
+request!(Command NoteMissed by server -> ());
+
+/// Queues some of that again. Replies whether there may be more.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct QueueMissed {
+    pub server: OwnedServerName,
+}
+request!(Command QueueMissed by server -> bool);
+
 /// One of another server's signing keys.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ServerKey {
@@ -160,9 +195,9 @@ pub struct MarkJoining {
 }
 request!(Command MarkJoining by room -> ());
 
-/// The latest deadline among the room's attempts.
+/// The room's attempts, each with its deadline.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadJoining {
     pub room: OwnedRoomId,
 }
-request!(Query ReadJoining by room -> Option<u64>);
+request!(Query ReadJoining by room -> Vec<(u64, u64)>);

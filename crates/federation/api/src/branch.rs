@@ -5,6 +5,7 @@
 
 use std::collections::{HashMap, HashSet};
 
+use halyard_model::Json;
 use halyard_peers::Pdu;
 use halyard_protocol::rooms::{Moment, ReceiveEvents, Source};
 use itertools::Itertools;
@@ -32,8 +33,8 @@ pub struct Branch {
     /// The count and size of all that was ever added, which is what the limits are on.
     pub added: usize,
     pub bytes: usize,
-    /// Some of its history could not be checked, so what was given up may do better later.
-    pub lacks_keys: bool,
+    /// What was fetched and could not be checked for want of a key.
+    pub unchecked: HashMap<OwnedEventId, Json>,
 }
 
 impl Branch {

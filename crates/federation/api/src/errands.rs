@@ -2,13 +2,14 @@
 //!
 //! Two nodes may run one at the same time while the map changes, so every task can be repeated.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{collections::HashMap, convert::Infallible, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use halyard_http::Ctx;
 use halyard_model::{ClusterMap, Json, PartitionId, Result};
 use halyard_peers::{back_off, now_ms};
 use halyard_protocol::errands::{Errand, ListErrands, ReadErrand, SettleErrand, Task, runner};
+use quick_cache::sync::Cache;
 use tokio::{
     sync::{Notify, Semaphore, mpsc},
     task::JoinSet,
@@ -25,8 +26,13 @@ const TRIED_AT_LEAST: Duration = Duration::from_secs(3600);
 const SWEEP_EVERY: Duration = Duration::from_secs(60);
 const SWEEP_AGAIN_AFTER: Duration = Duration::from_secs(2);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(200);
+/// Each attempt parses all the items, so a large errand rests longer, however often it grows.
+const BYTES_A_MS_OF_PAUSE: u64 = 512;
 /// For each kind of task, so that none holds up another.
 const ATTEMPTS_AT_ONCE: usize = 32;
+/// So that a slow server cannot take them all.
+const ATTEMPTS_A_SHARE: usize = 2;
+const SHARES_REMEMBERED: usize = 10_000;
 
 /// Runs until the cluster's network closes.
 pub fn run_errands(ctx: Ctx) {
@@ -39,7 +45,7 @@ pub fn run_errands(ctx: Ctx) {
     network.spawn(keep_sweeping(ctx.clone(), found));
     network.spawn(async move {
         let (mut running, mut tasks) = (HashMap::<Errand, Arc<Notify>>::new(), JoinSet::new());
-        let mut permits = HashMap::new();
+        let (mut permits, shares) = (HashMap::new(), Cache::new(SHARES_REMEMBERED));
         loop {
             let (errand, has_grown) = tokio::select! {
                 Some(arrival) = arrivals.recv() => arrival,
@@ -60,9 +66,20 @@ pub fn run_errands(ctx: Ctx) {
             let grown = running.entry(errand.clone()).or_default().clone();
             let permits = permits.entry(errand.task);
             let permits = permits.or_insert_with(|| Arc::new(Semaphore::new(ATTEMPTS_AT_ONCE)));
-            tasks.spawn(pursue(ctx.clone(), errand, grown, permits.clone()));
+            let new_share = || Ok::<_, Infallible>(Arc::new(Semaphore::new(ATTEMPTS_A_SHARE)));
+            let Ok(share) = shares.get_or_insert_with(&share_of(&errand).to_owned(), new_share);
+            tasks.spawn(pursue(ctx.clone(), errand, grown, [share, permits.clone()]));
         }
     });
+}
+
+/// The server that the errand waits for, where its subject tells.
+fn share_of(Errand { room, task, subject }: &Errand) -> &str {
+    match task {
+        Task::Judge => subject,
+        Task::Invite => subject.split_once(':').map_or(subject, |(_, server)| server),
+        Task::CompleteState | Task::Leave => room.as_str(),
+    }
 }
 
 fn is_ours(ctx: &Ctx, map: &ClusterMap, partition: PartitionId) -> bool {
@@ -99,33 +116,45 @@ async fn keep_sweeping(ctx: Ctx, found: mpsc::UnboundedSender<(Errand, bool)>) {
 }
 
 /// Returns the errand once it is done, or falls to another node.
-async fn pursue(ctx: Ctx, errand: Errand, grown: Arc<Notify>, permits: Arc<Semaphore>) -> Errand {
+async fn pursue(
+    ctx: Ctx,
+    errand: Errand,
+    grown: Arc<Notify>,
+    permits: [Arc<Semaphore>; 2],
+) -> Errand {
     let mut started = Instant::now();
     loop {
         let map = ctx.cluster.map();
         if !is_ours(&ctx, &map, map.partition_of(errand.room.as_str())) {
             return errand;
         }
-        let permit = permits.acquire().await;
-        match Box::pin(attempt(&ctx, &errand, started.elapsed())).await {
+        let permit = (permits[0].acquire().await, permits[1].acquire().await);
+        let mut rest = SHORTEST_PAUSE;
+        match Box::pin(attempt(&ctx, &errand, started.elapsed(), &mut rest)).await {
             Ok(true) => return errand,
             Ok(false) => {}
             Err(error) => tracing::debug!(?errand, %error, "an errand will be tried again"),
         }
         drop(permit);
-        sleep(SHORTEST_PAUSE).await;
-        let pause = back_off(started.elapsed()).saturating_sub(SHORTEST_PAUSE);
+        sleep(rest).await;
+        let pause = back_off(started.elapsed()).saturating_sub(rest);
         if timeout(pause, grown.notified()).await.is_ok() {
             started = Instant::now();
         }
     }
 }
 
-/// Says whether the errand is over.
-async fn attempt(ctx: &Ctx, errand: &Errand, tried_for: Duration) -> Result<bool> {
+/// Says whether the errand is over, and adds to the `rest` that is due before the next attempt.
+async fn attempt(
+    ctx: &Ctx,
+    errand: &Errand,
+    tried_for: Duration,
+    rest: &mut Duration,
+) -> Result<bool> {
     let Some((read, items)) = ctx.read(ReadErrand { errand: errand.clone() }).await? else {
         return Ok(true);
     };
+    *rest += Duration::from_millis(read.bytes / BYTES_A_MS_OF_PAUSE);
     let (count, age_ms) = (items.len(), now_ms().abs_diff(read.last_added_ms));
     let is_kept = age_ms < KEPT_FOR_MS || tried_for < TRIED_AT_LEAST;
     let left = match carry_out(ctx, errand, items, age_ms).await {

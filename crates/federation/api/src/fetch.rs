@@ -129,7 +129,7 @@ impl Fetch<'_> {
     async fn in_turn(&self, mut older: Branch, newer: &mut Branch) -> Result<Rejected> {
         let ids = older.ids();
         let mut rejected = self.rounds(&mut older, Source::Transaction).await?;
-        newer.lacks_keys |= older.lacks_keys;
+        newer.unchecked.extend(std::mem::take(&mut older.unchecked));
         newer.note_placed(ids.into_iter().filter(|id| older.holds(id)));
         rejected.extend(self.rounds(newer, Source::Transaction).await?);
         Ok(rejected)
@@ -185,7 +185,7 @@ impl Fetch<'_> {
     async fn check(&self, branch: &mut Branch, events: Vec<Box<RawValue>>) -> Result<Vec<Pdu>> {
         metrics::counter!("halyard_federation_events_fetched_total").increment(events.len() as u64);
         let checked = self.services.peers.check_events(&self.room, &self.rules, events).await;
-        branch.lacks_keys |= !checked.unchecked.is_empty();
+        branch.unchecked.extend(checked.unchecked.iter().map(|it| (it.id.clone(), it.pdu.clone())));
         let mut passed = checked.settled()?.passed;
         if self.is_news {
             restore_originals(self.services, &self.room, &self.rules, &self.server, &mut passed)

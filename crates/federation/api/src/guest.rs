@@ -40,7 +40,13 @@ pub async fn join(ctx: &Ctx, room: &RoomId, draft: Draft, via: Vec<OwnedServerNa
     let joining = tokio::spawn(stamped(current_stamp(), async move {
         let guest = Guest { services: &ctx, room: &room, draft: &draft };
         let servers = guest.candidates(via).await?;
-        while_marked(&ctx, &room, first_success(servers, |server| guest.join(server))).await
+        while_marked(
+            &ctx,
+            &room,
+            &draft.sender,
+            first_success(servers, |server| guest.join(server)),
+        )
+        .await
     }));
     joining.await.map_err(Error::unavailable)?
 }
@@ -53,7 +59,13 @@ pub async fn knock(
 ) -> Result<()> {
     let guest = Guest { services, room, draft: &draft };
     let servers = guest.candidates(via).await?;
-    while_marked(services, room, first_success(servers, |server| guest.knock(server))).await
+    while_marked(
+        services,
+        room,
+        &draft.sender,
+        first_success(servers, |server| guest.knock(server)),
+    )
+    .await
 }
 
 /// Rejects an invite or takes back a knock. If no server will hear of it, it still ends for our
@@ -79,13 +91,13 @@ pub async fn leave(services: &Services, room: &RoomId, draft: Draft) -> Result<(
     let mut servers = guest.candidates(Vec::new()).await?;
     servers.truncate(SERVERS_TRIED);
     let leaving = async {
-        let told = first_success(servers.clone(), |server| guest.leave(server, async { Ok(()) }));
+        let told = first_success(servers.clone(), |server| guest.leave(server));
         let event = match told.await {
             Ok(event) => event,
             Err(error) if Disorder::of(&error).is_some() => return Err(error),
             Err(error) => {
                 tracing::debug!(%room, %error, "leaving without telling the room");
-                owe_leave(services, room, &draft.sender, &servers).await?;
+                owe_leave(services, room, &draft.sender, &servers, Some(&own.id)).await?;
                 let place = json!({ "prev_events": [own.id], "auth_events": [own.id], "depth": 0 });
                 guest.sign(&place, &version)?
             }
@@ -93,18 +105,7 @@ pub async fn leave(services: &Services, room: &RoomId, draft: Draft) -> Result<(
         let record = RecordMembership { room: room.into(), version, event, stripped_state: None };
         services.cluster.write(RecordOwnMembership { record, seen: Some(own.id.clone()) }).await
     };
-    while_marked(services, room, leaving).await
-}
-
-/// Gives `server` a leave and records nothing, if at the last moment that `is_still_due`.
-pub async fn tell_of_leave(
-    services: &Services,
-    room: &RoomId,
-    draft: &Draft,
-    server: OwnedServerName,
-    is_still_due: impl Future<Output = Result<()>>,
-) -> Result<()> {
-    Guest { services, room, draft }.leave(server, is_still_due).await.map(drop)
+    while_marked(services, room, &draft.sender, leaving).await
 }
 
 /// Tries servers in turn. A server's verdict says more than another's silence, so it is kept.
@@ -124,10 +125,10 @@ pub async fn first_success<T, Attempt: Future<Output = Result<T>>>(
     Err(failure)
 }
 
-struct Guest<'a> {
-    services: &'a Services,
-    room: &'a RoomId,
-    draft: &'a Draft,
+pub struct Guest<'a> {
+    pub services: &'a Services,
+    pub room: &'a RoomId,
+    pub draft: &'a Draft,
 }
 
 impl Guest<'_> {
@@ -160,7 +161,7 @@ impl Guest<'_> {
 
     /// What `server` is about to be given may yet be refused here, or this node may die.
     async fn prepare_to_undo(&self, server: &OwnedServerName) -> Result<()> {
-        owe_leave(self.services, self.room, &self.draft.sender, slice::from_ref(server)).await
+        owe_leave(self.services, self.room, &self.draft.sender, slice::from_ref(server), None).await
     }
 
     /// Only the event's place in the graph and its authoriser come from `template`.
@@ -257,20 +258,24 @@ impl Guest<'_> {
         services.cluster.write(RecordOwnMembership { record, seen }).await
     }
 
-    async fn leave(
-        &self,
-        server: OwnedServerName,
-        is_still_due: impl Future<Output = Result<()>>,
-    ) -> Result<SignedEvent> {
-        let (peers, room) = (&self.services.peers, self.room);
-        let request = make_leave::Request::new(room.into(), self.draft.sender.clone());
-        let template = peers.send(&server, request).await?;
-        let known = self.services.read(ReadRoomVersion { room: room.into() }).await?;
-        let version = known.or(template.room_version).unwrap_or(RoomVersionId::V1);
-        let event = self.complete(&template.event, &version).await?;
-        is_still_due.await?;
-        let request = send_leave::Request::new(room.into(), event.id.clone(), event.pdu.to_raw());
-        peers.send(&server, request).await?;
+    async fn leave(&self, server: OwnedServerName) -> Result<SignedEvent> {
+        let event = self.make_leave(&server).await?;
+        self.send_leave(&server, &event).await?;
         Ok(event)
+    }
+
+    pub async fn make_leave(&self, server: &ServerName) -> Result<SignedEvent> {
+        let Self { services, room, draft } = *self;
+        let request = make_leave::Request::new(room.into(), draft.sender.clone());
+        let template = services.peers.send(server, request).await?;
+        let known = services.read(ReadRoomVersion { room: room.into() }).await?;
+        let version = known.or(template.room_version).unwrap_or(RoomVersionId::V1);
+        self.complete(&template.event, &version).await
+    }
+
+    pub async fn send_leave(&self, server: &ServerName, event: &SignedEvent) -> Result<()> {
+        let request =
+            send_leave::Request::new(self.room.into(), event.id.clone(), event.pdu.to_raw());
+        self.services.peers.send(server, request).await.map(drop)
     }
 }

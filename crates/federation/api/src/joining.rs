@@ -4,14 +4,16 @@
 //! we have its state. The mark that says so is a short lease, so that a node which dies while
 //! joining holds nobody up for long. That node may only be paused or have a slow clock, so for a while
 //! after a lease has lapsed such events are [parked](crate::parking), and not dropped.
+//!
+//! A leave that is sent late takes a mark too, so that it and its user's next handshake do not cross.
 
 use std::time::Duration;
 
 use halyard_http::Services;
-use halyard_model::{Error, Result};
+use halyard_model::{Error, Hint, Result};
 use halyard_peers::now_ms;
 use halyard_protocol::outgoing::{MarkJoining, ReadJoining};
-use ruma::RoomId;
+use ruma::{RoomId, UserId};
 use tokio::{
     sync::Notify,
     time::{sleep, timeout},
@@ -27,12 +29,71 @@ const RENEW_EVERY: Duration = Duration::from_secs(3);
 const WAIT: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(50);
 
+/// The marks of late leaves are below this, and are named after their users.
+const FIRST_HANDSHAKE: u64 = 1 << u32::BITS;
+
+fn late_leave(user: &UserId) -> u64 {
+    Hint::of(user.as_str()).0.into()
+}
+
+/// Runs a handshake of `user`'s.
 pub async fn while_marked(
     services: &Services,
     room: &RoomId,
+    user: &UserId,
+    handshake: impl Future<Output = Result<()>>,
+) -> Result<()> {
+    let leave_ends = async {
+        while deadline(services, room, |mark| mark == late_leave(user)).await? > Some(now_ms()) {
+            sleep(POLL).await;
+        }
+        Ok(())
+    };
+    let in_turn = async {
+        timeout(WAIT, leave_ends)
+            .await
+            .map_err(|_| Error::unavailable("a leave is on its way"))??;
+        handshake.await
+    };
+    with_mark(services, room, rand::random_range(FIRST_HANDSHAKE..=u64::MAX), in_turn).await
+}
+
+/// Runs `leave` unless a handshake is under way. Each marks before it looks, so one sees the other.
+pub async fn between_handshakes(
+    services: &Services,
+    room: &RoomId,
+    user: &UserId,
+    leave: impl Future<Output = Result<()>>,
+) -> Result<()> {
+    let alone = async {
+        if deadline(services, room, is_handshake).await? > Some(now_ms()) {
+            return Err(Error::unavailable("a handshake is under way"));
+        }
+        leave.await
+    };
+    with_mark(services, room, late_leave(user), alone).await
+}
+
+fn is_handshake(mark: u64) -> bool {
+    mark >= FIRST_HANDSHAKE
+}
+
+async fn deadline(
+    services: &Services,
+    room: &RoomId,
+    of: impl Fn(u64) -> bool,
+) -> Result<Option<u64>> {
+    let marks = services.read(ReadJoining { room: room.into() }).await?;
+    Ok(marks.into_iter().filter(|(mark, _)| of(*mark)).map(|(_, until_ms)| until_ms).max())
+}
+
+async fn with_mark(
+    services: &Services,
+    room: &RoomId,
+    attempt: u64,
     join: impl Future<Output = Result<()>>,
 ) -> Result<()> {
-    let (attempt, ended) = (rand::random(), Notify::new());
+    let ended = Notify::new();
     let mark =
         |until_ms| services.cluster.write(MarkJoining { room: room.into(), attempt, until_ms });
     mark(Some(now_ms() + LEASE_MS)).await?;
@@ -57,7 +118,7 @@ pub fn stalled_join() -> Error {
 
 pub async fn await_joins(services: &Services, room: &RoomId) -> Result<()> {
     let ended = async {
-        while let Some(until_ms) = services.read(ReadJoining { room: room.into() }).await? {
+        while let Some(until_ms) = deadline(services, room, is_handshake).await? {
             match now_ms().checked_sub(until_ms).map(Duration::from_millis) {
                 None => sleep(POLL).await,
                 Some(lapsed) if lapsed > LONGEST_JOIN || is_resident(services, room).await? => {

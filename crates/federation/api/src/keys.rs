@@ -9,8 +9,9 @@ use ruma::{
 };
 use serde_json::{Value, json};
 
-/// Long enough that servers which know us can check our events through a day-long outage of ours.
-const KEY_VALID_FOR_MS: u64 = 2 * 24 * 3600 * 1000;
+/// The spec's limit. Servers that know us can check our events through an outage of ours that long,
+/// and take those from a node whose clock is that far ahead.
+const KEY_VALID_FOR_MS: u64 = 7 * 24 * 3600 * 1000;
 
 pub fn routes() -> Routes {
     Routes::new().ruma(keys).ruma(version)

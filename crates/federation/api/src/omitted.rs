@@ -36,8 +36,7 @@ pub fn join_command(
     let branch = Branch::of_join(join, state.passed, chain.passed);
     omitted_state.retain(|event| !branch.holds(&event.id));
     omitted_chain.retain(|event| !branch.holds(&event.id));
-    // Until that event is back, our users would write in the clear.
-    let is_unfit = branch.is_empty() || omitted_state.iter().any(sets_encryption);
+    let is_unfit = branch.is_empty() || omitted_state.iter().any(guards_messages);
     if let Some(error) = postponed.filter(|_| is_unfit) {
         return Err(error);
     }
@@ -54,14 +53,17 @@ fn sound(checked: &Checked) -> Vec<SignedEvent> {
     checked.passed.iter().map(|event| &event.signed).chain(&checked.unchecked).cloned().collect()
 }
 
-fn sets_encryption(event: &SignedEvent) -> bool {
+/// What is said while such an event is missing stays open to more readers than it allows.
+fn guards_messages(event: &SignedEvent) -> bool {
     #[derive(Deserialize)]
     struct Typed {
         #[serde(rename = "type")]
         kind: String,
     }
 
-    event.pdu.parse().is_ok_and(|Typed { kind }| kind == "m.room.encryption")
+    event.pdu.parse().is_ok_and(|Typed { kind }| {
+        matches!(&*kind, "m.room.encryption" | "m.room.history_visibility")
+    })
 }
 
 /// Returns the events that still wait for a key.

@@ -14,6 +14,7 @@ use halyard_identity::rules_of;
 use halyard_model::{Error, Json, Result};
 use halyard_peers::Pdu;
 use halyard_protocol::rooms::{AdmitServer, ReadRoomVersion, ReceiveFrom, Received, Source};
+use itertools::Itertools;
 use quick_cache::sync::Cache;
 use ruma::{
     OwnedEventId, OwnedRoomId, OwnedServerName, RoomId, RoomVersionId, ServerName,
@@ -218,7 +219,10 @@ async fn commit(
     if !events.is_empty() && !is_resident(ctx, &room).await? {
         events = withdraw(ctx, origin, &room, &version, events).await?;
     }
-    if branch.lacks_keys {
+    if !branch.unchecked.is_empty() {
+        // A parent brings its own ancestors when it is judged.
+        let parents = branch.events().flat_map(|event| &event.prev_events).unique();
+        unjudged.extend(parents.filter_map(|id| branch.unchecked.get(id)).cloned());
         unjudged.extend(events.iter().map(|event| event.signed.pdu.clone()));
     }
     rejected.extend(refuse(events, "its history could not be fetched"));

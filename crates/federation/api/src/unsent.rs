@@ -4,12 +4,18 @@ use halyard_http::Services;
 use halyard_model::{Error, Json, MEMBER, Membership, Result};
 use halyard_protocol::{
     errands::{AddErrand, Errand, Task},
-    rooms::Draft,
+    rooms::{Draft, SendEvent},
 };
 use itertools::Itertools;
-use ruma::{OwnedServerName, OwnedUserId, RoomId, UserId};
+use ruma::{EventId, OwnedEventId, OwnedServerName, OwnedUserId, RoomId, UserId};
+use serde::{Deserialize, Serialize};
 
-use crate::{guest::tell_of_leave, invites::invite, joining::await_joins, room::member_event};
+use crate::{
+    guest::Guest,
+    invites::invite,
+    joining::{await_joins, between_handshakes},
+    room::{is_resident, member_event},
+};
 
 /// A client whose join failed may well try again, and then needs no leave.
 const RETRY_EXPECTED_FOR_MS: u64 = 2000;
@@ -44,15 +50,28 @@ pub async fn invite_again(
     Ok(Vec::new())
 }
 
-/// Sees to it that `servers` hear that `user` has left, if the user then has no membership here.
+/// An item of [`Task::Leave`].
+#[derive(Serialize, Deserialize)]
+struct OwedLeave {
+    server: OwnedServerName,
+    /// The invite or knock that the user has ended here. A neighbour's join can bring it back.
+    ended: Option<OwnedEventId>,
+}
+
+/// Sees to it that `servers` hear that `user` has left, unless the user is in the room by then.
 pub async fn owe_leave(
     services: &Services,
     room: &RoomId,
     user: &UserId,
     servers: &[OwnedServerName],
+    ended: Option<&EventId>,
 ) -> Result<()> {
-    let (errand, items) = (Errand::new(room, Task::Leave, user), servers.iter().map(Json::of));
-    services.cluster.write(AddErrand { errand, items: items.collect() }).await
+    let owed = |server: &OwnedServerName| OwedLeave {
+        server: server.clone(),
+        ended: ended.map(Into::into),
+    };
+    let items = servers.iter().map(|server| Json::of(&owed(server))).collect();
+    services.cluster.write(AddErrand { errand: Errand::new(room, Task::Leave, user), items }).await
 }
 
 pub async fn leave_again(
@@ -63,22 +82,8 @@ pub async fn leave_again(
     age_ms: u64,
 ) -> Result<Vec<Json>> {
     let sender = OwnedUserId::try_from(user).map_err(Error::invalid_param)?;
-    let own = async || {
-        await_joins(services, room).await?;
-        member_event(services, room, &sender).await
-    };
-    let seen = own().await?;
-    if seen.as_ref().is_some_and(|event| event.membership != Some(Membership::Leave)) {
-        // The user's next change goes to the room's servers in any case.
-        return Ok(Vec::new());
-    }
-    if age_ms < RETRY_EXPECTED_FOR_MS {
-        return Ok(items);
-    }
-    let is_still_due = async || {
-        let is_same = own().await?.map(|it| it.id.clone()) == seen.as_ref().map(|it| it.id.clone());
-        is_same.then_some(()).ok_or_else(|| Error::unavailable("the membership has just changed"))
-    };
+    let owed = items.iter().unique().map(Json::parse::<OwedLeave>);
+    let owed: Vec<_> = owed.try_collect().map_err(Error::bad_json)?;
     let content = Json::of(&serde_json::json!({ "membership": "leave" }));
     let draft = Draft {
         sender: sender.clone(),
@@ -86,13 +91,43 @@ pub async fn leave_again(
         state_key: Some(user.into()),
         content,
     };
-    let mut left = Vec::new();
-    for item in items.into_iter().unique() {
-        let server = item.parse().map_err(Error::bad_json)?;
-        match tell_of_leave(services, room, &draft, server, is_still_due()).await {
+    await_joins(services, room).await?;
+    let seen = member_event(services, room, &sender).await?;
+    let is_back =
+        seen.as_ref().is_some_and(|own| owed.iter().any(|it| it.ended.as_ref() == Some(&own.id)));
+    match &seen {
+        Some(own) if is_back && is_resident(services, room).await? => {
+            let (room, target_is) = (room.into(), Vec::from_iter(own.membership));
+            let leave =
+                SendEvent { room, draft, transaction: None, target_is, member_of: Vec::new() };
+            return services.cluster.write(leave).await.map(|_| Vec::new());
+        }
+        // The user's next change goes to the room's servers in any case.
+        Some(own) if !matches!(own.membership, Some(Membership::Leave | Membership::Ban)) => {
+            return Ok(Vec::new());
+        }
+        _ => {}
+    }
+    if age_ms < RETRY_EXPECTED_FOR_MS {
+        return Ok(items);
+    }
+    let (guest, mut left) = (Guest { services, room, draft: &draft }, Vec::new());
+    for item in owed {
+        let tell = async {
+            let leave = guest.make_leave(&item.server).await?;
+            let send = async {
+                let now = member_event(services, room, &sender).await?;
+                if now.as_ref().map(|it| &it.id) != seen.as_ref().map(|it| &it.id) {
+                    return Err(Error::unavailable("the membership has just changed"));
+                }
+                guest.send_leave(&item.server, &leave).await
+            };
+            between_handshakes(services, room, &sender, send).await
+        };
+        match tell.await {
             Ok(()) => return Ok(Vec::new()),
             Err(error) if error.is_refusal() => {}
-            Err(_) => left.push(item),
+            Err(_) => left.push(Json::of(&item)),
         }
     }
     Ok(left)

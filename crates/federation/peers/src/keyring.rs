@@ -10,9 +10,11 @@ use halyard_model::{Error, Result};
 use halyard_protocol::outgoing::{ReadServerKeys, SaveServerKeys, ServerKey};
 use quick_cache::sync::Cache;
 use ruma::{
-    OwnedServerName, ServerName,
+    MilliSecondsSinceUnixEpoch, OwnedServerName, OwnedServerSigningKeyId, ServerName, UInt,
     api::federation::discovery::{
-        ServerSigningKeys, get_remote_server_keys_batch, get_server_keys,
+        ServerSigningKeys,
+        get_remote_server_keys_batch::{self, v2::QueryCriteria},
+        get_server_keys,
     },
     serde::Raw,
 };
@@ -31,6 +33,7 @@ use crate::{
 const FETCH: Limits = Limits { time: Duration::from_secs(10), response_bytes: 64 << 10 };
 /// A server that answered is not asked again sooner than this, whatever keys others cite.
 const REFETCH_AFTER: Duration = Duration::from_secs(1);
+const KEYS_A_QUERY: usize = 64;
 /// Our keys are published from memory if the archive takes longer.
 const OWN_KEYS_WITHIN: Duration = Duration::from_secs(1);
 
@@ -94,6 +97,23 @@ struct Known {
 struct Fetching {
     not_before: Option<Instant>,
     failing: Option<(Outage, Error)>,
+}
+
+/// Synapse fetches a key that it lacks, or whose copy is too old, only if it is asked for that key.
+fn criteria(needs: &[Need]) -> BTreeMap<OwnedServerSigningKeyId, QueryCriteria> {
+    let mut wanted = BTreeMap::<_, QueryCriteria>::new();
+    for need in needs {
+        let (ids, at_ms) = match need {
+            Need::Request { key, at_ms } => (std::slice::from_ref(key), at_ms),
+            Need::Event { keys, at_ms } => (&keys[..], at_ms),
+        };
+        let at = MilliSecondsSinceUnixEpoch(UInt::new_saturating(now_ms().min(*at_ms)));
+        for id in ids.iter().filter_map(|id| id.as_str().try_into().ok()) {
+            let until = &mut wanted.entry(id).or_default().minimum_valid_until_ts;
+            *until = Some(at).max(*until);
+        }
+    }
+    wanted.into_iter().take(KEYS_A_QUERY).collect()
 }
 
 impl Keyring {
@@ -219,7 +239,7 @@ impl Peers {
         // Two notaries that were asked about each other would wait for each other.
         for notary in notaries.iter().filter(|_| !notaries.iter().any(|it| it == server)) {
             if !all_met(needs, &found) {
-                let attested = self.ask_notary(notary, server).await;
+                let attested = self.ask_notary(notary, server, needs).await;
                 found = keys::extend(found, attested.unwrap_or_default());
             }
         }
@@ -244,9 +264,10 @@ impl Peers {
         &'a self,
         notary: &'a ServerName,
         server: &'a ServerName,
+        needs: &'a [Need],
     ) -> BoxFuture<'a, Result<Vec<ServerKey>>> {
         Box::pin(async move {
-            let query = [(server.to_owned(), BTreeMap::new())].into();
+            let query = [(server.to_owned(), criteria(needs))].into();
             let query = get_remote_server_keys_batch::v2::Request::new(query);
             let mut attested = Vec::new();
             for document in self.send_within(notary, query, FETCH).await?.server_keys {

@@ -86,8 +86,11 @@ impl Remote {
             };
         let routes = Router::new().route("/_matrix/key/v2/server", get(keys)).fallback(record);
         let notary_keys = async || document(&notary(), &notary(), json!({})).to_string();
-        let query = async |State(remote): State<Remote>| {
-            json!({ "server_keys": *remote.attested.lock() }).to_string()
+        // Like Synapse, it fetches no key that it is not asked for by id.
+        let query = async |State(remote): State<Remote>, query: String| {
+            let mut attested = remote.attested.lock().clone();
+            attested.retain(|_| query.contains("ed25519:"));
+            json!({ "server_keys": attested }).to_string()
         };
         let routes = Router::new()
             .nest("/prefix", routes)

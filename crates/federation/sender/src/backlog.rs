@@ -6,10 +6,12 @@
 
 use std::collections::{HashMap, VecDeque};
 
-use halyard_model::{CommitNo, PartitionId};
+use halyard_model::{CommitNo, Json, PartitionId};
 use halyard_protocol::outgoing::{Parcel, Payload, QueueCursor, QueuePage};
 use itertools::Itertools;
 use ruma::OwnedServerName;
+use serde::Deserialize;
+use serde_json::Value;
 
 const MAX_PDUS: usize = 50;
 const MAX_EDUS: usize = 100;
@@ -150,6 +152,32 @@ impl Backlog {
         payloads.extend(fitting.iter().map(|owed| owed.payload.clone()));
         let (held, is_full) = (fitting.len(), fitting.len() < self.held.len());
         (!payloads.is_empty()).then_some(Transaction { payloads, queued_at_ms, held, is_full })
+    }
+
+    /// Puts a redacted event in the place of its original, which has the same signatures.
+    pub fn redact(&mut self, redacted: &Json) {
+        #[derive(Deserialize, PartialEq)]
+        struct Signed {
+            signatures: Value,
+        }
+
+        let Ok(wanted) = redacted.parse::<Signed>() else { return };
+        for held in &mut self.held {
+            if let Payload::Pdu(pdu) = &mut held.owed.payload
+                && pdu.parse().is_ok_and(|signed: Signed| signed == wanted)
+            {
+                self.held_bytes = self.held_bytes + redacted.as_str().len() - pdu.as_str().len();
+                *pdu = redacted.clone();
+            }
+        }
+    }
+
+    /// Brings a transaction that is to be repeated up to date with redactions.
+    pub fn refresh(&self, transaction: &mut Transaction) {
+        let durable = transaction.payloads.len() - transaction.held;
+        for (payload, held) in transaction.payloads[durable..].iter_mut().zip(&self.held) {
+            *payload = held.owed.payload.clone();
+        }
     }
 
     pub fn delivered(&mut self, transaction: Transaction) {

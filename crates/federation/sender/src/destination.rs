@@ -12,7 +12,7 @@ use std::{
 use futures::{StreamExt, stream::FuturesUnordered};
 use halyard_model::{CommitNo, Epoch, PartitionId, Result};
 use halyard_peers::{Receipt, back_off, now_ms};
-use halyard_protocol::outgoing::{Addressees, ReadQueue};
+use halyard_protocol::outgoing::{Addressees, NoteMissed, QueueMissed, ReadQueue};
 use parking_lot::Mutex;
 use ruma::OwnedServerName;
 use tokio::{
@@ -23,11 +23,15 @@ use tokio::{
 use crate::{
     Sender,
     backlog::{Backlog, Transaction},
+    queue::persist,
     shift::RETRY_PAUSE,
 };
 
-/// What a server has not taken by this age is dropped. It can still fetch the events.
+/// What a server has not taken by this age is given up. It can still fetch events and keys.
 const KEPT_FOR_MS: u64 = 7 * 24 * 3600 * 1000;
+/// Nothing expires before this node has seen the server fail for this long, so a clock's jump loses
+/// nothing.
+const TRIED_AT_LEAST: Duration = Duration::from_secs(3600);
 /// However often a failing server is heard from, it is tried no more often than this.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 /// A 401 may pass, as when some of a server's workers have our key and others do not. So a payload
@@ -44,7 +48,10 @@ pub struct Destination {
     changed: Notify,
     /// The backlog may have fallen behind, or gained room.
     may_want: Notify,
-    pub heard: Notify,
+    heard: Notify,
+    is_up: Notify,
+    /// We, or an earlier owner, may have given up on something.
+    may_have_missed: AtomicBool,
     was_updated: AtomicBool,
     retired: Notify,
 }
@@ -57,8 +64,19 @@ enum Outcome {
 
 impl Destination {
     pub fn new(server: OwnedServerName) -> Self {
-        let (backlog, changed, may_want, heard, was_updated, retired) = Default::default();
-        Self { server, backlog, changed, may_want, heard, was_updated, retired }
+        let (backlog, changed, may_want, heard, is_up, was_updated, retired) = Default::default();
+        let may_have_missed = true.into();
+        Self {
+            server,
+            backlog,
+            changed,
+            may_want,
+            heard,
+            is_up,
+            may_have_missed,
+            was_updated,
+            retired,
+        }
     }
 
     pub fn update(&self, change: impl FnOnce(&mut Backlog)) {
@@ -84,20 +102,21 @@ impl Destination {
     pub async fn serve(self: Arc<Self>, sender: Sender, epoch: Epoch) {
         tokio::select! {
             () = self.keep_catching_up(&sender, epoch) => {}
+            () = self.keep_queueing_missed(&sender) => {}
             () = self.keep_delivering(&sender) => {}
             () = self.retired.notified() => {}
         }
     }
 
     async fn keep_delivering(&self, sender: &Sender) {
-        let mut most = usize::MAX;
+        let (mut most, mut failing_since) = (usize::MAX, None);
         loop {
-            let Some(transaction) = self.backlog().next(most) else {
+            let Some(mut transaction) = self.backlog().next(most) else {
                 self.changed.notified().await;
                 continue;
             };
             let (started, is_full) = (Instant::now(), transaction.is_full);
-            match self.deliver(sender, &transaction).await {
+            match self.deliver(sender, &mut transaction, &mut failing_since).await {
                 // Halving finds the payload at fault, so that it alone is lost.
                 Outcome::Indigestible if transaction.held > 1 => most = transaction.held / 2,
                 outcome => {
@@ -155,7 +174,12 @@ impl Destination {
         Ok(is_further)
     }
 
-    async fn deliver(&self, sender: &Sender, transaction: &Transaction) -> Outcome {
+    async fn deliver(
+        &self,
+        sender: &Sender,
+        transaction: &mut Transaction,
+        failing_since: &mut Option<Instant>,
+    ) -> Outcome {
         let (id, started) = (rand::random(), Instant::now());
         let mut place = None;
         let outcome = loop {
@@ -170,8 +194,10 @@ impl Destination {
             if is_stranger && place.is_none() {
                 place = sender.strangers.try_acquire().ok();
             }
-            if queued_at_ms + KEPT_FOR_MS < now_ms() || (is_stranger && place.is_none()) {
-                self.count_dropped(transaction);
+            let is_expired = failing_since.get_or_insert(started).elapsed() > TRIED_AT_LEAST
+                && queued_at_ms + KEPT_FOR_MS < now_ms();
+            if is_expired || (is_stranger && place.is_none()) {
+                self.give_up(sender, transaction).await;
                 return Outcome::Done;
             }
             if !std::mem::replace(&mut self.backlog().stalled, true) {
@@ -182,7 +208,10 @@ impl Destination {
                 () = sleep(back_off(started.elapsed()) - SHORTEST_PAUSE) => {}
                 () = self.heard.notified() => {}
             }
+            self.backlog().refresh(transaction);
         };
+        *failing_since = None;
+        self.is_up.notify_one();
         metrics::counter!("halyard_federation_transactions_sent_total").increment(1);
         if std::mem::take(&mut self.backlog().stalled) {
             tracing::info!(server = %self.server, "delivering again");
@@ -208,6 +237,30 @@ impl Destination {
             }
         }
         Ok(Outcome::Indigestible)
+    }
+
+    async fn give_up(&self, sender: &Sender, transaction: &Transaction) {
+        let note =
+            NoteMissed { server: self.server.clone(), payloads: transaction.payloads.clone() };
+        persist(|| sender.cluster.write(note.clone())).await;
+        self.may_have_missed.store(true, Relaxed);
+        self.count_dropped(transaction);
+    }
+
+    async fn keep_queueing_missed(&self, sender: &Sender) {
+        loop {
+            self.is_up.notified().await;
+            if self.may_have_missed.swap(false, Relaxed) {
+                let queue = QueueMissed { server: self.server.clone() };
+                while persist(|| sender.cluster.write(queue.clone())).await {}
+            }
+        }
+    }
+
+    /// It has called us.
+    pub fn note_heard(&self) {
+        self.heard.notify_one();
+        self.is_up.notify_one();
     }
 
     fn count_dropped(&self, transaction: &Transaction) {

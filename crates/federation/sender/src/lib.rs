@@ -15,9 +15,9 @@ mod shift;
 use std::sync::Arc;
 
 use halyard_cluster::{Cluster, Feed};
-use halyard_model::{ClusterMap, Epoch, Error, Frontier, Node, Result, Role};
+use halyard_model::{ClusterMap, Epoch, Error, Frontier, Result};
 use halyard_peers::Peers;
-use halyard_protocol::outgoing::Slots;
+use halyard_protocol::outgoing::{Slots, owner};
 use parking_lot::RwLock;
 use tokio::sync::Semaphore;
 
@@ -43,10 +43,6 @@ pub fn start(cluster: Cluster, feed: Feed, peers: Peers) {
     let sender = Sender { cluster, feed, peers, shift: Arc::default(), strangers };
     nudges::start(&sender);
     sender.cluster.network().spawn(sender.clone().follow_map());
-}
-
-fn owner(map: &ClusterMap, slot: u8) -> Option<(&str, &Node)> {
-    map.owner_among(Role::Sync, &format!("sender/{slot}"))
 }
 
 impl Sender {

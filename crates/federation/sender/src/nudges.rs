@@ -1,5 +1,5 @@
-//! What reaches a destination's owner outside the queues, and may be lost on the way: typing, and
-//! word that the destination is up.
+//! What reaches a destination's owner outside the queues, and may be lost on the way: typing,
+//! word that the destination is up, and redactions of what it is still owed.
 
 use std::{collections::HashMap, time::Duration};
 
@@ -7,7 +7,7 @@ use futures::future::join_all;
 use halyard_model::{Json, TypingRecord};
 use halyard_protocol::{
     history::ReadServers,
-    outgoing::{Payload, Slots},
+    outgoing::{Payload, RedactedInQueue, Slots, owner},
 };
 use halyard_wire::Message;
 use quick_cache::unsync::Cache;
@@ -19,7 +19,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use crate::{Sender, owner};
+use crate::Sender;
 
 const HEARD_AT_MOST_EVERY: Duration = Duration::from_secs(1);
 const SERVERS_REMEMBERED: usize = 4096;
@@ -46,12 +46,23 @@ pub fn start(sender: &Sender) {
         if let Some(shift) = &*shift.read() {
             for (server, nudge) in nudges {
                 match nudge {
-                    Nudge::Heard => shift.find(&server).iter().for_each(|it| it.heard.notify_one()),
+                    Nudge::Heard => {
+                        shift.update(&server, |_| {});
+                        shift.find(&server).iter().for_each(|it| it.note_heard());
+                    }
                     Nudge::Edu(edu) => {
                         shift.update(&server, |it| it.offer_fleeting(Payload::Edu(edu)));
                     }
                 }
             }
+        }
+        async {}
+    });
+    let shift = sender.shift.clone();
+    network.on::<RedactedInQueue>(move |RedactedInQueue { destinations, pdu }| {
+        if let Some(shift) = &*shift.read() {
+            let held = destinations.iter().filter_map(|server| shift.find(server));
+            held.for_each(|destination| destination.backlog().redact(&pdu));
         }
         async {}
     });

@@ -136,7 +136,7 @@ impl<'a> Queue<'a> {
     }
 }
 
-async fn persist<T, Attempt: Future<Output = Result<T>>>(attempt: impl Fn() -> Attempt) -> T {
+pub async fn persist<T, Attempt: Future<Output = Result<T>>>(attempt: impl Fn() -> Attempt) -> T {
     loop {
         match attempt().await {
             Ok(done) => return done,

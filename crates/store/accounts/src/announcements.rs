@@ -8,13 +8,13 @@ use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use halyard_cluster::Cluster;
-use halyard_model::{Json, Membership, Result};
+use halyard_model::{Frontier, Json, Membership, Result, StateKey};
 use halyard_partition::{Builder, Job};
 use halyard_protocol::{
-    history::{NoteKeyChange, ReadServers},
+    history::{MemberRoom, NoteKeyChange, ReadServers, ReadState},
     outgoing::QueueEdu,
 };
-use ruma::{OwnedServerName, OwnedUserId, ServerName};
+use ruma::{OwnedServerName, OwnedUserId, ServerName, UserId};
 use serde::{Deserialize, Serialize};
 
 use crate::{likeness, whereabouts::Whereabouts};
@@ -94,8 +94,10 @@ async fn announce_keys(finder: Whereabouts, job: AnnounceKeys) -> Result<()> {
         return Ok(());
     }
     // Other servers cache the keys of anyone who shares a room with them, encrypted or not.
+    // One that comes into a room after the notes is sent them by that room.
+    let frontier = cluster.frontier().await?;
     let mut servers: BTreeSet<OwnedServerName> = stream::iter(rooms)
-        .map(|room| cluster.read(&frontier, ReadServers { room: room.room }))
+        .map(|room| servers_concerned(cluster, &frontier, room, &user))
         .buffer_unordered(ROOMS_AT_ONCE)
         .try_concat()
         .await?
@@ -109,6 +111,29 @@ async fn announce_keys(finder: Whereabouts, job: AnnounceKeys) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// An inviter encrypts for the invitee too. We know no other server of a room that we are not in.
+async fn servers_concerned(
+    cluster: &Cluster,
+    frontier: &Frontier,
+    room: MemberRoom,
+    user: &UserId,
+) -> Result<Vec<OwnedServerName>> {
+    let mut servers = cluster.read(frontier, ReadServers { room: room.room.clone() }).await?;
+    if room.membership() == Some(Membership::Invite) {
+        let invite = ReadState {
+            room: room.room,
+            at: frontier.position,
+            non_members: false,
+            members: false,
+            keys: vec![StateKey::member(user)],
+            deleted: false,
+        };
+        let invite = cluster.read(frontier, invite).await?.events.pop();
+        servers.extend(invite.map(|invite| invite.sender.server_name().to_owned()));
+    }
+    Ok(servers)
 }
 
 /// Every shared room notes it, since either user may leave any of them before the signer syncs.

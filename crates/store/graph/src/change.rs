@@ -32,7 +32,7 @@ pub struct Change {
     pub outgoing: Vec<Json>,
     /// Servers that must get `outgoing` even if it takes their last member out of the room.
     pub departing: Vec<OwnedServerName>,
-    /// Events for one server alone: it has just joined, or an invite of ours to it has ended.
+    /// Events for one server alone: an invite of ours to it has ended.
     pub addressed: Vec<(OwnedServerName, Vec<Json>)>,
 }
 
@@ -72,7 +72,6 @@ impl Graph<'_> {
             if ours {
                 outgoing.push(node.clone());
                 change.departing.extend(self.departing_server(&node));
-                change.addressed.extend(self.welcome(&node));
             }
             if let Shown::Late(descendant) = shown
                 && let Some(later) = self.shown_after(descendant)

@@ -33,6 +33,7 @@ mod storage;
 pub mod testing;
 mod tips;
 mod trie;
+mod unaware;
 
 pub use change::Change;
 pub use graph::{Graph, Server};

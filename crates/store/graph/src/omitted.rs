@@ -8,7 +8,7 @@ use std::{
     sync::Arc,
 };
 
-use halyard_model::Result;
+use halyard_model::{Membership, Result};
 use halyard_protocol::rooms::{ReceiveEvents, Source};
 use ruma::{EventId, OwnedEventId};
 
@@ -73,18 +73,24 @@ impl Graph<'_> {
         self.settle()
     }
 
-    /// A key that was set since the join stays. One that we kept from an earlier stay is contested.
+    /// A key that was set since the join stays. One that we kept from an earlier stay is contested,
+    /// and so is a membership: had its author known of the omitted one, it would have brought it.
     fn with_omitted(
         &mut self,
         state: State,
         join: EventNo,
         omitted: &[Arc<Node>],
     ) -> Result<State> {
-        let entries = omitted.iter().filter_map(|event| Some((event.slot?, event.no)));
-        let entries = entries.filter(|(slot, _)| self.forest.get(state, *slot) < join);
-        let (absent, contested): (Vec<_>, Vec<_>) =
-            entries.partition(|(slot, _)| self.forest.get(state, *slot) == 0);
-        let filled = self.forest.with(state, absent);
+        let (mut certain, mut contested) = (Vec::new(), Vec::new());
+        for (event, slot) in omitted.iter().filter_map(|event| Some((event, event.slot?))) {
+            let held = self.forest.get(state, slot);
+            if held == 0 || held > join && event.pdu.membership == Some(Membership::Ban) {
+                certain.push((slot, event.no));
+            } else if held < join || event.pdu.membership.is_some() {
+                contested.push((slot, event.no));
+            }
+        }
+        let filled = self.forest.with(state, certain);
         let rival = self.forest.with(filled, contested);
         self.resolve([filled, rival])
     }

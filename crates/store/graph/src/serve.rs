@@ -6,11 +6,10 @@ use std::{
     sync::Arc,
 };
 
-use halyard_model::{Error, Json, Membership, Result, SignedEvent, Visibility};
+use halyard_model::{Error, Membership, Result, SignedEvent, Visibility};
 use halyard_protocol::rooms::{GraphEvents, Walk};
 use ruma::{
-    EventId, OwnedEventId, OwnedServerName, ServerName,
-    events::room::server_acl::RoomServerAclEventContent,
+    EventId, OwnedEventId, ServerName, events::room::server_acl::RoomServerAclEventContent,
 };
 use ruma_state_res::Event;
 use rustc_hash::FxHashSet;
@@ -90,25 +89,6 @@ impl Graph<'_> {
         let events = events.filter(|event| event.no > last_sealed || event.is_state());
         let events = events.map(|event| self.as_seen_by(event, &members)).collect();
         Ok(GraphEvents { events, auth_chain: Vec::new() })
-    }
-
-    /// What a server whose first member has just joined would otherwise miss until somebody speaks:
-    /// the tips that came about between the two halves of its handshake.
-    pub(crate) fn welcome(&self, join: &Node) -> Option<(OwnedServerName, Vec<Json>)> {
-        let user = join.pdu.member().filter(|_| join.pdu.membership == Some(Membership::Join))?;
-        if self.is_local(user) || self.head.tips.len() == 1 {
-            return None;
-        }
-        let members = self.storage.member_slots(user.server_name());
-        if self.has_member(self.current_at_start, &members, Visibility::Joined) {
-            return None;
-        }
-        let last_sealed = self.last_sealed(&members);
-        let tips =
-            self.head.tips.keys().rev().filter(|tip| **tip != join.no && **tip > last_sealed);
-        let tips = tips.take(MAX_PARENTS);
-        let tips = tips.map(|tip| self.as_seen_by(&self.node(*tip), &members).pdu).collect();
-        Some((user.server_name().to_owned(), tips))
     }
 
     /// Notes the end of a remote user's stay in current state. The rest of the turn's events may be
@@ -200,7 +180,7 @@ impl Graph<'_> {
 
     /// Pruned if history visibility hides it from all of a server's users. A redaction must reach
     /// whoever could see its target, and before version 11 a pruned one names none.
-    fn as_seen_by(&self, event: &Node, members: &[SlotNo]) -> SignedEvent {
+    pub(crate) fn as_seen_by(&self, event: &Node, members: &[SlotNo]) -> SignedEvent {
         let target = || self.find(&event.pdu.redacts(&self.rules)?);
         match self.is_visible(event, members)
             || target().is_some_and(|target| self.is_visible(&target, members))
@@ -240,12 +220,12 @@ impl Graph<'_> {
 
     /// The last event that is sealed against a server with these members, or 0. State is never
     /// sealed, since a server cannot follow the room without it.
-    fn last_sealed(&self, members: &[SlotNo]) -> EventNo {
+    pub(crate) fn last_sealed(&self, members: &[SlotNo]) -> EventNo {
         let shuts_out = |seal: &Seal| !self.has_member(seal.readers, members, Visibility::Invited);
         self.storage.seal().filter(shuts_out).map_or(0, |seal| seal.last)
     }
 
-    fn has_member(&self, state: State, members: &[SlotNo], under: Visibility) -> bool {
+    pub(crate) fn has_member(&self, state: State, members: &[SlotNo], under: Visibility) -> bool {
         let admits = |membership: Option<Membership>| under.admits(membership, false);
         members.iter().any(|slot| admits(self.membership_at(state, *slot)))
     }

@@ -2,11 +2,12 @@
 //!
 //! What a commit owes is written by that commit, so a crash can lose neither without the other.
 
+mod missed;
 mod queue;
 mod servers;
 
 use halyard_partition::Builder;
-pub use queue::{send_edu, send_pdus};
+pub use queue::{redact_pdu, send_edu, send_pdus};
 
 pub fn register(builder: &mut Builder) {
     builder
@@ -14,6 +15,8 @@ pub fn register(builder: &mut Builder) {
         .query(queue::read_queue)
         .query(queue::read_progress)
         .slow_command(queue::save_progress)
+        .command(missed::note)
+        .command(missed::queue)
         .command(servers::save_keys)
         .query(servers::read_keys)
         .command(servers::mark_joining)

@@ -4,14 +4,17 @@
 
 use std::{collections::HashMap, ops::Bound};
 
-use halyard_identity::canonical;
+use halyard_identity::{canonical, event_id, rules_for};
 use halyard_model::{CommitNo, Json, Result};
 use halyard_partition::{THIS_COMMIT, Table, Txn, View};
 use halyard_protocol::outgoing::{
     Addressees, Parcel, Payload, Progress, QueueCursor, QueueEdu, QueuePage, ReadProgress,
-    ReadQueue, SaveProgress, Slots,
+    ReadQueue, RedactedInQueue, SaveProgress, Slots,
 };
-use ruma::{MilliSecondsSinceUnixEpoch, OwnedServerName};
+use ruma::{
+    EventId, MilliSecondsSinceUnixEpoch, OwnedServerName, canonical_json::redact,
+    room_version_rules::RoomVersionRules,
+};
 
 const QUEUE: Table<(CommitNo,), Vec<Parcel>> = Table::new(176);
 /// By slot and destination.
@@ -35,7 +38,7 @@ pub fn send_edu(txn: &mut Txn, destinations: Vec<OwnedServerName>, edu: &Json) -
     Ok(())
 }
 
-fn push(txn: &mut Txn, destinations: Vec<OwnedServerName>, payloads: Vec<Payload>) {
+pub fn push(txn: &mut Txn, destinations: Vec<OwnedServerName>, payloads: Vec<Payload>) {
     if destinations.is_empty() || payloads.is_empty() {
         return;
     }
@@ -44,6 +47,31 @@ fn push(txn: &mut Txn, destinations: Vec<OwnedServerName>, payloads: Vec<Payload
     parcels.push(Parcel { destinations, payloads, queued_at_ms });
     QUEUE.put(txn, (THIS_COMMIT,), &parcels);
     txn.mark_outgoing();
+}
+
+/// Redacts an event in the row of the commit that queued it, if that is still owed to anyone.
+///
+/// If the row is deleted at the same moment, it may be left behind, redacted and behind all cursors.
+pub fn redact_pdu(
+    txn: &mut Txn,
+    commit: CommitNo,
+    id: &EventId,
+    rules: &RoomVersionRules,
+) -> Option<RedactedInQueue> {
+    let mut parcels = QUEUE.get(txn, (commit,))?;
+    let redacted = parcels.iter_mut().find_map(|parcel| {
+        let pdu = parcel.payloads.iter_mut().find_map(|payload| {
+            let Payload::Pdu(pdu) = payload else { return None };
+            let event =
+                pdu.parse().ok().filter(|it| event_id(it, rules).is_ok_and(|it| it == id))?;
+            let redaction = rules_for(&event, rules).redaction;
+            *pdu = Json::of(&redact(event, &redaction, None).ok()?);
+            Some(pdu.clone())
+        })?;
+        Some(RedactedInQueue { destinations: parcel.destinations.clone(), pdu })
+    })?;
+    QUEUE.put(txn, (commit,), &parcels);
+    Some(redacted)
 }
 
 pub fn queue_edu(txn: &mut Txn, queue: QueueEdu) -> Result<()> {

@@ -27,6 +27,6 @@ pub fn mark_joining(txn: &mut Txn, mark: MarkJoining) -> Result<()> {
     Ok(())
 }
 
-pub fn read_joining(view: &View, read: ReadJoining) -> Result<Option<u64>> {
-    Ok(JOINING.scan(view, (&read.room,)).map(|row| row.value).max())
+pub fn read_joining(view: &View, read: ReadJoining) -> Result<Vec<(u64, u64)>> {
+    Ok(JOINING.scan(view, (&read.room,)).map(|row| (row.key.1, row.value)).collect())
 }

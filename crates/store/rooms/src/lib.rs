@@ -13,7 +13,9 @@ mod omitted;
 mod order;
 mod queries;
 mod tables;
+mod traffic;
 mod turn;
+mod unsent;
 
 use std::sync::Arc;
 
@@ -26,6 +28,7 @@ pub fn register(builder: &mut Builder, server: Server) {
     let server = Arc::new(server);
     errands::register(builder);
     invites::register(builder);
+    unsent::register(builder);
     builder
         .command(command(&server, commands::create_room))
         .import(command(&server, commands::import_room))

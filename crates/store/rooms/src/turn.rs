@@ -11,6 +11,8 @@ use crate::{
     cache::{CachedRows, RoomCache},
     invites,
     tables::{self, HEADS, RoomRows},
+    traffic::Traffic,
+    unsent,
 };
 
 pub struct Turn<'a> {
@@ -65,20 +67,46 @@ impl<'a> Turn<'a> {
         let mut graph = Graph::open(self.server, self.room, head, &storage)?;
         let reply = work(&mut graph)?;
         if let Some((writes, change)) = graph.finish()? {
+            unsent::redact(self.txn, self.room, &writes.head.version, &change.redacted);
             tables::write(self.txn, self.room, &cache.head, &writes);
             if let tips @ 2.. = writes.head.tip_count() {
                 metrics::histogram!("halyard_room_tips").record(tips as f64);
             }
             let mut cache = self.cache.take().unwrap_or_else(|| Box::new(unkept));
             let is_federated = had_remote_members || writes.head.has_remote_members();
+            let is_ours = !change.outgoing.is_empty();
+            // When we join, every server is new to us, and we have nothing that they lack.
+            let mut traffic = match is_federated && had_local_members {
+                true => Traffic::of(&change.deltas),
+                false => Traffic::default(),
+            };
+            traffic.except_staying(|| halyard_history::servers(self.txn, self.room));
             self.publish(change, is_federated, &mut cache.history);
+            traffic.except_remaining(|| halyard_history::servers(self.txn, self.room));
             if had_local_members && !writes.head.has_local_members() {
                 invites::release(self.txn, self.room);
             }
             self.cache.insert(cache).absorb(writes);
             self.new_head = None;
+            self.pass_on_missed(traffic, is_ours)?;
         }
         Ok(reply)
+    }
+
+    /// If the commit `is_ours`, we are the first to know of it, so no change of keys came in between.
+    fn pass_on_missed(&mut self, Traffic { came, went }: Traffic, is_ours: bool) -> Result<()> {
+        for (server, join) in came {
+            let tips = self.run(|graph| Ok(graph.tips_missed_by(&server, &join.id)))?;
+            halyard_outgoing::send_pdus(self.txn, vec![server.clone()], tips);
+        }
+        for (server, removals) in went {
+            if !is_ours && !self.server.identity.is_ours(&server) {
+                let removals =
+                    self.run(|graph| Ok(graph.removals_missed_by(&server, &removals)))?;
+                halyard_outgoing::send_pdus(self.txn, vec![server], removals);
+            }
+        }
+        Ok(())
     }
 
     fn publish(&mut self, change: Change, is_federated: bool, memo: &mut HistoryMemo) {

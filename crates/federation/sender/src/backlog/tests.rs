@@ -182,3 +182,19 @@ fn a_server_that_takes_nothing_holds_little_memory_and_keeps_its_rows() {
     world.drain(&mut successor);
     assert_eq!(world.got, world.owed);
 }
+
+#[test]
+fn a_transaction_that_is_repeated_has_lost_what_was_redacted_meanwhile() {
+    let event =
+        |signature, body| Json::of(&serde_json::json!({ "signatures": signature, "body": body }));
+    let owed = |pdu| Owed { payload: Payload::Pdu(pdu), queued_at_ms: 0 };
+    let mut backlog = Backlog::default();
+    backlog.offer_fleeting(Payload::Edu(Json::empty_object()));
+    backlog.offer(PARTITION, CommitNo(1), vec![owed(event(1, "hello")), owed(event(2, "secret"))]);
+    let mut transaction = backlog.next(usize::MAX).unwrap();
+    backlog.redact(&event(2, ""));
+    backlog.refresh(&mut transaction);
+    assert_eq!(transaction.payloads[1..], [event(1, "hello"), event(2, "")].map(Payload::Pdu));
+    backlog.delivered(transaction);
+    assert_eq!(backlog.held_bytes, 0);
+}

@@ -1,0 +1,137 @@
+//! What other servers get of what happened while we did not know that they needed it.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use halyard_sim::{Device, Draft, Launch, Launched, RemoteServer, Remotes, Topology, escape};
+use serde_json::{Value, json};
+use tokio::time::{sleep, timeout};
+
+const FAY: &str = "@fay:far.test";
+const NED: &str = "@ned:near.test";
+
+/// Ann's encrypted room, which [`FAY`] has joined. `near` is not in it.
+struct Stage {
+    far: RemoteServer,
+    near: RemoteServer,
+    ann: Device,
+    room: String,
+    base: String,
+    server: Launched,
+    _remotes: Remotes,
+}
+
+impl Stage {
+    async fn start() -> Result<Self> {
+        let remotes = Remotes::start(&["far.test", "near.test"]).await?;
+        let launch = Launch::new(env!("CARGO_BIN_EXE_halyard"), Topology::Serve);
+        let server = launch.start(&remotes).await?;
+        let [far, near] = [0, 1].map(|index| remotes.servers()[index].clone());
+        let ann = server.homeserver.register("ann").await?;
+        let room = ann.create_room(json!({ "preset": "public_chat" })).await?;
+        let megolm = json!({ "algorithm": "m.megolm.v1.aes-sha2" });
+        ann.set_state(&room, "m.room.encryption", "", megolm).await?;
+        ann.set_power(&room, &[(FAY, 50)]).await?;
+        let base = far.join(&room, FAY).await?;
+        Ok(Self { far, near, ann, room, base, server, _remotes: remotes })
+    }
+
+    /// As if he had joined through `far`, which tells us only now.
+    async fn hear_of_ned(&self) -> Result<()> {
+        let join = self.near.build(&self.room, Draft::join(NED).after([&self.base])).await?;
+        self.far.deliver(&self.room, &[join]).await
+    }
+
+    async fn change_keys(&self) -> Result<()> {
+        let (user, device) = (&self.ann.user_id, &self.ann.device_id);
+        let keys = json!({
+            "user_id": user, "device_id": device, "algorithms": [], "signatures": {},
+            "keys": { format!("ed25519:{device}"): "key" },
+        });
+        self.ann.post("/keys/upload", json!({ "device_keys": keys })).await.map(drop)
+    }
+}
+
+async fn until(holds: impl Fn() -> bool) -> Result<()> {
+    let wait = async {
+        while !holds() {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(Duration::from_secs(60), wait).await.context("it was never sent")
+}
+
+async fn gets_event(server: &RemoteServer, id: &str) -> Result<()> {
+    until(|| server.received_pdus().iter().any(|pdu| pdu.id == id)).await
+}
+
+async fn gets_keys(server: &RemoteServer) -> Result<()> {
+    until(|| server.received_edus().iter().any(|edu| edu["edu_type"] == "m.device_list_update"))
+        .await
+}
+
+#[tokio::test]
+async fn a_server_whose_join_we_hear_of_late_gets_what_was_said_meanwhile() -> Result<()> {
+    let s = Stage::start().await?;
+    let said = s.ann.say(&s.room, "during the split").await?;
+    s.hear_of_ned().await?;
+    gets_event(&s.near, &said).await
+}
+
+#[tokio::test]
+async fn a_server_gets_a_ban_from_a_side_that_did_not_know_of_it() -> Result<()> {
+    let s = Stage::start().await?;
+    s.near.join(&s.room, NED).await?;
+    let ban = s.far.send(&s.room, Draft::member(FAY, NED, "ban").after([&s.base])).await?;
+    gets_event(&s.near, &ban).await
+}
+
+#[tokio::test]
+async fn an_inviter_hears_of_the_invitees_new_keys() -> Result<()> {
+    let s = Stage::start().await?;
+    let room = s.near.create_room(NED, "11", "invite")?;
+    s.near.invite(&room, NED, &s.ann.user_id).await?;
+    s.change_keys().await?;
+    gets_keys(&s.near).await
+}
+
+#[tokio::test]
+async fn what_is_redacted_while_a_server_is_down_reaches_it_without_its_content() -> Result<()> {
+    let s = Stage::start().await?;
+    s.far.set_offline(true);
+    s.ann.say(&s.room, "hello").await?;
+    until(|| s.server.log().contains("will keep trying")).await?;
+    let secret = s.ann.say(&s.room, "a secret").await?;
+    s.ann
+        .put(&format!("/rooms/{}/redact/{}/1", escape(&s.room), escape(&secret)), json!({}))
+        .await?;
+    s.far.set_offline(false);
+    gets_event(&s.far, &secret).await?;
+    assert_eq!(s.far.pdu(&s.room, &secret).await?.content(), json!({}));
+    Ok(())
+}
+
+/// An invitee's server is a stranger until it calls us, and only 128 of those are retried.
+#[tokio::test]
+async fn a_server_that_we_gave_up_on_gets_the_newest_event_when_it_is_back() -> Result<()> {
+    let remotes = Remotes::start(&Vec::from_iter((0..=128).map(|n| format!("s{n}.test")))).await?;
+    let server =
+        Launch::new(env!("CARGO_BIN_EXE_halyard"), Topology::Serve).start(&remotes).await?;
+    let ann = server.homeserver.register("ann").await?;
+    let (back, others) = remotes.servers().split_first().context("there are servers")?;
+    let room =
+        ann.create_room(json!({ "preset": "public_chat", "invite": [back.user("bob")] })).await?;
+    remotes.servers().iter().for_each(|remote| remote.set_offline(true));
+    let messages: Value = others.iter().map(|it| (it.user("ann"), json!({ "*": {} }))).collect();
+    ann.put("/sendToDevice/org.test/1", json!({ "messages": messages })).await?;
+    until(|| server.log().matches("will keep trying").count() == others.len()).await?;
+    ann.moderate(&room, "kick", &back.user("bob")).await?;
+    until(|| server.log().contains("dropped what a server")).await?;
+
+    // The simulated servers keep only the events of rooms that one of them has joined.
+    others[0].set_offline(false);
+    others[0].join(&room, &others[0].user("cat")).await?;
+    back.set_offline(false);
+    back.transaction(Vec::new(), Vec::new()).await?;
+    gets_event(back, &ann.state_id(&room, "m.room.member", &back.user("bob")).await?).await
+}

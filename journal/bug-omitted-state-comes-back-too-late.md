@@ -1,0 +1,26 @@
+# State that a join had omitted came back without undoing what its absence had allowed
+
+Found by the model-run test of the fixes to federation.
+
+## How it showed
+
+While a third server's events were omitted, a local user whom it had banned could join, and stayed. What our users said
+meanwhile was never sent to that server. If the history visibility was omitted, later members could read what was said
+meanwhile.
+
+## Cause
+
+A key that had been set since the join was always kept, and an event's recipients and readers are fixed when it is committed.
+
+## Fix
+
+An omitted ban replaces any membership that was set without knowledge of it, and another omitted membership is resolved
+against that. A server that comes back this way is sent our own tips. A join gets 503 for up to two minutes if it would lose
+the history visibility, as for encryption.
+
+Until the key can be had, the banned user can still join and read. If it stays away for longer than those two minutes, the
+join goes on without the visibility.
+
+## Test
+
+`a_ban_that_a_join_lacked_ends_the_stay_that_it_should_have_prevented` in `crates/halyard/tests/errands.rs`.
