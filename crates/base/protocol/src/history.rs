@@ -141,6 +141,16 @@ pub struct State {
     pub deleted: Vec<(StateKey, Replaced)>,
 }
 
+/// Everyone joined or invited at `at`, without their events.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadPresent {
+    pub room: OwnedRoomId,
+    pub at: Position,
+}
+request!(Query ReadPresent by room -> Vec<OwnedUserId> {
+    const LANE: Lane = Lane::Bulk;
+});
+
 /// Everything but the timeline that changed in a range.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadChanges {

@@ -53,6 +53,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
         .quick_query(members::read_servers)
         .quick_query(receipts::read)
         .quick_query(state::read_state)
+        .quick_query(state::read_present)
         .quick_query(state::read_changes)
         .quick_query(state::read_deltas)
         .quick_query(timeline::read_activity)

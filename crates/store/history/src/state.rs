@@ -6,13 +6,13 @@ use halyard_model::{CommitNo, Delta, Event, MEMBER, Membership, Replaced, Result
 use halyard_partition::{Rows, THIS_COMMIT, Table, Txn, Versioned, View};
 use halyard_protocol::{
     At,
-    history::{Changes, ReadChanges, ReadDeltas, ReadState, State},
+    history::{Changes, ReadChanges, ReadDeltas, ReadPresent, ReadState, State},
 };
 use itertools::Itertools;
 use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, UserId};
 use serde::{Deserialize, Serialize};
 
-use crate::{events, totals};
+use crate::{events, members::is_present, totals};
 
 /// By whether the key is a member's, so that reading the rest never passes over the members.
 const STATE: Versioned<(OwnedRoomId, bool, String, String), Slot> = Versioned::new(20);
@@ -241,6 +241,15 @@ pub fn read_changes(view: &View, query: ReadChanges) -> Result<Changes> {
         key_changes,
         totals: totals::at(view, room, upto),
     })
+}
+
+pub fn read_present(
+    view: &View,
+    ReadPresent { room, at }: ReadPresent,
+) -> Result<Vec<OwnedUserId>> {
+    let all = STATE.scan_at(view, (&room, true, MEMBER), view.commit_at(at));
+    let present = all.filter(|row| !row.value.deleted && is_present(row.value.event.membership));
+    Ok(present.filter_map(|row| row.key.3.try_into().ok()).collect())
 }
 
 pub fn read_state(view: &View, query: ReadState) -> Result<State> {

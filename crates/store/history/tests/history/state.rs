@@ -4,7 +4,8 @@ use halyard_history::RoomChange;
 use halyard_model::{Delta, Hint, Membership, Position, StateKey};
 use halyard_protocol::At;
 use halyard_protocol::history::{
-    Forget, NoteKeyChange, ReadChanges, ReadDeltas, ReadHeroes, ReadServers, ReadState, RoomsOf,
+    Forget, NoteKeyChange, ReadChanges, ReadDeltas, ReadHeroes, ReadPresent, ReadServers,
+    ReadState, RoomsOf,
 };
 use proptest::prelude::*;
 use serde_json::json;
@@ -55,6 +56,9 @@ proptest! {
             prop_assert!(events.iter().eq(model.values()));
             let count = |wanted| events.iter().filter(|event| event.membership == Some(wanted)).count();
             let (joined, invited) = (count(Membership::Join), count(Membership::Invite));
+
+            let present = room.0.read(ReadPresent { room: room_id(), at: *at })?;
+            prop_assert_eq!(present.len(), joined + invited);
 
             let heroes = room.0.read(ReadHeroes { room: room_id(), at: *at })?;
             let is_present = |hero: &&Arc<halyard_model::Event>| {

@@ -2,22 +2,24 @@
 //!
 //! The worker follows each of the reader's rooms, so it sees who comes and goes there. A partition
 //! is therefore asked about a user once, however many readers there are and rooms that user leaves.
+//! But a reader who leaves a large room has everyone in it to look for, and their own rooms are read instead.
 
 use std::{
     collections::{BTreeMap, HashMap},
     sync::Arc,
 };
 
-use futures::future::try_join_all;
-use halyard_answer::{UserList, Viewer, is_present};
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use halyard_answer::{RoomSource, UserList, Viewer, is_present};
 use halyard_model::{Error, Frontier, Hint, Membership, PartitionId, Position, Result};
 use halyard_protocol::{At, history::RoomsOf};
 use ruma::{OwnedRoomId, OwnedUserId, RoomId};
 
+use super::view::View;
 use crate::{
     Backend,
     cache::{
-        memberships::{OwnRoom, Standing},
+        memberships::OwnRoom,
         memo::{Key, Leavers, SMALL_ITEM},
         recent::Recent,
         user::User,
@@ -28,13 +30,16 @@ use crate::{
 const USERS_PER_READ: usize = 2048;
 /// More are asked about as one list.
 const MOST_ASKED_SINGLY: usize = 4;
+/// Reading a room's members costs about as much as looking for this many users.
+const USERS_PER_ROOM: usize = 8;
+const ROOMS_AT_ONCE: usize = 64;
 
 /// For each encrypted room, places in a list of users, with each change of their membership.
 type Whereabouts = At<HashMap<OwnedRoomId, Vec<(usize, Vec<At<Option<Membership>>>)>>>;
 
 /// One of the reader's other rooms.
 struct Other {
-    standing: Arc<Standing>,
+    own: OwnRoom,
     /// `None` if the reader has left it meanwhile.
     recent: Option<Arc<Recent>>,
 }
@@ -45,6 +50,8 @@ pub struct Elsewhere<'a, B> {
     pub frontier: &'a Frontier,
     pub users: &'a UserList,
     pub at: Position,
+    /// The reader has left the room, and few others with them, so an answer about `users` serves few.
+    pub is_lone: bool,
 }
 
 impl<B: Backend> Elsewhere<'_, B> {
@@ -56,6 +63,9 @@ impl<B: Backend> Elsewhere<'_, B> {
         tokens: [Position; 2],
     ) -> Result<Vec<usize>> {
         let (others, users) = (self.others(reader, but, tokens).await?, self.users.items());
+        if self.is_lone && others.len() * USERS_PER_ROOM < users.len() {
+            return self.among_members(reader, others).await;
+        }
         if users.len() > MOST_ASKED_SINGLY {
             return self.ask(users, Leavers::List(self.users.identity()), others.iter()).await;
         }
@@ -86,16 +96,31 @@ impl<B: Backend> Elsewhere<'_, B> {
         let joined =
             joined.await.map_err(|_| Error::unavailable("the account is being reloaded"))?;
         let mut others = Vec::new();
-        for OwnRoom { standing, followed, .. } in joined {
-            let recent = match followed {
+        for own in joined {
+            let recent = match &own.followed {
                 Some(room) => Some(room.recent_upto(now).await),
                 None => None,
             };
             if recent.as_ref().and_then(|recent| recent.is_encrypted(now)) != Some(false) {
-                others.push(Other { standing, recent });
+                others.push(Other { own, recent });
             }
         }
         Ok(others)
+    }
+
+    async fn among_members(&self, reader: &User, rooms: Vec<Other>) -> Result<Vec<usize>> {
+        let rooms = rooms.into_iter().map(|other| other.own).collect();
+        let views = View::open_all(self.shared, reader, self.frontier, rooms).await;
+        let search = |number: usize| {
+            let room = &views[number];
+            async move {
+                if !room.totals(self.frontier.position).await?.encrypted {
+                    return Ok(Vec::new());
+                }
+                Ok(self.users.places_of(&*room.present(self.at).await?).collect())
+            }
+        };
+        stream::iter(0..views.len()).map(search).buffer_unordered(ROOMS_AT_ONCE).try_concat().await
     }
 
     async fn is_in_any(&self, user: &OwnedUserId, reader: &User, others: &[Other]) -> Result<bool> {
@@ -135,7 +160,8 @@ impl<B: Backend> Elsewhere<'_, B> {
             .collect();
         let mut found = Vec::new();
         for (rooms, whereabouts) in by_partition.values().zip(try_join_all(reads).await?) {
-            let members = rooms.iter().filter_map(|it| whereabouts.value.get(&it.standing.room));
+            let members =
+                rooms.iter().filter_map(|it| whereabouts.value.get(&it.own.standing.room));
             for (place, memberships) in members.flatten() {
                 let user = &users[*place];
                 if is_present(Viewer { user, memberships }.membership_at(self.at)) {
@@ -198,6 +224,6 @@ impl<B: Backend> Elsewhere<'_, B> {
     }
 
     fn partition(&self, other: &Other) -> PartitionId {
-        self.frontier.map.partition_of(other.standing.room.as_str())
+        self.frontier.map.partition_of(other.own.standing.room.as_str())
     }
 }

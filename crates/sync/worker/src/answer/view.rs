@@ -2,9 +2,10 @@
 
 use std::{any::Any, sync::Arc};
 
+use futures::try_join;
 use halyard_answer::{
-    Few, List, OUTLINE, Placed, RoomSource, Selection, Shown, StateList, Step, Stretch, UserList,
-    is_present,
+    Few, ITEMS_PER_BLOCK, LONG_LIST, List, OUTLINE, Placed, RoomSource, Selection, Shown,
+    StateList, Step, Stretch, UserList, Viewer, is_present,
 };
 use halyard_model::{
     AccountData, Cursor, Frontier, Ignored, MEMBER, Membership, Position, Receipt, Result,
@@ -13,11 +14,11 @@ use halyard_model::{
 use halyard_protocol::{
     At, Owned, Query,
     history::{
-        CountUnread, HEROES_KEPT, ReadActivity, ReadChanges, ReadHeroes, ReadReceipts, ReadState,
-        ReadTimeline, RoomOf,
+        CountUnread, HEROES_KEPT, ReadActivity, ReadChanges, ReadHeroes, ReadPresent, ReadReceipts,
+        ReadState, ReadTimeline, RoomOf,
     },
 };
-use ruma::{OwnedRoomId, OwnedUserId, RoomId, UserId};
+use ruma::{OwnedRoomId, OwnedUserId, RoomId};
 
 use super::{elsewhere::Elsewhere, gather::Gathering};
 use crate::{
@@ -350,12 +351,7 @@ impl<B: Backend> RoomSource for View<'_, B> {
     async fn present(&self, at: Position) -> Result<Arc<UserList>> {
         let at = self.versions(at).state;
         let read = || async move {
-            let members =
-                self.read(ReadState { members: true, ..self.state_query(at) }).await?.events;
-            let present = members.iter().filter(|member| is_present(member.membership));
-            let users: Vec<_> = present
-                .filter_map(|member| UserId::parse(member.state_key.as_deref()?).ok())
-                .collect();
+            let users = self.read(ReadPresent { room: self.room(), at }).await?;
             let count = users.len();
             Ok((off_thread_if_long(count, || List::new(users)).await, count * SMALL_ITEM))
         };
@@ -422,6 +418,16 @@ impl<B: Backend> RoomSource for View<'_, B> {
         tokens: [Position; 2],
     ) -> Result<Vec<usize>> {
         let Self { shared, user, frontier, .. } = *self;
-        Elsewhere { shared, frontier, users, at }.shared_with(user, self.id(), tokens).await
+        let viewer = Viewer { user: &user.id, memberships: self.memberships() };
+        let has_left = viewer.membership_at(tokens[1]) != Some(Membership::Join);
+        let is_lone = has_left && users.items().len() >= LONG_LIST && {
+            let (before, after) = try_join!(self.totals(at.previous()), self.totals(at))?;
+            let went =
+                (before.joined + before.invited).saturating_sub(after.joined + after.invited);
+            (went as usize) < ITEMS_PER_BLOCK
+        };
+        Elsewhere { shared, frontier, users, at, is_lone }
+            .shared_with(user, self.id(), tokens)
+            .await
     }
 }

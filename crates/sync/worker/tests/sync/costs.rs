@@ -211,7 +211,7 @@ async fn users_who_are_removed_together_share_their_reads() {
         assert_eq!(client.rooms[room("r").as_str()].section, "leave");
         assert_eq!(response["device_lists"]["left"].as_array().unwrap().len(), 300);
     }
-    assert_eq!(reads_since_last_asked(&world), ["Query.ReadState"], "one list of who was there");
+    assert_eq!(reads_since_last_asked(&world), ["Query.ReadPresent"], "one list of who was there");
 }
 
 #[tokio::test(start_paused = true)]

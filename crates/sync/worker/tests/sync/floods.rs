@@ -112,3 +112,21 @@ async fn a_merge_is_rendered_once_under_any_filter_and_though_some_share_another
     let state = &parse(&second)["rooms"][room("r").as_str()]["required_state"];
     assert_eq!(items(state).count(), all.div_ceil(13));
 }
+
+#[tokio::test(start_paused = true)]
+async fn leaving_a_large_room_reads_who_is_in_her_rooms_and_not_the_rooms_of_everyone_in_it() {
+    let world = World::new();
+    let worker = world.worker();
+    let everyone = (0..COMMITS).flat_map(names).map(|name| member(&name, "join"));
+    world.send("r", everyone.chain([encryption()]));
+    world.send("secret", [encryption(), member("ann", "join"), member("m1-0", "invite")]);
+    world.send("plain", [member("ann", "join"), member("m2-0", "join")]);
+    let mut ann = reader(&world, &worker, "ann").await;
+    world.lock().reads.clear();
+    world.send("r", [member("ann", "leave")]);
+    let response = ann.sync(&worker).await;
+    let left = Vec::from_iter(items(&response["device_lists"]["left"]));
+    assert_eq!(left.len(), COMMITS * JOINS_PER_COMMIT - 1);
+    assert!(left.iter().all(|id| **id != user("m1-0").as_str()));
+    assert_eq!(world.lock().reads, ["Query.ReadPresent"; 2]);
+}

@@ -105,6 +105,11 @@ impl History {
             RoomOf: |query| self.member_room(&query.room, &query.user, now),
             CountUnread: |query| self.unread(&query.room, &query.user, &query.ignored, now),
             ReadState: |query| self.read_state(query, now),
+            ReadPresent: |query| {
+                let state = self.state(&query.room, query.at).into_iter();
+                let present = state.filter(|(_, event)| halyard_answer::is_present(event.membership));
+                present.map(|(key, _)| UserId::parse(key.key).unwrap()).collect()
+            },
             ReadActivity: |query| {
                 let mut commits = self.of_room(&query.room, query.at);
                 let last = commits.rfind(|(_, it)| !it.timeline.is_empty() || !it.deltas.is_empty());
