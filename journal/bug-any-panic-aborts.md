@@ -14,7 +14,7 @@ node would go on with half of a change made.
 ## Fix
 
 Builds unwind, and a hook aborts unless the thread is inside `contain`. That wraps only work that changes nothing shared: decoding a request or
-another server's answer, answering a query, deciding a command and judging a push. The work gets a refusal, which no caller tries on another
+another server's answer, checking its events, answering a query, deciding a command and judging a push. The work gets a refusal, which no caller tries on another
 replica. A failed read of the disk aborts even there. Test builds now abort where releases do, and the fault check fails on a contained panic.
 
 The binary is larger by its tables for unwinding.

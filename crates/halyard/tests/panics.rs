@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use axum::{Json, Router, routing::post};
 use clap::Parser;
 use halyard::local::{ServeArgs, serve};
-use halyard_sim::{Homeserver, Launch, Method, Remotes, Topology, free_address};
+use halyard_sim::{Draft, Homeserver, Launch, Method, Remotes, Topology, free_address};
 use serde_json::{Value, json};
 use tokio::{net::TcpListener, sync::mpsc, time::timeout};
 
@@ -74,6 +74,15 @@ async fn the_server_goes_on_giving_right_answers() -> Result<()> {
             (&after[0]["content"]["body"], &after[1]["event_id"]),
             (&json!("kept"), &before)
         );
+
+        let join = far.join(&room, "@fay:far.test").await?;
+        let said = far.build(&room, Draft::message("@fay:far.test", "hi").after([join])).await?;
+        let path = format!("/rooms/{room}/event/{said}");
+        arm("event");
+        _ = far.deliver(&room, &[&said]).await;
+        assert_eq!(ann.request_once(Method::GET, &path, None).await?.status, 404);
+        far.deliver(&room, &[&said]).await?;
+        ann.get(&path).await?;
 
         let pusher = json!({
             "kind": "http", "app_id": "app", "pushkey": "phone", "lang": "en",

@@ -11,6 +11,7 @@ use std::{
 };
 
 use futures::{StreamExt, future::join_all, stream};
+use halyard_budget::contain;
 use halyard_identity::{named, nests_too_deeply, rules_for};
 use halyard_model::{Error, Json, MEMBER, Membership, Result, SignedEvent};
 use halyard_protocol::outgoing::ServerKey;
@@ -179,8 +180,9 @@ impl Peers {
     async fn on_cores<T: Send + 'static, U: Send + 'static>(
         &self,
         items: Vec<T>,
-        work: impl Fn(T) -> U + Send + Sync + 'static,
-    ) -> Vec<U> {
+        work: impl Fn(T) -> Result<U, Dropped> + Send + Sync + 'static,
+    ) -> Vec<Result<U, Dropped>> {
+        let work = move |item| contain("event", || work(item)).map_err(|error| (None, error))?;
         if items.len() <= CHECKED_IN_PLACE {
             return items.into_iter().map(work).collect();
         }
@@ -191,7 +193,7 @@ impl Peers {
                 (work.clone(), items.by_ref().take(EVENTS_A_TASK).collect());
             tasks.push(tokio::task::spawn_blocking(move || {
                 let _core = core;
-                chunk.into_iter().map(&*work).collect::<Vec<U>>()
+                chunk.into_iter().map(&*work).collect::<Vec<_>>()
             }));
         }
         let done = join_all(tasks).await;
