@@ -20,7 +20,11 @@ Another server may still strip them for us. So if a fetched state event has no c
 ask for the state at the branch's newest events and take the copy in it. That costs one fetch of the whole state, also
 where the event was rightly redacted. A stripped event that is no longer in that state stays as it is.
 
+The model-run test of the fixes to federation found that an earlier release sends such an event stripped as a tip, which is in
+no state that can be asked for. If its content is empty and it needs a fetch, we refuse it, and fetch it once it is cited.
+
 ## Test
 
 `state_is_served_whole_whatever_the_history_visibility` in `crates/store/rooms/tests/rooms/serving.rs`, and
-`state_that_is_fetched_without_its_content_is_fetched_again_as_state` in `crates/halyard/tests/federation/fetching.rs`.
+`state_that_is_fetched_without_its_content_is_fetched_again_as_state` and
+`a_tip_that_is_sent_without_its_content_waits_until_it_is_cited` in `crates/halyard/tests/federation/fetching.rs`.

@@ -19,6 +19,9 @@ The exemption holds only at the event's own place. Soft failure, the checks on c
 `check_as_news`, which leaves it out. The event is soft-failed and not rejected, because Synapse accepts it, and a rejection
 would part us from all that it authorises there.
 
+A server that can get an event of its own accepted, even a knock, can still cite such a join, and resolution then admits it here
+as in Synapse. If we alone rejected it, we would reject all that a creator on Synapse sent from then on.
+
 ## Test
 
 `nobody_founds_a_room_a_second_time` in `crates/store/rooms/tests/rooms/dishonest.rs`.

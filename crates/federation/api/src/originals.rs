@@ -22,7 +22,7 @@ use ruma::{
     room_version_rules::RoomVersionRules,
 };
 use serde::Deserialize;
-use serde_json::{Value, value::RawValue};
+use serde_json::{Value, json, value::RawValue};
 
 use crate::{
     branch::Branch,
@@ -88,6 +88,7 @@ async fn ask_author(
 }
 
 /// Replaces a branch's stripped state events by their copies in the state at its newest events.
+/// One of those is in no state yet. If nothing is left of it, it is put off until an event cites it.
 pub async fn restore_state(fetch: &Fetch<'_>, branch: &mut Branch) -> Result<()> {
     #[derive(Deserialize, PartialEq, Eq, Hash)]
     struct Key {
@@ -112,6 +113,12 @@ pub async fn restore_state(fetch: &Fetch<'_>, branch: &mut Branch) -> Result<()>
         let checked = fetch.services.peers.check_events(&fetch.room, &fetch.rules, state).await;
         checked.passed.into_iter().for_each(|whole| branch.restore(whole));
     }
+    let is_empty = |event: &Pdu| {
+        event.signed.pdu.parse::<Value>().is_ok_and(|event| event["content"] == json!({}))
+    };
+    let emptied = branch.stripped_state().filter(|event| is_empty(event));
+    let emptied: HashSet<_> = emptied.map(|event| event.signed.id.clone()).collect();
+    branch.heads().iter().filter(|id| emptied.contains(*id)).for_each(|id| branch.set_aside(id));
     Ok(())
 }
 

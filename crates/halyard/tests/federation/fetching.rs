@@ -34,6 +34,27 @@ async fn state_that_is_fetched_without_its_content_is_fetched_again_as_state() -
     Ok(())
 }
 
+/// `old <- {encryption, join} <- hello`. No state has `encryption` until `hello` follows it.
+#[tokio::test]
+async fn a_tip_that_is_sent_without_its_content_waits_until_it_is_cited() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let room = s.far.create_room(FAY, "11", "public")?;
+    let joined = json!({ "history_visibility": "joined" });
+    let old =
+        s.far.build(&room, Draft::state(FAY, "m.room.history_visibility", "", joined)).await?;
+    s.alice.join_via(&room, s.far.name()).await?;
+    let content = json!({ "algorithm": "m.megolm.v1.aes-sha2" });
+    let draft = Draft::state(FAY, "m.room.encryption", "", content.clone()).after([old]);
+    let mut stripped = json!(s.far.pdu(&room, &s.far.build(&room, draft).await?).await?.json);
+    stripped["content"] = json!({});
+    s.far.transaction(vec![stripped], Vec::new()).await?;
+
+    s.far.send(&room, Draft::message(FAY, "hello")).await?;
+    let path = format!("/rooms/{}/state/m.room.encryption/", escape(&room));
+    assert_eq!(s.alice.get(&path).await?, content);
+    Ok(())
+}
+
 /// Each event's audience would name all who are invited after it: over 300 MB in all.
 #[tokio::test]
 async fn a_branch_that_is_too_large_for_one_commit_is_taken_in_several() -> Result<()> {
