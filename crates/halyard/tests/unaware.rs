@@ -79,6 +79,14 @@ async fn a_server_whose_join_we_hear_of_late_gets_what_was_said_meanwhile() -> R
 }
 
 #[tokio::test]
+async fn a_server_whose_join_we_hear_of_late_gets_the_keys_that_changed_meanwhile() -> Result<()> {
+    let s = Stage::start().await?;
+    s.change_keys().await?;
+    s.hear_of_ned().await?;
+    gets_keys(&s.near).await
+}
+
+#[tokio::test]
 async fn a_server_gets_a_ban_from_a_side_that_did_not_know_of_it() -> Result<()> {
     let s = Stage::start().await?;
     s.near.join(&s.room, NED).await?;

@@ -1,10 +1,11 @@
 //! Tells a room's servers of the devices of local users who have joined it.
 //!
 //! A server hears of a user's changes of keys only while they share a room, so whatever it cached in
-//! an earlier one may be stale.
+//! an earlier one may be stale. It also misses those that come before we hear of its own join.
 
 use std::collections::BTreeSet;
 
+use halyard_cluster::Cluster;
 use halyard_model::{Frontier, Json, Membership, Result};
 use halyard_partition::{Builder, Job};
 use halyard_protocol::{
@@ -34,32 +35,63 @@ impl Job for IntroduceDevices {
     const NAME: &'static str = "IntroduceDevices";
 }
 
+/// These users' keys changed while we did not know that `server` was in a room with them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ResendDevices {
+    pub server: OwnedServerName,
+    pub users: BTreeSet<OwnedUserId>,
+}
+
+impl Job for ResendDevices {
+    const NAME: &'static str = "ResendDevices";
+    const RUNS_APART: bool = true;
+}
+
 pub fn register(builder: &mut Builder, us: &ServerName) {
     let us = us.to_owned();
     builder.job(move |cluster, job| introduce(Whereabouts { cluster, us: us.clone() }, job));
+    builder.job(|cluster, ResendDevices { server, users }| async move {
+        let frontier = cluster.frontier().await?;
+        for user in users {
+            send_devices(&cluster, &frontier, &user, async { Ok(vec![server.clone()]) }).await?;
+        }
+        Ok(())
+    });
 }
 
 async fn introduce(finder: Whereabouts, job: IntroduceDevices) -> Result<()> {
     let cluster = &finder.cluster;
     let frontier = cluster.frontier().await?;
     for user in job.users {
-        let partition = frontier.map.partition_of(user.as_str());
-        let read = ReadKeys { users: vec![user.clone()], with_names: false };
-        let keys = cluster.read_partition(&frontier, partition, read).await?.pop();
-        let Some(keys) = keys.filter(|keys| !keys.devices.is_empty()) else { continue };
-        let destinations = new_servers(&finder, &frontier, &job.room, &user).await?;
-        if destinations.is_empty() {
-            continue;
-        }
-        for (device, identity) in keys.devices {
-            // With no `prev_id`, a server that has cached the list fetches all of it again.
-            let stream_id = UInt::new_saturating(keys.stream_id);
-            let mut update = DeviceListUpdateContent::new(user.clone(), device, stream_id);
-            update.keys = Some(Raw::from(&identity));
-            let edu = Json::of(&Edu::DeviceListUpdate(update));
-            let (owner, destinations) = (user.to_string(), destinations.clone());
-            cluster.write(QueueEdu { owner, destinations, edu }).await?;
-        }
+        let destinations = new_servers(&finder, &frontier, &job.room, &user);
+        send_devices(cluster, &frontier, &user, destinations).await?;
+    }
+    Ok(())
+}
+
+/// `destinations` is not worked out for a user who has no devices.
+async fn send_devices(
+    cluster: &Cluster,
+    frontier: &Frontier,
+    user: &UserId,
+    destinations: impl Future<Output = Result<Vec<OwnedServerName>>>,
+) -> Result<()> {
+    let partition = frontier.map.partition_of(user.as_str());
+    let read = ReadKeys { users: vec![user.into()], with_names: false };
+    let keys = cluster.read_partition(frontier, partition, read).await?.pop();
+    let Some(keys) = keys.filter(|keys| !keys.devices.is_empty()) else { return Ok(()) };
+    let destinations = destinations.await?;
+    if destinations.is_empty() {
+        return Ok(());
+    }
+    for (device, identity) in keys.devices {
+        // With no `prev_id`, a server that has cached the list fetches all of it again.
+        let stream_id = UInt::new_saturating(keys.stream_id);
+        let mut update = DeviceListUpdateContent::new(user.into(), device, stream_id);
+        update.keys = Some(Raw::from(&identity));
+        let edu = Json::of(&Edu::DeviceListUpdate(update));
+        let (owner, destinations) = (user.to_string(), destinations.clone());
+        cluster.write(QueueEdu { owner, destinations, edu }).await?;
     }
     Ok(())
 }

@@ -30,7 +30,7 @@ mod whereabouts;
 pub use announcements::{AnnounceKeys, AnnounceProfile, LeaveRooms};
 use halyard_model::{Error, Result};
 use halyard_partition::Builder;
-pub use introductions::IntroduceDevices;
+pub use introductions::{IntroduceDevices, ResendDevices};
 pub use likeness::note_newcomers;
 use ruma::ServerName;
 

@@ -16,7 +16,7 @@ use crate::{
     events::{self, Place, Stored},
     gaps,
     members::{self, Move},
-    state, timeline, totals,
+    rekeyed, state, timeline, totals,
 };
 
 /// What one commit does to a room.
@@ -146,10 +146,17 @@ fn member_event(rows: &Rows, room: &RoomId, user: &UserId, at: CommitNo) -> Opti
     state::event_at(rows, room, &StateKey::member(user), at)
 }
 
-pub fn note_key_change(txn: &mut Txn, NoteKeyChange { room, user }: NoteKeyChange) -> Result<()> {
+pub fn note_key_change(
+    txn: &mut Txn,
+    ours: &ServerName,
+    NoteKeyChange { room, user }: NoteKeyChange,
+) -> Result<()> {
     let body = empty_body(txn, &room);
     if body.totals.encrypted && members::is_present(state::membership(txn, &room, &user)) {
         state::note_key_change(txn, &room, &user);
+        if user.server_name() == ours {
+            rekeyed::note(txn, &room, &user);
+        }
         publish(txn, body.totals, RoomCommit { key_changes: vec![user], ..body }, Vec::new());
     }
     Ok(())

@@ -15,6 +15,7 @@ mod members;
 mod memo;
 mod notifying;
 mod receipts;
+mod rekeyed;
 mod relations;
 mod roster;
 mod state;
@@ -26,18 +27,19 @@ pub use commit::{RoomChange, commit};
 use halyard_partition::Builder;
 pub use members::servers;
 pub use memo::HistoryMemo;
+pub use rekeyed::rekeyed_since;
 use ruma::ServerName;
 pub use timeline::{read_event, read_timeline};
 
 pub fn register(builder: &mut Builder, server_name: &ServerName) {
     let (server_name, ours) = (server_name.to_owned(), server_name.to_owned());
     let rosters = roster::Rosters::default();
-    let (describing, listing) = (ours.clone(), ours.clone());
+    let (describing, listing, rekeying) = (ours.clone(), ours.clone(), ours.clone());
     members::serve_seats(builder, ours.clone());
     builder
         .room_events(commit::fill_body)
         .command(move |txn, command| receipts::set(txn, &server_name, command))
-        .command(commit::note_key_change)
+        .command(move |txn, note| commit::note_key_change(txn, &rekeying, note))
         .command(commit::forget)
         .query(move |view, query| Ok(rosters.read(view, &ours, query)))
         .command(finding::set_listed)

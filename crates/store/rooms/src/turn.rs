@@ -1,6 +1,6 @@
 //! One command's turn at a room: opens its graph, and commits what was added to it.
 
-use halyard_accounts::IntroduceDevices;
+use halyard_accounts::{IntroduceDevices, ResendDevices};
 use halyard_graph::{Change, Graph, Head, Server};
 use halyard_history::{HistoryMemo, RoomChange};
 use halyard_model::{Delta, Error, Membership, Result};
@@ -98,6 +98,10 @@ impl<'a> Turn<'a> {
         for (server, join) in came {
             let tips = self.run(|graph| Ok(graph.tips_missed_by(&server, &join.id)))?;
             halyard_outgoing::send_pdus(self.txn, vec![server.clone()], tips);
+            let users = halyard_history::rekeyed_since(self.txn, self.room, join.origin_server_ts);
+            if !is_ours && !users.is_empty() {
+                self.txn.enqueue(&ResendDevices { server, users });
+            }
         }
         for (server, removals) in went {
             if !is_ours && !self.server.identity.is_ours(&server) {
