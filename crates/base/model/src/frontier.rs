@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ClusterMap, CommitNo, Epoch, Era, PartitionId, Position, Record};
 
-/// Positions before the oldest of these are told apart only by their epoch.
+/// A sync token from before the oldest of these is reset.
 const REIGNS_KEPT: usize = 1024;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -70,12 +70,17 @@ impl Frontier {
         self.era_at(self.position)
     }
 
-    /// Whether a position of that era is in this log's history, or could yet come to be.
+    /// Like [`Self::admits`], but gives no position of a forgotten reign the benefit of the doubt.
+    pub fn vouches_for(&self, era: Era, position: Position) -> bool {
+        era == self.era_at(position)
+    }
+
+    /// Whether a position of that era may be in this log's history, or could yet come to be.
     pub fn admits(&self, era: Era, position: Position) -> bool {
         let is_forgotten = self.reigns.len() == REIGNS_KEPT && position < self.reigns[0].0;
         match is_forgotten {
             true => (era.0 ^ self.epoch.0) >> u32::BITS == 0,
-            false => era == self.era_at(position),
+            false => self.vouches_for(era, position),
         }
     }
 

@@ -60,7 +60,7 @@ pub struct Own {
 /// ahead of it cannot have come from a faster worker.
 pub fn since(token: &SyncToken, frontier: &Frontier) -> Result<Since> {
     match token.position {
-        position if !frontier.admits(token.era, position) => Ok(Since::LostEpoch),
+        position if !frontier.vouches_for(token.era, position) => Ok(Since::LostEpoch),
         position if position <= frontier.position => Ok(Since::Position(position)),
         _ => Err(Error::invalid_param(
             "The token was never issued: it is ahead of this server's log",
@@ -206,7 +206,7 @@ impl<B: Backend> Poll<'_, B> {
         };
         let own = self
             .receipt()
-            .filter(|it| it.device == device.tag && frontier.admits(it.era, it.position));
+            .filter(|it| it.device == device.tag && frontier.vouches_for(it.era, it.position));
         let cursor = own.map_or(0, |token| token.to_device);
         if device.inbox.acknowledge(cursor) {
             let (user, device) = (self.access.user.clone(), (*device.id).to_owned());
@@ -275,4 +275,29 @@ fn delete_delivered<B: Backend>(shared: &Arc<Shared<B>>, held: AcknowledgeToDevi
         }
         drop(permit);
     });
+}
+
+#[cfg(test)]
+mod tests {
+    use halyard_model::{Epoch, Record};
+
+    use super::*;
+
+    #[test]
+    fn a_token_that_a_rollback_cut_off_is_reset_however_many_reigns_follow() {
+        let reign = |number: u32| Record::Reign(number.try_into().unwrap());
+        let mut log = Frontier::new(Epoch(7 << 32), Arc::default());
+        log.advance(&reign(1));
+        let cut_off = SyncToken {
+            era: log.era(),
+            position: Position(5),
+            to_device: 0,
+            device: DeviceTag::of(ruma::user_id!("@ann:a.test"), "PHONE".into()),
+            typing: ShownTyping::default(),
+        };
+        for number in 2..3000 {
+            log.advance(&reign(number));
+            assert_eq!(since(&cut_off, &log), Ok(Since::LostEpoch), "in reign {number}");
+        }
+    }
 }

@@ -138,7 +138,7 @@ impl<'a, B: Backend> Poll<'a, B> {
             return false;
         };
         let (filter, cursor) = (self.params.filter(), self.receipt().map_or(0, |it| it.to_device));
-        now.admits(token.era, token.position)
+        now.vouches_for(token.era, token.position)
             && token.position <= now.position
             && !self.shared.is_stalled.load(Relaxed)
             && !user.may_typing_have_ended(&token.typing)
