@@ -19,8 +19,8 @@ exactly those in doubt. The log's leader puts one audit to the stores for all wh
 
 A halt kept in the log was rejected. It would begin only once the loss was known, and the first write comes before that.
 
-The cost is availability. After a whole restart writes wait until every partition has a leader, or for 10 s if one stays
-down. Past those 10 s a loss in that partition is found too late to keep the others from writing. Waiting for ever would let one
+The cost is availability. After a whole restart writes wait until every partition has a leader, or for 10 s after the
+last that came up. Past those 10 s a loss in that partition is found too late to keep the others from writing. Waiting for ever would let one
 dead partition stop a restarted cluster.
 
 ## Test

@@ -11,7 +11,7 @@ use halyard_cluster::{Cluster, admin::Audited};
 use halyard_replica::{Doubt, Host};
 use tokio::time::{Instant, sleep};
 
-/// A partition that is down must not stop the others for longer.
+/// A partition that is down must not stop the others for longer than this after the last came up.
 const WAIT_FOR_SILENT: Duration = Duration::from_secs(10);
 const PAUSES: (Duration, Duration) = (Duration::from_millis(20), Duration::from_secs(1));
 
@@ -53,22 +53,27 @@ struct Inquiry {
     partitions: usize,
     /// The last word of each.
     heard: Audited,
-    first_answer: Option<Instant>,
+    /// When a partition was last heard for the first time.
+    progress: Option<Instant>,
+    has_given_up: bool,
 }
 
 impl Inquiry {
     fn new(partitions: usize) -> Self {
-        Self { partitions, heard: BTreeMap::new(), first_answer: None }
+        Self { partitions, heard: BTreeMap::new(), progress: None, has_given_up: false }
     }
 
     fn hear(&mut self, audited: Audited, now: Instant) -> Standing {
+        if audited.keys().any(|partition| !self.heard.contains_key(partition)) {
+            self.progress = Some(now);
+        }
         self.heard.extend(audited);
-        let waited = now - *self.first_answer.get_or_insert(now);
+        self.has_given_up |= self.progress.is_some_and(|last| now - last >= WAIT_FOR_SILENT);
         if self.heard.values().any(Option::is_some) {
             Standing::Lost
         } else if self.heard.len() == self.partitions {
             Standing::Cleared
-        } else if waited >= WAIT_FOR_SILENT {
+        } else if self.has_given_up {
             Standing::Presumed
         } else {
             Standing::Unproven
@@ -90,9 +95,11 @@ mod tests {
             let audited = word.into_iter().map(|(id, loss)| (PartitionId(id), loss)).collect();
             inquiry.hear(audited, start + Duration::from_secs(seconds))
         };
-        assert_eq!(hear(0, Some((0, None))), Standing::Unproven);
-        assert_eq!(hear(10, None), Standing::Presumed);
-        assert_eq!(hear(20, Some((1, Some(Loss::InPartition)))), Standing::Lost);
+        assert_eq!(hear(0, None), Standing::Unproven);
+        assert_eq!(hear(60, None), Standing::Unproven, "the stores may still be booting");
+        assert_eq!(hear(61, Some((0, None))), Standing::Unproven);
+        assert_eq!(hear(71, Some((0, None))), Standing::Presumed);
+        assert_eq!(hear(80, Some((1, Some(Loss::InPartition)))), Standing::Lost);
         assert_eq!(hear(900, None), Standing::Lost);
         assert_eq!(hear(901, Some((1, None))), Standing::Cleared);
     }

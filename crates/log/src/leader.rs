@@ -20,9 +20,9 @@ use halyard_cluster::SharedTail;
 use halyard_exchange::{Partitions, Refused};
 use halyard_model::{Epoch, Error, Frontier, Record};
 use halyard_protocol::Declined;
-use halyard_replica::{Doubt, Group, Leadership, ProposeError};
+use halyard_replica::{Doubts, Group, Leadership, ProposeError};
 use parking_lot::Mutex;
-use tokio::{sync::watch, time::timeout};
+use tokio::time::timeout;
 
 use crate::{
     machine::{Entry, LogMachine, Sealed},
@@ -43,13 +43,13 @@ pub struct Leader {
     is_sealed: Arc<AtomicBool>,
     /// An epoch that an operator is about to end.
     suspended: Mutex<Option<Epoch>>,
-    doubt: watch::Receiver<Option<Doubt>>,
+    doubts: Doubts,
 }
 
 impl Leader {
     pub fn new(group: Group<LogMachine>, tail: SharedTail, is_sealed: Arc<AtomicBool>) -> Self {
         let (reign, notices, suspended) = Default::default();
-        Self { doubt: group.doubt(), group, tail, reign, notices, is_sealed, suspended }
+        Self { doubts: group.doubts(), group, tail, reign, notices, is_sealed, suspended }
     }
 
     pub fn frontier(&self) -> Arc<Frontier> {
@@ -82,7 +82,7 @@ impl Leader {
     /// that it commits proves leadership as a bare round trip does, so it is also a fence.
     pub fn order(self: &Arc<Self>, mut records: Vec<Record>) -> (Round, Refused) {
         let is_commit = |record: &Record| matches!(record, Record::Commit(_));
-        if self.doubt.borrow().is_none() || !records.iter().any(is_commit) {
+        if self.doubts.now().is_none() || !records.iter().any(is_commit) {
             return self.order_all(records);
         }
         // The rest of the round goes on, since it may begin a reign and is a fence.

@@ -175,7 +175,7 @@ fn report_replicas(host: &Host) {
     let count =
         |test: &dyn Fn(&Status) -> bool| replicas.iter().filter(|it| test(it)).count() as f64;
     let in_phase = |phase| gauge!("halyard_replicas", "phase" => phase);
-    in_phase("waiting").set(count(&|it| matches!(it.phase, Phase::Waiting(_))));
+    in_phase("waiting").set(count(&|it| matches!(it.phase, Phase::Waiting(_) | Phase::Empty)));
     in_phase("catching_up").set(count(&|it| it.phase == Phase::CatchingUp));
     in_phase("ready").set(count(&|it| it.phase == Phase::Ready));
     let leads = |it: &Status| it.leader.as_deref() == Some(host.name());

@@ -37,7 +37,7 @@ pub struct Status {
     pub partition_leaders: Vec<Option<String>>,
 }
 
-/// Has a store compare the partitions that it leads with the log.
+/// Has a store compare with the log the partitions that it leads, or finds empty on every node.
 #[derive(Serialize, Deserialize)]
 pub struct Audit;
 

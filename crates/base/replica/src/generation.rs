@@ -54,6 +54,5 @@ impl Allegiance {
 
     pub fn follow(&mut self, term: u64) {
         self.generation = self.generation.max(Generation::of(term));
-        self.invited_to.take_if(|invited| *invited <= Generation::of(term));
     }
 }

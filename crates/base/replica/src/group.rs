@@ -1,6 +1,10 @@
 //! The handle through which a group is used.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{
+    io,
+    sync::{Arc, atomic::Ordering::SeqCst},
+    time::Duration,
+};
 
 use openraft::{LogIdOptionExt, ReadPolicy, async_runtime::WatchReceiver};
 use tokio::{
@@ -11,12 +15,12 @@ use tokio_util::sync::DropGuard;
 
 use crate::{
     disk::View,
-    doubt::Doubt,
+    doubt::Doubts,
     host::Host,
     machine::Machine,
     proposals::{Leadership, Pending, Proposals, ProposeError},
     recovery::is_removed,
-    replica::{Replica, Status},
+    replica::{Phase, Replica, Status},
     types::{Member, Members},
 };
 
@@ -108,9 +112,18 @@ impl<M: Machine> Group<M> {
         self.0.replica.is_ready()
     }
 
-    /// That of the node. See [`Host::set_doubt`].
-    pub fn doubt(&self) -> watch::Receiver<Option<Doubt>> {
-        self.0.replica.doubt.clone()
+    /// Resolves while no node holds any of the group, and this replica has no leave to found it.
+    pub async fn until_empty(&self) {
+        self.0.replica.reach(Phase::Empty).await;
+    }
+
+    pub fn allow_founding(&self) {
+        self.0.replica.may_found.store(true, SeqCst);
+    }
+
+    /// See [`Host::set_doubt`].
+    pub fn doubts(&self) -> Doubts {
+        self.0.replica.doubts.clone()
     }
 
     /// To be called on every replica, also on one that is no longer wanted. The leader acts on it.

@@ -3,7 +3,10 @@
 use std::{
     collections::BTreeMap,
     io,
-    sync::{Arc, Weak, atomic::AtomicUsize},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+    },
 };
 
 use futures::future::join_all;
@@ -13,7 +16,7 @@ use tokio::sync::watch;
 
 use crate::{
     disk::{Disk, View},
-    doubt::Doubt,
+    doubt::{Doubt, Doubts},
     generation::Generation,
     group::Group,
     machine::Machine,
@@ -103,8 +106,9 @@ impl Host {
             pulse.clone(),
             storage,
             members,
-            doubt.subscribe(),
+            Doubts::new(doubt.subscribe()),
         ));
+        replica.may_found.store(!M::NEEDS_LEAVE_TO_FOUND, SeqCst);
         let mut forced = forced.lock();
         replica.allegiance.lock().invited_to = forced.remove(&group);
         open.write().insert(group, Arc::downgrade(&replica));
@@ -114,6 +118,11 @@ impl Host {
 
     pub fn statuses(&self) -> Vec<Status> {
         self.0.all().iter().map(|replica| replica.status()).collect()
+    }
+
+    /// Stops the node, as a disk error does.
+    pub fn fail(&self, cause: String) {
+        self.0.disk.fail(cause);
     }
 
     /// While there is one, the node's replicas leave the lead to those that have none.

@@ -215,7 +215,7 @@ pub async fn reaches_majority(replica: &Replica, raft: &Raft) -> bool {
 
 /// Whether there is surely nothing to do, which spares a healthy group all probes.
 fn is_settled(replica: &Replica, raft: &Raft) -> bool {
-    if !replica.can_lead() || replica.pulse.limp() >= LIMPING || replica.doubt.borrow().is_some() {
+    if !replica.can_lead() || replica.pulse.limp() >= LIMPING || replica.doubts.now().is_some() {
         return false;
     }
     let metrics = raft.metrics();

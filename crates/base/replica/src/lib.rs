@@ -32,7 +32,7 @@ pub use disk::{
     Disk, DiskConfig, Expired, FORMAT_VERSION, OLDEST_FORMAT_VERSION, OpenError, Scan, View,
     lower_priority,
 };
-pub use doubt::Doubt;
+pub use doubt::{Doubt, Doubts};
 pub use fjall::Slice;
 pub use generation::Generation;
 pub use group::{Group, NotLeader};

@@ -14,6 +14,8 @@ const ROWS_EXPECTED: usize = 100;
 pub trait Machine: Send + 'static {
     type Entry: Serialize + DeserializeOwned + Send + 'static;
     type Outcome: Send + 'static;
+    /// Its group is founded empty only after [`allow_founding`](crate::Group::allow_founding).
+    const NEEDS_LEAVE_TO_FOUND: bool = false;
 
     /// Rebuilds whatever is kept in memory: at the start, and after a snapshot replaced the rows.
     fn load(&mut self, view: &View) -> io::Result<()>;

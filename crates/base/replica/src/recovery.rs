@@ -39,6 +39,10 @@ pub struct Report {
     pub wanted: Vec<String>,
     /// It has imported rows to found the group from.
     pub has_seed: bool,
+    /// It is about to found the group, or has.
+    pub is_founding: bool,
+    /// It may found the group with no rows.
+    pub may_found: bool,
     /// It keeps a damaged database, which may hold the group's history.
     pub has_set_aside: bool,
     /// It has recovered and caught up.
@@ -54,9 +58,20 @@ pub struct Report {
     /// See [`Doubt`](crate::Doubt).
     pub in_doubt_for: Option<Duration>,
     pub knows_of_loss: bool,
+    /// Names its process.
+    pub life: u64,
+    /// Once it has started, the processes that it heard from then.
+    pub started_with: Option<BTreeSet<u64>>,
     /// Of the replica that asked, which is the one to find that out.
     #[serde(skip)]
     pub is_rival: bool,
+}
+
+impl Report {
+    /// Whether it shows that the asker's group has not gone back as a whole.
+    pub fn vouches(&self) -> bool {
+        self.is_ready && self.in_doubt_for.is_none() && !self.is_rival
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -78,6 +93,8 @@ pub enum Verdict {
     /// These nodes have not answered, or no longer have the replica that matters. With none, the
     /// group has gone on to a later generation without this replica.
     Wait(Vec<Member>),
+    /// No node has any history or imported rows, and this one has no leave to do without.
+    Empty,
     /// No node has any history, and this one is to start it.
     Found(Membership),
     /// Vote in no term up to `term`, and for no log (one's own included) that is behind `floor`.
@@ -117,8 +134,11 @@ pub fn judge(
         }
     }
     // Raft would have this replica follow a rival that leads, however few agree with that one.
-    let is_ruled =
-        |id: &ReplicaId| reports.get(&node(id).name).is_some_and(|it| it.is_rival && it.is_elected);
+    let is_ruled = |id: &ReplicaId| {
+        reports
+            .get(&node(id).name)
+            .is_some_and(|it| (it.is_rival && it.is_elected) || may_mislead(&reports[me], it))
+    };
     let rulers = Vec::from_iter(membership.voter_ids().filter(is_ruled));
     missing.extend(&rulers);
     let may_go_without = forced.is_some() && has_majority(reports);
@@ -138,6 +158,17 @@ pub fn judge(
         None if is_left_behind => Verdict::Wait(Vec::new()),
         None => Verdict::Join { term, floor },
     }
+}
+
+/// A disk that lags agrees with both of two histories. If it has just returned to a group that is
+/// known to run on old disks, catching up could make it a rival of those that are yet to return.
+fn may_mislead(own: &Report, peer: &Report) -> bool {
+    let Some((ours, theirs)) = own.history.as_ref().zip(peer.history.as_ref()) else {
+        return false;
+    };
+    peer.knows_of_loss
+        && peer.started_with.as_ref().is_some_and(|heard| !heard.contains(&own.life))
+        && theirs.applied > ours.last
 }
 
 fn newest_membership(reports: &Reports) -> Option<&Membership> {
@@ -169,6 +200,12 @@ pub fn has_majority(reports: &Reports) -> bool {
 fn judge_founding(me: &str, members: &Members, reports: &Reports, forced: bool) -> Verdict {
     let wanted = members.wanted_names();
     let is_blank = |report: &Report| report.history.is_none() && (forced || !report.has_set_aside);
+    // A founder says so and then asks again, so of two with different members one sees the other.
+    let founding = reports.iter().find(|(name, report)| *name != me && report.is_founding);
+    if let Some((name, _)) = founding {
+        let nodes = members.wanted.iter().chain(&members.others);
+        return Verdict::Wait(nodes.filter(|node| node.name == *name).cloned().collect());
+    }
     let is_founder = |report: &Report| is_blank(report) && report.wanted == wanted;
     let failing = |nodes: &[Member], test: &dyn Fn(Option<&Report>) -> bool| -> Vec<Member> {
         nodes.iter().filter(|node| !test(reports.get(&node.name))).cloned().collect()
@@ -180,6 +217,9 @@ fn judge_founding(me: &str, members: &Members, reports: &Reports, forced: bool) 
         return Verdict::Wait(missing);
     }
     let seeded = members.wanted.iter().find(|member| reports[&member.name].has_seed);
+    if seeded.is_none() && !reports[me].may_found && !forced {
+        return Verdict::Empty;
+    }
     match seeded.or(members.wanted.first()) {
         Some(founder) if founder.name == me => {
             let with_id = |member: &Member| Some((reports[&member.name].id?, member.clone()));
@@ -198,8 +238,11 @@ pub fn is_removed(own: &Report, peer: &Report) -> bool {
     // An operator has given up the history of an earlier generation.
     let own_term = own.history.as_ref().map_or(0, |history| history.term);
     let is_superseded = Generation::of(own_term) < Generation::of(theirs.term);
+    // A rival can pass for alike once the entry to compare is trimmed.
+    let own_count = own.history.as_ref().map_or(0, |history| history.applied_count);
+    let is_ahead = !peer.is_rival && !peer.knows_of_loss && theirs.applied_count >= own_count;
     peer.is_ready
-        && (!peer.is_rival || is_superseded)
+        && (is_ahead || is_superseded)
         && is_committed
         && theirs.applied >= own_membership
         && theirs.membership.get_node(&id).is_none()
@@ -271,6 +314,50 @@ mod tests {
         let with = |fifth| verdict_of_1([five(1), five(2), five(3), five(4), fifth]);
         assert_eq!(with(rival(report(5, 3, 9, &[&[1, 2, 3, 4, 5]]), false)), join(1, 5));
         assert_eq!(with(rival(five(5), true)), Verdict::Wait(vec![node(5)]));
+    }
+
+    #[test]
+    fn a_disk_that_lags_does_not_return_to_a_group_that_is_known_to_have_lost_history() {
+        let three = |id, index| report(id, 1, index, &[&[1, 2, 3]]);
+        let verdict = |knows_of_loss, heard| {
+            let (name, mut ahead) = three(2, 9);
+            ahead.history.iter_mut().for_each(|history| history.applied = history.last);
+            let ahead = Report { knows_of_loss, started_with: Some([heard].into()), ..ahead };
+            let (me, own) = three(1, 5);
+            verdict_of_1([(me, Report { life: 77, ..own }), (name, ahead), three(3, 9)])
+        };
+        assert_eq!(verdict(true, 11), Verdict::Wait(vec![node(2)]));
+        assert_eq!(verdict(true, 77), join(1, 9), "they started together");
+        assert_eq!(verdict(false, 11), join(1, 9));
+    }
+
+    #[test]
+    fn no_replica_is_deleted_on_the_word_of_a_peer_that_has_applied_less_or_knows_of_a_loss() {
+        let applied = |(_, mut report): (String, Report), applied_count| {
+            let history = report.history.as_mut().unwrap();
+            (history.applied, history.applied_count) = (history.last, applied_count);
+            Report { is_ready: true, ..report }
+        };
+        let own = applied(report(1, 1, 5, &[&[1, 2, 3]]), 30_000);
+        let peer = |count| applied(report(2, 1, 9, &[&[2, 3, 4]]), count);
+        assert!(is_removed(&own, &peer(30_009)));
+        assert!(!is_removed(&own, &peer(10)));
+        assert!(!is_removed(&own, &Report { knows_of_loss: true, ..peer(30_009) }));
+    }
+
+    #[test]
+    fn a_founder_waits_while_one_with_other_members_is_founding() {
+        let members = Members { wanted: vec![node(1)], others: vec![node(2)] };
+        let verdict = |is_founding| {
+            let blank = |id: ReplicaId| {
+                let (name, wanted) = (id.to_string(), vec![id.to_string()]);
+                let report = Report { wanted, is_founding, may_found: true, ..Report::default() };
+                (name, Report { id: Some(id), ..report })
+            };
+            judge("1", &members, &[1, 2].map(blank).into(), None)
+        };
+        assert!(matches!(verdict(false), Verdict::Found(_)));
+        assert_eq!(verdict(true), Verdict::Wait(vec![node(2)]));
     }
 
     #[test]

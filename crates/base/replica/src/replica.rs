@@ -1,6 +1,14 @@
 //! What a replica's tasks, its handlers and its handle share.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    io,
+    sync::{
+        Arc, LazyLock, OnceLock,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 
 use arc_swap::ArcSwapOption;
 use futures::future::join_all;
@@ -13,7 +21,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     disk::Disk,
-    doubt::Doubt,
+    doubt::Doubts,
     generation::Allegiance,
     net::Incoming,
     pace::{Pace, Pulse},
@@ -29,6 +37,8 @@ const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
 pub enum Phase {
     /// It takes no part until it has heard from these nodes.
     Waiting(Vec<String>),
+    /// No node holds any of the group, and it has no leave to start with nothing.
+    Empty,
     CatchingUp,
     Ready,
     Stopped,
@@ -60,7 +70,10 @@ pub struct Replica {
     pub members: watch::Sender<Members>,
     pub phase: watch::Sender<Phase>,
     pub rivals: Mutex<Vec<String>>,
-    pub doubt: watch::Receiver<Option<Doubt>>,
+    pub started_with: OnceLock<BTreeSet<u64>>,
+    pub may_found: AtomicBool,
+    pub is_founding: AtomicBool,
+    pub doubts: Doubts,
     /// Absent while waiting, which is what keeps the replica out of every quorum.
     pub raft: ArcSwapOption<Raft>,
     /// Held while Raft takes over the stored vote.
@@ -86,7 +99,7 @@ impl Replica {
         pulse: Arc<Pulse>,
         storage: Storage,
         members: Members,
-        doubt: watch::Receiver<Option<Doubt>>,
+        doubts: Doubts,
     ) -> Self {
         Self {
             group,
@@ -99,7 +112,10 @@ impl Replica {
             members: watch::Sender::new(members),
             phase: watch::Sender::new(Phase::Waiting(Vec::new())),
             rivals: Mutex::default(),
-            doubt,
+            started_with: OnceLock::new(),
+            may_found: AtomicBool::new(false),
+            is_founding: AtomicBool::new(false),
+            doubts,
             raft: ArcSwapOption::empty(),
             starting: tokio::sync::Mutex::new(()),
             floor: Mutex::new(None),
@@ -133,13 +149,16 @@ impl Replica {
     pub fn report(&self) -> io::Result<Report> {
         // Before the log is read, since a leader is expected to hold what was committed by then.
         let is_elected = self.raft.load().as_ref().is_some_and(|raft| raft.is_leader());
-        let (has_quorum, doubt) = (self.opening.borrow().is_some(), *self.doubt.borrow());
+        let (has_quorum, doubt) = (self.opening.borrow().is_some(), self.doubts.now());
         let stored = stored_report(&self.disk, Some(&self.storage))?;
         Ok(Report {
             wanted: self.members.borrow().wanted_names(),
             is_ready: self.is_ready(),
             can_lead: self.can_lead(),
             limp: self.pulse.limp(),
+            may_found: self.may_found.load(SeqCst),
+            is_founding: self.is_founding.load(SeqCst),
+            started_with: self.started_with.get().cloned(),
             is_elected,
             has_quorum,
             in_doubt_for: doubt.map(|doubt| doubt.since.elapsed()),
@@ -271,7 +290,9 @@ impl Replica {
 
 /// What the disk alone can say, whether or not the group is open.
 pub fn stored_report(disk: &Disk, storage: Option<&Storage>) -> io::Result<Report> {
-    let mut report = Report { has_set_aside: disk.has_set_aside(), ..Report::default() };
+    static LIFE: LazyLock<u64> = LazyLock::new(rand::random);
+    let mut report =
+        Report { has_set_aside: disk.has_set_aside(), life: *LIFE, ..Report::default() };
     if let Some(storage) = storage {
         report.id = Some(storage.id);
         // In this order, because founding turns the seed into history.

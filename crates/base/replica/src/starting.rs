@@ -2,7 +2,13 @@
 
 mod purging;
 
-use std::{collections::BTreeSet, convert::Infallible, io, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    convert::Infallible,
+    io,
+    sync::{Arc, atomic::Ordering::SeqCst},
+    time::Duration,
+};
 
 use openraft::{Config, SnapshotPolicy, async_runtime::WatchReceiver};
 use tokio::time::sleep;
@@ -17,7 +23,7 @@ use crate::{
     pace::TICK,
     proposals::Proposals,
     rebuilds::Rebuilds,
-    recovery::{Reports, Verdict, judge, may_be_counted_on},
+    recovery::{Report, Reports, Verdict, judge, may_be_counted_on},
     replica::{Phase, Replica, StopGuard},
     storage::StateMachine,
     types::{LogId, Raft},
@@ -136,7 +142,13 @@ async fn wait_for_peers(replica: &Replica) -> io::Result<Admission> {
         tries += 1;
         let (verdict, reports) = survey(replica, tries % WIDER_TRY == 0, later_term).await?;
         let is_forced = replica.allegiance.lock().invited_to.is_some();
+        let has_said_so = replica.is_founding.swap(matches!(verdict, Verdict::Found(_)), SeqCst);
         match verdict {
+            Verdict::Found(_) if !has_said_so => {}
+            Verdict::Empty => {
+                replica.phase.send_replace(Phase::Empty);
+                sleep(ASK_INTERVAL).await;
+            }
             Verdict::Join { term, .. }
                 if later_term.is_none()
                     && !is_forced
@@ -151,6 +163,10 @@ async fn wait_for_peers(replica: &Replica) -> io::Result<Admission> {
                 return Ok(Admission::Founded { from_seed });
             }
             Verdict::Join { term, floor } => {
+                replica.started_with.get_or_init(|| reports.values().map(|it| it.life).collect());
+                if reports.values().any(Report::vouches) {
+                    replica.doubts.vouch();
+                }
                 storage.drop_seed().await?;
                 let _starting = replica.starting.lock().await;
                 storage.adopt_term(term).await?;
@@ -205,7 +221,7 @@ async fn survey(
             Verdict::Wait(nodes) if nodes.iter().any(|node| !asked.contains(&node.name)) => {
                 next = nodes;
             }
-            Verdict::Wait(_) => {
+            Verdict::Wait(_) | Verdict::Empty => {
                 let forced = replica.allegiance.lock().invited_to;
                 return Ok((judge(replica.name(), &members, &reports, forced), reports));
             }

@@ -80,10 +80,14 @@ impl<'a> Survey<'a> {
 /// Nodes that could go on together in a forced recovery.
 pub struct Majority {
     pub nodes: Vec<String>,
+    /// Those that answered, and hold another history.
+    pub rivals: Vec<String>,
     /// No replica that answered has an entry of this one.
     pub next_generation: Generation,
-    /// They have only imported rows, from which it takes every member to found the group.
+    /// They have no history, and it takes every member to found the group.
     pub is_unfounded: bool,
+    /// Nor have they imported rows.
+    pub is_empty: bool,
 }
 
 /// Those among `nodes` that answer, hold one history, and are a majority of its voters.
@@ -115,10 +119,12 @@ pub async fn majority(network: &Network, group: GroupId, nodes: &[Member]) -> Op
     };
     let last = |side: &Reports| side.values().filter_map(|it| it.history.as_ref()?.last).max();
     let newest = views.iter().filter_map(|(_, view)| last(view)).max();
-    let is_seeded = |side: &Reports| newest.is_none() && side.values().any(|it| it.has_seed);
-    let able = sides.filter(|side| is_united(side) && (has_majority(side) || is_seeded(side)));
+    let is_new = |side: &Reports| newest.is_none() && !side.values().any(|it| it.has_set_aside);
+    let able = sides.filter(|side| is_united(side) && (has_majority(side) || is_new(side)));
     let best = able.max_by_key(|side| (last(side).map(|last| last.index), side.len()))?;
     Some(Majority {
+        is_empty: newest.is_none() && !best.values().any(|report| report.has_seed),
+        rivals: views.iter().map(|it| it.0.clone()).filter(|it| !best.contains_key(it)).collect(),
         nodes: best.into_keys().collect(),
         next_generation: Generation::of(newest.map_or(0, |last| last.leader_id.term)).next(),
         is_unfounded: newest.is_none(),

@@ -4,10 +4,17 @@
 //! in a new epoch from what the partitions then hold. The seal is durable, so if this is cut short
 //! the cluster refuses requests until it has been run again.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use anyhow::{Context, Error, Result, bail, ensure};
-use futures::future::{join_all, try_join_all};
+use futures::{
+    StreamExt, TryStreamExt,
+    future::{join_all, try_join_all},
+    stream,
+};
 use halyard_log::recovery::{Renew, Suspend};
 use halyard_model::{Epoch, Role};
 use halyard_replica::{Generation, GroupId, Majority, Member, Phase};
@@ -25,6 +32,7 @@ const PATIENCE: Duration = Duration::from_secs(120);
 /// A leader that has just lost its majority has noticed by then.
 const STEP_DOWN_TIME: Duration = Duration::from_secs(2);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+const GROUPS_AT_ONCE: usize = 16;
 
 pub async fn run(remote: &Remote, is_accepted: bool) -> Result<()> {
     let mut survey = remote.survey().await?;
@@ -103,7 +111,12 @@ fn stuck_groups(survey: &Survey) -> Vec<GroupId> {
 }
 
 /// The nodes with which `group` can go on. Any other is left behind.
-async fn majority(remote: &Remote, survey: &Survey, group: GroupId) -> Result<Majority> {
+async fn majority(
+    remote: &Remote,
+    survey: &Survey,
+    group: GroupId,
+    without: &BTreeSet<String>,
+) -> Result<Majority> {
     let placed = match survey.groups().find(|it| it.0 == group) {
         Some((.., placement)) => placement.holders().collect_vec(),
         // Any store may hold a partition of a log that is empty.
@@ -117,9 +130,15 @@ async fn majority(remote: &Remote, survey: &Survey, group: GroupId) -> Result<Ma
             || node.replicas.iter().any(|replica| replica.group == group)
     });
     let member = |name: &str| Member { name: name.into(), address: survey.address(name).into() };
+    let holders = holders.filter(|(name, _)| !without.contains(*name));
     let holders = holders.map(|(name, _)| member(name)).collect_vec();
-    let found = halyard_replica::majority(&remote.network, group, &holders).await;
+    let mut found = halyard_replica::majority(&remote.network, group, &holders).await;
+    // No leader calls a replica that is merely left over.
+    found.iter_mut().for_each(|found| found.rivals.retain(|rival| placed.contains(&rival)));
     let has_all = |found: &Majority| placed.iter().all(|name| found.nodes.contains(name));
+    // Only a log that works has shown the operator that the partition's history is lost.
+    let may_be_empty = survey.leader(GroupId::LOG).is_some();
+    let found = found.filter(|found| !found.is_empty || may_be_empty);
     found.filter(|found| !found.is_unfounded || has_all(found)).with_context(|| {
         format!(
             "most copies of {group} ({}) are silent, empty or of different histories, and forcing \
@@ -129,13 +148,30 @@ async fn majority(remote: &Remote, survey: &Survey, group: GroupId) -> Result<Ma
     })
 }
 
-/// A group without a majority would keep the log sealed, and so stop all the others too.
+/// A group without a majority would keep the log sealed, and so stop all the others too. A node that
+/// one group leaves behind gives up its copies of all, so no other may depend on it.
 async fn ensure_majorities(remote: &Remote, survey: &Survey) -> Result<()> {
-    let groups = survey.groups().map(|(group, ..)| group).chain(lost::orphans(survey));
-    for group in groups.filter(|group| survey.leader(*group).is_none()) {
-        majority(remote, survey, group).await?;
+    let rivals = rivals_of_majorities(remote, survey, &BTreeSet::new()).await?;
+    if !rivals.is_empty() {
+        rivals_of_majorities(remote, survey, &rivals).await.with_context(|| {
+            format!(
+                "{} would set their databases aside. Start all nodes on disks of one history",
+                rivals.iter().format(", ")
+            )
+        })?;
     }
     Ok(())
+}
+
+async fn rivals_of_majorities(
+    remote: &Remote,
+    survey: &Survey,
+    without: &BTreeSet<String>,
+) -> Result<BTreeSet<String>> {
+    let groups = survey.groups().map(|(group, ..)| group).chain(lost::orphans(survey));
+    let majorities = stream::iter(groups).map(|group| majority(remote, survey, group, without));
+    let majorities: Vec<_> = majorities.buffered(GROUPS_AT_ONCE).try_collect().await?;
+    Ok(majorities.into_iter().flat_map(|majority| majority.rivals).collect())
 }
 
 /// A log that replaces a lost one has only the configuration to tell it how owners were hashed.
@@ -159,7 +195,8 @@ struct Forcing<'a> {
 
 impl Forcing<'_> {
     async fn force(&self, survey: &Survey, group: GroupId) -> Result<Generation> {
-        let Majority { nodes, next_generation, .. } = majority(self.remote, survey, group).await?;
+        let Majority { nodes, next_generation, .. } =
+            majority(self.remote, survey, group, &BTreeSet::new()).await?;
         let generation = *self.generations.lock().entry(group).or_insert(next_generation);
         let addresses = nodes.iter().map(|node| survey.address(node));
         try_join_all(addresses.map(|it| self.remote.call(it, Force(group, generation)))).await?;
@@ -210,8 +247,12 @@ impl Forcing<'_> {
         if !survey.is_sealed && survey.frontier.epoch != ended {
             return Ok(());
         }
-        try_join_all(stuck_groups(survey).into_iter().map(|group| self.force(survey, group)))
-            .await?;
+        let is_empty = |group: &_| survey.replicas(*group).any(|(_, it)| it.phase == Phase::Empty);
+        let empty = survey.groups().map(|(group, ..)| group).filter(is_empty);
+        try_join_all(
+            stuck_groups(survey).into_iter().chain(empty).map(|group| self.force(survey, group)),
+        )
+        .await?;
         let led = survey.groups().map(|(group, ..)| self.force_despite_leader(survey, group));
         join_all(led).await.into_iter().collect::<Result<()>>()?;
 

@@ -62,7 +62,7 @@ struct GroupReport {
 
 #[derive(Serialize)]
 struct ReplicaReport {
-    /// `ready`, `catching-up`, `waiting` or `absent`.
+    /// `ready`, `catching-up`, `waiting`, `empty` or `absent`.
     phase: &'static str,
     waits_for: Vec<String>,
 }
@@ -235,6 +235,7 @@ impl ReplicaReport {
     fn of(status: Option<&&Status>) -> Self {
         let (phase, waits_for) = match status.map(|status| &status.phase) {
             Some(Phase::Ready) => ("ready", Vec::new()),
+            Some(Phase::Empty) => ("empty", Vec::new()),
             Some(Phase::CatchingUp) => ("catching-up", Vec::new()),
             Some(Phase::Waiting(nodes)) => ("waiting", nodes.clone()),
             Some(Phase::Stopped) | None => ("absent", Vec::new()),

@@ -79,6 +79,7 @@ async fn a_store_that_was_marked_down_before_the_log_stopped_takes_part_in_forci
     site.kill(&LOGS).await?;
     site.start(&["log-1", "log-2", "store-1"])?;
     site.until("status", "waiting for log-3: log").await?;
+    site.until("status", "store-1 is starting").await?;
     site.admin(FORCE).await?;
     load.take_reset().await?;
     assert_eq!(load.said(), said);

@@ -6,10 +6,12 @@ use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use halyard::node::DISK_FAILED;
 use halyard_sim::{Method, escape};
+use serde_json::Value;
+use tokio::time::timeout;
 
 use crate::{
     load::{Counter, Load, RESET},
-    site::{LOGS, STORES, Site, assert_refused, copy_dir},
+    site::{LOGS, PATIENCE, STORES, Site, assert_refused, copy_dir},
 };
 
 const FORCE: &str = "force-recovery --accept-lost-writes";
@@ -144,7 +146,11 @@ async fn return_one_at_a_time(group: [&str; 3], other: &str, is_emptied: bool) -
     let [first, second, third] = group;
     for (node, rivals) in [(first, format!("{second}, {third}")), (second, third.into())] {
         swap_disks(&mut site, &[node]).await?;
-        site.until("status", &format!("{node} holds another history than {rivals} of")).await?;
+        let words = match is_emptied {
+            true => format!("waiting for {}:", rivals.replace(',', " and")),
+            false => format!("{node} holds another history than {rivals} of"),
+        };
+        site.until("status", &words).await?;
     }
     swap_disks(&mut site, &[third]).await?;
     site.settle().await?;
@@ -164,6 +170,51 @@ async fn newer_disks_that_return_to_the_log_one_at_a_time_are_kept() -> Result<(
 #[tokio::test]
 async fn disks_that_return_one_at_a_time_to_stores_that_started_empty_are_kept() -> Result<()> {
     return_one_at_a_time(STORES, LOGS[0], true).await
+}
+
+#[tokio::test]
+async fn stores_that_are_all_empty_found_no_partition_again_unless_they_are_forced() -> Result<()> {
+    let mut site = Site::of(&[&LOGS[..1], &STORES, &SYNC].concat()).await?;
+    Load::new(&site.homeserver).await?;
+    site.kill(&STORES).await?;
+    STORES.iter().try_for_each(|node| fs::remove_dir_all(site.data(node)))?;
+    site.start(&STORES)?;
+    site.until("status", "the log has ordered commits that are missing from partition-").await?;
+    site.until("status", "store-1 (empty)").await?;
+
+    site.admin(FORCE).await?;
+    site.settle().await?;
+    Load::new(&site.homeserver).await.map(drop)
+}
+
+/// The old map has the partition on a store that no longer holds it, and does not list its holder.
+#[tokio::test]
+async fn an_old_log_has_no_partition_founded_a_second_time() -> Result<()> {
+    let first = ["log-1", "store-1", "sync-1"];
+    let mut site = Site::of(&first).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    copy_disks(&mut site, &first[..1]).await?;
+    site.replan(&["store-2", "store-3", "store-4"], &[]).await?;
+    site.start(&["store-2", "store-3", "store-4"])?;
+    site.settle().await?;
+    site.admin("drain store-1").await?;
+    site.settle().await?;
+    count(&mut load, 2).await?;
+    let said = load.said();
+
+    site.kill(&["store-1", "store-2", "store-3", "store-4", "sync-1"]).await?;
+    fs::remove_dir_all(site.data("store-1"))?;
+    swap_disks(&mut site, &first[..1]).await?;
+    site.start(&first[1..])?;
+    site.until("status", "history is lost").await?;
+    let status = site.admin("status").await?;
+    assert!(status.contains("store-1 (empty)"), "{status}");
+    site.start(&["store-2", "store-3", "store-4"])?;
+    site.until("status", "history is lost: the log lacks positions").await?;
+    site.admin(FORCE).await?;
+    load.take_reset().await?;
+    assert_eq!(load.said(), said);
+    Ok(())
 }
 
 #[tokio::test]
@@ -196,13 +247,55 @@ async fn forcing_between_two_histories_keeps_the_one_that_most_copies_hold() -> 
     swap_disks(&mut site, &STORES).await?;
     site.until("status", "history is lost").await?;
     swap_disks(&mut site, &STORES[..2]).await?;
-    site.until("status", "store-2 holds another history than store-3 of").await?;
+    for node in &STORES[..2] {
+        site.until("status", &format!("{node} holds another history than store-3 of")).await?;
+    }
 
     site.admin(FORCE).await?;
     load.take_reset().await?;
     assert_eq!(load.said(), said);
     assert_eq!(site.ended(STORES[2]).await?.code(), Some(DISK_FAILED));
     load.step().await
+}
+
+/// Each partition has a majority, but each of several stores is left out of one, and would set
+/// its whole database aside.
+#[tokio::test]
+async fn forcing_is_refused_if_the_nodes_that_it_leaves_behind_are_needed_elsewhere() -> Result<()>
+{
+    let stores = [&STORES[..], &["store-4"]].concat();
+    let mut site = Site::of(&[&LOGS[..1], &stores, &SYNC].concat()).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    copy_disks(&mut site, &stores).await?;
+    count(&mut load, 2).await?;
+    swap_disks(&mut site, &stores).await?;
+    site.until("status", "history is lost").await?;
+    until_all_are_ready(&site).await?;
+    swap_disks(&mut site, &stores[..2]).await?;
+    for node in &stores[..2] {
+        site.until("status", &format!("{node} holds another history")).await?;
+    }
+    assert_refused(site.admin(FORCE).await, "would set their databases aside");
+
+    swap_disks(&mut site, &stores[2..]).await?;
+    site.settle().await?;
+    load.step().await
+}
+
+async fn until_all_are_ready(site: &Site) -> Result<()> {
+    let is_whole = |group: &Value| {
+        let mut replicas = group["replicas"].as_object().into_iter().flat_map(|it| it.values());
+        group["leader"].is_string() && replicas.all(|replica| replica["phase"] == "ready")
+    };
+    timeout(PATIENCE, async {
+        loop {
+            let status: Value = serde_json::from_str(&site.admin("status --json").await?)?;
+            if status["groups"].as_array().is_some_and(|groups| groups.iter().all(is_whole)) {
+                return Ok(());
+            }
+        }
+    })
+    .await?
 }
 
 /// Only one room is written to after the copy, so the other partitions agree with the log.

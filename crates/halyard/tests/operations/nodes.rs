@@ -155,7 +155,8 @@ async fn a_cluster_that_has_lost_all_its_relays_goes_on_with_a_new_one_or_with_n
     load.during(async {
         site.kill(&relays).await?;
         site.replan(&["relay-6"], &[]).await?;
-        site.start(&["relay-6"])
+        site.start(&["relay-6"])?;
+        site.until("status", "\nrelay-6 ").await
     })
     .await?;
     load.during(async {

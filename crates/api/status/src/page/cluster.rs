@@ -119,6 +119,7 @@ fn replica_state(group: GroupId, node: &str, answers: &Answers) -> (&'static str
     };
     match (&replica.phase, replica.leader.as_deref()) {
         (Phase::Waiting(peers), _) => ("bad", format!("waiting for {}", peers.join(", "))),
+        (Phase::Empty, _) => ("bad", "empty on every node".into()),
         (Phase::CatchingUp, _) => ("warn", "catching up".into()),
         (Phase::Stopped, _) => ("bad", "stopped".into()),
         (Phase::Ready, None) => ("bad", "knows no leader".into()),

@@ -19,7 +19,8 @@ use bytes::Bytes;
 use futures::executor::block_on;
 use halyard_link_proxy::{Valve, Way};
 use halyard_replica::{
-    Disk, DiskConfig, Generation, Group, GroupId, Host, Member, Members, OpenError, Phase, Status,
+    Disk, DiskConfig, Doubt, Generation, Group, GroupId, Host, Member, Members, OpenError, Phase,
+    Status,
 };
 use halyard_wire::Network;
 use tokio::runtime::{Builder, Runtime};
@@ -67,6 +68,8 @@ pub struct Cluster {
     acknowledged: BTreeSet<u64>,
     next_number: u64,
     pub quota_bytes: Option<u64>,
+    /// With which nodes start.
+    pub doubt: Option<Doubt>,
     pub root: tempfile::TempDir,
 }
 
@@ -96,6 +99,7 @@ impl Cluster {
             acknowledged: BTreeSet::new(),
             next_number: 0,
             quota_bytes: None,
+            doubt: None,
             root: tempfile::tempdir().unwrap(),
         }
     }
@@ -132,6 +136,7 @@ impl Cluster {
             let listener = tokio::net::TcpListener::from_std(listener.try_clone().unwrap());
             tokio::spawn(network.serve(listener.unwrap()));
             let host = Host::new(disk, network);
+            host.set_doubt(self.doubt);
             let group =
                 host.open(GROUP, Gated(Arc::clone(&gate)), self.members(node)).await.unwrap();
             (host, group)

@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use futures::FutureExt;
-use halyard_replica::Phase;
+use halyard_replica::{Doubt, Phase};
+use tokio::time::Instant;
 
 use crate::cluster::{Cluster, eventually, name};
 
@@ -46,6 +47,23 @@ fn newer_disks_that_return_one_at_a_time_wait_for_each_other() {
     swap(&mut cluster, 2..3);
     cluster.write(10);
     cluster.settle();
+}
+
+#[test]
+fn only_a_group_that_restarts_whole_shares_the_doubt_of_its_nodes() {
+    let mut cluster = Cluster::started(3, 0);
+    let doubt = Some(Doubt { since: Instant::now(), is_loss_known: false });
+    cluster.doubt = doubt;
+    let doubt_of = |cluster: &Cluster, node| cluster.node(node).group.doubts().now();
+    for node in 0..3 {
+        cluster.restart(node);
+        eventually("it is ready", || cluster.node(node).group.is_ready().then_some(()));
+        assert_eq!(doubt_of(&cluster, node), None);
+    }
+    (0..3).for_each(|node| cluster.kill(node));
+    (0..3).for_each(|node| cluster.start(node));
+    cluster.write(1);
+    assert_eq!([0, 1, 2].map(|node| doubt_of(&cluster, node)), [doubt; 3]);
 }
 
 /// It never restarts, so only the leader's calls can show it the other history.

@@ -6,6 +6,7 @@
 //! ends when the newer disks are back.
 
 use std::{
+    convert::Infallible,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -20,6 +21,7 @@ use halyard_cluster::{
 };
 use halyard_model::{CommitNo, Era, Error, Frontier, Horizon, Ordered, Position, Result};
 use halyard_protocol::{Declined, Stamp};
+use halyard_replica::Phase;
 use parking_lot::RwLock;
 use tokio::{
     sync::mpsc,
@@ -102,6 +104,36 @@ impl Hosted {
         ))
     }
 
+    /// A partition of which the log has ordered commits may still exist, on disks that are not
+    /// mounted or on stores that an old map does not list. It must not be founded a second time.
+    pub async fn found_if_new(&self, store: &Store) -> Infallible {
+        loop {
+            self.group.until_empty().await;
+            if let Ok(false) = self.has_history(store).await {
+                self.group.allow_founding();
+            }
+            sleep(PAUSE_AFTER_LOSS).await;
+        }
+    }
+
+    async fn has_history(&self, store: &Store) -> Result<bool> {
+        Ok(store.0.cluster.frontier().await?.horizon(self.id).ordered.commit > CommitNo(0))
+    }
+
+    /// `None` if this replica cannot speak for the partition.
+    async fn testify(&self, store: &Store) -> Option<Option<Loss>> {
+        let is_empty = || self.group.status().phase == Phase::Empty;
+        if self.inbox.read().is_none() {
+            let is_lost = is_empty() && self.has_history(store).await.ok()? && is_empty();
+            return is_lost.then_some(Some(Loss::InPartition));
+        }
+        match audit(&store.0.cluster, self).await.ok()? {
+            Finding::Agrees => Some(None),
+            Finding::Lost(loss) => Some(Some(loss)),
+            Finding::Behind => None,
+        }
+    }
+
     /// Waits until this replica can answer as of `horizon`.
     pub async fn reach_horizon(&self, store: &Store, horizon: &Horizon) -> Result<(), Declined> {
         self.audit_if_unknown(store, horizon.era, horizon.position).await?;
@@ -139,10 +171,10 @@ impl Hosted {
 
     /// This partition may agree with the log only because it was quiet while the others moved on.
     async fn outcome_of_doubt(&self) -> Result<()> {
-        let mut doubts = self.group.doubt();
+        let mut doubts = self.group.doubts();
         match doubts.wait_for(|doubt| doubt.is_none_or(|doubt| doubt.is_loss_known)).await {
-            Ok(doubt) if doubt.is_none() => Ok(()),
-            _ => Err(Error::unavailable(
+            None => Ok(()),
+            Some(_) => Err(Error::unavailable(
                 "history is lost in another partition, and this node's disk may be as old. See \
                  \"History is lost\" in the runbook",
             )),
@@ -180,13 +212,8 @@ pub(super) fn serve(store: &Store) {
         let store = serving.clone();
         async move {
             let hosted = Vec::from_iter(store.0.hosted.iter().filter_map(|it| it.read().clone()));
-            let led = hosted.iter().filter(|hosted| hosted.inbox.read().is_some());
-            let findings = led.map(async |hosted| {
-                match timeout(LOG_WAIT, audit(&store.0.cluster, hosted)).await {
-                    Ok(Ok(Finding::Lost(loss))) => Some((hosted.id, Some(loss))),
-                    Ok(Ok(Finding::Agrees)) => Some((hosted.id, None)),
-                    _ => None,
-                }
+            let findings = hosted.iter().map(async |hosted| {
+                Some((hosted.id, timeout(LOG_WAIT, hosted.testify(&store)).await.ok()??))
             });
             join_all(Vec::from_iter(findings)).await.into_iter().flatten().collect()
         }

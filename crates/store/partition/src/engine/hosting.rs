@@ -76,7 +76,7 @@ impl Store {
 
 pub(super) async fn follow_map(store: Store, partition: PartitionId) {
     let Err(error) = hold_when_placed(&store, partition).await;
-    panic!("cannot keep partition {partition} on this node's disk: {error}");
+    store.0.host.fail(format!("cannot keep partition {partition} on this node's disk: {error}"));
 }
 
 pub(super) async fn report_room(store: Store) {
@@ -137,6 +137,7 @@ async fn hold(store: &Store, id: PartitionId, first: Members) -> io::Result<()> 
     tokio::select! {
         () = steer(store, &hosted) => {}
         () = lead_when_elected(store, &hosted) => {}
+        never = hosted.found_if_new(store) => match never {},
     }
     *slot.write() = None;
     store.0.cluster.report_leading(id, None);
@@ -181,10 +182,10 @@ async fn lead_when_elected(store: &Store, hosted: &Arc<Hosted>) {
         let deposed = async { drop(leaderships.wait_for(|held| *held != Some(leadership)).await) };
         let lead = async {
             hosted.agree_with_log(store, &mut tasks).await;
-            let mut doubts = hosted.group.doubt();
+            let mut doubts = hosted.group.doubts();
             tokio::select! {
                 biased;
-                _ = doubts.wait_for(Option::is_some) => "history may be lost",
+                _ = doubts.wait_for(|doubt| doubt.is_some()) => "history may be lost",
                 stumble = Leader::run(store, hosted, leadership, tasks) => stumble,
             }
         };

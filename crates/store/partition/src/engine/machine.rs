@@ -46,6 +46,7 @@ impl Machine for Ledger {
     type Entry = Entry;
     /// Whether the entry was accepted.
     type Outcome = bool;
+    const NEEDS_LEAVE_TO_FOUND: bool = true;
 
     fn load(&mut self, view: &View) -> io::Result<()> {
         self.head = HEAD.get(&rows(view.clone(), THIS_COMMIT), ()).unwrap_or_default();

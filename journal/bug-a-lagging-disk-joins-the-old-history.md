@@ -1,0 +1,22 @@
+# A newer disk that lagged, and returned first, joined the old history
+
+Found by the model-run test of the fixes to recovery, in the fix for [newer disks](bug-newer-disks-are-overwritten.md).
+
+## How it showed
+
+One store had been down while messages were written. All three then ran on old copies, and got their own disks back in turn, that
+one first. The groups waited for good, and only forcing ended it.
+
+## Cause
+
+Its disk ended before the histories parted, so it was nobody's rival. It caught up with the old disks, and so became a rival of the
+two good ones.
+
+## Fix
+
+A starting replica does not catch up with a peer that knows of a loss, unless that peer heard this very process when it started
+itself. The cost is that a node which restarts while history is lost may wait until that is mended or forced.
+
+## Test
+
+`a_disk_that_lags_does_not_return_to_a_group_that_is_known_to_have_lost_history` in `crates/base/replica/src/recovery.rs`.
