@@ -16,4 +16,4 @@ A request whose token has already admitted its name skips that check.
 
 ## Test
 
-The test of registration tokens in `crates/halyard/tests/operations/accounts.rs` retries a last use.
+`a_registration_token_lets_in_as_many_people_as_it_was_made_for` in `crates/halyard/tests/operations/accounts.rs` retries a last use.

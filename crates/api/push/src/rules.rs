@@ -5,6 +5,7 @@
 
 use std::collections::HashMap;
 
+use halyard_answer::split_path;
 use ruma::{
     UserId,
     push::{Action, AnyPushRuleRef, PushCondition, PushConditionRoomCtx, Ruleset, ScalarJsonValue},
@@ -55,9 +56,9 @@ impl Subject<'_> {
         match condition {
             PushCondition::EventMatch(it) => self.matches(&it.key, &it.pattern),
             PushCondition::EventPropertyIs(it) => {
-                field(event, &path(&it.key)).is_some_and(|value| equals(value, &it.value))
+                field(event, &split_path(&it.key)).is_some_and(|value| equals(value, &it.value))
             }
-            PushCondition::EventPropertyContains(it) => field(event, &path(&it.key))
+            PushCondition::EventPropertyContains(it) => field(event, &split_path(&it.key))
                 .and_then(Value::as_array)
                 .is_some_and(|values| values.iter().any(|value| equals(value, &it.value))),
             #[expect(deprecated, reason = "users' own rules still have it")]
@@ -90,23 +91,8 @@ impl Subject<'_> {
 
     fn text(&mut self, key: &str) -> Option<&Text> {
         let read = |path: &Vec<String>| field(self.event, path)?.as_str().map(Text::new);
-        self.texts.entry(path(key)).or_insert_with_key(read).as_ref()
+        self.texts.entry(split_path(key)).or_insert_with_key(read).as_ref()
     }
-}
-
-/// Dots part the names. A backslash makes a dot or another backslash part of a name.
-fn path(key: &str) -> Vec<String> {
-    let (mut names, mut name) = (Vec::new(), String::new());
-    let mut characters = key.chars().peekable();
-    while let Some(character) = characters.next() {
-        match character {
-            '.' => names.push(std::mem::take(&mut name)),
-            '\\' => name.push(characters.next_if(|it| matches!(it, '.' | '\\')).unwrap_or('\\')),
-            other => name.push(other),
-        }
-    }
-    names.push(name);
-    names
 }
 
 fn field<'a>(event: &'a Value, path: &[String]) -> Option<&'a Value> {

@@ -141,7 +141,7 @@ fn keep(object: &mut Map<String, Value>, paths: &[Vec<String>], depth: usize) {
 }
 
 /// Splits at each dot that no backslash escapes.
-fn split_path(field: &str) -> Vec<String> {
+pub fn split_path(field: &str) -> Vec<String> {
     let (mut path, mut name) = (Vec::new(), String::new());
     let mut letters = field.chars().peekable();
     while let Some(letter) = letters.next() {
