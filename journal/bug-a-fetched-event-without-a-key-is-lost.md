@@ -18,8 +18,7 @@ stranger could take them all.
 
 A large errand also rests two seconds a megabyte between attempts, since a stranger could keep one busy by adding to it.
 
-If the room has been closed by the time that a stored join is judged, current state refuses it, and that member stays out
-here. Putting it in regardless would let any server bring in an accomplice by withholding a key.
+An errand stores a repeated event once.
 
 ## Test
 

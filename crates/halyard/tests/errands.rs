@@ -232,3 +232,23 @@ async fn a_join_that_a_fetch_could_not_check_is_judged_once_it_can_be() -> Resul
     s.third.withhold_keys(false);
     s.until_joined(CAROL).await
 }
+
+#[tokio::test]
+async fn a_join_whose_key_comes_after_the_room_has_closed_counts_and_was_not_forked_around()
+-> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    s.join().await?;
+    s.third.withhold_keys(true);
+    s.third.build(&s.room, Draft::join(CAROL)).await?;
+    s.third.build(&s.room, Draft::message(CAROL, "hello")).await?;
+    let closing = s.host.send(&s.room, Draft::join_rule(MOD, "invite")).await?;
+    let said = s.ann.say(&s.room, "is everyone here?").await?;
+    assert_eq!(json!(s.host.pdu(&s.room, &said).await?.json)["prev_events"], json!([closing]));
+
+    s.third.withhold_keys(false);
+    s.until_joined(CAROL).await?;
+    s.third.send(&s.room, Draft::message(CAROL, "I am").after([said])).await?;
+    s.ann.say(&s.room, "good").await?;
+    assert_eq!(s.membership(&s.room, CAROL).await?, "join");
+    Ok(())
+}

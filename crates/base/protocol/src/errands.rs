@@ -3,7 +3,7 @@
 //! A room's partition stores it, and one sync node tries it again until it is done. Unlike a job,
 //! an errand may wait for days, and needs a node that talks to other servers.
 
-use halyard_model::{ClusterMap, Json, Node, PartitionId, Role};
+use halyard_model::{ClusterMap, Json, Node, PartitionId, Role, SignedEvent};
 use halyard_wire::Message;
 use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId, RoomId};
 use serde::{Deserialize, Serialize};
@@ -104,6 +104,14 @@ impl Owned for JoinRoom {
         self.receive.room.as_str()
     }
 }
+
+/// Tells a room of the events in a gap that lack only a key. Their ids have been checked.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PassOver {
+    pub room: OwnedRoomId,
+    pub events: Vec<SignedEvent>,
+}
+request!(Command PassOver in Bulk by room -> ());
 
 /// An errand's owner is its room.
 impl AsRef<str> for Errand {

@@ -1,18 +1,20 @@
 //! Stores the events of a transaction that cannot be judged yet, where putting it off would hold up
 //! all else that its sender has for us. An errand then judges them.
 
-use std::sync::LazyLock;
+use std::{collections::VecDeque, sync::LazyLock};
 
 use halyard_http::Ctx;
-use halyard_model::{Error, Json, Result};
+use halyard_model::{Error, Json, Result, SignedEvent};
 use halyard_peers::Outage;
-use halyard_protocol::errands::{AddErrand, Errand, Task};
+use halyard_protocol::errands::{AddErrand, Errand, PassOver, Task};
 use quick_cache::sync::Cache;
-use ruma::{OwnedRoomId, OwnedServerName, RoomId};
+use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, RoomId};
+use serde::Deserialize;
 use serde_json::value::RawValue;
 use tokio::time::Instant;
 
 use crate::{
+    branch::Branch,
     fetch::unless_refused,
     joining::stalled_join,
     room::admit,
@@ -21,6 +23,13 @@ use crate::{
 
 /// As many as one transaction holds, so that the limits on a fetch mean the same.
 const JUDGED_AT_ONCE: usize = 50;
+
+const MAX_PASSED_OVER: usize = 200;
+
+#[derive(Deserialize)]
+struct Parents {
+    prev_events: Vec<OwnedEventId>,
+}
 
 static PUT_OFF: LazyLock<Cache<(OwnedServerName, OwnedRoomId), Outage>> =
     LazyLock::new(|| Cache::new(10_000));
@@ -58,6 +67,25 @@ pub async fn judge_or_park(
     }
     let parked = park(events.iter().map(|event| Json::from(&**event)).collect()).await?;
     parked.map(|()| Verdicts::new()).ok_or(error)
+}
+
+/// Tells the room of the unchecked events that lie just behind a branch, and returns them, oldest first.
+pub async fn pass_over(ctx: &Ctx, room: &RoomId, branch: &Branch) -> Result<Vec<Json>> {
+    let mut pending = VecDeque::from_iter(branch.events().flat_map(|it| it.prev_events.clone()));
+    let (mut unchecked, mut events) = (branch.unchecked.clone(), Vec::new());
+    while events.len() < MAX_PASSED_OVER
+        && let Some(id) = pending.pop_front()
+    {
+        if let Some(pdu) = unchecked.remove(&id) {
+            pending.extend(pdu.parse().map_or(Vec::new(), |Parents { prev_events }| prev_events));
+            events.push(SignedEvent { id, pdu });
+        }
+    }
+    let pdus = Vec::from_iter(events.iter().rev().map(|event| event.pdu.clone()));
+    if !events.is_empty() {
+        unless_refused(ctx.cluster.write(PassOver { room: room.into(), events }).await)?;
+    }
+    Ok(pdus)
 }
 
 /// Returns the events that still cannot be judged.

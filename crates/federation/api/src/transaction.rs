@@ -14,7 +14,6 @@ use halyard_identity::rules_of;
 use halyard_model::{Error, Json, Result};
 use halyard_peers::Pdu;
 use halyard_protocol::rooms::{AdmitServer, ReadRoomVersion, ReceiveFrom, Received, Source};
-use itertools::Itertools;
 use quick_cache::sync::Cache;
 use ruma::{
     OwnedEventId, OwnedRoomId, OwnedServerName, RoomId, RoomVersionId, ServerName,
@@ -30,7 +29,7 @@ use crate::{
     invites::receive_withdrawal,
     joining::await_joins,
     originals::restore_originals,
-    parking::judge_or_park,
+    parking::{judge_or_park, pass_over},
     room::{admit, is_resident, not_resident, servers},
 };
 
@@ -220,9 +219,7 @@ async fn commit(
         events = withdraw(ctx, origin, &room, &version, events).await?;
     }
     if !branch.unchecked.is_empty() {
-        // A parent brings its own ancestors when it is judged.
-        let parents = branch.events().flat_map(|event| &event.prev_events).unique();
-        unjudged.extend(parents.filter_map(|id| branch.unchecked.get(id)).cloned());
+        unjudged.extend(pass_over(ctx, &room, &branch).await?);
         unjudged.extend(events.iter().map(|event| event.signed.pdu.clone()));
     }
     rejected.extend(refuse(events, "its history could not be fetched"));

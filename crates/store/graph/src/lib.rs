@@ -34,6 +34,7 @@ pub mod testing;
 mod tips;
 mod trie;
 mod unaware;
+mod unchecked;
 
 pub use change::Change;
 pub use graph::{Graph, Server};

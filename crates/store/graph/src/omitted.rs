@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// Besides the tips. An event that cites only older ones inherits their state as it was.
-const MAX_EVENTS_AMENDED: EventNo = 2000;
+pub(crate) const MAX_EVENTS_AMENDED: EventNo = 2000;
 
 impl Graph<'_> {
     /// Takes these events of `request`, each with the join whose state lacks it, and returns those
@@ -97,7 +97,10 @@ impl Graph<'_> {
 }
 
 /// Some of a request's events as outliers, with as much of their auth chains as it holds.
-fn with_auth_chains(request: &ReceiveEvents, mut wanted: Vec<OwnedEventId>) -> ReceiveEvents {
+pub(crate) fn with_auth_chains(
+    request: &ReceiveEvents,
+    mut wanted: Vec<OwnedEventId>,
+) -> ReceiveEvents {
     let all = request.events.iter().chain(&request.outliers);
     let mut all: HashMap<_, _> = all.map(|event| (&event.id, event)).collect();
     let mut outliers = Vec::new();

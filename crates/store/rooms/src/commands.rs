@@ -12,7 +12,9 @@ use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, RoomVersionId};
 use serde_json::Value;
 
 use crate::{
-    creation, invites, omitted, order,
+    creation, invites,
+    omitted::Returned,
+    order,
     tables::{HEADS, TRANSACTIONS},
     turn::{Turn, unknown_room},
 };
@@ -138,17 +140,14 @@ pub fn receive_events(server: &Server, txn: &mut Txn, command: ReceiveEvents) ->
         Source::Backfill(before) => turn.gap_before = Some(before),
         Source::Transaction | Source::Handshake => {}
     }
-    let omitted = omitted::among(&turn, &command);
+    let returned = Returned::among(&turn, &command);
     if turn.gap_before.is_some()
-        || !omitted.is_empty()
+        || !returned.is_empty()
         || !turn.run(|graph| Ok(graph.is_plain_continuation(&command)))?
     {
         turn.txn.need_time()?;
     }
-    // The other events may rest on the omitted ones.
-    let (restored, received) = turn
-        .run(|graph| Ok((graph.restore_omitted(&command, &omitted)?, graph.receive(&command)?)))?;
-    omitted::forget(turn.txn, &command.room, &restored);
+    let received = returned.receive(&mut turn, &command)?;
     if let Received::Done { rejected } = &received {
         metrics::counter!("halyard_room_events_rejected_total").increment(rejected.len() as u64);
     }

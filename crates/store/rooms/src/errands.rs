@@ -1,6 +1,6 @@
 //! Stores the rooms' [errands](halyard_protocol::errands), which sync nodes run.
 
-use halyard_model::{Error, Json, Result};
+use halyard_model::{Error, Hint, Json, Result};
 use halyard_partition::{Builder, Job, Table, Txn, View};
 use halyard_protocol::errands::{
     AddErrand, Errand, ListErrands, Load, ReadErrand, SettleErrand, runner,
@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 /// By room, task and subject. The room is plain text, so that the whole table can be listed.
 const ERRANDS: Table<(String, u8, String), (Errand, Load)> = Table::new(181);
 const ITEMS: Table<(String, u8, String, u64), Json> = Table::new(182);
+/// Where an item with this hint is, so that a repeat takes no room.
+const PLACES: Table<(String, u8, String, u32), u64> = Table::new(188);
 
 const MAX_ITEMS: u64 = 5000;
 const MAX_BYTES: u64 = 16 << 20;
@@ -44,6 +46,9 @@ fn key(errand: &Errand) -> (&str, u8, &str) {
 }
 
 fn add_within_limits(txn: &mut Txn, AddErrand { errand, items }: AddErrand) -> Result<()> {
+    if items.len() > 1 {
+        txn.need_time()?;
+    }
     let load = add(txn, errand, &items);
     if load.items > MAX_ITEMS || load.bytes > MAX_BYTES {
         return Err(Error::too_large("too much is waiting already"));
@@ -62,6 +67,12 @@ pub fn add(txn: &mut Txn, errand: Errand, items: &[Json]) -> Load {
 fn append(txn: &mut Txn, errand: &Errand, mut load: Load, items: &[Json]) -> Load {
     let (room, task, subject) = key(errand);
     for item in items {
+        let hinted = (room, task, subject, Hint::of(item.as_str()).0);
+        let held = PLACES.get(txn, hinted).and_then(|at| ITEMS.get(txn, (room, task, subject, at)));
+        if held.as_ref() == Some(item) {
+            continue;
+        }
+        PLACES.put(txn, hinted, &load.items);
         ITEMS.put(txn, (room, task, subject, load.items), item);
         load.items += 1;
         load.bytes += item.as_str().len() as u64;
@@ -74,6 +85,7 @@ pub fn end(txn: &mut Txn, errand: &Errand) {
     if ERRANDS.contains(txn, key(errand)) {
         ERRANDS.delete(txn, key(errand));
         ITEMS.clear(txn, key(errand));
+        PLACES.clear(txn, key(errand));
     }
 }
 

@@ -40,6 +40,7 @@ pub fn register(builder: &mut Builder, server: Server) {
         .command(command(&server, commands::receive_events))
         .command(command(&server, commands::receive_from))
         .slow_command(command(&server, omitted::join_room))
+        .slow_command(command(&server, omitted::pass_over))
         .command(command(&server, commands::record_membership))
         .command(command(&server, commands::record_own_membership))
         .quick_query(queries::read_room_version)
