@@ -17,6 +17,8 @@ on time, so it did not limp, and nothing else made it hand over.
 A node whose disk has taken a second over one round of writes cannot lead, until 10 s after that round. It hands over to a member that
 can. After 5 s the status names it.
 
+The model-run test of this fix found that an idle volume which also holds `statfs` went unnoticed. That call is now part of the round.
+
 A single sync of over a second now costs a handover, and one more when the lead returns.
 
 ## Test

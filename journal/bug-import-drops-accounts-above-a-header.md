@@ -14,7 +14,8 @@ Every line above the header was taken for a title, and the last of several headi
 ## Fix
 
 A line above the header is passed over only if it cannot be an account. One with a hash, or in JSON, is imported. One that may be
-either, such as `Ann,`, is refused by its number, and the exit is 1. So a one-word title in a spreadsheet's export now needs a `#`.
+either, such as `Ann,`, is refused by its number, and the exit is 1. So a title of one word now needs a `#`. A first fix still passed
+over a line with fewer cells than the header, and the model-run test of that fix lost a bare name and a user id to it.
 Of two heading words in lower case, the first is the header.
 
 ## Test

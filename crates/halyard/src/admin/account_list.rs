@@ -160,11 +160,11 @@ fn entry_above_header(
     if cells.iter().any(|cell| is_hash(cell)) {
         return Some(row_entry(cells, header));
     }
-    let is_row = cells.len() > 1 || header.is_some_and(|columns| columns.len() == 1);
-    let entry = row_entry(cells, header).ok()?;
+    let words = cells.iter().find(|cell| !cell.is_empty())?;
+    let is_title = words.contains(' ') && !cells.iter().any(|cell| cell.contains(['$', '@']));
     let advice = "It is above the header, and may be an account or a title. Move it down, or put # \
                   before it. Write a user who is named like a heading as @name:server";
-    (is_row && !entry.user.contains(' ')).then(|| Err(Error::invalid_param(advice)))
+    (!is_title).then(|| Err(Error::invalid_param(advice)))
 }
 
 fn row_entry(cells: Vec<String>, header: Option<&[Column]>) -> halyard_model::Result<Entry> {
@@ -267,7 +267,7 @@ mod tests {
     fn tables_and_json_give_the_same_accounts() {
         for (text, [ann, bob]) in [
             ("name,password_hash\nann,\"$a,b\"\nbob,\n", [2, 3]),
-            ("Export\n;;\nPassword hash;User ID;\r\n$a,b;ann;\r\n;bob;\r\n", [4, 5]),
+            ("Our export\n;;\nPassword hash;User ID;\r\n$a,b;ann;\r\n;bob;\r\n", [4, 5]),
             ("ann\t$a,b\rbob\t\\N", [1, 2]),
             (" name | password_hash\n------+---\n ann | $a,b\n bob |\n(2 rows)\n", [3, 4]),
             ("[\n{\"name\": \"ann\", \"password_hash\": \"$a,b\"},\n{\"user\": \"bob\"}]", [2, 3]),
@@ -295,7 +295,9 @@ mod tests {
         assert_eq!(read("{\"user\": \"ann\"}\nname,hash\nzed,"), ["1 ann  ", "3 zed  "]);
         assert_eq!(read("name\nuser\nwim"), ["2 user  IMPORTED", "3 wim  IMPORTED"]);
         assert_eq!(read("Staff of 2026,\nname,hash\nzed,"), ["3 zed  "]);
-        for text in ["Ann,\nname,hash\nzed,", "Name\nuser\nwim"] {
+        let above = ["Ann,", "ann", "@ann:a", "ann; $a", "ann,,x"]
+            .map(|it| format!("{it}\nname,hash\nzed,"));
+        for text in above.iter().map(String::as_str).chain(["Name\nuser\nwim"]) {
             assert!(read(text)[0].starts_with("1 M_INVALID_PARAM"), "{text}");
         }
     }

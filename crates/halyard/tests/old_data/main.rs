@@ -181,11 +181,13 @@ async fn crash_while_upgrading(server: &mut Launched) -> Result<()> {
         () = marked => {}
     }
     server.kill_all();
-    // What a crash a moment earlier leaves, and what has the old files checked whole.
-    for node in fs::read_dir(folder.join("data"))? {
+    // What a crash a moment earlier leaves. Every second node also checks its old files whole.
+    for (nth, node) in fs::read_dir(folder.join("data"))?.enumerate() {
         let node = node?.path();
         fs::write(node.join("identity.new"), "half")?;
-        fs::write(node.join("suspect"), "")?;
+        if nth % 2 == 1 {
+            fs::write(node.join("suspect"), "")?;
+        }
     }
     Ok(())
 }

@@ -83,6 +83,7 @@ impl Health {
     }
 
     pub fn measure_space(&self) {
+        fail::fail_point!(&format!("measure {}", self.config.dir.display()));
         let (free, size) = match self.free_and_total_bytes() {
             Ok(measured) => measured,
             Err(error) => return tracing::warn!(%error, "cannot measure the disk's free space"),

@@ -164,11 +164,11 @@ impl Rounds {
                 synced.into_iter().for_each(|done| done(self.health.status()));
                 self.runway.keep_ahead();
             }
-            self.stalls.lock().end_round(Instant::now());
             if space_checked.elapsed() >= SPACE_CHECK_INTERVAL {
                 self.health.measure_space();
                 space_checked = Instant::now();
             }
+            self.stalls.lock().end_round(Instant::now());
         }
     }
 

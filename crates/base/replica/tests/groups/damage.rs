@@ -208,8 +208,15 @@ fn a_journal_that_is_gone_because_its_writes_are_in_tables_is_not() {
 
 #[test]
 fn a_leader_whose_disk_hangs_gives_way() {
+    for call in ["sync", "measure"] {
+        hang_in(call);
+    }
+}
+
+fn hang_in(call: &str) {
     let mut cluster = Cluster::started(3, 0);
-    let hang = fail::FailGuard::new(format!("sync {}", cluster.dir(0).display()), "pause").unwrap();
+    let hang =
+        fail::FailGuard::new(format!("{call} {}", cluster.dir(0).display()), "pause").unwrap();
     cluster.write(1);
     cluster.write_through(&[1, 2], 10, 100);
     drop(hang);

@@ -54,6 +54,7 @@ impl<T> Waiting<T> {
                 let is_busy = matches!(reply, Err(Error::Overloaded { .. }));
                 match reply {
                     Ok(At { position, value: values }) => {
+                        most = most.max(2 * count);
                         batch.drain(..values.len()).zip(values).for_each(|(asked, value)| {
                             _ = asked.reply.send(Ok(At { position, value }));
                         })
