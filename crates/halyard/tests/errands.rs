@@ -252,3 +252,19 @@ async fn a_join_whose_key_comes_after_the_room_has_closed_counts_and_was_not_for
     assert_eq!(s.membership(&s.room, CAROL).await?, "join");
     Ok(())
 }
+
+#[tokio::test]
+async fn an_invite_that_is_tried_again_is_the_same_event() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    s.third.set_offline(true);
+    let room = s.ann.create_room(json!({ "invite": [CAROL] })).await?;
+    let mut later = Vec::new();
+    for _ in 0..20 {
+        later.push(s.ann.say(&room, "hello").await?);
+    }
+    s.third.set_offline(false);
+    until("the invite", async || Ok(s.membership(&room, CAROL).await? == "invite")).await?;
+    let invite = s.third.received_pdus().pop().context("it has the invite")?;
+    assert!(later.iter().all(|id| json!(invite.json)["prev_events"][0] != *id));
+    Ok(())
+}

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use halyard_http::{ApiResult, Ctx, Services, Signed};
 use halyard_identity::{named, rules_of};
-use halyard_model::{Error, Membership, Result};
+use halyard_model::{Error, Json, Membership, Result};
 use halyard_peers::{Pdu, bad_answer};
 use halyard_protocol::{
     accounts::ReadCredentials,
@@ -28,6 +28,24 @@ use crate::{
 
 /// Invites the remote user whom `draft` names.
 pub async fn invite(services: &Services, room: &RoomId, draft: Draft) -> Result<OwnedEventId> {
+    offer(services, room, &draft, prepare(services, room, &draft).await?).await
+}
+
+/// An invite that we have signed, and its room's version.
+pub type Prepared = (RoomVersionId, Json);
+
+pub async fn prepare(services: &Services, room: &RoomId, draft: &Draft) -> Result<Prepared> {
+    let prepare = PrepareEvent { room: room.into(), draft: draft.clone(), member_of: Vec::new() };
+    services.cluster.write(prepare).await
+}
+
+/// Has the invitee's server sign the invite too, and adds it to the room.
+pub async fn offer(
+    services: &Services,
+    room: &RoomId,
+    draft: &Draft,
+    (version, pdu): Prepared,
+) -> Result<OwnedEventId> {
     #[derive(Deserialize)]
     struct Countersigned {
         signatures: BTreeMap<String, BTreeMap<String, String>>,
@@ -36,14 +54,12 @@ pub async fn invite(services: &Services, room: &RoomId, draft: Draft) -> Result<
     let target = OwnedUserId::try_from(draft.state_key.as_deref().unwrap_or_default())
         .map_err(Error::invalid_param)?;
     let (server, sender) = (target.server_name(), draft.sender.clone());
-    let prepare = PrepareEvent { room: room.into(), draft: draft.clone(), member_of: Vec::new() };
-    let (version, pdu) = services.cluster.write(prepare).await?;
     admit(services, room, server).await?;
     let rules = rules_of(&version)?;
     let id = named(&pdu.parse().map_err(Error::bad_json)?, &rules)?.id;
     let preview = preview::of_room(services, room, Some(&sender)).await?;
     let request = v2::Request::new(room.into(), id.clone(), version, pdu.to_raw(), preview);
-    check_order(services, room, &draft).await?;
+    check_order(services, room, draft).await?;
     let answer = services.peers.send(server, request).await?;
 
     // Only the signature is taken, so that the other server can change nothing else.

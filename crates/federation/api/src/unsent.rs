@@ -12,19 +12,22 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     guest::Guest,
-    invites::invite,
+    invites::{Prepared, invite, offer, prepare},
     joining::{await_joins, between_handshakes},
     room::{is_resident, member_event},
 };
 
 /// A client whose join failed may well try again, and then needs no leave.
 const RETRY_EXPECTED_FOR_MS: u64 = 2000;
+/// An inviter that lost our answer has no invite to end, until it has made that invite again.
+const INVITE_EXPECTED_FOR_MS: u64 = 3_600_000;
 
 /// For an invite whose failure the inviter cannot be told of. Only a refusal is final.
 pub async fn invite_or_keep_trying(services: &Services, room: &RoomId, draft: Draft) -> Result<()> {
     let errand = Errand::new(room, Task::Invite, draft.state_key.as_deref().unwrap_or_default());
-    let items = vec![Json::of(&draft)];
-    match invite(services, room, draft).await {
+    let prepared = prepare(services, room, &draft).await;
+    let items = vec![Json::of(&(&draft, prepared.as_ref().ok()))];
+    match async { offer(services, room, &draft, prepared?).await }.await {
         Ok(_) => Ok(()),
         Err(error) if error.is_refusal() => {
             tracing::warn!(%room, %error, "an invite was refused");
@@ -41,10 +44,15 @@ pub async fn invite_again(
     drafts: Vec<Json>,
 ) -> Result<Vec<Json>> {
     for draft in drafts {
-        let draft: Draft = draft.parse().map_err(Error::bad_json)?;
+        let (draft, prepared): (Draft, Option<Prepared>) =
+            draft.parse().map_err(Error::bad_json)?;
         let target = UserId::parse(draft.state_key.as_deref().unwrap_or_default());
         if member_event(services, room, &target.map_err(Error::invalid_param)?).await?.is_none() {
-            invite(services, room, draft).await?;
+            match prepared {
+                // Their server may have it already, and a new event would outdate their answer.
+                Some(prepared) => offer(services, room, &draft, prepared).await?,
+                None => invite(services, room, draft).await?,
+            };
         }
     }
     Ok(Vec::new())
@@ -124,9 +132,10 @@ pub async fn leave_again(
             };
             between_handshakes(services, room, &sender, send).await
         };
+        let may_be_early = item.ended.is_some() && age_ms < INVITE_EXPECTED_FOR_MS;
         match tell.await {
             Ok(()) => return Ok(Vec::new()),
-            Err(error) if error.is_refusal() => {}
+            Err(error) if error.is_refusal() && !may_be_early => {}
             Err(_) => left.push(Json::of(&item)),
         }
     }
