@@ -144,5 +144,140 @@ These hold measurements and findings, for the builds that they name. [Performanc
 | [The fault check's runs](fault-check-runs-of-0.1.0.md) | The runs behind release 0.1.0 |
 | [The roofline](the-roofline.md) | What a write and a delivery cost in 0.1.0, and what they could |
 | [Three figures that slipped](three-figures-that-slipped.md) | Why memory and an initial sync had become worse than in 0.1.0 |
-| [Tern on 120 machines](tern-on-120-machines.md) | This release on 120 and 240 machines, its trials, and what bounds it |
+| [Tern on 120 machines](tern-on-120-machines.md) | Release 0.2.0 on 120 and 240 machines, its trials, and what bounds it |
 | [The figures of 0.1.0](figures-of-0.1.0.md) | Every measurement behind that release |
+
+## Bugs
+
+Each entry says how the bug showed, its cause, the fix, and any case that the fix leaves. The README lists [what is open](../README.md#known-issues).
+
+| Bug | Found by | Today |
+|---|---|---|
+| [A server that joined during a split never got the other side](bug-a-joiner-misses-the-other-side.md) | Model-run test of federation | In part |
+| [A merge stalled workers whose readers used sliding sync or a filter](bug-a-merge-stalled-readers-with-filters.md) | Model-run test of scale | In part |
+| [A cluster cannot be forced while a node that it needs has a new address](bug-a-moved-node-cannot-be-forced.md) | Model-run test of the fixes to recovery | Open |
+| [With a partition down, a rolling restart of the log held all writes for 8 s](bug-a-rolling-restart-waits-in-doubt.md) | Model-run test of the fixes to recovery | In part |
+| [A merge stalled workers if some of the deleted shared a second encrypted room](bug-a-second-encrypted-room-stalled-a-merge.md) | Model-run test of scale | In part |
+| [After lost history a sliding client kept a room that its user was not in](bug-a-sliding-client-kept-a-room-after-lost-history.md) | Model-run test of clients | In part |
+| [A user whom a merge removed was never told](bug-a-user-removed-by-a-merge-is-not-told.md) | Model-run test of federation | In part |
+| [Another server kept a join that failed here, or an invite that was declined here](bug-another-server-keeps-a-membership-that-ended.md) | Model-run test of recorded requests | In part |
+| [A join that was backdated to a public time opened a closed room's messages](bug-backdated-join-reads-history.md) | Model-run test of federation | In part |
+| [State that a join had omitted came back without undoing what its absence had allowed](bug-omitted-state-comes-back-too-late.md) | Model-run test of the fixes to federation | In part |
+| [A hung gateway, slow rules or a dead partition held up other people's pushes](bug-pushers-wait-for-each-other.md) | Model-run test of accounts | In part |
+| [While any partition is down, a remote user's change of keys holds up all that its server sends](bug-remote-keys-need-every-partition.md) | Model-run test of recorded requests | Open |
+| [A stranger could rename a room's creator and evict its members](bug-stranger-founds-a-room-again.md) | Model-run test of federation | In part |
+| [Two kinds of rollback go unnoticed](bug-two-rollbacks-go-unnoticed.md) | Model-run review of recovery | Open |
+| [What we owed another server was dropped without a trace after seven days, or at once after a clock's jump](bug-what-a-peer-is-owed-is-dropped.md) | Model-run test of recorded requests | In part |
+| [A backlog of joins in ordinary transactions stalled whole workers](bug-a-backlog-of-joins-stalled-workers.md) | Model-run test of scale | Fixed |
+| [A relay that had lost its way to the log delayed a large commit by 10 s](bug-a-cut-off-relay-delays-large-bodies.md) | Model-run test of recorded requests | Fixed |
+| [A decline and a later join gave a timeline out of order, with the decline twice](bug-a-decline-came-twice.md) | Model-run test of sync | Fixed |
+| [A user's own decline or ban opened the state of a hidden time](bug-a-decline-opened-hidden-state.md) | Model-run tests of sync and of accounts | Fixed |
+| [An event that a fetch could not check was never asked for again](bug-a-fetched-event-without-a-key-is-lost.md) | Model-run test of the fixes to federation | Fixed |
+| [In a group of five, a write could be acknowledged with two copies](bug-a-forgotten-acknowledgement-counts.md) | Model-run review of recovery | Fixed |
+| [One to-device message with a small fraction stopped all that we sent to a Synapse](bug-a-fraction-blocks-a-peer.md) | Model-run test of federation | Fixed |
+| [A disk that forcing had given up could rejoin with its rows](bug-a-given-up-disk-returns.md) | Model-run test of the operator's tools | Fixed |
+| [A join while one of our own partitions was down got 200 and lost part of the room's state](bug-a-join-drops-members-in-our-own-outage.md) | Model-run test of recorded requests | Fixed |
+| [One failed key fetch during a join shut a third server out of the room for good](bug-a-join-shuts-out-a-third-server.md) | Model-run test of federation | Fixed |
+| [A newer disk that lagged, and returned first, joined the old history](bug-a-lagging-disk-joins-the-old-history.md) | Model-run test of the fixes to recovery | Fixed |
+| [A leave that was owed to another server was dropped, or undid the user's next join](bug-a-late-leave-is-lost-or-crosses-a-join.md) | Model-run test of the fixes to federation | Fixed |
+| [A node that could answer but open no connection was handed the lead for ever](bug-a-leader-that-cannot-call.md) | Model-run test of the operator's tools | Fixed |
+| [An `is_dm` list missed the leave of a direct chat](bug-a-list-of-direct-chats-missed-a-leave.md) | Model-run test of clients | Fixed |
+| [After one log node had moved, another could wait for it for ever](bug-a-moved-log-node-is-not-found.md) | Model-run test of the operator's tools | Fixed |
+| [A device that was added while a server's join was on its way was never announced to that server](bug-a-new-device-is-not-told-to-a-newcomer.md) | Model-run test of federation | Fixed |
+| [A Synapse notary was never made to fetch a key](bug-a-notary-is-not-made-to-fetch.md) | Model-run test of recorded requests | Fixed |
+| [Under an old log, partitions were founded a second time, and forcing could keep the empty twin](bug-a-partition-is-founded-twice.md) | Model-run test of the operator's tools | Fixed |
+| [A rebuild never ended if one snapshot took longer than 20,000 entries](bug-a-rebuild-never-ends.md) | Model-run test of storage | Fixed |
+| [A rejoined room came to a sliding client without its state](bug-a-rejoined-room-came-without-its-state.md) | Model-run test of clients | Fixed |
+| [A signing key that nobody had fetched was forgotten when it was replaced](bug-a-replaced-key-is-forgotten.md) | Model-run test of the operator's tools | Fixed |
+| [A leave and a rejoin in one commit hid that user's new device](bug-a-return-in-one-commit-hid-a-device.md) | Model-run test of clients | Fixed |
+| [A sliding client missed a kick that an invite followed](bug-a-sliding-client-missed-a-kick.md) | Model-run test of recorded requests | Fixed |
+| [Stores that booted one after another took writes on old disks](bug-a-slow-boot-ends-the-doubt.md) | Model-run test of the fixes to recovery | Fixed |
+| [A join that waited for its key was lost on every server if the room closed meanwhile](bug-a-stored-join-is-resolved-away.md) | Model-run test of the fixes to federation | Fixed |
+| [A user who never joined got other events in `leave`](bug-a-stranger-got-more-than-the-ban.md) | Model-run test of clients and connectors | Fixed |
+| [A token that a rollback had cut off was accepted after 1,024 further reigns](bug-a-token-of-a-forgotten-reign.md) | Model-run review of recovery | Fixed |
+| [A store that was added after a change of key signed with the expired one](bug-an-added-store-signs-with-the-old-key.md) | Model-run test of the operator's tools | Fixed |
+| [An event got 200 and was dropped while a paused worker was joining its room](bug-an-event-is-lost-during-a-stalled-join.md) | Model-run test of recorded requests | Fixed |
+| [An event whose signer's key could not be fetched was dropped for good, with 200](bug-an-event-without-a-key-is-dropped.md) | Model-run test of recorded requests | Fixed |
+| [Ignored invites hid a real one, and an invite hid the end of a stay](bug-an-invite-hid-what-came-before-it.md) | Model-run test of sync | Fixed |
+| [A running device never got an invite from someone who was no longer ignored](bug-an-invite-was-missed-after-unignoring.md) | Model-run test of sync | Fixed |
+| [A group on old disks had a returning newer copy deleted](bug-an-old-history-deletes-a-newer-copy.md) | Model-run test of the fixes to recovery | Fixed |
+| [Any panic aborted the node](bug-any-panic-aborts.md) | Model-run test of stress | Fixed |
+| [Backfill ended where a page's oldest event was hidden](bug-backfill-ends-at-a-redaction.md) | Model-run test of federation | Fixed |
+| [Backfill never fetched the short side of a healed split](bug-backfill-skips-a-side-branch.md) | Model-run test of federation | Fixed |
+| [A ban was dropped if anyone had spoken during the join](bug-ban-after-a-racing-join.md) | Model-run test of federation | Fixed |
+| [Of a kick, an invite and a ban, the ban was dropped and the invite shown](bug-ban-with-the-kick-is-dropped.md) | Model-run test of federation | Fixed |
+| [A branch of N changes to our users took N² memory](bug-branch-of-bans-memory.md) | Model-run test of stress | Fixed |
+| [One busy account kept a worker from loading its partition's other users](bug-busy-account-blocks-loads.md) | Model-run test of recorded requests | Fixed |
+| [A partition without a majority delayed the other partitions' messages to a peer](bug-catch-up-waits-on-a-dead-partition.md) | Model-run test of recorded requests | Fixed |
+| [`createRoom` got 200 and dropped an invite if the invitee's server failed for a moment](bug-create-room-drops-a-remote-invite.md) | Model-run test of federation | Fixed |
+| [A flipped bit in a trimmed Raft entry ended the store at every start](bug-damage-in-a-trimmed-entry.md) | Model-run test of storage | Fixed |
+| [After a merge deleted `m.room.encryption`, clients heard of no new device](bug-deleted-encryption-hid-new-devices.md) | Model-run test of clients | Fixed |
+| [A deleted journal file was not noticed](bug-deleted-journal-goes-unnoticed.md) | Model-run reading of the manual | Fixed |
+| [The directory showed a deleted alias, even once it named another room](bug-directory-shows-a-deleted-alias.md) | Model-run test of reported bugs | Fixed |
+| [An emptied table, blob file or manifest stopped every start](bug-emptied-file-stops-every-start.md) | Model-run test of storage | Fixed |
+| [A stranger's to-device message ended a Python client's sync for good](bug-endless-number.md) | Model-run test of clients and connectors | Fixed |
+| [With a fast clock, a write that was given up on landed over a later one](bug-fast-clock-lets-a-late-write-win.md) | Model-run test of clients and connectors | Fixed |
+| [One message of 64 kB took a sync node with pushers to 4 GiB](bug-flattened-message.md) | Model-run test of stress | Fixed |
+| [One flipped bit in a store's list of tables silently dropped rows](bug-flipped-bit-in-a-list-of-tables.md) | Model-run test of storage | Fixed |
+| [Forcing sealed the log for good if a store had been marked down](bug-forcing-seals-the-log-for-good.md) | Model-run test of the operator's tools | Fixed |
+| [Forcing between two histories could set aside the copies that it had counted on](bug-forcing-sets-a-majority-aside.md) | Model-run test of the fixes to recovery | Fixed |
+| [Reads stopped after a rolling restart on disks that had filled in turn](bug-full-disks-stop-reads.md) | Model-run test of storage | Fixed |
+| [A gap behind a hidden event was forgotten](bug-gap-behind-a-hidden-event.md) | Model-run test of sync | Fixed |
+| [A ban of what is no user id stopped another member's client from syncing](bug-hero-is-no-user.md) | Model-run test of clients | Fixed |
+| [A message that crossed a join replayed the room's history as new](bug-history-replayed-after-a-join.md) | Model-run test of federation | Fixed |
+| [A leader whose disk hung kept the lead, and the status was in order](bug-hung-disk-keeps-the-lead.md) | Model-run test of recorded requests | Fixed |
+| [An ignored user's invites filled a sliding list, and hid every room](bug-ignored-invites-filled-a-list.md) | Model-run test of clients | Fixed |
+| [An import dropped the accounts above a header, and exited with 0](bug-import-drops-accounts-above-a-header.md) | Model-run test of the operator's tools | Fixed |
+| [A repeated import of a room brought back its deleted alias](bug-import-revives-an-alias.md) | Model-run test of the operator's tools | Fixed |
+| [`status --wait` succeeded before the sync node served](bug-in-order-before-serving.md) | Model-run test of the operator's tools | Fixed |
+| [One account's to-device messages took a worker or a store past 1 GiB](bug-inboxes-take-gigabytes.md) | Model-run test of clients and connectors | Fixed |
+| [Jobs that waited for a dead partition filled a healthy one's places](bug-jobs-behind-a-dead-partition.md) | Model-run test of recorded requests | Fixed |
+| [A registration that got 503 on a token's last use could not be retried](bug-last-token-use-is-lost.md) | Model-run test of accounts | Fixed |
+| [An abandoned upload of one-time keys landed after the device's new identity](bug-late-one-time-keys.md) | Model-run test of recorded requests | Fixed |
+| [A gateway's late rejection deleted a pusher that had been set again](bug-late-rejection.md) | Model-run test of clients and connectors | Fixed |
+| [Leaving a huge encrypted room blocked the leaver's poll](bug-leaving-a-huge-encrypted-room-blocked-the-poll.md) | Model-run test of scale | Fixed |
+| [A login without a `type` aborted the sync node](bug-login-without-a-type.md) | Model-run test of stress | Fixed |
+| [One stored push rule aborted every sync node in turn](bug-long-push-pattern.md) | Model-run test of accounts | Fixed |
+| [One full disk hung the drains and rebuilds of other stores](bug-moves-wait-for-a-full-disk.md) | Model-run test of storage | Fixed |
+| [`createRoom` took another room's alias as canonical](bug-new-room-borrows-an-alias.md) | Model-run test of clients and connectors | Fixed |
+| [After lost history, putting the newer disks back one node at a time destroyed them](bug-newer-disks-are-overwritten.md) | Model-run tests of storage and of the operator's tools | Fixed |
+| [After a forced recovery new messages were not pushed](bug-no-push-after-forcing.md) | Model-run test of the operator's tools | Fixed |
+| [After a forced recovery, new events and to-device messages were not sent to other servers](bug-nothing-is-sent-after-forcing.md) | Model-run test of the operator's tools | Fixed |
+| [An older kick erased a newer invite](bug-older-kick-erases-an-invite.md) | Model-run test of federation | Fixed |
+| [Behind nginx and HAProxy all clients had one address](bug-one-address-behind-two-proxies.md) | Model-run test of the operator's tools | Fixed |
+| [One malformed entry un-ignored everyone in `/messages`](bug-one-bad-ignore-entry.md) | Model-run test of accounts | Fixed |
+| [A one-time key went out twice once its name had been reused](bug-one-time-key-twice.md) | Model-run test of clients and connectors | Fixed |
+| [With only a drained sync node left, nothing was federated or pushed](bug-only-drained-sync-nodes-are-left.md) | Model-run test of the operator's tools | Fixed |
+| [Our own knock or rejection overwrote the invite that answered it](bug-own-knock-overwrites-an-invite.md) | Model-run test of federation | Fixed |
+| [A hang-up behind pipelined bytes was missed, so an abandoned write won](bug-pipelined-hang-up.md) | Model-run test of recorded requests | Fixed |
+| [Sliding polls held the budget for bodies for up to ten minutes](bug-polls-hold-the-budget.md) | Model-run test of stress | Fixed |
+| [`prev_content` showed state that history visibility hides](bug-prev-content-showed-hidden-state.md) | Model-run test of accounts | Fixed |
+| [A push told a banned user the room's later name](bug-push-tells-later-state.md) | Model-run test of clients and connectors | Fixed |
+| [A retried push had text that was redacted meanwhile](bug-redacted-text-is-pushed.md) | Model-run test of accounts | Fixed |
+| [A server that was down was sent the text of an event that had been redacted meanwhile](bug-redacted-text-is-sent-to-a-peer.md) | Model-run test of recorded requests | Fixed |
+| [In version 10, a redaction made while a server was away never acted there](bug-redaction-missed-while-away.md) | Model-run test of federation | Fixed |
+| [A redaction that rewrote over 64 MiB never committed](bug-redaction-outgrows-an-entry.md) | Model-run test of stress | Fixed |
+| [A repeated upgrade pointed the tombstone at one room and the alias at another](bug-repeated-upgrade.md) | Model-run test of accounts | Fixed |
+| [One device's id made every query for its user's keys fail](bug-reserved-device-id.md) | Model-run test of clients and connectors | Fixed |
+| [A restore into a folder ignored the edit of its plan](bug-restore-uses-the-old-plan.md) | Model-run test of the operator's tools | Fixed |
+| [A flag that 0.1.0 had saved survived a move, and the way back from an upgrade failed](bug-saved-flags-survive-a-move.md) | Model-run test of the operator's tools | Fixed |
+| [One upload of signatures held up everyone who shared a key with its account](bug-signatures-times-devices.md) | Model-run test of clients and connectors | Fixed |
+| [The ACL of a room that we had left refused honest invites](bug-stale-acl-refuses-invites.md) | Model-run test of recorded requests | Fixed |
+| [A signature on a former master key erased the one on the current key](bug-stale-signature.md) | Model-run test of accounts | Fixed |
+| [State reached a joining server without its content](bug-state-arrives-without-content.md) | Model-run test of federation | Fixed |
+| [A third server's ban left the invite standing](bug-third-servers-ban-leaves-an-invite.md) | Model-run test of recorded requests | Fixed |
+| [Past 100 unread threads, two workers gave different counts](bug-thread-count-forgets-unlisted-replies.md) | Model-run test of sync | Fixed |
+| [A deleted device's transaction ids swallowed its successor's messages](bug-transaction-ids-outlive-a-device.md) | Model-run test of accounts | Fixed |
+| [Two brief outages of a server's keys counted as one long one](bug-two-blips-make-a-server-dead.md) | Model-run test of federation | Fixed |
+| [Two founders with different lists of members could both found a group](bug-two-founders.md) | Model-run review of recovery | Fixed |
+| [Two overlapping joins lost all history before them](bug-two-joins-lose-history.md) | Model-run test of federation | Fixed |
+| [When two log nodes moved and the leader ran on, the log had no lasting leader](bug-two-log-nodes-move.md) | Model-run test of the operator's tools | Fixed |
+| [A ban that a merge undid stayed on the victim's server](bug-undone-ban-stays.md) | Model-run test of federation | Fixed |
+| [An unknown join rule aborted every store of its room](bug-unknown-join-rule.md) | Model-run test of stress | Fixed |
+| [An upgrade dropped encryption if that event had been redacted](bug-upgrade-drops-encryption.md) | Model-run test of clients and connectors | Fixed |
+| [An upgrade got 200 with the old room still open](bug-upgrade-half-done.md) | Model-run test of accounts | Fixed |
+| [After an upgrade to version 12 an admin could displace the creator](bug-upgrade-lets-an-admin-take-over.md) | Model-run test of reported bugs | Fixed |
+| [An upgrade raised its maker from level 50 to 100](bug-upgrade-promotes.md) | Model-run test of reported bugs | Fixed |
+| [Requests that waited for a dead partition or a silent server closed a worker's gate](bug-waiting-closes-the-gate.md) | Model-run test of recorded requests | Fixed |
+| [Two wildcards in a row never matched, and a display name was taken as a pattern](bug-wildcards-and-names.md) | Model-run test of reported bugs | Fixed |
+| [While history was lost, quiet partitions took writes, so the newer disks no longer helped](bug-writes-are-taken-on-old-disks.md) | Model-run test of storage | Fixed |
