@@ -13,7 +13,7 @@ We served it the redaction redacted. Before version 11, that removes `redacts`.
 
 ## Fix
 
-A redaction is served whole to a server that could see its target. Its reason goes with it, since the hash covers both. A
+In version 10, a redaction is served whole to a server that could see its target. Its reason goes with it, since the hash covers both. A
 redaction that another server strips for us still names no target, and nothing that it signed can restore one.
 
 ## Test

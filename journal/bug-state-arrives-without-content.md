@@ -14,7 +14,8 @@ state there.
 
 ## Fix
 
-History visibility no longer applies to the state events that we serve. A server in the room could always have them by `/state`.
+A hidden state event is served whole, unless it is of no auth type, no tip holds it, and an event that is hidden too has replaced it.
+At first all state was served whole, which gave a later joiner every topic of a hidden time by backfill.
 
 Another server may still strip them for us. So if a fetched state event has no content, and the room may hide its history, we
 ask for the state at the branch's newest events and take the copy in it. That costs one fetch of the whole state, also
@@ -25,6 +26,6 @@ no state that can be asked for. If its content is empty and it needs a fetch, we
 
 ## Test
 
-`state_is_served_whole_whatever_the_history_visibility` in `crates/store/rooms/tests/rooms/serving.rs`, and
+`state_is_served_whole_whatever_the_history_visibility` and `what_began_and_ended_in_a_hidden_time_is_served_pruned` in `crates/store/rooms/tests/rooms/serving.rs`, and
 `state_that_is_fetched_without_its_content_is_fetched_again_as_state` and
 `a_tip_that_is_sent_without_its_content_waits_until_it_is_cited` in `crates/halyard/tests/federation/fetching.rs`.

@@ -9,14 +9,18 @@ use std::{
 use halyard_model::{Error, Membership, Result, SignedEvent, Visibility};
 use halyard_protocol::rooms::{GraphEvents, Walk};
 use ruma::{
-    EventId, OwnedEventId, ServerName, events::room::server_acl::RoomServerAclEventContent,
+    EventId, OwnedEventId, ServerName,
+    events::{
+        TimelineEventType::{RoomMember, RoomThirdPartyInvite},
+        room::server_acl::RoomServerAclEventContent,
+    },
 };
 use ruma_state_res::Event;
 use rustc_hash::FxHashSet;
 
 use crate::{
     EventNo, Graph, Node, SlotNo,
-    graph::SERVER_ACL,
+    graph::{CREATE, JOIN_RULES, POWER_LEVELS, SERVER_ACL},
     local::MAX_PARENTS,
     pdu::{Fields, Pdu},
     storage::{Seal, State},
@@ -181,17 +185,47 @@ impl Graph<'_> {
     /// Pruned if history visibility hides it from all of a server's users. A redaction must reach
     /// whoever could see its target, and before version 11 a pruned one names none.
     pub(crate) fn as_seen_by(&self, event: &Node, members: &[SlotNo]) -> SignedEvent {
-        let target = || self.find(&event.pdu.redacts(&self.rules)?);
+        let names_known_target = || {
+            let target = event.pdu.redacts(&self.rules).and_then(|id| self.find(&id));
+            !self.rules.redaction.content_field_redacts
+                && target.is_some_and(|it| it.is_state() || self.is_visible(&it, members))
+        };
         match self.is_visible(event, members)
-            || target().is_some_and(|target| self.is_visible(&target, members))
+            || self.is_needed_as_state(event, members)
+            || names_known_target()
         {
             true => self.for_peers(&self.readable(event)),
             false => self.for_peers(&event.pdu.pruned(&self.rules)),
         }
     }
 
-    /// State is never hidden from a server: it may become current there, and `/state` gives it all.
-    /// An outlier's visibility is unknown, but outliers are state.
+    /// Hidden state may become current on the server, or authorise what it sees. So it is withheld
+    /// only if an event that is hidden too has replaced it, and no tip holds it.
+    fn is_needed_as_state(&self, event: &Node, members: &[SlotNo]) -> bool {
+        let Some(slot) = event.slot else { return false };
+        let holds = |state: State| self.forest.get(state, slot) == event.no;
+        let authorises = matches!(slot, CREATE | POWER_LEVELS | JOIN_RULES)
+            || matches!(event.event_type(), RoomMember | RoomThirdPartyInvite);
+        if authorises
+            || holds(self.head.current)
+            || self.head.tips.values().any(|state| holds(*state))
+        {
+            return true;
+        }
+        let mut later = self.at_slot(self.head.current, slot);
+        for _ in 0..MAX_WALK_EVENTS {
+            let Some((value, states)) = later.and_then(|it| Some((it.clone(), it.states?))) else {
+                return true;
+            };
+            if holds(states.before) {
+                return self.is_visible(&value, members);
+            }
+            later = self.at_slot(states.before, slot);
+        }
+        false
+    }
+
+    /// An outlier's visibility is unknown, but outliers are state that any server in the room may fetch.
     fn is_visible(&self, event: &Node, members: &[SlotNo]) -> bool {
         let doubt = self.doubt(event.id());
         let sees = |state| match doubt.map_or_else(|| self.visibility(state), |it| it.visibility) {
@@ -200,7 +234,7 @@ impl Graph<'_> {
                 .iter()
                 .any(|slot| closed.admits(self.membership_for(event, doubt, state, *slot), false)),
         };
-        event.is_state() || event.states.is_none_or(|states| sees(states.before))
+        event.states.is_none_or(|states| sees(states.before) || sees(states.after))
     }
 
     /// Every event leaves the graph this way. Signing is the dearest step of a message, so one in a

@@ -78,6 +78,25 @@ fn state_is_served_whole_whatever_the_history_visibility() {
     assert_eq!(scene.pdu_for("c.test", &topic).unwrap(), scene.pdu(&topic));
 }
 
+#[test]
+fn what_began_and_ended_in_a_hidden_time_is_served_pruned() {
+    let (mut scene, _) = Scene::joined(V11);
+    let cara = |membership| member("@cara:c.test", "@cara:c.test", membership);
+    let topic = |topic: &str| setting(ADMIN, "topic", json!({ "topic": topic }));
+    scene.remote(setting(ADMIN, "history_visibility", json!({"history_visibility": "joined"})));
+    scene.remote(cara("join"));
+    let seen = scene.remote(message(BOB, "seen"));
+    scene.remote(cara("leave"));
+    let content = json!({ "redacts": seen, "reason": "secret" });
+    let redaction = scene.remote(draft(BOB, "m.room.redaction", None, content));
+    let [secret, at_her_join] = ["secret", "plans"].map(|it| scene.remote(topic(it)));
+    scene.remote(cara("join"));
+    scene.remote(topic("news"));
+    let content = |id| scene.pdu_for("c.test", id).unwrap()["content"].take();
+    assert_eq!((content(&secret), content(&at_her_join)), (json!({}), json!({"topic": "plans"})));
+    assert_eq!(content(&redaction), json!({ "redacts": seen }));
+}
+
 /// In version 10, what is left of a hidden redaction names no target.
 #[test]
 fn a_redaction_is_served_whole_to_whoever_could_see_its_target() {
