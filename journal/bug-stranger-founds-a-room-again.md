@@ -19,9 +19,16 @@ The exemption holds only at the event's own place. Soft failure, the checks on c
 `check_as_news`, which leaves it out. The event is soft-failed and not rejected, because Synapse accepts it, and a rejection
 would part us from all that it authorises there.
 
-A server that can get an event of its own accepted, even a knock, can still cite such a join, and resolution then admits it here
-as in Synapse. If we alone rejected it, we would reject all that a creator on Synapse sent from then on.
+The model-run test of the fixes to federation then cited such a join in a knock, and resolution admitted it. So an event whose
+sender is not joined also soft-fails if its state holds a join for the creator that somebody else wrote, and ours does not.
+
+Two powers remain. Both are resolution's, and are listed under [Wary](../docs/promises.md#wary).
+
+| Who | Can | Why it stays |
+|---|---|---|
+| A joined member, so anyone in a public room | Cite the forged join | Synapse's rules accept it, so its honest users cite it too. Hiding their events, or rejecting the join, would part us from them for good |
+| A knocker | Cite the real create event, which can put out those who joined uninvited | We built a rule that soft-fails any knock which changes others' state. It also hid a knock that the spec accepts, in the seeded histories that we compare with ruma, so it was taken out |
 
 ## Test
 
-`nobody_founds_a_room_a_second_time` in `crates/store/rooms/tests/rooms/dishonest.rs`.
+`nobody_founds_a_room_a_second_time` and `a_knock_brings_in_no_forged_founding_join` in `crates/store/rooms/tests/rooms/dishonest.rs`.

@@ -253,6 +253,9 @@ impl Graph<'_> {
             self.settle()?;
             intake.present = self.head.current;
         }
+        if self.smuggles_founder(event, footing.before, intake.present) {
+            return Ok(true);
+        }
         let fails = self.check_as_news(event, intake.present).is_err();
         // Current state knows nothing of a gap, nor of a branch of the past.
         let follows_past =

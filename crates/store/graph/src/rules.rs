@@ -51,6 +51,14 @@ fn check_with(rules: &AuthorizationRules, event: &Node, state: Lookup, may_found
     }
 }
 
+/// The user whose first join needs no right.
+pub(crate) fn creator(rules: &AuthorizationRules, create: &Node) -> Option<String> {
+    match rules.use_room_create_sender {
+        true => Some(create.sender().to_string()),
+        false => create.pdu.content_field("creator"),
+    }
+}
+
 /// A room in one state, as the rules see it.
 pub(crate) struct Room<'a> {
     rules: &'a AuthorizationRules,
@@ -200,11 +208,8 @@ impl<'a> Room<'a> {
     }
 
     fn is_founding_join(&self, event: &Node) -> bool {
-        let creator = || match self.rules.use_room_create_sender {
-            true => Some(self.create.sender().to_string()),
-            false => self.create.pdu.content_field("creator"),
-        };
-        event.prev_events().eq([self.create.id()]) && creator().as_deref() == event.state_key()
+        event.prev_events().eq([self.create.id()])
+            && creator(self.rules, &self.create).as_deref() == event.state_key()
     }
 
     fn check_join(&self, event: &Node, was: Membership) -> Check {

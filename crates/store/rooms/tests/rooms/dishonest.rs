@@ -465,3 +465,27 @@ fn nobody_founds_a_room_a_second_time() {
         assert_eq!((scene.state(), scene.tips()), before);
     }
 }
+
+#[test]
+fn a_knock_brings_in_no_forged_founding_join() {
+    for version in ROOM_VERSIONS {
+        let (mut scene, _) = Scene::joined(version.clone());
+        let start = scene.history.events.clone();
+        scene.push(&Vec::from_iter(&start));
+        let tip = scene.remote(setting(ADMIN, "join_rules", json!({"join_rule": "knock"})));
+        let (state, rules) = (scene.state(), rules_of(&version).unwrap());
+        let event = |draft, parents: &[_], auth: &[&OwnedEventId]| {
+            let create = (version != V12).then_some(&start[0]);
+            let auth = Vec::from_iter(auth.iter().copied().chain(create).cloned());
+            let place = Place { parents, auth: &auth, depth: 100, ts: 100 };
+            unsigned_event(&rules, Some(&scene.history.room), &draft, place)
+        };
+        let forged = event(member(CARA, ADMIN, "join"), &start[..1], &[&start[2]]);
+        let old = forged.id.clone();
+        let knock = event(member(CARA, CARA, "knock"), &[tip.clone(), old], &[&start[2], &tip]);
+        scene.receive(ReceiveEvents { events: vec![forged, knock], ..scene.history.push(&[]) });
+        let mut now = scene.state();
+        now.retain(|(key, _)| key.key != CARA);
+        assert_eq!(now, state);
+    }
+}
