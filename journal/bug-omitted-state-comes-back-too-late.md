@@ -17,6 +17,7 @@ A key that had been set since the join was always kept, and an event's recipient
 An omitted ban replaces any membership that was set without knowledge of it, and another omitted membership is resolved
 against that. A server that comes back this way is sent our own tips. A join gets 503 for up to two minutes if it would lose
 the history visibility, as for encryption.
+A membership that follows from the omitted one, such as an unban, stays.
 
 Until the key can be had, the banned user can still join and read. If it stays away for longer than those two minutes, the
 join goes on without the visibility.

@@ -16,6 +16,9 @@ The queue holds its own copy of each event, and so does the sender's memory.
 The redaction's commit redacts the queue's copy. A job then tells the sender, which replaces its own copy a moment later,
 also in a transaction that it is repeating. Each redaction reads two more rows.
 
+The first fix missed a tip that a later commit had passed on to a newcomer, so those commits are now noted. It also pruned a
+redaction that was itself redacted, which before version 11 then named no target. Such a redaction goes out whole.
+
 ## Test
 
 `what_is_redacted_while_a_server_is_down_reaches_it_without_its_content` in `crates/halyard/tests/unaware.rs`, and

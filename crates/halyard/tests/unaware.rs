@@ -143,3 +143,44 @@ async fn a_server_that_we_gave_up_on_gets_the_newest_event_when_it_is_back() -> 
     back.transaction(Vec::new(), Vec::new()).await?;
     gets_event(back, &ann.state_id(&room, "m.room.member", &back.user("bob")).await?).await
 }
+
+#[tokio::test]
+async fn a_tip_that_is_passed_on_and_then_redacted_goes_out_without_its_content() -> Result<()> {
+    let s = Stage::start().await?;
+    s.near.transaction(Vec::new(), Vec::new()).await?;
+    s.far.set_offline(true);
+    s.near.set_offline(true);
+    let messages = json!({ "messages": { NED: { "*": {} } } });
+    s.ann.put("/sendToDevice/org.test/1", messages).await?;
+    let secret = s.ann.say(&s.room, "a secret").await?;
+    until(|| s.server.log().matches("will keep trying").count() == 2).await?;
+    s.hear_of_ned().await?;
+    s.ann
+        .put(&format!("/rooms/{}/redact/{}/1", escape(&s.room), escape(&secret)), json!({}))
+        .await?;
+    s.near.set_offline(false);
+    gets_event(&s.near, &secret).await?;
+    assert_eq!(s.near.pdu(&s.room, &secret).await?.content(), json!({}));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_redaction_that_is_redacted_while_it_is_owed_still_names_its_target() -> Result<()> {
+    let s = Stage::start().await?;
+    let room = s.ann.create_room(json!({ "preset": "public_chat", "room_version": "10" })).await?;
+    s.far.join(&room, FAY).await?;
+    s.far.set_offline(true);
+    let target = s.ann.say(&room, "a secret").await?;
+    until(|| s.server.log().contains("will keep trying")).await?;
+    let redact = async |event: &str, id: u8| {
+        let path = format!("/rooms/{}/redact/{}/{id}", escape(&room), escape(event));
+        let sent = s.ann.put(&path, json!({})).await?;
+        anyhow::Ok(sent["event_id"].as_str().context("it has an id")?.to_owned())
+    };
+    let redaction = redact(&target, 1).await?;
+    redact(&redaction, 2).await?;
+    s.far.set_offline(false);
+    gets_event(&s.far, &redaction).await?;
+    assert_eq!(json!(s.far.pdu(&room, &redaction).await?.json)["redacts"], target);
+    Ok(())
+}

@@ -74,7 +74,7 @@ impl Graph<'_> {
     }
 
     /// A key that was set since the join stays. One that we kept from an earlier stay is contested,
-    /// and so is a membership: had its author known of the omitted one, it would have brought it.
+    /// and so is a membership, unless it follows from the omitted one.
     fn with_omitted(
         &mut self,
         state: State,
@@ -84,6 +84,11 @@ impl Graph<'_> {
         let (mut certain, mut contested) = (Vec::new(), Vec::new());
         for (event, slot) in omitted.iter().filter_map(|event| Some((event, event.slot?))) {
             let held = self.forest.get(state, slot);
+            let mut known =
+                self.node_if(held).into_iter().flat_map(|it| self.memberships_up_to(it));
+            if known.any(|earlier| earlier.no == event.no) {
+                continue;
+            }
             if held == 0 || held > join && event.pdu.membership == Some(Membership::Ban) {
                 certain.push((slot, event.no));
             } else if held < join || event.pdu.membership.is_some() {

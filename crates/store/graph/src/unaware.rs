@@ -3,14 +3,14 @@
 //! An event goes to the servers in its own state. So whoever sees a fork bring a server in, or put
 //! it out, passes on what the other side did not send it.
 
-use halyard_model::{Json, Visibility};
+use halyard_model::{Json, SignedEvent, Visibility};
 use ruma::{EventId, OwnedEventId, ServerName};
 
 use crate::{Graph, local::MAX_PARENTS};
 
 impl Graph<'_> {
     /// For a server that `join` has just brought into current state. It fetches their ancestors itself.
-    pub fn tips_missed_by(&self, server: &ServerName, join: &EventId) -> Vec<Json> {
+    pub fn tips_missed_by(&self, server: &ServerName, join: &EventId) -> Vec<SignedEvent> {
         // A join that was omitted is put into states that lacked it when their events were sent.
         let is_unplaced = self.state_after(join).is_none();
         if self.head.tips.len() == 1 && !is_unplaced || self.admit(server).is_err() {
@@ -23,7 +23,7 @@ impl Graph<'_> {
                 || is_unplaced && self.is_local(&self.node(**tip).pdu.fields.sender)
         });
         let missed = missed.take(MAX_PARENTS);
-        missed.map(|(tip, _)| self.as_seen_by(&self.node(*tip), &members).pdu).collect()
+        missed.map(|(tip, _)| self.as_seen_by(&self.node(*tip), &members)).collect()
     }
 
     /// For a server that these member events have just put out of current state.

@@ -12,8 +12,8 @@ use halyard_protocol::outgoing::{
     ReadQueue, RedactedInQueue, SaveProgress, Slots,
 };
 use ruma::{
-    EventId, MilliSecondsSinceUnixEpoch, OwnedServerName, canonical_json::redact,
-    room_version_rules::RoomVersionRules,
+    CanonicalJsonObject, EventId, MilliSecondsSinceUnixEpoch, OwnedServerName,
+    canonical_json::redact, room_version_rules::RoomVersionRules,
 };
 
 const QUEUE: Table<(CommitNo,), Vec<Parcel>> = Table::new(176);
@@ -62,8 +62,14 @@ pub fn redact_pdu(
     let redacted = parcels.iter_mut().find_map(|parcel| {
         let pdu = parcel.payloads.iter_mut().find_map(|payload| {
             let Payload::Pdu(pdu) = payload else { return None };
-            let event =
+            let event: CanonicalJsonObject =
                 pdu.parse().ok().filter(|it| event_id(it, rules).is_ok_and(|it| it == id))?;
+            // Before version 11 a pruned redaction would name no target.
+            if !rules.redaction.content_field_redacts
+                && event.get("type")?.as_str() == Some("m.room.redaction")
+            {
+                return None;
+            }
             let redaction = rules_for(&event, rules).redaction;
             *pdu = Json::of(&redact(event, &redaction, None).ok()?);
             Some(pdu.clone())

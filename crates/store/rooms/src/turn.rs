@@ -97,7 +97,7 @@ impl<'a> Turn<'a> {
     fn pass_on_missed(&mut self, Traffic { came, went }: Traffic, is_ours: bool) -> Result<()> {
         for (server, join) in came {
             let tips = self.run(|graph| Ok(graph.tips_missed_by(&server, &join.id)))?;
-            halyard_outgoing::send_pdus(self.txn, vec![server.clone()], tips);
+            unsent::pass_on(self.txn, self.room, server.clone(), tips);
             let users = halyard_history::rekeyed_since(self.txn, self.room, join.origin_server_ts);
             if !is_ours && !users.is_empty() {
                 self.txn.enqueue(&ResendDevices { server, users });

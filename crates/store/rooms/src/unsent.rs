@@ -2,13 +2,16 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use halyard_model::Event;
-use halyard_partition::{Builder, Job, Txn};
+use halyard_model::{CommitNo, Event, SignedEvent};
+use halyard_partition::{Builder, Job, THIS_COMMIT, Table, Txn};
 use halyard_protocol::outgoing::{RedactedInQueue, Slots, owner};
-use ruma::{RoomId, RoomVersionId};
+use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, RoomId, RoomVersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::tables::EVENT_NUMBERS;
+
+/// The later commits that queued an event again.
+const PASSED_ON: Table<(OwnedRoomId, OwnedEventId, CommitNo), ()> = Table::new(189);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct TellSenders(RedactedInQueue);
@@ -30,14 +33,22 @@ pub fn register(builder: &mut Builder) {
     });
 }
 
+/// Queues events that an earlier commit stored.
+pub fn pass_on(txn: &mut Txn, room: &RoomId, server: OwnedServerName, events: Vec<SignedEvent>) {
+    events.iter().for_each(|event| PASSED_ON.put(txn, (room, &event.id, THIS_COMMIT), &()));
+    halyard_outgoing::send_pdus(txn, vec![server], events.into_iter().map(|it| it.pdu).collect());
+}
+
 /// Must come before the events' rows are written again, which tell the commit that queued them.
 pub fn redact(txn: &mut Txn, room: &RoomId, version: &RoomVersionId, events: &[Arc<Event>]) {
+    let Some(rules) = version.rules().filter(|_| !events.is_empty()) else { return };
     for event in events {
-        if let Some((commit, _)) = EVENT_NUMBERS.stamped(txn, (&event.id, room))
-            && let Some(rules) = version.rules()
-            && let Some(redacted) = halyard_outgoing::redact_pdu(txn, commit, &event.id, &rules)
-        {
-            txn.enqueue(&TellSenders(redacted));
+        let stored = EVENT_NUMBERS.stamped(txn, (&event.id, room)).map(|(commit, _)| commit);
+        let passed_on = PASSED_ON.scan(txn, (room, &event.id)).map(|row| row.key.2);
+        for commit in Vec::from_iter(passed_on.chain(stored)) {
+            if let Some(redacted) = halyard_outgoing::redact_pdu(txn, commit, &event.id, &rules) {
+                txn.enqueue(&TellSenders(redacted));
+            }
         }
     }
 }
