@@ -17,9 +17,13 @@ A soft-failed join, invite or third-party invite that enters current state now s
 have led to it. An honest join that raced the closing of the room, and wins, seals it too. One that overturns a ban does not,
 since that takes power.
 
+The model-run test of the fixes to federation covered such a join with one more change of name in the same commit. So the events
+that it authorises in that commit count as it does.
+
 The user still enters the room's state, and gets what is sent until he is kicked. That cannot be mended: the same events
 come from an honest server in a split, and refusing them would part us from every server that follows the spec.
 
 ## Test
 
-`a_join_that_is_backdated_to_a_public_time_opens_nothing_that_we_held` in `crates/store/rooms/tests/rooms/readers.rs`.
+`a_join_that_is_backdated_to_a_public_time_opens_nothing_that_we_held` and
+`a_backdated_join_opens_nothing_although_later_events_cover_it` in `crates/store/rooms/tests/rooms/readers.rs`.

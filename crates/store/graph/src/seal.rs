@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 
 use halyard_model::Membership;
+use rustc_hash::FxHashSet;
 
 use crate::{
     EventNo, Graph, Node,
@@ -21,13 +22,16 @@ impl Graph<'_> {
         if known == self.head.current || known == State::EMPTY {
             return None;
         }
+        let backdated = self.resting_on_backdated();
         let changes = self.forest.diff(known, self.head.current).into_iter();
         let on_word = changes.filter_map(|slot| {
             let (old, new) = (self.node_if(slot.old), self.node_if(slot.new)?);
             // Only a rejoin or a claim puts an outlier into a state.
-            let is_on_word = self.has_rejoined || new.states.is_none();
-            (is_on_word && opens_room(old.as_deref(), &new) || is_backdated(old.as_deref(), &new))
-                .then_some(new.no)
+            let is_on_word = self.has_rejoined
+                || new.states.is_none()
+                || backdated.contains(&new.no)
+                || is_backdated(old.as_deref(), &new);
+            (is_on_word && opens_room(old.as_deref(), &new)).then_some(new.no)
         });
         if self.would_have_admitted(&Vec::from_iter(on_word)) {
             return None;
@@ -39,6 +43,22 @@ impl Graph<'_> {
             changed.filter(|slot| self.membership_at(known, *slot) != Some(Membership::Join));
         let gone = Vec::from_iter(gone.map(|slot| (slot, 0)));
         Some(Seal { last: self.last_event_at_start, readers: self.forest.with(earlier, gone) })
+    }
+
+    /// This turn's state events that a backdated one authorises, directly or not. They are accepted
+    /// once it is in, and may have replaced it by the end of the turn.
+    fn resting_on_backdated(&self) -> FxHashSet<EventNo> {
+        let is_new_way_in = |cited: &Node| {
+            let old = cited.slot.and_then(|slot| self.at_slot(self.current_at_start, slot));
+            old.as_ref().is_none_or(|old| old.no != cited.no) && is_backdated(old.as_deref(), cited)
+        };
+        let mut resting = FxHashSet::default();
+        for event in self.placed.iter().map(|it| self.node(it.event)).filter(|it| it.is_state()) {
+            if event.auth.iter().any(|no| resting.contains(no) || is_new_way_in(&self.node(*no))) {
+                resting.insert(event.no);
+            }
+        }
+        resting
     }
 
     /// Whether the state before this turn leads to these events, if it takes them and their auth
@@ -67,10 +87,10 @@ impl Graph<'_> {
     }
 }
 
-/// Whether resolution has let in by an old branch someone whom our state refused. It takes power to
-/// overturn a ban, join rules or power levels, so those are left to it.
+/// Whether an event lets someone in although our state refused it, or never judged it. It takes
+/// power to overturn a ban, join rules or power levels, so those are left to resolution.
 fn is_backdated(old: Option<&Node>, new: &Node) -> bool {
-    new.verdict == Verdict::SoftFailed
+    (new.verdict == Verdict::SoftFailed || new.states.is_none())
         && !is_ban(old)
         && !matches!(new.slot, Some(JOIN_RULES | POWER_LEVELS))
         && opens_room(old, new)

@@ -177,6 +177,35 @@ fn a_join_that_is_backdated_to_a_public_time_opens_nothing_that_we_held() {
     assert!(!scene.is_served("c.test", &secret) && scene.is_served("b.test", &secret));
 }
 
+/// The same, and the commit goes on with events that the state after the merge accepts.
+#[test]
+fn a_backdated_join_opens_nothing_although_later_events_cover_it() {
+    let covers = [
+        ("c.test", vec![member(CARA, CARA, "join")]),
+        (
+            "d.test",
+            vec![
+                member(CARA, DAN, "invite"),
+                member(DAN, DAN, "join"),
+                member(CARA, CARA, "leave"),
+            ],
+        ),
+    ];
+    for (server, cover) in covers {
+        let (mut scene, fork) = Scene::joined(V11);
+        let mut events =
+            ["join", "join"].map(|it| scene.history.append(member(CARA, CARA, it))).to_vec();
+        let closing = setting(ADMIN, "join_rules", json!({"join_rule": "knock"}));
+        let closing = scene.history.add(&[&fork], closing);
+        scene.push(&[&closing]);
+        let secret = scene.remote(message(ADMIN, "secret"));
+        events.push(scene.history.add(&[&secret, &events[1]], message(BOB, "merge")));
+        events.extend(cover.into_iter().map(|draft| scene.history.append(draft)));
+        scene.push(&Vec::from_iter(&events));
+        assert!(scene.is_served(server, &events[2]) && !scene.is_served(server, &secret));
+    }
+}
+
 #[test]
 fn a_replay_from_before_our_join_is_in_no_sync() {
     let (mut scene, old) = Scene::closed_since_we_joined(V11);
