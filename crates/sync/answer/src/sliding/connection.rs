@@ -8,7 +8,7 @@ use halyard_model::{Error, Position, Result};
 use serde::{Deserialize, Serialize};
 
 use super::{DirectRooms, ListRequest, Request, Subscription, fingerprint};
-use crate::{Few, SyncToken, Tokens};
+use crate::{Few, Settings, SyncToken, Tokens};
 
 const MOST_WINDOWS: usize = 4;
 
@@ -33,10 +33,14 @@ pub(super) struct Mark([u8; 6]);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListState {
-    /// A list that asks for anything else is a new one.
+    /// A list that asks for anything else is a new one. The lowest bit is flipped if `count` leaves
+    /// out ignored invites, which release 0.2.0 never did.
     fingerprint: u64,
     /// As of the token's position.
     pub count: usize,
+    /// `count` was made by another rule than today's.
+    #[serde(skip)]
+    pub must_recount: bool,
     /// Newest first, and each with a lower cutoff than the one before.
     pub windows: Few<Window>,
 }
@@ -112,9 +116,22 @@ impl Connection {
 
     /// A new list has no windows. The past of `m.direct` is not kept, so a list that depends on it
     /// is a new one whenever it changes.
-    pub fn state_of(&self, list: &ListRequest, direct: &DirectRooms) -> ListState {
-        let fingerprint = list.fingerprint ^ list.filter.is_dm.map_or(0, |_| fingerprint(direct));
-        let known = self.lists.iter().find(|known| known.fingerprint == fingerprint);
-        known.cloned().unwrap_or(ListState { fingerprint, count: 0, windows: Few::new() })
+    pub fn state_of(
+        &self,
+        list: &ListRequest,
+        direct: &DirectRooms,
+        settings: &Settings,
+    ) -> ListState {
+        let fingerprint = list.fingerprint
+            ^ list.filter.is_dm.map_or(0, |_| fingerprint(direct))
+            ^ u64::from(settings.ignores_anyone());
+        match self.lists.iter().find(|known| known.fingerprint | 1 == fingerprint | 1) {
+            Some(known) => ListState {
+                fingerprint,
+                must_recount: known.fingerprint != fingerprint,
+                ..known.clone()
+            },
+            None => ListState { fingerprint, count: 0, must_recount: false, windows: Few::new() },
+        }
     }
 }

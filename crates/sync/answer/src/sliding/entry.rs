@@ -166,6 +166,11 @@ impl Occasion<'_> {
                 if entry.is_initial {
                     Box::pin(self.complete(room, claims, contents, joined)).await?;
                 }
+                if entry.is_initial || full_state {
+                    let mut named = Vec::from_iter(claims.wants().flat_map(Wants::named_members));
+                    named.retain(|user| contents.state.get((MEMBER, user)).is_none());
+                    contents.state.extend(Box::pin(room.members(last.upto, &named)).await?);
+                }
                 let RoomExtensions { account_data, receipts, typing } = claims.extensions();
                 // Nothing ended the typing that the client showed when its user left.
                 let returns = viewer.last_stay_end().is_some_and(|end| question.is_news(end));
@@ -208,9 +213,6 @@ impl Occasion<'_> {
             state = Step::fold(&room.steps(after, last.upto).await?);
         }
         state.overlay(std::mem::take(&mut contents.state));
-        let mut named = Vec::from_iter(claims.wants().flat_map(Wants::named_members));
-        named.retain(|user| state.get((MEMBER, user)).is_none());
-        state.extend(room.members(last.upto, &named).await?);
         contents.state = state;
 
         if joined.receipts.len() > MOST_OLD_RECEIPTS {

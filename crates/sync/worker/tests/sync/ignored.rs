@@ -67,3 +67,17 @@ async fn a_real_invite_is_found_behind_any_number_of_them_in_few_reads() {
     assert_eq!(pluck(invite, "/sender"), [user("bob")]);
     assert!(world.lock().reads.len() < 16);
 }
+
+/// Release 0.2.0 counted them, as this one does in a history that differs only in the ignore list.
+#[tokio::test(start_paused = true)]
+async fn a_count_that_was_made_with_them_is_made_again() {
+    let [(unheeding, mut ann), (world, _)] = [&[][..], &["eve"]].map(|ignored| {
+        let (world, ann) = with_rooms(1);
+        ignore(&world, ignored);
+        world.send("a", [invite_from("eve")]);
+        (world, ann)
+    });
+    assert_eq!(ann.sync(&unheeding.worker(), &listing()).await["lists"]["l"]["count"], 2);
+    world.send("0", [message("bob", "later")]);
+    assert_eq!(ann.sync(&world.worker(), &listing()).await["lists"]["l"]["count"], 1);
+}

@@ -8,7 +8,8 @@ use serde_json::{Value, json};
 use crate::{client::*, rooms::ann_and_bob, slider::*, sliding::with_rooms, world::*};
 
 fn listing(last: usize, filters: Value) -> Value {
-    let mut list = list(last, 1, json!([[MEMBER, "$ME"], ["m.room.encryption", ""]]));
+    let state = json!([[MEMBER, "$ME"], [MEMBER, user("cara")], ["m.room.encryption", ""]]);
+    let mut list = list(last, 1, state);
     list["filters"] = filters;
     json!({"lists": {"l": list}})
 }
@@ -26,6 +27,9 @@ fn replacing(old: &Event, mut new: Arc<Event>) -> Arc<Event> {
 async fn a_rejoined_room_comes_whole_though_an_old_window_holds_it() {
     let (world, mut ann) = with_rooms(4);
     let (worker, body) = (world.worker(), listing(1, json!({})));
+    // With a name it has no heroes, whose member events would come anyway.
+    let name = event("bob", "m.room.name", Some(""), json!({"name": "Hall"}));
+    world.send("3", [member("cara", "join"), name]);
     ann.sync(&worker, &body).await;
     world.send("3", [member("ann", "leave")]);
     ["0", "1"].iter().for_each(|name| world.send(name, [message("bob", "later")]));
@@ -39,7 +43,7 @@ async fn a_rejoined_room_comes_whole_though_an_old_window_holds_it() {
     // The app dropped the room, and died before it had stored that `pos`.
     before_it_was_told.rooms.remove(room("3").as_str());
     before_it_was_told.sync(&worker, &body).await;
-    assert!(holds_encryption(&before_it_was_told, "3"));
+    assert_eq!(before_it_was_told.rooms[room("3").as_str()].state.len(), 3);
 }
 
 #[tokio::test(start_paused = true)]

@@ -149,8 +149,9 @@ impl<B: Backend> Poll<'_, B> {
         let cursor = messages.last().map_or(own.cursor, |last| last.number);
         let to_device = messages.into_iter().map(|message| message.event).collect();
         let update = Update { rooms, account_data, to_device, device_lists };
-        let is_recounted = (request.lists.iter().zip(&lists))
-            .any(|(list, now)| connection.state_of(list, &direct).count != now.count);
+        let is_recounted = (request.lists.iter().zip(&lists)).any(|(list, now)| {
+            connection.state_of(list, &direct, &own.settings).count != now.count
+        });
         if update.is_empty()
             && typing_ended.is_empty()
             && !is_recounted

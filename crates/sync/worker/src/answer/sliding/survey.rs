@@ -61,13 +61,15 @@ impl<'a, B: Backend> Survey<'a, B> {
         if !request.wants_rooms() {
             return Ok(Found::default());
         }
-        let states = || request.lists.iter().map(|list| connection.state_of(list, self.direct));
+        let states = || {
+            request.lists.iter().map(|list| connection.state_of(list, self.direct, self.settings))
+        };
         let mut lists = Vec::from_iter(states());
         let is_complete = |list: &ListState| {
             list.windows[..] == *self.since.position().map(Window::of_all).as_slice()
         };
         if let Some(last) = self.since.position()
-            && lists.iter().all(is_complete)
+            && lists.iter().all(|list| is_complete(list) && !list.must_recount)
             && !self.settings_change.is_any()
         {
             let changed = user.with_rooms(upto, |rooms| {
