@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use halyard_account_api::moderates;
 use halyard_http::{ApiResult, Client, Ctx, Services};
 use halyard_model::{Error, Event, Json, MEMBER, Membership, Result, StateKey};
 use halyard_protocol::{
@@ -12,7 +13,7 @@ use halyard_protocol::{
     rooms::{CreateRoom, Draft, PrepareEvent, SendEvents},
 };
 use ruma::{
-    OwnedRoomId, OwnedUserId, RoomId, RoomVersionId, UserId,
+    OwnedRoomId, RoomId, RoomVersionId, UserId,
     api::client::room::{
         create_room,
         upgrade_room::v3::{Request, Response},
@@ -72,8 +73,11 @@ pub async fn upgrade(ctx: Ctx, request: Client<Request>) -> ApiResult<Response> 
         reader.read(ReadBans { room: old.clone() }),
     )?;
     state.extend(bans);
-    if let Some((new, founder)) = successor(&ctx, old, &state, &body.new_version).await? {
-        move_addresses(&ctx, old, &new, &founder).await?;
+    if let Some(new) = successor(&ctx, old, &state, &body.new_version).await? {
+        // Power in the old room says nothing of who may publish the new one.
+        if moderates(&ctx, &user, &new).await? {
+            move_addresses(&ctx, old, &new, &user).await?;
+        }
         return Ok(Response::new(new));
     }
     let outranks = rules.explicitly_privilege_room_creators;
@@ -142,14 +146,13 @@ pub async fn upgrade(ctx: Ctx, request: Client<Request>) -> ApiResult<Response> 
     Ok(Response::new(new))
 }
 
-/// The room that an upgrade has put in place of `old`, and its maker, if we hold it. A second would
-/// split the members.
+/// The room that an upgrade has put in place of `old`, if we hold it. A second would split the members.
 async fn successor(
     services: &Services,
     old: &RoomId,
     state: &[Arc<Event>],
     version: &RoomVersionId,
-) -> Result<Option<(OwnedRoomId, OwnedUserId)>> {
+) -> Result<Option<OwnedRoomId>> {
     let named = content(state, TOMBSTONE)["replacement_room"].take();
     let Ok(room) = serde_json::from_value::<OwnedRoomId>(named) else { return Ok(None) };
     let frontier = services.feed.current();
@@ -161,8 +164,7 @@ async fn successor(
         keys: vec![StateKey::new(CREATE, "")],
         deleted: false,
     };
-    let found = services.cluster.read(&frontier, query).await?.events;
-    let create = content(&found, CREATE);
+    let create = content(&services.cluster.read(&frontier, query).await?.events, CREATE);
     if create["predecessor"]["room_id"] != old.as_str() {
         return Ok(None);
     }
@@ -170,7 +172,7 @@ async fn successor(
         let message = format!("This room has been replaced. Upgrade {room} instead");
         return Err(Error::refused(400, "M_BAD_STATE", message));
     }
-    Ok(found.first().map(|create| (room, create.sender.clone())))
+    Ok(Some(room))
 }
 
 /// An alias counts only while its `user` has a membership in its room.

@@ -195,3 +195,20 @@ async fn upgrades_that_race_or_repeat_agree_on_one_room() -> Result<()> {
     assert_eq!(column(&events, "type"), closing);
     Ok(())
 }
+
+#[tokio::test]
+async fn only_a_moderator_of_the_new_room_moves_addresses_to_it_by_a_repeat() -> Result<()> {
+    let stage = Stage::new().await?;
+    let (ann, bob, old) = (&stage.ann, &stage.bob, &stage.room().await?);
+    ann.set_power(old, &[(&bob.user_id, 150)]).await?;
+    let new = &upgrade(ann, old, "12").await?;
+    let alias = "/directory/room/%23late:halyard.test";
+    bob.put(alias, json!({ "room_id": old })).await?;
+    bob.put(&format!("/directory/list/room/{old}"), json!({ "visibility": "public" })).await?;
+    for (upgrader, addressed) in [(bob, old), (ann, new)] {
+        assert_eq!(&upgrade(upgrader, old, "12").await?, new);
+        assert_eq!(&ann.get(alias).await?["room_id"], addressed);
+        assert_eq!(column(&ann.get("/publicRooms").await?["chunk"], "room_id"), [addressed]);
+    }
+    Ok(())
+}
