@@ -13,8 +13,8 @@ Nothing looked at an existing tombstone.
 ## Fix
 
 A room whose tombstone names a real successor is not replaced again: the request returns that room, and a moderator of it finishes moving the addresses. The store
-takes a tombstone only over the one that the request saw, so of two that race one is handled again as a repeat. The loser's room is left behind with
-only its maker in it.
+takes a tombstone only over the one that the request saw, so of two that race one is handled again as a repeat. The loser leaves the room that it
+has made.
 
 ## Test
 

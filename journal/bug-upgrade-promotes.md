@@ -12,7 +12,8 @@ An upgrader who was not listed in `users` was taken for a version 12 creator, wh
 
 ## Fix
 
-Only someone who really was a creator, or founded a room that has no levels, is given 100.
+Only those who really were creators, or founded a room that has no levels, are given a level. It is the highest that the room names, and at
+least 100. A first fix gave 100 to the upgrader alone, which left other creators with nothing and a tombstone's 150 out of everyone's reach.
 
 ## Test
 

@@ -127,7 +127,7 @@ pub async fn upgrade(ctx: Ctx, request: Client<Request>) -> ApiResult<Response> 
     drafts.extend(alias.iter().map(|alias| draft(CANONICAL_ALIAS, "", alias)));
     drafts.extend(find(&state, JOIN_RULES).map(copy));
     let levels = content(&state, POWER_LEVELS);
-    drafts.push(draft(POWER_LEVELS, "", &carried_levels(&state, &user, &creators, outranks)));
+    drafts.push(draft(POWER_LEVELS, "", &carried_levels(&state, &creators, outranks)));
 
     let join = vec![MemberChange::own(&user, Membership::Join, None).draft(&ctx).await?];
     let version = body.new_version;
@@ -138,10 +138,17 @@ pub async fn upgrade(ctx: Ctx, request: Client<Request>) -> ApiResult<Response> 
 
     let mut closing = Vec::from_iter(alias.map(|_| draft(CANONICAL_ALIAS, "", &json!({}))));
     closing.push(draft(POWER_LEVELS, "", &closed(levels)));
-    let seen = find(&state, TOMBSTONE).map(|event| event.id.clone());
-    let (drafts, expects) = (vec![tombstone(&new)], Some((StateKey::new(TOMBSTONE, ""), seen)));
+    let seen = |kind| (StateKey::new(kind, ""), find(&state, kind).map(|event| event.id.clone()));
+    let expects = [TOMBSTONE, POWER_LEVELS, CANONICAL_ALIAS].map(seen).into();
+    let drafts = vec![tombstone(&new)];
     let replace = SendEvents { room: old.clone(), drafts, if_allowed: closing, expects };
-    ctx.cluster.write(replace).await?;
+    let replaced = ctx.cluster.write(replace).await;
+    if replaced.as_ref().is_err_and(Error::is_refusal) {
+        // Nothing will point to this room. With nobody in it, nobody can join it either.
+        let leave = MemberChange::own(&user, Membership::Leave, None).draft(&ctx).await?;
+        ctx.cluster.write(SendEvents::new(new.clone(), vec![leave])).await?;
+    }
+    replaced?;
     move_addresses(&ctx, old, &new, &user).await.map_err(Error::in_doubt)?;
     Ok(Response::new(new))
 }
@@ -226,27 +233,24 @@ fn local_aliases(services: &Services, canonical: Value) -> Value {
     kept
 }
 
-/// Everyone keeps their level. Only creators who outrank every level may not be listed.
-fn carried_levels(
-    state: &[Arc<Event>],
-    upgrader: &UserId,
-    creators: &[&UserId],
-    outranks: bool,
-) -> Value {
+/// Everyone keeps their level, and a former creator gets the highest that is named. Only creators who
+/// outrank every level may not be listed.
+fn carried_levels(state: &[Arc<Event>], creators: &[&UserId], outranks: bool) -> Value {
     let (mut levels, create) = (content(state, POWER_LEVELS), content(state, CREATE));
     let version = create["room_version"].as_str().and_then(|it| it.try_into().ok());
     let rules = version.and_then(|version| halyard_identity::rules_of(&version).ok());
     let outranked = rules.is_some_and(|it| it.authorization.explicitly_privilege_room_creators);
-    let founder = find(state, CREATE).map(|event| &*event.sender);
-    let mut others = create["additional_creators"].as_array().into_iter().flatten();
-    let was_creator = founder == Some(upgrader) || others.any(|it| it == upgrader.as_str());
+    let founder = find(state, CREATE).map(|event| event.sender.as_str());
+    let others = create["additional_creators"].as_array().filter(|_| outranked);
+    let others = others.into_iter().flatten().filter_map(Value::as_str);
+    let has_unlisted_power = outranked || find(state, POWER_LEVELS).is_none();
+    let unlisted = founder.into_iter().chain(others).filter(|_| has_unlisted_power);
 
     let mut users = levels["users"].as_object().cloned().unwrap_or_default();
-    let had_power_unlisted = match outranked {
-        true => was_creator.then_some(upgrader),
-        false => founder.filter(|_| find(state, POWER_LEVELS).is_none()),
-    };
-    users.extend(had_power_unlisted.map(|user| (user.to_string(), json!(100))));
+    let tables = [&levels, &levels["users"], &levels["events"]];
+    let named = tables.into_iter().filter_map(Value::as_object).flat_map(|table| table.values());
+    let highest = named.filter_map(Value::as_i64).fold(100, i64::max);
+    users.extend(unlisted.map(|user| (user.to_owned(), json!(highest))));
     users.retain(|user, _| !outranks || !creators.iter().any(|it| it.as_str() == user));
     levels["users"] = users.into();
     // Whoever upgrades the new room becomes its only creator, so an admin must not be able to.

@@ -74,13 +74,14 @@ pub struct SendEvents {
     pub drafts: Vec<Draft>,
     /// These follow in the same commit, but for any that the room's rules refuse.
     pub if_allowed: Vec<Draft>,
-    /// Refused as [overtaken](crate::Disorder) unless this key of current state still has this event.
-    pub expects: Option<(StateKey, Option<OwnedEventId>)>,
+    /// Refused as [overtaken](crate::Disorder) unless these keys of current state still have these
+    /// events. If there are any, the drafts also keep their order with their senders' other writes.
+    pub expects: Vec<(StateKey, Option<OwnedEventId>)>,
 }
 
 impl SendEvents {
     pub fn new(room: OwnedRoomId, drafts: Vec<Draft>) -> Self {
-        Self { room, drafts, if_allowed: Vec::new(), expects: None }
+        Self { room, drafts, if_allowed: Vec::new(), expects: Vec::new() }
     }
 }
 request!(Command SendEvents in Bulk by room -> () {

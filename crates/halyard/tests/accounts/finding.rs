@@ -174,6 +174,11 @@ async fn an_upgrade_gives_nobody_power_and_keeps_encryption_that_was_redacted() 
     ann.set_power(&bob.join(&third).await?, &[(&bob.user_id, 100)]).await?;
     let (path, again) = (format!("/rooms/{third}/upgrade"), json!({ "new_version": "12" }));
     assert_eq!(attempt(bob, Method::POST, &path, again).await?, "403 M_FORBIDDEN");
+
+    ann.set_power(&third, &[(&bob.user_id, 150)]).await?;
+    let fourth = upgrade(bob, &third, "11").await?;
+    let levels = bob.get(&format!("/rooms/{fourth}/state/m.room.power_levels")).await?;
+    assert_eq!(levels["users"], json!({ &ann.user_id: 150, &bob.user_id: 150 }));
     Ok(())
 }
 
@@ -193,6 +198,10 @@ async fn upgrades_that_race_or_repeat_agree_on_one_room() -> Result<()> {
     let events = sync(ann, &before).await?["rooms"]["join"][&old]["timeline"]["events"].take();
     let closing = ["m.room.tombstone", "m.room.canonical_alias", "m.room.power_levels"];
     assert_eq!(column(&events, "type"), closing);
+    for device in [ann, bob] {
+        let joined = device.get("/joined_rooms").await?["joined_rooms"].take();
+        assert!(joined.as_array().unwrap().iter().all(|room| *room == old || *room == new));
+    }
     Ok(())
 }
 

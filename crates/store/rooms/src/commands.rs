@@ -76,13 +76,13 @@ pub fn send_event(server: &Server, txn: &mut Txn, command: SendEvent) -> Result<
 
 pub fn send_events(server: &Server, txn: &mut Txn, command: SendEvents) -> Result<()> {
     let SendEvents { room, drafts, if_allowed, expects } = command;
-    if expects.is_some() {
-        drafts.iter().try_for_each(|draft| order::of_draft(txn, draft))?;
+    if !expects.is_empty() {
+        drafts.iter().chain(&if_allowed).try_for_each(|draft| order::of_draft(txn, draft))?;
     }
     need_time_if_many(txn, &drafts)?;
     let mut turn = draft_turn(server, txn, &room, false)?;
     turn.run(|graph| {
-        if expects.as_ref().is_some_and(|(key, event)| graph.current_id(key) != *event) {
+        if expects.iter().any(|(key, event)| graph.current_id(key) != *event) {
             return Disorder::Overtaken.refuse();
         }
         send_all(graph, &drafts)?;

@@ -2,10 +2,10 @@
 
 use halyard_graph::testing::{History, draft, member};
 use halyard_identity::ROOM_VERSIONS;
-use halyard_model::{Membership, Transaction};
+use halyard_model::{Membership, StateKey, Transaction};
 use halyard_protocol::{
     history::ReadEvent,
-    rooms::{CreateRoom, ReadAllowedRooms, SendEvent},
+    rooms::{CreateRoom, ReadAllowedRooms, SendEvent, SendEvents},
 };
 use ruma::{RoomVersionId::V11, owned_room_id};
 use serde_json::{Value, json};
@@ -151,4 +151,19 @@ fn redacting_a_redaction_takes_its_reason_out_of_the_first_target() {
         let stored = ReadEvent { room: scene.history.room.clone(), event: target };
         assert_eq!(scene.partition.read(stored).unwrap().unwrap().event.event, *requoted);
     }
+}
+
+#[test]
+fn a_batch_is_refused_whole_if_any_state_that_it_expects_has_changed() {
+    let (mut scene, _) = Scene::joined(V11);
+    let batch = |scene: &Scene, kinds: &[&str]| {
+        let SendEvent { room, draft, .. } = scene.command(message(ANN, "closing"));
+        let expects = kinds.iter().map(|kind| (StateKey::new(*kind, ""), None));
+        SendEvents { expects: expects.collect(), ..SendEvents::new(room, vec![draft]) }
+    };
+    let (stale, before) =
+        (batch(&scene, &["absent", "m.room.power_levels"]), scene.partition.position());
+    assert!(scene.partition.write(stale).is_err() && scene.partition.position() == before);
+    let current = batch(&scene, &["absent"]);
+    scene.partition.write(current).unwrap();
 }
