@@ -15,7 +15,7 @@ fetched the whole room, and all of it counted as news that the newest event buil
 ## Fix
 
 The walk does not go on behind an event that precedes our join by both depth and timestamp. That event is placed on the state
-before it, the sync is `limited`, and its parents are recorded in the gap before our join. Only an event's author picks both
+before it, the sync is `limited`, and its parents are recorded in the gap before our join, even if it is hidden. Only an event's author picks both
 numbers, and he could as well withhold its parents.
 
 Walking back from our join too would prove by hashes what precedes it. It was not built: it would still fetch up to 50,000
@@ -24,4 +24,5 @@ and are walked as before.
 
 ## Test
 
-`a_message_that_crosses_our_join_brings_no_history_as_news` in `crates/halyard/tests/federation/backfill.rs`.
+`a_message_that_crosses_our_join_brings_no_history_as_news` and
+`history_behind_a_hidden_event_that_crosses_our_join_goes_before_the_join` in `crates/halyard/tests/federation/backfill.rs`.

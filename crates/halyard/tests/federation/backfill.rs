@@ -295,3 +295,20 @@ async fn a_message_that_crosses_our_join_brings_no_history_as_news() -> Result<(
     assert_eq!(all, ["one", "two", "just before", "crossing", "welcome"]);
     Ok(())
 }
+
+/// `typo <- {redaction <- later, just before <- join}`, where the redaction is hidden.
+#[tokio::test]
+async fn history_behind_a_hidden_event_that_crosses_our_join_goes_before_the_join() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let room = s.far.create_room(FAY, "11", "public")?;
+    let old = |draft| Draft { timestamp: Some(1_000), ..draft };
+    s.near.build(&room, Draft::join(NED)).await?;
+    let typo = s.near.build(&room, Draft::message(NED, "typo")).await?;
+    let fork = s.far.build(&room, Draft::message(FAY, "old")).await?;
+    s.far.build(&room, Draft::message(FAY, "just before")).await?;
+    s.alice.join_via(&room, s.far.name()).await?;
+    s.near.build(&room, old(redaction(NED, &typo)).after([fork])).await?;
+    s.far.send(&room, Draft::message(FAY, "later")).await?;
+    assert_eq!(history(&s.alice, &room, 10).await?, ["old", "just before", "later"]);
+    Ok(())
+}

@@ -335,6 +335,11 @@ impl Graph<'_> {
             {
                 self.note_missing(missing, &listed);
             }
+        } else if gap
+            && event.verdict == Verdict::Accepted
+            && let Some(join) = self.entry_after(event)
+        {
+            self.note_missing(self.missing_parents(event.id()), join.id());
         }
         let ours = matches!(intake.source, Source::Handshake);
         self.placed.push(Placement { event: event.no, shown, gap, ours, transaction: None });
@@ -348,13 +353,17 @@ impl Graph<'_> {
         precedes: Option<EventNo>,
         source: &Source,
     ) -> Option<OwnedEventId> {
-        let entry = self.entry().filter(|join| event.pdu.moment().precedes(join.pdu.moment()));
-        match (source, shown, entry) {
+        match (source, shown, self.entry_after(event)) {
             (Source::Backfill(listed), ..) => Some(listed.clone()),
             (_, Shown::Never, _) => Some(self.shown_after(precedes)?.id().clone()),
             (_, Shown::Live, Some(join)) => Some(join.id().clone()),
             _ => Some(event.id().clone()),
         }
+    }
+
+    /// Our way into the room, if `event` was written before it.
+    fn entry_after(&self, event: &Node) -> Option<Arc<Node>> {
+        self.entry().filter(|join| event.pdu.moment().precedes(join.pdu.moment()))
     }
 
     /// A repeated handshake is answered like the first, so its event must still hold, and a knock
