@@ -17,7 +17,8 @@ The redaction's commit redacts the queue's copy. A job then tells the sender, wh
 also in a transaction that it is repeating. Each redaction reads two more rows.
 
 The first fix missed a tip that a later commit had passed on to a newcomer, so those commits are now noted. It also pruned a
-redaction that was itself redacted, which before version 11 then named no target. Such a redaction goes out whole.
+redaction that was itself redacted, which before version 11 then named no target. Such a redaction goes out whole. So does
+state: a superseded ACL that arrived empty shut out the server that was sending its correction.
 
 ## Test
 

@@ -184,3 +184,19 @@ async fn a_redaction_that_is_redacted_while_it_is_owed_still_names_its_target() 
     assert_eq!(json!(s.far.pdu(&room, &redaction).await?.json)["redacts"], target);
     Ok(())
 }
+
+#[tokio::test]
+async fn state_that_is_redacted_while_it_is_owed_goes_out_whole() -> Result<()> {
+    let s = Stage::start().await?;
+    s.far.set_offline(true);
+    s.ann.say(&s.room, "hello").await?;
+    until(|| s.server.log().contains("will keep trying")).await?;
+    let acl = |denied| json!({ "allow": ["*"], "deny": [denied] });
+    let old = s.ann.set_state(&s.room, "m.room.server_acl", "", acl("typo.test")).await?;
+    s.ann.set_state(&s.room, "m.room.server_acl", "", acl("spam.test")).await?;
+    s.ann.put(&format!("/rooms/{}/redact/{}/1", escape(&s.room), escape(&old)), json!({})).await?;
+    s.far.set_offline(false);
+    gets_event(&s.far, &old).await?;
+    assert_eq!(s.far.pdu(&s.room, &old).await?.content(), acl("typo.test"));
+    Ok(())
+}

@@ -64,9 +64,11 @@ pub fn redact_pdu(
             let Payload::Pdu(pdu) = payload else { return None };
             let event: CanonicalJsonObject =
                 pdu.parse().ok().filter(|it| event_id(it, rules).is_ok_and(|it| it == id))?;
+            // State is in force there until its successor comes, and an empty ACL shuts everyone out.
             // Before version 11 a pruned redaction would name no target.
-            if !rules.redaction.content_field_redacts
-                && event.get("type")?.as_str() == Some("m.room.redaction")
+            let is_redaction = event.get("type")?.as_str() == Some("m.room.redaction");
+            if event.contains_key("state_key")
+                || is_redaction && !rules.redaction.content_field_redacts
             {
                 return None;
             }
