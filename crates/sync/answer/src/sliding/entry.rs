@@ -138,6 +138,10 @@ impl Occasion<'_> {
         // It may also have been told by an answer whose `pos` it did not keep.
         let full_state = is_joined && base.is_some_and(|base| !viewer.has_stayed_since(base));
         let (changed_at, change) = self.settings_change;
+        // Windows are drawn by today's ignore list, so an invite may have been sent after the base.
+        let may_be_covered =
+            change.ignored && is_listed(own.value) && newest.value == Some(Membership::Invite);
+        let base = base.filter(|base| !may_be_covered || changed_at <= *base);
         let was_told = |last| heeded.as_ref().is_none_or(|own| own.position <= last);
         let since = match (base, last.since) {
             (Some(base), _) => Since::Position(base),

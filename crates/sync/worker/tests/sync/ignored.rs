@@ -81,3 +81,20 @@ async fn a_count_that_was_made_with_them_is_made_again() {
     world.send("0", [message("bob", "later")]);
     assert_eq!(ann.sync(&world.worker(), &listing()).await["lists"]["l"]["count"], 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_knock_that_was_sent_before_the_invite_comes_again_once_that_is_ignored() {
+    let (world, mut ann) = with_rooms(5);
+    let worker = world.worker();
+    for (own, name) in [(member("ann", "knock"), "0"), (invite_from("eve"), "1")] {
+        world.send(name, [message("bob", "later")]);
+        world.send("2", [message("bob", "later")]);
+        world.send("a", [own]);
+        ann.sync(&worker, &listing()).await;
+    }
+    ignore(&world, &["eve"]);
+    ["3", "4"].iter().for_each(|name| world.send(name, [message("bob", "later")]));
+    ann.sync(&worker, &listing()).await;
+    ann.sync(&worker, &json!({"lists": {"l": list(9, 1, json!([[MEMBER, "$ME"]]))}})).await;
+    assert_eq!(ann.rooms[room("a").as_str()].membership, "knock");
+}
