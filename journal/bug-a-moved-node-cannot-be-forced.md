@@ -19,4 +19,4 @@ change of address while it is sealed.
 
 ## Test
 
-None.
+`known_issues/operator/moved_node_cannot_be_forced.py`, which is expected to fail.

@@ -14,7 +14,8 @@ Each node stayed in doubt for 10 s, so the last one had nobody else to hand over
 
 A replica that starts beside a ready peer in no doubt is in none itself, unless a loss is known.
 
-After a whole restart with stores that hang, each audit takes 2.5 s, so writes can still wait some seconds longer than 10.
+After a whole restart with stores that hang, each audit takes 2.5 s. That now counts towards the 10 s, and the last audit is cut short when
+they are over.
 
 ## Test
 

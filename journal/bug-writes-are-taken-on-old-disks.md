@@ -27,3 +27,4 @@ dead partition stop a restarted cluster.
 
 `no_partition_takes_writes_on_stores_that_were_rolled_back` and `no_partition_takes_writes_under_a_log_that_was_rolled_back` in
 `crates/halyard/tests/operations/lost_history.rs`.
+`known_issues/operator/late_store_hides_lost_history.py` shows what is left.

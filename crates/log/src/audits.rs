@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use crate::leader::Leader;
 
 /// A store gives up on a partition sooner.
-const ANSWER_WAIT: Duration = Duration::from_millis(2500);
+pub const ANSWER_WAIT: Duration = Duration::from_millis(2500);
 /// For each node that asked, so that a large cluster which starts whole is not audited without end.
 const PAUSE_PER_CALLER: Duration = Duration::from_millis(5);
 

@@ -9,7 +9,9 @@ use std::{collections::BTreeMap, time::Duration};
 
 use halyard_cluster::{Cluster, admin::Audited};
 use halyard_replica::{Doubt, Host};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::audits::ANSWER_WAIT;
 
 /// A partition that is down must not stop the others for longer than this after the last came up.
 const WAIT_FOR_SILENT: Duration = Duration::from_secs(10);
@@ -24,9 +26,18 @@ pub fn raise(host: &Host) {
 pub async fn settle(host: Host, cluster: Cluster) {
     let (since, mut inquiry) = (Instant::now(), Inquiry::new(cluster.map().partitions.len()));
     loop {
-        let standing = match cluster.audit().await {
-            Ok(audited) => Some(inquiry.hear(audited, Instant::now())),
-            Err(_) => None,
+        // A store that hangs makes each audit slow, which counts as waiting for it.
+        let asked = Instant::now();
+        let audit = match inquiry.deadline() {
+            Some(deadline) => timeout_at(deadline, cluster.audit()).await,
+            None => Ok(cluster.audit().await),
+        };
+        let standing = match audit {
+            Ok(Ok(audited)) => {
+                Some(inquiry.hear(audited, asked + asked.elapsed().saturating_sub(ANSWER_WAIT)))
+            }
+            Ok(Err(_)) => None,
+            Err(_elapsed) => Some(inquiry.hear(Audited::new(), Instant::now())),
         };
         let doubt = |is_loss_known| host.set_doubt(Some(Doubt { since, is_loss_known }));
         match standing {
@@ -63,12 +74,16 @@ impl Inquiry {
         Self { partitions, heard: BTreeMap::new(), progress: None, has_given_up: false }
     }
 
+    fn deadline(&self) -> Option<Instant> {
+        self.progress.filter(|_| !self.has_given_up).map(|last| last + WAIT_FOR_SILENT)
+    }
+
     fn hear(&mut self, audited: Audited, now: Instant) -> Standing {
         if audited.keys().any(|partition| !self.heard.contains_key(partition)) {
             self.progress = Some(now);
         }
         self.heard.extend(audited);
-        self.has_given_up |= self.progress.is_some_and(|last| now - last >= WAIT_FOR_SILENT);
+        self.has_given_up |= self.deadline().is_some_and(|deadline| now >= deadline);
         if self.heard.values().any(Option::is_some) {
             Standing::Lost
         } else if self.heard.len() == self.partitions {
