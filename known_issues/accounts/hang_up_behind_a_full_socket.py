@@ -5,6 +5,7 @@ connection, and writes that key again through another worker. With --control not
 """
 
 import asyncio
+import signal
 import socket
 
 from acc import CONTROL, escape, judge, world
@@ -18,7 +19,7 @@ async def check() -> list[str]:
         await ann.at(first.url).must("PUT", path, {"value": "first"})
         host, port = first.url.removeprefix("http://").split(":")
         head = f"PUT /_matrix/client/v3{path} HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {ann.token}\r\nContent-Length: "
-        first.pause()
+        first.process.send_signal(signal.SIGSTOP)
         with socket.create_connection((host, int(port))) as connection:
             connection.sendall(f"{head}{len(body)}\r\n\r\n{body}".encode())
             if not CONTROL:
@@ -26,7 +27,7 @@ async def check() -> list[str]:
                 connection.send(f"{head}4000000\r\n\r\n".encode() + b" " * 3_999_999)
         await asyncio.sleep(0.2)
         await ann.at(second.url).must("PUT", path, {"value": "acknowledged"})
-        first.resume()
+        first.process.send_signal(signal.SIGCONT)
         await asyncio.sleep(3)
         held = await ann.at(second.url).must("GET", path)
         return [] if held["value"] == "acknowledged" else ["the abandoned write landed over the later one"]
