@@ -159,6 +159,7 @@ struct Truth {
     data: BTreeMap<(Option<String>, String), Value>,
     direct: BTreeSet<Name>,
     ignores_eve: bool,
+    ignore_list_written: Position,
     /// Where Bob is typing.
     typing: BTreeSet<Name>,
 }
@@ -175,6 +176,8 @@ struct Case<'a> {
     now: Position,
     /// Of the request's `pos`.
     last: Option<Position>,
+    /// The request that was answered with that `pos`.
+    earlier: Option<&'a Ask>,
     truth: &'a Truth,
     ask: &'a Ask,
     slider: &'a Slider,
@@ -227,7 +230,16 @@ impl Case<'_> {
             let listed = self.listed(filter, self.now);
             assert_eq!(self.response["lists"][list]["count"], listed.len(), "the count of {list}");
             let before = self.last.into_iter().flat_map(|last| self.listed(filter, last));
-            fallen_out.extend(before.filter(|name| !listed.contains(name)));
+            let gone = Vec::from_iter(before.filter(|name| !listed.contains(name)));
+            // The past of `m.direct` and of the ignore list is not kept.
+            if filter.is_some_and(|(what, _)| what != "is_dm")
+                && filter == self.earlier.and_then(|ask| ask.second).map(|it| (it.0, it.1))
+                && Some(self.truth.ignore_list_written) <= self.last
+            {
+                let comes = |name: &Name| self.response["rooms"][room(name).as_str()].is_object();
+                assert!(gone.iter().all(comes), "one of {gone:?} fell out of {list} untold");
+            }
+            fallen_out.extend(gone);
             wanted.extend(listed.into_iter().take(last + 1).map(|name| (name, asked)));
         }
         let has_lists = self.ask.last.is_some() || self.ask.second.is_some();
@@ -269,7 +281,11 @@ impl Case<'_> {
         let id = room(name);
         let held = self.slider.rooms.get(id.as_str()).cloned().unwrap_or_default();
         let Some((membership, _)) = self.standing(name, self.now) else {
-            return assert!(["", "leave"].contains(&held.membership.as_str()));
+            // Only a change of the ignore list withdraws an invite.
+            let own = self.history.member_room(&id, &user("ann"), self.truth.ignore_list_written);
+            return assert!(
+                held.membership.is_empty() || (held.membership == "leave" && own.is_some())
+            );
         };
         assert_eq!(json!(membership), held.membership, "the membership of {name}");
         if membership != Membership::Join {
@@ -327,7 +343,7 @@ async fn run(acts: Vec<Act>) {
         world.send(name, [member("bob", "join"), member("ann", "join")]);
     }
     let mut workers = [world.worker(), world.worker(), world.worker()];
-    let mut last = None;
+    let (mut last, mut kept) = (None, None);
     for (clock, act) in acts.into_iter().enumerate() {
         let mut asked = None;
         match act {
@@ -353,7 +369,7 @@ async fn run(acts: Vec<Act>) {
             Act::IgnoreEve(ignores) => {
                 let list = ignore_list(if ignores { &["eve"] } else { &[] });
                 truth.set_data(&world, None, "m.ignored_user_list", list);
-                truth.ignores_eve = ignores;
+                (truth.ignores_eve, truth.ignore_list_written) = (ignores, world.position());
             }
             Act::Type(name, starts) => {
                 _ = if starts { truth.typing.insert(name) } else { truth.typing.remove(name) };
@@ -382,6 +398,7 @@ async fn run(acts: Vec<Act>) {
             history: &world.lock().history,
             now,
             last: pos,
+            earlier: kept.as_ref(),
             truth,
             ask: &ask,
             slider: &slider,
@@ -399,7 +416,7 @@ async fn run(acts: Vec<Act>) {
                 slider.client = before.client;
                 slider.rooms.values_mut().for_each(|room| room.typists.clear());
             }
-            Fate::Applied | Fate::Restarted => {}
+            Fate::Applied | Fate::Restarted => kept = Some(ask.clone()),
         }
         last = Some(ask);
     }
