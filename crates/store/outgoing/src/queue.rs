@@ -67,9 +67,7 @@ pub fn redact_pdu(
             // State is in force there until its successor comes, and an empty ACL shuts everyone out.
             // Before version 11 a pruned redaction would name no target.
             let is_redaction = event.get("type")?.as_str() == Some("m.room.redaction");
-            if event.contains_key("state_key")
-                || is_redaction && !rules.redaction.content_field_redacts
-            {
+            if is_redaction || event.contains_key("state_key") {
                 return None;
             }
             let redaction = rules_for(&event, rules).redaction;
