@@ -15,6 +15,9 @@ roster.
 
 Each node reports what its `/health` would say, and the status lists that as a problem.
 
+That alone still failed in 20 starts of 20. With `--config` the status knows only the nodes that have joined, and the sync node had not.
+A cluster without one is now not in order either.
+
 ## Test
 
 `the_status_names_a_sync_node_that_runs_and_cannot_serve`, in `crates/halyard/tests/operations/nodes.rs`.

@@ -109,6 +109,9 @@ impl Report {
         }
         let absent = expected.iter().filter(|name| !survey.nodes.contains_key(*name));
         problems.extend(absent.map(|name| format!("{name} has not joined")));
+        if !nodes.iter().any(|node| node.roles.contains(&Role::Sync)) {
+            problems.push("no sync node has joined".into());
+        }
         for NodeReport { name, state, replicas, .. } in &nodes {
             problems.push(match (&survey.nodes[name], *state) {
                 (Err(error), _) => format!("{name} is down ({error:#})"),

@@ -171,7 +171,11 @@ async fn a_cluster_that_has_lost_all_its_relays_goes_on_with_a_new_one_or_with_n
 
 #[tokio::test]
 async fn the_status_names_a_sync_node_that_runs_and_cannot_serve() -> Result<()> {
-    let mut site = Site::of(&["log-1", "store-1", "sync-1"]).await?;
+    let mut site = Site::planned(&["log-1", "store-1", "sync-1"]).await?;
+    site.start(&["log-1", "store-1"])?;
+    site.until("status", "no sync node has joined").await?;
+    site.start(&["sync-1"])?;
+    site.settle().await?;
     site.kill(&["store-1", "sync-1"]).await?;
     site.start(&["sync-1"])?;
     site.until("status", "sync-1 cannot serve").await?;
