@@ -101,6 +101,12 @@ class Site:
         process = self.nodes[name].process
         return process is not None and process.poll() is None
 
+    def revive(self) -> None:
+        """Starts the nodes that have ended, as a service manager would."""
+        for name in self.nodes:
+            if not self.is_running(name):
+                self.start(name)
+
     def kill(self, *names: str) -> None:
         for name in names or self.nodes:
             if process := self.nodes[name].process:
