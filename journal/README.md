@@ -153,9 +153,11 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 
 | Bug | Found by | Today |
 |---|---|---|
+| [A cluster cannot be forced while a node that it needs has a new address](bug-a-moved-node-cannot-be-forced.md) | Model-run test of the fixes to recovery | Open |
+| [While any partition is down, a remote user's change of keys holds up all that its server sends](bug-remote-keys-need-every-partition.md) | Model-run test of recorded requests | Open |
+| [Two kinds of rollback go unnoticed](bug-two-rollbacks-go-unnoticed.md) | Model-run review of recovery | Open |
 | [A server that joined during a split never got the other side](bug-a-joiner-misses-the-other-side.md) | Model-run test of federation | In part |
 | [A merge stalled workers whose readers used sliding sync or a filter](bug-a-merge-stalled-readers-with-filters.md) | Model-run test of scale | In part |
-| [A cluster cannot be forced while a node that it needs has a new address](bug-a-moved-node-cannot-be-forced.md) | Model-run test of the fixes to recovery | Open |
 | [With a partition down, a rolling restart of the log held all writes for 8 s](bug-a-rolling-restart-waits-in-doubt.md) | Model-run test of the fixes to recovery | In part |
 | [A merge stalled workers if some of the deleted shared a second encrypted room](bug-a-second-encrypted-room-stalled-a-merge.md) | Model-run test of scale | In part |
 | [After lost history a sliding client kept a room that its user was not in](bug-a-sliding-client-kept-a-room-after-lost-history.md) | Model-run test of clients | In part |
@@ -164,10 +166,9 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A join that was backdated to a public time opened a closed room's messages](bug-backdated-join-reads-history.md) | Model-run test of federation | In part |
 | [State that a join had omitted came back without undoing what its absence had allowed](bug-omitted-state-comes-back-too-late.md) | Model-run test of the fixes to federation | In part |
 | [A hung gateway, slow rules or a dead partition held up other people's pushes](bug-pushers-wait-for-each-other.md) | Model-run test of accounts | In part |
-| [While any partition is down, a remote user's change of keys holds up all that its server sends](bug-remote-keys-need-every-partition.md) | Model-run test of recorded requests | Open |
 | [A stranger could rename a room's creator and evict its members](bug-stranger-founds-a-room-again.md) | Model-run test of federation | In part |
-| [Two kinds of rollback go unnoticed](bug-two-rollbacks-go-unnoticed.md) | Model-run review of recovery | Open |
 | [What we owed another server was dropped without a trace after seven days, or at once after a clock's jump](bug-what-a-peer-is-owed-is-dropped.md) | Model-run test of recorded requests | In part |
+| [While history was lost, quiet partitions took writes, so the newer disks no longer helped](bug-writes-are-taken-on-old-disks.md) | Model-run test of storage | In part |
 | [A backlog of joins in ordinary transactions stalled whole workers](bug-a-backlog-of-joins-stalled-workers.md) | Model-run test of scale | Fixed |
 | [A relay that had lost its way to the log delayed a large commit by 10 s](bug-a-cut-off-relay-delays-large-bodies.md) | Model-run test of recorded requests | Fixed |
 | [A decline and a later join gave a timeline out of order, with the decline twice](bug-a-decline-came-twice.md) | Model-run test of sync | Fixed |
@@ -188,8 +189,10 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [Under an old log, partitions were founded a second time, and forcing could keep the empty twin](bug-a-partition-is-founded-twice.md) | Model-run test of the operator's tools | Fixed |
 | [A rebuild never ended if one snapshot took longer than 20,000 entries](bug-a-rebuild-never-ends.md) | Model-run test of storage | Fixed |
 | [A rejoined room came to a sliding client without its state](bug-a-rejoined-room-came-without-its-state.md) | Model-run test of clients | Fixed |
+| [An invite that was tried again came back to a user who had declined it](bug-a-repeated-invite-outdates-a-decline.md) | Model-run test of the fixes to federation | Fixed |
 | [A signing key that nobody had fetched was forgotten when it was replaced](bug-a-replaced-key-is-forgotten.md) | Model-run test of the operator's tools | Fixed |
 | [A leave and a rejoin in one commit hid that user's new device](bug-a-return-in-one-commit-hid-a-device.md) | Model-run test of clients | Fixed |
+| [A room that its user left and rejoined between two requests lacked a member that was asked for by id](bug-a-return-lacked-a-named-member.md) | Model-run test of the fixes to sync | Fixed |
 | [A sliding client missed a kick that an invite followed](bug-a-sliding-client-missed-a-kick.md) | Model-run test of recorded requests | Fixed |
 | [Stores that booted one after another took writes on old disks](bug-a-slow-boot-ends-the-doubt.md) | Model-run test of the fixes to recovery | Fixed |
 | [A join that waited for its key was lost on every server if the room closed meanwhile](bug-a-stored-join-is-resolved-away.md) | Model-run test of the fixes to federation | Fixed |
@@ -198,9 +201,11 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A store that was added after a change of key signed with the expired one](bug-an-added-store-signs-with-the-old-key.md) | Model-run test of the operator's tools | Fixed |
 | [An event got 200 and was dropped while a paused worker was joining its room](bug-an-event-is-lost-during-a-stalled-join.md) | Model-run test of recorded requests | Fixed |
 | [An event whose signer's key could not be fetched was dropped for good, with 200](bug-an-event-without-a-key-is-dropped.md) | Model-run test of recorded requests | Fixed |
+| [A sliding client kept an invite over its knock, though the sender was now ignored](bug-an-ignored-invite-stayed-over-a-knock.md) | Model-run test of the fixes to sync | Fixed |
 | [Ignored invites hid a real one, and an invite hid the end of a stay](bug-an-invite-hid-what-came-before-it.md) | Model-run test of sync | Fixed |
 | [A running device never got an invite from someone who was no longer ignored](bug-an-invite-was-missed-after-unignoring.md) | Model-run test of sync | Fixed |
 | [A group on old disks had a returning newer copy deleted](bug-an-old-history-deletes-a-newer-copy.md) | Model-run test of the fixes to recovery | Fixed |
+| [A `pos` of the last release went on counting ignored invites](bug-an-old-pos-counted-ignored-invites.md) | Model-run test of the fixes to sync | Fixed |
 | [Any panic aborted the node](bug-any-panic-aborts.md) | Model-run test of stress | Fixed |
 | [Backfill ended where a page's oldest event was hidden](bug-backfill-ends-at-a-redaction.md) | Model-run test of federation | Fixed |
 | [Backfill never fetched the short side of a healed split](bug-backfill-skips-a-side-branch.md) | Model-run test of federation | Fixed |
@@ -235,6 +240,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A registration that got 503 on a token's last use could not be retried](bug-last-token-use-is-lost.md) | Model-run test of accounts | Fixed |
 | [An abandoned upload of one-time keys landed after the device's new identity](bug-late-one-time-keys.md) | Model-run test of recorded requests | Fixed |
 | [A gateway's late rejection deleted a pusher that had been set again](bug-late-rejection.md) | Model-run test of clients and connectors | Fixed |
+| [An abandoned upgrade put old power levels back](bug-late-upgrade-undoes-a-demotion.md) | Model-run test of the fixes to the client API | Fixed |
 | [Leaving a huge encrypted room blocked the leaver's poll](bug-leaving-a-huge-encrypted-room-blocked-the-poll.md) | Model-run test of scale | Fixed |
 | [A login without a `type` aborted the sync node](bug-login-without-a-type.md) | Model-run test of stress | Fixed |
 | [One stored push rule aborted every sync node in turn](bug-long-push-pattern.md) | Model-run test of accounts | Fixed |
@@ -243,6 +249,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [After lost history, putting the newer disks back one node at a time destroyed them](bug-newer-disks-are-overwritten.md) | Model-run tests of storage and of the operator's tools | Fixed |
 | [After a forced recovery new messages were not pushed](bug-no-push-after-forcing.md) | Model-run test of the operator's tools | Fixed |
 | [After a forced recovery, new events and to-device messages were not sent to other servers](bug-nothing-is-sent-after-forcing.md) | Model-run test of the operator's tools | Fixed |
+| [An admin of an old room could publish its private successor](bug-old-room-publishes-its-successor.md) | Model-run test of the fixes to the client API | Fixed |
 | [An older kick erased a newer invite](bug-older-kick-erases-an-invite.md) | Model-run test of federation | Fixed |
 | [Behind nginx and HAProxy all clients had one address](bug-one-address-behind-two-proxies.md) | Model-run test of the operator's tools | Fixed |
 | [One malformed entry un-ignored everyone in `/messages`](bug-one-bad-ignore-entry.md) | Model-run test of accounts | Fixed |
@@ -280,4 +287,3 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [An upgrade raised its maker from level 50 to 100](bug-upgrade-promotes.md) | Model-run test of reported bugs | Fixed |
 | [Requests that waited for a dead partition or a silent server closed a worker's gate](bug-waiting-closes-the-gate.md) | Model-run test of recorded requests | Fixed |
 | [Two wildcards in a row never matched, and a display name was taken as a pattern](bug-wildcards-and-names.md) | Model-run test of reported bugs | Fixed |
-| [While history was lost, quiet partitions took writes, so the newer disks no longer helped](bug-writes-are-taken-on-old-disks.md) | Model-run test of storage | Fixed |
