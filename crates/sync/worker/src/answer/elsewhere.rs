@@ -2,7 +2,8 @@
 //!
 //! The worker follows each of the reader's rooms, so it sees who comes and goes there. A partition
 //! is therefore asked about a user once, however many readers there are and rooms that user leaves.
-//! But a reader who leaves a large room has everyone in it to look for, and their own rooms are read instead.
+//! But a reader who leaves a large room has everyone in it to look for, so where their own rooms are
+//! smaller, those are read instead.
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -30,9 +31,11 @@ use crate::{
 const USERS_PER_READ: usize = 2048;
 /// More are asked about as one list.
 const MOST_ASKED_SINGLY: usize = 4;
-/// Reading a room's members costs about as much as looking for this many users.
-const USERS_PER_ROOM: usize = 8;
-const ROOMS_AT_ONCE: usize = 64;
+/// Looking for a user on a partition costs about as much as listing this many members.
+const MEMBERS_PER_USER: usize = 4;
+/// So does a read of one more room.
+const MEMBERS_PER_ROOM: usize = 32;
+const READS_AT_ONCE: usize = 16;
 
 /// For each encrypted room, places in a list of users, with each change of their membership.
 type Whereabouts = At<HashMap<OwnedRoomId, Vec<(usize, Vec<At<Option<Membership>>>)>>>;
@@ -63,8 +66,10 @@ impl<B: Backend> Elsewhere<'_, B> {
         tokens: [Position; 2],
     ) -> Result<Vec<usize>> {
         let (others, users) = (self.others(reader, but, tokens).await?, self.users.items());
-        if self.is_lone && others.len() * USERS_PER_ROOM < users.len() {
-            return self.among_members(reader, others).await;
+        if self.is_lone {
+            let partitions = self.by_partition(others.iter()).into_values();
+            let searches = partitions.map(|rooms| self.ask_or_list(reader, rooms));
+            return Ok(each_of(searches.collect()).await?.concat());
         }
         if users.len() > MOST_ASKED_SINGLY {
             return self.ask(users, Leavers::List(self.users.identity()), others.iter()).await;
@@ -108,19 +113,29 @@ impl<B: Backend> Elsewhere<'_, B> {
         Ok(others)
     }
 
-    async fn among_members(&self, reader: &User, rooms: Vec<Other>) -> Result<Vec<usize>> {
-        let rooms = rooms.into_iter().map(|other| other.own).collect();
-        let views = View::open_all(self.shared, reader, self.frontier, rooms).await;
-        let search = |number: usize| {
-            let room = &views[number];
-            async move {
-                if !room.totals(self.frontier.position).await?.encrypted {
-                    return Ok(Vec::new());
-                }
-                Ok(self.users.places_of(&*room.present(self.at).await?).collect())
+    /// Like [`Self::ask`], for `rooms` of one partition. It reads their members if that costs less.
+    async fn ask_or_list(&self, reader: &User, rooms: Vec<&Other>) -> Result<Vec<usize>> {
+        let users = self.users.items();
+        let affordable = users.len() * MEMBERS_PER_USER;
+        if rooms.len() * MEMBERS_PER_ROOM < affordable {
+            let own = rooms.iter().map(|other| other.own.clone()).collect();
+            let views = View::open_all(self.shared, reader, self.frontier, own).await;
+            let size = |room| self.count_if_encrypted(room);
+            let sizes = each_of(views.iter().map(size).collect()).await?;
+            if sizes.iter().flatten().map(|size| MEMBERS_PER_ROOM + size).sum::<usize>()
+                < affordable
+            {
+                let encrypted = views.iter().zip(sizes).filter(|(_, size)| size.is_some());
+                let lists = each_of(encrypted.map(|(room, _)| room.present(self.at)).collect());
+                return Ok(lists.await?.iter().flat_map(|it| self.users.places_of(it)).collect());
             }
-        };
-        stream::iter(0..views.len()).map(search).buffer_unordered(ROOMS_AT_ONCE).try_concat().await
+        }
+        self.ask(users, Leavers::List(self.users.identity()), rooms.into_iter()).await
+    }
+
+    async fn count_if_encrypted(&self, room: &View<'_, B>) -> Result<Option<usize>> {
+        let totals = room.totals(self.frontier.position).await?;
+        Ok(totals.encrypted.then_some((totals.joined + totals.invited) as usize))
     }
 
     async fn is_in_any(&self, user: &OwnedUserId, reader: &User, others: &[Other]) -> Result<bool> {
@@ -152,8 +167,7 @@ impl<B: Backend> Elsewhere<'_, B> {
         leavers: Leavers,
         rooms: impl Iterator<Item = &'a Other>,
     ) -> Result<Vec<usize>> {
-        let mut by_partition: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        rooms.for_each(|other| by_partition.entry(self.partition(other)).or_default().push(other));
+        let by_partition = self.by_partition(rooms);
         let reads: Vec<_> = by_partition
             .iter()
             .map(|(id, rooms)| self.whereabouts(*id, users, &leavers, rooms))
@@ -223,7 +237,20 @@ impl<B: Backend> Elsewhere<'_, B> {
         Ok((Arc::new(At { position: newest.position, value: found }), weight))
     }
 
+    fn by_partition<'a>(
+        &self,
+        rooms: impl Iterator<Item = &'a Other>,
+    ) -> BTreeMap<PartitionId, Vec<&'a Other>> {
+        let mut all: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        rooms.for_each(|other| all.entry(self.partition(other)).or_default().push(other));
+        all
+    }
+
     fn partition(&self, other: &Other) -> PartitionId {
         self.frontier.map.partition_of(other.own.standing.room.as_str())
     }
+}
+
+async fn each_of<T>(reads: Vec<impl Future<Output = Result<T>>>) -> Result<Vec<T>> {
+    stream::iter(reads).buffered(READS_AT_ONCE).try_collect().await
 }

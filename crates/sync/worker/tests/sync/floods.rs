@@ -1,13 +1,16 @@
 //! A mass change is rendered once for its readers, however it arrives and whatever they filter.
 //! What a response renders for itself is counted as the bytes that it shares with no other.
 
-use std::collections::{BTreeSet, HashSet};
+use std::{
+    collections::{BTreeSet, HashSet},
+    ops::Range,
+};
 
 use halyard_model::{MEMBER, Position, StateKey};
 use halyard_worker::{Body, Worker};
 use serde_json::json;
 
-use crate::{client::*, slider::*, world::*};
+use crate::{client::*, loads::name_near, slider::*, world::*};
 
 const COMMITS: usize = 400;
 const JOINS_PER_COMMIT: usize = 8;
@@ -129,4 +132,27 @@ async fn leaving_a_large_room_reads_who_is_in_her_rooms_and_not_the_rooms_of_eve
     assert_eq!(left.len(), COMMITS * JOINS_PER_COMMIT - 1);
     assert!(left.iter().all(|id| **id != user("m1-0").as_str()));
     assert_eq!(world.lock().reads, ["Query.ReadPresent"; 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn leaving_a_room_does_not_read_everyone_in_her_far_larger_ones() {
+    const LEFT: usize = 520;
+    let world = World::new();
+    let worker = world.worker();
+    let joins = |numbers: Range<usize>| numbers.map(|it| member(&format!("m{it}"), "join"));
+    let with_ann = || [encryption(), member("ann", "join")];
+    let small = &name_near(&world, room("huge").as_str(), false);
+    world.send("r", joins(0..LEFT).chain([encryption()]));
+    world.send("huge", joins(LEFT - 1..10 * LEFT).chain(with_ann()));
+    world.send(small, joins(0..1).chain(with_ann()));
+    let mut ann = reader(&world, &worker, "ann").await;
+    world.lock().users_read = 0;
+    world.send("r", [member("ann", "leave")]);
+    let response = ann.sync(&worker).await;
+    let left = items(&response["device_lists"]["left"]).map(|id| id.as_str().unwrap().to_owned());
+    let unshared = (1..LEFT - 1).map(|number| user(&format!("m{number}")).to_string());
+    assert_eq!(BTreeSet::from_iter(left), unshared.collect());
+    // Those who were in the room are listed once, and looked for on one partition.
+    let read = world.lock().users_read;
+    assert!(read < 2 * LEFT + 10, "{read} users were read");
 }

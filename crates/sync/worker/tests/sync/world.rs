@@ -1,6 +1,7 @@
 //! A log and a store in memory, with the faults that a worker must live with.
 
 use std::{
+    any::Any,
     collections::{BTreeMap, BTreeSet},
     sync::{
         Arc,
@@ -15,6 +16,7 @@ use halyard_model::*;
 use halyard_protocol::{
     At, Query,
     accounts::AcknowledgeToDevice,
+    history::RoomsOf,
     writers::{ReadPasses, ReadSeats},
 };
 use halyard_worker::{Backend, BorrowRoster, Config, Worker};
@@ -55,6 +57,8 @@ pub struct Inner {
     /// How long a read of passes or seats takes, which counts as no other does. `None` fails it.
     pub read_ahead_delay: Option<Duration>,
     pub reads: Vec<&'static str>,
+    /// How many users the reads have listed or asked about.
+    pub users_read: usize,
     pub bodies_fetched: usize,
     /// As behind relays.
     pub carries_bodies: bool,
@@ -146,6 +150,7 @@ impl World {
             large_body_delay: Duration::ZERO,
             read_ahead_delay: None,
             reads: Vec::new(),
+            users_read: 0,
             bodies_fetched: 0,
             carries_bodies: false,
             parcels: Vec::new(),
@@ -374,7 +379,10 @@ impl Backend for World {
             return Err(Error::Overloaded { retry_after_ms: 100 });
         }
         inner.reads.push(Q::NAME);
-        Ok(inner.history.answer(frontier, partition, &query))
+        let reply = inner.history.answer(frontier, partition, &query);
+        let asked = (&query as &dyn Any).downcast_ref::<RoomsOf>().map(|query| &query.users);
+        inner.users_read += asked.or((&reply as &dyn Any).downcast_ref()).map_or(0, Vec::len);
+        Ok(reply)
     }
 
     async fn quick_bodies(
