@@ -11,7 +11,7 @@ use halyard_model::{
     AccountData, Cursor, Ignored, Membership, Position, Receipt, Result, RoomTotals, Unread,
 };
 use halyard_protocol::At;
-use ruma::{OwnedUserId, RoomId};
+use ruma::{EventId, OwnedUserId, RoomId};
 use smallvec::SmallVec;
 
 use crate::{Placed, Shown, StateList, Step, UserList};
@@ -80,6 +80,13 @@ pub trait RoomSource: Sync {
         before: Cursor,
         limit: usize,
     ) -> impl Future<Output = Result<Stretch>> + Send;
+
+    /// An event that the room has at `at`, or perhaps gains later.
+    fn event(
+        &self,
+        at: Position,
+        id: &EventId,
+    ) -> impl Future<Output = Result<Option<Arc<Placed>>>> + Send;
 
     /// Oldest first.
     fn receipts(

@@ -8,9 +8,12 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use halyard_model::{Cursor, HISTORY_VISIBILITY, MEMBER, Membership, Position, Result, Visibility};
 
-use crate::{Few, Merged, Placed, Question, RoomSource, Selection, Shown};
+use crate::{
+    Few, Merged, Placed, Question, RoomSource, Selection, Shown, Stretch, source::read_each,
+};
 
 /// How far back a commit is searched if the timeline starts inside it. It covers two transactions.
+/// Beyond that, the events that the timeline replaces are looked up by their ids.
 const MOST_EVENTS_SEARCHED: usize = 100;
 
 /// The values that the device may lack. `timeline` is oldest first, and `held` is a position whose
@@ -34,16 +37,7 @@ pub(crate) async fn state_at_start(
         .collect();
 
     if first.index > 0 {
-        let earlier = room.timeline(Cursor::end_of(before), first, MOST_EVENTS_SEARCHED).await?;
-        let viewer = question.viewer(room);
-        let sets_a_key = |placed: &&Arc<Placed>| {
-            let event = &placed.shown.event;
-            event.state_key.as_deref().is_some_and(|key| keys.contains_key(&(&event.kind, key)))
-                && !placed.entry.event.backfill
-                && viewer.can_see(&placed.entry)
-        };
-        let earlier = earlier.events.iter().rev().filter(sets_a_key);
-        state.extend(earlier.map(|placed| Shown::new(placed.shown.event.clone())));
+        state = set_earlier_in_commit(question, room, first, &keys).await?;
     }
 
     let is_owed = |(kind, key): Key| {
@@ -71,6 +65,35 @@ pub(crate) async fn state_at_start(
 }
 
 type Key<'a> = (&'a str, &'a str);
+
+/// The values that the commit of `first` gave `keys` before it.
+async fn set_earlier_in_commit(
+    question: &Question<'_>,
+    room: &impl RoomSource,
+    first: Cursor,
+    keys: &BTreeMap<Key<'_>, &Placed>,
+) -> Result<Merged<Arc<Shown>>> {
+    let (start, viewer) = (Cursor::end_of(first.position.previous()), question.viewer(room));
+    let Stretch { events: mut earlier, older } =
+        room.timeline(start, first, MOST_EVENTS_SEARCHED).await?;
+    if let Some(searched_from) = older {
+        let replaced =
+            keys.values().filter_map(|it| it.shown.event.unsigned.replaces_state.clone());
+        let (replaced, mut further) = (Vec::from_iter(replaced), Vec::new());
+        read_each(&replaced, |id| room.event(first.position, id), |it| further.extend(it)).await?;
+        further.retain(|placed| (start..searched_from).contains(&placed.entry.cursor));
+        earlier.extend(further);
+    }
+    let sets_a_key = |placed: &&Arc<Placed>| {
+        let event = &placed.shown.event;
+        event.state_key.as_deref().is_some_and(|key| keys.contains_key(&(&event.kind, key)))
+            && !placed.entry.event.backfill
+            && viewer.can_see(&placed.entry)
+    };
+    let (earlier, mut state) = (earlier.iter().rev().filter(sets_a_key), Merged::default());
+    state.extend(earlier.map(|placed| Shown::new(placed.shown.event.clone())));
+    Ok(state)
+}
 
 /// The first position from `at` on whose state the user may see.
 async fn state_shown(

@@ -8,6 +8,8 @@ use crate::{Few, PageToken, Placed, Question, RoomSource};
 
 /// A filter that matches next to nothing must not make one answer read a room's whole history.
 const MOST_EVENTS_SCANNED: usize = 10_000;
+/// Of those from before the user's first membership. They usually go back to the room's beginning.
+const MOST_HIDDEN_FROM_NEWCOMER: usize = 256;
 const EVENTS_PER_FURTHER_READ: usize = 256;
 /// Shared out evenly among an answer's rooms, within the bounds below.
 const ALL_ROOMS_BYTES: usize = 128 << 20;
@@ -55,18 +57,20 @@ impl Timeline {
         let mut sieve = question.filter.timeline.sieve();
         let (mut events, mut scanned, mut unseen) = (Few::new(), 0, 0);
         let (mut bytes_kept, mut bytes_scanned) = (0, 0);
+        let arrived = viewer.memberships.first().map(|first| first.position);
+        let arrived = arrived.filter(|_| after == Cursor::START);
         let mut hidden = Hidden::default();
         let mut before = Cursor::end_of(upto);
         let limited = 'scan: loop {
             // One more than the limit shows whether the limit cuts anything off.
-            let count =
-                if scanned > limit && unseen == 0 { EVENTS_PER_FURTHER_READ } else { limit + 1 };
+            let count = if scanned > limit { EVENTS_PER_FURTHER_READ } else { limit + 1 };
             let stretch = room.timeline(after, before, count).await?;
             scanned += stretch.events.len();
             for placed in stretch.events {
                 let (gap, event) = (placed.entry.gap, &placed.shown.event);
                 bytes_scanned += event.bytes();
-                unseen += usize::from(after == Cursor::START && !viewer.can_see(&placed.entry));
+                let is_early = Some(placed.entry.cursor.position) < arrived;
+                unseen += usize::from(is_early && !viewer.can_see(&placed.entry));
                 if wanted(&placed) && sieve.allows(room.id(), event).await {
                     if events.len() == limit || bytes_kept >= share.min(MOST_TIMELINE_BYTES) {
                         break 'scan true;
@@ -78,13 +82,11 @@ impl Timeline {
                 } else {
                     hidden.may_raise |= !question.settings.ignores(&event.sender);
                 }
-                if gap {
+                if gap || unseen > MOST_HIDDEN_FROM_NEWCOMER {
                     break 'scan true;
                 }
             }
             match stretch.older {
-                // What a newcomer may not see usually goes back to the room's beginning.
-                Some(_) if unseen > limit => break true,
                 Some(older) if scanned < MOST_EVENTS_SCANNED && bytes_scanned < share => {
                     before = older
                 }

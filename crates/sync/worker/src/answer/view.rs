@@ -14,11 +14,11 @@ use halyard_model::{
 use halyard_protocol::{
     At, Owned, Query,
     history::{
-        CountUnread, HEROES_KEPT, ReadActivity, ReadChanges, ReadHeroes, ReadPresent, ReadReceipts,
-        ReadState, ReadTimeline, RoomOf,
+        CountUnread, HEROES_KEPT, ReadActivity, ReadChanges, ReadEvent, ReadHeroes, ReadPresent,
+        ReadReceipts, ReadState, ReadTimeline, RoomOf,
     },
 };
-use ruma::{OwnedRoomId, OwnedUserId, RoomId};
+use ruma::{EventId, OwnedRoomId, OwnedUserId, RoomId};
 
 use super::{elsewhere::Elsewhere, gather::Gathering};
 use crate::{
@@ -264,6 +264,16 @@ impl<B: Backend> RoomSource for View<'_, B> {
             events: events.cloned().collect(),
             older: read.older.filter(|older| after < *older),
         })
+    }
+
+    async fn event(&self, at: Position, id: &EventId) -> Result<Option<Arc<Placed>>> {
+        let read = || async move {
+            let entry = self.read(ReadEvent { room: self.room(), event: id.to_owned() }).await?;
+            let placed = entry.map(Placed::new);
+            let weight = placed.as_ref().map_or(0, |placed| placed.weight());
+            Ok((Arc::new(placed), weight))
+        };
+        Ok((*self.remembered(Fact::Event(at, id.to_owned()), read).await?).clone())
     }
 
     async fn receipts(&self, after: Position, upto: Position) -> Result<Vec<Receipt>> {

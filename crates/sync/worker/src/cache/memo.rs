@@ -11,7 +11,7 @@ use quick_cache::{
     DefaultHashBuilder, OptionsBuilder, Weighter,
     sync::{Cache, DefaultLifecycle},
 };
-use ruma::OwnedUserId;
+use ruma::{OwnedEventId, OwnedUserId};
 
 use super::past::Span;
 
@@ -53,6 +53,8 @@ pub enum Fact {
         before: Cursor,
         limit: usize,
     },
+    /// As of a position.
+    Event(Position, OwnedEventId),
     Receipts {
         after: Position,
         upto: Position,

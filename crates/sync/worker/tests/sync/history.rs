@@ -125,6 +125,7 @@ impl History {
             },
             ReadChanges: |query| self.read_changes(query),
             ReadTimeline: |query| self.read_timeline(query, now),
+            ReadEvent: |query| self.entries(&query.room, now).find(|it| it.event.event.id == query.event),
             ReadReceipts: |query| {
                 let commits = self.of_room(&query.room, query.upto).filter(|(at, _)| *at > query.after);
                 commits.flat_map(|(position, commit)| all_at(position, &commit.receipts)).collect()
@@ -242,14 +243,18 @@ impl History {
         changes
     }
 
-    fn read_timeline(&self, query: &ReadTimeline, now: Position) -> Page {
-        let all = self.of_room(&query.room, now).flat_map(|(position, commit)| {
+    fn entries(&self, room: &RoomId, now: Position) -> impl DoubleEndedIterator<Item = Entry> {
+        self.of_room(room, now).flat_map(|(position, commit)| {
             commit.timeline.iter().enumerate().map(move |(index, event)| Entry {
                 cursor: Cursor { position, index: index as i64 },
                 event: event.clone(),
                 gap: commit.gap && index == 0,
             })
-        });
+        })
+    }
+
+    fn read_timeline(&self, query: &ReadTimeline, now: Position) -> Page {
+        let all = self.entries(&query.room, now);
         let mut within =
             all.rev().filter(|entry| query.after < entry.cursor && entry.cursor < query.before);
         let mut entries: Vec<_> = within.by_ref().take(query.limit as usize).collect();

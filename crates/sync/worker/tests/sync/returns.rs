@@ -160,3 +160,36 @@ async fn someone_who_never_joined_gets_only_her_own_events_when_she_is_out() {
     let timeline = &response["rooms"]["leave"][room("p").as_str()]["timeline"];
     assert_eq!(pluck(timeline, "/state_key"), [user("ann")]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_timeline_reaches_back_across_all_that_was_hidden_while_she_was_away() {
+    let world = World::new();
+    let (warm, ann) = (world.worker(), Client::new(&world, "ann"));
+    let send = |events: Vec<_>| {
+        world.commit("r", Change { visibility: Visibility::Joined, ..Change::of(events) }, |_| {});
+    };
+    send(vec![member("ann", "join")]);
+    ann.clone().sync(&warm).await;
+    send((0..10).map(|_| message("ann", "seen")).collect());
+    send(vec![member("ann", "leave")]);
+    send((0..600).map(|_| message("bob", "secret")).collect());
+    send(vec![member("ann", "join")]);
+    for worker in [warm, world.worker()] {
+        assert_eq!(bodies(&ann.clone().sync(&worker).await, "r"), ["seen"; 8]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_timeline_that_starts_deep_in_a_commit_has_the_state_of_that_point() {
+    let (world, warm, ann) = ann_and_bob().await;
+    let mut ann = ann.filtered(json!({"room": {"state": {"lazy_load_members": true}}}));
+    ann.params.dialect = LEGACY;
+    let join = member("cara", "join");
+    let talk = (0..500).map(|_| message("cara", "hello"));
+    let leave = replacing(&join, member("cara", "leave"));
+    world.send("r", [join.clone()].into_iter().chain(talk).chain([leave]));
+    for worker in [warm, world.worker()] {
+        let response = ann.clone().sync(&worker).await;
+        assert!(pluck(&joined(&response, "r")["state"], "/event_id").contains(&join.id.as_str()));
+    }
+}

@@ -27,8 +27,6 @@ pub struct SlidRoom {
     pub state: BTreeMap<StateKey, String>,
     /// Since the last gap.
     pub timeline: Vec<String>,
-    /// Of the last entry that had a timeline.
-    pub came_whole_and_limited: bool,
     pub notifications: u64,
     pub typists: BTreeSet<String>,
 }
@@ -106,9 +104,6 @@ impl SlidRoom {
                 true => self.state.remove(&key),
                 false => self.state.insert(key, text("event_id").to_owned()),
             };
-        }
-        if entry["timeline"].is_array() {
-            self.came_whole_and_limited = entry["initial"] == true && entry["limited"] == true;
         }
         if entry["limited"] == true {
             self.timeline.clear();

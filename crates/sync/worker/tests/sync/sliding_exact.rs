@@ -262,11 +262,6 @@ impl Case<'_> {
     }
 
     fn visible(&self, name: Name) -> Vec<String> {
-        self.timeline(name).into_iter().flatten().collect()
-    }
-
-    /// `None` for each event that is hidden from Ann.
-    fn timeline(&self, name: Name) -> Vec<Option<String>> {
         let (id, ann) = (room(name), user("ann"));
         let Some(own) = self.history.member_room(&id, &ann, self.now) else { return Vec::new() };
         let viewer = Viewer { user: &ann, memberships: &own.memberships };
@@ -274,7 +269,7 @@ impl Case<'_> {
             let (cursor, gap) = (Cursor { position, index: 0 }, false);
             commit.timeline.iter().map(move |event| Entry { cursor, event: event.clone(), gap })
         });
-        entries.map(|it| viewer.can_see(&it).then(|| it.event.event.id.to_string())).collect()
+        entries.filter(|it| viewer.can_see(it)).map(|it| it.event.event.id.to_string()).collect()
     }
 
     fn check_room(&self, name: Name, asked: Asked) {
@@ -308,18 +303,9 @@ impl Case<'_> {
 
         let visible = self.visible(name);
         assert!(visible.ends_with(&held.timeline), "the timeline of {name} has a hole");
-        // In a whole room the search ends, as `limited`, once more than the limit were hidden.
-        let owed = |limit: usize| {
-            let (all, mut hidden) = (self.timeline(name), 0);
-            let searched = all.iter().rev().take_while(|id| {
-                hidden += usize::from(id.is_none());
-                hidden <= limit || !held.came_whole_and_limited
-            });
-            searched.flatten().count().min(limit)
-        };
-        assert!(held.timeline.len() >= owed(1), "the timeline of {name} is stale");
+        assert!(held.timeline.len() >= visible.len().min(1), "the timeline of {name} is stale");
         if entry["initial"] == true {
-            assert!(held.timeline.len() >= owed(asked.limit));
+            assert!(held.timeline.len() >= visible.len().min(asked.limit));
         }
         let unread = self.history.unread(&id, &user("ann"), &Ignored::new(), self.now);
         assert_eq!(json!(held.notifications), json!(unread.total().notifications), "{name}");
