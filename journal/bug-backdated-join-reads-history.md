@@ -20,7 +20,7 @@ since that takes power.
 The model-run test of the fixes to federation covered such a join with one more change of name in the same commit. So the events
 that it authorises in that commit count as it does.
 
-The user still enters the room's state, and gets what is sent until he is kicked. That cannot be mended: the same events
+A knock [no longer brings him in](bug-a-knock-cites-the-start.md). If a member's event cites the join, he still enters the room's state, and gets what is sent until he is kicked. That cannot be mended: the same events
 come from an honest server in a split, and refusing them would part us from every server that follows the spec.
 
 ## Test

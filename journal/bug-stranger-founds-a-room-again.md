@@ -19,15 +19,7 @@ The exemption holds only at the event's own place. Soft failure, the checks on c
 `check_as_news`, which leaves it out. The event is soft-failed and not rejected, because Synapse accepts it, and a rejection
 would part us from all that it authorises there.
 
-The model-run test of the fixes to federation then cited such a join in a knock, and resolution admitted it. So an event whose
-sender is not joined also soft-fails if its state holds a join for the creator that somebody else wrote, and ours does not.
-
-Two powers remain. Both are resolution's, and are listed under [Wary](../docs/promises.md#wary).
-
-| Who | Can | Why it stays |
-|---|---|---|
-| A joined member, so anyone in a public room | Cite the forged join | Synapse's rules accept it, so its honest users cite it too. Hiding their events, or rejecting the join, would part us from them for good |
-| A knocker | Cite the real create event, which can put out those who joined uninvited | We built a rule that soft-fails any knock which changes others' state. It also hid a knock that the spec accepts, in the seeded histories that we compare with ruma, so it was taken out |
+A knock or a member's message could still cite such a join. [That has its own page](bug-a-knock-cites-the-start.md).
 
 ## Test
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use halyard_model::{Membership, StateKey};
+use halyard_model::StateKey;
 use ruma::{UserId, events::TimelineEventType};
 use ruma_state_res::{
     Event, auth_types_for_event, check_state_independent_auth_rules,
@@ -15,8 +15,6 @@ use crate::{
     rules::{self, Check, Room},
     storage::State,
 };
-
-const JOINED: Option<Membership> = Some(Membership::Join);
 
 impl Graph<'_> {
     /// The keys from which an event takes its auth events.
@@ -53,21 +51,6 @@ impl Graph<'_> {
     /// Judges an event by a state that may be far newer than its place in the graph.
     pub(crate) fn check_as_news(&self, event: &Node, state: State) -> Check {
         rules::check_as_news(&self.rules.authorization, event, &self.lookup(state))
-    }
-
-    /// Whether a sender who is not in the room would bring in a join that somebody else wrote in
-    /// the creator's name. Resolution passes such a join, so citing it would be enough.
-    pub(crate) fn smuggles_founder(&self, event: &Node, before: State, present: State) -> bool {
-        let is_forged = || {
-            let create = self.node(self.head.create?);
-            let creator = rules::creator(&self.rules.authorization, &create)?;
-            let held = self.at_key(before, &StateKey::member(&creator))?;
-            let is_new = self.forest.get(present, held.slot?) != held.no;
-            Some(is_new && held.pdu.membership == JOINED && *held.sender() != *creator)
-        };
-        before != present
-            && self.membership_of(present, event.sender().as_str()) != JOINED
-            && is_forged() == Some(true)
     }
 
     fn lookup(&self, state: State) -> impl Fn(&str, &str) -> Option<Arc<Node>> {

@@ -60,6 +60,7 @@ pub(crate) enum Shown {
 impl Graph<'_> {
     pub(crate) fn describe_change(&mut self) -> Result<Change> {
         self.publish_current();
+        self.keep_true_joins();
         let mut change = Change { gap: self.passes_gap, ..Change::default() };
         let mut outgoing = Vec::new();
         let mut rendered = FxHashMap::default();
@@ -152,6 +153,26 @@ impl Graph<'_> {
         };
     }
 
+    /// Resolution may prefer a forged join to the creator's own. The membership is the same, so
+    /// clients keep the true one.
+    fn keep_true_joins(&mut self) {
+        let changes = self.forest.diff(self.published_at_start, self.head.published).into_iter();
+        let forged = changes.filter(|slot| {
+            self.node_if(slot.new).is_some_and(|new| new.pdu.is_forged_join())
+                && self.membership_at(self.published_at_start, slot.key) == Some(Membership::Join)
+        });
+        let kept = Vec::from_iter(forged.map(|slot| (slot.key, slot.old)));
+        self.head.published = self.forest.with(self.head.published, kept);
+    }
+
+    /// What clients may read of an event.
+    fn for_clients(&self, event: &Node) -> Arc<Pdu> {
+        match event.pdu.is_forged_join() {
+            true => Arc::new(event.pdu.pruned(&self.rules)),
+            false => self.readable(event),
+        }
+    }
+
     /// Whether the slot shows an out-of-band membership that `new` does not follow from.
     fn outranks(&self, slot: SlotNo, new: EventNo) -> bool {
         let shown = self.at_slot(self.head.published, slot);
@@ -198,7 +219,7 @@ impl Graph<'_> {
     }
 
     fn render(&self, node: &Node) -> Event {
-        let pdu = self.readable(node);
+        let pdu = self.for_clients(node);
         // An out-of-band event has no state of its own, and replaces what clients were last shown.
         let out_of_band = (node.verdict == Verdict::OutOfBand).then_some(self.published_at_start);
         let before = node.states.map(|states| states.before).or(out_of_band);
@@ -225,7 +246,7 @@ impl Graph<'_> {
             unsigned: Unsigned {
                 replaces_state: previous.as_ref().map(|previous| previous.id().clone()),
                 prev_content: previous
-                    .map(|previous| Json::from(&*self.readable(&previous).fields.content)),
+                    .map(|previous| Json::from(&*self.for_clients(&previous).fields.content)),
                 redacted_because: node
                     .redacted_by
                     .map(|redaction| self.as_cause(&self.node(redaction), node)),

@@ -137,7 +137,7 @@ impl Graph<'_> {
     }
 
     /// An event's auth chain without that of current state, oldest first.
-    fn new_auth_events(&mut self, event: &Node) -> Vec<Arc<Node>> {
+    pub(crate) fn new_auth_events(&mut self, event: &Node) -> Vec<Arc<Node>> {
         self.move_chain_to(self.head.current);
         let known = Counts::new(self);
         let mut pending = BTreeSet::from_iter(event.auth.iter().copied());

@@ -16,6 +16,7 @@ mod claims;
 mod conflict;
 mod doubt;
 mod graph;
+mod knockers;
 mod levels;
 mod local;
 mod omitted;

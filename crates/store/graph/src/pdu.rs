@@ -170,6 +170,12 @@ impl Pdu {
         self.membership.and(self.fields.state_key.as_deref()?.try_into().ok())
     }
 
+    /// Whether this is a join in another's name. The auth rules let anyone write one for the creator.
+    pub(crate) fn is_forged_join(&self) -> bool {
+        self.membership == Some(Membership::Join)
+            && self.fields.state_key.as_deref() != Some(self.fields.sender.as_str())
+    }
+
     /// A field of the content, if it is there and well formed.
     pub fn content_field<T: de::DeserializeOwned>(&self, name: &str) -> Option<T> {
         field_of(self.fields.content.get(), name)

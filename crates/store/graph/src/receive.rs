@@ -241,20 +241,25 @@ impl Graph<'_> {
         }
         let parents = &event.pdu.fields.prev_events;
         let cites = |tip: &u32| parents.contains(self.node(*tip).id());
-        if footing.basis == Basis::Parents
+        let cites_all_tips = footing.basis == Basis::Parents
             && self.head.tips.len() == parents.len()
-            && self.head.tips.keys().all(cites)
-        {
-            intake.present = footing.before;
-            return Ok(false);
-        }
+            && self.head.tips.keys().all(cites);
         let is_exact = self.resolutions.work < EXACT_SOFT_FAILURE_WORK;
-        if is_exact {
+        if cites_all_tips {
+            intake.present = footing.before;
+        } else if is_exact {
             self.settle()?;
             intake.present = self.head.current;
         }
-        if self.smuggles_founder(event, footing.before, intake.present) {
+        // An event of the past becomes no tip, so it changes nothing.
+        if !footing.is_past
+            && self.is_by_knocker(event, intake.present)
+            && self.meddles(event, footing.before, intake.present, is_exact)?
+        {
             return Ok(true);
+        }
+        if cites_all_tips {
+            return Ok(false);
         }
         let fails = self.check_as_news(event, intake.present).is_err();
         // Current state knows nothing of a gap, nor of a branch of the past.

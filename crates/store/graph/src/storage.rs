@@ -78,7 +78,7 @@ pub struct Head {
     pub(crate) tips: BTreeMap<EventNo, State>,
     /// The resolution of the tips' states.
     pub(crate) current: State,
-    /// The sum of all deltas so far: `current`, plus out-of-band memberships.
+    /// The sum of all deltas so far: `current`, plus out-of-band memberships and less a forged join.
     pub(crate) published: State,
     pub(crate) chain: Chain,
     /// The latest conflict between all tips.

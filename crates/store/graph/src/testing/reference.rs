@@ -11,7 +11,18 @@ use super::{History, WholeState};
 impl History {
     /// The resolution of the states after these events.
     pub fn resolve<'a>(&self, events: impl IntoIterator<Item = &'a OwnedEventId>) -> WholeState {
-        let states = Vec::from_iter(events.into_iter().map(|event| &self.entry(event).after));
+        self.resolve_states(events.into_iter().map(|event| self.state_after(event)))
+    }
+
+    pub fn state_after(&self, event: &OwnedEventId) -> &WholeState {
+        &self.entry(event).after
+    }
+
+    pub fn resolve_states<'a>(
+        &self,
+        states: impl IntoIterator<Item = &'a WholeState>,
+    ) -> WholeState {
+        let states = Vec::from_iter(states);
         let as_map = |state: &&WholeState| -> StateMap<OwnedEventId> {
             let entries = state.iter();
             entries
@@ -40,7 +51,7 @@ impl History {
         resolved.map(|((kind, key), id)| (StateKey::new(kind.to_string(), key), id)).collect()
     }
 
-    pub(super) fn with_auth_chain<'a>(
+    pub fn with_auth_chain<'a>(
         &'a self,
         events: impl IntoIterator<Item = &'a OwnedEventId>,
     ) -> BTreeSet<OwnedEventId> {

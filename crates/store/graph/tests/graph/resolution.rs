@@ -5,20 +5,66 @@
 use std::collections::BTreeSet;
 
 use crate::{cases, receive, room_for};
-use halyard_graph::{StandardResolver, testing::History};
+use halyard_graph::{
+    StandardResolver,
+    testing::{History, WholeState},
+};
+use halyard_model::StateKey;
 use halyard_protocol::rooms::ReceiveEvents;
 use ruma::{OwnedEventId, RoomVersionId};
+use serde_json::Value;
 
-/// The tips, straight from their definition.
-fn tips(history: &History, accepted: &BTreeSet<OwnedEventId>) -> BTreeSet<OwnedEventId> {
+fn ancestors(history: &History, of: &BTreeSet<OwnedEventId>) -> BTreeSet<OwnedEventId> {
     let mut ancestors = BTreeSet::new();
-    let mut pending = Vec::from_iter(accepted.iter().flat_map(|event| history.parents(event)));
+    let mut pending = Vec::from_iter(of.iter().flat_map(|event| history.parents(event)));
     while let Some(event) = pending.pop() {
         if ancestors.insert(event.clone()) {
             pending.extend(history.parents(event));
         }
     }
-    accepted - &ancestors
+    ancestors
+}
+
+/// The tips, straight from their definition.
+fn tips(history: &History, accepted: &BTreeSet<OwnedEventId>) -> BTreeSet<OwnedEventId> {
+    accepted - &ancestors(history, accepted)
+}
+
+/// Whether this is a knocker's event that cites what no host offers, and so reaches beyond its key.
+fn meddles(
+    history: &History,
+    accepted: &BTreeSet<OwnedEventId>,
+    current: &WholeState,
+    event: &OwnedEventId,
+) -> bool {
+    let pdu = |id: &OwnedEventId| history.signed(id).pdu.parse::<Value>().unwrap();
+    let membership = |id: &OwnedEventId| pdu(id)["content"]["membership"].take();
+    let own = StateKey::member(pdu(event)["sender"].as_str().unwrap());
+    let withdraws = membership(event) == "leave"
+        && pdu(event)["state_key"] == own.key
+        && current.get(&own).is_some_and(|held| membership(held) == "knock");
+    if membership(event) != "knock" && !withdraws {
+        return false;
+    }
+    let unknown = &history.with_auth_chain([event]) - &history.with_auth_chain(current.values());
+    let is_way_in = |id| membership(id) == "join" || membership(id) == "invite";
+    if unknown.difference(accepted).any(is_way_in) {
+        return true;
+    }
+    let parents = BTreeSet::from_iter(history.parents(event).iter().cloned());
+    let behind = ancestors(history, &parents);
+    let left = &(&tips(history, accepted) - &parents) - &behind;
+    let before = history.state_before(event);
+    let outcome =
+        history.resolve_states(left.iter().map(|tip| history.state_after(tip)).chain([before]));
+    let differs = |state: &WholeState| {
+        state
+            .keys()
+            .chain(current.keys())
+            .any(|key| *key != own && state.get(key) != current.get(key))
+    };
+    let is_offered = parents.is_subset(accepted) && parents.is_disjoint(&behind);
+    !is_offered && differs(before) && differs(&outcome)
 }
 
 #[test]
@@ -37,7 +83,9 @@ fn verdicts_tips_and_states_match_the_full_call_after_each_event() {
 
         for event in history.events.iter().skip_while(|event| **event != first.events[0].id).skip(1)
         {
-            let allowed_now = history.is_allowed_by(event, &room.current_state());
+            let current = room.current_state();
+            let allowed_now = history.is_allowed_by(event, &current)
+                && !meddles(&history, &accepted, &current, event);
             let (rejected, change) = receive(&mut room, &history.push(&[event]));
             assert_eq!(
                 !rejected.is_empty(),

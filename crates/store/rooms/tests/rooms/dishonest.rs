@@ -489,3 +489,111 @@ fn a_knock_brings_in_no_forged_founding_join() {
         assert_eq!(now, state);
     }
 }
+
+/// Ann joined while the room was public, so resolution against any older state puts her out.
+#[test]
+fn a_knock_that_cites_an_old_event_puts_nobody_out() {
+    for (version, way) in
+        ROOM_VERSIONS.into_iter().flat_map(|it| [0, 1, 2].map(|n| (it.clone(), n)))
+    {
+        let (mut scene, old) = Scene::joined(version);
+        scene.remote(member(BEN, BEN, "join"));
+        let tip = scene.remote(setting(ADMIN, "join_rules", json!({"join_rule": "knock"})));
+        let state = scene.state();
+        let knock = member(CARA, CARA, "knock");
+        let request = match way {
+            0 => {
+                let knock = scene.history.add(&[&tip, &old], knock);
+                scene.history.push(&[&knock])
+            }
+            1 => {
+                let rejected = scene.history.add(&[&tip, &old], message(CARA, "no member"));
+                let knock = scene.history.append(knock);
+                scene.history.push(&[&rejected, &knock])
+            }
+            _ => {
+                scene.history.add(&[&tip, &old], message(CARA, "withheld"));
+                let knock = scene.history.append(knock);
+                scene.claiming(&knock, &knock)
+            }
+        };
+        let knock = scene.history.last();
+        assert!(!scene.history.state_before(&knock).contains_key(&StateKey::member(BEN)));
+        assert_eq!(scene.receive(request), None);
+        assert_eq!(scene.state(), state);
+
+        // A server that took the knock builds on it, and we follow.
+        let cited = scene.history.add(&[&knock], message(ADMIN, "hello"));
+        scene.push(&[&cited]);
+        assert!(scene.state().contains(&(StateKey::member(CARA), knock)));
+    }
+}
+
+/// `fork <- {Bob sets the topic <- he is demoted, Cara knocks}`: the knock undoes the topic everywhere.
+#[test]
+fn a_knock_from_the_other_side_of_a_split_is_taken_whatever_it_undoes() {
+    let (mut scene, _) = Scene::joined(V11);
+    scene.remote(scene.history.power_levels(ADMIN, &[(BOB, 50)]));
+    let fork = scene.remote(setting(ADMIN, "join_rules", json!({"join_rule": "knock"})));
+    let sides = ["1", "2"].map(|body| scene.history.add(&[&fork], message(BOB, body)));
+    let sides = Vec::from_iter(&sides);
+    scene.push(&sides);
+    let topic = scene.history.add(&sides, setting(BOB, "topic", json!({"topic": "his"})));
+    scene.push(&[&topic]);
+    scene.remote(scene.history.power_levels(ADMIN, &[]));
+    let knock = scene.history.add(&sides, member(CARA, CARA, "knock"));
+    assert_eq!(deltas(&scene.push(&[&knock]).unwrap()), [("", None), (CARA, Some(&knock))]);
+}
+
+/// Mal joins, is renamed and invites Cara, all in the public past. Her knock cites only her decline.
+#[test]
+fn a_knock_brings_in_nobody_by_its_auth_events() {
+    const MAL: &str = "@mal:c.test";
+    let (mut scene, fork) = Scene::joined(V11);
+    let joins = [member(MAL, MAL, "join"), member(MAL, MAL, "join")];
+    let invite = [member(MAL, CARA, "invite"), member(CARA, CARA, "leave")];
+    let past = Vec::from_iter(joins.into_iter().chain(invite).map(|it| scene.history.append(it)));
+    let closing = setting(ADMIN, "join_rules", json!({"join_rule": "knock"}));
+    let closing = scene.history.add(&[&fork], closing);
+    scene.push(&[&closing]);
+    let mut auth = scene.history.resolve([&closing]);
+    auth.insert(StateKey::member(CARA), past[3].clone());
+    let knock = scene.history.add_claiming(&[&closing], member(CARA, CARA, "knock"), auth);
+    let beside = scene.history.add(&[&closing], message(BOB, "beside"));
+    scene.push(&Vec::from_iter(past.iter().chain([&knock, &beside])));
+    assert!(scene.state().iter().all(|(key, _)| key.key != MAL));
+}
+
+/// Resolution takes the forged join, as it does on every server.
+#[test]
+fn a_forged_founding_join_does_not_rename_the_creator() {
+    for (version, has_left) in ROOM_VERSIONS.into_iter().cycle().zip([false, true].repeat(3)) {
+        let (mut scene, _) = Scene::joined(version.clone());
+        let start = scene.history.events.clone();
+        scene.push(&Vec::from_iter(&start));
+        if has_left {
+            scene.remote(member(ADMIN, ADMIN, "leave"));
+        }
+        let (tip, state) = (scene.history.last(), scene.state());
+        let event = |draft, parents: &[_], auth: &[&OwnedEventId]| {
+            let create = (version != V12).then_some(&start[0]);
+            let auth = Vec::from_iter(auth.iter().copied().chain(create).cloned());
+            let place = Place { parents, auth: &auth, depth: 100, ts: 100 };
+            unsigned_event(&rules_of(&version).unwrap(), Some(&scene.history.room), &draft, place)
+        };
+        let content = json!({"membership": "join", "displayname": "a slur"});
+        let forged = draft(BOB, "m.room.member", Some(ADMIN), content);
+        let forged = event(forged, &start[..1], &[&start[2]]);
+        let id = forged.id.clone();
+        let said = event(message(BOB, "hello"), &[tip, id.clone()], &[&start[2], &start[4]]);
+        let events = vec![forged, said];
+        let commit = scene.receive(ReceiveEvents { events, ..scene.history.push(&[]) }).unwrap();
+        assert!(!format!("{commit:?}").contains("a slur"));
+        assert_eq!(scene.state() == state, !has_left);
+
+        let ours = scene.send(member(BEN, BEN, "join")).unwrap();
+        assert_eq!(deltas(&scene.commit().unwrap()), [(BEN, Some(&ours))]);
+        let for_peers = scene.ask("b.test", Walk::StateBefore(ours)).unwrap().events;
+        assert!(for_peers.iter().any(|event| event.id == id));
+    }
+}

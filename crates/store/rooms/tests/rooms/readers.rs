@@ -161,7 +161,7 @@ fn a_claim_opens_what_we_held_to_nobody_whom_it_smuggles_in() {
     assert!(!scene.is_served("c.test", &secret));
 }
 
-/// `fork <- {closing <- secret, Cara joins <- she is renamed} <- knock`, all true to the rules.
+/// `fork <- {closing <- secret, Cara joins <- she is renamed} <- knock <- cited`, all true to the rules.
 #[test]
 fn a_join_that_is_backdated_to_a_public_time_opens_nothing_that_we_held() {
     let (mut scene, fork) = Scene::joined(V11);
@@ -173,7 +173,10 @@ fn a_join_that_is_backdated_to_a_public_time_opens_nothing_that_we_held() {
     assert_eq!(scene.push(&[&backdated[0], &backdated[1]]), None);
     let knocker = "@knocker:c.test";
     let knock = scene.history.add(&[&secret, &backdated[1]], member(knocker, knocker, "knock"));
-    assert!(deltas(&scene.push(&[&knock]).unwrap()).contains(&(CARA, Some(&backdated[1]))));
+    assert_eq!(scene.push(&[&knock]), None);
+    assert_eq!(status(scene.ask("c.test", Walk::Event(secret.clone()))), 403);
+    let cited = scene.history.append(message(BOB, "from a server that took the knock"));
+    assert!(deltas(&scene.push(&[&cited]).unwrap()).contains(&(CARA, Some(&backdated[1]))));
     assert!(!scene.is_served("c.test", &secret) && scene.is_served("b.test", &secret));
 }
 

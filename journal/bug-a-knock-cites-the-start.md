@@ -1,0 +1,46 @@
+# A knock could put members out or let one in, and a member could rename the creator
+
+Found by the model-run tests of federation and of its fixes.
+
+## How it showed
+
+A stranger's knock cited the create event beside the tip. A member who had joined while the room was public was put out.
+Another knock cited a join that was backdated to that time, and its server then read new messages. A member's message cited
+a join that he had written for the creator, and the creator had the name in it.
+
+While writing the tests we found a third way in. A knock's auth chain held the backdated join, and the next fork resolved it into state.
+
+## Cause
+
+All that an accepted event cites goes into resolution, and anyone may knock.
+
+## Fix
+
+Only soft failure is ours to choose: it delays an event, and we follow once another server's member cites it. An earlier
+attempt soft-failed every knock that changes others' state. That hides honest knocks from a split, which can undo a change
+on every server. So the rule now asks two things. Does the knock cite what no host offers: a parent that is missing, that we
+did not accept, or that another parent descends from? And would it change another key? An auth chain with a join or an
+invite that we did not accept is enough by itself, since its harm comes later. The rule replaces one for forged joins alone.
+
+The cost: an honest knock whose host took an event that we soft-failed, or that lies across a gap with changes of state, waits
+until a member's event cites it.
+
+A forged join must stay in the state that we resolve and give to other servers. But it changes no membership while the creator is
+joined, so clients keep her own join. Otherwise they get it without its content.
+
+The reference in `verdicts_tips_and_states_match_the_full_call_after_each_event` expects these soft failures, and works them
+out from whole states.
+
+## What cannot be fixed
+
+A member's event can cite the same old events. Honest servers do that too, whenever they hold a stale tip. Synapse accepts the event, and
+so do the auth rules. If we hid it, we would hide honest messages. If we showed it and kept it out of our state, the
+next event of any other server would bring it in, and a liar can have two names. If we refused those too, we would
+part from the room. So a member can still put out those who joined a since closed room uninvited, or let in a backdated user.
+[The seal](bug-backdated-join-reads-history.md) keeps the messages that we hold from that user. A member could pass on new ones anyway.
+
+## Test
+
+`a_knock_that_cites_an_old_event_puts_nobody_out`, `a_knock_brings_in_nobody_by_its_auth_events` and
+`a_forged_founding_join_does_not_rename_the_creator` in `crates/store/rooms/tests/rooms/dishonest.rs`.
+`a_knock_from_the_other_side_of_a_split_is_taken_whatever_it_undoes` holds the honest case.
