@@ -21,6 +21,8 @@ use crate::{ApiError, ApiResult, Extract, Incoming, Services};
 const MAX_ROUNDS: usize = 64;
 /// After this long a client may have given up over a connection whose end never reached us.
 const SURELY_WAITING: Duration = Duration::from_secs(2);
+/// A socket that holds this much may be full, and the end of its stream kept back at the client.
+const MAY_HIDE_THE_END_BYTES: usize = 16 << 10;
 
 /// The socket that a request came by. The server puts it in the request's extensions, and keeps it
 /// open for as long as the handler runs.
@@ -30,7 +32,23 @@ pub struct Connection(pub RawFd);
 impl Connection {
     /// Asks the kernel, since after a pause the runtime may not have heard yet.
     pub fn has_ended(self) -> bool {
-        let peeked = recv(self.0, &mut [0], MsgFlags::MSG_PEEK | MsgFlags::MSG_DONTWAIT);
+        self.ends_with(self.peek(&mut [0]))
+    }
+
+    /// Also true if so much has been sent behind the request that a hang-up could not be seen.
+    fn may_have_ended(self) -> bool {
+        let mut unread = [0; MAY_HIDE_THE_END_BYTES];
+        match self.peek(&mut unread) {
+            Ok(MAY_HIDE_THE_END_BYTES) => true,
+            peeked => self.ends_with(peeked),
+        }
+    }
+
+    fn peek(self, into: &mut [u8]) -> nix::Result<usize> {
+        recv(self.0, into, MsgFlags::MSG_PEEK | MsgFlags::MSG_DONTWAIT)
+    }
+
+    fn ends_with(self, peeked: nix::Result<usize>) -> bool {
         match peeked {
             Ok(1..) => self.ends_after_unread_bytes(),
             other => !matches!(other, Err(Errno::EAGAIN | Errno::EINTR)),
@@ -66,7 +84,7 @@ pub(crate) async fn handle_in_order<X: Extract, R, Handling: Future<Output = Api
         let extracted = X::extract(services, incoming.clone()).await?;
         let fenced = Stamp::of_request(&services.feed.current());
         let stamp = if may_have_left() { before_gate } else { fenced };
-        let has_hung_up = connection.is_some_and(Connection::has_ended);
+        let has_hung_up = connection.is_some_and(Connection::may_have_ended);
         let stamp = if has_hung_up { Stamp::ABANDONED } else { stamp };
         let outcome = stamped(Some(stamp), handle(extracted)).await;
         let Err(ApiError::Standard(error)) = &outcome else { return outcome };

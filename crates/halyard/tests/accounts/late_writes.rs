@@ -152,6 +152,22 @@ async fn a_write_that_was_given_up_on_never_lands_over_a_later_one() -> Result<(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_write_whose_hang_up_is_stuck_behind_a_full_socket_never_lands_late() -> Result<()> {
+    let s = cluster().await?;
+    let path = format!("/user/{}/account_data/piped", s.ann.user_id);
+    let settings = [Setting { path, pointer: "/v", body: json!({ "v": "" }) }];
+    let worker = Paused::new(&s, "sync", 0..1)?;
+    let mut early = settings[0].begin(&s, "given up on").await?;
+    while early.try_write(&[b' '; 1 << 16]).is_ok() {}
+    early.shutdown().await?;
+    set_all(&s, &settings, "later").await?;
+    drop(worker);
+    // The worker closes on unread bytes, so its answer may be lost to a reset.
+    _ = early.read_to_end(&mut Vec::new()).await;
+    expect_all(&s, &settings, Vec::new(), "later").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_write_that_waited_long_for_its_stamp_never_lands_over_a_later_one() -> Result<()> {
     let s = cluster().await?;
     let path = format!("/user/{}/account_data/slow", s.ann.user_id);
