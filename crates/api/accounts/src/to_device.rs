@@ -25,7 +25,7 @@ use ruma::{
 };
 use serde::Serialize;
 
-use crate::{FAN_OUT, now_ts, remote, write_all};
+use crate::{FAN_OUT, remote, write_all};
 
 const MAX_MESSAGE_BYTES: usize = 65_536;
 const MAX_SERVERS: usize = 1000;
@@ -74,8 +74,7 @@ pub async fn deliver(services: &Services, batches: Vec<DirectDeviceContent>) -> 
     let delivering = recipients.try_for_each_concurrent(FAN_OUT, |(user, mut left)| async move {
         let mut has_begun = false;
         while !left.is_empty() {
-            let command =
-                DeliverToDevice { user: user.clone(), deliveries: left.clone(), now_ts: now_ts() };
+            let command = DeliverToDevice { user: user.clone(), deliveries: left.clone() };
             let finished = services.cluster.write(command).await;
             left.drain(
                 ..finished.map_err(|error| if has_begun { error.in_doubt() } else { error })?,

@@ -61,7 +61,7 @@ const FORKED_ROOM_VERSIONS: [&str; 2] = ["11", "12"];
 /// More than 20, so that typing and receipts may wait.
 const TYPISTS: usize = 24;
 const BURYING_SENDERS: usize = 16;
-/// Well over the 4,096 deliveries after which only its age protects a retry.
+/// A retry must be recognised however many deliveries came in between.
 const BURYING_NOTES: usize = 4800;
 
 type Run = Arc<run::Shared>;

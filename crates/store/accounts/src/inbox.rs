@@ -17,15 +17,9 @@ use serde_json::value::RawValue;
 
 use crate::{
     devices,
-    tables::{ACKNOWLEDGED, DELIVERIES, DELIVERY_ORDER, DEVICES, INBOXES, MAIL_COUNTS, MailCounts},
+    tables::{ACKNOWLEDGED, DELIVERIES, DEVICES, INBOXES, MAIL_COUNTS},
 };
 
-/// A retry is recognised until its recipient has had this many further deliveries, and a day has
-/// passed. A count alone would last a busy bot for seconds, and a time alone trusts the clocks.
-const DELIVERIES_REMEMBERED: u64 = 4096;
-const REMEMBERED_FOR_MS: u64 = 24 * 3600 * 1000;
-/// More than one, so that what a burst left behind shrinks again.
-const FORGOTTEN_A_DELIVERY: usize = 2;
 /// A message to all of a user's devices is stored once for each, so only we know a command's size.
 const BYTES_A_COMMIT: usize = 1 << 20;
 
@@ -121,14 +115,14 @@ fn discard(txn: &mut Txn, command: DiscardToDevice) -> Result<Option<u64>> {
 }
 
 fn deliver(txn: &mut Txn, command: DeliverToDevice) -> Result<usize> {
-    let DeliverToDevice { user, deliveries, now_ts } = command;
+    let DeliverToDevice { user, deliveries } = command;
     let mut counts = MAIL_COUNTS.get(txn, &user).unwrap_or_default();
     let (mut finished, mut bytes) = (0, 0);
     for Delivery { id, messages } in deliveries {
         let mut mail = by_device(txn, &user, messages);
         match DELIVERIES.get(txn, (&user, id)) {
             Some(Some(resume_at)) => mail = mail.split_off(&resume_at),
-            None if !mail.is_empty() => remember(txn, &user, &mut counts, id, now_ts),
+            None if !mail.is_empty() => {}
             Some(None) | None => {
                 finished += 1;
                 continue;
@@ -176,22 +170,6 @@ fn by_device(
         }
     }
     mail
-}
-
-/// Puts a new delivery in line to be forgotten, and forgets those whose time has come.
-fn remember(txn: &mut Txn, user: &UserId, counts: &mut MailCounts, id: u128, now_ts: u64) {
-    DELIVERY_ORDER.put(txn, (user, counts.deliveries), &(id, now_ts));
-    counts.deliveries += 1;
-    let surplus = counts.forgotten..counts.deliveries.saturating_sub(DELIVERIES_REMEMBERED);
-    for place in surplus.take(FORGOTTEN_A_DELIVERY) {
-        let (oldest, ts) = DELIVERY_ORDER.get(txn, (user, place)).expect("it was not forgotten");
-        if now_ts.saturating_sub(ts) < REMEMBERED_FOR_MS {
-            break;
-        }
-        DELIVERY_ORDER.delete(txn, (user, place));
-        DELIVERIES.delete(txn, (user, oldest));
-        counts.forgotten += 1;
-    }
 }
 
 fn acknowledge(txn: &mut Txn, command: AcknowledgeToDevice) -> Result<()> {

@@ -56,11 +56,10 @@ pub const INBOXES: Table<(User, Device, u64), Json> = Table::new(130).undoable()
 /// The inbox is empty up to this number.
 pub const ACKNOWLEDGED: Table<(User, Device), u64> = Table::new(131);
 pub const MAIL_COUNTS: Table<User, MailCounts> = Table::new(132);
-/// The latest deliveries, by id. One that is spread over several commits has, until its end, the
-/// device at which it resumes.
+/// Every delivery by its id, since a retry may come at any time. One that is spread over several
+/// commits has, until its end, the device at which it resumes.
 pub const DELIVERIES: Table<(User, u128), Option<Device>> = Table::new(133);
-/// Their ids and times, in the order in which they are forgotten.
-pub const DELIVERY_ORDER: Table<(User, u64), (u128, u64)> = Table::new(134);
+// Up to disk format 3, table 134 had the order in which deliveries were forgotten.
 
 /// Counts each piece of account data's rewrites.
 pub const DATA_REVISIONS: Recent<(User, DataRoom, DataKind), u64> = Recent::new(140);
@@ -111,9 +110,8 @@ pub struct SeenKey {
 #[derive(Default, Serialize, Deserialize)]
 pub struct MailCounts {
     pub messages: u64,
-    pub deliveries: u64,
-    /// How many of the deliveries are no longer remembered.
-    pub forgotten: u64,
+    /// Counted deliveries up to disk format 3.
+    unused: (u64, u64),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -46,7 +46,6 @@ request!(Command StoreFilter by user -> String);
 pub struct DeliverToDevice {
     pub user: OwnedUserId,
     pub deliveries: Vec<Delivery>,
-    pub now_ts: u64,
 }
 request!(Command DeliverToDevice by user -> usize);
 

@@ -3,16 +3,10 @@ use halyard_protocol::accounts::*;
 
 use super::*;
 
-const DAY_MS: u64 = 24 * 3600 * 1000;
-
 fn send(store: &mut MemoryPartition, device: Option<&str>, number: u32) {
-    send_at(store, device, number, 0);
-}
-
-fn send_at(store: &mut MemoryPartition, device: Option<&str>, number: u32, now_ts: u64) {
     let messages = vec![(device.map(Into::into), Json::of(&number))];
     let deliveries = vec![Delivery { id: number.into(), messages }];
-    store.write(DeliverToDevice { user: ann(), deliveries, now_ts }).unwrap();
+    store.write(DeliverToDevice { user: ann(), deliveries }).unwrap();
 }
 
 /// Each message's cursor and content.
@@ -34,25 +28,20 @@ fn acknowledge(store: &mut MemoryPartition, device: &str, upto: u64) {
 fn ten_thousand_retried_messages_arrive_once_and_in_order() {
     let mut store = with_devices(&["PHONE"]);
     for number in 0..10_000_u32 {
-        let now_ts = u64::from(number) * DAY_MS;
-        send_at(&mut store, Some("PHONE"), number, now_ts);
-        send_at(&mut store, Some("PHONE"), number.saturating_sub(4000), now_ts);
+        send(&mut store, Some("PHONE"), number);
+        send(&mut store, Some("PHONE"), number.saturating_sub(4000));
     }
     let contents = inbox(&store, "PHONE").into_iter().map(|(_, content)| content);
     assert!(contents.eq(0..10_000));
 }
 
 #[test]
-fn a_busy_recipient_recognises_a_retry_for_a_day_and_then_forgets_it() {
+fn a_retry_is_recognised_however_much_came_in_between() {
     let mut store = with_devices(&["PHONE"]);
     (0..5000).for_each(|number| send(&mut store, None, number));
-    send_at(&mut store, None, 5000, DAY_MS - 1);
-    send_at(&mut store, None, 0, DAY_MS - 1);
+    send(&mut store, None, 5000);
+    send(&mut store, None, 0);
     assert_eq!(inbox(&store, "PHONE").len(), 5001);
-
-    send_at(&mut store, None, 5001, DAY_MS);
-    send_at(&mut store, None, 0, DAY_MS);
-    assert_eq!(inbox(&store, "PHONE").len(), 5003);
 }
 
 #[test]
@@ -61,7 +50,7 @@ fn a_large_message_to_many_devices_reaches_each_once_in_small_commits() {
     let mut store = with_devices(&Vec::from_iter(devices.iter().map(String::as_str)));
     let messages = vec![(None, Json::of(&"x".repeat(60_000)))];
     let deliveries = vec![Delivery { id: 1, messages }];
-    let command = DeliverToDevice { user: ann(), deliveries, now_ts: 0 };
+    let command = DeliverToDevice { user: ann(), deliveries };
     let start = store.position();
     for _first_and_retry in 0..2 {
         let mut finished = 0;
@@ -162,7 +151,7 @@ fn a_stored_number_that_no_client_can_parse_is_read_as_null() {
     let event =
         serde_json::value::RawValue::from_string(format!("[{}]", "1".repeat(5000))).unwrap();
     let deliveries = vec![Delivery { id: 1, messages: vec![(None, Json::from(&*event))] }];
-    store.write(DeliverToDevice { user: ann(), deliveries, now_ts: 0 }).unwrap();
+    store.write(DeliverToDevice { user: ann(), deliveries }).unwrap();
     let query = ReadToDevice { user: ann(), device: "PHONE".into(), after: 0, limit: 1 };
     assert!(store.read(query).unwrap()[0].event.as_str() == "[null]");
 }
