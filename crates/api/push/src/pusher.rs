@@ -2,6 +2,7 @@
 
 use std::{collections::HashSet, convert::identity, sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use halyard_answer::Viewer;
 use halyard_model::{
     Cursor, Epoch, Error, Event, Frontier, Hint, Json, Membership, Position, Result, StateKey,
@@ -10,7 +11,7 @@ use halyard_protocol::{
     At,
     accounts::LoadAccounts,
     history::{Entry, ReadChanges, ReadEvent, ReadState, ReadTimeline},
-    push::{AdvancePusher, DropPusher, Pusher, PusherId, ReadPusher},
+    push::{AdvancePusher, DropPusher, PusherId, ReadPusher, StoredPusher},
 };
 use ruma::{MilliSecondsSinceUnixEpoch, OwnedRoomId};
 use serde_json::Value;
@@ -29,8 +30,6 @@ const STALE_AFTER_MS: u64 = 24 * 3600 * 1000;
 const SAVE_PUSHED_WITHIN: Duration = Duration::from_secs(2);
 const SAVE_SILENT_WITHIN: Duration = Duration::from_secs(60);
 const LONGEST_RETRY_PAUSE: Duration = Duration::from_secs(600);
-/// An event that was read longer ago than this is looked up again, in case it has been redacted.
-const READ_IS_RECENT: Duration = Duration::from_millis(500);
 
 struct Task<'a> {
     shared: &'a Shared,
@@ -74,7 +73,7 @@ impl<'a> Task<'a> {
         let place = shared.place_to_read(id.user.as_str()).await;
         let log = shared.ctx.feed.fresh().await?;
         let found = shared.ctx.cluster.read(&log, ReadPusher { id: id.clone() }).await?;
-        let Some((stored, epoch)) = found else { return Ok(false) };
+        let Some(StoredPusher { pusher: stored, epoch, .. }) = found else { return Ok(false) };
         drop(place);
         let cursor = resume_at(stored.cursor, epoch, &log);
         // From here on, no change of the user's rooms or account goes unnoted.
@@ -123,7 +122,6 @@ impl<'a> Task<'a> {
     /// Returns false once the pusher is gone. `rooms` keeps what is due until it has been read.
     async fn round(&mut self, rooms: &mut DueRooms) -> Result<bool> {
         let (due, frontier) = self.shared.registry.lock().take(self.watcher);
-        let began = Instant::now();
         if frontier.epoch != self.epoch {
             return Err(Error::unavailable("the log is in another epoch"));
         }
@@ -150,7 +148,7 @@ impl<'a> Task<'a> {
                 let notifications;
                 (notifications, after) = self.read_page(&frontier, &room, (from, upto)).await?;
                 for notification in notifications {
-                    if !self.push(&notification, began).await? {
+                    if !self.push(&notification).await? {
                         return Ok(false);
                     }
                 }
@@ -183,9 +181,9 @@ impl<'a> Task<'a> {
     }
 
     /// The pusher as it is now, unless it has been deleted.
-    async fn current(&self) -> Result<Option<Pusher>> {
+    async fn current(&self) -> Result<Option<StoredPusher>> {
         let stored = self.shared.ctx.read(ReadPusher { id: self.id.clone() }).await?;
-        Ok(stored.map(|(pusher, _)| pusher).filter(|pusher| pusher.since == self.since))
+        Ok(stored.filter(|stored| stored.pusher.since == self.since))
     }
 
     /// What to push of a room's next events up to `upto`, and where to go on if there are more.
@@ -279,21 +277,29 @@ impl<'a> Task<'a> {
     }
 
     /// Tries until the gateway takes or refuses it. Returns false once the pusher is gone.
-    async fn push(&mut self, notification: &Notification, read: Instant) -> Result<bool> {
-        let (ctx, mut pause) = (&self.shared.ctx, RETRY_PAUSE);
+    async fn push(&mut self, notification: &Notification) -> Result<bool> {
+        let (ctx, sending) = (&self.shared.ctx, &self.shared.sending);
+        let (mut pause, mut awaited) = (RETRY_PAUSE, None);
         loop {
-            let Some(pusher) = self.current().await? else { return Ok(false) };
-            let settings: Value = pusher.settings.parse().unwrap_or_default();
-            let url = settings["data"]["url"].as_str().unwrap_or_default();
-            let body = Json::of(&notification.body(&settings, pusher.set_ts));
-            let place = self.shared.sending.take(url.to_owned()).await;
-            if read.elapsed() > READ_IS_RECENT && self.is_redacted(notification).await? {
+            // Nothing waits between these reads and the call, so it heeds all that was acknowledged.
+            let (stored, is_redacted) =
+                futures::try_join!(self.current(), self.is_redacted(notification))?;
+            let Some(StoredPusher { pusher, is_locked, .. }) = stored else { return Ok(false) };
+            if is_locked || is_redacted {
+                count("withheld");
                 break;
             }
+            let settings: Value = pusher.settings.parse().unwrap_or_default();
+            let url = settings["data"]["url"].as_str().unwrap_or_default();
+            let Some(place) = awaited.take().or_else(|| sending.take(url.into()).now_or_never())
+            else {
+                awaited = Some(sending.take(url.into()).await);
+                continue;
+            };
+            let body = Json::of(&notification.body(&settings, pusher.set_ts));
             let answer = ctx.peers.notify_gateway(url, &body).await;
             drop(place);
-            let outcome = if answer.is_ok() { "sent" } else { "failed" };
-            metrics::counter!("halyard_pushes_total", "outcome" => outcome).increment(1);
+            count(if answer.is_ok() { "sent" } else { "failed" });
             match answer {
                 Ok(answer) => {
                     let answer: Value = serde_json::from_slice(&answer).unwrap_or_default();
@@ -320,6 +326,10 @@ impl<'a> Task<'a> {
         let found = self.shared.ctx.read(query).await?;
         Ok(found.is_some_and(|entry| entry.event.event.unsigned.redacted_because.is_some()))
     }
+}
+
+fn count(outcome: &'static str) {
+    metrics::counter!("halyard_pushes_total", "outcome" => outcome).increment(1);
 }
 
 /// A new epoch gives out again the positions after its start, which a cursor may have passed.

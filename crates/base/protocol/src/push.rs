@@ -77,12 +77,20 @@ pub struct DropPusher {
 }
 request!(Command DropPusher -> ());
 
-/// With the epoch of its cursor, unless that was stored before disk format 4.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadPusher {
     pub id: PusherId,
 }
-request!(Query ReadPusher -> Option<(Pusher, Option<Epoch>)>);
+request!(Query ReadPusher -> Option<StoredPusher>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoredPusher {
+    pub pusher: Pusher,
+    /// Of its cursor, unless that was stored before disk format 4.
+    pub epoch: Option<Epoch>,
+    /// Its account is.
+    pub is_locked: bool,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListPushers {

@@ -10,7 +10,7 @@ use tokio::process::Command;
 use crate::{Stage, attempt, eventually, outcome, password_of, sync};
 
 impl Stage {
-    async fn operate(&self, command: &str) -> Result<String> {
+    pub async fn operate(&self, command: &str) -> Result<String> {
         let mut admin = Command::new(env!("CARGO_BIN_EXE_halyard"));
         admin.args(["admin", "--dir"]).arg(self.server.data_dir()).arg("accounts");
         let output = admin.args(command.split(' ')).output().await?;

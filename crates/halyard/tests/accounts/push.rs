@@ -317,3 +317,45 @@ async fn a_late_rejection_spares_a_pusher_that_was_set_again() -> Result<()> {
     assert_eq!(keys_of(bob).await?, ["phone"]);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_message_that_is_redacted_just_after_it_was_read_is_not_pushed() -> Result<()> {
+    let (mut gateway, stage) = Gateway::with_stage(Topology::Serve).await?;
+    let (ann, bob, room) = (&stage.ann, &stage.bob, &stage.room().await?);
+    bob.post("/pushers/set", slow_pusher("phone")).await?;
+    let first = ann.say(room, "first").await?;
+    let call = gateway.next_call().await?;
+    // These three are read together once that call ends.
+    let second = ann.say(room, "second").await?;
+    let secret = ann.say(room, "secret").await?;
+    let last = ann.say(room, "last").await?;
+    drop(call);
+    let call = gateway.next_call().await?;
+    ann.put(&format!("/rooms/{room}/redact/{secret}/1"), json!({})).await?;
+    drop(call);
+    drop(gateway.next_call().await?);
+    for event in [first, second, last] {
+        assert_eq!(gateway.next().await?["event_id"], event);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn nothing_is_pushed_to_a_locked_account() -> Result<()> {
+    let (mut gateway, stage) = Gateway::with_stage(Topology::Serve).await?;
+    let (ann, bob, room) = (&stage.ann, &stage.bob, &stage.room().await?);
+    bob.post("/pushers/set", pusher("phone")).await?;
+    stage.operate("lock bob").await?;
+    ann.say(room, "while he is locked").await?;
+    let admin = halyard::local::configs(&stage.server.data_dir())?[0].node.admin_listen.unwrap();
+    let metrics = format!("http://{admin}/metrics");
+    let client = reqwest::Client::builder().no_proxy().build()?;
+    let is_dealt_with = async || {
+        Ok(client.get(&metrics).send().await?.text().await?.contains("halyard_pushes_total{"))
+    };
+    eventually("the message is dealt with", is_dealt_with).await?;
+    stage.operate("unlock bob").await?;
+    let event = ann.say(room, "afterwards").await?;
+    assert_eq!(gateway.next().await?["event_id"], event);
+    Ok(())
+}

@@ -5,14 +5,14 @@ use halyard_model::{Error, Result};
 use halyard_partition::{Builder, Job, Txn, View};
 use halyard_protocol::push::{
     AdvancePusher, DropPusher, FindPushers, ListPushers, Pusher, PusherChanged, PusherId,
-    ReadPusher, SetPusher, push_owner, push_slot,
+    ReadPusher, SetPusher, StoredPusher, push_owner, push_slot,
 };
 use ruma::{DeviceId, UserId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     devices,
-    tables::{CURSOR_EPOCHS, PUSH_KEYS, PUSHERS},
+    tables::{CURSOR_EPOCHS, LOCKED, PUSH_KEYS, PUSHERS},
 };
 
 const MAX_PUSHERS: usize = 20;
@@ -34,7 +34,9 @@ pub fn register(builder: &mut Builder) {
         .job(announce)
         .quick_query(|view, ReadPusher { id }| {
             let key = (&id.user, &id.app, &id.key);
-            Ok(PUSHERS.get(view, key).map(|pusher| (pusher, CURSOR_EPOCHS.get(view, key))))
+            let (epoch, is_locked) =
+                (CURSOR_EPOCHS.get(view, key), LOCKED.contains(view, &id.user));
+            Ok(PUSHERS.get(view, key).map(|pusher| StoredPusher { pusher, epoch, is_locked }))
         })
         .quick_query(|view, ListPushers { user }| {
             Ok(PUSHERS.scan(view, (user,)).map(|row| row.value).collect())
