@@ -98,7 +98,7 @@ async fn page(services: &Services, request: filtered::Request) -> Result<filtere
     let room_types = request.filter.room_types.iter().map(|it| it.as_str().map(Into::into));
     let query =
         ReadDirectory { from, backwards, limit: limit + 1, term, room_types: room_types.collect() };
-    let parts = services.cluster.read_all(&*services.feed.fresh().await?, query).await?;
+    let parts = services.cluster.read_all(&*services.feed.fresh().await?, query.clone()).await?;
     response.total_room_count_estimate = Some(parts.iter().map(|it| it.total).sum::<u32>().into());
 
     let mut rooms: Vec<_> = parts.into_iter().flat_map(|part| part.rooms).collect();
@@ -111,7 +111,8 @@ async fn page(services: &Services, request: filtered::Request) -> Result<filtere
     response.next_batch = rooms.last().filter(|_| has_later).map(|it| print_token(false, &it.0));
     let summaries = rooms.iter().filter_map(|(_, summary)| summary.parse::<RoomSummary>().ok());
     let summaries = join_all(summaries.map(|summary| with_true_alias(services, summary))).await;
-    response.chunk = summaries.into_iter().map(Into::into).collect();
+    // The term may have been in an alias that the room has lost.
+    response.chunk = summaries.into_iter().filter(|it| query.matches(it)).map(Into::into).collect();
     Ok(response)
 }
 

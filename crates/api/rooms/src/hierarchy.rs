@@ -1,13 +1,15 @@
 //! A space's rooms, depth first. Every page walks from the top, so any worker gives the next.
+//!
+//! Of the rooms that earlier pages passed, it looks up again only those that led to others.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use halyard_http::{ApiResult, Client, Ctx, Routes, Services, Signed};
-use halyard_model::{Error, Result};
+use halyard_model::{Error, Hint, Result};
 use halyard_protocol::rooms::AdmitServer;
 use ruma::{
-    OwnedRoomId, OwnedServerName,
+    OwnedRoomId, OwnedServerName, RoomId,
     api::{
         client::space::{SpaceHierarchyRoomsChunk, get_hierarchy::v1 as client},
         federation::space::{SpaceHierarchyParentSummary, get_hierarchy::v1 as server},
@@ -20,6 +22,7 @@ use crate::summary::{Asker, Described, describe_elsewhere, describe_here};
 
 const LARGEST_PAGE: usize = 100;
 const MOST_ROOMS: usize = 1000;
+/// A page ends once other servers have been asked about this many of its rooms.
 const MOST_ASKED_ELSEWHERE: usize = 48;
 const LOOKED_UP_AT_ONCE: usize = 16;
 const CHILDREN_TOLD_TO_A_SERVER: usize = 50;
@@ -58,45 +61,93 @@ fn links(room: &mut Described, suggested_only: bool, depth: u64) -> Vec<Link> {
     links
 }
 
+/// How far earlier pages have come.
+#[derive(Default)]
+struct Bookmark {
+    /// Counts hidden rooms too.
+    passed: usize,
+    /// Short hashes of the rooms that led to others.
+    spaces: BTreeSet<u16>,
+}
+
+impl Bookmark {
+    fn hash(room: &RoomId) -> u16 {
+        Hint::of(room.as_str()).0 as u16
+    }
+
+    fn print(&self) -> String {
+        let spaces = String::from_iter(self.spaces.iter().map(|hash| format!("_{hash:x}")));
+        format!("{}{spaces}", self.passed)
+    }
+
+    fn parse(text: &str) -> Option<Self> {
+        let (passed, spaces) = text.split_once('_')?;
+        let spaces = spaces.split('_').map(|hash| u16::from_str_radix(hash, 16).ok());
+        Some(Self { passed: passed.parse().ok()?, spaces: spaces.collect::<Option<_>>()? })
+    }
+}
+
 struct Walk<'a> {
     services: &'a Services,
     asker: Asker<'a>,
+    from: Bookmark,
     /// The next is last.
     ahead: Vec<Link>,
     seen: HashSet<OwnedRoomId>,
     /// `None` is a room that is unknown or hidden.
     looked_up: HashMap<OwnedRoomId, Option<Described>>,
+    /// About this page's rooms.
     asked_elsewhere: usize,
+    /// About the bookmark's spaces, which turned out to be none.
+    asked_in_vain: usize,
+}
+
+enum Step {
+    Room(Box<Described>, u64),
+    /// The rest needs more of other servers than one page may ask.
+    Pause,
+    End,
 }
 
 impl Walk<'_> {
-    async fn next(&mut self) -> Result<Option<(Described, u64)>> {
+    fn is_catching_up(&self) -> bool {
+        self.seen.len() < self.from.passed
+    }
+
+    fn must_look_up(&self, room: &RoomId) -> bool {
+        !self.seen.contains(room)
+            && !self.looked_up.contains_key(room)
+            && (!self.is_catching_up() || self.from.spaces.contains(&Bookmark::hash(room)))
+    }
+
+    async fn next(&mut self) -> Result<Step> {
         while let Some(Link { room, depth, .. }) = self.ahead.last()
             && self.seen.len() < MOST_ROOMS
         {
             let (room, depth) = (room.clone(), *depth);
-            if !self.seen.contains(&room) && !self.looked_up.contains_key(&room) {
+            if self.must_look_up(&room) {
+                if self.asked_elsewhere >= MOST_ASKED_ELSEWHERE {
+                    return Ok(Step::Pause);
+                }
                 self.look_ahead().await?;
             }
             self.ahead.pop();
             let found = self.looked_up.remove(&room).flatten();
             self.seen.insert(room);
             if let Some(found) = found {
-                return Ok(Some((found, depth)));
+                return Ok(Step::Room(found.into(), depth));
             }
         }
-        Ok(None)
+        Ok(Step::End)
     }
 
     async fn look_ahead(&mut self) -> Result<()> {
         let (services, asker) = (self.services, self.asker);
-        let may_ask = self.asked_elsewhere < MOST_ASKED_ELSEWHERE;
         let next = self.ahead.iter().rev().take(LOOKED_UP_AT_ONCE);
-        let next = next
-            .filter(|it| !self.seen.contains(&it.room) && !self.looked_up.contains_key(&it.room));
+        let next = next.filter(|link| self.must_look_up(&link.room));
         let lookups = next.map(|Link { room, via, .. }| async move {
             let mut found = describe_here(services, room, true).await?;
-            let asks = found.is_none() && may_ask;
+            let asks = found.is_none();
             if asks {
                 found = describe_elsewhere(services, room, via).await;
             }
@@ -107,10 +158,17 @@ impl Walk<'_> {
             Ok::<_, Error>((room.clone(), found.filter(|_| is_visible), asks))
         });
         for (room, found, asked) in try_join_all(Vec::from_iter(lookups)).await? {
-            self.asked_elsewhere += usize::from(asked);
+            if !self.is_catching_up() {
+                self.asked_elsewhere += usize::from(asked);
+            } else if found.as_ref().is_none_or(|found| found.children.is_empty()) {
+                self.asked_in_vain += usize::from(asked);
+            }
             // Of two links to one room, only one may name a server that knows it.
             let known = self.looked_up.entry(room).or_default();
             *known = known.take().or(found);
+        }
+        if self.asked_in_vain > MOST_ASKED_ELSEWHERE {
+            return Err(Error::invalid_param("The space has changed too much since `from`"));
         }
         Ok(())
     }
@@ -124,37 +182,46 @@ async fn walk(ctx: Ctx, request: Client<client::Request>) -> ApiResult<client::R
     }
     let deepest = body.max_depth.map_or(u64::MAX, Into::into);
     let settings = format!("{}_{deepest}_", body.suggested_only);
-    let skipped = match body.from.as_deref().filter(|from| !from.is_empty()) {
-        None => 0,
-        Some(from) => (from.strip_prefix(&settings).and_then(|count| count.parse().ok()))
+    let from = match body.from.as_deref().filter(|from| !from.is_empty()) {
+        None => Bookmark::default(),
+        Some(from) => (from.strip_prefix(&settings).and_then(Bookmark::parse))
             .ok_or_else(|| Error::invalid_param("`from` is not from a walk with these settings"))?,
     };
     let via = Vec::from_iter(body.room_id.server_name().map(ToOwned::to_owned));
     let mut walk = Walk {
         services: &ctx,
         asker: Asker::User(&user),
+        from,
         ahead: vec![Link { room: body.room_id, via, depth: 0 }],
         seen: HashSet::new(),
         looked_up: HashMap::new(),
         asked_elsewhere: 0,
+        asked_in_vain: 0,
     };
-    let (mut response, mut passed) = (client::Response::new(), 0_usize);
-    while let Some((mut room, depth)) = walk.next().await? {
-        if response.rooms.len() == limit.min(LARGEST_PAGE) {
-            response.next_batch = Some(format!("{settings}{passed}"));
-            break;
-        }
+    let (mut response, mut spaces) = (client::Response::new(), BTreeSet::new());
+    let passed = loop {
+        let (mut room, depth) = match walk.next().await? {
+            Step::Room(..) if response.rooms.len() == limit.min(LARGEST_PAGE) => {
+                break Some(walk.seen.len() - 1);
+            }
+            Step::Room(room, depth) => (*room, depth),
+            Step::Pause => break Some(walk.seen.len()),
+            Step::End => break None,
+        };
         let children = links(&mut room, body.suggested_only, depth + 1);
+        if depth == 0 || (depth < deepest && !children.is_empty()) {
+            spaces.insert(Bookmark::hash(&room.summary.room_id));
+        }
         walk.ahead.extend(children.into_iter().rev().filter(|_| depth < deepest));
         walk.ahead.drain(..walk.ahead.len().saturating_sub(MOST_ROOMS));
-        if passed >= skipped {
+        if walk.seen.len() > walk.from.passed {
             response.rooms.push(SpaceHierarchyRoomsChunk::new(room.summary, room.children));
         }
-        passed += 1;
-    }
-    if passed == 0 {
+    };
+    if spaces.is_empty() {
         return Err(Error::forbidden("There is no such room that you may see").into());
     }
+    response.next_batch = passed.map(|passed| settings + &Bookmark { passed, spaces }.print());
     Ok(response)
 }
 

@@ -3,7 +3,10 @@
 use std::{cmp::Reverse, sync::Arc};
 
 use halyard_model::{Event, Json};
-use ruma::{OwnedRoomId, room::JoinRuleSummary};
+use ruma::{
+    OwnedRoomId,
+    room::{JoinRuleSummary, RoomSummary},
+};
 use serde::{Deserialize, Serialize};
 
 use crate::request;
@@ -63,6 +66,16 @@ request!(Query ReadDirectory -> Directory {
         true
     }
 });
+
+impl ReadDirectory {
+    pub fn matches(&self, summary: &RoomSummary) -> bool {
+        let alias = summary.canonical_alias.as_ref().map(|alias| alias.as_str());
+        let texts = [Some(""), summary.name.as_deref(), summary.topic.as_deref(), alias];
+        let kind = summary.room_type.as_ref().map(ToString::to_string);
+        texts.into_iter().flatten().any(|text| text.to_lowercase().contains(&self.term))
+            && (self.room_types.is_empty() || self.room_types.contains(&kind))
+    }
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Directory {

@@ -221,3 +221,59 @@ async fn only_a_moderator_of_the_new_room_moves_addresses_to_it_by_a_repeat() ->
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_search_finds_a_room_by_its_alias_only_while_it_has_it() -> Result<()> {
+    let stage = Stage::new().await?;
+    let ann = &stage.ann;
+    let settings = json!({ "visibility": "public", "room_alias_name": "shed", "name": "Tools" });
+    let room = ann.create_room(settings).await?;
+    let search = async |term: &str| {
+        let filter = json!({ "filter": { "generic_search_term": term } });
+        anyhow::Ok(column(&ann.post("/publicRooms", filter).await?["chunk"], "room_id") == [&room])
+    };
+    assert!(search("shed").await?);
+    ann.call(Method::DELETE, "/directory/room/%23shed:halyard.test", None).await?;
+    assert_eq!((search("shed").await?, search("tools").await?), (false, true));
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_pages_of_a_large_space_elsewhere_have_each_of_its_rooms_once() -> Result<()> {
+    let stage = Stage::new().await?;
+    let describe = |room: &str, children: &[String]| {
+        let link = |(order, child)| {
+            json!({
+                "type": "m.space.child", "state_key": child, "sender": "@fay:far.test",
+                "origin_server_ts": order, "content": { "via": ["far.test"] },
+            })
+        };
+        let summary = json!({
+            "room_id": room, "join_rule": "public", "num_joined_members": 1,
+            "room_type": children.first().map(|_| "m.space"),
+            "guest_can_join": false, "world_readable": false,
+            "children_state": Vec::from_iter(children.iter().enumerate().map(link)),
+        });
+        let answer = json!({ "room": summary, "children": [], "inaccessible_children": [] });
+        stage.far.answer(&format!("/v1/hierarchy/{room}"), answer);
+    };
+    let named =
+        |name: &str, count| Vec::from_iter((0..count).map(|n| format!("!{name}{n}:far.test")));
+    let (top, inner) = (named("top", 1), named("inner", 1));
+    let (near, deep, unknown) = (named("near", 60), named("deep", 70), named("unknown", 100));
+    describe(&top[0], &[&near[..30], &inner, &unknown, &near[30..], &deep[..5]].concat());
+    describe(&inner[0], &[&deep[..], &top, &near[..5]].concat());
+    near.iter().chain(&deep).for_each(|room| describe(room, &[]));
+
+    for limit in [25, 100] {
+        let path = format!("/_matrix/client/v1/rooms/{}/hierarchy?limit={limit}&from=", top[0]);
+        let (mut rooms, mut from) = (Vec::new(), Some(String::new()));
+        while let Some(token) = from {
+            let page = stage.ann.get(&format!("{path}{token}")).await?;
+            rooms.extend(column(&page["rooms"], "room_id").into_iter().map(str::to_owned));
+            from = page["next_batch"].as_str().map(Into::into);
+        }
+        assert_eq!(rooms, [&top, &near[..30], &inner, &deep, &near[30..]].concat());
+    }
+    Ok(())
+}

@@ -61,7 +61,7 @@ pub fn read_directory(view: &View, ours: &ServerName, query: ReadDirectory) -> D
     }
     let matching = ranks.into_iter().filter_map(|rank| {
         let summary = summarise(view, &rank.1);
-        matches(&summary, &query).then(|| (rank, Json::of(&summary)))
+        query.matches(&summary).then(|| (rank, Json::of(&summary)))
     });
     Directory { rooms: matching.take(query.limit as usize).collect(), total }
 }
@@ -94,14 +94,6 @@ pub fn read_bans(view: &View, ReadBans { room }: ReadBans) -> Result<Vec<Arc<Eve
     let members = state::members_at(view, &room, view.upto());
     let banned = members.filter(|member| member.membership == Some(Membership::Ban));
     Ok(banned.map(|member| events::event(view, &room, &member.id)).collect())
-}
-
-fn matches(summary: &RoomSummary, query: &ReadDirectory) -> bool {
-    let alias = summary.canonical_alias.as_ref().map(|alias| alias.as_str());
-    let texts = [Some(""), summary.name.as_deref(), summary.topic.as_deref(), alias];
-    let kind = summary.room_type.as_ref().map(ToString::to_string);
-    texts.into_iter().flatten().any(|text| text.to_lowercase().contains(&query.term))
-        && (query.room_types.is_empty() || query.room_types.contains(&kind))
 }
 
 fn is_resident(view: &View, ours: &ServerName, room: &RoomId) -> bool {
