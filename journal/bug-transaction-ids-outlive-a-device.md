@@ -16,6 +16,10 @@ A login that names a device which does not exist gives it a random *life*. That 
 tokens, so a write learns it without a read. Transaction ids count within one life. Older tokens and devices have the life zero, under which
 every key is as it was. A login that names a device costs one more read.
 
+At first the new device was still shown the old one's `transaction_id`s. An event now stores its device's id together with the life, and is
+compared with the reader's in the same form.
+
 ## Test
 
-`transaction_ids_outlast_a_new_login_but_not_their_device` in `crates/halyard/tests/accounts/sessions.rs`.
+`transaction_ids_outlast_a_new_login_but_not_their_device` and
+`a_device_is_not_shown_the_transaction_ids_of_a_deleted_one_of_its_name` in `crates/halyard/tests/accounts/sessions.rs`.

@@ -1,18 +1,31 @@
-//! A panic in each place that contains one costs that piece of work, and nothing else.
+//! A panic in each place that contains one costs that piece of work, and nothing else. Nor does
+//! an upgrade that fails halfway leave a room behind.
 //!
 //! Failpoints are set from inside a process, so the server runs in this one.
 
-use std::time::Duration;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU32, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
 use axum::{Json, Router, routing::post};
 use clap::Parser;
 use halyard::local::{ServeArgs, serve};
-use halyard_sim::{Draft, Homeserver, Launch, Method, Remotes, Topology, free_address};
+use halyard_sim::{Device, Draft, Homeserver, Launch, Method, Remotes, Topology, free_address};
 use serde_json::{Value, json};
-use tokio::{net::TcpListener, sync::mpsc, time::timeout};
+use tokio::{
+    net::TcpListener,
+    sync::mpsc,
+    task::block_in_place,
+    time::{sleep, timeout},
+};
 
 const NOTIFY: &str = "/_matrix/push/v1/notify";
+const LOOK_EVERY: Duration = Duration::from_millis(50);
 const PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(Parser)]
@@ -42,7 +55,7 @@ async fn the_server_goes_on_giving_right_answers() -> Result<()> {
 
     let story = async {
         while !server.is_healthy().await {
-            tokio::time::sleep(Duration::from_millis(50)).await;
+            sleep(LOOK_EVERY).await;
         }
         let (ann, bob) = (server.register("ann").await?, server.register("bob").await?);
         let room = bob.join(&ann.create_room(json!({ "preset": "public_chat" })).await?).await?;
@@ -96,10 +109,55 @@ async fn the_server_goes_on_giving_right_answers() -> Result<()> {
         assert_eq!(pushed.recv().await.context("a push")?["notification"]["event_id"], kept);
         anyhow::Ok(())
     };
+    let stories = async {
+        timeout(PATIENCE, story).await??;
+        timeout(PATIENCE * 2, upgrades_that_fail(server.register("cara").await?)).await?
+    };
     // The first word, `serve`, passes for the program's name.
     let Serve { args } = Serve::parse_from(launch.arguments(folder.path(), listen));
     tokio::select! {
         ended = serve(args) => ended.and(Err(anyhow::anyhow!("the server ended"))),
-        told = timeout(PATIENCE, story) => told?,
+        told = stories => told,
     }
+}
+
+/// An upgrade's first `SendEvents` sets up the new room, and its second closes the old one.
+async fn upgrades_that_fail(cara: Device) -> Result<()> {
+    let old = cara.create_room(json!({ "room_alias_name": "deck" })).await?;
+    let (path, to) = (format!("/rooms/{old}/upgrade"), json!({ "new_version": "12" }));
+    let upgrade =
+        async || anyhow::Ok(cara.request_once(Method::POST, &path, Some(&to)).await?.status);
+    let joined = async || anyhow::Ok(cara.get("/joined_rooms").await?["joined_rooms"].take());
+    let upgrade_stalling_at = async |nth: u32| {
+        let (calls, is_stalled) = (AtomicU32::new(1), Arc::new(AtomicBool::new(true)));
+        let stalls = is_stalled.clone();
+        let stall = move || {
+            let is_nth = calls.fetch_add(1, SeqCst) == nth;
+            while is_nth && stalls.load(SeqCst) {
+                block_in_place(|| std::thread::sleep(LOOK_EVERY));
+            }
+        };
+        fail::cfg_callback("Command.SendEvents", stall).unwrap();
+        let status = upgrade().await;
+        is_stalled.store(false, SeqCst);
+        status
+    };
+
+    arm("Command.SendEvents");
+    assert_eq!((upgrade().await?, joined().await?), (500, json!([old])));
+    assert_eq!(upgrade_stalling_at(1).await?, 503);
+    while joined().await? != json!([old]) {
+        sleep(LOOK_EVERY).await;
+    }
+
+    assert_eq!(upgrade_stalling_at(2).await?, 503);
+    let addressed = async || cara.get("/directory/room/%23deck:halyard.test").await;
+    while addressed().await?["room_id"] == old {
+        sleep(LOOK_EVERY).await;
+    }
+    let tombstone = cara.get(&format!("/rooms/{old}/state/m.room.tombstone")).await?;
+    let (new, joined) = (&tombstone["replacement_room"], joined().await?);
+    assert_eq!(&addressed().await?["room_id"], new);
+    assert!(joined == json!([old, new]) || joined == json!([new, old]), "{joined}");
+    Ok(())
 }

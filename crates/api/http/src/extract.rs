@@ -191,7 +191,7 @@ impl<R: IncomingRequest + Send + 'static> Extract for Sender<R> {
     }
 }
 
-/// A device's request with a transaction id, which counts only within this life of the device.
+/// A request that gives or is shown transaction ids, which count only within this life of its device.
 pub struct Repeatable<E>(pub Life, pub E);
 
 impl<E: Extract> Extract for Repeatable<E> {

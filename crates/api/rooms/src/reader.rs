@@ -6,13 +6,14 @@ use std::sync::Arc;
 use halyard_answer::{PageToken, Viewer, render_event};
 use halyard_http::{Ctx, not_in};
 use halyard_model::{
-    Error, Event, Frontier, HISTORY_VISIBILITY, Membership, Position, Result, StateKey, Visibility,
+    Error, Event, Frontier, HISTORY_VISIBILITY, Life, Membership, Position, Result, StateKey,
+    Visibility,
 };
 use halyard_protocol::{
     Owned, Query,
     history::{Entry, MemberRoom, ReadEvent, ReadState, RoomOf, State},
 };
-use ruma::{EventId, OwnedDeviceId, OwnedRoomId, OwnedUserId, UserId, serde::Raw};
+use ruma::{DeviceId, EventId, OwnedDeviceId, OwnedRoomId, OwnedUserId, UserId, serde::Raw};
 
 /// Which keys of a room's state to read.
 pub enum Select {
@@ -26,28 +27,28 @@ pub struct Reader {
     pub ctx: Ctx,
     pub room: OwnedRoomId,
     pub user: OwnedUserId,
-    device: OwnedDeviceId,
+    /// The one that is shown its transaction ids.
+    device: Option<OwnedDeviceId>,
     frontier: Arc<Frontier>,
     standing: Option<MemberRoom>,
 }
 
 impl Reader {
-    pub async fn open(
-        ctx: Ctx,
-        room: OwnedRoomId,
-        user: OwnedUserId,
-        device: OwnedDeviceId,
-    ) -> Result<Self> {
+    pub async fn open(ctx: Ctx, room: OwnedRoomId, user: OwnedUserId) -> Result<Self> {
         let frontier = ctx.feed.current();
         let query = RoomOf { room: room.clone(), user: user.clone() };
         let standing = ctx.cluster.read(&frontier, query).await?.filter(|room| !room.forgotten);
-        Ok(Self { ctx, room, user, device, frontier, standing })
+        Ok(Self { ctx, room, user, device: None, frontier, standing })
+    }
+
+    pub fn on_device(self, device: &DeviceId, life: Life) -> Self {
+        Self { device: Some(life.of(device).into_owned()), ..self }
     }
 
     /// Moves on to everything committed so far.
     pub async fn refresh(self) -> Result<Self> {
         self.ctx.feed.fresh().await?;
-        Self::open(self.ctx, self.room, self.user, self.device).await
+        Ok(Self { device: self.device, ..Self::open(self.ctx, self.room, self.user).await? })
     }
 
     pub async fn read<Q: Query + Owned>(&self, query: Q) -> Result<Q::Reply> {
@@ -123,7 +124,8 @@ impl Reader {
     }
 
     pub fn render<T>(&self, event: &Event) -> Raw<T> {
-        Raw::from_json(render_event(event, Some(&self.room), Some((&self.user, &self.device))))
+        let reader = self.device.as_deref().map(|device| (&*self.user, device));
+        Raw::from_json(render_event(event, Some(&self.room), reader))
     }
 
     /// Some clients send a token empty instead of leaving it out.

@@ -35,7 +35,8 @@ async fn send_message(
     let kind = path_args.swap_remove(1);
     let content = (&body.body).into();
     let draft = Draft { sender: user, kind, state_key: None, content };
-    let transaction = Some((Transaction { device, id: body.txn_id.to_string() }, life));
+    let transaction =
+        Some(Transaction { device: life.of(&device).into_owned(), id: body.txn_id.to_string() });
     let event = SendEvent { transaction, ..plain_send(&body.room_id, draft) };
     Ok(message::Response::new(send_as_member(&ctx, event).await?))
 }
@@ -51,13 +52,14 @@ async fn redact(
     }
     let (kind, content) = ("m.room.redaction".to_owned(), Json::of(&content));
     let draft = Draft { sender: user, kind, state_key: None, content };
-    let transaction = Some((Transaction { device, id: body.txn_id.to_string() }, life));
+    let transaction =
+        Some(Transaction { device: life.of(&device).into_owned(), id: body.txn_id.to_string() });
     let event = SendEvent { transaction, ..plain_send(&body.room_id, draft) };
     Ok(redact::Response::new(send_as_member(&ctx, event).await?))
 }
 
 async fn send_state(ctx: Ctx, request: Client<state::Request>) -> ApiResult<state::Response> {
-    let Client { user, device, body } = request;
+    let Client { user, body, .. } = request;
     let draft = Draft {
         sender: user.clone(),
         kind: body.event_type.to_string(),
@@ -65,7 +67,7 @@ async fn send_state(ctx: Ctx, request: Client<state::Request>) -> ApiResult<stat
         content: (&body.body).into(),
     };
     if draft.kind == "m.room.canonical_alias" {
-        let reader = Reader::open(ctx.clone(), body.room_id.clone(), user, device).await?;
+        let reader = Reader::open(ctx.clone(), body.room_id.clone(), user).await?;
         let key = Select::Keys(vec![StateKey::new(&draft.kind, "")]);
         let current = reader.state(None, key).await?.pop();
         let current = current.as_ref().map(|event| &event.content);

@@ -40,15 +40,15 @@ pub fn paths_without_state_key() -> impl Iterator<Item = String> {
 }
 
 async fn all_state(ctx: Ctx, request: Client<all::Request>) -> ApiResult<all::Response> {
-    let Client { user, device, body } = request;
-    let reader = Reader::open(ctx, body.room_id, user, device).await?;
+    let Client { user, body, .. } = request;
+    let reader = Reader::open(ctx, body.room_id, user).await?;
     let events = reader.state(None, Select::All).await?;
     Ok(all::Response::new(events.iter().map(|event| reader.render(event)).collect()))
 }
 
 async fn one_state(ctx: Ctx, request: Client<one::Request>) -> ApiResult<one::Response> {
-    let Client { user, device, body } = request;
-    let reader = Reader::open(ctx, body.room_id, user, device).await?;
+    let Client { user, body, .. } = request;
+    let reader = Reader::open(ctx, body.room_id, user).await?;
     let key = StateKey::new(body.event_type.to_string(), body.state_key);
     let events = reader.state(None, Select::Keys(vec![key])).await?;
     let event = events.first().ok_or_else(|| Error::not_found("The room has no such state"))?;
@@ -59,8 +59,8 @@ async fn one_state(ctx: Ctx, request: Client<one::Request>) -> ApiResult<one::Re
 }
 
 async fn members(ctx: Ctx, request: Client<members::Request>) -> ApiResult<members::Response> {
-    let Client { user, device, body } = request;
-    let reader = Reader::open(ctx, body.room_id, user, device).await?;
+    let Client { user, body, .. } = request;
+    let reader = Reader::open(ctx, body.room_id, user).await?;
     let at = reader.parse_token(body.at.as_deref())?.map(|token| token.position());
     let parse = |name: MembershipState| serde_json::from_value(name.as_str().into()).ok();
     let (is, is_not) = (body.membership.map(parse), body.not_membership.map(parse));
@@ -80,8 +80,8 @@ async fn members(ctx: Ctx, request: Client<members::Request>) -> ApiResult<membe
 }
 
 async fn joined_members(ctx: Ctx, request: Client<joined::Request>) -> ApiResult<joined::Response> {
-    let Client { user, device, body } = request;
-    let reader = Reader::open(ctx, body.room_id, user, device).await?;
+    let Client { user, body, .. } = request;
+    let reader = Reader::open(ctx, body.room_id, user).await?;
     if !reader.is_joined() {
         return Err(not_in(&reader.room).into());
     }

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use halyard_answer::PageToken;
-use halyard_http::{ApiResult, Client, Ctx};
+use halyard_http::{ApiResult, Client, Ctx, Repeatable};
 use halyard_model::{Cursor, Error, Ignored, Result};
 use halyard_protocol::{
     history::Entry,
@@ -21,13 +21,13 @@ use crate::{paging::ignored_users, reader::Reader};
 const DEFAULT_THREADS: u32 = 20;
 const MOST_THREADS: u32 = 100;
 
-pub async fn list(ctx: Ctx, request: Client<Request>) -> ApiResult<Response> {
-    let Client { user, device, body } = request;
+pub async fn list(ctx: Ctx, request: Repeatable<Client<Request>>) -> ApiResult<Response> {
+    let Repeatable(life, Client { user, device, body }) = request;
     let limit = body.limit.map_or(DEFAULT_THREADS, |it| it.try_into().unwrap_or(MOST_THREADS));
     if limit == 0 {
         return Err(Error::invalid_param("`limit` must be at least 1").into());
     }
-    let reader = Reader::open(ctx, body.room_id, user, device).await?;
+    let reader = Reader::open(ctx, body.room_id, user).await?.on_device(&device, life);
     let at = reader.reach().await?;
     let from = reader.parse_token(body.from.as_deref())?;
     let before = from.map_or(Cursor::end_of(at), PageToken::upper_bound);

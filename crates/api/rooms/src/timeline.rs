@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use halyard_answer::PageToken;
-use halyard_http::{ApiResult, Client, Ctx, Routes, SpeltOut};
+use halyard_http::{ApiResult, Client, Ctx, Repeatable, Routes, SpeltOut};
 use halyard_model::{Cursor, Position, Result, StateKey};
 use halyard_protocol::history::Entry;
 use ruma::{
@@ -45,9 +45,12 @@ pub fn routes() -> Routes {
         .ruma(related_by_rel_and_type)
 }
 
-async fn messages(ctx: Ctx, request: Client<messages::Request>) -> ApiResult<messages::Response> {
-    let Client { user, device, body } = request;
-    let mut reader = Reader::open(ctx, body.room_id, user, device).await?;
+async fn messages(
+    ctx: Ctx,
+    request: Repeatable<Client<messages::Request>>,
+) -> ApiResult<messages::Response> {
+    let Repeatable(life, Client { user, device, body }) = request;
+    let mut reader = Reader::open(ctx, body.room_id, user).await?.on_device(&device, life);
     let limit = page_size(body.filter.limit.map_or(body.limit, |limit| limit.min(body.limit)));
     let (from, to) = (body.from.as_deref(), body.to.as_deref());
     let walk = walk(&reader, from, to, body.dir, limit, &body.filter).await?;
@@ -100,19 +103,22 @@ async fn walk_upto(reader: &Reader, walk: &Walk<'_>, filled: Option<Position>) -
     walk.run(reader).await
 }
 
-async fn event(ctx: Ctx, request: Client<event::Request>) -> ApiResult<event::Response> {
-    let Client { user, device, body } = request;
-    let reader = Reader::open(ctx, body.room_id, user, device).await?;
+async fn event(
+    ctx: Ctx,
+    request: Repeatable<Client<event::Request>>,
+) -> ApiResult<event::Response> {
+    let Repeatable(life, Client { user, device, body }) = request;
+    let reader = Reader::open(ctx, body.room_id, user).await?.on_device(&device, life);
     let entry = reader.event(&body.event_id).await?;
     Ok(event::Response::new(render(&reader, &[entry]).await?.remove(0)))
 }
 
 async fn context(
     ctx: Ctx,
-    request: Client<context::Request>,
+    request: Repeatable<Client<context::Request>>,
 ) -> ApiResult<SpeltOut<context::Response>> {
-    let Client { user, device, body } = request;
-    let reader = Reader::open(ctx, body.room_id, user, device).await?;
+    let Repeatable(life, Client { user, device, body }) = request;
+    let reader = Reader::open(ctx, body.room_id, user).await?.on_device(&device, life);
     reader.reach().await?;
     let centre = reader.event(&body.event_id).await?;
     let limit = page_size(body.limit);
@@ -156,11 +162,12 @@ macro_rules! relations_endpoint {
     ($name:ident, $endpoint:ident) => {
         async fn $name(
             ctx: Ctx,
-            request: AsWritten<Client<$endpoint::Request>>,
+            request: AsWritten<Repeatable<Client<$endpoint::Request>>>,
         ) -> ApiResult<$endpoint::Response> {
-            let AsWritten { path_args, request: Client { user, device, body } } = request;
+            let AsWritten { path_args, request: Repeatable(life, Client { user, device, body }) } =
+                request;
             let [rel_type, event_type] = [2, 3].map(|at| path_args.get(at).cloned());
-            let reader = Reader::open(ctx, body.room_id, user, device).await?;
+            let reader = Reader::open(ctx, body.room_id, user).await?.on_device(&device, life);
             reader.event(&body.event_id).await?;
             let (from, to) = (body.from.as_deref(), body.to.as_deref());
             let limit = body.limit.map_or(DEFAULT_RELATIONS, page_size);

@@ -1,19 +1,21 @@
 //! Room upgrades. The new room is whole before the tombstone points to it, so a request that fails
-//! earlier leaves the old room as it was. One that fails later is finished by its repeat.
+//! earlier leaves the old room as it was, and its sender then leaves the new one. One that fails
+//! later is finished by its repeat.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use halyard_account_api::moderates;
+use halyard_cluster::{current_stamp, stamped};
 use halyard_http::{ApiResult, Client, Ctx, Services};
 use halyard_model::{Error, Event, Json, MEMBER, Membership, Result, StateKey};
 use halyard_protocol::{
     accounts::{CreateAlias, ListAliases},
     finding::{ReadBans, SetListed},
     history::ReadState,
-    rooms::{CreateRoom, Draft, PrepareEvent, SendEvents},
+    rooms::{AbandonRoom, CreateRoom, Draft, PrepareEvent, SendEvents},
 };
 use ruma::{
-    OwnedRoomId, RoomId, RoomVersionId, UserId,
+    OwnedRoomId, OwnedUserId, RoomId, RoomVersionId, UserId,
     api::client::room::{
         create_room,
         upgrade_room::v3::{Request, Response},
@@ -48,9 +50,10 @@ const CARRIED_OVER: [&str; 9] = [
     "m.space.parent",
 ];
 const DRAFTS_A_COMMIT: usize = 200;
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 pub async fn upgrade(ctx: Ctx, request: Client<Request>) -> ApiResult<Response> {
-    let Client { user, device, body } = request;
+    let Client { user, body, .. } = request;
     let old = &body.room_id;
     let rules = halyard_identity::rules_of(&body.new_version)?.authorization;
     ctx.require_joined(old, &user).await?;
@@ -67,7 +70,7 @@ pub async fn upgrade(ctx: Ctx, request: Client<Request>) -> ApiResult<Response> 
     let trial = PrepareEvent { room: old.clone(), draft: tombstone(old), member_of: Vec::new() };
     ctx.cluster.write(trial).await?;
 
-    let reader = Reader::open(ctx.clone(), old.clone(), user.clone(), device).await?;
+    let reader = Reader::open(ctx.clone(), old.clone(), user.clone()).await?;
     let (mut state, bans) = futures::try_join!(
         reader.state(None, Select::NonMembersAnd(Vec::new())),
         reader.read(ReadBans { room: old.clone() }),
@@ -129,28 +132,91 @@ pub async fn upgrade(ctx: Ctx, request: Client<Request>) -> ApiResult<Response> 
     let levels = content(&state, POWER_LEVELS);
     drafts.push(draft(POWER_LEVELS, "", &carried_levels(&state, &creators, outranks)));
 
-    let join = vec![MemberChange::own(&user, Membership::Join, None).draft(&ctx).await?];
-    let version = body.new_version;
-    ctx.cluster.write(CreateRoom { room: new.clone(), version, create, drafts: join }).await?;
-    for drafts in drafts.chunks(DRAFTS_A_COMMIT) {
-        ctx.cluster.write(SendEvents::new(new.clone(), drafts.to_vec())).await?;
-    }
-
     let mut closing = Vec::from_iter(alias.map(|_| draft(CANONICAL_ALIAS, "", &json!({}))));
     closing.push(draft(POWER_LEVELS, "", &closed(levels)));
     let seen = |kind| (StateKey::new(kind, ""), find(&state, kind).map(|event| event.id.clone()));
     let expects = [TOMBSTONE, POWER_LEVELS, CANONICAL_ALIAS].map(seen).into();
-    let drafts = vec![tombstone(&new)];
-    let replace = SendEvents { room: old.clone(), drafts, if_allowed: closing, expects };
-    let replaced = ctx.cluster.write(replace).await;
-    if replaced.as_ref().is_err_and(Error::is_refusal) {
-        // Nothing will point to this room. With nobody in it, nobody can join it either.
-        let leave = MemberChange::own(&user, Membership::Leave, None).draft(&ctx).await?;
-        ctx.cluster.write(SendEvents::new(new.clone(), vec![leave])).await?;
+    let replace = SendEvents {
+        room: old.clone(),
+        drafts: vec![tombstone(&new)],
+        if_allowed: closing,
+        expects,
+    };
+
+    let join = vec![MemberChange::own(&user, Membership::Join, None).draft(&ctx).await?];
+    let create = CreateRoom { room: new.clone(), version: body.new_version, create, drafts: join };
+    let mut in_doubt = None;
+    let replacing = async {
+        ctx.cluster.write(create).await?;
+        for drafts in drafts.chunks(DRAFTS_A_COMMIT) {
+            let settings = SendEvents::new(new.clone(), drafts.to_vec());
+            ctx.cluster.write(settings).await.map_err(Error::in_doubt)?;
+        }
+        let replaced = ctx.cluster.write(replace.clone()).await.map_err(Error::in_doubt);
+        in_doubt = replaced.as_ref().is_err_and(|error| !error.is_refusal()).then_some(replace);
+        replaced
+    };
+    if let Err(error) = replacing.await {
+        let failed = Failed { ctx: ctx.clone(), user, new, in_doubt };
+        if !error.is_refusal() || failed.settle().await.is_err() {
+            ctx.cluster.network().spawn(stamped(current_stamp(), failed.keep_settling()));
+        }
+        return Err(error.into());
     }
-    replaced?;
     move_addresses(&ctx, old, &new, &user).await.map_err(Error::in_doubt)?;
     Ok(Response::new(new))
+}
+
+/// An upgrade whose new room may exist.
+struct Failed {
+    ctx: Ctx,
+    user: OwnedUserId,
+    new: OwnedRoomId,
+    /// Its tombstone, if that may have landed or may yet.
+    in_doubt: Option<SendEvents>,
+}
+
+impl Failed {
+    /// Afterwards the old room points to the new one, or nobody is in that, and so nobody can join it.
+    async fn settle(&self) -> Result<()> {
+        let Self { ctx, user, new, in_doubt } = self;
+        if let Some(replace) = in_doubt {
+            // Whatever the answer is, the first copy cannot land after it.
+            match ctx.cluster.write(replace.clone()).await {
+                Err(error) if !error.is_refusal() => return Err(error),
+                _ => ctx.feed.fresh().await?,
+            };
+            let old = &replace.room;
+            if read_content(ctx, old, TOMBSTONE).await?["replacement_room"] == new.as_str() {
+                return move_addresses(ctx, old, new, user).await;
+            }
+        }
+        if ctx.cluster.write(AbandonRoom { room: new.clone() }).await? {
+            return Ok(());
+        }
+        let leave = MemberChange::own(user, Membership::Leave, None).draft(ctx).await?;
+        stamped(None, ctx.cluster.write(SendEvents::new(new.clone(), vec![leave]))).await
+    }
+
+    async fn keep_settling(self) {
+        while self.settle().await.is_err_and(|error| !error.is_refusal()) {
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+    }
+}
+
+/// Of a key of any room's current state.
+async fn read_content(services: &Services, room: &RoomId, kind: &str) -> Result<Value> {
+    let frontier = services.feed.current();
+    let query = ReadState {
+        room: room.into(),
+        at: frontier.position,
+        non_members: false,
+        members: false,
+        keys: vec![StateKey::new(kind, "")],
+        deleted: false,
+    };
+    Ok(content(&services.cluster.read(&frontier, query).await?.events, kind))
 }
 
 /// The room that an upgrade has put in place of `old`, if we hold it. A second would split the members.
@@ -162,16 +228,7 @@ async fn successor(
 ) -> Result<Option<OwnedRoomId>> {
     let named = content(state, TOMBSTONE)["replacement_room"].take();
     let Ok(room) = serde_json::from_value::<OwnedRoomId>(named) else { return Ok(None) };
-    let frontier = services.feed.current();
-    let query = ReadState {
-        room: room.clone(),
-        at: frontier.position,
-        non_members: false,
-        members: false,
-        keys: vec![StateKey::new(CREATE, "")],
-        deleted: false,
-    };
-    let create = content(&services.cluster.read(&frontier, query).await?.events, CREATE);
+    let create = read_content(services, &room, CREATE).await?;
     if create["predecessor"]["room_id"] != old.as_str() {
         return Ok(None);
     }

@@ -3,8 +3,10 @@
 //! The shard is in plain sight for load balancers, and the user says which partition holds the
 //! session. Only the hash is stored. The secret may end with the [`Life`] of its device.
 
+use std::borrow::Cow;
+
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
-use ruma::{OwnedUserId, UserId};
+use ruma::{DeviceId, OwnedDeviceId, OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -19,6 +21,14 @@ impl Life {
     /// Makes a name that is unique to a device unique to this life of it.
     pub fn scope(self, name: &str) -> String {
         if self.0 == 0 { name.to_owned() } else { format!("{name}-{:x}", self.0) }
+    }
+
+    /// The name under which this life of `device` sends events.
+    pub fn of(self, device: &DeviceId) -> Cow<'_, DeviceId> {
+        match self.0 {
+            0 => Cow::Borrowed(device),
+            _ => Cow::Owned(OwnedDeviceId::from(self.scope(device.as_str()))),
+        }
     }
 }
 

@@ -131,6 +131,7 @@ impl Unsigned {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Transaction {
+    /// As [`Life::of`](crate::Life::of) names it.
     pub device: OwnedDeviceId,
     pub id: String,
 }

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use halyard_model::{Json, Life, Position, SignedEvent, StateKey, Transaction};
+use halyard_model::{Json, Position, SignedEvent, StateKey, Transaction};
 use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId, RoomVersionId};
 use serde::{Deserialize, Serialize};
 
@@ -54,7 +54,7 @@ pub struct SendEvent {
     pub room: OwnedRoomId,
     pub draft: Draft,
     /// A repeat, from the same sender with the same event type, returns the first event's id.
-    pub transaction: Option<(Transaction, Life)>,
+    pub transaction: Option<Transaction>,
     /// Refuse unless the draft's target has one of these memberships now. Empty means any.
     pub target_is: Vec<halyard_model::Membership>,
     /// For a join: those of [`ReadAllowedRooms`] that the sender is joined to. The store alone

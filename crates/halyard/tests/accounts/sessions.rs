@@ -117,3 +117,32 @@ async fn transaction_ids_outlast_a_new_login_but_not_their_device() -> Result<()
     assert_eq!(column(&notes, "type").len(), 2);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_device_is_not_shown_the_transaction_ids_of_a_deleted_one_of_its_name() -> Result<()> {
+    let stage = Stage::new().await?;
+    let (room, mut bot) = (stage.room().await?, stage.ann.clone());
+    let mut login = password_of("ann", Device::PASSWORD);
+    login["device_id"] = bot.device_id.as_str().into();
+    for id in ["first", "second", "third"] {
+        let path = format!("/rooms/{room}/send/m.room.message/{id}");
+        let event = bot.put(&path, json!({})).await?["event_id"].take();
+        let event = event.as_str().unwrap();
+        let sliding = "/_matrix/client/unstable/org.matrix.simplified_msc3575/sync";
+        let subscription = json!({ "room_subscriptions": { &room: { "timeline_limit": 9 } } });
+        for answer in [
+            sync(&bot, &Value::Null).await?,
+            bot.post(sliding, subscription).await?,
+            bot.get(&format!("/rooms/{room}/messages?dir=b")).await?,
+            bot.get(&format!("/rooms/{room}/context/{event}")).await?,
+        ] {
+            let text = answer.to_string();
+            let shown = text.split(r#""transaction_id":""#).skip(1);
+            assert_eq!(Vec::from_iter(shown.filter_map(|rest| rest.split('"').next())), [id]);
+        }
+        bot.post("/logout", json!({})).await?;
+        let session = stage.open(Method::POST, "/v3/login", Some(login.clone())).await?.ok()?;
+        bot.access_token = session["access_token"].as_str().unwrap().into();
+    }
+    Ok(())
+}

@@ -136,7 +136,6 @@ impl Room {
         self.clock += 1;
         let transaction = Some(Transaction { device: "D".into(), id: self.clock.to_string() });
         let room = self.start.room.clone();
-        let transaction = transaction.zip(Some(Default::default()));
         let command = SendEvent { room, draft, transaction, target_is: vec![], member_of: vec![] };
         let started = Instant::now();
         self.partition.write(command).unwrap();

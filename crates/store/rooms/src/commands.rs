@@ -49,8 +49,7 @@ pub fn import_room(server: &Server, txn: &mut Txn, command: ImportRoom) -> Resul
 
 pub fn send_event(server: &Server, txn: &mut Txn, command: SendEvent) -> Result<OwnedEventId> {
     let SendEvent { room, draft, transaction, target_is, member_of } = command;
-    let (transaction, life) = transaction.unzip();
-    let endpoint = life.unwrap_or_default().scope(&endpoint(&draft));
+    let endpoint = endpoint(&draft);
     let key = transaction
         .as_ref()
         .map(|transaction| (&room, &draft.sender, &transaction.device, &endpoint, &transaction.id));

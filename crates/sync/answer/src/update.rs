@@ -30,6 +30,7 @@ impl Since {
 
 pub struct Question<'a> {
     pub user: &'a UserId,
+    /// As the transactions of its own events name it.
     pub device: &'a DeviceId,
     pub since: Since,
     pub upto: Position,

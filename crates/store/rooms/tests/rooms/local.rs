@@ -36,10 +36,8 @@ fn a_room_is_created_whole_or_not_at_all() {
 fn a_repeated_transaction_has_no_second_effect_even_under_a_new_leader() {
     let (mut scene, _) = Scene::joined(V11);
     let transaction = Some(Transaction { device: "PHONE".into(), id: "1".into() });
-    let command = SendEvent {
-        transaction: transaction.clone().zip(Some(Default::default())),
-        ..scene.command(message(ANN, "hi"))
-    };
+    let command =
+        SendEvent { transaction: transaction.clone(), ..scene.command(message(ANN, "hi")) };
     let first = scene.partition.write(command.clone()).unwrap();
     assert_eq!(scene.commit().unwrap().timeline[0].event.unsigned.transaction, transaction);
 

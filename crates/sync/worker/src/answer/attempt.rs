@@ -118,7 +118,7 @@ impl<B: Backend> Poll<'_, B> {
         };
         let question = &Question {
             user: &user.id,
-            device: &own.device,
+            device: &self.access.life.of(&own.device),
             since,
             upto,
             full_state: self.params.full_state,
