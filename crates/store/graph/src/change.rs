@@ -258,7 +258,10 @@ impl Graph<'_> {
 
     /// A redaction in client format, for its target's `redacted_because`.
     fn as_cause(&self, redaction: &Node, target: &Node) -> Json {
-        let pdu = self.readable(redaction);
+        let pdu = match redaction.verdict {
+            Verdict::SoftFailed => Arc::new(redaction.pdu.pruned(&self.rules)),
+            _ => self.readable(redaction),
+        };
         Json::of(&json!({
             "event_id": pdu.id(),
             "room_id": self.room,

@@ -16,7 +16,7 @@ use crate::{EventNo, Graph, Node, chain::Counts, graph::CREATE, pdu::Pdu, storag
 
 /// The claims of any further children are never confirmed, which only leaves a tip standing.
 const MAX_ORPHANS: usize = 32;
-/// How many ancestors are searched for a claim before an event is rejected.
+/// How many ancestors are searched for a claim itself. Beyond them, its `doubt` stands for it.
 const MAX_ANCESTORS_SEARCHED: usize = 256;
 
 impl Graph<'_> {
@@ -109,7 +109,9 @@ impl Graph<'_> {
             let ancestor = self.find(&id).filter(|it| !self.is_local(&it.pdu.fields.sender));
             pending.extend(ancestor.iter().flat_map(|it| it.pdu.fields.prev_events.clone()));
         }
-        false
+        // This turn's doubts are noted at its end. A claim that matters leaves the room forked.
+        let is_new = |id| self.number(id).is_some_and(|no| no > self.last_event_at_start);
+        pending.iter().any(|id| self.doubt(id).is_some() || is_new(id) && self.head.tips.len() > 1)
     }
 
     /// What current state becomes if it allows an event whose ancestors it knows nothing of, such as

@@ -3,6 +3,7 @@
 //! What a server claims or replays is held back further: see `claims` and `past`.
 
 mod late;
+mod soft_failure;
 
 use std::{cell::OnceCell, sync::Arc};
 
@@ -20,11 +21,6 @@ use crate::{
     storage::{State, States, Verdict},
 };
 
-/// Resolving the tips after each event of a long branch would take quadratic time. Once a turn has
-/// done this much resolution work, soft failure is judged by the last resolved state with the
-/// events accepted since laid over it. The commit's current state is resolved in full regardless.
-const EXACT_SOFT_FAILURE_WORK: usize = 5_000;
-
 /// The progress of one request.
 struct Intake<'b, 'r> {
     batch: &'b Batch<'r>,
@@ -33,6 +29,12 @@ struct Intake<'b, 'r> {
     present: State,
     joined_at: OnceCell<JoinedAt>,
     has_replays: bool,
+    /// Withheld redactions that have turned out to be authorised.
+    released: Vec<Arc<Node>>,
+    /// Since the tips were last resolved, an event has come that may undo others than its sender's.
+    has_upheaval: bool,
+    /// The resolution work that has gone into checking the estimate.
+    checking_work: usize,
 }
 
 /// Where an event goes, and how far that is known.
@@ -98,11 +100,15 @@ impl Graph<'_> {
             present: self.head.current,
             joined_at,
             has_replays: false,
+            released: Vec::new(),
+            has_upheaval: false,
+            checking_work: 0,
         };
         for arrival in order {
             if let Verdict::Rejected(reason) = self.take(arrival, &mut intake)? {
                 rejected.push((arrival.pdu.id().clone(), reason));
             }
+            self.list_released(&mut intake);
         }
         if intake.has_replays {
             self.keep_replays_from_sync(&intake.joined_at);
@@ -168,7 +174,7 @@ impl Graph<'_> {
             node.verdict = rejection(&reason);
         }
         if *is_outlier {
-            return Ok(self.keep_as_outlier(node));
+            return Ok(self.keep_as_outlier(node, intake));
         }
 
         let (before, basis) = match (self.state_from_parents(pdu)?, given_state) {
@@ -194,7 +200,7 @@ impl Graph<'_> {
             None => self.place(node, Some(footing.before)),
             // It gets no place, so it is judged afresh when an honest server brings it.
             Some(reason) if basis == Basis::Claim => {
-                self.keep_as_outlier(node);
+                self.keep_as_outlier(node, intake);
                 return Ok(rejection(&reason));
             }
             // Others may rest on an accepted outlier, so it stays a valid auth event.
@@ -204,15 +210,15 @@ impl Graph<'_> {
             }
             Some(reason) => self.place(Node { verdict: rejection(&reason), ..node }, Some(before)),
         };
-        self.apply_earlier_redactions(&node);
+        intake.released.extend(self.apply_earlier_redactions(&node));
         self.link(&node, footing, intake)?;
         self.show(&node, footing, intake);
         Ok(node.verdict.clone())
     }
 
-    fn keep_as_outlier(&mut self, event: Node) -> Verdict {
+    fn keep_as_outlier(&mut self, event: Node, intake: &mut Intake) -> Verdict {
         let event = self.place(event, None);
-        self.apply_earlier_redactions(&event);
+        intake.released.extend(self.apply_earlier_redactions(&event));
         event.verdict.clone()
     }
 
@@ -233,46 +239,6 @@ impl Graph<'_> {
             return Ok(None);
         }
         Ok(Some(reason))
-    }
-
-    fn soft_fails(&mut self, event: &Node, footing: Footing, intake: &mut Intake) -> Result<bool> {
-        if matches!(intake.source, Source::Backfill(_) | Source::RemoteJoin(_)) {
-            return Ok(false);
-        }
-        let parents = &event.pdu.fields.prev_events;
-        let cites = |tip: &u32| parents.contains(self.node(*tip).id());
-        let cites_all_tips = footing.basis == Basis::Parents
-            && self.head.tips.len() == parents.len()
-            && self.head.tips.keys().all(cites);
-        let is_exact = self.resolutions.work < EXACT_SOFT_FAILURE_WORK;
-        if cites_all_tips {
-            intake.present = footing.before;
-        } else if is_exact {
-            self.settle()?;
-            intake.present = self.head.current;
-        }
-        // An event of the past becomes no tip, so it changes nothing.
-        if !footing.is_past
-            && self.is_by_knocker(event, intake.present)
-            && self.meddles(event, footing.before, intake.present, is_exact)?
-        {
-            return Ok(true);
-        }
-        if cites_all_tips {
-            return Ok(false);
-        }
-        let fails = self.check_as_news(event, intake.present).is_err();
-        // Current state knows nothing of a gap, nor of a branch of the past.
-        let follows_past =
-            || parents.iter().filter_map(|id| self.find(id)).any(|it| self.is_past(&it));
-        if footing.basis != Basis::Parents
-            || fails && is_exact && matches!(intake.source, Source::Transaction) && follows_past()
-        {
-            let beyond = self.state_beyond_gap(event, footing.before)?;
-            intake.present = beyond.filter(|_| !footing.is_past).unwrap_or(intake.present);
-            return Ok(beyond.is_none());
-        }
-        Ok(fails)
     }
 
     /// Works a placed event into the tips.
@@ -320,6 +286,8 @@ impl Graph<'_> {
                 Some(states) if before == intake.present && !is_past => states.after,
                 _ => self.forest.with(intake.present, slot.map(|slot| (slot, event.no))),
             };
+            let key = event.pdu.fields.state_key.as_deref();
+            intake.has_upheaval |= key.is_some_and(|key| key != event.pdu.fields.sender);
             if self.apply_redaction(event, intake.present) {
                 shown = match (intake.source, marks.late) {
                     (Source::Backfill(_), _) => Shown::InGap,
@@ -327,8 +295,35 @@ impl Graph<'_> {
                     (_, false) => Shown::Live,
                 };
             }
+        } else if event.verdict == Verdict::SoftFailed {
+            self.apply_soft_failed_redaction(event);
         }
-        let gap = footing.basis == Basis::Claim;
+        self.list(event, shown, footing.basis == Basis::Claim, intake);
+    }
+
+    /// History is only ever filed at the front of a gap, so a redaction that is no news stays out
+    /// if that could be before a parent.
+    fn list_released(&mut self, intake: &mut Intake) {
+        for redaction in std::mem::take(&mut intake.released) {
+            let marks = self.marks(redaction.id());
+            let mut parents =
+                redaction.pdu.fields.prev_events.iter().filter_map(|id| self.find(id));
+            let has_older_parent =
+                parents.any(|it| it.states.is_some() && it.no <= self.last_event_at_start);
+            let shown = match intake.source {
+                _ if !marks.late && !self.is_past(&redaction) => Shown::Live,
+                _ if has_older_parent => continue,
+                Source::Backfill(_) => Shown::InGap,
+                _ => Shown::Late(marks.precedes),
+            };
+            let gap = !self.missing_parents(redaction.id()).is_empty();
+            self.list(&redaction, shown, gap, intake);
+        }
+    }
+
+    /// Notes how an event is shown, and what that means for its ancestors.
+    fn list(&mut self, event: &Node, shown: Shown, gap: bool, intake: &Intake) {
+        let marks = self.marks(event.id());
         if shown != Shown::Never || marks.late || matches!(intake.source, Source::Backfill(_)) {
             let precedes = marks.precedes.or((shown != Shown::Never).then_some(event.no));
             let mut missing =
@@ -346,7 +341,7 @@ impl Graph<'_> {
         {
             self.note_missing(self.missing_parents(event.id()), join.id());
         }
-        let ours = matches!(intake.source, Source::Handshake);
+        let ours = matches!(intake.source, Source::Handshake) && event.is_state();
         self.placed.push(Placement { event: event.no, shown, gap, ours, transaction: None });
     }
 

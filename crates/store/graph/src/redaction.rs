@@ -3,6 +3,8 @@
 //! The auth rules let any member send one. It counts only if its sender shares a server with the
 //! target's sender, or has the power to redact by its auth events, at its own place, and in current
 //! state when it comes. Clients obey every redaction that they see, so the others are withheld.
+//!
+//! A soft-failed one is withheld too, and counts only for a message of its own sender's.
 
 use std::sync::Arc;
 
@@ -11,7 +13,7 @@ use ruma_state_res::{Event, events::RoomPowerLevelsIntField::Redact};
 
 use crate::{Graph, Node, graph::CREATE, pdu::Pdu, storage::State};
 
-/// How many redactions without power may wait for one absent event.
+/// How many redactions may wait for one absent event.
 const MAX_WAITING: usize = 16;
 
 impl Graph<'_> {
@@ -50,7 +52,8 @@ impl Graph<'_> {
         let has_power = self.redacts_with_power(event);
         self.mark(&id, |marks| {
             if has_power {
-                marks.redactions = vec![event.no];
+                marks.redactions.truncate(MAX_WAITING - 1);
+                marks.redactions.insert(0, event.no);
             } else if marks.redactions.len() < MAX_WAITING {
                 marks.redactions.push(event.no);
             }
@@ -58,12 +61,29 @@ impl Graph<'_> {
         has_power
     }
 
-    pub(crate) fn apply_earlier_redactions(&mut self, target: &Node) {
-        for redaction in self.marks(target.id()).redactions {
-            if self.redact(target, &self.node(redaction)) {
-                break;
+    /// Someone who takes a message back while being removed could not do so again. Their state may
+    /// be what guards the room, so it stays.
+    pub(crate) fn apply_soft_failed_redaction(&mut self, event: &Node) {
+        let target = event.pdu.redacts(&self.rules).and_then(|id| self.find(&id));
+        if let Some(target) = target.filter(|it| it.sender() == event.sender() && !it.is_state()) {
+            self.redact(&target, event);
+        }
+    }
+
+    /// Returns the redactions that were withheld, and that clients may now see.
+    pub(crate) fn apply_earlier_redactions(&mut self, target: &Node) -> Vec<Arc<Node>> {
+        let mut waiting = Vec::new();
+        self.mark(target.id(), |marks| waiting = std::mem::take(&mut marks.redactions));
+        let mut released = Vec::new();
+        for redaction in waiting {
+            let redaction = self.node(redaction);
+            if self.redact(&self.node(target.no), &redaction)
+                && !self.redacts_with_power(&redaction)
+            {
+                released.push(redaction);
             }
         }
+        released
     }
 
     /// The event as it may now be shown to anyone.

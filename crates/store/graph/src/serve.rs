@@ -75,16 +75,21 @@ impl Graph<'_> {
                 return Ok(GraphEvents { events, auth_chain: Vec::new() });
             }
             Walk::StateBefore(id) => {
-                let states = self.served(id)?.states;
-                let states =
-                    states.ok_or_else(|| Error::not_found("the state at that event is unknown"))?;
+                let anchor = self.served(id)?;
+                let unknown = || Error::not_found("the state at that event is unknown");
+                let states = anchor.states.ok_or_else(unknown)?;
                 let state = Vec::from_iter(self.forest.values(states.before));
                 // A joining server needs the chain of the event itself too.
-                let citing = [state.as_slice(), &[self.served(id)?.no]].concat();
-                return Ok(GraphEvents {
-                    auth_chain: whole(self.auth_chain(&citing)),
-                    events: whole(state),
-                });
+                let citing = [state.as_slice(), &[anchor.no]].concat();
+                let auth_chain = whole(self.auth_chain(&citing));
+                let is_open = self.server.identity.is_ours(server)
+                    || anchor.is_established() && self.is_visible(&anchor, &members);
+                if is_open {
+                    return Ok(GraphEvents { events: whole(state), auth_chain });
+                }
+                let state = state.into_iter().filter(|event| *event <= last_readable);
+                let events = state.map(|it| self.as_seen_by(&self.node(it), &members)).collect();
+                return Ok(GraphEvents { events, auth_chain });
             }
         };
         let last_sealed =
@@ -190,7 +195,8 @@ impl Graph<'_> {
             !self.rules.redaction.content_field_redacts
                 && target.is_some_and(|it| it.is_state() || self.is_visible(&it, members))
         };
-        match self.is_visible(event, members)
+        match authorises(event)
+            || self.is_visible(event, members)
             || self.is_needed_as_state(event, members)
             || names_known_target()
         {
@@ -199,17 +205,12 @@ impl Graph<'_> {
         }
     }
 
-    /// Hidden state may become current on the server, or authorise what it sees. So it is withheld
+    /// Hidden state may become current on the server. So it is withheld
     /// only if an event that is hidden too has replaced it, and no tip holds it.
     fn is_needed_as_state(&self, event: &Node, members: &[SlotNo]) -> bool {
         let Some(slot) = event.slot else { return false };
         let holds = |state: State| self.forest.get(state, slot) == event.no;
-        let authorises = matches!(slot, CREATE | POWER_LEVELS | JOIN_RULES)
-            || matches!(event.event_type(), RoomMember | RoomThirdPartyInvite);
-        if authorises
-            || holds(self.head.current)
-            || self.head.tips.values().any(|state| holds(*state))
-        {
+        if holds(self.head.current) || self.head.tips.values().any(|state| holds(*state)) {
             return true;
         }
         let mut later = self.at_slot(self.head.current, slot);
@@ -263,4 +264,12 @@ impl Graph<'_> {
         let admits = |membership: Option<Membership>| under.admits(membership, false);
         members.iter().any(|slot| admits(self.membership_at(state, *slot)))
     }
+}
+
+/// Whether an event can be an auth event, which a server needs whole whatever it may see.
+fn authorises(event: &Node) -> bool {
+    event.slot.is_some_and(|slot| {
+        matches!(slot, CREATE | POWER_LEVELS | JOIN_RULES)
+            || matches!(event.event_type(), RoomMember | RoomThirdPartyInvite)
+    })
 }

@@ -183,6 +183,23 @@ fn a_false_claim_silences_nobody_who_builds_on_it() {
     }
 }
 
+#[test]
+fn a_false_claim_silences_nobody_however_much_follows_it() {
+    for batch in [50, 400] {
+        let (mut scene, join) = Scene::joined(V11);
+        scene.remote(member(CARA, CARA, "join"));
+        scene.history.append(message(BOB, "withheld"));
+        let lie = scene.history.append(message(BOB, "lie"));
+        scene.receive(scene.claiming(&lie, &join));
+        let mut events = Vec::from_iter((0..300).map(|_| scene.history.append(message(BOB, ""))));
+        events.push(scene.history.append(message(CARA, "honest")));
+        for events in events.chunks(batch) {
+            let events = Vec::from_iter(events);
+            assert_eq!(timeline(&scene.push(&events).unwrap()), events);
+        }
+    }
+}
+
 /// `fork <- {Bob is removed, Bob invites Cara <- she joins <- she speaks}`
 #[test]
 fn a_gap_admits_nobody_whom_current_state_would_not() {

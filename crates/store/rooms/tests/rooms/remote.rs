@@ -202,3 +202,73 @@ fn history_from_before_our_join_goes_before_the_timeline_and_changes_nothing_els
     assert_eq!(ids, scene.history.events);
     assert_eq!(ids[ids.len() - 2], old);
 }
+
+/// `said <- {Bob is kicked, he redacts}`
+#[test]
+fn a_soft_failed_redaction_erases_only_its_senders_own_message() {
+    for version in ROOM_VERSIONS {
+        let (mut scene, _) = Scene::joined(version);
+        scene.remote(scene.history.power_levels(ADMIN, &[(BOB, 50)]));
+        let topic = scene.remote(setting(BOB, "topic", json!({"topic": "his"})));
+        let others = scene.remote(message(ADMIN, "not his"));
+        let own = scene.remote(message(BOB, "oops"));
+        scene.remote(member(ADMIN, BOB, "leave"));
+        let late = scene.history.add(&[&own], message(ADMIN, "on its way"));
+        for target in [&topic, &others, &own, &late] {
+            let content = json!({"redacts": target, "reason": "a last word"});
+            let redaction =
+                scene.history.add(&[&own], draft(BOB, "m.room.redaction", None, content));
+            let commit = scene.push(&[&redaction]);
+            assert!(!format!("{commit:?}").contains("a last word"));
+            assert!(commit.is_none_or(|commit| commit.timeline.is_empty()));
+        }
+        scene.push(&[&late]);
+        let redacted = [&topic, &others, &own, &late].map(|it| scene.is_redacted(it));
+        assert_eq!(redacted, [false, false, true, false]);
+    }
+}
+
+/// `target <- redaction <- next`, where `target` comes after `redaction`, or after both.
+#[test]
+fn a_redaction_that_waited_for_its_target_is_listed_after_it() {
+    for is_last in [false, true] {
+        let (mut scene, join) = Scene::joined(V11);
+        let target = scene.history.append(message(BOB, "oops"));
+        let redaction = scene.history.append(redaction(BOB, &target));
+        let next = scene.history.append(message(BOB, "never mind"));
+        assert_eq!(scene.receive(scene.claiming(&redaction, &redaction)), None);
+        if is_last {
+            scene.push(&[&next]);
+            scene.push(&[&target]);
+        } else {
+            assert_eq!(timeline(&scene.push(&[&target]).unwrap()), [&target, &redaction]);
+            scene.push(&[&next]);
+        }
+        let query = ReadTimeline {
+            room: scene.history.room.clone(),
+            after: Cursor::start_of(Position(0)),
+            before: Cursor::end_of(scene.seen),
+            backwards: false,
+            limit: 10,
+        };
+        let listed = scene.partition.read(query).unwrap().entries;
+        let listed = Vec::from_iter(listed.iter().map(|entry| &entry.event.event.id));
+        assert_eq!(listed, [&join, &target, &redaction, &next]);
+    }
+}
+
+/// Among so many tips that they are not resolved after each event, an old leave of Bob's comes late.
+#[test]
+fn a_huge_batch_hides_nothing_that_current_state_allows() {
+    let (mut scene, fork) = Scene::joined(V11);
+    let mut events = Vec::from_iter((0..150).map(|number| {
+        let user = format!("@user{number}:c.test");
+        scene.history.add(&[&fork], member(&user, &user, "join"))
+    }));
+    events.push(scene.history.add(&[&fork], message(BOB, "deeper")));
+    events.push(scene.history.append(member(BOB, BOB, "leave")));
+    events.push(scene.history.add(&[&fork], member(BOB, BOB, "join")));
+    events.extend(["1", "2", "3"].map(|body| scene.history.append(message(BOB, body))));
+    let commit = scene.push(&Vec::from_iter(&events)).unwrap();
+    assert_eq!(timeline(&commit).len(), events.len());
+}

@@ -97,6 +97,33 @@ fn what_began_and_ended_in_a_hidden_time_is_served_pruned() {
     assert_eq!(content(&redaction), json!({ "redacts": seen }));
 }
 
+#[test]
+fn the_state_at_a_hidden_event_is_as_hidden_as_its_events() {
+    let (mut scene, _) = Scene::joined(V11);
+    let topic = |topic: &str| setting(ADMIN, "topic", json!({ "topic": topic }));
+    scene.remote(setting(ADMIN, "history_visibility", json!({"history_visibility": "joined"})));
+    let first = scene.remote(topic("secret"));
+    let second = scene.remote(topic("plans"));
+    let join = scene.history.append(member("@cara:c.test", "@cara:c.test", "join"));
+    let third = scene.history.add(&[&second], topic("concurrent"));
+    let merge = scene.history.add(&[&join, &third], message(BOB, "merge"));
+    // Her server cannot choose a state by an event that we do not take either.
+    let closing = setting(ADMIN, "join_rules", json!({"join_rule": "invite"}));
+    let closing = scene.history.append(closing);
+    let backdated = scene.history.add(&[&first], member("@cy:c.test", "@cy:c.test", "join"));
+    scene.push(&[&join, &third, &merge, &closing]);
+    scene.push(&[&backdated]);
+    let state = |server, at: &OwnedEventId| {
+        format!("{:?}", scene.ask(server, Walk::StateBefore(at.clone())).unwrap())
+    };
+    for hidden in [&second, &backdated] {
+        assert!(state("c.test", hidden).contains(first.as_str()));
+        assert!(!state("c.test", hidden).contains("secret"));
+    }
+    assert!(state("b.test", &second).contains("secret"));
+    assert!(state("c.test", &join).contains("plans"));
+}
+
 /// In version 10, what is left of a hidden redaction names no target.
 #[test]
 fn a_redaction_is_served_whole_to_whoever_could_see_its_target() {
