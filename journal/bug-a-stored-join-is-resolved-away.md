@@ -18,9 +18,9 @@ An event's id is a hash, so its parents are proven even while its signature is n
 the tips behind it end, as they do behind a rejected event. When its key comes it is placed, and the states of the events
 since are worked out again from their parents, which is what the other servers have. No claim gains any power by this.
 
-It passes over up to 200 unchecked events in a row, and works out up to 2,000 events again. Past that, or behind a second
-event whose key never comes, a join that the present rules refuse stays out here. What she wrote while her key was missing
-may stay hidden, as a soft-failed event does.
+The same holds for an event that rests on one without a key, such as that user's kick, and however the event returns:
+[see there](bug-a-waiting-join-is-stranded.md). What she wrote while her key was missing may stay hidden, as a soft-failed
+event does.
 
 ## Test
 

@@ -19,9 +19,8 @@ against that. A server that comes back this way is sent our own tips. A join get
 the history visibility, as for encryption.
 A membership that follows from the omitted one, such as an unban, stays.
 
-Until the key can be had, the banned user can still join and read. If it stays away for longer than those two minutes, the
-join goes on without the visibility.
+Until the key can be had, the ban and the visibility [stand in unchecked](bug-unchecked-state-does-not-protect.md).
 
 ## Test
 
-`a_ban_that_a_join_lacked_ends_the_stay_that_it_should_have_prevented` in `crates/halyard/tests/errands.rs`.
+`bans_and_settings_that_a_join_cannot_check_hold_until_it_can` in `crates/halyard/tests/errands.rs`.

@@ -22,6 +22,7 @@ struct Stage {
     server: Launched,
     host: RemoteServer,
     third: RemoteServer,
+    gone: RemoteServer,
     ann: Device,
     room: String,
     _remotes: Remotes,
@@ -29,12 +30,12 @@ struct Stage {
 
 impl Stage {
     async fn start(topology: Topology) -> Result<Self> {
-        let remotes = Remotes::start(&["host.test", "third.test"]).await?;
+        let remotes = Remotes::start(&["host.test", "third.test", "gone.test"]).await?;
         let server = Launch::new(env!("CARGO_BIN_EXE_halyard"), topology).start(&remotes).await?;
-        let [host, third] = [0, 1].map(|index| remotes.servers()[index].clone());
+        let [host, third, gone] = [0, 1, 2].map(|index| remotes.servers()[index].clone());
         let ann = server.homeserver.register("ann").await?;
         let room = host.create_room(MOD, "11", "public")?;
-        Ok(Self { server, host, third, ann, room, _remotes: remotes })
+        Ok(Self { server, host, third, gone, ann, room, _remotes: remotes })
     }
 
     fn join_path(&self) -> String {
@@ -193,21 +194,42 @@ async fn the_ban_of_a_user_whose_server_gives_no_key_costs_no_later_event() -> R
 }
 
 #[tokio::test]
-async fn a_ban_that_a_join_lacked_ends_the_stay_that_it_should_have_prevented() -> Result<()> {
+async fn bans_and_settings_that_a_join_cannot_check_hold_until_it_can() -> Result<()> {
     let s = Stage::start(Topology::Serve).await?;
     let eve = s.server.homeserver.register("eve").await?;
+    let bob = s.server.homeserver.register("bob").await?;
     let levels = json!({ "users": { MOD: 100, CAROL: 50 } });
     s.host.build(&s.room, Draft::state(MOD, "m.room.power_levels", "", levels)).await?;
     s.third.build(&s.room, Draft::join(CAROL)).await?;
     s.third.build(&s.room, Draft::member(CAROL, &eve.user_id, "ban")).await?;
-    s.third.set_offline(true);
+    let set =
+        async |kind, content| s.third.build(&s.room, Draft::state(CAROL, kind, "", content)).await;
+    set("m.room.history_visibility", json!({ "history_visibility": "joined" })).await?;
+    let megolm = set("m.room.encryption", json!({ "algorithm": "m.megolm.v1.aes-sha2" })).await?;
+    s.third.withhold_keys(true);
     s.join().await?;
-    eve.join(&s.room).await?;
-    let said = s.ann.say(&s.room, "hello").await?;
-    s.third.set_offline(false);
+    // Across a gap, whose claimed state cannot hold them.
+    s.third.build(&s.room, Draft::message(CAROL, "hello")).await?;
+    s.host.send(&s.room, Draft::message(MOD, "hello")).await?;
+    let said = s.ann.say(&s.room, "not for later members").await?;
+    bob.join(&s.room).await?;
+    let tip = s.ann.say(&s.room, "welcome").await?;
+    let path = format!("/rooms/{}/event/{}", escape(&s.room), escape(&said));
+    let all_hold = async || {
+        assert_eq!(s.ann.state_id(&s.room, "m.room.encryption", "").await?, megolm);
+        assert_eq!(bob.request_once(Method::GET, &path, None).await?.status, 404);
+        assert_eq!(
+            eve.request_once(Method::POST, &s.join_path(), Some(&json!({}))).await?.status,
+            403
+        );
+        anyhow::Ok(())
+    };
+    all_hold().await?;
+
+    s.third.withhold_keys(false);
     s.until_joined(CAROL).await?;
-    assert_eq!(s.membership(&s.room, &eve.user_id).await?, "ban");
-    until("the message", async || Ok(s.third.received_pdus().iter().any(|it| it.id == said))).await
+    all_hold().await?;
+    until("the message", async || Ok(s.third.received_pdus().iter().any(|it| it.id == tip))).await
 }
 
 #[tokio::test]
@@ -267,4 +289,63 @@ async fn an_invite_that_is_tried_again_is_the_same_event() -> Result<()> {
     let invite = s.third.received_pdus().pop().context("it has the invite")?;
     assert!(later.iter().all(|id| json!(invite.json)["prev_events"][0] != *id));
     Ok(())
+}
+
+impl Stage {
+    /// Closes the room while the key of `third` is away, has Ann speak, and brings the key back.
+    async fn close_and_give_key(&self) -> Result<()> {
+        self.host.send(&self.room, Draft::join_rule(MOD, "invite")).await?;
+        self.ann.say(&self.room, "is everyone here?").await?;
+        self.third.withhold_keys(false);
+        Ok(())
+    }
+
+    /// Through a merge of all tips too.
+    async fn until_joined_for_good(&self, user: &str) -> Result<()> {
+        self.until_joined(user).await?;
+        self.ann.say(&self.room, "good").await?;
+        assert_eq!(self.membership(&self.room, user).await?, "join");
+        Ok(())
+    }
+}
+
+#[tokio::test]
+async fn a_join_that_waits_for_its_key_counts_although_its_neighbour_is_kicked() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    s.join().await?;
+    s.third.withhold_keys(true);
+    s.third.build(&s.room, Draft::join(CAROL)).await?;
+    s.third.build(&s.room, Draft::join(TOM)).await?;
+    s.host.send(&s.room, Draft::message(MOD, "welcome")).await?;
+    s.host.build(&s.room, Draft::member(MOD, TOM, "leave")).await?;
+    s.close_and_give_key().await?;
+    s.until_joined_for_good(CAROL).await?;
+    assert_eq!(s.membership(&s.room, TOM).await?, "leave");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_join_that_waits_for_its_key_counts_between_events_whose_key_never_comes() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    s.join().await?;
+    s.third.withhold_keys(true);
+    s.gone.withhold_keys(true);
+    s.gone.build(&s.room, Draft::join("@gus:gone.test")).await?;
+    s.third.build(&s.room, Draft::join(CAROL)).await?;
+    s.gone.build(&s.room, Draft::message("@gus:gone.test", "hello")).await?;
+    s.close_and_give_key().await?;
+    s.until_joined_for_good(CAROL).await
+}
+
+#[tokio::test]
+async fn a_join_that_waits_for_its_key_counts_behind_many_messages_that_wait_too() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    s.join().await?;
+    s.third.withhold_keys(true);
+    s.third.build(&s.room, Draft::join(CAROL)).await?;
+    for _ in 0..250 {
+        s.third.build(&s.room, Draft::message(CAROL, "hello")).await?;
+    }
+    s.close_and_give_key().await?;
+    s.until_joined_for_good(CAROL).await
 }

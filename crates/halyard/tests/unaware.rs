@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use halyard_sim::{Device, Draft, Launch, Launched, RemoteServer, Remotes, Topology, escape};
+use ruma::MilliSecondsSinceUnixEpoch;
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
@@ -84,6 +85,47 @@ async fn a_server_whose_join_we_hear_of_late_gets_the_keys_that_changed_meanwhil
     s.change_keys().await?;
     s.hear_of_ned().await?;
     gets_keys(&s.near).await
+}
+
+#[tokio::test]
+async fn a_late_server_gets_the_keys_that_changed_while_the_room_was_not_encrypted() -> Result<()> {
+    let mut s = Stage::start().await?;
+    s.room = s.ann.create_room(json!({ "preset": "public_chat" })).await?;
+    s.base = s.far.join(&s.room, FAY).await?;
+    s.change_keys().await?;
+    s.hear_of_ned().await?;
+    gets_keys(&s.near).await
+}
+
+#[tokio::test]
+async fn a_late_server_hears_that_a_users_last_keys_are_gone() -> Result<()> {
+    let s = Stage::start().await?;
+    s.change_keys().await?;
+    s.ann.post("/logout", json!({})).await?;
+    s.hear_of_ned().await?;
+    gets_keys(&s.near).await
+}
+
+#[tokio::test]
+async fn a_late_server_gets_the_keys_that_changed_before_its_user_was_renamed() -> Result<()> {
+    let s = Stage::start().await?;
+    let join = s.near.build(&s.room, Draft::join(NED).after([&s.base])).await?;
+    s.change_keys().await?;
+    let an_hour_on = u64::from(MilliSecondsSinceUnixEpoch::now().get()) + 3_600_000;
+    let later = |draft| Draft { timestamp: Some(an_hour_on), ..draft };
+    let said = s.near.build(&s.room, later(Draft::message(NED, "hello").after([&join]))).await?;
+    let named = json!({ "membership": "join", "displayname": "Ned" });
+    let renamed = later(Draft::state(NED, "m.room.member", NED, named).after([&said]));
+    s.far.deliver(&s.room, &[join, said, s.near.build(&s.room, renamed).await?]).await?;
+    gets_keys(&s.near).await
+}
+
+#[tokio::test]
+async fn a_server_gets_a_change_of_state_from_a_side_that_did_not_know_of_it() -> Result<()> {
+    let s = Stage::start().await?;
+    s.near.join(&s.room, NED).await?;
+    let join = s.far.send(&s.room, Draft::join("@dave:far.test").after([&s.base])).await?;
+    gets_event(&s.near, &join).await
 }
 
 #[tokio::test]

@@ -96,6 +96,8 @@ pub struct JoinRoom {
     pub omitted: Vec<Json>,
     /// Those of them that are in the state before the join.
     pub omitted_state: Vec<OwnedEventId>,
+    /// Those of these that hold for us meanwhile, since they only keep messages from readers.
+    pub guards: Vec<SignedEvent>,
 }
 request!(Command JoinRoom in Bulk -> Received);
 
@@ -105,13 +107,23 @@ impl Owned for JoinRoom {
     }
 }
 
-/// Tells a room of the events in a gap that lack only a key. Their ids have been checked.
+/// Tells a room of the events in a gap that wait for a key, their own or an auth event's.
+/// Their ids have been checked.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PassOver {
     pub room: OwnedRoomId,
     pub events: Vec<SignedEvent>,
 }
 request!(Command PassOver in Bulk by room -> ());
+
+/// What a room keeps of such an event until it has a place. Part of the disk format.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PassedOver {
+    pub parents: Vec<OwnedEventId>,
+    pub depth: u64,
+    /// No event with a lower number in the room descends from it.
+    pub since: u32,
+}
 
 /// An errand's owner is its room.
 impl AsRef<str> for Errand {

@@ -285,7 +285,7 @@ request!(Command SetReceipt by room -> () {
     const GIVES_WAY: bool = true;
 });
 
-/// Does nothing unless the room is encrypted and the user is joined or invited.
+/// Does nothing unless the user is joined or invited. Clients are told only in an encrypted room.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NoteKeyChange {
     pub room: OwnedRoomId,

@@ -3,13 +3,18 @@
 //! Only what the first events lead to is kept, so a server cannot slip in others. Whatever depends
 //! on an event that cannot be had is given up. No IO happens here.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{HashMap, HashSet, VecDeque};
 
-use halyard_model::Json;
+use halyard_model::{Json, SignedEvent};
 use halyard_peers::Pdu;
 use halyard_protocol::rooms::{Moment, ReceiveEvents, Source};
 use itertools::Itertools;
 use ruma::{EventId, OwnedEventId, RoomId};
+use serde::Deserialize;
+
+/// Well within what an errand holds.
+const MAX_WAITING: usize = 2000;
+const MAX_WAITING_BYTES: usize = 8 << 20;
 
 type Needs = fn(&Pdu) -> Vec<&OwnedEventId>;
 
@@ -33,8 +38,17 @@ pub struct Branch {
     /// The count and size of all that was ever added, which is what the limits are on.
     pub added: usize,
     pub bytes: usize,
-    /// What was fetched and could not be checked for want of a key.
+    /// What waits for a key: its own, an auth event's, or that of an event which it precedes.
     pub unchecked: HashMap<OwnedEventId, Json>,
+}
+
+/// The unchecked events that lie just behind a branch.
+#[derive(Default)]
+pub struct Waiting {
+    /// Newest first.
+    pub events: Vec<SignedEvent>,
+    /// Their other parents, each with a child. There are none once a limit is reached.
+    pub ends: HashMap<OwnedEventId, OwnedEventId>,
 }
 
 impl Branch {
@@ -221,6 +235,37 @@ impl Branch {
         self.remove(ids, |event| event.auth_events.iter().collect());
     }
 
+    pub fn waiting(&self) -> Waiting {
+        #[derive(Deserialize)]
+        struct Parents {
+            prev_events: Vec<OwnedEventId>,
+        }
+
+        let parents = self.events().flat_map(|it| it.prev_events.clone());
+        let mut pending = VecDeque::from_iter(parents.filter(|id| self.unchecked.contains_key(id)));
+        let (mut waiting, mut seen, mut bytes) = (Waiting::default(), HashSet::new(), 0);
+        while let Some(id) = pending.pop_front() {
+            if waiting.events.len() == MAX_WAITING || bytes > MAX_WAITING_BYTES {
+                waiting.ends.clear();
+                break;
+            }
+            if !seen.insert(id.clone()) {
+                continue;
+            }
+            let pdu = self.unchecked[&id].clone();
+            for parent in pdu.parse().map_or(Vec::new(), |Parents { prev_events }| prev_events) {
+                if self.unchecked.contains_key(&parent) {
+                    pending.push_back(parent);
+                } else if !self.holds(&parent) {
+                    waiting.ends.insert(parent, id.clone());
+                }
+            }
+            bytes += pdu.as_str().len();
+            waiting.events.push(SignedEvent { id, pdu });
+        }
+        waiting
+    }
+
     /// Gives up on `ids` and all their descendants.
     pub fn abandon(&mut self, ids: Vec<OwnedEventId>) {
         self.remove(ids, |event| event.auth_events.iter().chain(&event.prev_events).collect());
@@ -314,7 +359,14 @@ impl Branch {
         }
         let mut dependants = self.dependants(needs);
         while let Some(id) = ids.pop() {
-            ids.extend(dependants.remove(&id).unwrap_or_default());
+            let dependants = dependants.remove(&id).unwrap_or_default();
+            if self.unchecked.contains_key(&id) {
+                let held = |id| self.event(id).or(self.outliers.get(id));
+                let waiting = dependants.iter().filter_map(|id| Some(held(id)?.signed.clone()));
+                let waiting = waiting.collect_vec();
+                self.unchecked.extend(waiting.into_iter().map(|event| (event.id, event.pdu)));
+            }
+            ids.extend(dependants);
             self.events.remove(&id);
             self.outliers.remove(&id);
             self.set_aside.remove(&id);

@@ -23,7 +23,7 @@ use serde_json::value::RawValue;
 use tokio::time::{Instant, timeout};
 
 use crate::{
-    branch::Branch,
+    branch::{Branch, Waiting},
     history::MAX_MISSING_EVENTS,
     originals::{restore_originals, restore_state},
     room::{current_state, servers},
@@ -120,6 +120,7 @@ impl Fetch<'_> {
             self.fetch_auth_events(branch, outliers).await?;
             if self.is_news {
                 restore_state(self, branch).await?;
+                self.trace_waiting(branch, walk_ends).await?;
             }
         }
         Err(Error::invalid_param("The events' history cannot be completed"))
@@ -154,20 +155,55 @@ impl Fetch<'_> {
             known.retain(|id| !branch.is_wanted(id));
             known.drain(..known.len().saturating_sub(KNOWN_A_REQUEST));
             let earliest = branch.settled_parents(&latest).into_iter().chain(known.clone());
-            let (room, earliest) = (self.room.clone(), earliest.unique().collect());
-            let mut request = get_missing_events::v1::Request::new(room, earliest, latest.clone());
-            request.limit = limit.into();
-            let limits = Limits { response_bytes: MAX_PAGE_BYTES, ..Limits::USUAL };
-            let page = self.services.peers.send_within(&self.server, request, limits).await;
-            let Some(page) = unless_refused(page)? else { break };
+            let earliest = earliest.unique().collect();
+            let Some(page) = self.page(earliest, latest.clone(), limit).await? else { break };
             let before = branch.added;
-            match self.extend(branch, page.events).await? {
+            match self.extend(branch, page).await? {
                 Some(met) => known.extend(met),
                 None => dead_ends.extend(latest),
             }
             limit = (4 * (branch.added - before) as u32).clamp(FIRST_PAGE, MAX_MISSING_EVENTS);
         }
         Ok(())
+    }
+
+    /// Walks on behind the events that wait for a key, since they can be passed over only if they
+    /// lead back to what the room has. All that it finds waits with them.
+    async fn trace_waiting(&self, branch: &mut Branch, ends: Instant) -> Result<()> {
+        let (mut limit, mut traced) = (FIRST_PAGE, 0);
+        while Instant::now() < ends {
+            let Waiting { events, ends } = branch.waiting();
+            let open = self.unknown(ends.keys().cloned().collect(), true).await?;
+            if open.is_empty() || events.len() == std::mem::replace(&mut traced, events.len()) {
+                break;
+            }
+            let latest = open.iter().filter_map(|id| ends.get(id)).unique().take(LATEST_A_REQUEST);
+            let Some(page) = self.page(Vec::new(), latest.cloned().collect(), limit).await? else {
+                break;
+            };
+            let page = self.check(branch, page).await?;
+            let ids = page.iter().map(|event| event.signed.id.clone()).collect();
+            let unplaced = self.unknown(ids, true).await?;
+            let page = page.into_iter().map(|event| (event.signed.id, event.signed.pdu));
+            let page = page.filter(|(id, _)| unplaced.contains(id) && branch.event(id).is_none());
+            branch.unchecked.extend(page.collect_vec());
+            limit = (4 * limit).min(MAX_MISSING_EVENTS);
+        }
+        Ok(())
+    }
+
+    /// `None` for a refusal.
+    async fn page(
+        &self,
+        earliest: Vec<OwnedEventId>,
+        latest: Vec<OwnedEventId>,
+        limit: u32,
+    ) -> Result<Option<Vec<Box<RawValue>>>> {
+        let mut request = get_missing_events::v1::Request::new(self.room.clone(), earliest, latest);
+        request.limit = limit.into();
+        let limits = Limits { response_bytes: MAX_PAGE_BYTES, ..Limits::USUAL };
+        let page = self.services.peers.send_within(&self.server, request, limits).await;
+        Ok(unless_refused(page)?.map(|page| page.events))
     }
 
     /// Checks a page of history and adds it, as [`Branch::extend`] does.

@@ -2,8 +2,8 @@
 //! can be checked. A join cannot wait for that, since old rooms hold events of servers that are gone.
 
 use halyard_http::Services;
-use halyard_identity::rules_of;
-use halyard_model::{Json, Result, SignedEvent};
+use halyard_identity::{nests_too_deeply, rules_of};
+use halyard_model::{Json, MEMBER, Result, SignedEvent};
 use halyard_peers::{Checked, Pdu};
 use halyard_protocol::{
     errands::JoinRoom,
@@ -11,6 +11,7 @@ use halyard_protocol::{
 };
 use ruma::{RoomId, RoomVersionId};
 use serde::Deserialize;
+use serde_json::{Value, value::RawValue};
 
 use crate::{branch::Branch, room::is_resident};
 
@@ -36,7 +37,9 @@ pub fn join_command(
     let branch = Branch::of_join(join, state.passed, chain.passed);
     omitted_state.retain(|event| !branch.holds(&event.id));
     omitted_chain.retain(|event| !branch.holds(&event.id));
-    let is_unfit = branch.is_empty() || omitted_state.iter().any(guards_messages);
+    let guards = Vec::from_iter(omitted_state.iter().filter_map(|it| Some((guard(it)?, it))));
+    // A ban is often by or of a server that is gone, which is not worth the wait.
+    let is_unfit = branch.is_empty() || guards.iter().any(|(guard, _)| *guard == Guard::Setting);
     if let Some(error) = postponed.filter(|_| is_unfit) {
         return Err(error);
     }
@@ -44,7 +47,8 @@ pub fn join_command(
         user,
         receive: branch.command(room, Source::RemoteJoin(version)),
         omitted: omitted_state.iter().chain(&omitted_chain).map(|it| it.pdu.clone()).collect(),
-        omitted_state: omitted_state.into_iter().map(|event| event.id).collect(),
+        omitted_state: omitted_state.iter().map(|event| event.id.clone()).collect(),
+        guards: guards.into_iter().map(|(_, event)| event.clone()).collect(),
     })
 }
 
@@ -53,17 +57,33 @@ fn sound(checked: &Checked) -> Vec<SignedEvent> {
     checked.passed.iter().map(|event| &event.signed).chain(&checked.unchecked).cloned().collect()
 }
 
-/// What is said while such an event is missing stays open to more readers than it allows.
-fn guards_messages(event: &SignedEvent) -> bool {
+/// State without which what is said stays open to more readers than the room allows.
+#[derive(PartialEq)]
+enum Guard {
+    Setting,
+    Ban,
+}
+
+fn guard(event: &SignedEvent) -> Option<Guard> {
     #[derive(Deserialize)]
-    struct Typed {
+    struct Typed<'a> {
         #[serde(rename = "type")]
         kind: String,
+        #[serde(borrow)]
+        content: &'a RawValue,
     }
 
-    event.pdu.parse().is_ok_and(|Typed { kind }| {
-        matches!(&*kind, "m.room.encryption" | "m.room.history_visibility")
-    })
+    let Typed { kind, content } = event.pdu.parse().ok()?;
+    let content = Some(content.get()).filter(|it| !nests_too_deeply(it.as_bytes()))?;
+    let field = |name: &str| serde_json::from_str::<Value>(content).ok()?.get(name).cloned();
+    match &*kind {
+        "m.room.encryption" => Some(Guard::Setting),
+        "m.room.history_visibility" => {
+            (field("history_visibility")? != "world_readable").then_some(Guard::Setting)
+        }
+        MEMBER => (field("membership")? == "ban").then_some(Guard::Ban),
+        _ => None,
+    }
 }
 
 /// Returns the events that still wait for a key.
@@ -109,7 +129,7 @@ mod tests {
         let join = Pdu {
             signed,
             sender: owned_user_id!("@ann:us.test"),
-            kind: halyard_model::MEMBER.into(),
+            kind: MEMBER.into(),
             state_key: Some("@ann:us.test".into()),
             prev_events: Vec::new(),
             auth_events: Vec::new(),

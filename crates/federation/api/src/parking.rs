@@ -1,15 +1,14 @@
 //! Stores the events of a transaction that cannot be judged yet, where putting it off would hold up
 //! all else that its sender has for us. An errand then judges them.
 
-use std::{collections::VecDeque, sync::LazyLock};
+use std::sync::LazyLock;
 
 use halyard_http::Ctx;
-use halyard_model::{Error, Json, Result, SignedEvent};
+use halyard_model::{Error, Json, Result};
 use halyard_peers::Outage;
 use halyard_protocol::errands::{AddErrand, Errand, PassOver, Task};
 use quick_cache::sync::Cache;
-use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, RoomId};
-use serde::Deserialize;
+use ruma::{OwnedRoomId, OwnedServerName, RoomId};
 use serde_json::value::RawValue;
 use tokio::time::Instant;
 
@@ -23,13 +22,6 @@ use crate::{
 
 /// As many as one transaction holds, so that the limits on a fetch mean the same.
 const JUDGED_AT_ONCE: usize = 50;
-
-const MAX_PASSED_OVER: usize = 200;
-
-#[derive(Deserialize)]
-struct Parents {
-    prev_events: Vec<OwnedEventId>,
-}
 
 static PUT_OFF: LazyLock<Cache<(OwnedServerName, OwnedRoomId), Outage>> =
     LazyLock::new(|| Cache::new(10_000));
@@ -71,16 +63,7 @@ pub async fn judge_or_park(
 
 /// Tells the room of the unchecked events that lie just behind a branch, and returns them, oldest first.
 pub async fn pass_over(ctx: &Ctx, room: &RoomId, branch: &Branch) -> Result<Vec<Json>> {
-    let mut pending = VecDeque::from_iter(branch.events().flat_map(|it| it.prev_events.clone()));
-    let (mut unchecked, mut events) = (branch.unchecked.clone(), Vec::new());
-    while events.len() < MAX_PASSED_OVER
-        && let Some(id) = pending.pop_front()
-    {
-        if let Some(pdu) = unchecked.remove(&id) {
-            pending.extend(pdu.parse().map_or(Vec::new(), |Parents { prev_events }| prev_events));
-            events.push(SignedEvent { id, pdu });
-        }
-    }
+    let events = branch.waiting().events;
     let pdus = Vec::from_iter(events.iter().rev().map(|event| event.pdu.clone()));
     if !events.is_empty() {
         unless_refused(ctx.cluster.write(PassOver { room: room.into(), events }).await)?;

@@ -87,17 +87,25 @@ async fn announce_keys(finder: Whereabouts, job: AnnounceKeys) -> Result<()> {
     // Whoever comes to share a room after this frontier is told by that membership's delta.
     let frontier = cluster.frontier().await?;
     let rooms = finder.rooms_of(&frontier, &user, &[Membership::Join, Membership::Invite]).await?;
-    let encrypted = rooms.iter().filter(|room| room.latest.value.encrypted);
-    let notes = encrypted.map(|room| NoteKeyChange { room: room.room.clone(), user: user.clone() });
-    write_each(notes.map(|note| cluster.write(note)).collect()).await?;
+    // Other servers cache the keys of anyone who shares a room with them, encrypted or not.
+    let (frontier, user, is_for_others) = (&frontier, &user, !edus.is_empty());
+    let note = async |room: &MemberRoom| {
+        let servers = || cluster.read(frontier, ReadServers { room: room.room.clone() });
+        if room.latest.value.encrypted
+            || is_for_others && servers().await?.iter().any(|server| *server != finder.us)
+        {
+            cluster.write(NoteKeyChange { room: room.room.clone(), user: user.clone() }).await?;
+        }
+        Ok(())
+    };
+    write_each(rooms.iter().map(note).collect()).await?;
     if edus.is_empty() {
         return Ok(());
     }
-    // Other servers cache the keys of anyone who shares a room with them, encrypted or not.
-    // One that comes into a room after the notes is sent them by that room.
+    // A server that comes into a room after the notes is sent them by that room.
     let frontier = cluster.frontier().await?;
     let mut servers: BTreeSet<OwnedServerName> = stream::iter(rooms)
-        .map(|room| servers_concerned(cluster, &frontier, room, &user))
+        .map(|room| servers_concerned(cluster, &frontier, room, user))
         .buffer_unordered(ROOMS_AT_ONCE)
         .try_concat()
         .await?

@@ -24,6 +24,8 @@ use crate::whereabouts::Whereabouts;
 
 /// How many of a user's earlier rooms are searched for servers that need not be told.
 const ROOMS_SEARCHED: usize = 32;
+/// Said to be deleted when a user has no device left to speak of.
+const NO_DEVICE: &str = "-";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct IntroduceDevices {
@@ -69,7 +71,7 @@ async fn introduce(finder: Whereabouts, job: IntroduceDevices) -> Result<()> {
     Ok(())
 }
 
-/// `destinations` is not worked out for a user who has no devices.
+/// `destinations` is not worked out for a user who has never had keys.
 async fn send_devices(
     cluster: &Cluster,
     frontier: &Frontier,
@@ -79,16 +81,20 @@ async fn send_devices(
     let partition = frontier.map.partition_of(user.as_str());
     let read = ReadKeys { users: vec![user.into()], with_names: false };
     let keys = cluster.read_partition(frontier, partition, read).await?.pop();
-    let Some(keys) = keys.filter(|keys| !keys.devices.is_empty()) else { return Ok(()) };
+    let Some(keys) = keys.filter(|keys| keys.stream_id > 0 || !keys.devices.is_empty()) else {
+        return Ok(());
+    };
     let destinations = destinations.await?;
     if destinations.is_empty() {
         return Ok(());
     }
-    for (device, identity) in keys.devices {
+    let none = keys.devices.is_empty().then(|| (NO_DEVICE.into(), None));
+    for (device, identity) in keys.devices.into_iter().map(|(id, it)| (id, Some(it))).chain(none) {
         // With no `prev_id`, a server that has cached the list fetches all of it again.
         let stream_id = UInt::new_saturating(keys.stream_id);
         let mut update = DeviceListUpdateContent::new(user.into(), device, stream_id);
-        update.keys = Some(Raw::from(&identity));
+        update.deleted = identity.is_none().then_some(true);
+        update.keys = identity.as_ref().map(Raw::from);
         let edu = Json::of(&Edu::DeviceListUpdate(update));
         let (owner, destinations) = (user.to_string(), destinations.clone());
         cluster.write(QueueEdu { owner, destinations, edu }).await?;

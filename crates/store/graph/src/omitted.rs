@@ -2,26 +2,63 @@
 //!
 //! The states since the join become what they would have been with it. Resolution would not do: it
 //! would judge an old event by today's rules, and so lose a member who joined while a room was public.
+//!
+//! Meanwhile an omitted event that only keeps messages from readers *stands in* for itself, unchecked.
+//! It is in the states, but authorises no other server's event, and is replaced when it can be checked.
 
 use std::{
     collections::{BTreeSet, HashMap},
     sync::Arc,
 };
 
-use halyard_model::{Membership, Result};
+use halyard_model::{Membership, Result, SignedEvent};
 use halyard_protocol::rooms::{ReceiveEvents, Source};
 use ruma::{EventId, OwnedEventId};
+use ruma_state_res::events::RoomPowerLevelsIntField;
 
 use crate::{
     EventNo, Graph, Node,
     pdu::Pdu,
-    storage::{State, States},
+    storage::{State, States, Verdict},
 };
 
 /// Besides the tips. An event that cites only older ones inherits their state as it was.
 pub(crate) const MAX_EVENTS_AMENDED: EventNo = 2000;
 
+impl Node {
+    /// For an event in a state. No other that is out of band gets there.
+    pub(crate) fn stands_in(&self) -> bool {
+        self.verdict == Verdict::OutOfBand
+    }
+}
+
 impl Graph<'_> {
+    /// Has `guards` stand in, from the join that `request` has just brought.
+    pub fn guard_join(&mut self, request: &ReceiveEvents, guards: &[SignedEvent]) -> Result<()> {
+        let join = request.events.first().filter(|_| !guards.is_empty());
+        let Some(join) = join.and_then(|join| self.number(&join.id)) else { return Ok(()) };
+        let guards = Vec::from_iter(guards.iter().filter_map(|event| self.stand_in(event)));
+        self.amend_since(join, &guards)
+    }
+
+    fn stand_in(&mut self, event: &SignedEvent) -> Option<Arc<Node>> {
+        let pdu = Pdu::check(event, self.room, &self.rules).ok()?;
+        let auth = Vec::from_iter(pdu.fields.auth_events.iter().filter_map(|id| self.find(id)));
+        let node = Node { verdict: Verdict::OutOfBand, ..Self::unstored(Arc::new(pdu), &auth) };
+        // Resolution cannot rank an event that does not lead to the create event.
+        let has_create = self.rules.authorization.room_create_event_id_as_room_id
+            || node.auth.contains(&self.head.create?);
+        let may_ban = || self.cites_power(&node, RoomPowerLevelsIntField::Ban);
+        if !has_create || node.pdu.membership.is_some() && !may_ban() {
+            return None;
+        }
+        Some(
+            self.number(&event.id)
+                .map(|no| self.node(no))
+                .unwrap_or_else(|| self.place(node, None)),
+        )
+    }
+
     /// Takes these events of `request`, each with the join whose state lacks it, and returns those
     /// that are now dealt with. The others lack an auth event.
     pub fn restore_omitted<'r>(
@@ -84,12 +121,14 @@ impl Graph<'_> {
         let (mut certain, mut contested) = (Vec::new(), Vec::new());
         for (event, slot) in omitted.iter().filter_map(|event| Some((event, event.slot?))) {
             let held = self.forest.get(state, slot);
+            let stood_in = self.node_if(held).is_some_and(|it| it.id() == event.id());
             let mut known =
                 self.node_if(held).into_iter().flat_map(|it| self.memberships_up_to(it));
-            if known.any(|earlier| earlier.no == event.no) {
+            if !stood_in && known.any(|earlier| earlier.id() == event.id()) {
                 continue;
             }
-            if held == 0 || held > join && event.pdu.membership == Some(Membership::Ban) {
+            if held == 0 || stood_in || held > join && event.pdu.membership == Some(Membership::Ban)
+            {
                 certain.push((slot, event.no));
             } else if held < join || event.pdu.membership.is_some() {
                 contested.push((slot, event.no));

@@ -117,8 +117,9 @@ impl<'a> Conflict<'a> {
             let lookup = |kind: &str, key: &str| {
                 state.get(&(kind, key)).copied().cloned().or_else(|| self.cited(event, kind, key))
             };
-            if !event.rejected() && rules::check(&self.rules.authorization, event, &lookup).is_ok()
-            {
+            let is_allowed = || rules::check(&self.rules.authorization, event, &lookup).is_ok();
+            // A stand-in lacks auth events, which wait for the same key.
+            if event.stands_in() || !event.rejected() && is_allowed() {
                 state.insert(key_of(event), event);
             }
         }

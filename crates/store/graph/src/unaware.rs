@@ -3,27 +3,77 @@
 //! An event goes to the servers in its own state. So whoever sees a fork bring a server in, or put
 //! it out, passes on what the other side did not send it.
 
-use halyard_model::{Json, SignedEvent, Visibility};
-use ruma::{EventId, OwnedEventId, ServerName};
+use std::collections::BTreeMap;
 
-use crate::{Graph, local::MAX_PARENTS};
+use halyard_model::{Json, Membership, SignedEvent, Visibility};
+use itertools::Itertools;
+use ruma::{EventId, OwnedEventId, OwnedServerName, ServerName};
+
+use crate::{EventNo, Graph, Node, doubt::MAX_CHANGES_SEARCHED, local::MAX_PARENTS};
+
+fn is_join(event: &Node) -> bool {
+    event.pdu.membership == Some(Membership::Join)
+}
 
 impl Graph<'_> {
     /// For a server that `join` has just brought into current state. It fetches their ancestors itself.
     pub fn tips_missed_by(&self, server: &ServerName, join: &EventId) -> Vec<SignedEvent> {
         // A join that was omitted is put into states that lacked it when their events were sent.
-        let is_unplaced = self.state_after(join).is_none();
-        if self.head.tips.len() == 1 && !is_unplaced || self.admit(server).is_err() {
+        self.tips_without(server, 0, self.state_after(join).is_none())
+    }
+
+    /// For a server that was in current state before the events after `known` came.
+    pub fn new_tips_missed_by(&self, server: &ServerName, known: EventNo) -> Vec<SignedEvent> {
+        self.tips_without(server, known, false)
+    }
+
+    fn tips_without(&self, server: &ServerName, after: EventNo, or_ours: bool) -> Vec<SignedEvent> {
+        if self.head.tips.len() == 1 && !or_ours || self.admit(server).is_err() {
             return Vec::new();
         }
         let members = self.storage.member_slots(server);
-        let tips = self.head.tips.range(self.last_sealed(&members) + 1..).rev();
+        let tips = self.head.tips.range(self.last_sealed(&members).max(after) + 1..).rev();
         let missed = tips.filter(|(tip, state)| {
             !self.has_member(**state, &members, Visibility::Joined)
-                || is_unplaced && self.is_local(&self.node(**tip).pdu.fields.sender)
+                || or_ours && self.is_local(&self.node(**tip).pdu.fields.sender)
         });
         let missed = missed.take(MAX_PARENTS);
         missed.map(|(tip, _)| self.as_seen_by(&self.node(*tip), &members)).collect()
+    }
+
+    /// For each server, the most of its joined users that any tip after `known` does not know of.
+    pub fn unknown_to_new_tips(&self, known: EventNo) -> BTreeMap<OwnedServerName, usize> {
+        let mut most = BTreeMap::<_, usize>::new();
+        for (_, state) in self.head.tips.range(known + 1..).rev().take(MAX_PARENTS) {
+            let changes = self.forest.diff(*state, self.head.current).into_iter();
+            let joins = changes.filter_map(|slot| {
+                let join = self.node_if(slot.new).filter(|it| is_join(it))?;
+                let is_unknown = self.node_if(slot.old).is_none_or(|old| !is_join(&old));
+                Some(join.pdu.member().filter(|_| is_unknown)?.server_name().to_owned())
+            });
+            for (server, count) in joins.counts() {
+                let most = most.entry(server).or_default();
+                *most = count.max(*most);
+            }
+        }
+        most
+    }
+
+    /// Since when a server that has just come into current state may have been in the room. The
+    /// parents of its joins count too, since its own clock may be ahead.
+    pub fn earliest_arrival_ms(&self, server: &ServerName) -> u64 {
+        let departure = self.storage.departure(server);
+        let written_ms = |event: &Node| u64::from(event.pdu.fields.origin_server_ts.get());
+        let slots = self.storage.member_slots(server).into_iter();
+        let joins = slots.filter_map(|it| self.at_slot(self.head.current, it)).flat_map(|last| {
+            let changes = self.memberships_up_to(last).take(MAX_CHANGES_SEARCHED);
+            changes.take_while(|it| is_join(it) || it.no > departure).filter(|it| is_join(it))
+        });
+        let arrivals = joins.map(|join| {
+            let parents = join.pdu.fields.prev_events.iter().filter_map(|id| self.find(id));
+            parents.map(|it| written_ms(&it)).max().unwrap_or(u64::MAX).min(written_ms(&join))
+        });
+        arrivals.min().unwrap_or_default()
     }
 
     /// For a server that these member events have just put out of current state.

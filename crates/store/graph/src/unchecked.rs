@@ -5,10 +5,14 @@
 //! event would cite them, and every server would resolve it away. When it can be checked, the states
 //! after it are worked out again.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
 
 use halyard_model::{Result, SignedEvent};
-use halyard_protocol::rooms::ReceiveEvents;
+use halyard_protocol::{errands::PassedOver, rooms::ReceiveEvents};
+use itertools::{Either, Itertools};
 use ruma::OwnedEventId;
 
 use crate::{
@@ -18,50 +22,67 @@ use crate::{
     storage::{State, States},
 };
 
-const MAX_DERIVED_A_TURN: usize = 50;
+/// All of a room's events that were passed over, and had no place when the turn began.
+type Waiting = HashMap<OwnedEventId, PassedOver>;
 
 /// The nearest placed ancestors of an event, and the state that they give it.
 type Behind = (Vec<OwnedEventId>, State);
 
+/// What events give their children, where that is not stored.
+type Known = HashMap<OwnedEventId, Behind>;
+
 impl Graph<'_> {
     /// Returns those of the `unchecked` events that lead back to placed ones. The caller vouches for
     /// their ids.
-    pub fn pass_over(&mut self, unchecked: &[SignedEvent]) -> Result<Vec<OwnedEventId>> {
+    pub fn pass_over(&mut self, unchecked: &[SignedEvent]) -> Result<Waiting> {
         let unplaced = unchecked.iter().filter(|event| self.state_after(&event.id).is_none());
-        let mut unplaced = Vec::from_iter(unplaced.filter_map(|it| Pdu::parse(it.clone()).ok()));
-        unplaced.sort_by_key(|pdu| pdu.fields.depth);
-        let (mut passed, mut orphans) = (HashMap::new(), Vec::new());
-        for pdu in unplaced {
-            if let Some(behind) = self.behind(&pdu, &passed)? {
-                orphans.extend(self.caveats(pdu.id()).orphans);
-                passed.insert(pdu.id().clone(), behind);
-            }
-        }
+        let unplaced = unplaced.filter_map(|it| Pdu::parse(it.clone()).ok());
+        let mut waiting = Waiting::from_iter(unplaced.map(|Pdu { signed, fields, .. }| {
+            (signed.id, PassedOver { parents: fields.prev_events, depth: fields.depth, since: 0 })
+        }));
+        let passed = self.behind_each(&waiting)?;
+        waiting.retain(|id, _| passed.contains_key(id));
+        let orphans = Vec::from_iter(waiting.keys().flat_map(|id| self.caveats(id).orphans));
+        let since = orphans.iter().copied().min().unwrap_or(self.head.last_event);
+        waiting.values_mut().for_each(|event| event.since = since);
         for orphan in orphans {
             let orphan = self.node(orphan);
             if let Some(((ancestors, derived), states)) =
-                self.behind(&orphan.pdu, &passed)?.zip(orphan.states)
+                self.behind(&orphan.pdu.fields.prev_events, &passed)?.zip(orphan.states)
                 && self.forest.diff(derived, states.before).is_empty()
-                && (self.was_tip(&orphan) || self.marks(orphan.id()).superseded)
             {
-                let replaced = self.supersede(&ancestors);
-                self.advance_tips(&replaced, None);
-                // A turn that stores no event changes nothing.
-                self.store((*orphan).clone());
+                self.end_tips_behind(&orphan, &ancestors);
             }
         }
-        Ok(passed.into_keys().collect())
+        Ok(waiting)
     }
 
-    fn behind(
-        &mut self,
-        event: &Pdu,
-        passed: &HashMap<OwnedEventId, Behind>,
-    ) -> Result<Option<Behind>> {
+    fn end_tips_behind(&mut self, event: &Node, ancestors: &[OwnedEventId]) {
+        if self.was_tip(event) || self.marks(event.id()).superseded {
+            let replaced = self.supersede(ancestors);
+            self.advance_tips(&replaced, None);
+            // A turn that stores no event changes nothing.
+            self.store(event.clone());
+        }
+    }
+
+    fn behind_each(&mut self, waiting: &Waiting) -> Result<Known> {
+        let mut known = Known::new();
+        for (id, event) in waiting.iter().sorted_by_key(|(_, event)| event.depth) {
+            if self.state_after(id).is_none()
+                && let Some(behind) = self.behind(&event.parents, &known)?
+            {
+                known.insert(id.clone(), behind);
+            }
+        }
+        Ok(known)
+    }
+
+    fn behind(&mut self, parents: &[OwnedEventId], known: &Known) -> Result<Option<Behind>> {
         let (mut ancestors, mut states) = (HashSet::new(), Vec::new());
-        for parent in &event.fields.prev_events {
-            let placed = self.state_after(parent).map(|state| (vec![parent.clone()], state));
-            let Some((nearest, state)) = placed.or_else(|| passed.get(parent).cloned()) else {
+        for parent in parents {
+            let placed = || Some((vec![parent.clone()], self.state_after(parent)?));
+            let Some((nearest, state)) = known.get(parent).cloned().or_else(placed) else {
                 return Ok(None);
             };
             ancestors.extend(nearest);
@@ -70,55 +91,121 @@ impl Graph<'_> {
         Ok(Some((ancestors.into_iter().collect(), self.resolve(states)?)))
     }
 
-    /// Places these events of `request`, which were passed over, even if they come only as auth events.
-    pub fn take_passed_over(
-        &mut self,
-        request: &ReceiveEvents,
-        ids: &[OwnedEventId],
-    ) -> Result<()> {
-        if ids.is_empty() {
-            return Ok(());
+    /// Places the events of `request` that were passed over, even if they come only as auth events.
+    /// One whose parents still wait goes on the state that lies behind those.
+    pub fn take_passed_over(&mut self, request: &ReceiveEvents, waiting: &Waiting) -> Result<()> {
+        let ids = request.events.iter().chain(&request.outliers).map(|event| &event.id);
+        let returned = ids.filter_map(|id| waiting.get_key_value(id));
+        for (id, event) in returned.sorted_by_key(|(_, event)| event.depth) {
+            let mut alone = with_auth_chains(request, vec![id.clone()]);
+            alone.events = alone.outliers.extract_if(.., |event| event.id == *id).collect();
+            if event.parents.iter().any(|parent| self.state_after(parent).is_none()) {
+                let Some((_, state)) = self.behind_each(waiting)?.remove(id) else { continue };
+                let state = self.forest.values(state).map(|no| self.node(no));
+                let state = state.filter(|it| !it.stands_in()).map(|it| it.id().clone());
+                alone.state_before.push((id.clone(), state.collect()));
+            }
+            self.receive(&alone)?;
         }
-        let orphans = BTreeSet::from_iter(ids.iter().flat_map(|id| self.caveats(id).orphans));
-        let mut first = with_auth_chains(request, ids.to_vec());
-        first.events = first.outliers.extract_if(.., |event| ids.contains(&event.id)).collect();
-        self.receive(&first)?;
-        orphans
-            .into_iter()
-            .take(MAX_DERIVED_A_TURN)
-            .try_for_each(|orphan| self.derive_again(orphan))
+        Ok(())
     }
 
-    /// Gives an orphan and its descendants the states that their parents now lead to.
-    fn derive_again(&mut self, orphan: EventNo) -> Result<()> {
-        if self.head.last_event - orphan > MAX_EVENTS_AMENDED {
-            return Ok(());
-        }
-        let mut later = Vec::from_iter((orphan..=self.head.last_event).map(|no| self.node(no)));
-        later.sort_by_key(|event| (event.pdu.fields.depth, event.no));
-        let (mut changed, mut reaches_tip) = (HashSet::new(), false);
-        for event in later {
-            let follows = event.pdu.fields.prev_events.iter().any(|id| changed.contains(id));
-            let Some(old) = event.states.filter(|_| follows || event.no == orphan) else {
+    /// Gives the descendants of the waiting events that now have a place the states that their
+    /// parents lead to, and takes those events out of `waiting`.
+    pub fn derive_again(&mut self, waiting: &mut Waiting) -> Result<()> {
+        let returned: Waiting = waiting.extract_if(|id, _| self.holds(id, true)).collect();
+        let (mut known, mut bridges, mut reaches_tip) = (Known::new(), Vec::new(), false);
+        let mut changed = HashSet::new();
+        let cited = HashSet::<_>::from_iter(waiting.values().flat_map(|event| &event.parents));
+        for step in self.steps(&returned, waiting) {
+            let event = match step {
+                Either::Left(no) => self.node_in_passing(no),
+                Either::Right((id, PassedOver { parents, .. })) => {
+                    if parents.iter().any(|id| changed.contains(id)) {
+                        changed.insert(id.clone());
+                    }
+                    let behind = self.behind(parents, &known)?;
+                    known.extend(behind.map(|behind| (id.clone(), behind)));
+                    continue;
+                }
+            };
+            let (id, parents) = (event.id(), &event.pdu.fields.prev_events);
+            let has_returned = returned.contains_key(id);
+            if !has_returned && !parents.iter().any(|id| changed.contains(id)) {
+                continue;
+            }
+            let Some(((ancestors, before), old)) = self.behind(parents, &known)?.zip(event.states)
+            else {
                 continue;
             };
-            let Some(before) = self.state_from_parents(&event.pdu)? else { continue };
-            let is_forbidden = !event.is_rejected() && self.check_against(&event, before).is_err();
-            if is_forbidden || self.forest.diff(old.before, before).is_empty() {
+            if !event.is_rejected() && self.check_against(&event, before).is_err() {
+                if has_returned {
+                    // Only a claim allowed it, which must not reach its descendants.
+                    known.insert(id.clone(), (ancestors, before));
+                    changed.insert(id.clone());
+                }
+                continue;
+            }
+            let is_same = self.forest.diff(old.before, before).is_empty();
+            let is_bridge =
+                parents.iter().any(|id| returned.contains_key(id) || waiting.contains_key(id));
+            if is_bridge {
+                bridges.push((event.no, ancestors, is_same));
+            }
+            if has_returned || !is_same {
+                changed.insert(id.clone());
+            }
+            if is_same {
                 continue;
             }
             let own = event.slot.filter(|slot| self.forest.get(old.after, *slot) == event.no);
             let after = self.forest.with(before, own.map(|slot| (slot, event.no)));
+            known.insert(id.clone(), (vec![id.clone()], after));
             if let Some(state) = self.head.tips.get_mut(&event.no) {
                 (*state, self.resolutions.unsettled, reaches_tip) = (after, true, true);
             }
-            changed.insert(event.id().clone());
-            self.store(Node { states: Some(States { before, after }), ..(*event).clone() });
+            if is_bridge || cited.contains(id) || self.is_recent(event.no) {
+                let states = Some(States { before, after });
+                self.store(Node { states, ..(*self.node(event.no)).clone() });
+            }
         }
         // Behind a further gap, the late event must stay a tip to count at all.
-        if reaches_tip {
-            self.confirm_claims(&[orphan])?;
+        for (no, ancestors, _) in bridges.into_iter().filter(|(.., same)| *same || reaches_tip) {
+            self.end_tips_behind(&self.node(no), &ancestors);
+            self.confirm_claims(&[no])?;
         }
         self.settle()
+    }
+
+    /// The `returned` events, those that may descend from them, and those that wait, parents first.
+    fn steps<'w>(
+        &self,
+        returned: &Waiting,
+        waiting: &'w Waiting,
+    ) -> Vec<Either<EventNo, (&'w OwnedEventId, &'w PassedOver)>> {
+        let Some(since) = returned.values().map(|event| event.since).min() else {
+            return Vec::new();
+        };
+        let returned = Vec::from_iter(returned.keys().filter_map(|id| self.find(id)));
+        // Other events change no state, so only their children need to be found.
+        let last = match returned.iter().any(|event| event.is_state()) {
+            true => self.head.last_event,
+            false => self.head.last_event.min(since + MAX_EVENTS_AMENDED),
+        };
+        let others = returned.iter().map(|it| it.no).filter(|no| !(since..=last).contains(no));
+        let placed = (since..=last).chain(others);
+        let placed = placed.map(|no| (self.node_in_passing(no).pdu.fields.depth, Either::Left(no)));
+        let waiting = waiting.iter().map(|event| (event.1.depth, Either::Right(event)));
+        placed.chain(waiting).sorted_by_key(|(depth, _)| *depth).map(|(_, step)| step).collect()
+    }
+
+    /// Whether new events are likely to cite it. Only these are stored again, to bound the commit.
+    fn is_recent(&self, no: EventNo) -> bool {
+        no + MAX_EVENTS_AMENDED >= self.last_event_at_start || self.head.tips.contains_key(&no)
+    }
+
+    /// Does not keep an old event in memory.
+    fn node_in_passing(&self, no: EventNo) -> Arc<Node> {
+        if self.is_recent(no) { self.node(no) } else { self.storage.node(no) }
     }
 }

@@ -152,11 +152,14 @@ pub fn note_key_change(
     NoteKeyChange { room, user }: NoteKeyChange,
 ) -> Result<()> {
     let body = empty_body(txn, &room);
-    if body.totals.encrypted && members::is_present(state::membership(txn, &room, &user)) {
+    if !members::is_present(state::membership(txn, &room, &user)) {
+        return Ok(());
+    }
+    if user.server_name() == ours {
+        rekeyed::note(txn, &room, &user);
+    }
+    if body.totals.encrypted {
         state::note_key_change(txn, &room, &user);
-        if user.server_name() == ours {
-            rekeyed::note(txn, &room, &user);
-        }
         publish(txn, body.totals, RoomCommit { key_changes: vec![user], ..body }, Vec::new());
     }
     Ok(())

@@ -25,7 +25,7 @@ mod unread;
 
 pub use commit::{RoomChange, commit};
 use halyard_partition::Builder;
-pub use members::servers;
+pub use members::{joined_from, servers};
 pub use memo::HistoryMemo;
 pub use rekeyed::rekeyed_since;
 use ruma::ServerName;

@@ -143,6 +143,11 @@ pub fn servers(rows: &Rows, room: &RoomId) -> Vec<OwnedServerName> {
     SERVERS.get(rows, room).unwrap_or_default()
 }
 
+/// How many of a server's users are joined.
+pub fn joined_from(rows: &Rows, room: &RoomId, server: &ServerName) -> i64 {
+    JOINED_BY_SERVER.get(rows, (room, server)).unwrap_or_default()
+}
+
 /// At least those of a server's users who ever had a membership on this partition, and the rooms in
 /// which anyone else had one.
 pub fn roster(rows: &Rows, server: &ServerName) -> Roster {

@@ -1,4 +1,4 @@
-//! When each local member of an encrypted room changed their keys, for servers whose joins we hear
+//! When each local member of a room changed their keys, for servers whose joins we hear
 //! of late. It goes by the clock, since a join tells no more of when it happened.
 
 use std::collections::BTreeSet;

@@ -1,25 +1,30 @@
 //! Remembers the state that a join had to do without, and puts each event of it back when it comes,
 //! by whatever way. It does the same for the events that later history had to pass over.
 
+use std::collections::HashMap;
+
 use halyard_graph::{Head, Server};
-use halyard_model::Result;
+use halyard_model::{Error, Result, SignedEvent};
 use halyard_partition::{Table, Txn};
 use halyard_protocol::{
-    errands::{Errand, JoinRoom, PassOver, Task},
+    errands::{Errand, JoinRoom, PassOver, PassedOver, Task},
     rooms::{ReceiveEvents, Received, Source},
 };
 use ruma::{OwnedEventId, OwnedRoomId};
 
-use crate::{commands::receive_events, errands, tables::HEADS, turn::Turn};
+use crate::{errands, order, tables::HEADS, turn::Turn};
 
 /// Each with the join whose state lacks it.
 const OMITTED: Table<(OwnedRoomId, OwnedEventId), OwnedEventId> = Table::new(183);
-const PASSED_OVER: Table<(OwnedRoomId, OwnedEventId), ()> = Table::new(187);
+const PASSED_OVER: Table<(OwnedRoomId, OwnedEventId), PassedOver> = Table::new(187);
 /// The rooms that have had such rows in this stay, so that no other pays for a search.
 const INCOMPLETE: Table<(OwnedRoomId,), ()> = Table::new(184);
 
+/// Of one room, beside those that a request brings.
+const MAX_PASSED_OVER_READ: usize = 20_000;
+
 pub fn join_room(server: &Server, txn: &mut Txn, command: JoinRoom) -> Result<Received> {
-    let JoinRoom { user, receive, omitted, omitted_state } = command;
+    let JoinRoom { user, receive, omitted, omitted_state, guards } = command;
     let (room, join) = (receive.room.clone(), receive.events.first().map(|join| join.id.clone()));
     let completion = Errand::new(&room, Task::CompleteState, "");
     if !HEADS.get(txn, (&room,)).is_some_and(|head| head.has_local_members()) {
@@ -29,7 +34,15 @@ pub fn join_room(server: &Server, txn: &mut Txn, command: JoinRoom) -> Result<Re
         INCOMPLETE.delete(txn, (&room,));
         errands::end(txn, &completion);
     }
-    let received = receive_events(server, txn, receive)?;
+    let Source::RemoteJoin(version) = &receive.source else {
+        return Err(Error::invalid_param("the events are not a join's"));
+    };
+    receive.events.iter().try_for_each(|event| order::of_handshake(txn, event))?;
+    txn.need_time()?;
+    let received = {
+        let mut turn = Turn::new(server, txn, &room).with_version(version)?;
+        Returned { guards, ..Returned::among(&turn, &receive) }.receive(&mut turn, &receive)?
+    };
     errands::end(txn, &Errand::new(&room, Task::Leave, user));
     if let Some(join) = join.filter(|_| !omitted_state.is_empty()) {
         omitted_state.iter().for_each(|id| OMITTED.put(txn, (&room, id), &join));
@@ -45,9 +58,9 @@ pub fn pass_over(
     PassOver { room, events }: PassOver,
 ) -> Result<()> {
     let passed = Turn::new(server, txn, &room).run(|graph| graph.pass_over(&events))?;
-    for id in passed {
+    for (id, event) in passed {
         if !PASSED_OVER.contains(txn, (&room, &id)) {
-            PASSED_OVER.put(txn, (&room, &id), &());
+            PASSED_OVER.put(txn, (&room, &id), &event);
             INCOMPLETE.put(txn, (&room,), &());
         }
     }
@@ -59,7 +72,10 @@ pub fn pass_over(
 pub struct Returned {
     /// Each with its join.
     omitted: Vec<(OwnedEventId, OwnedEventId)>,
-    passed_over: Vec<OwnedEventId>,
+    /// All that were passed over, if it brings any of them.
+    passed_over: HashMap<OwnedEventId, PassedOver>,
+    /// As in [`JoinRoom`].
+    guards: Vec<SignedEvent>,
 }
 
 impl Returned {
@@ -72,9 +88,14 @@ impl Returned {
         let ids = request.events.iter().chain(&request.outliers).map(|event| &event.id);
         let omitted =
             ids.clone().filter_map(|id| Some((id.clone(), OMITTED.get(rows, (room, id))?)));
-        let is_news = matches!(request.source, Source::Transaction);
-        let passed_over = ids.filter(|id| is_news && PASSED_OVER.contains(rows, (room, *id)));
-        Self { omitted: omitted.collect(), passed_over: passed_over.cloned().collect() }
+        let passed_over =
+            ids.filter_map(|id| Some((id.clone(), PASSED_OVER.get(rows, (room, id))?)));
+        let mut passed_over = HashMap::from_iter(passed_over);
+        if !passed_over.is_empty() {
+            let others = PASSED_OVER.scan(rows, (room,)).take(MAX_PASSED_OVER_READ);
+            passed_over.extend(others.map(|row| (row.key.1, row.value)));
+        }
+        Self { omitted: omitted.collect(), passed_over, guards: Vec::new() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -83,16 +104,22 @@ impl Returned {
 
     /// Takes these events first, since the request's others may rest on them.
     pub fn receive(&self, turn: &mut Turn, request: &ReceiveEvents) -> Result<Received> {
+        let mut waiting = self.passed_over.clone();
         let (restored, received) = turn.run(|graph| {
-            let mut restored = graph.restore_omitted(request, &self.omitted)?;
-            graph.take_passed_over(request, &self.passed_over)?;
+            let restored = graph.restore_omitted(request, &self.omitted)?;
+            if matches!(request.source, Source::Transaction) && !waiting.is_empty() {
+                graph.take_passed_over(request, &waiting)?;
+                graph.derive_again(&mut waiting)?;
+            }
             let received = graph.receive(request)?;
-            restored
-                .extend(self.passed_over.iter().map(|id| &**id).filter(|id| graph.holds(id, true)));
+            if !waiting.is_empty() {
+                graph.derive_again(&mut waiting)?;
+            }
+            graph.guard_join(request, &self.guards)?;
             Ok((restored, received))
         })?;
-        for id in restored {
-            OMITTED.delete(turn.txn, (&request.room, id));
+        restored.into_iter().for_each(|id| OMITTED.delete(turn.txn, (&request.room, id)));
+        for id in self.passed_over.keys().filter(|id| !waiting.contains_key(*id)) {
             PASSED_OVER.delete(turn.txn, (&request.room, id));
         }
         Ok(received)

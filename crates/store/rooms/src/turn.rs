@@ -1,7 +1,7 @@
 //! One command's turn at a room: opens its graph, and commits what was added to it.
 
 use halyard_accounts::{IntroduceDevices, ResendDevices};
-use halyard_graph::{Change, Graph, Head, Server};
+use halyard_graph::{Change, EventNo, Graph, Head, Server};
 use halyard_history::{HistoryMemo, RoomChange};
 use halyard_model::{Delta, Error, Membership, Result};
 use halyard_partition::Txn;
@@ -61,6 +61,7 @@ impl<'a> Turn<'a> {
         let head = self.head().cloned().ok_or_else(unknown_room)?;
         let had_remote_members = head.has_remote_members();
         let had_local_members = head.has_local_members();
+        let known = head.last_event();
         let unkept = RoomCache::new(Head::new(head.version.clone()));
         let cache = self.cache.as_deref().unwrap_or(&unkept);
         let storage = CachedRows { cache, rows: RoomRows { rows: self.txn, room: self.room } };
@@ -75,6 +76,10 @@ impl<'a> Turn<'a> {
             let mut cache = self.cache.take().unwrap_or_else(|| Box::new(unkept));
             let is_federated = had_remote_members || writes.head.has_remote_members();
             let is_ours = !change.outgoing.is_empty();
+            let is_news_of_fork = had_local_members
+                && !is_ours
+                && !change.deltas.is_empty()
+                && writes.head.is_forked();
             // When we join, every server is new to us, and we have nothing that they lack.
             let mut traffic = match is_federated && had_local_members {
                 true => Traffic::of(&change.deltas),
@@ -88,9 +93,26 @@ impl<'a> Turn<'a> {
             }
             self.cache.insert(cache).absorb(writes);
             self.new_head = None;
+            if is_news_of_fork {
+                self.pass_on_new_tips(known, &traffic)?;
+            }
             self.pass_on_missed(traffic, is_ours)?;
         }
         Ok(reply)
+    }
+
+    /// The authors of a side that changes our state sent it only to the servers that they knew of.
+    fn pass_on_new_tips(&mut self, known: EventNo, traffic: &Traffic) -> Result<()> {
+        for (server, unknown) in self.run(|graph| Ok(graph.unknown_to_new_tips(known)))? {
+            if unknown as i64 >= halyard_history::joined_from(self.txn, self.room, &server)
+                && !traffic.came.contains_key(&server)
+                && !self.server.identity.is_ours(&server)
+            {
+                let tips = self.run(|graph| Ok(graph.new_tips_missed_by(&server, known)))?;
+                unsent::pass_on(self.txn, self.room, server, tips);
+            }
+        }
+        Ok(())
     }
 
     /// If the commit `is_ours`, we are the first to know of it, so no change of keys came in between.
@@ -98,8 +120,12 @@ impl<'a> Turn<'a> {
         for (server, join) in came {
             let tips = self.run(|graph| Ok(graph.tips_missed_by(&server, &join.id)))?;
             unsent::pass_on(self.txn, self.room, server.clone(), tips);
-            let users = halyard_history::rekeyed_since(self.txn, self.room, join.origin_server_ts);
-            if !is_ours && !users.is_empty() {
+            if is_ours || self.server.identity.is_ours(&server) {
+                continue;
+            }
+            let since_ms = self.run(|graph| Ok(graph.earliest_arrival_ms(&server)))?;
+            let users = halyard_history::rekeyed_since(self.txn, self.room, since_ms);
+            if !users.is_empty() {
                 self.txn.enqueue(&ResendDevices { server, users });
             }
         }

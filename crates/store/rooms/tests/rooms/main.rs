@@ -5,6 +5,7 @@ mod local;
 mod readers;
 mod remote;
 mod serving;
+mod waiting;
 
 use std::sync::Arc;
 

@@ -1,0 +1,23 @@
+# A server whose join we heard of late still missed some changes of keys
+
+Found by the model-run test of the fixes to federation.
+
+## How it showed
+
+Carol joined during a split, and was never told that Bob's devices had changed meanwhile. The room had turned encrypted in the
+split, or Bob had logged out his last device with keys, or Carol had changed her name over five minutes later.
+
+## Cause
+
+Only encrypted rooms noted changes of keys. A user without devices had none to send. And the changes were counted from her
+current member event, not from her join.
+
+## Fix
+
+Every room with another server notes them, which costs one write there for each change. A user without devices is announced by
+a deleted one. The changes are counted from the first join by any of that server's users since it was last in the room, or from
+that join's parents if they are older, in case its clock is ahead.
+
+## Test
+
+The three `a_late_server_*` tests in `crates/halyard/tests/unaware.rs`.
