@@ -18,7 +18,7 @@ Every signed request writes fractions as Python does, which covers device keys t
 so a queue that an earlier release blocked clears with nothing lost. That costs one parse of each EDU for each destination.
 
 A server that cannot check a payload for any other reason no longer blocks either. If it answers 401 and then takes an empty
-transaction, the transaction is halved. A single payload is dropped after ten such rounds in a row, since a 401 may also mean
+transaction, the transaction is halved. A single payload is set aside after ten such rounds in a row, since a 401 may also mean
 that one of its workers lacks our key.
 
 ## Test

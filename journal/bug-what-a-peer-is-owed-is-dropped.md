@@ -14,12 +14,12 @@ The queue must be bounded, and dropping left nothing behind. Age was judged by t
 
 ## Fix
 
-What is given up leaves one row for each room and user: the newest event, and the fact that keys changed. They are queued
-again when that server takes a transaction or calls us, and it fetches the rest. Nothing expires until the sender has itself
+What is given up leaves one row for each room and user: the newest event, and the fact that keys changed. They are sent
+when that server takes a transaction or calls us, and it fetches the rest. Nothing expires until the sender has itself
 seen the server fail for an hour. Our key is published as valid for seven days, not two, so that peers take the events of a
 node whose clock is up to that far ahead. It adds a table, and a command that reads it for each server that becomes active.
 
-To-device messages and receipts cannot be fetched, so any bound loses some. A payload that a server refuses has no fix.
+To-device messages, receipts and refused payloads are [kept too](bug-to-device-messages-for-a-peer-are-dropped.md).
 
 ## Test
 

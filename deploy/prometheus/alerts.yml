@@ -131,4 +131,4 @@ groups:
         expr: increase(halyard_federation_payloads_dropped_total[1h]) > 0
         labels: { severity: info }
         annotations:
-          summary: "{{ $labels.instance }} gave up on what it owed another homeserver."
+          summary: "{{ $labels.instance }} set aside what another homeserver would not take."

@@ -176,7 +176,7 @@ async fn a_server_that_we_gave_up_on_gets_the_newest_event_when_it_is_back() -> 
     ann.put("/sendToDevice/org.test/1", json!({ "messages": messages })).await?;
     until(|| server.log().matches("will keep trying").count() == others.len()).await?;
     ann.moderate(&room, "kick", &back.user("bob")).await?;
-    until(|| server.log().contains("dropped what a server")).await?;
+    until(|| server.log().contains("what a server would not take")).await?;
 
     // The simulated servers keep only the events of rooms that one of them has joined.
     others[0].set_offline(false);

@@ -77,6 +77,13 @@ pub struct Load {
     pub bytes: u64,
 }
 
+impl Load {
+    /// Whether an errand could hold so many times as much.
+    pub fn fits(self, times: u64) -> bool {
+        self.items * times <= 5000 && self.bytes * times <= 16 << 20
+    }
+}
+
 /// Replaces an errand's items by those that are left, and ends it if there are none. It does nothing
 /// if they have changed since they were `read`.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -142,8 +142,8 @@ pub struct SaveProgress {
 }
 request!(Command SaveProgress by queue -> ());
 
-/// Keeps enough of what we gave up sending to a server for it to fetch the rest: each room's newest
-/// event, and whose keys changed.
+/// Sets aside what a server would not take from a queue: each room's newest event, whose keys changed,
+/// each user's newest receipts, and every to-device message. The server can fetch the rest.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NoteMissed {
     pub server: OwnedServerName,
@@ -151,12 +151,31 @@ pub struct NoteMissed {
 }
 request!(Command NoteMissed by server -> ());
 
-/// Queues some of that again. Replies whether there may be more.
+/// A payload that was set aside, under its name.
+pub type Missed = (String, Payload);
+
+/// As many as fit one transaction, of those whose names follow `after`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct QueueMissed {
+pub struct ReadMissed {
     pub server: OwnedServerName,
+    pub after: String,
 }
-request!(Command QueueMissed by server -> bool);
+request!(Query ReadMissed in Bulk by server -> Vec<Missed>);
+
+/// The server has taken these. A newer payload under the same name stays.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ForgetMissed {
+    pub server: OwnedServerName,
+    pub taken: Vec<Missed>,
+}
+request!(Command ForgetMissed in Bulk by server -> ());
+
+/// The next few servers for which a partition has something set aside.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListMissing {
+    pub after: Option<OwnedServerName>,
+}
+request!(Query ListMissing in Bulk -> Vec<OwnedServerName>);
 
 /// One of another server's signing keys.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

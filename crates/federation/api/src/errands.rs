@@ -8,7 +8,9 @@ use futures::future::join_all;
 use halyard_http::Ctx;
 use halyard_model::{ClusterMap, Json, PartitionId, Result};
 use halyard_peers::{back_off, now_ms};
-use halyard_protocol::errands::{Errand, ListErrands, ReadErrand, SettleErrand, Task, runner};
+use halyard_protocol::errands::{
+    Errand, ListErrands, Load, ReadErrand, SettleErrand, Task, runner,
+};
 use quick_cache::sync::Cache;
 use tokio::{
     sync::{Notify, Semaphore, mpsc},
@@ -18,10 +20,11 @@ use tokio::{
 
 use crate::{omitted, parking, unsent};
 
-/// After its last item was added.
+/// After its last item was added. Events are then kept on, but tried more seldom.
 const KEPT_FOR_MS: u64 = 7 * 24 * 3600 * 1000;
 /// Nothing is given up before this node has tried for this long, so a clock's jump loses nothing.
 const TRIED_AT_LEAST: Duration = Duration::from_secs(3600);
+const PAUSE_WHEN_OLD: Duration = Duration::from_secs(3600);
 /// Finds the errands that this node was not told of.
 const SWEEP_EVERY: Duration = Duration::from_secs(60);
 const SWEEP_AGAIN_AFTER: Duration = Duration::from_secs(2);
@@ -137,7 +140,9 @@ async fn pursue(
         }
         drop(permit);
         sleep(rest).await;
-        let pause = back_off(started.elapsed()).saturating_sub(rest);
+        let is_old = started.elapsed() > Duration::from_millis(KEPT_FOR_MS);
+        let pause = if is_old { PAUSE_WHEN_OLD } else { back_off(started.elapsed()) };
+        let pause = pause.saturating_sub(rest);
         if timeout(pause, grown.notified()).await.is_ok() {
             started = Instant::now();
         }
@@ -156,7 +161,7 @@ async fn attempt(
     };
     *rest += Duration::from_millis(read.bytes / BYTES_A_MS_OF_PAUSE);
     let (count, age_ms) = (items.len(), now_ms().abs_diff(read.last_added_ms));
-    let is_kept = age_ms < KEPT_FOR_MS || tried_for < TRIED_AT_LEAST;
+    let is_kept = is_kept(errand.task, read, age_ms, tried_for);
     let left = match carry_out(ctx, errand, items, age_ms).await {
         Ok(left) if is_kept || left.is_empty() => left,
         Err(error) if is_kept && !error.is_refusal() => return Err(error),
@@ -171,6 +176,15 @@ async fn attempt(
     Ok(false)
 }
 
+/// The senders of events had a 200, and a key can return at any time. So these are given up only to
+/// make room for later ones.
+fn is_kept(task: Task, load: Load, age_ms: u64, tried_for: Duration) -> bool {
+    task == Task::CompleteState
+        || task == Task::Judge && load.fits(2)
+        || age_ms < KEPT_FOR_MS
+        || tried_for < TRIED_AT_LEAST
+}
+
 /// Returns the items that are left.
 async fn carry_out(ctx: &Ctx, errand: &Errand, items: Vec<Json>, age_ms: u64) -> Result<Vec<Json>> {
     let Errand { room, task, subject } = errand;
@@ -179,5 +193,18 @@ async fn carry_out(ctx: &Ctx, errand: &Errand, items: Vec<Json>, age_ms: u64) ->
         Task::CompleteState => omitted::complete_state(ctx, room, items).await,
         Task::Invite => unsent::invite_again(ctx, room, items).await,
         Task::Leave => unsent::leave_again(ctx, room, subject, items, age_ms).await,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_events_outlast_seven_days() {
+        let tasks = [Task::Judge, Task::CompleteState, Task::Invite, Task::Leave];
+        let kept =
+            tasks.map(|task| is_kept(task, Load::default(), 10 * KEPT_FOR_MS, 10 * TRIED_AT_LEAST));
+        assert_eq!(kept, [true, true, false, false]);
     }
 }

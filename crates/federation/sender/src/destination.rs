@@ -12,31 +12,36 @@ use std::{
 use futures::{StreamExt, stream::FuturesUnordered};
 use halyard_model::{CommitNo, Epoch, PartitionId, Result};
 use halyard_peers::{Receipt, back_off, now_ms};
-use halyard_protocol::outgoing::{Addressees, NoteMissed, QueueMissed, ReadQueue};
+use halyard_protocol::outgoing::{
+    Addressees, ForgetMissed, Missed, NoteMissed, Payload, ReadMissed, ReadQueue,
+};
 use parking_lot::Mutex;
 use ruma::OwnedServerName;
 use tokio::{
     sync::Notify,
-    time::{Instant, sleep, sleep_until},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 use crate::{
     Sender,
+    aside::Aside,
     backlog::{Backlog, Transaction},
     queue::persist,
     shift::RETRY_PAUSE,
 };
 
-/// What a server has not taken by this age is given up. It can still fetch events and keys.
+/// What a server has not taken by this age is set aside, which takes less room.
 const KEPT_FOR_MS: u64 = 7 * 24 * 3600 * 1000;
-/// Nothing expires before this node has seen the server fail for this long, so a clock's jump loses
-/// nothing.
+/// Nothing expires before this node has seen the server fail for this long, so a clock's jump
+/// changes nothing.
 const TRIED_AT_LEAST: Duration = Duration::from_secs(3600);
 /// However often a failing server is heard from, it is tried no more often than this.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 /// A 401 may pass, as when some of a server's workers have our key and others do not. So a payload
-/// is dropped only after this many in a row.
+/// is set aside only after this many in a row.
 const UNVERIFIED_TRIES: usize = 10;
+/// How long a transaction waits to learn whether anything is set aside that should go first.
+const ASIDE_READ_WITHIN: Duration = Duration::from_secs(2);
 
 /// Transactions that are not full start at least this far apart. Each costs a signature and a
 /// request, and a near peer answers too soon for anything to gather meanwhile.
@@ -49,34 +54,22 @@ pub struct Destination {
     /// The backlog may have fallen behind, or gained room.
     may_want: Notify,
     heard: Notify,
+    /// It may be up, and is worth offering what is set aside.
     is_up: Notify,
-    /// We, or an earlier owner, may have given up on something.
-    may_have_missed: AtomicBool,
     was_updated: AtomicBool,
     retired: Notify,
 }
 
 enum Outcome {
     Done,
-    /// The server will never take this transaction, though it may take parts of it.
+    /// The server does not take this transaction, though it may take parts of it.
     Indigestible,
 }
 
 impl Destination {
     pub fn new(server: OwnedServerName) -> Self {
         let (backlog, changed, may_want, heard, is_up, was_updated, retired) = Default::default();
-        let may_have_missed = true.into();
-        Self {
-            server,
-            backlog,
-            changed,
-            may_want,
-            heard,
-            is_up,
-            may_have_missed,
-            was_updated,
-            retired,
-        }
+        Self { server, backlog, changed, may_want, heard, is_up, was_updated, retired }
     }
 
     pub fn update(&self, change: impl FnOnce(&mut Backlog)) {
@@ -102,7 +95,6 @@ impl Destination {
     pub async fn serve(self: Arc<Self>, sender: Sender, epoch: Epoch) {
         tokio::select! {
             () = self.keep_catching_up(&sender, epoch) => {}
-            () = self.keep_queueing_missed(&sender) => {}
             () = self.keep_delivering(&sender) => {}
             () = self.retired.notified() => {}
         }
@@ -110,18 +102,39 @@ impl Destination {
 
     async fn keep_delivering(&self, sender: &Sender) {
         let (mut most, mut failing_since) = (usize::MAX, None);
+        let (mut aside, mut has_failed) = (Aside::new(Instant::now()), false);
         loop {
             let Some(mut transaction) = self.backlog().next(most) else {
-                self.changed.notified().await;
+                // A server that has failed is not tried for this alone, or strangers would all be.
+                let due = aside.due().filter(|_| !has_failed);
+                tokio::select! {
+                    () = self.changed.notified() => {}
+                    () = self.is_up.notified() => has_failed = false,
+                    () = sleep_until(due.unwrap_or_else(Instant::now)), if due.is_some() => {
+                        has_failed = self.offer_aside(sender, &mut aside).await.is_err();
+                    }
+                }
                 continue;
             };
             let (started, is_full) = (Instant::now(), transaction.is_full);
-            match self.deliver(sender, &mut transaction, &mut failing_since).await {
-                // Halving finds the payload at fault, so that it alone is lost.
-                Outcome::Indigestible if transaction.held > 1 => most = transaction.held / 2,
+            let outcome =
+                self.deliver(sender, &mut transaction, &mut aside, &mut failing_since).await;
+            has_failed = outcome.is_none();
+            match outcome {
+                // Halving finds the payload at fault, so that it alone waits.
+                Some(Outcome::Indigestible) if transaction.held > 1 => most = transaction.held / 2,
                 outcome => {
-                    if matches!(outcome, Outcome::Indigestible) {
-                        self.count_dropped(&transaction);
+                    match outcome {
+                        Some(Outcome::Done) => {}
+                        _ if transaction.held == 0 => {}
+                        Some(Outcome::Indigestible) => {
+                            self.set_aside(sender, &transaction).await;
+                            aside.refused(Instant::now());
+                        }
+                        None => {
+                            self.set_aside(sender, &transaction).await;
+                            aside.restart(Instant::now());
+                        }
                     }
                     self.backlog().delivered(transaction);
                     self.may_want.notify_one();
@@ -174,22 +187,31 @@ impl Destination {
         Ok(is_further)
     }
 
+    /// `None` if the server fails, and this is not to be tried again.
     async fn deliver(
         &self,
         sender: &Sender,
         transaction: &mut Transaction,
+        aside: &mut Aside,
         failing_since: &mut Option<Instant>,
-    ) -> Outcome {
+    ) -> Option<Outcome> {
         let (id, started) = (rand::random(), Instant::now());
         let mut place = None;
         let outcome = loop {
-            let error = match self.offer(sender, id, transaction).await {
+            let attempt = async {
+                if aside.precedes_transaction(Instant::now()) {
+                    self.offer_aside(sender, aside).await?;
+                }
+                let tries = if transaction.held > 1 { 1 } else { UNVERIFIED_TRIES };
+                self.offer(sender, id, &transaction.payloads, tries).await
+            };
+            let error = match attempt.await {
                 Ok(outcome) => break outcome,
                 Err(error) => error,
             };
             metrics::counter!("halyard_federation_send_failures_total").increment(1);
             // Typing is stale by the next try.
-            let Some(queued_at_ms) = transaction.queued_at_ms else { return Outcome::Done };
+            let queued_at_ms = transaction.queued_at_ms?;
             let is_stranger = matches!(sender.peers.knows(&self.server).await, Ok(false));
             if is_stranger && place.is_none() {
                 place = sender.strangers.try_acquire().ok();
@@ -197,8 +219,7 @@ impl Destination {
             let is_expired = failing_since.get_or_insert(started).elapsed() > TRIED_AT_LEAST
                 && queued_at_ms + KEPT_FOR_MS < now_ms();
             if is_expired || (is_stranger && place.is_none()) {
-                self.give_up(sender, transaction).await;
-                return Outcome::Done;
+                return None;
             }
             if !std::mem::replace(&mut self.backlog().stalled, true) {
                 tracing::info!(server = %self.server, %error, "cannot deliver; will keep trying");
@@ -211,20 +232,68 @@ impl Destination {
             self.backlog().refresh(transaction);
         };
         *failing_since = None;
-        self.is_up.notify_one();
         metrics::counter!("halyard_federation_transactions_sent_total").increment(1);
         if std::mem::take(&mut self.backlog().stalled) {
             tracing::info!(server = %self.server, "delivering again");
         }
-        outcome
+        Some(outcome)
+    }
+
+    /// Goes on with a round, to its end or to a payload that is refused. Fails if the server does.
+    async fn offer_aside(&self, sender: &Sender, aside: &mut Aside) -> Result<()> {
+        let mut most = usize::MAX;
+        loop {
+            let Some(mut taken) = self.read_aside(sender, aside).await else {
+                aside.unreadable(Instant::now());
+                return Ok(());
+            };
+            taken.truncate(most);
+            let Some((last, _)) = taken.last().cloned() else {
+                aside.end_round(Instant::now());
+                return Ok(());
+            };
+            let payloads = Vec::from_iter(taken.iter().map(|(_, payload)| payload.clone()));
+            match self.offer(sender, rand::random(), &payloads, 1).await? {
+                Outcome::Indigestible if taken.len() > 1 => most = taken.len() / 2,
+                Outcome::Indigestible => {
+                    aside.after = last;
+                    aside.refused(Instant::now());
+                    return Ok(());
+                }
+                Outcome::Done => {
+                    let forget = ForgetMissed { server: self.server.clone(), taken };
+                    if sender.cluster.write(forget).await.is_err() {
+                        aside.unreadable(Instant::now());
+                        return Ok(());
+                    }
+                    (most, aside.after) = (most.saturating_mul(2), last);
+                    self.was_updated.store(true, Relaxed);
+                }
+            }
+        }
+    }
+
+    async fn read_aside(&self, sender: &Sender, aside: &Aside) -> Option<Vec<Missed>> {
+        let read = ReadMissed { server: self.server.clone(), after: aside.after.clone() };
+        let read = async { sender.cluster.read(&*sender.feed.fresh().await?, read).await };
+        timeout(if aside.is_guess { ASIDE_READ_WITHIN } else { Duration::MAX }, read)
+            .await
+            .ok()?
+            .ok()
     }
 
     /// A refusal counts against the payloads only if an empty transaction is then taken. A
-    /// misconfigured server refuses everything, and must lose nothing by it.
-    async fn offer(&self, sender: &Sender, id: u128, transaction: &Transaction) -> Result<Outcome> {
+    /// misconfigured server refuses everything, and must keep its order.
+    async fn offer(
+        &self,
+        sender: &Sender,
+        id: u128,
+        payloads: &[Payload],
+        tries: usize,
+    ) -> Result<Outcome> {
         let send = |id, payloads| sender.peers.send_transaction(&self.server, id, payloads);
-        for _ in 0..if transaction.held > 1 { 1 } else { UNVERIFIED_TRIES } {
-            let (error, is_final) = match send(id, &transaction.payloads).await? {
+        for _ in 0..tries {
+            let (error, is_final) = match send(id, payloads).await? {
                 Receipt::Taken => return Ok(Outcome::Done),
                 Receipt::Refused(error) => (error, true),
                 Receipt::Unverified(error) => (error, false),
@@ -239,33 +308,23 @@ impl Destination {
         Ok(Outcome::Indigestible)
     }
 
-    async fn give_up(&self, sender: &Sender, transaction: &Transaction) {
-        let note =
-            NoteMissed { server: self.server.clone(), payloads: transaction.payloads.clone() };
+    async fn set_aside(&self, sender: &Sender, transaction: &Transaction) {
+        let Transaction { payloads, held, .. } = transaction;
+        let payloads = payloads[payloads.len() - held..].to_vec();
+        let note = NoteMissed { server: self.server.clone(), payloads };
         persist(|| sender.cluster.write(note.clone())).await;
-        self.may_have_missed.store(true, Relaxed);
-        self.count_dropped(transaction);
-    }
-
-    async fn keep_queueing_missed(&self, sender: &Sender) {
-        loop {
-            self.is_up.notified().await;
-            if self.may_have_missed.swap(false, Relaxed) {
-                let queue = QueueMissed { server: self.server.clone() };
-                while persist(|| sender.cluster.write(queue.clone())).await {}
-            }
-        }
+        tracing::warn!(server = %self.server, payloads = held, "set aside what a server would not take");
+        metrics::counter!("halyard_federation_payloads_dropped_total").increment(*held as u64);
     }
 
     /// It has called us.
     pub fn note_heard(&self) {
         self.heard.notify_one();
-        self.is_up.notify_one();
+        self.remind();
     }
 
-    fn count_dropped(&self, transaction: &Transaction) {
-        let payloads = transaction.held;
-        tracing::warn!(server = %self.server, payloads, "dropped what a server would not take");
-        metrics::counter!("halyard_federation_payloads_dropped_total").increment(payloads as u64);
+    /// Something is set aside for it.
+    pub fn remind(&self) {
+        self.is_up.notify_one();
     }
 }

@@ -6,6 +6,7 @@
 //! which receivers ignore. So two owners at once do no harm. It does the same in a new epoch, in
 //! which the numbers of lost commits are given out again.
 
+mod aside;
 mod backlog;
 mod destination;
 mod nudges;
@@ -23,7 +24,7 @@ use tokio::sync::Semaphore;
 
 use crate::shift::Shift;
 
-/// A user can address any name, and each that fails would be held for days.
+/// A user can address any name, and each that fails would be held in memory for days.
 const STRANGERS_RETRIED: usize = 128;
 
 #[derive(Clone)]

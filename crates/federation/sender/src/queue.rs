@@ -12,7 +12,7 @@ use halyard_cluster::stamped;
 use halyard_model::{CommitNo, Frontier, PartitionId, Result};
 use halyard_protocol::{
     Stamp,
-    outgoing::{Addressees, Progress, ReadProgress, ReadQueue, SaveProgress},
+    outgoing::{Addressees, ListMissing, Progress, ReadProgress, ReadQueue, SaveProgress},
 };
 use tokio::{
     sync::Notify,
@@ -29,6 +29,9 @@ use crate::{
 const SAVE_EVERY: Duration = Duration::from_secs(2);
 /// A quiet queue is read at once, and a busy one in batches.
 const READ_AT_MOST_EVERY: Duration = Duration::from_millis(25);
+/// Between pages of servers, so that only so many are in memory, and between rounds.
+const REMIND_NEXT_AFTER: Duration = Duration::from_secs(30);
+const REMIND_AGAIN_AFTER: Duration = Duration::from_secs(600);
 
 pub struct Queue<'a> {
     sender: &'a Sender,
@@ -70,7 +73,26 @@ impl<'a> Queue<'a> {
             self.shift.update(&server, |backlog| backlog.resume(self.partition, cursor));
         }
         self.scanned.store(stored.scanned.0, Ordering::Release);
-        tokio::join!(self.keep_reading(), self.keep_saving(stored.scanned));
+        tokio::join!(self.keep_reading(), self.keep_saving(stored.scanned), self.keep_reminding());
+    }
+
+    /// Goes round the servers that have something set aside here, and may never call us.
+    async fn keep_reminding(&self) {
+        let mut after = None;
+        loop {
+            let list = ListMissing { after };
+            let servers = persist(|| async {
+                let frontier = self.frontier()?;
+                self.sender.cluster.read_partition(&frontier, self.partition, list.clone()).await
+            });
+            let mut servers = servers.await;
+            for server in servers.iter().filter(|server| self.shift.slots.serves(server)) {
+                self.shift.update(server, |_| {});
+                self.shift.find(server).iter().for_each(|it| it.remind());
+            }
+            after = servers.pop();
+            sleep(if after.is_some() { REMIND_NEXT_AFTER } else { REMIND_AGAIN_AFTER }).await;
+        }
     }
 
     async fn keep_reading(&self) {

@@ -69,30 +69,62 @@ async fn another_node_takes_over_a_stopped_nodes_destinations() -> Result<()> {
 }
 
 #[tokio::test]
-async fn only_so_many_failing_strangers_are_retried_and_a_known_server_always_is() -> Result<()> {
+async fn only_so_many_failing_strangers_are_retried_and_none_loses_a_message() -> Result<()> {
     let (retried, surplus) = (128, 5);
     let names = Vec::from_iter((0..=retried + surplus).map(|n| format!("s{n}.test")));
     let remotes = Remotes::start(&names).await?;
-    let server =
+    let mut server =
         Launch::new(env!("CARGO_BIN_EXE_halyard"), Topology::Serve).start(&remotes).await?;
     let alice = server.homeserver.register("alice").await?;
     let (known, strangers) = remotes.servers().split_at(1);
     known[0].transaction(vec![], vec![]).await?;
     remotes.servers().iter().for_each(|remote| remote.set_offline(true));
     let send = async |id: &str, to: &[RemoteServer]| {
-        let messages: Value = to.iter().map(|it| (it.user("ann"), json!({ "*": {} }))).collect();
+        let content = json!({ "*": { "n": id } });
+        let messages: Value = to.iter().map(|it| (it.user("ann"), content.clone())).collect();
         alice.put(&format!("/sendToDevice/org.test/{id}"), json!({ "messages": messages })).await
     };
     let logged = |words| server.log().matches(words).count();
+    let got = |it: &RemoteServer| {
+        let edus = it.received_edus().into_iter();
+        edus.map(|edu| edu["content"]["messages"][it.user("ann")]["*"]["n"].clone())
+            .collect::<Vec<_>>()
+    };
 
     send("1", strangers).await?;
-    eventually("the surplus is dropped", || logged("dropped what a server") == surplus).await?;
+    eventually("the surplus rests", || logged("what a server would not take") == surplus).await?;
     send("2", known).await?;
     eventually("the rest are kept", || logged("will keep trying") == retried + 1).await?;
     remotes.servers().iter().for_each(|remote| remote.set_offline(false));
-    let reached =
-        |all: &[RemoteServer]| all.iter().filter(|it| !it.received_edus().is_empty()).count();
-    eventually("they arrive", || (reached(known), reached(strangers)) == (1, retried)).await
+    let reached = |all: &[RemoteServer]| all.iter().filter(|it| !got(it).is_empty()).count();
+    eventually("they arrive", || reached(known) == 1 && reached(strangers) >= retried).await?;
+
+    // The others get it before our next message, or when a sender looks for what is left.
+    if let Some(resting) = strangers.iter().find(|it| got(it).is_empty()) {
+        send("3", std::slice::from_ref(resting)).await?;
+        eventually("the next arrives", || got(resting).contains(&json!("3"))).await?;
+        assert_eq!(got(resting)[0], "1");
+    }
+    server.kill_all();
+    server.restart().await?;
+    eventually("all arrive", || reached(strangers) == strangers.len()).await
+}
+
+#[tokio::test]
+async fn a_payload_that_a_server_refuses_for_a_while_reaches_it_afterwards() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let send = async |text: &str| {
+        let messages = json!({ "messages": { s.far.user("fay"): { "*": { "text": text } } } });
+        s.alice.put(&format!("/sendToDevice/org.test/{}", text.len()), messages).await
+    };
+    let has = |text| s.far.received_edus().iter().any(|edu| edu.to_string().contains(text));
+    s.far.limit_requests(10_000);
+    send(&"long".repeat(5000)).await?;
+    send("short").await?;
+    eventually("the short one arrives", || has("short")).await?;
+    assert!(!has("long"));
+    s.far.limit_requests(usize::MAX);
+    eventually("the long one arrives", || has("long")).await
 }
 
 /// The simulated server cannot check a signature over a fraction, and answers 401.

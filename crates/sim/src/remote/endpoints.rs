@@ -56,6 +56,9 @@ async fn handle(
     if server.0.offline.load(Relaxed) {
         return refuse(StatusCode::SERVICE_UNAVAILABLE, "M_UNKNOWN", "offline".into());
     }
+    if body.len() > server.0.request_bytes.load(Relaxed) {
+        return refuse(StatusCode::PAYLOAD_TOO_LARGE, "M_TOO_LARGE", "too large".into());
+    }
     if server.listening().note(&body) {
         return (StatusCode::OK, Json(json!({"pdus": {}})));
     }
@@ -88,6 +91,11 @@ impl RemoteServer {
     /// Meanwhile it answers requests for its keys with 404.
     pub fn withhold_keys(&self, withholds: bool) {
         self.0.withholds_keys.store(withholds, Relaxed);
+    }
+
+    /// It answers larger requests with 413, as a proxy does.
+    pub fn limit_requests(&self, bytes: usize) {
+        self.0.request_bytes.store(bytes, Relaxed);
     }
 
     /// Gives a fixed answer at a path relative to `/_matrix/federation`, such as

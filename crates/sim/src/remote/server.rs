@@ -3,7 +3,10 @@
 use std::{
     collections::{HashMap, VecDeque},
     net::SocketAddr,
-    sync::{Arc, atomic::AtomicBool},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize},
+    },
 };
 
 use anyhow::{Context, Result, bail};
@@ -34,6 +37,7 @@ pub(super) struct Inner {
     pub shared: Arc<Shared>,
     pub offline: AtomicBool,
     pub withholds_keys: AtomicBool,
+    pub request_bytes: AtomicUsize,
     listening: Listening,
     pub received_pdus: Mutex<VecDeque<Arc<Pdu>>>,
     pub received_edus: Mutex<VecDeque<Value>>,
@@ -74,6 +78,7 @@ impl RemoteServer {
             shared,
             offline: AtomicBool::new(false),
             withholds_keys: AtomicBool::new(false),
+            request_bytes: AtomicUsize::new(usize::MAX),
             listening: Listening::default(),
             received_pdus: Mutex::default(),
             received_edus: Mutex::default(),

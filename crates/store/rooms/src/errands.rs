@@ -14,9 +14,6 @@ const ITEMS: Table<(String, u8, String, u64), Json> = Table::new(182);
 /// Where an item with this hint is, so that a repeat takes no room.
 const PLACES: Table<(String, u8, String, u32), u64> = Table::new(188);
 
-const MAX_ITEMS: u64 = 5000;
-const MAX_BYTES: u64 = 16 << 20;
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct AnnounceErrand(Errand);
 
@@ -49,8 +46,7 @@ fn add_within_limits(txn: &mut Txn, AddErrand { errand, items }: AddErrand) -> R
     if items.len() > 1 {
         txn.need_time()?;
     }
-    let load = add(txn, errand, &items);
-    if load.items > MAX_ITEMS || load.bytes > MAX_BYTES {
+    if !add(txn, errand, &items).fits(1) {
         return Err(Error::too_large("too much is waiting already"));
     }
     Ok(())
