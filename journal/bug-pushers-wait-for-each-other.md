@@ -15,8 +15,11 @@ were listed one partition after another, up to the first failure.
 ## Fix
 
 Each partition, account and gateway has a share of the places, and all partitions are listed at once. One gateway now gets 256 calls at once
-from a node, where it got 512. Two hung gateways, or four dead partitions with many pushers each, can still fill their places.
+from a node, where it got 512.
+
+With fixed shares, two hung gateways or four dead partitions still filled all places. Now a key takes another only while more are free than
+it holds, a free place goes to whoever holds the fewest, and there are spare ones for keys that hold none.
 
 ## Test
 
-`a_key_that_never_finishes_leaves_places_to_others` in `crates/api/push/src/places.rs` tests the shares alone.
+`a_key_that_never_finishes_leaves_places_to_others` and `many_keys_that_never_finish_leave_places_to_others` in `crates/api/push/src/places.rs` test the shares alone.

@@ -12,18 +12,16 @@ use ruma::OwnedUserId;
 use tokio::{sync::Notify, task::JoinSet, time::sleep};
 
 use crate::{
-    places::{Place, Places},
+    places::{Bounds, Place, Places},
     pusher,
     recall::Recall,
     registry::{Registry, Watcher},
 };
 
 /// Pushers that read the stores at once. The others' rounds grow meanwhile, and so get cheaper.
-const READING_AT_ONCE: usize = 64;
-const READING_A_PARTITION: usize = 16;
-const JUDGING_AT_ONCE: usize = 16;
-const SENDING_AT_ONCE: usize = 512;
-const SENDING_TO_A_GATEWAY: usize = 256;
+const READING: Bounds = Bounds { all: 64, each: 16, spare: 256 };
+const JUDGING: Bounds = Bounds { all: 16, each: 1, spare: 0 };
+const SENDING: Bounds = Bounds { all: 512, each: 256, spare: 128 };
 /// The wait after the cluster itself failed to answer.
 pub const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
@@ -48,9 +46,9 @@ pub fn start(ctx: Ctx) {
         registry: Mutex::new(Registry::new(ctx.feed.current())),
         recall: Recall::new(ctx.cluster.clone()),
         ctx,
-        reading: Places::new(READING_AT_ONCE, READING_A_PARTITION),
-        judging: Places::new(JUDGING_AT_ONCE, 1),
-        sending: Places::new(SENDING_AT_ONCE, SENDING_TO_A_GATEWAY),
+        reading: Places::new(READING),
+        judging: Places::new(JUDGING),
+        sending: Places::new(SENDING),
         tasks: Mutex::default(),
         has_pushers: Notify::new(),
     });
@@ -81,7 +79,7 @@ impl Drop for Stop<'_> {
 }
 
 impl Shared {
-    pub async fn place_to_read(&self, owner: &str) -> Place {
+    pub async fn place_to_read(&self, owner: &str) -> Place<PartitionId> {
         let partition = self.ctx.cluster.map().partition_of(owner);
         self.reading.take(partition).await
     }
