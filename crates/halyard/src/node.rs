@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use anyhow::{Context, Result};
 use halyard_account_api::import::Importer;
 use halyard_cluster::{Cluster, Feed};
-use halyard_http::{Limiter, Services, Settings};
+use halyard_http::{GuessLimiter, Limiter, Services, Settings};
 use halyard_identity::Identity;
 use halyard_log::doubts;
 use halyard_model::Role;
@@ -182,6 +182,7 @@ impl Node {
             peers,
             write_limiter: limiter(500, 20),
             login_limiter: limiter(30, 5000),
+            guess_limiter: GuessLimiter::new(limiter),
             server_limiter: limiter(2000, 10),
             settings: Settings {
                 open_registration: clients.open_registration,

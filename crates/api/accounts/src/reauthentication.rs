@@ -39,6 +39,7 @@ pub async fn require_password(
     if identified_user(services, &given.identifier).as_deref() != Some(user) {
         return Err(Error::forbidden("The password must be that of the logged-in user").into());
     }
+    services.guess_limiter.check_logged_in(user)?;
     let checked = check_password(services, user, &given.password).await?;
     checked.ok_or_else(|| challenge(AuthType::Password, auth, Some("The password is wrong")))
 }

@@ -75,13 +75,12 @@ fn named_user(services: &Services, name: &str) -> Option<OwnedUserId> {
     services.is_local(&user).then_some(lower_case)
 }
 
-/// The account's password hash, if `password` matches it.
+/// The account's password hash, if `password` matches it. The caller has paced the check.
 pub async fn check_password(
     services: &Services,
     user: &UserId,
     password: &str,
 ) -> Result<Option<CheckedPassword>> {
-    services.login_limiter.check(user.as_str())?;
     let credentials = services.read(ReadCredentials { user: user.to_owned() }).await?;
     if credentials.as_ref().is_some_and(|credentials| credentials.deactivated) {
         return Err(Error::refused(403, "M_USER_DEACTIVATED", "This account was deactivated"));
@@ -134,6 +133,7 @@ async fn log_in(
     let wrong = || Error::forbidden("The user name or password is wrong");
     let user = user.ok_or_else(wrong)?;
     body.device_id.as_deref().map_or(Ok(()), check_device_id)?;
+    ctx.guess_limiter.check_login(&user, address)?;
     let checked = check_password(&ctx, &user, &given.password).await?.ok_or_else(wrong)?;
     let life = match body.device_id.clone() {
         Some(device) => {

@@ -1,4 +1,4 @@
-//! Reads request bodies within one memory budget for the whole process.
+//! Reads request bodies within one memory budget for the whole process, and their sender's share of it.
 //!
 //! A body is charged for its bytes as they arrive, so a slow sender holds only what it has sent.
 //! Before anything parses it, it is also charged for what its JSON could grow into. Ordinary
@@ -8,54 +8,69 @@ use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
-use halyard_budget::parsed_size;
+use halyard_budget::{BodyShare, Party, parsed_size};
 use halyard_model::{Error, Result};
+use halyard_worker::IfLocked;
+use http::request::Parts;
 use http_body_util::BodyExt;
-use tokio::{
-    sync::{Semaphore, SemaphorePermit},
-    time::timeout,
+use tokio::time::timeout;
+
+use crate::{
+    Services,
+    extract::{client_address, token_in},
+    limiter::client_of,
 };
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
-const BUDGET_BYTES: usize = 512 << 20;
 const FREE_BYTES: usize = 256 << 10;
-/// The densest body that a limit allows must still be let in, and leave room for others.
-const LARGEST_CHARGE_BYTES: usize = BUDGET_BYTES / 4 * 3;
-
-static BUDGET: Semaphore = Semaphore::const_new(BUDGET_BYTES);
 
 /// A request's share of the budget, to be held until it is answered.
 #[derive(Default)]
 pub struct Charge {
-    permit: Option<SemaphorePermit<'static>>,
+    share: Option<BodyShare>,
     pub bytes: usize,
 }
 
 impl Charge {
-    pub(crate) fn for_whole(body: &[u8]) -> Result<Self> {
-        let mut charge = Self::default();
-        charge.raise_to(parsed_size(body)).map(|()| charge)
+    /// `None` unless the body is free.
+    pub(crate) fn for_ordinary(body: &[u8]) -> Option<Self> {
+        let bytes = parsed_size(body);
+        (bytes <= FREE_BYTES).then_some(Self { share: None, bytes })
     }
 
-    fn raise_to(&mut self, bytes: usize) -> Result<()> {
+    async fn raise_to(&mut self, bytes: usize, services: &Services, head: &Parts) -> Result<()> {
         self.bytes = bytes;
-        let held = self.permit.as_ref().map_or(0, SemaphorePermit::num_permits);
-        let owed = bytes.min(LARGEST_CHARGE_BYTES).saturating_sub(FREE_BYTES + held);
-        if owed == 0 {
+        if bytes <= FREE_BYTES {
             return Ok(());
         }
-        let more = BUDGET.try_acquire_many(owed as u32);
-        let more = more.map_err(|_| Error::Overloaded { retry_after_ms: 1000 })?;
-        match &mut self.permit {
-            Some(permit) => permit.merge(more),
-            None => self.permit = Some(more),
-        }
-        Ok(())
+        let share = match &mut self.share {
+            Some(share) => share,
+            none => none.insert(BodyShare::new(Box::pin(sender(services, head)).await?)),
+        };
+        share.raise_to(bytes - FREE_BYTES)
     }
 }
 
-pub async fn read(mut body: Body, limit: usize) -> Result<(Bytes, Charge)> {
-    let Ok(read) = timeout(BODY_TIMEOUT, collect(&mut body, limit)).await else {
+/// The user whose token it is, or else the address. A server's signature covers the body, so its
+/// name proves nothing yet.
+async fn sender(services: &Services, head: &Parts) -> Result<Party> {
+    if let Ok(token) = token_in(&head.headers, &head.uri) {
+        match services.worker.authenticate_with(token, IfLocked::Admit).await {
+            Ok(device) => return Ok(Party::named(device.user.as_str())),
+            Err(error) if !error.is_refusal() => return Err(error),
+            Err(_) => {}
+        }
+    }
+    Ok(Party::named(client_of(client_address(&services.settings, &head.headers, &head.extensions))))
+}
+
+pub async fn read(
+    services: &Services,
+    head: &Parts,
+    mut body: Body,
+    limit: usize,
+) -> Result<(Bytes, Charge)> {
+    let Ok(read) = timeout(BODY_TIMEOUT, collect(services, head, &mut body, limit)).await else {
         return Err(Error::refused(408, "M_UNKNOWN", "The body did not arrive within 30 s"));
     };
     if read.is_err() {
@@ -66,7 +81,12 @@ pub async fn read(mut body: Body, limit: usize) -> Result<(Bytes, Charge)> {
     read
 }
 
-async fn collect(body: &mut Body, limit: usize) -> Result<(Bytes, Charge)> {
+async fn collect(
+    services: &Services,
+    head: &Parts,
+    body: &mut Body,
+    limit: usize,
+) -> Result<(Bytes, Charge)> {
     let (mut bytes, mut charge) = (Vec::new(), Charge::default());
     loop {
         let announced = body.size_hint().lower();
@@ -78,9 +98,9 @@ async fn collect(body: &mut Body, limit: usize) -> Result<(Bytes, Charge)> {
             frame.map_err(|_| Error::refused(400, "M_NOT_JSON", "The body is cut short"))?;
         if let Some(data) = frame.data_ref() {
             bytes.extend_from_slice(data);
-            charge.raise_to(bytes.capacity())?;
+            charge.raise_to(bytes.capacity(), services, head).await?;
         }
     }
-    charge.raise_to(parsed_size(&bytes))?;
+    charge.raise_to(parsed_size(&bytes), services, head).await?;
     Ok((bytes.into(), charge))
 }

@@ -10,8 +10,7 @@ use halyard_budget::{Party, contain};
 use halyard_identity::{MAX_NESTING, RESERVED_KEY, breaks_parsers, nests_too_deeply};
 use halyard_model::{AccessToken, Error, Life, Result};
 use halyard_worker::{Device, IfLocked};
-use http::{HeaderValue, Method, header::AUTHORIZATION};
-use ipnetwork::IpNetwork;
+use http::{Extensions, HeaderMap, HeaderValue, Method, Uri, header::AUTHORIZATION};
 use ruma::{
     OwnedDeviceId, OwnedUserId,
     api::{
@@ -22,7 +21,7 @@ use ruma::{
 };
 use serde::de::DeserializeOwned;
 
-use crate::{ApiResult, PeerAddress, Services, body::Charge};
+use crate::{ApiResult, PeerAddress, Services, Settings, body::Charge};
 
 /// A request whose body has been read.
 #[derive(Clone)]
@@ -97,24 +96,32 @@ impl Incoming {
     }
 
     fn access_token(&self) -> Result<AccessToken> {
-        let authorization = self.request.headers().get(AUTHORIZATION).map(HeaderValue::as_bytes);
-        access_token(authorization, self.request.uri().query().unwrap_or_default())
+        token_in(self.request.headers(), self.request.uri())
     }
+}
 
-    /// Each proxy adds whom it heard from. The client is the nearest of those that is no proxy of ours.
-    fn client_address(&self, trusted_proxies: &[IpNetwork]) -> IpAddr {
-        let peer = self.request.extensions().get::<PeerAddress>();
-        let mut nearest = peer.map_or(Ipv4Addr::LOCALHOST.into(), |peer| peer.0);
-        let headers = self.request.headers().get_all("x-forwarded-for").iter().rev();
-        let hops = headers.flat_map(|header| header.as_bytes().rsplit(|byte| *byte == b','));
-        for hop in hops.map_while(|hop| str::from_utf8(hop).ok()?.trim().parse().ok()) {
-            if !trusted_proxies.iter().any(|range| range.contains(nearest.to_canonical())) {
-                break;
-            }
-            nearest = hop;
+pub(crate) fn token_in(headers: &HeaderMap, uri: &Uri) -> Result<AccessToken> {
+    let authorization = headers.get(AUTHORIZATION).map(HeaderValue::as_bytes);
+    access_token(authorization, uri.query().unwrap_or_default())
+}
+
+/// Each proxy adds whom it heard from. The client is the nearest of those that is no proxy of ours.
+pub(crate) fn client_address(
+    settings: &Settings,
+    headers: &HeaderMap,
+    extensions: &Extensions,
+) -> IpAddr {
+    let peer = extensions.get::<PeerAddress>();
+    let mut nearest = peer.map_or(Ipv4Addr::LOCALHOST.into(), |peer| peer.0);
+    let headers = headers.get_all("x-forwarded-for").iter().rev();
+    let hops = headers.flat_map(|header| header.as_bytes().rsplit(|byte| *byte == b','));
+    for hop in hops.map_while(|hop| str::from_utf8(hop).ok()?.trim().parse().ok()) {
+        if !settings.is_proxy(nearest) {
+            break;
         }
-        nearest
+        nearest = hop;
     }
+    nearest
 }
 
 fn json_error(error: &serde_json::Error) -> Error {
@@ -151,7 +158,8 @@ impl<R: IncomingRequest + Send + 'static> Extract for Open<R> {
         if R::METHOD != Method::GET {
             services.feed.fresh().await?;
         }
-        let address = incoming.client_address(&services.settings.trusted_proxies);
+        let request = &incoming.request;
+        let address = client_address(&services.settings, request.headers(), request.extensions());
         Ok(Self { address, body: incoming.decode_from_client()? })
     }
 }

@@ -20,7 +20,7 @@ pub use admin::admin_post;
 pub use body::read as read_body;
 pub use error::{ApiError, ApiResult, Refusal};
 pub use extract::{Client, Extract, Incoming, Open, Repeatable, Sender, access_token};
-pub use limiter::Limiter;
+pub use limiter::{GuessLimiter, Limiter, client_of};
 pub use ordering::Connection;
 pub use routes::{JsonReply, PeerAddress, Reply, Routes, SpeltOut};
 pub use services::{Ctx, Services, Settings, not_in};

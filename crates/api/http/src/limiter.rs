@@ -1,10 +1,17 @@
 //! A rate limit for each of many keys, in bounded memory.
 
-use std::{convert::Infallible, net::IpAddr, num::NonZeroU32, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    net::{IpAddr, Ipv6Addr},
+    num::NonZeroU32,
+    sync::Arc,
+    time::Duration,
+};
 
 use governor::{DefaultDirectRateLimiter, Quota, clock::Clock};
 use halyard_model::{Error, Result};
 use quick_cache::sync::Cache;
+use ruma::UserId;
 
 const KEYS_REMEMBERED: usize = 100_000;
 
@@ -25,12 +32,8 @@ impl Limiter {
         Self { quota: None, buckets: Cache::new(0) }
     }
 
-    /// An IPv6 client can pick any address in its /64, so those share one allowance.
     pub fn check_address(&self, address: IpAddr) -> Result<()> {
-        match address.to_canonical() {
-            IpAddr::V4(address) => self.check(&address.to_string()),
-            IpAddr::V6(address) => self.check(&format!("{:x}::", address.to_bits() >> 64)),
-        }
+        self.check(&client_of(address).to_string())
     }
 
     pub fn check(&self, key: &str) -> Result<()> {
@@ -49,6 +52,44 @@ impl Limiter {
             let wait = until.wait_time_from(bucket.clock().now());
             Error::Overloaded { retry_after_ms: wait.as_millis() as u64 + 1 }
         })
+    }
+}
+
+/// An IPv6 client can pick any address in its /64, so those count as one.
+pub fn client_of(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        address => address,
+    }
+}
+
+/// Paces the password checks on each account, so that others' guesses don't keep its owner out.
+pub struct GuessLimiter {
+    by_account: Limiter,
+    /// Says whether an address has been trying an account.
+    by_pair: Limiter,
+    /// Each account's further allowance, for the addresses that have not.
+    reserve: Limiter,
+}
+
+impl GuessLimiter {
+    /// `limiter` takes a burst and an interval in milliseconds.
+    pub fn new(limiter: impl Fn(u32, u64) -> Limiter) -> Self {
+        let (by_account, by_pair) = (limiter(30, 5000), limiter(2, 3_600_000));
+        Self { by_account, by_pair, reserve: limiter(20, 5000) }
+    }
+
+    pub fn check_login(&self, user: &UserId, address: IpAddr) -> Result<()> {
+        let is_new = self.by_pair.check(&format!("{} {user}", client_of(address))).is_ok();
+        match self.by_account.check(user.as_str()) {
+            Err(_) if is_new => self.reserve.check(user.as_str()),
+            verdict => verdict,
+        }
+    }
+
+    /// For a request with the user's token, whose allowance no stranger can touch.
+    pub fn check_logged_in(&self, user: &UserId) -> Result<()> {
+        self.by_account.check(&format!("session of {user}"))
     }
 }
 

@@ -115,7 +115,7 @@ impl Routes {
         let serve = move |State(ctx): State<Ctx>, request: Request| async move {
             let arrived = Instant::now();
             let answer = async {
-                let (incoming, _charge) = read(request, X::BODY_LIMIT).await?;
+                let (incoming, _charge) = read(&ctx, request, X::BODY_LIMIT).await?;
                 handle(ctx, incoming).await
             };
             match answer.await {
@@ -148,12 +148,12 @@ impl Routes {
     }
 }
 
-async fn read(request: Request, limit: usize) -> ApiResult<(Incoming, Charge)> {
+async fn read(ctx: &Ctx, request: Request, limit: usize) -> ApiResult<(Incoming, Charge)> {
     let (mut parts, body) = request.into_parts();
     let Path(path_args) = Path::<Vec<String>>::from_request_parts(&mut parts, &())
         .await
         .map_err(|error| Error::invalid_param(error.body_text()))?;
-    let (body, charge) = body::read(body, limit).await?;
+    let (body, charge) = body::read(ctx, &parts, body, limit).await?;
     let request = http::Request::from_parts(parts, body);
     Ok((Incoming::new(request, path_args, &charge), charge))
 }

@@ -1,6 +1,6 @@
 //! Everything that a handler may use.
 
-use std::sync::Arc;
+use std::{net::IpAddr, sync::Arc};
 
 use halyard_cluster::{Cluster, Feed};
 use halyard_identity::Identity;
@@ -11,7 +11,7 @@ use halyard_worker::Worker;
 use ipnetwork::IpNetwork;
 use ruma::{OwnedServerName, RoomId, UserId};
 
-use crate::Limiter;
+use crate::{GuessLimiter, Limiter};
 
 pub type Ctx = Arc<Services>;
 
@@ -26,8 +26,9 @@ pub struct Services {
     pub settings: Settings,
     /// Paces each user's writes.
     pub write_limiter: Limiter,
-    /// Paces logins and registrations, by account and by client address.
+    /// Paces logins and registrations by client address.
     pub login_limiter: Limiter,
+    pub guess_limiter: GuessLimiter,
     /// Paces each other homeserver's requests.
     pub server_limiter: Limiter,
 }
@@ -39,6 +40,12 @@ pub struct Settings {
     pub trusted_proxies: Vec<IpNetwork>,
     /// What `/.well-known` gives as this server's address.
     pub public_url: Option<http::Uri>,
+}
+
+impl Settings {
+    pub fn is_proxy(&self, address: IpAddr) -> bool {
+        self.trusted_proxies.iter().any(|range| range.contains(address.to_canonical()))
+    }
 }
 
 impl Services {

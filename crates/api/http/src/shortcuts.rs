@@ -1,6 +1,6 @@
 //! A way past `hyper` and the router for the frequent writes, whose answers are a few bytes.
 //!
-//! It takes only a request that is whole and plain. Any other goes the long way, to the same handler.
+//! It takes only a request that is whole, plain and small. Any other goes the long way, to the same handler.
 
 use std::{any::TypeId, pin::Pin, sync::Arc};
 
@@ -50,7 +50,6 @@ pub struct Plain<'a> {
 pub struct Call<'a> {
     shortcut: &'a Shortcut,
     incoming: Incoming,
-    _charge: Charge,
 }
 
 impl Shortcuts {
@@ -71,7 +70,7 @@ impl Shortcuts {
         }
         let decode = |(_, arg)| Some(percent_decode_str(arg).decode_utf8().ok()?.into_owned());
         let path_args = params.iter().map(decode).collect::<Option<_>>()?;
-        let charge = Charge::for_whole(plain.body).ok()?;
+        let charge = Charge::for_ordinary(plain.body)?;
 
         let authorization = plain.authorization.unwrap_or_default();
         let mut bytes = Bytes::from([plain.target.as_bytes(), authorization, plain.body].concat());
@@ -83,7 +82,7 @@ impl Shortcuts {
             request.headers_mut().insert(AUTHORIZATION, token);
         }
         let incoming = Incoming::new(request, path_args, &charge);
-        Some(Box::new(Call { shortcut, incoming, _charge: charge }))
+        Some(Box::new(Call { shortcut, incoming }))
     }
 }
 

@@ -10,11 +10,13 @@ use halyard_budget as budget;
 use halyard_http::{ApiError, Call, Ctx, PeerAddress, Refusal, Shortcuts, Tally};
 use halyard_model::{Error, Result};
 use http::StatusCode;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     alarm::{Alarm, Drain},
     head::{self, Head},
+    holders::Holders,
     response::{Response, plain},
     routed,
     sliding::Bodies,
@@ -35,6 +37,8 @@ pub struct Server {
     pub sliding_syncs: Tally,
     pub slow_readers: SlowReaders,
     pub drain: Drain,
+    /// Leaves out trusted proxies, whose connections are many clients'.
+    pub holders: Mutex<Holders>,
     pub sliding_bodies: Bodies,
 }
 

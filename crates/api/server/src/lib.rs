@@ -7,6 +7,7 @@ mod about;
 mod alarm;
 mod connection;
 mod head;
+mod holders;
 mod listener;
 mod query;
 mod response;

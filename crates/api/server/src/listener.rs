@@ -1,13 +1,22 @@
 //! Accepts connections, up to a limit, until the node drains.
 
-use std::{io, net::SocketAddr, pin::pin, sync::Arc, time::Duration};
+use std::{
+    io,
+    net::{IpAddr, SocketAddr},
+    pin::pin,
+    sync::Arc,
+    time::Duration,
+};
 
 use halyard_budget::with_tab;
-use halyard_http::{ApiError, Ctx, PeerAddress, Tally};
+use halyard_http::{ApiError, Ctx, PeerAddress, Tally, client_of};
 use halyard_media::Media;
 use halyard_model::Error;
 use http::Method;
-use nix::sys::resource::{Resource, getrlimit};
+use nix::sys::{
+    resource::{Resource, getrlimit},
+    socket::{Shutdown, shutdown},
+};
 use tokio::{
     net::{TcpListener, TcpSocket},
     time::Instant,
@@ -62,6 +71,7 @@ pub async fn serve(
         syncs: Tally::new(&Method::GET, SyncRequest::PATHS[0]),
         sliding_syncs: Tally::new(&Method::POST, sliding::PATH),
         sliding_bodies: Default::default(),
+        holders: Default::default(),
         slow_readers,
         ctx,
         drain: Drain::new(),
@@ -69,14 +79,25 @@ pub async fn serve(
     let files = getrlimit(Resource::RLIMIT_NOFILE).map_or(usize::MAX, |(soft, _)| soft as usize);
     let reserved = RESERVED_FILES.min(files / 2);
     let (connections, refusals) = (TaskTracker::new(), TaskTracker::new());
+    // A displaced connection stays open for as long as its request is being handled.
+    let has_room_for = |peer| match connections.len().checked_sub(files - reserved) {
+        None => true,
+        Some(displaced) => displaced < reserved / 8 && server.displace_for(peer),
+    };
     while let Some(accepted) = draining.run_until_cancelled(listener.accept()).await {
         match accepted {
-            Ok((stream, peer)) if connections.len() < files - reserved => {
+            Ok((stream, peer)) if has_room_for(peer.ip()) => {
                 let server = server.clone();
                 let (mut socket, peer) = (Socket::new(stream), PeerAddress(peer.ip()));
+                if let Some(holder) = server.holder(peer) {
+                    server.holders.lock().add(holder, socket.connection().0);
+                }
                 connections.spawn(async move {
                     if let Err(error) = with_tab(pin!(converse(&server, &mut socket, peer))).await {
                         tracing::debug!(%error, "a client's connection ended");
+                    }
+                    if let Some(holder) = server.holder(peer) {
+                        server.holders.lock().remove(holder, socket.connection().0);
                     }
                 });
             }
@@ -97,4 +118,18 @@ pub async fn serve(
     server.drain.begin();
     connections.close();
     connections.wait().await;
+}
+
+impl Server {
+    fn holder(&self, PeerAddress(peer): PeerAddress) -> Option<IpAddr> {
+        (!self.ctx.settings.is_proxy(peer)).then(|| client_of(peer))
+    }
+
+    /// Ends a connection of an address that has more than `peer`, as if its client had hung up.
+    fn displace_for(&self, peer: IpAddr) -> bool {
+        // The lock keeps the socket open.
+        let mut holders = self.holders.lock();
+        let socket = holders.displace_for(client_of(peer));
+        socket.inspect(|socket| _ = shutdown(*socket, Shutdown::Both)).is_some()
+    }
 }

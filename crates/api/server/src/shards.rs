@@ -16,8 +16,7 @@ type Answer = (StatusCode, Bytes);
 pub fn route(ctx: Ctx) -> Router {
     let latest: Arc<Mutex<Option<(Instant, Answer)>>> = Arc::default();
     let answer = move |Extension(PeerAddress(peer)), headers: HeaderMap| async move {
-        let proxies = &ctx.settings.trusted_proxies;
-        let is_proxy = proxies.iter().any(|range| range.contains(peer.to_canonical()));
+        let is_proxy = ctx.settings.is_proxy(peer);
         if !is_proxy || headers.contains_key("x-forwarded-for") {
             return (StatusCode::FORBIDDEN, "only for `trusted_proxies` themselves\n".into());
         }

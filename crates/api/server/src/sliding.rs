@@ -85,7 +85,7 @@ pub fn route(ctx: Ctx, draining: CancellationToken) -> Router {
 
 async fn answer(ctx: &Ctx, draining: &CancellationToken, request: Request) -> Result<Response> {
     let (parts, body) = request.into_parts();
-    let (body, charge) = read_body(body, LARGEST_BODY).await?;
+    let (body, charge) = read_body(ctx, &parts, body, LARGEST_BODY).await?;
     let authorization = parts.headers.get(header::AUTHORIZATION).map(HeaderValue::as_bytes);
     let mut asked =
         Asked::parse(parts.uri.query().unwrap_or_default(), authorization, false, true)?;

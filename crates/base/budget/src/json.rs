@@ -1,5 +1,7 @@
 //! What JSON grows into.
 
+use halyard_model::{Error, Result};
+
 /// A parsed object takes a whole B-tree node, however little it holds.
 const OBJECT_BYTES: usize = 640;
 const ARRAY_BYTES: usize = 128;
@@ -14,4 +16,13 @@ pub fn parsed_size(json: &[u8]) -> usize {
         + OBJECT_BYTES * count(b'{')
         + ARRAY_BYTES * count(b'[')
         + VALUE_BYTES * count(b',')
+}
+
+/// For an event that is to be parsed whole before its size is judged. One within the limits has at most
+/// 64 KiB, and a few times that with its escapes and `unsigned`.
+pub fn check_tree_of_event(json: &str) -> Result<()> {
+    match json.len() > 256 << 10 && parsed_size(json.as_bytes()) > 48 << 20 {
+        true => Err(Error::too_large("the event is far too large")),
+        false => Ok(()),
+    }
 }

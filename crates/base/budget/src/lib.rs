@@ -6,6 +6,7 @@
 //! nothing that is shared. The others draw on one [`Budget`], and wait when that is spent.
 
 mod admission;
+mod bodies;
 mod budget;
 mod drawn;
 mod gate;
@@ -20,9 +21,10 @@ mod tab;
 mod throttle;
 
 pub use admission::{Access, admit, take_share, work_of, writes_are_waiting};
+pub use bodies::BodyShare;
 pub use budget::{Budget, Share};
 pub use gate::{Claim, Gate, Pass, overloaded};
-pub use json::parsed_size;
+pub use json::{check_tree_of_event, parsed_size};
 pub use panics::{abort_on_other_panics, contain, uncontained};
 pub use party::Party;
 pub use requeue::requeue;

@@ -35,7 +35,7 @@ pub type ForRooms = HashMap<OwnedRoomId, RoomEdus>;
 pub fn sort(origin: &ServerName, edus: Vec<Raw<Edu>>) -> (ForRooms, Vec<Edu>) {
     let (mut rooms, mut others) = (ForRooms::new(), Vec::new());
     let mut receipts = Vec::new();
-    for edu in edus.iter().filter_map(|edu| edu.deserialize().ok()) {
+    for edu in edus.iter().filter(|edu| is_heeded(edu)).filter_map(|edu| edu.deserialize().ok()) {
         match edu {
             Edu::Typing(typing) if typing.user_id.server_name() == origin => {
                 let room = rooms.entry(typing.room_id).or_default();
@@ -56,6 +56,13 @@ pub fn sort(origin: &ServerName, edus: Vec<Raw<Edu>>) -> (ForRooms, Vec<Edu>) {
         rooms.entry(room).or_default().receipts.insert(key, receipt);
     }
     (rooms, others)
+}
+
+/// Any other kind would be parsed into a tree, which can take ninety times its text.
+fn is_heeded(edu: &Raw<Edu>) -> bool {
+    let kind = edu.get_field::<String>("edu_type").ok().flatten().unwrap_or_default();
+    let for_accounts = ["m.direct_to_device", "m.device_list_update", "m.signing_key_update"];
+    ["m.typing", "m.receipt"].iter().chain(&for_accounts).any(|heeded| *heeded == kind)
 }
 
 fn receipt((user, read): (&OwnedUserId, &ReceiptData)) -> Option<Receipt> {

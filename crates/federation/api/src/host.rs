@@ -131,6 +131,7 @@ impl<'a> Handshake<'a> {
             return Ok(event);
         }
         self.template(&join.sender).await?;
+        halyard_budget::check_tree_of_event(event.get())?;
         let event = serde_json::from_str(event.get()).map_err(Error::bad_json)?;
         let identity = self.services.peers.identity();
         Ok(identity.countersign(event, &rules_of(&self.version)?)?.pdu.to_raw())

@@ -11,7 +11,7 @@ use std::{
 };
 
 use futures::{StreamExt, future::join_all, stream};
-use halyard_budget::contain;
+use halyard_budget::{check_tree_of_event, contain};
 use halyard_identity::{named, nests_too_deeply, rules_for};
 use halyard_model::{Error, Json, MEMBER, Membership, Result, SignedEvent};
 use halyard_protocol::outgoing::ServerKey;
@@ -202,6 +202,7 @@ impl Peers {
 }
 
 fn parse(raw: &RawValue, room: &RoomId, rules: &RoomVersionRules) -> Result<Unverified, Dropped> {
+    check_tree_of_event(raw.get()).map_err(|error| (None, error))?;
     let mut object: CanonicalJsonObject =
         serde_json::from_str(raw.get()).map_err(|error| (None, Error::bad_json(error)))?;
     // Nothing vouches for it, so it is neither kept nor passed on.

@@ -89,6 +89,27 @@ async fn a_flood_of_bodies_is_refused_within_the_cap_while_a_chat_goes_on() -> R
 }
 
 #[tokio::test]
+async fn the_densest_transaction_is_taken_within_the_budget_for_bodies() -> Result<()> {
+    let (server, remotes) = serve_under(&[]).await?;
+    let far = remotes.get("far.test")?;
+    let edu = format!(r#"{{"content":{},"edu_type":"m.unknown"}}"#, filled("{\"\":0}", 9 << 20));
+    let signed =
+        format!(r#"{{"edus":[{edu}],"origin":"far.test","origin_server_ts":1,"pdus":[]}}"#);
+    let path = TRANSACTION.trim_start_matches("PUT ");
+    let credentials =
+        far.authorization(&Method::PUT, path, Some(&serde_json::from_str(&signed)?))?;
+    // With the space it is not as it was signed, so it must be made canonical first.
+    let headers = [length(signed.len() + 1), format!("authorization: {credentials}")];
+    let before = peak_mib(&server)?;
+    let mut connection = Connection::begin(&server, TRANSACTION, &headers).await?;
+    connection.send(signed + " ").await?;
+    assert_eq!(connection.outcome().await?, "200");
+    let growth = peak_mib(&server)? - before;
+    assert!(growth < 384, "{growth} MiB");
+    Ok(())
+}
+
+#[tokio::test]
 async fn many_large_answers_at_once_are_built_in_turn_within_the_cap() -> Result<()> {
     let (server, _remotes) = serve_under(&CAP).await?;
     let mal = server.homeserver.register("mal").await?;

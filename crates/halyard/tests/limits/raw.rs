@@ -1,12 +1,12 @@
 //! Requests that an HTTP library would not send.
 
-use std::time::Duration;
+use std::{net::Ipv4Addr, time::Duration};
 
 use anyhow::{Context, Result};
 use halyard_sim::{Launched, Reply};
 use tokio::{
     io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
-    net::TcpStream,
+    net::{TcpSocket, TcpStream},
     time::timeout,
 };
 
@@ -21,6 +21,13 @@ impl Connection {
     pub async fn open(server: &Launched) -> Result<Self> {
         let address = server.homeserver.urls()[0].replace("http://", "");
         Ok(Self(BufReader::new(TcpStream::connect(address).await?)))
+    }
+
+    pub async fn open_from(server: &Launched, address: Ipv4Addr) -> Result<Self> {
+        let socket = TcpSocket::new_v4()?;
+        socket.bind((address, 0).into())?;
+        let server = server.homeserver.urls()[0].replace("http://", "").parse()?;
+        Ok(Self(BufReader::new(socket.connect(server).await?)))
     }
 
     /// Sends a request's head, with these headers.

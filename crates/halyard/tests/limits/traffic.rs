@@ -1,14 +1,14 @@
 //! Rates, connections, and clients that take their time.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures::future::try_join_all;
-use halyard_sim::{Method, escape};
+use halyard_sim::{Device, Method, escape};
 use serde_json::json;
 use tokio::{io::AsyncReadExt, time::timeout};
 
 use crate::{
     outcome,
-    raw::{Connection, LOGIN, PATIENCE, VERSIONS, length},
+    raw::{Connection, LOGIN, PATIENCE, VERSIONS, bearer, length},
     serve_under,
 };
 
@@ -36,6 +36,70 @@ async fn guesses_at_a_password_are_limited_by_account_and_by_address() -> Result
         assert!(count("403 M_FORBIDDEN") >= 30 && count(LIMITED) > 0, "{outcomes:?}");
     }
     assert_eq!(guess("bob".into(), proxied(0, 201)).await?, "403 M_FORBIDDEN");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_strangers_guesses_keep_nobody_out() -> Result<()> {
+    let (server, _remotes) = serve_under(&WITH_RATE_LIMITS).await?;
+    let ann = server.homeserver.register("ann").await?;
+    let login = |password: &str| {
+        let identifier = json!({ "type": "m.id.user", "user": "ann" });
+        json!({ "type": "m.login.password", "identifier": identifier, "password": password })
+    };
+    let log_in = async |password: &str, host: usize| {
+        let body = login(password).to_string();
+        let headers = [length(body.len()), format!("x-forwarded-for: 192.0.2.{host}")];
+        let mut connection = Connection::begin(&server, LOGIN, &headers).await?;
+        connection.send(body).await?;
+        connection.outcome().await
+    };
+    let guesses = try_join_all((0..60).map(|n| log_in("a guess", n % 5))).await?;
+    assert!(guesses.iter().any(|outcome| outcome == LIMITED), "{guesses:?}");
+    // More than the account's allowance can have regained meanwhile.
+    for host in 100..105 {
+        assert_eq!(log_in(Device::PASSWORD, host).await?, "200");
+        let deletion = json!({ "devices": [], "auth": login(Device::PASSWORD) });
+        ann.request_once(Method::POST, "/delete_devices", Some(&deletion)).await?.ok()?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn one_users_unfinished_bodies_leave_room_for_anothers() -> Result<()> {
+    let (server, _remotes) = serve_under(&[]).await?;
+    let mal = server.homeserver.register("mal").await?;
+    let bob = server.homeserver.register("bob").await?;
+    let path = |user: &Device| format!("/user/{}/account_data/x", escape(&user.user_id));
+    let (line, nearly_all) = (format!("PUT /_matrix/client/v3{}", path(&mal)), " ".repeat(3 << 20));
+    let (headers, mut held) = ([length(4 << 20), bearer(&mal.access_token)], Vec::new());
+    for _ in 0..200 {
+        let mut connection = Connection::begin(&server, &line, &headers).await?;
+        connection.send(&nearly_all).await?;
+        held.push(connection);
+    }
+    let dense = json!({ "a": vec![json!({}); 50_000] });
+    assert_eq!(outcome(&bob.request_once(Method::PUT, &path(&bob), Some(&dense)).await?), "200");
+    Ok(())
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn an_address_that_holds_every_connection_gives_way_to_others() -> Result<()> {
+    let (server, _remotes) = serve_under(&["prlimit", "--nofile=600"]).await?;
+    let ask_from = async |host: u8| {
+        let mut connection = Connection::open_from(&server, [127, 0, 0, host].into()).await?;
+        connection.send(format!("{VERSIONS} HTTP/1.1\r\nhost: test\r\n\r\n")).await?;
+        anyhow::Ok((connection.outcome().await? == "200").then_some(connection))
+    };
+    let mut held = Vec::new();
+    while let Some(connection) = ask_from(2).await? {
+        held.push(connection);
+    }
+    // The first is a trusted proxy's.
+    for host in [1, 3].repeat(25) {
+        held.push(ask_from(host).await?.context("another address is refused")?);
+    }
     Ok(())
 }
 

@@ -1,0 +1,63 @@
+//! The memory that request bodies take, shared out among their senders.
+
+use std::{collections::HashMap, sync::LazyLock};
+
+use halyard_model::{Error, Result};
+use parking_lot::Mutex;
+
+use crate::Party;
+
+const BUDGET_BYTES: usize = 512 << 20;
+/// For all of one sender's bodies. Only a single one may take more.
+const SHARE_BYTES: usize = BUDGET_BYTES / 4;
+/// The densest body that a limit allows must still be let in, and leave room for others. Nothing
+/// builds a tree of all of one that is estimated to be larger.
+const LARGEST_BYTES: usize = BUDGET_BYTES - SHARE_BYTES;
+
+#[derive(Default)]
+struct Ledger {
+    total: usize,
+    by_sender: HashMap<Party, usize>,
+}
+
+static LEDGER: LazyLock<Mutex<Ledger>> = LazyLock::new(Mutex::default);
+
+/// What one body holds of the budget.
+pub struct BodyShare {
+    sender: Party,
+    bytes: usize,
+}
+
+impl BodyShare {
+    pub fn new(sender: Party) -> Self {
+        Self { sender, bytes: 0 }
+    }
+
+    /// It never waits, since those who would have to make room may be waiting too.
+    pub fn raise_to(&mut self, bytes: usize) -> Result<()> {
+        let more = bytes.min(LARGEST_BYTES).saturating_sub(self.bytes);
+        if more == 0 {
+            return Ok(());
+        }
+        let mut ledger = LEDGER.lock();
+        let held = ledger.by_sender.get(&self.sender).copied().unwrap_or(0);
+        if ledger.total + more > BUDGET_BYTES || (held > self.bytes && held + more > SHARE_BYTES) {
+            return Err(Error::Overloaded { retry_after_ms: 1000 });
+        }
+        ledger.by_sender.insert(self.sender, held + more);
+        ledger.total += more;
+        self.bytes += more;
+        Ok(())
+    }
+}
+
+impl Drop for BodyShare {
+    fn drop(&mut self) {
+        let mut ledger = LEDGER.lock();
+        ledger.total -= self.bytes;
+        if let Some(held) = ledger.by_sender.remove(&self.sender).filter(|held| *held > self.bytes)
+        {
+            ledger.by_sender.insert(self.sender, held - self.bytes);
+        }
+    }
+}
