@@ -63,7 +63,8 @@ The fault check twice saw a notice of one second shown after its time.
 
 For the second we weighed a time in the record, which needs clocks that agree, and a weaker promise. Counting from the last
 call needs neither, but ended notices up to 200 ms early on a quiet feed, which the check also caught. So the first 250 ms
-of a record's apparent age do not count. A relay that lags steadily, without falling silent, hides its lag from this count.
+of a record's apparent age do not count. A relay that lagged steadily hid its lag from this count, until
+the exchange made each call a fence. `links_that_lag_steadily_make_no_record_seem_newer` in `crates/base/cluster/tests/simulation` holds that.
 
 ## Late signals do not wait
 

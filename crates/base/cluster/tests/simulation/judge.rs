@@ -68,6 +68,12 @@ impl Judge {
         (position.0, now).hash(&mut self.digest);
     }
 
+    /// A worker takes the record just after `position` to be no older than `ordered_after`.
+    pub fn date(&self, position: Position, ordered_after: Time) {
+        let (_, at) = self.records[position.0 as usize];
+        assert!(ordered_after <= at, "a record of {at:?} passed for one of {ordered_after:?}");
+    }
+
     /// A worker wants the record's body, and fetches it unless it has come.
     pub fn want(&mut self, record: &CommitRecord, parcel: Option<&Parcel>) {
         match parcel {

@@ -88,6 +88,16 @@ fn slow_disks_make_no_writer_wander() {
     }
 }
 
+/// Typing is timed from when its notice was ordered. The judge checks each record's age.
+#[test]
+fn links_that_lag_steadily_make_no_record_seem_newer() {
+    let mut world = World::new(FLAT, Faults::None, 1);
+    // On every link, or workers would find a quicker source.
+    world.network.lag = Duration::from_millis(300);
+    let judge = world.play(Duration::from_secs(4));
+    assert!(judge.slowest_delivery > Duration::from_millis(300), "{judge}");
+}
+
 #[test]
 fn a_thousand_nodes_stay_prompt() {
     play(LARGE, Faults::OneAtATime, 13, 7).assert_prompt();

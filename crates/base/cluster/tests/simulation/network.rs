@@ -38,6 +38,8 @@ pub struct Wire {
 #[derive(Default)]
 pub struct Network {
     pub wires: Vec<Wire>,
+    /// Every packet takes so much longer.
+    pub lag: Duration,
     /// Pairs of nodes that cannot reach each other, and until when.
     cuts: BTreeSet<(usize, usize, Time)>,
 }
@@ -59,7 +61,10 @@ impl Network {
         }
         let cut = self.cuts.range((from, to, now)..=(from, to, Time::MAX)).next_back();
         let lost = if rng.random_bool(LOSS) { RETRANSMISSION } else { Duration::ZERO };
-        cut.map_or(now, |cut| cut.2) + lost + Duration::from_micros(rng.random_range(500..1500))
+        cut.map_or(now, |cut| cut.2)
+            + lost
+            + self.lag
+            + Duration::from_micros(rng.random_range(500..1500))
     }
 
     pub fn arrival_on(&mut self, wire: usize, to: End, now: Time, rng: &mut StdRng) -> Time {

@@ -315,7 +315,9 @@ impl World {
         let Node { hub, tail, read, away_until, .. } = &mut self.nodes[index];
         let Some(from) = std::mem::replace(read, tail.mark()) else { return };
         let Some(runs) = tail.after(from) else { return self.judge.reloads += 1 };
-        for (position, record) in (from.position.0..).zip(runs.flat_map(|kept| &kept.run[..])) {
+        let records = runs.flat_map(|kept| kept.run.iter().map(|it| (it, kept.ordered_after)));
+        for (position, (record, ordered_after)) in (from.position.0..).zip(records) {
+            self.judge.date(Position(position), ordered_after - self.began);
             self.judge.deliver(Position(position), record, *away_until, self.now);
             if let Record::Commit(commit) = record
                 && commit.room.is_some_and(|room| wants(index, room.0))
