@@ -14,6 +14,10 @@ The senders of open invites come with the user's load, so all are searched. The 
 invite or a knock. No token says whether the device had it already, so that timeline is `limited`. While the invite is open, `/messages`
 has those events. Listing the room in both sections was rejected: a client that applies `leave` last would lose the invite.
 
+That part stays open, as `/sync` has no way to say it. The spec gives an invited room stripped state and no timeline, and keeps `leave` for
+rooms that the user is out of. The only other way is a `leave` now and the invite in the next answer, which breaks Fresh and Exact for the
+membership, to bring forward events that are not lost.
+
 ## Test
 `a_real_invite_is_found_behind_any_number_of_them_in_few_reads` in `crates/sync/worker/tests/sync/ignored.rs`, and
 `the_end_of_a_stay_that_an_invite_covered_comes_with_the_decline` in `returns.rs` there.

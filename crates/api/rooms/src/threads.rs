@@ -31,17 +31,15 @@ pub async fn list(ctx: Ctx, request: Repeatable<Client<Request>>) -> ApiResult<R
     let at = reader.reach().await?;
     let from = reader.parse_token(body.from.as_deref())?;
     let before = from.map_or(Cursor::end_of(at), PageToken::upper_bound);
-    let query =
-        ReadThreads { room: reader.room.clone(), at, before, limit: limit.min(MOST_THREADS) };
-    let mut threads = reader.read(query).await?;
-    threads.roots.retain(|root| reader.viewer().can_see(root));
+    let (room, limit) = (reader.room.clone(), limit.min(MOST_THREADS));
+    let query = ReadThreads { room, at, before, limit, reader: reader.viewer().into() };
+    let threads = reader.read(query).await?;
 
     let bundles = Bundles::read(&reader, &threads.roots).await?;
     let is_wanted = |root: &&Entry| {
         let bundle = bundles.by_event.get(&root.event.event.id);
         bundle.and_then(|bundle| bundle.thread.as_ref()).is_some_and(|thread| {
-            reader.viewer().can_see(&thread.latest)
-                && (thread.participated || body.include != IncludeThreads::Participated)
+            thread.participated || body.include != IncludeThreads::Participated
         })
     };
     let render = |root: &Entry| {
@@ -80,7 +78,7 @@ impl<'a> Bundles<'a> {
         };
         bundles.ignored = ignored_users(reader).await?.into_iter().collect();
         let (room, ignored) = (reader.room.clone(), bundles.ignored.clone());
-        let query = ReadBundles { room, events, at, reader: reader.user.clone(), ignored };
+        let query = ReadBundles { room, events, at, reader: reader.viewer().into(), ignored };
         bundles.by_event.extend(reader.read(query).await?);
         Ok(bundles)
     }
@@ -101,9 +99,8 @@ impl<'a> Bundles<'a> {
     }
 
     fn with(&self, entry: &Entry, bundle: &Bundle) -> Value {
-        let is_visible = |entry: &&Entry| self.reader.viewer().can_see(entry);
         let mut relations = Map::new();
-        if let Some(thread) = bundle.thread.as_ref().filter(|it| is_visible(&&it.latest)) {
+        if let Some(thread) = &bundle.thread {
             let edited = Bundle { edit: thread.latest_edit.clone(), ..Bundle::default() };
             let summary = json!({
                 "latest_event": self.with(&thread.latest, &edited),
@@ -112,10 +109,10 @@ impl<'a> Bundles<'a> {
             });
             relations.insert("m.thread".into(), summary);
         }
-        if let Some(edit) = bundle.edit.as_ref().filter(is_visible) {
+        if let Some(edit) = &bundle.edit {
             relations.insert("m.replace".into(), self.with(edit, &Bundle::default()));
         }
-        let references = bundle.references.iter().filter(is_visible);
+        let references = bundle.references.iter();
         let chunk: Vec<_> = references.map(|it| json!({ "event_id": it.event.event.id })).collect();
         if !chunk.is_empty() {
             relations.insert("m.reference".into(), json!({ "chunk": chunk }));

@@ -1,6 +1,6 @@
 //! The body of a commit: everything that sync learns about one position.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId};
 use serde::{Deserialize, Serialize};
@@ -23,13 +23,20 @@ enum Encoded {
     Account(Arc<AccountCommit>),
     Silent,
     RoomWithUnread(Arc<RoomCommit>, UnreadChanges),
+    RoomWithHidden(Arc<RoomCommit>, UnreadChanges, BTreeSet<OwnedUserId>),
 }
 
 impl From<Commit> for Encoded {
     fn from(commit: Commit) -> Self {
         match commit {
             Commit::Room(room) if room.unread.is_empty() => Self::Room(room),
-            Commit::Room(room) => Self::RoomWithUnread(room.clone(), room.unread.clone()),
+            Commit::Room(room) => {
+                let unread = room.unread.clone();
+                match unread.hidden_from.clone() {
+                    users if users.is_empty() => Self::RoomWithUnread(room, unread),
+                    users => Self::RoomWithHidden(room, unread, users),
+                }
+            }
             Commit::Account(account) => Self::Account(account),
             Commit::Silent => Self::Silent,
         }
@@ -45,6 +52,9 @@ impl From<Encoded> for Commit {
             Encoded::RoomWithUnread(mut room, unread) => {
                 Arc::make_mut(&mut room).unread = unread;
                 Self::Room(room)
+            }
+            Encoded::RoomWithHidden(room, unread, hidden_from) => {
+                Encoded::RoomWithUnread(room, UnreadChanges { hidden_from, ..unread }).into()
             }
         }
     }

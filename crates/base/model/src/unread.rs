@@ -88,6 +88,9 @@ pub struct UnreadChanges {
     pub withdrawn: Vec<Alert>,
     /// In the order of users.
     pub thread_marks: Vec<ThreadMark>,
+    /// Members from whom the event of one of these alerts is hidden. Encoded by [`crate::Commit`].
+    #[serde(skip)]
+    pub hidden_from: BTreeSet<OwnedUserId>,
 }
 
 impl UnreadChanges {
@@ -176,7 +179,8 @@ impl Unread {
     /// The counts after the room's next commit. `None` if only the store can tell, as when the
     /// member has read part of a mixed backlog.
     pub fn after(mut self, commit: &RoomCommit, user: &UserId, ignored: &Ignored) -> Option<Self> {
-        let UnreadChanges { raised, withdrawn, thread_marks } = &commit.unread;
+        let UnreadChanges { raised, withdrawn, thread_marks, hidden_from } = &commit.unread;
+        (!hidden_from.contains(user)).then_some(())?;
         self.add_plain_messages(commit, ignored)?;
         for alert in raised {
             let count = alert.count_for(user, ignored);

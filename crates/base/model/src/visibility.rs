@@ -52,6 +52,12 @@ pub struct Audience {
 }
 
 impl Audience {
+    /// Those who may not see the event, even if its commit leaves them joined.
+    pub fn shuts_out(&self) -> impl Iterator<Item = &OwnedUserId> {
+        let users = self.exceptions.iter().map(|(user, _)| user);
+        users.filter(|user| !self.includes(user, Some(Membership::Join), false))
+    }
+
     /// `after_commit` is the user's membership in current state just after the event's commit,
     /// and `joined_later` says whether a later commit has them joined.
     pub fn includes(

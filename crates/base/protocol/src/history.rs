@@ -167,6 +167,8 @@ pub struct Changes {
     pub deltas: Vec<At<Delta>>,
     /// Each user's last in the range, oldest first.
     pub key_changes: Vec<At<OwnedUserId>>,
+    /// The last commit in the range that redacted an event which notified anyone.
+    pub withdrawal: Option<Position>,
     /// The totals at `upto`.
     pub totals: RoomTotals,
 }

@@ -14,7 +14,9 @@ pub mod relations;
 mod request;
 pub mod rooms;
 mod stamp;
+mod viewer;
 pub mod writers;
 
 pub use request::*;
 pub use stamp::{Disorder, Stamp};
+pub use viewer::Viewer;

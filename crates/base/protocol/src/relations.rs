@@ -1,10 +1,29 @@
 //! Threads, and the summaries of an event's relations that are bundled with it.
 
-use halyard_model::{Cursor, Ignored, Position};
+use halyard_model::{Cursor, Ignored, Membership, Position};
 use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId};
 use serde::{Deserialize, Serialize};
 
-use crate::{history::Entry, request};
+use crate::{At, Viewer, history::Entry, request};
+
+/// Whom a query is answered for. Events that they may not see count for nothing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Onlooker {
+    user: OwnedUserId,
+    memberships: Vec<At<Option<Membership>>>,
+}
+
+impl Onlooker {
+    pub fn viewer(&self) -> Viewer<'_> {
+        Viewer { user: &self.user, memberships: &self.memberships }
+    }
+}
+
+impl From<Viewer<'_>> for Onlooker {
+    fn from(Viewer { user, memberships }: Viewer) -> Self {
+        Self { user: user.to_owned(), memberships: memberships.to_vec() }
+    }
+}
 
 /// What relates to each of `events` up to `at`, as `reader` is to be told. Those to which nothing
 /// relates are left out.
@@ -13,7 +32,7 @@ pub struct ReadBundles {
     pub room: OwnedRoomId,
     pub events: Vec<OwnedEventId>,
     pub at: Position,
-    pub reader: OwnedUserId,
+    pub reader: Onlooker,
     pub ignored: Ignored,
 }
 request!(Query ReadBundles by room -> Vec<(OwnedEventId, Bundle)>);
@@ -43,6 +62,7 @@ pub struct ReadThreads {
     pub at: Position,
     pub before: Cursor,
     pub limit: u32,
+    pub reader: Onlooker,
 }
 request!(Query ReadThreads by room -> Threads);
 

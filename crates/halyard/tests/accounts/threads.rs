@@ -64,3 +64,32 @@ async fn threads_are_listed_by_their_last_reply_and_bundled_for_each_reader() ->
     assert_eq!(attempt(&stranger, Method::GET, &path, Value::Null).await?, "403 M_FORBIDDEN");
     Ok(())
 }
+
+#[tokio::test]
+async fn threads_and_bundles_are_made_of_what_the_reader_may_see() -> Result<()> {
+    let stage = Stage::new().await?;
+    let (ann, bob, room) = (&stage.ann, &stage.bob, &stage.room().await?);
+    let closed = json!({ "history_visibility": "joined" });
+    ann.set_state(room, "m.room.history_visibility", "", closed).await?;
+    let (old, new) = (&*ann.say(room, "old").await?, &*ann.say(room, "new").await?);
+    let edit = relate(ann, room, "m.replace", old).await?;
+    let reply = relate(ann, room, "m.thread", old).await?;
+    relate(ann, room, "m.thread", new).await?;
+    bob.leave(room).await?;
+    for rel_type in ["m.thread", "m.thread", "m.replace", "m.reference"] {
+        relate(ann, room, rel_type, old).await?;
+    }
+    bob.join(room).await?;
+
+    assert_eq!(column(&threads(bob, room, "").await?["chunk"], "event_id"), [new, old]);
+    assert_eq!(column(&threads(ann, room, "").await?["chunk"], "event_id"), [old, new]);
+    let bundled = bundle(bob, room, old).await?;
+    assert_eq!(
+        (&bundled["m.replace"]["event_id"], bundled.get("m.reference")),
+        (&json!(edit), None)
+    );
+    assert_eq!(bundled["m.thread"]["latest_event"]["event_id"], reply);
+    relate(ann, room, "m.thread", old).await?;
+    assert_eq!(bundle(bob, room, old).await?["m.thread"]["count"], 2);
+    Ok(())
+}

@@ -1,13 +1,20 @@
 //! The events that the room's tally counts wrongly for most members: replies in threads, those
 //! that notify only whom they name, and redacted ones. Each has one row, whoever is to read it.
+//! So has an event that is hidden from some member.
 
-use halyard_model::{Alert, Urgency};
-use halyard_partition::{Rows, Table, Txn};
-use ruma::{OwnedRoomId, RoomId};
+use std::collections::BTreeSet;
+
+use halyard_model::{Alert, CommitNo, Urgency};
+use halyard_partition::{Rows, THIS_COMMIT, Table, Txn};
+use ruma::{OwnedRoomId, OwnedUserId, RoomId, UserId};
 use serde::{Deserialize, Serialize};
 
 const EXCEPTIONS: Table<(OwnedRoomId, u64), Exception> = Table::new(49);
 const NEWEST: Table<OwnedRoomId, Newest> = Table::new(50);
+/// For each member, the exceptions that they may not see.
+const HIDDEN: Table<(OwnedRoomId, OwnedUserId, u64), ()> = Table::new(58);
+/// The commits that withdrew any.
+const WITHDRAWALS: Table<(OwnedRoomId, CommitNo), ()> = Table::new(59);
 
 #[derive(Serialize, Deserialize)]
 pub struct Exception {
@@ -28,14 +35,37 @@ pub fn newest(rows: &Rows, room: &RoomId) -> Newest {
     NEWEST.get(rows, room).unwrap_or_default()
 }
 
-pub fn raise(txn: &mut Txn, room: &RoomId, alert: &Alert) {
-    if alert.thread.is_some() || alert.everyone == Urgency::Silent {
+pub fn raise(txn: &mut Txn, room: &RoomId, alert: &Alert, hidden_from: &BTreeSet<OwnedUserId>) {
+    if alert.thread.is_some() || alert.everyone == Urgency::Silent || !hidden_from.is_empty() {
         put(txn, room, alert, false);
     }
+    hidden_from.iter().for_each(|user| HIDDEN.put(txn, (room, user, alert.number), &()));
 }
 
 pub fn withdraw(txn: &mut Txn, room: &RoomId, alert: &Alert) {
     put(txn, room, alert, true);
+    WITHDRAWALS.put(txn, (room, THIS_COMMIT), &());
+}
+
+pub fn last_withdrawal(
+    rows: &Rows,
+    room: &RoomId,
+    after: CommitNo,
+    upto: CommitNo,
+) -> Option<CommitNo> {
+    (after < upto).then_some(())?;
+    Some(WITHDRAWALS.range(rows, (room, after.next())..=(room, upto)).next_back()?.key.1)
+}
+
+/// Those of the numbers in a range that `user` may not see.
+pub fn hidden_from(
+    rows: &Rows,
+    room: &RoomId,
+    user: &UserId,
+    first: u64,
+    last: u64,
+) -> BTreeSet<u64> {
+    HIDDEN.range(rows, (room, user, first)..=(room, user, last)).map(|row| row.key.2).collect()
 }
 
 fn put(txn: &mut Txn, room: &RoomId, alert: &Alert, withdrawn: bool) {

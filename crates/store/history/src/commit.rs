@@ -75,7 +75,7 @@ pub fn commit(
     let first_in_sync = timeline.iter().position(|shown| !shown.backfill);
     let placed = timeline.into_iter().enumerate().map(|(index, shown)| {
         if !shown.backfill {
-            counter.count(txn, &shown.event);
+            counter.count(txn, &shown);
         }
         let place = Place { commit: THIS_COMMIT, index: index as i64 };
         let gap = gap && (index == 0 || Some(index) == first_in_sync);

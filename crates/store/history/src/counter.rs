@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use halyard_model::{
-    Alert, Event, Membership, RoomCommit, StateKey, Tally, UnreadChanges, Urgency,
+    Alert, MEMBER, Membership, RoomCommit, StateKey, Tally, TimelineEvent, UnreadChanges, Urgency,
 };
 use halyard_partition::{Rows, THIS_COMMIT, Txn};
 use ruma::{EventId, OwnedEventId, OwnedUserId, RoomId, ServerName, UserId};
@@ -42,14 +42,18 @@ impl<'a> Counter<'a> {
         Self { room, server_name, tally, marks, changes, joiners, relations }
     }
 
-    pub fn count(&mut self, txn: &mut Txn, event: &Event) {
+    pub fn count(&mut self, txn: &mut Txn, TimelineEvent { event, audience, .. }: &TimelineEvent) {
         let state =
             |kind: &str| state::event_at(txn, self.room, &StateKey::new(kind, ""), THIS_COMMIT);
         let (everyone, named) = notifying::judge(event, state);
-        let named = self.members_among(txn, named);
+        let hidden_from = self.members_among(txn, audience.shuts_out().cloned().collect());
+        let named = &self.members_among(txn, named) - &hidden_from;
         let notifies = everyone != Urgency::Silent || !named.is_empty();
         let (sender, is_local) = (&event.sender, event.sender.server_name() == self.server_name);
-        let speaks = is_local && (notifies || event.state_key.is_none());
+        // A new name or avatar goes to all of a user's rooms, which they have not thereby read.
+        let is_own_member =
+            event.kind == MEMBER && event.state_key.as_deref() == Some(sender.as_str());
+        let speaks = is_local && !is_own_member;
         let link = relation(event);
         self.relations.extend(link.clone().map(|link| (event.id.clone(), link)));
         let thread = link
@@ -60,10 +64,10 @@ impl<'a> Counter<'a> {
         self.tally.room_mentions += u64::from(everyone == Urgency::Highlight);
         let number = self.tally.notifying;
         let is_plain = everyone == Urgency::Notify && named.is_empty() && thread.is_none();
-        if notifies && !is_plain {
+        if notifies && !(is_plain && hidden_from.is_empty()) {
             let alert =
                 Alert { number, sender: sender.clone(), thread: thread.clone(), everyone, named };
-            self.raise(txn, alert);
+            self.raise(txn, alert, hidden_from);
         }
         if event.membership == Some(Membership::Join) && self.joiners.contains(&**sender) {
             self.marks.read_all(txn, sender, self.tally);
@@ -91,11 +95,12 @@ impl<'a> Counter<'a> {
         users
     }
 
-    fn raise(&mut self, txn: &mut Txn, alert: Alert) {
+    fn raise(&mut self, txn: &mut Txn, alert: Alert, hidden_from: BTreeSet<OwnedUserId>) {
         if alert.thread.is_none() && alert.everyone != Urgency::Highlight {
             alert.named.iter().for_each(|user| self.marks.mention(txn, user, alert.number));
         }
-        alerts::raise(txn, self.room, &alert);
+        alerts::raise(txn, self.room, &alert, &hidden_from);
+        self.changes.hidden_from.extend(hidden_from);
         self.changes.raised.push(alert);
     }
 
@@ -117,6 +122,7 @@ impl<'a> Counter<'a> {
         };
         alerts::withdraw(txn, self.room, &alert);
         self.changes.withdrawn.push(alert);
+        self.changes.hidden_from.extend(redacted.shown.audience.shuts_out().cloned());
     }
 
     pub fn save(self, txn: &mut Txn, body: &mut RoomCommit) {

@@ -2,13 +2,14 @@
 
 use std::collections::HashMap;
 
-use halyard_model::{CommitNo, Cursor, Event, Result};
+use halyard_model::{CommitNo, Cursor, Event, Ignored, Result};
 use halyard_partition::View;
 use halyard_protocol::{
+    Viewer,
     history::Entry,
     relations::{Bundle, ReadBundles, ReadThreads, Thread, Threads},
 };
-use ruma::EventId;
+use ruma::{EventId, RoomId};
 use serde_json::Value;
 
 use crate::{
@@ -22,7 +23,8 @@ const MOST_REFERENCES: usize = 100;
 const PAGE_BYTES: usize = 2 << 20;
 
 pub fn read_threads(view: &View, query: ReadThreads) -> Result<Threads> {
-    let (room, at) = (&query.room, view.commit_at(query.at));
+    let (room, viewer) = (&query.room, query.reader.viewer());
+    let relations = Relations { view, room, at: view.commit_at(query.at), viewer };
     let before = timeline::place_of(view, query.before.min(Cursor::end_of(query.at)));
     let (mut threads, mut newest, mut bytes) = (Threads::default(), HashMap::new(), 0);
     let mut last = None;
@@ -34,33 +36,57 @@ pub fn read_threads(view: &View, query: ReadThreads) -> Result<Threads> {
         }
         last =
             view.position_of(place.commit).map(|position| Cursor { position, index: place.index });
-        let find = || Some(timeline::children(view, room, &root, THREAD, at).next()?.0);
-        if *newest.entry(root.clone()).or_insert_with(find) == Some(place)
+        let find = || Some(relations.of(&root, THREAD).next()?.cursor);
+        if last.is_some()
+            && *newest.entry(root.clone()).or_insert_with(find) == last
             && let Some(root) = events::find(view, room, &root)
+            && let Some(root) = timeline::entry(view, root).filter(|it| viewer.can_see(it))
         {
-            bytes += root.shown.event.bytes();
-            threads.roots.extend(timeline::entry(view, root));
+            bytes += root.event.event.bytes();
+            threads.roots.push(root);
         }
     }
     Ok(threads)
 }
 
 pub fn read_bundles(view: &View, query: ReadBundles) -> Result<Vec<(ruma::OwnedEventId, Bundle)>> {
-    let bundler = Bundler { view, at: view.commit_at(query.at), query: &query };
+    let (room, viewer) = (&query.room, query.reader.viewer());
+    let relations = Relations { view, room, at: view.commit_at(query.at), viewer };
+    let bundler = Bundler { relations, ignored: &query.ignored };
     let ids = query.events.iter().take_while(|_| view.has_time());
     Ok(ids.filter_map(|id| Some((id.clone(), bundler.bundle(id)?))).collect())
 }
 
-struct Bundler<'a> {
+/// A room's relations up to commit `at`, as one user may see them.
+struct Relations<'a> {
     view: &'a View,
+    room: &'a RoomId,
     at: CommitNo,
-    query: &'a ReadBundles,
+    viewer: Viewer<'a>,
+}
+
+impl Relations<'_> {
+    /// Newest first.
+    fn of(&self, parent: &EventId, rel_type: &str) -> impl Iterator<Item = Entry> {
+        let Self { view, room, at, viewer } = *self;
+        timeline::children(view, room, parent, rel_type, at)
+            .take(MOST_SCANNED)
+            .take_while(|_| view.has_time())
+            .filter_map(move |(_, id)| timeline::entry(view, events::indexed(view, room, &id)))
+            .filter(move |child| viewer.can_see(child))
+    }
+}
+
+struct Bundler<'a> {
+    relations: Relations<'a>,
+    ignored: &'a Ignored,
 }
 
 impl Bundler<'_> {
     fn bundle(&self, id: &EventId) -> Option<Bundle> {
-        timeline::children(self.view, &self.query.room, id, ANY_RELATION, self.at).next()?;
-        let parent = events::find(self.view, &self.query.room, id)?.shown.event;
+        let Relations { view, room, at, .. } = self.relations;
+        timeline::children(view, room, id, ANY_RELATION, at).next()?;
+        let parent = events::find(view, room, id)?.shown.event;
         let mut references: Vec<_> =
             self.children(id, "m.reference").take(MOST_REFERENCES).collect();
         references.reverse();
@@ -70,12 +96,9 @@ impl Bundler<'_> {
 
     /// Newest first.
     fn children(&self, parent: &EventId, rel_type: &str) -> impl Iterator<Item = Entry> {
-        let (view, room) = (self.view, &self.query.room);
-        timeline::children(view, room, parent, rel_type, self.at)
-            .take(MOST_SCANNED)
-            .take_while(|_| view.has_time())
-            .filter_map(move |(_, id)| timeline::entry(view, events::indexed(view, room, &id)))
-            .filter(|child| !self.query.ignored.contains(&child.event.event.sender))
+        self.relations
+            .of(parent, rel_type)
+            .filter(|child| !self.ignored.contains(&child.event.event.sender))
     }
 
     fn thread(&self, root: &Event) -> Option<Thread> {
@@ -83,7 +106,7 @@ impl Bundler<'_> {
         if timeline::relation(root).is_some() {
             return None;
         }
-        let is_own = |event: &Event| event.sender == self.query.reader;
+        let is_own = |event: &Event| event.sender == self.relations.viewer.user;
         let mut replies = self.children(&root.id, THREAD);
         let latest = replies.next()?;
         let (mut count, mut participated) = (1, is_own(root) || is_own(&latest.event.event));

@@ -12,7 +12,7 @@ use itertools::Itertools;
 use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, UserId};
 use serde::{Deserialize, Serialize};
 
-use crate::{events, members::is_present, totals};
+use crate::{alerts, events, members::is_present, totals};
 
 /// By whether the key is a member's, so that reading the rest never passes over the members.
 const STATE: Versioned<(OwnedRoomId, bool, String, String), Slot> = Versioned::new(20);
@@ -239,6 +239,8 @@ pub fn read_changes(view: &View, query: ReadChanges) -> Result<Changes> {
     Ok(Changes {
         deltas: folded(view, room, after, upto),
         key_changes,
+        withdrawal: alerts::last_withdrawal(view, room, after, upto)
+            .and_then(|it| view.position_of(it)),
         totals: totals::at(view, room, upto),
     })
 }

@@ -1,7 +1,7 @@
 //! Counts what a member has not read: the room's tally less the tally at their mark, corrected for
 //! the room's exceptions, their own mentions and those whom they ignore.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use halyard_model::{Backlog, Count, Ignored, ReadMark, Result, Tally, Unread, Urgency};
 use halyard_partition::View;
@@ -33,7 +33,6 @@ pub fn count(view: &View, room: &RoomId, user: &UserId, ignored: &Ignored, tally
     };
     let is_ahead = mark.tally.notifying > tally.notifying;
     let mark = if is_ahead { ReadMark { tally, mentions: 0 } } else { mark };
-    let reader = Reader { view, room, user, ignored, tally, mark };
 
     let newest = alerts::newest(view, room);
     let threads_read = match newest.in_thread {
@@ -48,6 +47,11 @@ pub fn count(view: &View, room: &RoomId, user: &UserId, ignored: &Ignored, tally
         true => alerts::between(view, room, after, upto).take(MOST_SCANNED).collect(),
         false => Vec::new(),
     };
+    let hidden = match exceptions.last() {
+        Some(Exception { alert, .. }) => alerts::hidden_from(view, room, user, alert.number, upto),
+        None => BTreeSet::new(),
+    };
+    let reader = Reader { view, room, user, ignored, hidden, tally, mark };
     unread.main = reader.main(&exceptions);
     unread.threads = reader.threads(&exceptions, threads_read);
     unread.unlist_oldest_threads();
@@ -59,6 +63,8 @@ struct Reader<'a> {
     room: &'a RoomId,
     user: &'a UserId,
     ignored: &'a Ignored,
+    /// The numbers of exceptions that the member may not see.
+    hidden: BTreeSet<u64>,
     tally: Tally,
     mark: ReadMark,
 }
@@ -71,7 +77,7 @@ struct Correction {
 
 impl Reader<'_> {
     fn count_of(&self, exception: &Exception) -> Count {
-        match exception.withdrawn {
+        match exception.withdrawn || self.hidden.contains(&exception.alert.number) {
             true => Count::default(),
             false => exception.alert.count_for(self.user, self.ignored),
         }

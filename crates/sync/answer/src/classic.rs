@@ -7,8 +7,8 @@ use ruma::RoomId;
 use serde_json::{Value, value::RawValue};
 
 use crate::{
-    Body, Contents, DeviceLists, Joined, Merged, PageToken, Preview, Question, RoomUpdate, Section,
-    Shown, Since, SyncToken, Tokens, Update,
+    Body, Contents, DeviceLists, Few, Joined, Merged, PageToken, Preview, Question, RoomUpdate,
+    Section, Shown, Since, SyncToken, Tokens, Update,
     body::Writer,
     event::{own_transaction, write_stripped},
     json::JsonText,
@@ -78,7 +78,7 @@ impl Response<'_> {
                     out.key(id.as_str()).object(|out| match section {
                         Section::Join(contents, extras) => {
                             self.contents(out, id, contents);
-                            joined(out, extras);
+                            joined(out, extras, self.question.filter.ephemeral.limit);
                         }
                         Section::Invite(preview) => {
                             events(out, "invite_state", |out| stripped(out, preview))
@@ -219,7 +219,8 @@ pub(crate) fn stripped(out: &mut Writer, preview: &Preview) {
     out.element().raw(preview.own_member.json());
 }
 
-fn joined(out: &mut Writer, joined: &Joined) {
+/// `limit` is the most ephemeral events.
+fn joined(out: &mut Writer, joined: &Joined, limit: usize) {
     if let Some(summary) = &joined.summary {
         out.field("summary").object(|out| {
             out.field("m.joined_member_count").value(&summary.joined);
@@ -246,8 +247,9 @@ fn joined(out: &mut Writer, joined: &Joined) {
                     out.object(|out| out.field("user_ids").value(users))
                 });
             }
-            if !joined.receipts.is_empty() {
-                typed(out.element(), "m.receipt", |out| receipts(out, &joined.receipts));
+            let most = limit.saturating_sub(joined.typing.is_some().into());
+            for set in receipt_sets(&joined.receipts).iter().take(most).rev() {
+                typed(out.element(), "m.receipt", |out| receipts(out, set));
             }
         });
     }
@@ -262,14 +264,27 @@ pub(crate) fn count_fields(out: &mut Writer, count: Count) {
     out.field("highlight_count").value(&count.highlights);
 }
 
-pub(crate) fn receipts(out: &mut Writer, receipts: &[Receipt]) {
+/// The newest receipts, as the contents of `m.receipt` events. Each has one place for a user at an
+/// event, and the first has the receipts that say the most.
+pub(crate) fn receipt_sets(receipts: &[Receipt]) -> Few<Vec<&Receipt>> {
     let latest: BTreeMap<_, _> =
         receipts.iter().map(|one| ((&one.user, one.private, &one.thread), one)).collect();
     let mut latest: Vec<_> = latest.into_values().collect();
-    // The format has one place for a user at an event. The unthreaded receipt, which sorts first
-    // and says the most, takes it.
-    latest.sort_by_key(|one| (&one.event, one.private, &one.user));
-    latest.dedup_by_key(|one| (&one.event, one.private, &one.user));
+    let scope = |one: &Receipt| one.thread.as_ref().map(|thread| thread != "main");
+    latest.sort_by_key(|one| (&one.event, one.private, &one.user, scope(one)));
+    let mut sets = Few::new();
+    for alike in
+        latest.chunk_by(|a, b| (&a.event, a.private, &a.user) == (&b.event, b.private, &b.user))
+    {
+        // An unthreaded receipt covers every thread.
+        let count = if alike[0].thread.is_none() { 1 } else { alike.len() };
+        sets.resize(sets.len().max(count), Vec::new());
+        sets.iter_mut().zip(&alike[..count]).for_each(|(set, receipt)| set.push(*receipt));
+    }
+    sets
+}
+
+pub(crate) fn receipts(out: &mut Writer, set: &[&Receipt]) {
     let by_user = |out: &mut Writer, receipts: &[&Receipt]| {
         for receipt in receipts {
             out.key(receipt.user.as_str()).object(|out| {
@@ -279,7 +294,7 @@ pub(crate) fn receipts(out: &mut Writer, receipts: &[Receipt]) {
         }
     };
     out.object(|out| {
-        for at_event in latest.chunk_by(|a, b| a.event == b.event) {
+        for at_event in set.chunk_by(|a, b| a.event == b.event) {
             out.key(at_event[0].event.as_str()).object(|out| {
                 for of_kind in at_event.chunk_by(|a, b| a.private == b.private) {
                     let kind = if of_kind[0].private { "m.read.private" } else { "m.read" };

@@ -21,7 +21,7 @@ pub struct Joined {
     pub unread: Count,
     /// By root.
     pub unread_threads: Vec<(OwnedEventId, Count)>,
-    /// A change of settings may have changed the counts.
+    /// A change of settings, or a redaction that no timeline has, may have changed the counts.
     pub(crate) is_recounted: bool,
     /// The number of the newest event that counts for the user, or 0.
     newest_unread: u64,
@@ -68,8 +68,10 @@ impl Joined {
         let limit = if filter.allows_room(room.id()) { filter.limit } else { 0 };
         let is_shown =
             |user: &OwnedUserId| !question.settings.ignores(user) && filter.allows_sender(user);
-        let typing = typists(question, room, since, ignored, is_shown)
-            .filter(|_| limit > 0 && question.filter.wants_typing);
+        let mut typing = None;
+        if limit > 0 && question.filter.wants_typing {
+            typing = typists(question, room, since, ignored, is_shown).await?;
+        }
         let mut receipts = Vec::new();
         if limit > usize::from(typing.is_some()) && question.filter.wants_receipts {
             receipts = room.receipts(since.unwrap_or_default(), question.upto).await?;

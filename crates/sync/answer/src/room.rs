@@ -90,7 +90,7 @@ async fn outside(
     let viewer = question.viewer(room);
     let nowhere = is_retold.then_some(At { position: Position(0), value: None });
     let Some(At { position: moved_at, value }) =
-        viewer.heeded(room.inviters(), question.settings).or(nowhere)
+        viewer.heeded(room.inviters(), |user| question.settings.ignores(user)).or(nowhere)
     else {
         return Ok(None);
     };
@@ -132,9 +132,15 @@ async fn joined(
             Some(Box::pin(Summary::read(question, room, is_whole.then_some(&stay.state))).await?)
         }
     };
-    let joined = Joined::read(question, room, stay.continues, summary, change).await?;
+    let mut joined = Joined::read(question, room, stay.continues, summary, change).await?;
     let heroes = joined.summary.iter().flat_map(|summary| summary.heroes.iter().flatten());
     let contents = stay.into_contents(question, room, heroes.cloned().collect(), data).await?;
+    if contents.is_empty()
+        && let Some(since) = continues
+    {
+        // A redaction that arrives late is in no timeline.
+        joined.is_recounted |= room.withdraws(since, question.upto).await?;
+    }
     let mut is_news = is_whole || !contents.is_empty() || joined.has_news() || joined.is_recounted;
     if !is_news && let Some(since) = continues {
         let hidden = contents.timeline.hidden;

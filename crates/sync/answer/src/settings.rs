@@ -96,7 +96,7 @@ impl Settings {
         self.ignored.is_some()
     }
 
-    pub(crate) fn ignores(&self, user: &UserId) -> bool {
+    pub fn ignores(&self, user: &UserId) -> bool {
         self.ignored.as_ref().is_some_and(|ignored| ignored.contains(user))
     }
 

@@ -66,6 +66,9 @@ pub trait RoomSource: Sync {
     /// Who is typing, and when that last changed.
     fn typing(&self) -> Option<At<impl Iterator<Item = &OwnedUserId> + Clone>>;
 
+    /// A position such that each typist was joined at it, or at some later one.
+    fn typists_admitted(&self) -> Option<Position>;
+
     /// Steps that cover the range, oldest first.
     fn steps(
         &self,
@@ -119,6 +122,13 @@ pub trait RoomSource: Sync {
     /// As of the position that the answer is for.
     fn unread(&self, ignored: Option<&Arc<Ignored>>)
     -> impl Future<Output = Result<Unread>> + Send;
+
+    /// Whether an event that notified anyone was redacted in the range.
+    fn withdraws(
+        &self,
+        after: Position,
+        upto: Position,
+    ) -> impl Future<Output = Result<bool>> + Send;
 
     fn is_forgotten(&self) -> impl Future<Output = Result<bool>> + Send;
 

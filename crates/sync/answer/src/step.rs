@@ -107,6 +107,8 @@ pub struct Prepared {
     /// The member event of the timeline's sender, if the commit brought it.
     pub sender: Option<Arc<Shown>>,
     pub receipts: Vec<Receipt>,
+    /// It redacts an event that notified someone.
+    pub withdraws: bool,
     /// Roughly the memory that it takes.
     pub weight: usize,
 }
@@ -130,6 +132,7 @@ impl Prepared {
             timeline,
             sender,
             receipts: commit.receipts.clone(),
+            withdraws: !commit.unread.withdrawn.is_empty(),
             weight,
         }
     }

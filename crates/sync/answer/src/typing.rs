@@ -5,10 +5,13 @@
 //! worker that knows of nobody typing in one of them says so. Where they are too many, the
 //! worker assumes the worst from what it knows.
 
-use halyard_model::{Hint, Position};
-use ruma::{OwnedUserId, RoomId};
+use std::sync::Arc;
 
-use crate::{Few, Question, RoomSource, RoomUpdate, Section};
+use halyard_model::{Hint, MEMBER, Membership, Position, Result};
+use halyard_protocol::At;
+use ruma::{OwnedUserId, RoomId, UserId};
+
+use crate::{Few, Question, RoomSource, RoomUpdate, Section, Step};
 
 /// What a token says of the typing that its device shows.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -49,17 +52,19 @@ impl TypingRooms {
         &self.0
     }
 
-    /// Takes in the lists that are about to be sent.
-    pub fn take_in(&mut self, rooms: &[RoomUpdate]) {
-        for RoomUpdate { id, section } in rooms {
-            let Section::Join(_, joined) = section else { continue };
-            let Some(typists) = &joined.typing else { continue };
-            let hint = Hint::of(id.as_str());
-            match (self.0.binary_search(&hint), typists.is_empty()) {
-                (Ok(place), true) => _ = self.0.remove(place),
-                (Err(place), false) => self.0.insert(place, hint),
-                (Ok(_), false) | (Err(_), true) => {}
-            }
+    /// Takes in the lists that are about to be sent. A hint of `ambiguous` stands for several of the
+    /// user's rooms, so one empty list does not end it.
+    pub fn take_in(&mut self, rooms: &[RoomUpdate], ambiguous: &[Hint]) {
+        let lists = rooms.iter().filter_map(|RoomUpdate { id, section }| {
+            let Section::Join(_, joined) = section else { return None };
+            Some((joined.typing.as_ref()?.is_empty(), Hint::of(id.as_str())))
+        });
+        for (_, hint) in lists.clone().filter(|(is_empty, it)| *is_empty && !ambiguous.contains(it))
+        {
+            _ = self.0.binary_search(&hint).map(|place| self.0.remove(place));
+        }
+        for (_, hint) in lists.filter(|(is_empty, _)| !is_empty) {
+            _ = self.0.binary_search(&hint).map_err(|place| self.0.insert(place, hint));
         }
     }
 
@@ -72,32 +77,50 @@ impl FromIterator<Hint> for TypingRooms {
     fn from_iter<I: IntoIterator<Item = Hint>>(hints: I) -> Self {
         let mut hints: Few<_> = hints.into_iter().collect();
         hints.sort_unstable();
+        hints.dedup();
         Self(hints)
     }
 }
 
-/// Everyone now typing, unless the device shows just them. `since` is `None` for a room that is
+/// Every member now typing, unless the device shows just them. `since` is `None` for a room that is
 /// new to the device.
-pub(crate) fn typists(
+pub(crate) async fn typists(
     question: &Question<'_>,
     room: &impl RoomSource,
     since: Option<Position>,
     has_ignored_changed: bool,
     is_shown: impl Fn(&OwnedUserId) -> bool,
-) -> Option<Vec<OwnedUserId>> {
+) -> Result<Option<Vec<OwnedUserId>>> {
     let shows_any = question.typing_rooms.has(room.id());
     let mut typists = Vec::new();
-    if let Some(typing) = room.typing() {
-        let mut shown = typing.value.filter(|user| is_shown(user)).peekable();
-        let is_unchanged =
-            !has_ignored_changed && since.is_some_and(|since| typing.position <= since);
-        if shows_any && is_unchanged && shown.peek().is_some() {
-            return None;
+    if let Some(admitted) = room.typists_admitted() {
+        let after = since.map_or(admitted, |since| since.min(admitted));
+        let steps = room.steps(after, question.upto).await?;
+        let (mut changed, mut has_moved) = (Position(0), false);
+        if let Some(typing) = room.typing() {
+            changed = typing.position;
+            for user in typing.value.filter(|user| is_shown(user)) {
+                let moved = last_move(&steps, user);
+                has_moved |= moved.as_ref().is_some_and(|it| Some(it.position) > since);
+                if moved.is_none_or(|it| it.value == Some(Membership::Join)) {
+                    typists.push(user.clone());
+                }
+            }
         }
-        typists.extend(shown.cloned());
+        let is_unchanged = !(has_ignored_changed || has_moved) && Some(changed) <= since;
+        if shows_any && is_unchanged && !typists.is_empty() {
+            return Ok(None);
+        }
     }
     // Nothing ends the typing that a device shows in a room which its user has left.
     let left_earlier = |token| question.viewer(room).upto(token).last_stay_end().is_some();
     let returns = since.is_none() && question.since.position().is_some_and(left_earlier);
-    (shows_any || returns || !typists.is_empty()).then_some(typists)
+    Ok((shows_any || returns || !typists.is_empty()).then_some(typists))
+}
+
+fn last_move(steps: &[Arc<Step>], user: &UserId) -> Option<At<Option<Membership>>> {
+    steps.iter().rev().find_map(|step| {
+        let member = step.state.as_ref()?.get((MEMBER, user.as_str()))?;
+        Some(At { position: step.position, value: member.event.membership })
+    })
 }

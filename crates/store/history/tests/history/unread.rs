@@ -1,8 +1,11 @@
-use halyard_model::{Count, Error, Ignored, Position, THREADS_LISTED};
+use halyard_history::RoomChange;
+use halyard_model::{
+    Audience, Count, Error, Event, Ignored, Position, THREADS_LISTED, TimelineEvent, Visibility,
+};
 use halyard_protocol::history::{Forget, ReadReceipts, RoomOf};
 use serde_json::json;
 
-use crate::room::{Room, event, id, member, message, room_id, state, user};
+use crate::room::{Room, event, id, member, message, room_id, shown, state, user};
 
 #[test]
 fn counts_follow_the_default_push_rules() {
@@ -167,5 +170,46 @@ fn a_worker_leaves_it_to_the_store_when_an_unlisted_thread_may_come_up() {
         assert_eq!(stored.threads[&id(root)].count.notifications, 2);
         assert_eq!(followed.as_ref(), is_listed.then_some(&stored.threads));
         before = stored;
+    }
+}
+
+#[test]
+fn an_event_counts_only_for_those_who_may_see_it() {
+    let reply = json!({ "m.relates_to": { "rel_type": "m.thread", "event_id": "$seen" } });
+    let mention = json!({ "m.mentions": { "user_ids": ["@bob:here"] } });
+    for content in [json!({}), reply, mention] {
+        let mut room = Room::with(&["ann", "bob", "cara"]);
+        let nobody = &Ignored::new();
+        let say = |name| message(name, "ann", content.clone());
+        let before_bob =
+            Audience { visibility: Visibility::Joined, exceptions: vec![(user("bob"), None)] };
+        let hidden = TimelineEvent { audience: before_bob, ..shown(say("hidden")) };
+        let steps = [
+            (room.send([message("seen", "ann", json!({}))]), [1, 1]),
+            (room.commit(RoomChange { timeline: vec![hidden], ..RoomChange::default() }), [1, 2]),
+            (room.send([say("later")]), [2, 3]),
+            (room.redact(say("hidden")), [2, 2]),
+        ];
+        for (at, counts) in steps {
+            for (name, count) in ["bob", "cara"].into_iter().zip(counts) {
+                let stored = room.unread_at(at, name, nobody).total();
+                assert_eq!(stored.notifications, count, "{name} at {at} with {content}");
+                let before = room.unread_at(at.previous(), name, nobody);
+                let carried = before.after(&room.body(at), &user(name), nobody);
+                assert!(carried.map_or(name == "bob", |it| it.total() == stored));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_members_own_state_event_reads_the_room_unless_it_is_their_profile() {
+    let mut room = Room::with(&["ann", "bob"]);
+    let kick = Event { sender: user("ann"), ..member("kick", "cara", "leave") };
+    let topic = state("topic", "m.room.topic", json!({}));
+    for (own, unread) in [(topic, 0), (kick, 0), (member("renamed", "ann", "join"), 1)] {
+        room.send([message(&format!("before{}", &own.id.as_str()[1..]), "bob", json!({}))]);
+        room.send([own]);
+        assert_eq!(room.unread("ann"), (unread, 0));
     }
 }

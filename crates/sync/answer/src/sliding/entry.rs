@@ -7,7 +7,7 @@ use halyard_protocol::At;
 
 use super::{Wants, is_listed, wants::RoomExtensions};
 use crate::{
-    Contents, Few, Filter, Joined, Merged, Placed, Question, RoomSource, RoomUpdate, Section,
+    Contents, Few, Filter, Merged, Placed, Question, RoomSource, RoomUpdate, Section,
     SettingsChange, Shown, Since, Step,
     list::{Item, Style},
     room::room_update,
@@ -26,8 +26,6 @@ const BUMPING: [&str; 7] = [
 ];
 const EVENTS_PER_BUMP_READ: usize = 16;
 const MOST_BUMP_READS: usize = 8;
-/// A whole room with more has only the user's own, and those for the events of its timeline.
-const MOST_OLD_RECEIPTS: usize = 500;
 
 /// A list or a subscription wants a room, which it was sent up to `base`.
 #[derive(Clone, Copy)]
@@ -129,7 +127,7 @@ impl Occasion<'_> {
     ) -> Result<Option<(RoomUpdate<'a>, Entry)>> {
         let (last, viewer) = (self.question, self.question.viewer(room));
         let Some(newest) = viewer.memberships.last() else { return Ok(None) };
-        let heeded = viewer.heeded(room.inviters(), last.settings);
+        let heeded = viewer.heeded(room.inviters(), |user| last.settings.ignores(user));
         let own = heeded.clone().unwrap_or(At { position: newest.position, value: None });
         let is_joined = own.value == Some(Membership::Join);
         // A client may drop a room when it is told that its user is out.
@@ -168,7 +166,7 @@ impl Occasion<'_> {
         match &mut update.section {
             Section::Join(contents, joined) => {
                 if entry.is_initial {
-                    Box::pin(self.complete(room, claims, contents, joined)).await?;
+                    Box::pin(self.complete(room, claims, contents)).await?;
                 }
                 if entry.is_initial || full_state {
                     let mut named = Vec::from_iter(claims.wants().flat_map(Wants::named_members));
@@ -205,7 +203,6 @@ impl Occasion<'_> {
         room: &impl RoomSource,
         claims: &Claims<'_>,
         contents: &mut Contents,
-        joined: &mut Joined,
     ) -> Result<()> {
         let (last, viewer) = (self.question, self.question.viewer(room));
         let was_out = |at: Position| !viewer.has_stayed_since(at);
@@ -218,11 +215,6 @@ impl Occasion<'_> {
         }
         state.overlay(std::mem::take(&mut contents.state));
         contents.state = state;
-
-        if joined.receipts.len() > MOST_OLD_RECEIPTS {
-            let shown = || contents.timeline.events.iter().map(|placed| &placed.shown.event.id);
-            joined.receipts.retain(|it| it.user == last.user || shown().any(|id| *id == it.event));
-        }
         Ok(())
     }
 

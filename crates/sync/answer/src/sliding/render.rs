@@ -10,7 +10,8 @@ use crate::{
     Update,
     body::Writer,
     classic::{
-        ROOM_BYTES, count_fields, device_lists, key_counts, mark_reset, receipts, stripped, typed,
+        ROOM_BYTES, count_fields, device_lists, key_counts, mark_reset, receipt_sets, receipts,
+        stripped, typed,
     },
     event::own_transaction,
     json::JsonText,
@@ -126,7 +127,9 @@ impl Answer<'_> {
             _ => None,
         });
         let read = joined.clone().filter(|(_, joined)| !joined.receipts.is_empty());
-        ephemeral(out, ("receipts", "m.receipt"), read, |out, it| receipts(out, &it.receipts));
+        ephemeral(out, ("receipts", "m.receipt"), read, |out, it| {
+            receipts(out, &receipt_sets(&it.receipts)[0])
+        });
         let typing = joined.filter_map(|(id, joined)| Some((id, joined.typing.as_deref()?)));
         let typing = typing.chain(self.typing_ended.iter().map(|id| (*id, &[][..])));
         ephemeral(out, ("typing", "m.typing"), typing, |out, users: &[OwnedUserId]| {

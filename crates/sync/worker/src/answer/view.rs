@@ -231,6 +231,11 @@ impl<B: Backend> RoomSource for View<'_, B> {
         Some(At { position: *position, value: value.iter().filter_map(Typist::if_still_typing) })
     }
 
+    fn typists_admitted(&self) -> Option<Position> {
+        let typists = self.followed.as_ref()?.typing.as_ref()?.value.iter();
+        typists.filter(|one| one.if_still_typing().is_some()).map(|one| one.admitted).min()
+    }
+
     async fn steps(&self, after: Position, upto: Position) -> Result<Few<Arc<Step>>> {
         let mut steps = Few::new();
         if let Some(end) = self.stored_upto(after, upto) {
@@ -409,6 +414,15 @@ impl<B: Backend> RoomSource for View<'_, B> {
                 .note_count(self.user, Counted { position, unread: unread.clone(), ignored });
         }
         Ok(unread)
+    }
+
+    async fn withdraws(&self, after: Position, upto: Position) -> Result<bool> {
+        if let Some(end) = self.stored_upto(after, upto)
+            && Box::pin(self.past(self.widened(after, end), end)).await?.withdraws_after(after)
+        {
+            return Ok(true);
+        }
+        Ok(self.recent().is_some_and(|recent| recent.between(after, upto).any(|it| it.withdraws)))
     }
 
     async fn is_forgotten(&self) -> Result<bool> {

@@ -6,11 +6,11 @@
 use std::sync::Arc;
 
 use halyard_answer::Few;
+use halyard_cluster::Batch;
 use halyard_model::{Frontier, Hint, Position, RoomTotals, TypingRecord, Unread};
 use halyard_protocol::At;
 use ruma::{RoomId, UserId};
 use rustc_hash::FxHashMap;
-use tokio::time::Instant;
 
 use super::{
     aging::Aging, counting::Counted, recent::Recent, room::Room, rosters::Rosters, typing::Typists,
@@ -69,9 +69,10 @@ impl Directory {
         &mut self,
         record: &TypingRecord,
         position: Position,
-        ordered_after: Instant,
+        batch: &Batch,
     ) -> Option<Arc<Room>> {
-        let changed = self.typists.take_in(record, position, ordered_after);
+        let changed =
+            self.typists.take_in(record, position, batch.ordered_after, &batch.frontier_after);
         let room = self.room(&record.room)?;
         room.set_typing(self.typists.watch(&record.room), changed.then_some(position));
         changed.then_some(room)

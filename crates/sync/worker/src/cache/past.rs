@@ -53,6 +53,10 @@ impl Past {
         self.changes.totals
     }
 
+    pub fn withdraws_after(&self, after: Position) -> bool {
+        self.changes.withdrawal > Some(after)
+    }
+
     pub fn weight(&self) -> usize {
         let Changes { deltas, key_changes, .. } = &self.changes;
         let events = deltas.iter().filter_map(|delta| delta.value.new.as_ref());

@@ -1,7 +1,7 @@
 //! Compares the typing that a device shows with what this worker knows.
 
 use halyard_answer::{Few, RoomUpdate, ShownTyping, TypingRooms};
-use halyard_model::Position;
+use halyard_model::{Hint, Position};
 use ruma::RoomId;
 
 use super::{memberships::Memberships, room::Room};
@@ -21,6 +21,8 @@ pub struct TypingReview {
     assumed: TypingRooms,
     /// Where the device may show typing once it is told what has ended.
     going_on: TypingRooms,
+    /// Those of its hints that stand for several of the user's rooms.
+    ambiguous: Few<Hint>,
     /// Of the typists in those rooms.
     oldest_notice: Option<Position>,
 }
@@ -54,7 +56,8 @@ impl TypingReview {
             }
         }
         let going_on = going_on.into_iter().collect();
-        (Self { assumed: TypingRooms::default(), going_on, oldest_notice }, ended)
+        let ambiguous = ambiguous(rooms, &going_on);
+        (Self { assumed: TypingRooms::default(), going_on, ambiguous, oldest_notice }, ended)
     }
 
     /// The device is taken to show typing wherever there is some, or may have been at `since`.
@@ -75,9 +78,11 @@ impl TypingReview {
                 false => going_on.push(*hint),
             }
         }
+        let going_on = going_on.into_iter().collect();
         let review = Self {
             assumed: all.iter().map(|(hint, ..)| *hint).collect(),
-            going_on: going_on.into_iter().collect(),
+            ambiguous: ambiguous(rooms, &going_on),
+            going_on,
             oldest_notice: all.iter().filter_map(|(.., typing)| typing.oldest_notice).min(),
         };
         (review, ended)
@@ -98,8 +103,12 @@ impl TypingReview {
         notices: impl Iterator<Item = Position>,
     ) -> ShownTyping {
         let mut shown = self.going_on.clone();
-        shown.take_in(rooms);
+        shown.take_in(rooms, &self.ambiguous);
         let oldest = notices.chain(self.oldest_notice).min();
         ShownTyping::new(shown, oldest.map(Position::previous).unwrap_or_default())
     }
+}
+
+fn ambiguous(rooms: &Memberships, shown: &TypingRooms) -> Few<Hint> {
+    shown.hints().iter().copied().filter(|hint| rooms.followed(*hint).count() > 1).collect()
 }

@@ -7,7 +7,7 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use halyard_answer::Few;
-use halyard_model::{Hint, Position, TypingRecord};
+use halyard_model::{Frontier, Hint, Position, TypingRecord};
 use halyard_protocol::At;
 use ruma::{OwnedRoomId, OwnedUserId, RoomId};
 use tokio::time::Instant;
@@ -41,6 +41,8 @@ pub struct Typist {
     user: OwnedUserId,
     /// Of their last notice.
     pub position: Position,
+    /// They were joined at this position, or at a later one.
+    pub admitted: Position,
     until: Instant,
     outgoing: bool,
 }
@@ -84,6 +86,7 @@ impl Typists {
         record: &TypingRecord,
         position: Position,
         ordered_after: Instant,
+        log: &Frontier,
     ) -> bool {
         let TypingRecord { room, user, timeout_ms, outgoing, .. } = record;
         if *timeout_ms == 0 {
@@ -93,7 +96,8 @@ impl Typists {
         let until = began + Duration::from_millis((*timeout_ms).into()).min(LONGEST_TIMEOUT);
         let list = self.active[part_of(room)].entry(room.clone());
         let list = list.or_insert(At { position, value: Few::new() });
-        let typist = Typist { user: user.clone(), position, until, outgoing: *outgoing };
+        let admitted = record.seen.in_era_of(log).unwrap_or(position);
+        let typist = Typist { user: user.clone(), position, admitted, until, outgoing: *outgoing };
         if let Some(known) = list.value.iter_mut().find(|known| known.user == *user) {
             // Answers may have left them out since their time ran out.
             let had_ended = std::mem::replace(known, typist).if_still_typing().is_none();
@@ -162,17 +166,26 @@ mod tests {
 
     use super::*;
 
+    fn log() -> Frontier {
+        Frontier::new(halyard_model::Epoch(1), Arc::default())
+    }
+
     #[tokio::test(start_paused = true)]
     async fn the_end_of_a_notice_from_before_the_start_is_a_change() {
         let notice = |user, timeout_ms| TypingRecord::new(owned_room_id!("!r:a"), user, timeout_ms);
         let bob_stops = notice(owned_user_id!("@bob:a"), 0);
         let mut typists = Typists::new(Position(0));
-        typists.take_in(&notice(owned_user_id!("@ann:a"), 1000), Position(1), Instant::now());
-        assert!(typists.take_in(&bob_stops, Position(2), Instant::now()));
+        typists.take_in(
+            &notice(owned_user_id!("@ann:a"), 1000),
+            Position(1),
+            Instant::now(),
+            &log(),
+        );
+        assert!(typists.take_in(&bob_stops, Position(2), Instant::now(), &log()));
         assert_eq!(typists.of(&bob_stops.room).unwrap().position, Position(2));
 
         tokio::time::advance(LONGEST_TIMEOUT + PATIENCE).await;
-        assert!(!typists.take_in(&bob_stops, Position(3), Instant::now()));
+        assert!(!typists.take_in(&bob_stops, Position(3), Instant::now(), &log()));
     }
 
     #[tokio::test(start_paused = true)]
@@ -180,7 +193,7 @@ mod tests {
         const WORKERS: usize = 400;
         let typing = TypingRecord::new(owned_room_id!("!r:a"), owned_user_id!("@ann:a"), 1000);
         let mut typists = Typists::new(Position(0));
-        typists.take_in(&typing, Position(1), Instant::now());
+        typists.take_in(&typing, Position(1), Instant::now(), &log());
         tokio::time::advance(Duration::from_secs(1) + PATIENCE).await;
 
         let endings =

@@ -177,7 +177,7 @@ fn route(directory: &mut Directory, batch: &Batch) -> Routed {
                 }
             }
             Record::Typing(record) => {
-                let room = directory.note_typing(record, position, batch.ordered_after);
+                let room = directory.note_typing(record, position, batch);
                 typed.extend(room.map(|room| (position, room)));
             }
             Record::MapChange(_) | Record::Reign(_) => {}

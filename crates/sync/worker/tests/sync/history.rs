@@ -230,6 +230,8 @@ impl History {
             changes.totals = commit.totals;
             if position > query.after {
                 changes.deltas.extend(all_at(position, &commit.deltas));
+                let withdrawal = commit.unread.withdrawn.first().map(|_| position);
+                changes.withdrawal = withdrawal.or(changes.withdrawal);
                 changes.key_changes.extend(all_at(position, &commit.key_changes));
             }
         }

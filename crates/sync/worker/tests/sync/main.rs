@@ -5,6 +5,7 @@ mod accounts;
 mod client;
 mod costs;
 mod counter;
+mod counts;
 mod exact;
 mod faults;
 mod floods;

@@ -95,10 +95,10 @@ impl Device {
                     self.check_data(truth, Some(id));
                     let counts = truth.counts(name, self.counts_by_thread);
                     assert_eq!(held.counts, counts, "the counts of {name}");
-                    if worker_is_new || room.typists.is_empty() {
+                    if worker_is_new || room.typists().is_empty() {
                         assert_eq!(held.typists, BTreeSet::new(), "typing in {name}");
                     } else if self.synced.is_none_or(|synced| synced < room.typed) {
-                        assert_eq!(held.typists, room.typists, "typing in {name}");
+                        assert_eq!(held.typists, room.typists(), "typing in {name}");
                     }
                 }
                 "invite" | "knock" => {

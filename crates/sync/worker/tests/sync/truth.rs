@@ -101,8 +101,9 @@ pub struct TrueRoom {
     pub preview: Option<Arc<Event>>,
     /// Each value that her key has had.
     own: Vec<Option<Arc<Event>>>,
-    pub typists: BTreeSet<String>,
-    /// When `typists` last changed.
+    /// Those whose notice has not ended.
+    notices: BTreeSet<Name>,
+    /// When its typists last changed.
     pub typed: u64,
     /// Clients never stop encrypting.
     was_encrypted: bool,
@@ -112,6 +113,11 @@ pub struct TrueRoom {
 impl TrueRoom {
     fn has_joined(&self, name: Name) -> bool {
         self.state.get(&slot(name)).is_some_and(|own| own.membership == Some(Membership::Join))
+    }
+
+    pub fn typists(&self) -> BTreeSet<String> {
+        let members = self.notices.iter().filter(|name| self.has_joined(name));
+        members.map(|name| user(name).to_string()).collect()
     }
 
     fn present(&self) -> impl Iterator<Item = &String> {
@@ -169,8 +175,12 @@ impl Truth {
             }
             Act::SetData(name, kind) => self.set_data(world, name, kind, json!({"n": clock})),
             Act::Type { room: name, who, starts } => {
-                let (here, id) = (self.rooms.entry(name).or_default(), user(who).to_string());
-                if if starts { here.typists.insert(id) } else { here.typists.remove(&id) } {
+                let here = self.rooms.entry(name).or_default();
+                // The server takes no notice from anyone else.
+                if !here.has_joined(who) {
+                    return;
+                }
+                if if starts { here.notices.insert(who) } else { here.notices.remove(who) } {
                     here.typed = clock;
                 }
                 let timeout_ms = if starts { 60_000 } else { 0 };
@@ -241,7 +251,7 @@ impl Truth {
             change.timeline.extend(new.clone().filter(|_| !is_merge));
             change.state.insert(key, new);
         }
-        let was_joined = here.has_joined("ann");
+        let (was_joined, typists) = (here.has_joined("ann"), here.typists());
         for (key, new) in &change.state {
             let old = here.state.remove(key);
             here.state.extend(new.clone().map(|new| (key.clone(), new)));
@@ -249,6 +259,9 @@ impl Truth {
                 here.own.push(new.clone());
                 here.seat_ann(&self.ignored);
             }
+        }
+        if here.typists() != typists {
+            here.typed = self.clock;
         }
         here.was_encrypted |= here.state.contains_key(&slot(ENCRYPTION));
         if !was_joined && here.has_joined("ann") {

@@ -1,8 +1,12 @@
 //! Typing in more rooms than a token can list, in `/sync` and in sliding sync.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{
+    collections::{BTreeMap, HashMap},
+    ops::Range,
+    time::Duration,
+};
 
-use halyard_model::{Record, TypingRecord};
+use halyard_model::{Hint, Record, TypingRecord};
 use halyard_worker::Worker;
 use serde_json::{Value, json};
 use tokio::time::sleep;
@@ -153,5 +157,64 @@ async fn typing_in_many_rooms_follows_the_ignored_users_and_ends_in_a_room_that_
         ann.sync(&worker).await;
         world.send("0", [member("ann", "join")]);
         ann.expect(&worker, 1..90).await;
+    }
+}
+
+/// Two numbers that name rooms with the same hint.
+fn alike_rooms() -> [usize; 2] {
+    let mut by_hint = HashMap::new();
+    let hint = |name: usize| Hint::of(room(&name.to_string()).as_str());
+    (ROOMS..).find_map(|name| Some([by_hint.insert(hint(name), name)?, name])).unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn typing_ends_in_each_of_two_rooms_that_share_a_hint() {
+    let [one, other] = alike_rooms();
+    let just = |name: usize| name..name + 1;
+    for (world, worker, mut ann) in Device::of_each_kind() {
+        for name in [one, other] {
+            world.send(&name.to_string(), [member("bob", "join"), member("ann", "join")]);
+        }
+        ann.sync(&worker).await;
+        for (stays, ends) in [(one, other), (other, one)] {
+            types(&world, "bob", just(stays), 60_000);
+            ann.expect(&worker, just(stays)).await;
+            world.send(&ends.to_string(), [message("bob", "hello")]);
+            ann.expect(&worker, just(stays)).await;
+            types(&world, "bob", just(ends), 60_000);
+            ann.sync(&worker).await;
+            types(&world, "bob", just(ends), 0);
+            ann.expect(&worker, just(stays)).await;
+            types(&world, "bob", just(stays), 0);
+            ann.expect(&worker, 0..0).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn someone_who_is_out_of_the_room_is_not_shown_typing() {
+    for (world, worker, mut ann) in Device::of_each_kind() {
+        let (idle, fresh) = (world.worker(), ann.client.clone());
+        world.send("0", [member("cara", "join")]);
+        ann.sync(&worker).await;
+        types(&world, "cara", 0..1, 120_000);
+        types(&world, "bob", 0..3, 120_000);
+        ann.sync(&worker).await;
+        world.send("0", [member("cara", "leave")]);
+        world.send("2", [member("bob", "ban")]);
+        ann.expect(&worker, 0..2).await;
+
+        // His notice was admitted just before the ban, and is ordered after it.
+        let notice = TypingRecord::new(room("3"), user("bob"), 120_000);
+        let notice = notice.having_seen(&world.lock().frontier);
+        world.send("3", [member("bob", "ban")]);
+        world.lock().order(Record::Typing(notice));
+        ann.expect(&worker, 0..2).await;
+
+        // By now only the store has those commits.
+        sleep(Duration::from_secs(60)).await;
+        for worker in [&worker, &idle] {
+            Device { client: fresh.clone(), shown: BTreeMap::new() }.expect(worker, 0..2).await;
+        }
     }
 }

@@ -248,7 +248,7 @@ impl<'a, B: Backend> Survey<'a, B> {
 
     /// The user's last change of membership up to `at` that is no ignored invite.
     pub fn heeded(&self, room: &OwnRoom, at: Position) -> Option<At<Option<Membership>>> {
-        self.viewer(room, at).heeded(&room.standing.inviters, self.settings)
+        self.viewer(room, at).heeded(&room.standing.inviters, |user| self.settings.ignores(user))
     }
 
     fn membership(&self, room: &OwnRoom, at: Position) -> Option<Membership> {

@@ -1,10 +1,9 @@
 //! One user's standing in one room over time, and the history that it lets them see.
 
 use halyard_model::{MEMBER, Membership, Position, Visibility};
-use halyard_protocol::{At, history::Entry};
 use ruma::{OwnedUserId, UserId};
 
-use crate::Settings;
+use crate::{At, history::Entry};
 
 #[derive(Clone, Copy)]
 pub struct Viewer<'a> {
@@ -29,11 +28,11 @@ impl Viewer<'_> {
     pub fn heeded(
         self,
         inviters: &[At<OwnedUserId>],
-        settings: &Settings,
+        ignores: impl Fn(&UserId) -> bool,
     ) -> Option<At<Option<Membership>>> {
         let is_ignored = |change: &At<_>| {
             let found = inviters.binary_search_by_key(&change.position, |it| it.position);
-            found.is_ok_and(|place| settings.ignores(&inviters[place].value))
+            found.is_ok_and(|place| ignores(&inviters[place].value))
         };
         match &self.memberships[self.memberships.iter().rposition(|it| !is_ignored(it))?..] {
             [own, next, ..] if is_join(own) => Some(At { position: next.position, value: None }),

@@ -1,0 +1,15 @@
+# A user's own state event left their unread count
+
+Found by the model-run test of accounts.
+
+## How it showed
+Ann set the topic after a message of Bob's, which stayed unread.
+
+## Cause
+Only events without a state key moved their sender's mark.
+
+## Fix
+Every event does, except the sender's own member event: a new name or avatar goes to all their rooms, which they have not thereby read.
+
+## Test
+`a_members_own_state_event_reads_the_room_unless_it_is_their_profile` in `crates/store/history/tests/history/unread.rs`.
