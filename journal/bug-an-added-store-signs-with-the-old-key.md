@@ -13,8 +13,8 @@ Each node trusted its own key file, and nothing compared them.
 
 ## Fix
 
-Before a store or sync node signs anything, it asks up to nine others which key they use, and ends with an error that names
-them if most of those that answer differ. A paused node can add half a second to a start. It adds one message between nodes.
+Before a store or sync node signs anything, it [asks others](bug-a-stale-key-starts-with-the-rest.md) which key they use, and
+ends with an error that names those that differ. A paused node can add half a second to a start. It adds one message between nodes.
 
 Asking the archive of keys was rejected. A store cannot wait for it, since the stores hold it, and one node with a wrong key
 would retire the right one for all.

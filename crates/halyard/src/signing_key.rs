@@ -1,13 +1,19 @@
 //! Sees to it that other servers can check what we sign: all nodes sign with one key, and the
 //! cluster remembers that key after it has been replaced.
 
-use std::time::Duration;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 use futures::future::join_all;
 use halyard_cluster::{Cluster, Feed};
 use halyard_identity::Identity;
-use halyard_model::Role;
+use halyard_model::{Node, Role};
 use halyard_peers::Peers;
 use halyard_wire::Message;
 use itertools::Itertools;
@@ -17,7 +23,8 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-const NODES_ASKED: usize = 9;
+const SYNC_NODES_ASKED: usize = 9;
+const ROUNDS: usize = 30;
 /// A node or a partition that is down delays a start by no more than this.
 const PATIENCE: Duration = Duration::from_millis(500);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -28,32 +35,84 @@ struct WhichKey;
 impl Message for WhichKey {
     const NAME: &'static str = "halyard.WhichKey";
     const IS_QUESTION: bool = true;
-    type Reply = String;
+    type Reply = Signer;
 }
 
-/// Fails if most of the running nodes that sign have another key. A node answers before it asks, so
-/// of two that start together, one at least sees the other.
+#[derive(Serialize, Deserialize)]
+struct Signer {
+    key: String,
+    /// It has passed this check.
+    has_started: bool,
+}
+
+#[derive(Debug, PartialEq)]
+enum Verdict {
+    Start,
+    Refuse,
+    /// For the few with another key to refuse.
+    Wait,
+}
+
+/// A node answers before it asks, so of any two, one at least sees the other, and that one does not
+/// start while they differ. Among nodes that start together, the key of the most prevails.
+fn judge<'a>(ours: &str, signers: impl Iterator<Item = &'a Signer>) -> Verdict {
+    let (same, other): (Vec<_>, Vec<_>) = signers.partition(|signer| signer.key == ours);
+    if other.is_empty() {
+        Verdict::Start
+    } else if other.len() > same.len() || other.iter().any(|signer| signer.has_started) {
+        Verdict::Refuse
+    } else {
+        Verdict::Wait
+    }
+}
+
+/// Every pair that holds a store is compared, which connects all nodes. One that the map has as
+/// down may be starting just now.
+fn whom_to_ask<'a>(
+    we_store: bool,
+    others: impl Iterator<Item = (&'a String, &'a Node)>,
+) -> Vec<(&'a String, &'a Node)> {
+    let signers =
+        others.filter(|(_, it)| it.roles.contains(&Role::Store) || it.roles.contains(&Role::Sync));
+    let (mut asked, mut rest): (Vec<_>, Vec<_>) =
+        signers.partition(|(_, node)| we_store || node.roles.contains(&Role::Store));
+    rest.sort_by_key(|(_, node)| !node.live);
+    asked.extend(rest.into_iter().take(SYNC_NODES_ASKED));
+    asked
+}
+
+/// Fails if this node would sign with another key than the rest.
 pub async fn require_shared(cluster: &Cluster, identity: &Identity) -> Result<()> {
-    let (network, map, ours) = (cluster.network(), cluster.map(), identity.key_id().to_string());
-    let answer = ours.clone();
-    network.on::<WhichKey>(move |WhichKey| std::future::ready(answer.clone()));
-    let signers = map.nodes.iter().filter(|(name, node)| {
-        let signs = node.roles.contains(&Role::Store) || node.roles.contains(&Role::Sync);
-        signs && node.live && *name != cluster.name()
+    let (network, ours) = (cluster.network(), identity.key_id().to_string());
+    let has_started = Arc::new(AtomicBool::new(false));
+    let (key, flag) = (ours.clone(), has_started.clone());
+    network.on::<WhichKey>(move |WhichKey| {
+        std::future::ready(Signer { key: key.clone(), has_started: flag.load(SeqCst) })
     });
-    let answers = signers.take(NODES_ASKED).map(async |(name, node)| {
-        let key = timeout(PATIENCE, network.call(&node.address, WhichKey)).await.ok()?.ok()?;
-        Some((name, key))
-    });
-    let (same, other): (Vec<_>, Vec<_>) =
-        join_all(answers).await.into_iter().flatten().partition(|(_, key)| *key == ours);
-    ensure!(
-        other.len() <= same.len(),
-        "this node's signing_key_file is not the signing key of {}, so other servers would drop \
-         what it signs. Copy theirs here. To change the key, first stop every store and sync node",
-        other.iter().map(|(name, _)| name).format(", ")
-    );
-    Ok(())
+    let mut round = 0;
+    loop {
+        let map = cluster.map();
+        let others = map.nodes.iter().filter(|(name, _)| *name != cluster.name());
+        let asked = whom_to_ask(cluster.node().roles.contains(&Role::Store), others);
+        let answers = asked.into_iter().map(async |(name, node)| {
+            Some((name, timeout(PATIENCE, network.call(&node.address, WhichKey)).await.ok()?.ok()?))
+        });
+        let answers = Vec::from_iter(join_all(answers).await.into_iter().flatten());
+        round += 1;
+        match judge(&ours, answers.iter().map(|(_, signer)| signer)) {
+            Verdict::Start => {
+                has_started.store(true, SeqCst);
+                return Ok(());
+            }
+            Verdict::Wait if round < ROUNDS => sleep(RETRY_PAUSE).await,
+            Verdict::Wait | Verdict::Refuse => bail!(
+                "this node's signing_key_file is not the signing key of {}, and other servers \
+                 would drop what one of them signs. Give them all the same file. To change the \
+                 key, first stop every store and sync node",
+                answers.iter().filter(|(_, it)| it.key != ours).map(|(name, _)| name).format(", ")
+            ),
+        }
+    }
 }
 
 /// Archives our key now, and again in each new epoch, whose archive may be an old one. If that takes
@@ -75,4 +134,39 @@ pub async fn keep_archived(cluster: &Cluster, feed: &Feed, peers: &Peers) {
         }
     });
     let _ = timeout(PATIENCE, archived).await;
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    /// One letter for each other node's key, a capital if it has started. Ours is `a`.
+    fn verdict(others: &str) -> Verdict {
+        let signer = |key: char| Signer {
+            key: key.to_lowercase().collect(),
+            has_started: key.is_uppercase(),
+        };
+        judge("a", Vec::from_iter(others.chars().map(signer)).iter())
+    }
+
+    #[test]
+    fn no_majority_starts_beside_a_node_with_another_key() {
+        assert_eq!(["", "aA"].map(verdict), [Verdict::Start, Verdict::Start]);
+        assert_eq!(["aaB", "abb"].map(verdict), [Verdict::Refuse, Verdict::Refuse]);
+        assert_eq!(["ab", "AAb"].map(verdict), [Verdict::Wait, Verdict::Wait]);
+    }
+
+    #[test]
+    fn a_store_and_any_other_signer_ask_each_other_although_the_map_has_them_down() {
+        let down = |role| Node { live: false, ..Node::new("", [role]) };
+        let mut nodes =
+            BTreeMap::from_iter((10..30).map(|nth| (format!("sync-{nth}"), down(Role::Sync))));
+        nodes.insert("log".into(), down(Role::Log));
+        nodes.insert("the-store".into(), down(Role::Store));
+        assert_eq!(whom_to_ask(true, nodes.iter()).len(), 21);
+        let asked = whom_to_ask(false, nodes.iter());
+        assert_eq!((asked[0].0.as_str(), asked.len()), ("the-store", 1 + SYNC_NODES_ASKED));
+    }
 }

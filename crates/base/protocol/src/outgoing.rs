@@ -184,17 +184,35 @@ pub struct ServerKey {
     pub public: Vec<u8>,
     /// It vouches for events dated up to here.
     pub valid_until_ms: u64,
-    /// A retired key vouches for no requests.
-    pub retired: bool,
+    pub standing: KeyStanding,
+}
+
+impl ServerKey {
+    /// Only such a key vouches for requests.
+    pub fn is_current(&self) -> bool {
+        self.standing == KeyStanding::Current
+    }
+}
+
+/// Earlier releases stored a `bool`, which reads as one of the first two.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum KeyStanding {
+    Current,
+    /// It may have been in use for longer than we know.
+    Retired,
+    /// Its server has told us when its use ended.
+    Expired,
 }
 
 /// Keeps a server's keys, so that its events can be checked while it is out of reach.
+/// Says whether it did, which it does only if it held exactly `replaces`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SaveServerKeys {
     pub server: OwnedServerName,
+    pub replaces: Vec<ServerKey>,
     pub keys: Vec<ServerKey>,
 }
-request!(Command SaveServerKeys by server -> ());
+request!(Command SaveServerKeys by server -> bool);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadServerKeys {

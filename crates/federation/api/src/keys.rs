@@ -20,7 +20,7 @@ pub fn routes() -> Routes {
 async fn keys(ctx: Ctx, _: Open<keys::Request>) -> ApiResult<JsonReply<CanonicalJsonObject>> {
     let identity = ctx.peers.identity();
     let keys = ctx.peers.own_keys().await?;
-    let old = keys.iter().filter(|key| key.retired).map(|key| {
+    let old = keys.iter().filter(|key| !key.is_current()).map(|key| {
         let public = Base64::<Standard, _>::new(&key.public).encode();
         (key.id.clone(), json!({ "key": public, "expired_ts": key.valid_until_ms }))
     });

@@ -24,7 +24,7 @@ use tokio::{
 };
 
 use crate::{
-    Limits, Peers, SERVERS_REMEMBERED, bad_answer, entry,
+    Limits, Peers, SERVERS_REMEMBERED, entry,
     keys::{self, Need, all_met},
     now_ms,
     outage::Outage,
@@ -40,7 +40,7 @@ const OWN_KEYS_WITHIN: Duration = Duration::from_secs(1);
 /// Where keys outlive a node's memory.
 pub trait KeyArchive: Send + Sync + 'static {
     fn load(&self, server: OwnedServerName) -> BoxFuture<'_, Result<Vec<ServerKey>>>;
-    fn save(&self, server: OwnedServerName, keys: Vec<ServerKey>) -> BoxFuture<'_, Result<()>>;
+    fn save(&self, save: SaveServerKeys) -> BoxFuture<'_, Result<bool>>;
 }
 
 impl KeyArchive for Cluster {
@@ -51,8 +51,24 @@ impl KeyArchive for Cluster {
         })
     }
 
-    fn save(&self, server: OwnedServerName, keys: Vec<ServerKey>) -> BoxFuture<'_, Result<()>> {
-        Box::pin(self.write(SaveServerKeys { server, keys }))
+    fn save(&self, save: SaveServerKeys) -> BoxFuture<'_, Result<bool>> {
+        Box::pin(self.write(save))
+    }
+}
+
+/// The one way to write the archive. If another node writes first, `change` is made to its keys.
+async fn update(
+    archive: &dyn KeyArchive,
+    server: &ServerName,
+    change: impl Fn(Vec<ServerKey>) -> Result<Vec<ServerKey>>,
+) -> Result<Vec<ServerKey>> {
+    loop {
+        let replaces = archive.load(server.to_owned()).await?;
+        let keys = change(replaces.clone())?;
+        let save = SaveServerKeys { server: server.to_owned(), replaces, keys: keys.clone() };
+        if save.keys == save.replaces || archive.save(save).await? {
+            return Ok(keys);
+        }
     }
 }
 
@@ -68,16 +84,19 @@ pub async fn adopt_keys(
     us: &ServerName,
     former: &[ServerKey],
 ) -> Result<()> {
-    let all = keys::extend(archive.load(us.into()).await?, former.to_vec());
-    for ServerKey { id, public, .. } in former {
-        let cause = match all.iter().find(|held| held.id == *id) {
-            Some(held) if held.public == *public => continue,
-            Some(_) => "is already held with a different key",
-            None => "is more than the archive of keys has room for",
-        };
-        return Err(Error::invalid_param(format!("{id} {cause}, so no key was adopted")));
-    }
-    archive.save(us.into(), all).await
+    let adopt = |archived| {
+        let all = keys::extend(archived, former.to_vec());
+        for ServerKey { id, public, .. } in former {
+            let cause = match all.iter().find(|held| held.id == *id) {
+                Some(held) if held.public == *public => continue,
+                Some(_) => "is already held with a different key",
+                None => "is more than the archive of keys has room for",
+            };
+            return Err(Error::invalid_param(format!("{id} {cause}, so no key was adopted")));
+        }
+        Ok(all)
+    };
+    update(archive, us, adopt).await.map(drop)
 }
 
 pub struct Keyring {
@@ -99,10 +118,12 @@ struct Fetching {
     failing: Option<(Outage, Error)>,
 }
 
+type Criteria = BTreeMap<OwnedServerSigningKeyId, QueryCriteria>;
+
 /// Synapse fetches a key that it lacks, or whose copy is too old, only if it is asked for that key.
-fn criteria(needs: &[Need]) -> BTreeMap<OwnedServerSigningKeyId, QueryCriteria> {
-    let mut wanted = BTreeMap::<_, QueryCriteria>::new();
-    for need in needs {
+fn criteria(needs: &[Need], held: &[ServerKey]) -> Criteria {
+    let mut wanted = Criteria::new();
+    for need in needs.iter().filter(|need| !all_met(std::slice::from_ref(need), held)) {
         let (ids, at_ms) = match need {
             Need::Request { key, at_ms } => (std::slice::from_ref(key), at_ms),
             Need::Event { keys, at_ms } => (&keys[..], at_ms),
@@ -146,13 +167,9 @@ impl Peers {
     /// Archives our key and retires any other, so changing the configured key is all that a
     /// rotation takes. Returns them all.
     pub async fn archive_own_key(&self) -> Result<Vec<ServerKey>> {
-        let (archive, us) = (&self.0.keyring.archive, &self.identity().server_name);
-        let archived = archive.load(us.clone()).await?;
-        let all = keys::rotate(archived.clone(), keys::own_key(self.identity()), now_ms());
-        if all != archived {
-            archive.save(us.clone(), all.clone()).await?;
-        }
-        Ok(all)
+        let rotate =
+            |archived| Ok(keys::rotate(archived, keys::own_key(self.identity()), now_ms()));
+        update(&*self.0.keyring.archive, &self.identity().server_name, rotate).await
     }
 
     async fn own_keys_held(&self) -> Result<&parking_lot::Mutex<Arc<[ServerKey]>>> {
@@ -219,8 +236,7 @@ impl Peers {
         known: &Known,
         fetching: &mut Fetching,
     ) -> Result<()> {
-        let archive = &self.0.keyring.archive;
-        let archived = archive.load(server.to_owned()).await?;
+        let archived = self.0.keyring.archive.load(server.to_owned()).await?;
         let held = std::mem::replace(&mut *known.keys.lock(), archived.as_slice().into());
         if *held != archived {
             // Another node has reached it.
@@ -229,23 +245,27 @@ impl Peers {
         if all_met(needs, &archived) {
             return Ok(());
         }
-        let answer = self.send_within(server, get_server_keys::v2::Request::new(), FETCH).await;
-        let published = answer.and_then(|it| keys::published(server, &it.server_key, now_ms()));
+        let published = self.ask_server(server).await;
         let mut found = match &published {
-            Ok(published) => keys::merge(&archived, published.clone()),
-            Err(_) => archived.clone(),
-        };
-        let notaries = &self.0.keyring.notaries;
-        // Two notaries that were asked about each other would wait for each other.
-        for notary in notaries.iter().filter(|_| !notaries.iter().any(|it| it == server)) {
-            if !all_met(needs, &found) {
-                let attested = self.ask_notary(notary, server, needs).await;
-                found = keys::extend(found, attested.unwrap_or_default());
+            Ok(published) => {
+                self.learn(server, |held| keys::merge(&held, published.clone())).await?
             }
-        }
-        if found != archived {
-            archive.save(server.to_owned(), found.clone()).await?;
-            *known.keys.lock() = found.into();
+            Err(_) => archived,
+        };
+        for notary in self.0.keyring.notaries.iter().filter(|notary| *notary != server) {
+            // What it holds comes first. Asked by id, it may try the server for longer than we wait.
+            for by_id in [false, true] {
+                if all_met(needs, &found) {
+                    break;
+                }
+                let wanted = if by_id { criteria(needs, &found) } else { Criteria::new() };
+                let attested = match self.ask_notary(notary, server, wanted).await {
+                    Ok(attested) => attested,
+                    Err(Error::Unavailable(_)) => break,
+                    Err(_) => continue,
+                };
+                found = self.learn(server, |held| keys::extend(held, attested.clone())).await?;
+            }
         }
         let (earlier, now) = (fetching.failing.take().map(|(outage, _)| outage), Instant::now());
         fetching.not_before = Some(now + REFETCH_AFTER);
@@ -259,29 +279,50 @@ impl Peers {
         Ok(())
     }
 
+    /// Changes another server's keys in the archive, and then in memory.
+    async fn learn(
+        &self,
+        server: &ServerName,
+        change: impl Fn(Vec<ServerKey>) -> Vec<ServerKey>,
+    ) -> Result<Vec<ServerKey>> {
+        let keys = update(&*self.0.keyring.archive, server, |held| Ok(change(held))).await?;
+        *entry(&self.0.keyring.servers, server).keys.lock() = keys.as_slice().into();
+        Ok(keys)
+    }
+
+    async fn ask_server(&self, server: &ServerName) -> Result<Vec<ServerKey>> {
+        let answer = self.send_within(server, get_server_keys::v2::Request::new(), FETCH).await?;
+        keys::published(server, &answer.server_key, now_ms())
+    }
+
     /// The keys in those of `server`'s documents that `notary` has signed too.
-    fn ask_notary<'a>(
-        &'a self,
-        notary: &'a ServerName,
-        server: &'a ServerName,
-        needs: &'a [Need],
-    ) -> BoxFuture<'a, Result<Vec<ServerKey>>> {
-        Box::pin(async move {
-            let query = [(server.to_owned(), criteria(needs))].into();
-            let query = get_remote_server_keys_batch::v2::Request::new(query);
-            let mut attested = Vec::new();
-            for document in self.send_within(notary, query, FETCH).await?.server_keys {
-                let signatures = document.deserialize().map_err(bad_answer)?.signatures;
-                let ids = signatures.get(notary).into_iter().flat_map(|all| all.keys());
-                let keys = ids.map(ToString::to_string).collect();
-                let need = Need::Event { keys, at_ms: now_ms() };
-                let its_keys = self.keys(notary, std::slice::from_ref(&need)).await?;
-                let valid = its_keys.iter().filter(|key| need.is_met_by(key)).map(keys::verifying);
-                if keys::is_signed(&document, notary, valid) {
-                    attested.extend(keys::published(server, &document, now_ms())?);
-                }
-            }
-            Ok(attested)
-        })
+    async fn ask_notary(
+        &self,
+        notary: &ServerName,
+        server: &ServerName,
+        wanted: Criteria,
+    ) -> Result<Vec<ServerKey>> {
+        let query = [(server.to_owned(), wanted)].into();
+        let query = get_remote_server_keys_batch::v2::Request::new(query);
+        let documents = self.send_within(notary, query, FETCH).await?.server_keys;
+        let signed = documents.iter().filter_map(|document| {
+            let signatures = document.deserialize().ok()?.signatures.remove(notary)?;
+            let keys = signatures.keys().map(ToString::to_string).collect();
+            Some((document, Need::Event { keys, at_ms: now_ms() }))
+        });
+        let (documents, needs): (Vec<_>, Vec<_>) = signed.unzip();
+        // It has just answered, so it is asked itself, and out of turn. Two notaries that were
+        // asked about each other would otherwise wait for each other.
+        let mut its_keys = self.keys_at_hand(notary).to_vec();
+        if !all_met(&needs, &its_keys) {
+            let published = self.ask_server(notary).await?;
+            its_keys = self.learn(notary, |held| keys::merge(&held, published.clone())).await?;
+        }
+        let attested = documents.into_iter().zip(needs).filter(|(document, need)| {
+            let valid = its_keys.iter().filter(|key| need.is_met_by(key)).map(keys::verifying);
+            keys::is_signed(document, notary, valid)
+        });
+        let sound = attested.filter_map(|(it, _)| keys::published(server, it, now_ms()).ok());
+        Ok(sound.flatten().collect())
     }
 }

@@ -2,7 +2,7 @@
 
 use halyard_identity::Identity;
 use halyard_model::Result;
-use halyard_protocol::outgoing::ServerKey;
+use halyard_protocol::outgoing::{KeyStanding, ServerKey};
 use ruma::{
     CanonicalJsonObject, CanonicalJsonValue, ServerName,
     api::federation::discovery::ServerSigningKeys,
@@ -34,7 +34,7 @@ impl Need {
     pub fn is_met_by(&self, key: &ServerKey) -> bool {
         match self {
             Self::Request { key: id, at_ms } => {
-                key.id == *id && !key.retired && key.valid_until_ms >= *at_ms
+                key.id == *id && key.is_current() && key.valid_until_ms >= *at_ms
             }
             Self::Event { keys, at_ms } => keys.contains(&key.id) && key.valid_until_ms >= *at_ms,
         }
@@ -47,7 +47,7 @@ pub fn all_met(needs: &[Need], keys: &[ServerKey]) -> bool {
 
 pub fn own_key(identity: &Identity) -> ServerKey {
     let (id, public) = (identity.key_id().to_string(), identity.public_key().into_inner());
-    ServerKey { id, public, valid_until_ms: u64::MAX, retired: false }
+    ServerKey { id, public, valid_until_ms: u64::MAX, standing: KeyStanding::Current }
 }
 
 /// Our keys, once `current` has replaced any other that was in use.
@@ -58,8 +58,8 @@ pub fn rotate(mut known: Vec<ServerKey>, current: ServerKey, now_ms: u64) -> Vec
 
 /// A server's keys once it has stopped. It may have signed events after it last published them.
 pub fn retire(mut keys: Vec<ServerKey>, now_ms: u64) -> Vec<ServerKey> {
-    for key in keys.iter_mut().filter(|key| !key.retired) {
-        (key.valid_until_ms, key.retired) = (now_ms, true);
+    for key in keys.iter_mut().filter(|key| key.is_current()) {
+        (key.valid_until_ms, key.standing) = (now_ms, KeyStanding::Retired);
     }
     keys
 }
@@ -100,14 +100,15 @@ pub fn published(
     }
 
     let current = listed.verify_keys.into_iter();
-    let current = current.map(|(id, key)| (id, key.key, listed.valid_until_ts, false));
+    let current =
+        current.map(|(id, key)| (id, key.key, listed.valid_until_ts, KeyStanding::Current));
     let old = listed.old_verify_keys.into_iter();
-    let old = old.map(|(id, key)| (id, key.key, key.expired_ts, true));
-    let keys = current.chain(old).map(|(id, public, until, retired)| ServerKey {
+    let old = old.map(|(id, key)| (id, key.key, key.expired_ts, KeyStanding::Expired));
+    let keys = current.chain(old).map(|(id, public, until, standing)| ServerKey {
         id: id.to_string(),
         public: public.into_inner(),
         valid_until_ms: u64::from(until.0).min(now_ms + LONGEST_TRUST_MS),
-        retired,
+        standing,
     });
     Ok(keys.collect())
 }
@@ -116,23 +117,25 @@ pub fn published(
 pub fn merge(known: &[ServerKey], mut published: Vec<ServerKey>) -> Vec<ServerKey> {
     for key in known {
         if !published.iter().any(|listed| listed.id == key.id) {
-            published.push(ServerKey { retired: true, ..key.clone() });
+            let standing = key.standing.max(KeyStanding::Retired);
+            published.push(ServerKey { standing, ..key.clone() });
         }
     }
     published.truncate(MAX_KEYS_A_SERVER);
     published
 }
 
-/// A notary's copies may be old, so they add to what is known and take nothing away. A key that
-/// only a notary knows vouches for no requests: a server that can call us can be asked itself.
+/// A notary's copies may be old, so they take nothing away, and move no expiry that the server has
+/// told us itself. A key that only a notary knows vouches for no requests: a server that can call
+/// us can be asked itself.
 pub fn extend(mut known: Vec<ServerKey>, attested: Vec<ServerKey>) -> Vec<ServerKey> {
     for key in attested {
         match known.iter_mut().find(|held| held.id == key.id) {
-            Some(held) if held.public == key.public => {
+            Some(held) if held.public == key.public && held.standing != KeyStanding::Expired => {
                 held.valid_until_ms = held.valid_until_ms.max(key.valid_until_ms);
             }
             Some(_) => {}
-            None => known.push(ServerKey { retired: true, ..key }),
+            None => known.push(ServerKey { standing: KeyStanding::Retired, ..key }),
         }
     }
     known.truncate(MAX_KEYS_A_SERVER);

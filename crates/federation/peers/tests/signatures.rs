@@ -12,8 +12,8 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use halyard_identity::Identity;
 use halyard_model::{Error, Json, Result};
-use halyard_peers::{Checked, KeyArchive, PeerSettings, Peers, now_ms};
-use halyard_protocol::outgoing::{Payload, ServerKey};
+use halyard_peers::{Checked, KeyArchive, PeerSettings, Peers, adopt_keys, former_keys, now_ms};
+use halyard_protocol::outgoing::{Payload, SaveServerKeys, ServerKey};
 use http::StatusCode;
 use parking_lot::Mutex;
 use ruma::{
@@ -30,12 +30,22 @@ struct Archive(Arc<Mutex<HashMap<OwnedServerName, Vec<ServerKey>>>>);
 
 impl KeyArchive for Archive {
     fn load(&self, server: OwnedServerName) -> BoxFuture<'_, Result<Vec<ServerKey>>> {
-        Box::pin(async move { Ok(self.0.lock().get(&server).cloned().unwrap_or_default()) })
+        Box::pin(async move {
+            let keys = self.0.lock().get(&server).cloned().unwrap_or_default();
+            // Lets another reader in before this one can write.
+            tokio::task::yield_now().await;
+            Ok(keys)
+        })
     }
 
-    fn save(&self, server: OwnedServerName, keys: Vec<ServerKey>) -> BoxFuture<'_, Result<()>> {
-        self.0.lock().insert(server, keys);
-        Box::pin(async { Ok(()) })
+    fn save(&self, save: SaveServerKeys) -> BoxFuture<'_, Result<bool>> {
+        let mut all = self.0.lock();
+        let held = all.entry(save.server).or_default();
+        let is_unchanged = *held == save.replaces;
+        if is_unchanged {
+            *held = save.keys;
+        }
+        Box::pin(async move { Ok(is_unchanged) })
     }
 }
 
@@ -44,8 +54,11 @@ impl KeyArchive for Archive {
 struct Remote {
     document: Arc<Mutex<Option<Value>>>,
     requests: Arc<Mutex<Vec<http::Request<Bytes>>>>,
-    /// What `notary.test` says of it.
+    /// What `notary.test` can fetch of it.
     attested: Arc<Mutex<Vec<Value>>>,
+    /// What `notary.test` holds already. With any, a fetch never ends.
+    cached: Arc<Mutex<Vec<Value>>>,
+    is_a_notary: bool,
     archive: Archive,
 }
 
@@ -88,9 +101,13 @@ impl Remote {
         let notary_keys = async || document(&notary(), &notary(), json!({})).to_string();
         // Like Synapse, it fetches no key that it is not asked for by id.
         let query = async |State(remote): State<Remote>, query: String| {
-            let mut attested = remote.attested.lock().clone();
-            attested.retain(|_| query.contains("ed25519:"));
-            json!({ "server_keys": attested }).to_string()
+            let cached = remote.cached.lock().clone();
+            let documents = match query.contains("ed25519:") {
+                false => cached,
+                true if cached.is_empty() => remote.attested.lock().clone(),
+                true => std::future::pending().await,
+            };
+            json!({ "server_keys": documents }).to_string()
         };
         let routes = Router::new()
             .nest("/prefix", routes)
@@ -103,6 +120,7 @@ impl Remote {
         let names = [server_name!("them.test"), server_name!("us.test")];
         let mut settings =
             PeerSettings { notaries: vec![notary().server_name], ..Default::default() };
+        settings.notaries.extend(self.is_a_notary.then(|| names[0].into()));
         settings.peers.extend(names.map(|name| (name.into(), url.clone())));
         settings.peers.insert(notary().server_name, format!("{url}/notary"));
         let identity = Identity::new(name.try_into().unwrap(), &[seed; 32]);
@@ -298,7 +316,43 @@ async fn our_own_old_key_is_kept_for_the_events_that_it_signed() {
     let events = [event(&key(1), 1), event(&key(1), now_ms() + HOUR_MS), event(&key(2), 1)];
     assert_eq!(check(&rotated, &events).await.passed.len(), 2);
     let keys = rotated.own_keys().await.unwrap();
-    assert_eq!(keys.iter().map(|key| key.retired).collect::<Vec<_>>(), [false, true]);
+    assert_eq!(keys.iter().map(ServerKey::is_current).collect::<Vec<_>>(), [true, false]);
+}
+
+#[tokio::test]
+async fn keys_that_are_adopted_while_a_node_starts_are_kept_with_its_own() {
+    let (remote, name) = (Remote::default(), server_name!("them.test"));
+    let former = serde_json::from_value(document(&key(1), &key(1), json!({}))).unwrap();
+    let (former, node) = (former_keys(name, &former).unwrap(), remote.node("them.test", 2).await);
+    tokio::try_join!(adopt_keys(&remote.archive, name, &former), node.archive_own_key()).unwrap();
+    assert_eq!(remote.archive.0.lock()[name].len(), 2);
+}
+
+#[tokio::test]
+async fn the_key_that_a_notary_holds_is_used_although_it_hangs_on_another() {
+    let (remote, events) = (Remote::default(), [event(&key(1), 1), event(&key(2), 1)]);
+    *remote.cached.lock() = vec![signed(document(&key(1), &key(1), json!({})), &notary())];
+    assert_eq!(check(&remote.us().await, &events).await.passed.len(), 1);
+}
+
+#[tokio::test]
+async fn a_notary_speaks_for_another_that_is_down() {
+    let remote = Remote { is_a_notary: true, ..Remote::default() };
+    *remote.attested.lock() = vec![signed(document(&key(1), &key(1), json!({})), &notary())];
+    assert_eq!(check(&remote.us().await, &[event(&key(1), 1)]).await.passed.len(), 1);
+}
+
+#[tokio::test]
+async fn a_notary_s_old_copy_does_not_move_the_expiry_that_a_server_published() {
+    let (remote, old, new) = (Remote::default(), key(1), key(2));
+    let expired = json!({ old.key_id(): { "key": old.public_key(), "expired_ts": 100 } });
+    remote.publish(&new, &new, expired);
+    *remote.attested.lock() = vec![signed(document(&old, &old, json!({})), &notary())];
+    for _ in ["while the server is up", "and when it is down"] {
+        let events = [event(&old, 100), event(&old, 101)];
+        assert_eq!(check(&remote.us().await, &events).await.passed.len(), 1);
+        *remote.document.lock() = None;
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -10,9 +10,12 @@ use ruma::{OwnedRoomId, OwnedServerName};
 const KEYS: Table<OwnedServerName, Vec<ServerKey>> = Table::new(179);
 const JOINING: Table<(OwnedRoomId, u64), u64> = Table::new(180);
 
-pub fn save_keys(txn: &mut Txn, save: SaveServerKeys) -> Result<()> {
-    KEYS.put(txn, &save.server, &save.keys);
-    Ok(())
+pub fn save_keys(txn: &mut Txn, save: SaveServerKeys) -> Result<bool> {
+    let is_unchanged = KEYS.get(txn, &save.server).unwrap_or_default() == save.replaces;
+    if is_unchanged {
+        KEYS.put(txn, &save.server, &save.keys);
+    }
+    Ok(is_unchanged)
 }
 
 pub fn read_keys(view: &View, read: ReadServerKeys) -> Result<Vec<ServerKey>> {
