@@ -46,7 +46,11 @@ impl<'a> Counter<'a> {
         let state =
             |kind: &str| state::event_at(txn, self.room, &StateKey::new(kind, ""), THIS_COMMIT);
         let (everyone, named) = notifying::judge(event, state);
-        let hidden_from = self.members_among(txn, audience.shuts_out().cloned().collect());
+        // One commit of many joins gives each a long audience.
+        let hidden_from = match everyone == Urgency::Silent && named.is_empty() {
+            true => BTreeSet::new(),
+            false => self.members_among(txn, audience.shuts_out().cloned().collect()),
+        };
         let named = &self.members_among(txn, named) - &hidden_from;
         let notifies = everyone != Urgency::Silent || !named.is_empty();
         let (sender, is_local) = (&event.sender, event.sender.server_name() == self.server_name);

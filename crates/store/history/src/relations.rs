@@ -36,11 +36,15 @@ pub fn read_threads(view: &View, query: ReadThreads) -> Result<Threads> {
         }
         last =
             view.position_of(place.commit).map(|position| Cursor { position, index: place.index });
-        let find = || Some(relations.of(&root, THREAD).next()?.cursor);
+        let entry = || timeline::entry(view, events::find(view, room, &root)?);
+        let find = || {
+            // This spares a newcomer the replies of every thread that is hidden from them.
+            entry().filter(|root| viewer.can_see(root))?;
+            Some(relations.of(&root, THREAD).next()?.cursor)
+        };
         if last.is_some()
             && *newest.entry(root.clone()).or_insert_with(find) == last
-            && let Some(root) = events::find(view, room, &root)
-            && let Some(root) = timeline::entry(view, root).filter(|it| viewer.can_see(it))
+            && let Some(root) = entry()
         {
             bytes += root.event.event.bytes();
             threads.roots.push(root);
