@@ -11,6 +11,8 @@ Each device tried its `required_state` or state filter on every event, and took 
 ## Fix
 A list remembers what each of the last four filters left out, and a block its last four renderings. They are named by a keyed hash of
 the filter, so that no client can pass its own for another's. Readers who all have different filters still each pay for theirs.
+That stays open. Keeping more renderings only moves the bound, at a copy of the merge for each. The spec would allow the shared rendering with
+every field, but Private promises that a device gets nothing that its filter excludes.
 
 ## Test
 `a_merge_is_rendered_once_under_any_filter_and_though_some_share_another_room` in `crates/sync/worker/tests/sync/floods.rs`.

@@ -15,7 +15,7 @@ use crate::{
     marks, members, timeline, totals,
 };
 
-/// Bounds each scan. What lies further back counts as plain messages of the main timeline.
+/// Bounds each scan but that of a member's own mentions. What lies further back counts as plain messages of the main timeline.
 const MOST_SCANNED: usize = 5000;
 /// So few unread events are read without first asking whether that can find anything.
 const FEW_EVENTS: u64 = 32;
@@ -97,7 +97,7 @@ impl Reader<'_> {
         let mut corrections = HashMap::new();
         if self.mark.mentions > 0 {
             let mentions = marks::mentions(self.view, self.room, self.user, read, newest);
-            for number in mentions.take(MOST_SCANNED) {
+            for number in mentions {
                 let named = || Correction {
                     tallied: Urgency::Notify.count(),
                     right: Urgency::Highlight.count(),

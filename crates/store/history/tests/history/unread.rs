@@ -213,3 +213,13 @@ fn a_members_own_state_event_reads_the_room_unless_it_is_their_profile() {
         assert_eq!(room.unread("ann"), (unread, 0));
     }
 }
+
+#[test]
+fn every_unread_mention_is_a_highlight_however_many_follow() {
+    let mut room = Room::with(&["ann", "bob"]);
+    let mention = json!({ "m.mentions": { "user_ids": ["@bob:here"] } });
+    let say = |number: usize| message(&number.to_string(), "ann", mention.clone());
+    room.send((0..5050).map(say));
+    room.redact(say(0));
+    assert_eq!(room.unread("bob"), (5049, 5049));
+}
