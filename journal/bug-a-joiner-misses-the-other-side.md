@@ -17,11 +17,15 @@ with the tips that it had at the time.
 Every server that sees a commit bring a server into the room sends it the tips whose state lacks it, up to 20. It fetches the
 rest.
 
-Two cases still wait until somebody who has both sides speaks. One is an other side that only other software wrote, and that
-reaches us after the join. The other is a side that is less deep than the join, whose state the joiner takes for [the
-past](../docs/rooms.md#the-past). A dummy event would settle both, but it needs a local user as its author, clears that
-user's unread counts, and shows in everyone's timeline. It was not tried.
+It does the same when such tips come later and change its state, which covers a side that only other software wrote.
+
+The joiner took a side that was less deep than its join for [the past](../docs/rooms.md#the-past). An event is now news if it, or
+the state that is claimed for it, has a key that current state lacks, a later value, or a membership that the current one does not
+follow from. No ancestor of the join has, unless resolution has dropped a value. A member could already make an old state a tip
+with an event of its own, so no server gains a power. Where no Halyard sees both sides, the joiner waits until somebody speaks.
 
 ## Test
 
-`a_server_whose_join_we_hear_of_late_gets_what_was_said_meanwhile` in `crates/halyard/tests/unaware.rs`.
+`a_server_whose_join_we_hear_of_late_gets_what_was_said_meanwhile`,
+`a_server_gets_a_change_of_state_from_a_side_that_did_not_know_of_it` and
+`a_side_that_is_shorter_than_the_one_we_joined_through_counts` in `crates/halyard/tests/unaware.rs`.

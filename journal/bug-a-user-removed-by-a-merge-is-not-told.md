@@ -17,9 +17,11 @@ anything.
 Every server that sees a commit put a server out of the room sends it the member events that did so, if their own state lacks
 that server.
 
-A merge that removes a user with no such event, as when the other side made the room invite-only, is still not told. There is
-then no event that the user's server could judge alone, and it may no longer read the branch.
+A merge can also undo a join with no such event, as when the other side made the room invite-only. That server is then sent the
+newest change of that commit which can undo joins, and may read the state before it. It resolves that against its own, as the
+others did.
 
 ## Test
 
-`a_server_gets_a_ban_from_a_side_that_did_not_know_of_it` in `crates/halyard/tests/unaware.rs`.
+`a_server_gets_a_ban_from_a_side_that_did_not_know_of_it` and
+`a_server_whose_join_a_merge_undoes_gets_the_cause_and_the_state_before_it` in `crates/halyard/tests/unaware.rs`.

@@ -349,3 +349,21 @@ async fn a_join_that_waits_for_its_key_counts_behind_many_messages_that_wait_too
     s.close_and_give_key().await?;
     s.until_joined_for_good(CAROL).await
 }
+
+#[tokio::test]
+async fn an_unban_that_waited_with_its_omitted_ban_stays() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let eve = "@eve:host.test";
+    let levels = json!({ "users": { MOD: 100, CAROL: 50 } });
+    s.host.build(&s.room, Draft::state(MOD, "m.room.power_levels", "", levels)).await?;
+    s.third.build(&s.room, Draft::join(CAROL)).await?;
+    s.third.build(&s.room, Draft::member(CAROL, eve, "ban")).await?;
+    s.third.withhold_keys(true);
+    s.join().await?;
+    s.host.build(&s.room, Draft::member(MOD, eve, "leave")).await?;
+    s.host.build(&s.room, Draft::join(eve)).await?;
+    s.host.send(&s.room, Draft::message(MOD, "welcome back")).await?;
+    s.close_and_give_key().await?;
+    s.until_joined(CAROL).await?;
+    s.until_joined_for_good(eve).await
+}

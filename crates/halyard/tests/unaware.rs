@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use halyard_sim::{Device, Draft, Launch, Launched, RemoteServer, Remotes, Topology, escape};
+use halyard_sim::{
+    Device, Draft, Launch, Launched, Method, RemoteServer, Remotes, Topology, escape,
+};
 use ruma::MilliSecondsSinceUnixEpoch;
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
@@ -134,6 +136,36 @@ async fn a_server_gets_a_ban_from_a_side_that_did_not_know_of_it() -> Result<()>
     s.near.join(&s.room, NED).await?;
     let ban = s.far.send(&s.room, Draft::member(FAY, NED, "ban").after([&s.base])).await?;
     gets_event(&s.near, &ban).await
+}
+
+#[tokio::test]
+async fn a_server_whose_join_a_merge_undoes_gets_the_cause_and_the_state_before_it() -> Result<()> {
+    let s = Stage::start().await?;
+    s.near.join(&s.room, NED).await?;
+    let closing = s.far.build(&s.room, Draft::join_rule(FAY, "invite").after([&s.base])).await?;
+    let said = s.far.send(&s.room, Draft::message(FAY, "no more guests").after([&closing])).await?;
+    gets_event(&s.near, &closing).await?;
+    for (event, status) in [(closing, 200), (said, 403)] {
+        let path = format!("/v1/state_ids/{}?event_id={}", escape(&s.room), escape(&event));
+        assert_eq!(s.near.request(Method::GET, &path, None).await?.status, status);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_side_that_is_shorter_than_the_one_we_joined_through_counts() -> Result<()> {
+    let s = Stage::start().await?;
+    let (room, dave) = (s.far.create_room(FAY, "11", "public")?, "@dave:near.test");
+    let fork = s.near.build(&room, Draft::join(NED)).await?;
+    for _ in 0..10 {
+        s.far.build(&room, Draft::message(FAY, "chat")).await?;
+    }
+    s.ann.join_via(&room, "far.test").await?;
+    let before = |draft| Draft { timestamp: Some(1), ..draft };
+    let join = s.near.build(&room, before(Draft::join(dave).after([fork]))).await?;
+    s.near.send(&room, before(Draft::message(NED, "hello").after([&join]))).await?;
+    assert_eq!(s.ann.state_id(&room, "m.room.member", dave).await?, join);
+    Ok(())
 }
 
 #[tokio::test]

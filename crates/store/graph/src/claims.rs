@@ -39,6 +39,11 @@ impl Graph<'_> {
         let current = self.head.current;
         let cleared = self.forest.diff(State::EMPTY, current).into_iter().map(|slot| (slot.key, 0));
         let claimed = self.forest.with(current, cleared.chain(entries));
+        // No claim can hold what still waits for a key.
+        let lacking = self.forest.diff(current, claimed).into_iter().filter(|slot| slot.new == 0);
+        let guards = lacking.filter(|slot| self.node(slot.old).stands_in());
+        let guards = Vec::from_iter(guards.map(|slot| (slot.key, slot.old)));
+        let claimed = self.forest.with(claimed, guards);
         if self.at_slot(claimed, CREATE).is_none() {
             return Err(Error::invalid_param("the state given for an event has no create event"));
         }

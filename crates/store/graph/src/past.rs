@@ -17,14 +17,36 @@ pub(crate) type JoinedAt = Option<Moment>;
 impl Graph<'_> {
     /// Whether an event that is about to be placed is of the past. `joined_at` keeps a costly search
     /// for the rest of the request.
-    pub(crate) fn is_replay(&self, event: &Node, joined_at: &OnceCell<JoinedAt>) -> bool {
+    pub(crate) fn is_replay(
+        &self,
+        event: &Node,
+        claim: Option<State>,
+        joined_at: &OnceCell<JoinedAt>,
+    ) -> bool {
         let is_outlier = event.no != 0;
         if is_outlier && self.is_current(event) {
             return true;
         }
         let mut parents = event.pdu.fields.prev_events.iter().filter_map(|id| self.find(id));
         !parents.any(|parent| parent.states.is_some() && !self.is_past(&parent))
-            && (is_outlier || self.precedes_our_join(event, joined_at))
+            && (is_outlier
+                || self.precedes_our_join(event, joined_at) && !self.is_ahead(event, claim))
+    }
+
+    /// Whether an event, or the state that is claimed for it, has a value that current state has not
+    /// come to. Then it is no ancestor of our join, but lies on a side of a split that was shorter.
+    fn is_ahead(&self, event: &Node, claim: Option<State>) -> bool {
+        let current = self.head.current;
+        let is_new = |value: &Node| {
+            let Some(key) = value.pdu.key() else { return false };
+            let Some(held) = self.at_key(current, &key) else { return true };
+            match value.pdu.membership {
+                Some(_) => self.memberships_up_to(held).all(|earlier| earlier.id() != value.id()),
+                None => value.pdu.signed_ts() > held.pdu.signed_ts(),
+            }
+        };
+        let claimed = claim.into_iter().flat_map(|claim| self.forest.diff(current, claim));
+        is_new(event) || claimed.filter_map(|slot| self.node_if(slot.new)).any(|it| is_new(&it))
     }
 
     pub(crate) fn is_current(&self, event: &Node) -> bool {

@@ -184,7 +184,10 @@ impl Graph<'_> {
         };
         let is_past = match intake.source {
             Source::Backfill(_) => true,
-            Source::Transaction | Source::Handshake => self.is_replay(&node, &intake.joined_at),
+            Source::Transaction | Source::Handshake => {
+                let claim = (basis == Basis::Claim).then_some(before);
+                self.is_replay(&node, claim, &intake.joined_at)
+            }
             Source::RemoteJoin(_) => false,
         };
         intake.has_replays |= is_past;

@@ -108,9 +108,15 @@ impl Graph<'_> {
             && new.filter(is_join).is_none()
             && !self.is_local(user)
         {
-            let last = self.departures.entry(user.server_name().to_owned());
+            let server = user.server_name();
+            let removal =
+                new.filter(|new| new.no > self.last_event_at_start && new.states.is_some());
+            let is_first = !self.departures.contains_key(server);
+            let cause = || is_first.then(|| self.newest_cause_of_undone_join(server)).flatten();
+            let cause = removal.map(|it| it.no).or_else(cause).max(new.map(|new| new.no));
+            let last = self.departures.entry(server.to_owned());
             let last = last.or_insert(self.last_event_at_start);
-            *last = new.map_or(0, |new| new.no).max(*last);
+            *last = cause.unwrap_or(0).max(*last);
         }
     }
 
@@ -136,7 +142,12 @@ impl Graph<'_> {
             let event = self.find(id).filter(|event| event.no <= departure);
             event.and_then(|event| event.states).is_some_and(|states| is_in(states.before))
         };
-        match (1..=MAX_PARENTS).contains(&anchors.len()) && anchors.iter().all(was_in_at) {
+        let is_cause = |id: &OwnedEventId| {
+            matches!(walk, Walk::StateBefore(_))
+                && self.cause_of_departure(server, members).is_some_and(|it| it.id() == id)
+        };
+        let may_ask = |id| was_in_at(id) || is_cause(id);
+        match (1..=MAX_PARENTS).contains(&anchors.len()) && anchors.iter().all(may_ask) {
             true => Ok(departure),
             false => Err(Error::forbidden(format!("{server} is not in the room"))),
         }

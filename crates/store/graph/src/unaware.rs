@@ -3,13 +3,18 @@
 //! An event goes to the servers in its own state. So whoever sees a fork bring a server in, or put
 //! it out, passes on what the other side did not send it.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use halyard_model::{Json, Membership, SignedEvent, Visibility};
 use itertools::Itertools;
 use ruma::{EventId, OwnedEventId, OwnedServerName, ServerName};
 
-use crate::{EventNo, Graph, Node, doubt::MAX_CHANGES_SEARCHED, local::MAX_PARENTS};
+use crate::{
+    EventNo, Graph, Node, SlotNo,
+    doubt::MAX_CHANGES_SEARCHED,
+    graph::{JOIN_RULES, POWER_LEVELS},
+    local::MAX_PARENTS,
+};
 
 fn is_join(event: &Node) -> bool {
     event.pdu.membership == Some(Membership::Join)
@@ -76,7 +81,7 @@ impl Graph<'_> {
         arrivals.min().unwrap_or_default()
     }
 
-    /// For a server that these member events have just put out of current state.
+    /// For a server that has just been put out of current state, by these member events or by none.
     pub fn removals_missed_by(&self, server: &ServerName, removals: &[OwnedEventId]) -> Vec<Json> {
         let members = self.storage.member_slots(server);
         let missed = removals.iter().filter_map(|id| self.find(id)).filter(|removal| {
@@ -85,6 +90,38 @@ impl Graph<'_> {
                     .states
                     .is_some_and(|it| !self.has_member(it.before, &members, Visibility::Joined))
         });
+        let missed = missed.chain(self.cause_of_departure(server, &members));
         missed.map(|removal| self.for_peers(&self.readable(&removal)).pdu).collect()
     }
+
+    /// Where a merge has undone a join of `server`'s with no event that names it: the last of this
+    /// turn's changes that can do that. The state before it has the others.
+    pub(crate) fn newest_cause_of_undone_join(&self, server: &ServerName) -> Option<EventNo> {
+        let new = self.last_event_at_start + 1..=self.head.last_event;
+        new.rev().find(|no| {
+            let event = self.node(*no);
+            may_undo_joins(&event, server) && event.states.is_some() && self.is_current(&event)
+        })
+    }
+
+    /// That event, if the server was not sent it.
+    pub(crate) fn cause_of_departure(
+        &self,
+        server: &ServerName,
+        members: &[SlotNo],
+    ) -> Option<Arc<Node>> {
+        self.node_if(self.storage.departure(server)).filter(|event| {
+            may_undo_joins(event, server)
+                && event
+                    .states
+                    .is_some_and(|it| !self.has_member(it.before, members, Visibility::Joined))
+        })
+    }
+}
+
+/// By closing the room, or by taking away an inviter's place or power.
+fn may_undo_joins(event: &Node, server: &ServerName) -> bool {
+    matches!(event.slot, Some(JOIN_RULES | POWER_LEVELS))
+        || matches!(event.pdu.membership, Some(Membership::Leave | Membership::Ban))
+            && event.pdu.member().is_some_and(|user| user.server_name() != server)
 }

@@ -12,7 +12,7 @@ use ruma::{OwnedEventId, OwnedServerName, UserId};
 pub struct Traffic {
     /// Each with its users' earliest join.
     pub came: BTreeMap<OwnedServerName, Arc<Event>>,
-    /// Each with the events that removed its users.
+    /// Each with the events that removed its users, where any did.
     pub went: BTreeMap<OwnedServerName, Vec<OwnedEventId>>,
 }
 
@@ -22,18 +22,19 @@ impl Traffic {
         const JOINED: Option<Membership> = Some(Membership::Join);
         let mut traffic = Self::default();
         for Delta { key, old, new } in deltas {
-            let (Some(new), Ok(user)) = (new, <&UserId>::try_from(&*key.key)) else { continue };
+            let Ok(user) = <&UserId>::try_from(&*key.key) else { continue };
             let was_joined = old.as_ref().is_some_and(|old| old.membership == JOINED);
-            match (was_joined, new.membership == JOINED) {
-                (false, true) => {
+            match (was_joined, new.as_ref().filter(|new| new.membership == JOINED)) {
+                (false, Some(new)) => {
                     let earliest =
                         traffic.came.entry(user.server_name().into()).or_insert(new.clone());
                     if new.origin_server_ts < earliest.origin_server_ts {
                         *earliest = new.clone();
                     }
                 }
-                (true, false) => {
-                    traffic.went.entry(user.server_name().into()).or_default().push(new.id.clone());
+                (true, None) => {
+                    let removals = traffic.went.entry(user.server_name().into()).or_default();
+                    removals.extend(new.iter().map(|new| new.id.clone()));
                 }
                 _ => {}
             }
