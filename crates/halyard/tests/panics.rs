@@ -1,9 +1,11 @@
 //! A panic in each place that contains one costs that piece of work, and nothing else. Nor does
 //! an upgrade that fails halfway leave a room behind.
 //!
-//! Failpoints are set from inside a process, so the server runs in this one.
+//! Failpoints are changed from inside a process, so the server runs in this one.
 
 use std::{
+    fs,
+    os::unix::fs::PermissionsExt,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU32, Ordering::SeqCst},
@@ -15,6 +17,12 @@ use anyhow::{Context, Result};
 use axum::{Json, Router, routing::post};
 use clap::Parser;
 use halyard::local::{ServeArgs, serve};
+use halyard_check::{
+    Setup,
+    judge::judge,
+    play,
+    schedule::{Ordeal, Schedule},
+};
 use halyard_sim::{Device, Draft, Homeserver, Launch, Method, Remotes, Topology, free_address};
 use serde_json::{Value, json};
 use tokio::{
@@ -159,5 +167,22 @@ async fn upgrades_that_fail(cara: Device) -> Result<()> {
     let (new, joined) = (&tombstone["replacement_room"], joined().await?);
     assert_eq!(&addressed().await?["room_id"], new);
     assert!(joined == json!([old, new]) || joined == json!([new, old]), "{joined}");
+    Ok(())
+}
+
+/// No client notices this panic, since a delivered message is deleted in the background.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_contained_panic_fails_the_fault_check() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let (executable, halyard) = (dir.path().join("panicking"), env!("CARGO_BIN_EXE_halyard"));
+    let failpoint = "FAILPOINTS=Command.AcknowledgeToDevice=1*panic";
+    fs::write(&executable, format!("#!/bin/sh\nexec env '{failpoint}' '{halyard}' \"$@\"\n"))?;
+    fs::set_permissions(&executable, fs::Permissions::from_mode(0o755))?;
+    let setup = Setup { executable, dir: dir.path().join("run"), faketime: None, previous: None };
+    let mut schedule = Schedule::new(Ordeal::Faults, 1);
+    schedule.episodes.truncate(1);
+    let mut wrong = judge(&play(&schedule, &setup).await?).violations;
+    wrong.retain(|violation| !violation.promise.is_time_bound());
+    assert!(wrong.iter().any(|it| it.evidence.contains("a panic was contained")), "{wrong:?}");
     Ok(())
 }

@@ -14,6 +14,10 @@ thread_local!(static IS_CONTAINED: Cell<bool> = const { Cell::new(false) });
 
 /// Call it before any thread starts.
 pub fn abort_on_other_panics() {
+    // Only a build for tests has any. They are read from `FAILPOINTS`, and last as long as the process.
+    if fail::has_failpoints() {
+        std::mem::forget(fail::FailScenario::setup());
+    }
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
         report(panic);
