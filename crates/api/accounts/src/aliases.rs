@@ -74,7 +74,8 @@ pub async fn claim_alias(
     if let Some((unmade, false)) = look_up(services, alias).await?
         && unmade != room
     {
-        let is_abandoned = services.cluster.write(AbandonRoom { room: unmade.clone() }).await?;
+        let abandon = AbandonRoom { room: unmade.clone(), alias: Some(alias.to_owned()) };
+        let is_abandoned = services.cluster.write(abandon).await?;
         replaces = is_abandoned.then_some(unmade);
     }
     let (alias, room, creator) = (alias.to_owned(), room.to_owned(), creator.to_owned());

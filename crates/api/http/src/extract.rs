@@ -83,21 +83,26 @@ impl Incoming {
         })
     }
 
-    /// Refuses JSON that we or a client could not parse again once it is stored.
     fn decode_from_client<R: IncomingRequest>(self) -> Result<R> {
-        if nests_too_deeply(self.request.body()) {
-            return Err(Error::bad_json(format!("JSON may nest at most {MAX_NESTING} levels")));
-        }
-        if breaks_parsers(self.request.body()) {
-            let message = format!("JSON may not hold the key {RESERVED_KEY}, or an endless number");
-            return Err(Error::bad_json(message));
-        }
+        check_client_json(self.request.body())?;
         self.decode()
     }
 
     fn access_token(&self) -> Result<AccessToken> {
         token_in(self.request.headers(), self.request.uri())
     }
+}
+
+/// Refuses JSON that we or a client could not parse again once it is stored.
+pub fn check_client_json(json: &[u8]) -> Result<()> {
+    if nests_too_deeply(json) {
+        return Err(Error::bad_json(format!("JSON may nest at most {MAX_NESTING} levels")));
+    }
+    if breaks_parsers(json) {
+        let message = format!("JSON may not hold the key {RESERVED_KEY}, or an endless number");
+        return Err(Error::bad_json(message));
+    }
+    Ok(())
 }
 
 pub(crate) fn token_in(headers: &HeaderMap, uri: &Uri) -> Result<AccessToken> {

@@ -19,7 +19,9 @@ mod tally;
 pub use admin::admin_post;
 pub use body::read as read_body;
 pub use error::{ApiError, ApiResult, Refusal};
-pub use extract::{Client, Extract, Incoming, Open, Repeatable, Sender, access_token};
+pub use extract::{
+    Client, Extract, Incoming, Open, Repeatable, Sender, access_token, check_client_json,
+};
 pub use limiter::{GuessLimiter, Limiter, client_of};
 pub use ordering::Connection;
 pub use routes::{JsonReply, PeerAddress, Reply, Routes, SpeltOut};

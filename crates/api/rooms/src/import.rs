@@ -5,10 +5,10 @@ use std::collections::HashMap;
 
 use futures::future::join_all;
 use halyard_account_api::claim_alias;
-use halyard_http::Ctx;
+use halyard_http::{Ctx, check_client_json};
 use halyard_model::{Error, Membership, Result};
 use halyard_protocol::{
-    accounts::{Likeness, ReadLikenesses, ResolveAlias},
+    accounts::{DeleteAlias, Likeness, ReadLikenesses, ResolveAlias},
     history::RoomOf,
     rooms::{Draft, ImportRoom, SendEvents},
 };
@@ -28,6 +28,7 @@ use crate::{create::create_event_from, join::locate, membership::MemberChange, n
 const MAX_USERS: usize = 1000;
 /// As many as in any other room's id.
 const NONCE_CHARACTERS: usize = 18;
+const CLOCKS_DIFFER_BY_MS: u32 = 3_600_000;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -74,14 +75,24 @@ pub async fn import_members(ctx: Ctx, Members { room, users }: Members) -> Resul
 pub async fn import_rooms(ctx: Ctx, Rooms { rooms }: Rooms) -> Result<Value> {
     let users = rooms.iter().flat_map(|room| room.members.iter().chain([&room.creator]));
     let accounts = Accounts::read(&ctx, users.cloned().collect()).await?;
-    let (mut ids, mut commands) = (Vec::new(), Vec::new());
-    for prepared in join_all(rooms.iter().map(|room| prepare(&ctx, &accounts, room))).await {
-        ids.push(prepared.as_ref().map(|command| command.room.clone()).map_err(Error::clone));
-        commands.extend(prepared);
+    let prepared = join_all(rooms.iter().map(|room| prepare(&ctx, &accounts, room))).await;
+    let commands = prepared.iter().flatten().cloned().collect();
+    let mut made = ctx.cluster.import(commands).await?.into_iter();
+    let mut ids = Vec::new();
+    for (command, Entry { creator, .. }) in prepared.into_iter().zip(rooms) {
+        ids.push(match command.map(|command| (command, made.next().expect("each has one"))) {
+            Ok((ImportRoom { room, alias: Some(alias), .. }, Err(error))) if error.is_refusal() => {
+                // Or it would name the room that the corrected entry makes.
+                let release = DeleteAlias { alias, user: creator, room, moderates: false };
+                match ctx.cluster.write(release).await {
+                    Err(failure) if !failure.is_refusal() => Err(failure),
+                    _ => Err(error),
+                }
+            }
+            other => other.and_then(|(command, made)| made.map(|()| command.room)),
+        });
     }
-    let mut outcomes = ctx.cluster.import(commands).await?.into_iter();
-    let mut conclude = |id| outcomes.next().expect("each has one").map(|()| id);
-    let outcomes = ids.into_iter().map(|id| match id.and_then(&mut conclude) {
+    let outcomes = ids.into_iter().map(|id| match id {
         Ok(id) => Ok(json!({ "room_id": id })),
         Err(Error::Refused { code, message, .. }) => {
             Ok(json!({ "errcode": code, "error": message }))
@@ -94,6 +105,10 @@ pub async fn import_rooms(ctx: Ctx, Rooms { rooms }: Rooms) -> Result<Value> {
 async fn prepare(ctx: &Ctx, accounts: &Accounts, entry: &Entry) -> Result<ImportRoom> {
     let Entry { key, creator, created_ts, settings, members } = entry;
     let body = serde_json::to_vec(settings).map_err(Error::bad_json)?;
+    check_client_json(&body)?;
+    if created_ts.get() > MilliSecondsSinceUnixEpoch::now().get() + CLOCKS_DIFFER_BY_MS.into() {
+        return Err(Error::invalid_param("`created_ts` is in the future. It counts milliseconds"));
+    }
     let request = http::Request::post("/").body(&body[..]).map_err(Error::bad_json)?;
     let request = Request::try_from_http_request(request, &[]).map_err(Error::bad_json)?;
     if !request.invite.is_empty() || request.visibility == Visibility::Public {
@@ -110,12 +125,12 @@ async fn prepare(ctx: &Ctx, accounts: &Accounts, entry: &Entry) -> Result<Import
         drafts.push(accounts.join_of(ctx, member)?);
     }
     // The alias of a room that was made earlier may have been deleted since.
-    if let Some(alias) = alias
+    if let Some(alias) = &alias
         && ctx.read(RoomOf { room: room.clone(), user: creator.clone() }).await?.is_none()
     {
-        claim_again(ctx, &alias, &room, creator).await?;
+        claim_again(ctx, alias, &room, creator).await?;
     }
-    Ok(ImportRoom { room, version: new_room.version, create, drafts })
+    Ok(ImportRoom { room, version: new_room.version, create, drafts, alias })
 }
 
 /// An earlier attempt may have claimed the alias for the same room.

@@ -7,12 +7,12 @@ use std::{sync::Arc, time::Duration};
 use halyard_account_api::moderates;
 use halyard_cluster::{current_stamp, stamped};
 use halyard_http::{ApiResult, Client, Ctx, Services};
-use halyard_model::{Error, Event, Json, MEMBER, Membership, Result, StateKey};
+use halyard_model::{Cursor, Error, Event, Json, MEMBER, Membership, Result, StateKey};
 use halyard_protocol::{
     accounts::{CreateAlias, ListAliases},
     finding::{ReadBans, SetListed},
-    history::ReadState,
-    rooms::{AbandonRoom, CreateRoom, Draft, PrepareEvent, SendEvents},
+    history::{ReadState, ReadTimeline},
+    rooms::{AbandonRoom, CreateRoom, Draft, PrepareEvent, SendEvents, Settings},
 };
 use ruma::{
     OwnedRoomId, OwnedUserId, RoomId, RoomVersionId, UserId,
@@ -71,11 +71,13 @@ pub async fn upgrade(ctx: Ctx, request: Client<Request>) -> ApiResult<Response> 
     ctx.cluster.write(trial).await?;
 
     let reader = Reader::open(ctx.clone(), old.clone(), user.clone()).await?;
-    let (mut state, bans) = futures::try_join!(
-        reader.state(None, Select::NonMembersAnd(Vec::new())),
+    let (after, before) = (Cursor::START, Cursor::end_of(reader.reach().await?));
+    let (held, (bans, as_of), mut newest) = futures::try_join!(
+        reader.state_and_deleted(None, Select::NonMembersAnd(Vec::new())),
         reader.read(ReadBans { room: old.clone() }),
+        reader.read(ReadTimeline { room: old.clone(), after, before, backwards: true, limit: 1 }),
     )?;
-    state.extend(bans);
+    let state = [held.events, bans].concat();
     if let Some(new) = successor(&ctx, old, &state, &body.new_version).await? {
         // Power in the old room says nothing of who may publish the new one.
         if moderates(&ctx, &user, &new).await? {
@@ -87,6 +89,10 @@ pub async fn upgrade(ctx: Ctx, request: Client<Request>) -> ApiResult<Response> 
     let others = if outranks { &body.additional_creators[..] } else { &[] };
     let creators: Vec<&UserId> = others.iter().map(|it| &**it).chain([&*user]).collect();
     let mut creation = json!({ "predecessor": { "room_id": old } });
+    // The spec no longer asks for it, but clients refuse a create event without it.
+    if let Some(last) = newest.entries.pop() {
+        creation["predecessor"]["event_id"] = json!(last.event.event.id);
+    }
     for field in ["type", "m.federate"] {
         if let Some(value) = content(&state, CREATE).get(field) {
             creation[field] = value.clone();
@@ -106,7 +112,6 @@ pub async fn upgrade(ctx: Ctx, request: Client<Request>) -> ApiResult<Response> 
         Some(Membership::Ban) => {
             !creators.iter().any(|it| event.state_key.as_deref() == Some(it.as_str()))
         }
-        _ if event.kind == ENCRYPTION => true,
         _ => CARRIED_OVER.contains(&event.kind.as_str()) && event.content.as_str() != "{}",
     };
     let copy = |event: &Arc<Event>| {
@@ -118,13 +123,15 @@ pub async fn upgrade(ctx: Ctx, request: Client<Request>) -> ApiResult<Response> 
                 .into_iter()
                 .for_each(|it| it.retain(|key, _| kept.contains(&&**key)));
         }
-        // Clients go on encrypting after that event is redacted.
-        if event.kind == ENCRYPTION && content == json!({}) {
-            content["algorithm"] = "m.megolm.v1.aes-sha2".into();
-        }
         draft(&event.kind, event.state_key.as_deref().unwrap_or(""), &content)
     };
     let mut drafts: Vec<_> = state.iter().filter(is_carried_over).map(copy).collect();
+    // Clients go on encrypting after that event is redacted, or deleted by a merge.
+    let was_encrypted = find(&state, ENCRYPTION).is_some()
+        || held.deleted.iter().any(|(key, _)| *key == StateKey::new(ENCRYPTION, ""));
+    if was_encrypted && content(&state, ENCRYPTION) == json!({}) {
+        drafts.push(draft(ENCRYPTION, "", &json!({ "algorithm": "m.megolm.v1.aes-sha2" })));
+    }
     let alias =
         Some(local_aliases(&ctx, content(&state, CANONICAL_ALIAS))).filter(|it| *it != json!({}));
     drafts.extend(alias.iter().map(|alias| draft(CANONICAL_ALIAS, "", alias)));
@@ -134,8 +141,8 @@ pub async fn upgrade(ctx: Ctx, request: Client<Request>) -> ApiResult<Response> 
 
     let mut closing = Vec::from_iter(alias.map(|_| draft(CANONICAL_ALIAS, "", &json!({}))));
     closing.push(draft(POWER_LEVELS, "", &closed(levels)));
-    let seen = |kind| (StateKey::new(kind, ""), find(&state, kind).map(|event| event.id.clone()));
-    let expects = [TOMBSTONE, POWER_LEVELS, CANONICAL_ALIAS].map(seen).into();
+    let kinds = CARRIED_OVER.iter().chain(&[JOIN_RULES, POWER_LEVELS, CANONICAL_ALIAS, TOMBSTONE]);
+    let expects = Some(Settings { kinds: kinds.map(ToString::to_string).collect(), as_of });
     let replace = SendEvents {
         room: old.clone(),
         drafts: vec![tombstone(&new)],
@@ -191,7 +198,7 @@ impl Failed {
                 return move_addresses(ctx, old, new, user).await;
             }
         }
-        if ctx.cluster.write(AbandonRoom { room: new.clone() }).await? {
+        if ctx.cluster.write(AbandonRoom { room: new.clone(), alias: None }).await? {
             return Ok(());
         }
         let leave = MemberChange::own(user, Membership::Leave, None).draft(ctx).await?;
@@ -219,7 +226,7 @@ async fn read_content(services: &Services, room: &RoomId, kind: &str) -> Result<
     Ok(content(&services.cluster.read(&frontier, query).await?.events, kind))
 }
 
-/// The room that an upgrade has put in place of `old`, if we hold it. A second would split the members.
+/// The room that an upgrade has put in place of `old`. A second would split the members.
 async fn successor(
     services: &Services,
     old: &RoomId,
@@ -229,6 +236,10 @@ async fn successor(
     let named = content(state, TOMBSTONE)["replacement_room"].take();
     let Ok(room) = serde_json::from_value::<OwnedRoomId>(named) else { return Ok(None) };
     let create = read_content(services, &room, CREATE).await?;
+    if create == json!({}) {
+        let message = format!("This room has been replaced. Join {room}, or empty the tombstone");
+        return Err(Error::refused(400, "M_BAD_STATE", message));
+    }
     if create["predecessor"]["room_id"] != old.as_str() {
         return Ok(None);
     }

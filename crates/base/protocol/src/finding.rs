@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, sync::Arc};
 
-use halyard_model::{Event, Json};
+use halyard_model::{CommitNo, Event, Json};
 use ruma::{
     OwnedRoomId,
     room::{JoinRuleSummary, RoomSummary},
@@ -100,12 +100,13 @@ request!(Query SearchMembers -> Vec<Arc<Event>> {
     }
 });
 
-/// The member events of a room's banned users, without the cost of reading everyone else's.
+/// The member events of a room's banned users, without the cost of reading everyone else's, and
+/// the commit as of which they were read.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadBans {
     pub room: OwnedRoomId,
 }
-request!(Query ReadBans by room -> Vec<Arc<Event>> {
+request!(Query ReadBans by room -> (Vec<Arc<Event>>, CommitNo) {
     fn is_long(&self) -> bool {
         true
     }

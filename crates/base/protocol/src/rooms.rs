@@ -2,8 +2,10 @@
 
 use std::collections::HashMap;
 
-use halyard_model::{Json, Position, SignedEvent, StateKey, Transaction};
-use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId, RoomVersionId};
+use halyard_model::{CommitNo, Json, Position, SignedEvent, Transaction};
+use ruma::{
+    OwnedEventId, OwnedRoomAliasId, OwnedRoomId, OwnedServerName, OwnedUserId, RoomVersionId,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::request;
@@ -36,13 +38,16 @@ pub struct ImportRoom {
     pub version: RoomVersionId,
     pub create: SignedEvent,
     pub drafts: Vec<Draft>,
+    /// The one that was claimed for it. Only the loss of this one bars the room.
+    pub alias: Option<OwnedRoomAliasId>,
 }
 request!(Import ImportRoom by room);
 
-/// Makes sure that a room will never be created, and replies false if it has been.
+/// Makes sure that a room will never be created, or imported with `alias`. Replies false if it exists.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AbandonRoom {
     pub room: OwnedRoomId,
+    pub alias: Option<OwnedRoomAliasId>,
 }
 request!(Command AbandonRoom by room -> bool);
 
@@ -74,14 +79,21 @@ pub struct SendEvents {
     pub drafts: Vec<Draft>,
     /// These follow in the same commit, but for any that the room's rules refuse.
     pub if_allowed: Vec<Draft>,
-    /// Refused as [overtaken](crate::Disorder) unless these keys of current state still have these
-    /// events. If there are any, the drafts also keep their order with their senders' other writes.
-    pub expects: Vec<(StateKey, Option<OwnedEventId>)>,
+    /// Refused as [overtaken](crate::Disorder) if this has changed. With it, the drafts also keep
+    /// their order with their senders' other writes.
+    pub expects: Option<Settings>,
+}
+
+/// A room's bans and its state of some types, as one commit of its partition left them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Settings {
+    pub kinds: Vec<String>,
+    pub as_of: CommitNo,
 }
 
 impl SendEvents {
     pub fn new(room: OwnedRoomId, drafts: Vec<Draft>) -> Self {
-        Self { room, drafts, if_allowed: Vec::new(), expects: Vec::new() }
+        Self { room, drafts, if_allowed: Vec::new(), expects: None }
     }
 }
 request!(Command SendEvents in Bulk by room -> () {

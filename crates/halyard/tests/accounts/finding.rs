@@ -1,5 +1,7 @@
 //! People search, the room directory, summaries, spaces and upgrades.
 
+use halyard_sim::Draft;
+
 use super::*;
 
 async fn add_child(owner: &Device, space: &str, child: &str, mut content: Value) -> Result<String> {
@@ -276,4 +278,78 @@ async fn the_pages_of_a_large_space_elsewhere_have_each_of_its_rooms_once() -> R
         assert_eq!(rooms, [&top, &near[..30], &inner, &deep, &near[30..]].concat());
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn all_that_was_set_before_an_upgrades_tombstone_is_in_the_new_room() -> Result<()> {
+    let stage = Stage::new().await?;
+    let ann = &stage.ann;
+    for (kind, sigil, content) in [
+        ("m.room.member", '@', json!({ "membership": "ban" })),
+        ("m.space.child", '!', json!({ "via": [] })),
+    ] {
+        let old = &ann.create_room(json!({})).await?;
+        let setting = async {
+            for number in 0..12 {
+                ann.set_state(
+                    old,
+                    kind,
+                    &format!("{sigil}u{number}:halyard.test"),
+                    content.clone(),
+                )
+                .await?;
+            }
+            anyhow::Ok(())
+        };
+        let (new, ()) = futures::try_join!(upgrade(ann, old, "12"), setting)?;
+        let page = ann.get(&format!("/rooms/{old}/messages?dir=f&limit=100")).await?;
+        let timeline = page["chunk"].as_array().into_iter().flatten();
+        let before = timeline.take_while(|event| event["type"] != "m.room.tombstone");
+        let carried = ann.state(&new).await?;
+        for event in before.filter(|event| event["type"] == kind) {
+            assert!(carried.iter().any(|it| it["state_key"] == event["state_key"]), "{event}");
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_upgrade_keeps_encryption_that_a_merge_deleted_and_names_the_last_event() -> Result<()> {
+    const FAY: &str = "@fay:far.test";
+    let stage = Stage::new().await?;
+    let (ann, far) = (&stage.ann, &stage.far);
+    let old = &ann.create_room(json!({ "preset": "public_chat" })).await?;
+    far.join(old, FAY).await?;
+    let fork = ann.set_power(old, &[(FAY, 100), ("@gil:far.test", 101)]).await?;
+    let megolm = json!({ "algorithm": "m.megolm.v1.aes-sha2" });
+    far.send(old, Draft::state(FAY, "m.room.encryption", "", megolm.clone()).after([&fork]))
+        .await?;
+    let join = far.build(old, Draft::join("@gil:far.test").after([&fork])).await?;
+    let ban = far.build(old, Draft::member("@gil:far.test", FAY, "ban").after([&join])).await?;
+    far.deliver(old, &[join, ban]).await?;
+    let path = |room: &str, kind: &str| format!("/rooms/{room}/state/m.room.{kind}");
+    let held = attempt(ann, Method::GET, &path(old, "encryption"), Value::Null).await?;
+    assert_eq!(held, "404 M_NOT_FOUND");
+
+    let last = ann.say(old, "moving on").await?;
+    let new = &upgrade(ann, old, "12").await?;
+    assert_eq!(ann.get(&path(new, "encryption")).await?, megolm);
+    let predecessor = ann.get(&path(new, "create")).await?["predecessor"].take();
+    assert_eq!(predecessor, json!({ "room_id": old, "event_id": last }));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_room_that_another_server_has_replaced_is_not_replaced_again() -> Result<()> {
+    const FAY: &str = "@fay:far.test";
+    let stage = Stage::new().await?;
+    let (ann, far, old) = (&stage.ann, &stage.far, &stage.room().await?);
+    far.join(old, FAY).await?;
+    let promotion = ann.set_power(old, &[(FAY, 150)]).await?;
+    let content = json!({ "body": "", "replacement_room": far.create_room(FAY, "12", "public")? });
+    far.send(old, Draft::state(FAY, "m.room.tombstone", "", content).after([promotion])).await?;
+    let (path, to) = (format!("/rooms/{old}/upgrade"), json!({ "new_version": "12" }));
+    assert_eq!(attempt(ann, Method::POST, &path, to).await?, "400 M_BAD_STATE");
+    ann.set_state(old, "m.room.tombstone", "", json!({})).await?;
+    upgrade(ann, old, "12").await.map(drop)
 }

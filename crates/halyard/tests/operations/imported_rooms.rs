@@ -77,6 +77,37 @@ async fn rooms_are_made_with_their_members_or_not_at_all_and_only_once() -> Resu
     Ok(())
 }
 
+#[tokio::test]
+async fn a_room_that_was_refused_can_be_corrected_and_keeps_no_alias() -> Result<()> {
+    let site = closed_site().await?;
+    let admin = admin_listener(&site).await?;
+    let [ann, bob] = ["ann", "bob"].map(|name| format!("@{name}:{SERVER}"));
+    import(&admin, &json!([{ "user": ann, "password_hash": BCRYPT_HASH }, { "user": bob }]))
+        .await?;
+    let outcome = async |key: &str, created_ts: u64, settings: Value| {
+        let room = json!({ "key": key, "creator": ann, "created_ts": created_ts, "settings": settings, "members": [bob] });
+        let answer = post(&admin, "rooms", json!({ "rooms": [room] })).await?.1;
+        anyhow::Ok(answer["rooms"][0]["errcode"].as_str().unwrap_or("made").to_owned())
+    };
+    let (device, open) = (site.homeserver.login("ann").await?, json!({ "preset": "public_chat" }));
+    for key in ["taken", "free"] {
+        let closed = json!({ "preset": "private_chat", "room_alias_name": key });
+        assert_eq!(outcome(key, 1, closed).await?, "M_FORBIDDEN");
+    }
+    device.create_room(json!({ "room_alias_name": "taken" })).await?;
+    for key in ["taken", "free"] {
+        assert_eq!(outcome(key, 1, open.clone()).await?, "made");
+    }
+    let alias = format!("/directory/room/%23free:{SERVER}");
+    assert_eq!(device.request(Method::GET, &alias, None).await?.status, 404);
+
+    assert_eq!(outcome("microseconds", 1_700_000_000_000_000, open).await?, "M_INVALID_PARAM");
+    let deep = (0..110).fold(json!({}), |inner, _| json!({ "in": inner }));
+    let deep = json!({ "preset": "public_chat", "creation_content": deep });
+    assert_eq!(outcome("deep", 1, deep).await?, "M_BAD_JSON");
+    Ok(())
+}
+
 /// Passes requests on, and hangs up in place of every third answer to one that makes something.
 async fn losing_answers(url: &str, lost: Arc<AtomicUsize>) -> Result<String> {
     let server = url.trim_start_matches("http://").trim_end_matches('/').to_owned();

@@ -108,11 +108,6 @@ impl Graph<'_> {
         rooms.collect()
     }
 
-    /// The event that current state has under `key`.
-    pub fn current_id(&self, key: &StateKey) -> Option<OwnedEventId> {
-        Some(self.at_key(self.head.current, key)?.id().clone())
-    }
-
     fn add_local(
         &mut self,
         Composed { node, parents, before }: Composed,

@@ -1,14 +1,15 @@
 //! The room directory, room summaries and the search for members. All read current state, so a
 //! commit has no index to keep for them.
 
-use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
+use std::{cmp::Reverse, collections::BTreeMap, iter::successors, sync::Arc};
 
-use halyard_model::{Event, Json, Membership, Result, StateKey};
-use halyard_partition::{Table, Txn, View};
+use halyard_model::{CommitNo, Event, Json, Membership, Result, StateKey};
+use halyard_partition::{Rows, Table, Txn, View};
 use halyard_protocol::finding::{
     DescribeRoom, Description, Directory, Rank, ReadBans, ReadDirectory, SearchMembers, SetListed,
     shown_join_rule,
 };
+use halyard_protocol::rooms::Settings;
 use ruma::{
     OwnedRoomId, RoomId, ServerName,
     room::{JoinRule, JoinRuleSummary, RoomSummary, RoomType},
@@ -90,10 +91,20 @@ pub fn search_members(view: &View, query: SearchMembers) -> Result<Vec<Arc<Event
     Ok(found.into_values().collect())
 }
 
-pub fn read_bans(view: &View, ReadBans { room }: ReadBans) -> Result<Vec<Arc<Event>>> {
+pub fn read_bans(view: &View, ReadBans { room }: ReadBans) -> Result<(Vec<Arc<Event>>, CommitNo)> {
     let members = state::members_at(view, &room, view.upto());
     let banned = members.filter(|member| member.membership == Some(Membership::Ban));
-    Ok(banned.map(|member| events::event(view, &room, &member.id)).collect())
+    Ok((banned.map(|member| events::event(view, &room, &member.id)).collect(), view.upto()))
+}
+
+pub fn have_changed(rows: &Rows, room: &RoomId, Settings { kinds, as_of }: &Settings) -> bool {
+    let earlier = |commit: &CommitNo| state::last_changed(rows, room, CommitNo(commit.0 - 1));
+    let commits = successors(state::last_changed(rows, room, rows.upto()), earlier);
+    let commits = commits.take_while(|commit| commit > as_of);
+    commits.flat_map(|commit| state::deltas_of_commit(rows, room, commit)).any(|delta| {
+        let (old, new) = (delta.old.map(|it| it.membership), delta.new.map(|it| it.membership));
+        kinds.contains(&delta.key.kind) || [old, new].contains(&Some(Some(Membership::Ban)))
+    })
 }
 
 fn is_resident(view: &View, ours: &ServerName, room: &RoomId) -> bool {

@@ -24,6 +24,7 @@ mod totals;
 mod unread;
 
 pub use commit::{RoomChange, commit};
+pub use finding::have_changed;
 use halyard_partition::Builder;
 pub use members::{joined_from, servers};
 pub use memo::HistoryMemo;

@@ -23,9 +23,13 @@ use crate::{
 const MAX_QUICK_DRAFTS: usize = 16;
 
 pub fn create_room(server: &Server, txn: &mut Txn, command: CreateRoom) -> Result<()> {
+    creation::require_not_abandoned(txn, &command.room)?;
+    make_room(server, txn, command)
+}
+
+fn make_room(server: &Server, txn: &mut Txn, command: CreateRoom) -> Result<()> {
     let CreateRoom { room, version, create, drafts } = command;
     need_time_if_many(txn, &drafts)?;
-    creation::require_not_abandoned(txn, &room)?;
     let mut own =
         drafts.iter().filter(|draft| draft.state_key.as_deref() == Some(draft.sender.as_str()));
     own.try_for_each(|draft| order::of_draft(txn, draft))?;
@@ -40,11 +44,12 @@ pub fn create_room(server: &Server, txn: &mut Txn, command: CreateRoom) -> Resul
 }
 
 pub fn import_room(server: &Server, txn: &mut Txn, command: ImportRoom) -> Result<()> {
-    let ImportRoom { room, version, create, drafts } = command;
+    let ImportRoom { room, version, create, drafts, alias } = command;
     if HEADS.get(txn, (&room,)).is_some_and(|head| head.has_state()) {
         return Ok(());
     }
-    create_room(server, txn, CreateRoom { room, version, create, drafts })
+    alias.map_or(Ok(()), |alias| creation::require_not_lost(txn, &room, &alias))?;
+    make_room(server, txn, CreateRoom { room, version, create, drafts })
 }
 
 pub fn send_event(server: &Server, txn: &mut Txn, command: SendEvent) -> Result<OwnedEventId> {
@@ -75,15 +80,15 @@ pub fn send_event(server: &Server, txn: &mut Txn, command: SendEvent) -> Result<
 
 pub fn send_events(server: &Server, txn: &mut Txn, command: SendEvents) -> Result<()> {
     let SendEvents { room, drafts, if_allowed, expects } = command;
-    if !expects.is_empty() {
+    if let Some(settings) = &expects {
         drafts.iter().chain(&if_allowed).try_for_each(|draft| order::of_draft(txn, draft))?;
+        if halyard_history::have_changed(txn, &room, settings) {
+            return Disorder::Overtaken.refuse();
+        }
     }
     need_time_if_many(txn, &drafts)?;
     let mut turn = draft_turn(server, txn, &room, false)?;
     turn.run(|graph| {
-        if expects.iter().any(|(key, event)| graph.current_id(key) != *event) {
-            return Disorder::Overtaken.refuse();
-        }
         send_all(graph, &drafts)?;
         for draft in &if_allowed {
             if graph.prepare(draft, &[], now_ms()).is_ok() {

@@ -2,10 +2,11 @@
 
 use halyard_graph::testing::{History, draft, member};
 use halyard_identity::ROOM_VERSIONS;
-use halyard_model::{Membership, StateKey, Transaction};
+use halyard_model::{Membership, Transaction};
 use halyard_protocol::{
+    finding::ReadBans,
     history::ReadEvent,
-    rooms::{CreateRoom, ReadAllowedRooms, SendEvent, SendEvents},
+    rooms::{CreateRoom, ReadAllowedRooms, SendEvent, SendEvents, Settings},
 };
 use ruma::{RoomVersionId::V11, owned_room_id};
 use serde_json::{Value, json};
@@ -154,14 +155,17 @@ fn redacting_a_redaction_takes_its_reason_out_of_the_first_target() {
 #[test]
 fn a_batch_is_refused_whole_if_any_state_that_it_expects_has_changed() {
     let (mut scene, _) = Scene::joined(V11);
-    let batch = |scene: &Scene, kinds: &[&str]| {
+    let (_, as_of) = scene.partition.read(ReadBans { room: scene.history.room.clone() }).unwrap();
+    let batch = |scene: &Scene, kind: &str| {
         let SendEvent { room, draft, .. } = scene.command(message(ANN, "closing"));
-        let expects = kinds.iter().map(|kind| (StateKey::new(*kind, ""), None));
-        SendEvents { expects: expects.collect(), ..SendEvents::new(room, vec![draft]) }
+        let expects = Some(Settings { kinds: vec![kind.into()], as_of });
+        SendEvents { expects, ..SendEvents::new(room, vec![draft]) }
     };
-    let (stale, before) =
-        (batch(&scene, &["absent", "m.room.power_levels"]), scene.partition.position());
+    for kind in ["topic", "name"] {
+        scene.remote(setting(ADMIN, kind, json!({})));
+    }
+    let (stale, before) = (batch(&scene, "m.room.topic"), scene.partition.position());
     assert!(scene.partition.write(stale).is_err() && scene.partition.position() == before);
-    let current = batch(&scene, &["absent"]);
+    let current = batch(&scene, "m.room.power_levels");
     scene.partition.write(current).unwrap();
 }

@@ -1,0 +1,20 @@
+# An upgrade lacked a ban that came before its tombstone
+
+Found by the model-run test of clients.
+
+## How it showed
+
+A ban, or a change to invite-only, was acknowledged while an upgrade ran. The banned user then joined the new room.
+
+## Cause
+
+The tombstone expected only the power levels, the alias and the tombstone to be as they were read. A list of keys could not have covered a new ban anyway.
+
+## Fix
+
+The tombstone names the commit as of which the state was read, and the store refuses it if any delta since touches a ban or a type that is carried
+over. The upgrade then leaves its room and starts again. During a stream of bans it gets 503.
+
+## Test
+
+`all_that_was_set_before_an_upgrades_tombstone_is_in_the_new_room` in `crates/halyard/tests/accounts/finding.rs`.
