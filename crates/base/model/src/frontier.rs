@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ClusterMap, CommitNo, Epoch, Era, PartitionId, Position, Record};
 
-/// A sync token from before the oldest of these is reset.
-const REIGNS_KEPT: usize = 1024;
+/// Release 0.2.0 kept only this many, so a list that is as long may lack its first.
+const REIGNS_ONCE_KEPT: usize = 1024;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Frontier {
@@ -22,7 +22,7 @@ pub struct Frontier {
     pub position: Position,
     pub partitions: Vec<Arc<Ordered>>,
     pub map: Arc<ClusterMap>,
-    /// Where each of the epoch's latest reigns began, oldest first.
+    /// Where each of the epoch's reigns began, oldest first.
     pub reigns: Arc<[(Position, NonZeroU32)]>,
 }
 
@@ -62,7 +62,7 @@ impl Frontier {
 
     /// Before the first reign, this is the epoch's own number.
     pub fn era_at(&self, position: Position) -> Era {
-        let reign = self.reigns.iter().rfind(|(began, _)| *began <= position);
+        let reign = self.reigns[..self.reigns.partition_point(|it| it.0 <= position)].last();
         Era(self.epoch.0 ^ reign.map_or(0, |(_, reign)| reign.get().into()))
     }
 
@@ -77,7 +77,7 @@ impl Frontier {
 
     /// Whether a position of that era may be in this log's history, or could yet come to be.
     pub fn admits(&self, era: Era, position: Position) -> bool {
-        let is_forgotten = self.reigns.len() == REIGNS_KEPT && position < self.reigns[0].0;
+        let is_forgotten = self.reigns.len() >= REIGNS_ONCE_KEPT && position < self.reigns[0].0;
         match is_forgotten {
             true => (era.0 ^ self.epoch.0) >> u32::BITS == 0,
             false => self.vouches_for(era, position),
@@ -114,8 +114,7 @@ impl Frontier {
             Record::MapChange(change) => change.apply_to(Arc::make_mut(&mut self.map)),
             Record::Typing(_) => {}
             Record::Reign(reign) => {
-                let kept = &self.reigns[self.reigns.len().saturating_sub(REIGNS_KEPT - 1)..];
-                self.reigns = [kept, &[(self.position, *reign)]].concat().into();
+                self.reigns = [&self.reigns[..], &[(self.position, *reign)]].concat().into();
             }
         }
     }
@@ -156,8 +155,14 @@ mod tests {
     fn no_number_of_reigns_cuts_off_a_position_of_the_same_epoch() {
         let [first, other] = [7, 8].map(|epoch| Frontier::new(Epoch(epoch << 32), Arc::default()));
         let log = after(&first, 1..3000);
-        assert_eq!(log.reigns.len(), REIGNS_KEPT);
-        assert!((1..3000).step_by(97).all(|reigns| admits(&log, &after(&first, 1..reigns))));
-        assert!(!admits(&log, &other));
+        let seen = Vec::from_iter((1..3000).step_by(97).map(|reigns| after(&first, 1..reigns)));
+        assert!(seen.iter().all(|seen| log.vouches_for(seen.era(), seen.position)));
+
+        let reigns = log.reigns[log.reigns.len() - REIGNS_ONCE_KEPT..].into();
+        let upgraded = after(&Frontier { reigns, ..log.clone() }, 3000..3005);
+        for log in [log, upgraded] {
+            assert!(seen.iter().all(|seen| admits(&log, seen)));
+            assert!(!admits(&log, &other));
+        }
     }
 }
