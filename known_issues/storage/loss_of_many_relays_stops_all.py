@@ -1,6 +1,6 @@
 """Workers turn to the log when every relay is lost.
 
-All 13 relays of a cluster are killed. With `--control` it has 12.
+All 86 relays of a cluster of 89 nodes are killed. With `--control` it has one fewer.
 """
 
 from common import CONTROL, first_user, run
@@ -9,7 +9,7 @@ from promises.cluster import running
 
 
 async def case():
-    async with running(log=1, store=1, relay=12 if CONTROL else 13, sync=1) as cluster, open_session() as session:
+    async with running(log=1, store=1, relay=85 if CONTROL else 86, sync=1) as cluster, open_session() as session:
         ann = await first_user(session, cluster)
         room = await ann.create_room()
         for relay in cluster.with_role("relay"):

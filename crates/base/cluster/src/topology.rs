@@ -17,6 +17,8 @@ const RELAY_FAN_OUT: usize = 6;
 const RELAYS_PER_STORES_RELAY: usize = 5;
 /// And how many of the stores'. They share the work of handing every body to each top relay.
 const TOP_STORES_RELAYS: usize = 4;
+/// The most nodes that may turn to the log at once: its own relays, and those just below them.
+const CALLERS_OF_LOG: usize = TOP_RELAYS * (1 + RELAY_FAN_OUT) + TOP_STORES_RELAYS;
 /// How many relays a node uses, and how many more it tries if it reaches none of those.
 const RELAYS_TRIED: usize = 3;
 /// Few, so that an outage does not make every node connect to every other.
@@ -77,6 +79,7 @@ pub fn upstream_of(map: &ClusterMap, name: &str, own: &Node) -> Upstream {
     let log = match are_few {
         true if relays.len() < RELAYS_TRIED => LogUse::AfterRelays,
         true => LogUse::IfNoRelayIsReached,
+        false if map.nodes.len() <= CALLERS_OF_LOG => LogUse::IfNoRelayIsReached,
         false => LogUse::Never,
     };
     let spare_relays = sources.take(RELAYS_TRIED).collect();
@@ -214,6 +217,14 @@ mod tests {
             assert_eq!(callers, TOP_RELAYS * (1 + RELAY_FAN_OUT) + TOP_STORES_RELAYS);
             assert_eq!(upstream_of(&map, "sync-1", &worker).log, LogUse::Never);
         }
+    }
+
+    #[test]
+    fn a_cluster_that_the_log_could_serve_alone_outlives_all_its_relays() {
+        let worker = Node::new("worker", [Role::Sync]);
+        let log_use = |nodes| upstream_of(&map_of(Role::Relay, nodes), "sync-1", &worker).log;
+        assert_eq!([13, 88].map(log_use), [LogUse::IfNoRelayIsReached; 2]);
+        assert_eq!(log_use(89), LogUse::Never);
     }
 
     #[test]
