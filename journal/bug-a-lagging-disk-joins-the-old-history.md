@@ -17,6 +17,11 @@ two good ones.
 A starting replica does not catch up with a peer that knows of a loss, unless that peer heard this very process when it started
 itself. The cost is that a node which restarts while history is lost may wait until that is mended or forced.
 
+A later test restarted the old disks in between. They forgot the loss and heard the lagging one anew, so it joined them after all. A node
+now notes a loss on its disk until its doubt ends, and such a peer counts as one that knows. The note changes nothing else, and gives
+nobody a vote. The rule holds only [while a majority is ahead](bug-returned-disks-wait-for-a-running-peer.md).
+
 ## Test
 
-`a_disk_that_lags_does_not_return_to_a_group_that_is_known_to_have_lost_history` in `crates/base/replica/src/recovery.rs`.
+`a_disk_that_lags_does_not_return_to_a_group_that_is_known_to_have_lost_history` in `crates/base/replica/src/recovery.rs`, and
+`a_disk_that_lags_stays_out_of_the_old_history_also_when_that_restarts` in `crates/halyard/tests/operations/lost_history.rs`.

@@ -26,7 +26,7 @@ Three things were not enough:
   replica defends its unapplied entries too.
 
 Preferring the longer history was rejected, since both sides may hold acknowledged writes. Forcing goes on with the history
-that most copies hold. Where the entry to compare has been trimmed, only terms and a leader's length can tell.
+that most copies hold. Where the entry to compare has been trimmed, [the rows tell](bug-a-trimmed-log-hides-a-rival.md).
 
 It costs a starting replica one more call to each peer. The calls between nodes changed.
 

@@ -20,11 +20,9 @@ exactly those in doubt. The log's leader puts one audit to the stores for all wh
 A halt kept in the log was rejected. It would begin only once the loss was known, and the first write comes before that.
 
 The cost is availability. After a whole restart writes wait until every partition has a leader, or for 10 s after the
-last that came up. Past those 10 s a loss in that partition is found too late to keep the others from writing. Waiting for ever would let one
-dead partition stop a restarted cluster.
+last that came up. Past those 10 s, [one whole copy](bug-a-late-store-hides-lost-history.md) speaks for a partition.
 
 ## Test
 
 `no_partition_takes_writes_on_stores_that_were_rolled_back` and `no_partition_takes_writes_under_a_log_that_was_rolled_back` in
 `crates/halyard/tests/operations/lost_history.rs`.
-`known_issues/operator/late_store_hides_lost_history.py` shows what is left.

@@ -45,10 +45,13 @@ async fn ask_stores(network: &Network, map: &ClusterMap) -> Audited {
     let stores = map.nodes.values().filter(|node| node.roles.contains(&Role::Store));
     let calls = stores.map(|node| timeout(ANSWER_WAIT, network.call(&node.address, Audit)));
     let (mut answers, mut audited) = (FuturesUnordered::from_iter(calls), Audited::new());
-    while audited.len() < map.partitions.len()
+    while audited.values().filter(|it| it.is_final()).count() < map.partitions.len()
         && let Some(answer) = answers.next().await
     {
-        audited.extend(answer.into_iter().flatten().flatten());
+        for (partition, testimony) in answer.into_iter().flatten().flatten() {
+            let strongest = audited.entry(partition).or_insert(testimony);
+            *strongest = testimony.max(*strongest);
+        }
     }
     audited
 }

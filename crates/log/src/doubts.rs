@@ -4,6 +4,9 @@
 //! the log. A write to it would be missing from the newer disks, which could then not be put back.
 //! So a node is in doubt from its start until every partition has agreed with the log. Meanwhile
 //! it orders no commit if it leads the log, and decides none if it leads a partition.
+//!
+//! A partition without a leader may be the only one that would show the loss. So it stops holding
+//! up the others only once one of its copies has shown all that the log has ordered.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -13,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::audits::ANSWER_WAIT;
 
-/// A partition that is down must not stop the others for longer than this after the last came up.
+/// How long after the last partition came up one that has no leader may still elect one.
 const WAIT_FOR_SILENT: Duration = Duration::from_secs(10);
 const PAUSES: (Duration, Duration) = (Duration::from_millis(20), Duration::from_secs(1));
 
@@ -54,7 +57,7 @@ pub async fn settle(host: Host, cluster: Cluster) {
 #[derive(Debug, PartialEq, Eq)]
 enum Standing {
     Unproven,
-    /// Some partitions have been silent for too long to wait for.
+    /// Some partitions have long had no leader, but a copy of each is whole.
     Presumed,
     Lost,
     Cleared,
@@ -62,9 +65,9 @@ enum Standing {
 
 struct Inquiry {
     partitions: usize,
-    /// The last word of each.
+    /// The last final word of each, or else a weaker one.
     heard: Audited,
-    /// When a partition was last heard for the first time.
+    /// When a partition last gave its first final word.
     progress: Option<Instant>,
     has_given_up: bool,
 }
@@ -79,14 +82,21 @@ impl Inquiry {
     }
 
     fn hear(&mut self, audited: Audited, now: Instant) -> Standing {
-        if audited.keys().any(|partition| !self.heard.contains_key(partition)) {
-            self.progress = Some(now);
+        for (partition, testimony) in audited {
+            let was_final = self.heard.get(&partition).is_some_and(|it| it.is_final());
+            if testimony.is_final() && !was_final {
+                self.progress = Some(now);
+            }
+            if testimony.is_final() || !was_final {
+                self.heard.insert(partition, testimony);
+            }
         }
-        self.heard.extend(audited);
         self.has_given_up |= self.deadline().is_some_and(|deadline| now >= deadline);
-        if self.heard.values().any(Option::is_some) {
+        if self.heard.values().any(|it| it.loss().is_some()) {
             Standing::Lost
-        } else if self.heard.len() == self.partitions {
+        } else if self.heard.len() < self.partitions {
+            Standing::Unproven
+        } else if self.heard.values().all(|it| it.is_final()) {
             Standing::Cleared
         } else if self.has_given_up {
             Standing::Presumed
@@ -98,24 +108,39 @@ impl Inquiry {
 
 #[cfg(test)]
 mod tests {
-    use halyard_cluster::admin::Loss;
+    use halyard_cluster::admin::{
+        Loss,
+        Testimony::{self, Agrees, Held, Lost},
+    };
     use halyard_model::PartitionId;
 
     use super::*;
 
+    fn hearing(partitions: usize) -> impl FnMut(u64, &[(u16, Testimony)]) -> Standing {
+        let (mut inquiry, start) = (Inquiry::new(partitions), Instant::now());
+        move |seconds, words| {
+            let audited = words.iter().map(|(id, word)| (PartitionId(*id), *word)).collect();
+            inquiry.hear(audited, start + Duration::from_secs(seconds))
+        }
+    }
+
     #[test]
     fn a_silent_partition_is_waited_for_only_so_long_but_a_lost_one_until_it_agrees() {
-        let (mut inquiry, start) = (Inquiry::new(2), Instant::now());
-        let mut hear = |seconds, word: Option<(u16, Option<Loss>)>| {
-            let audited = word.into_iter().map(|(id, loss)| (PartitionId(id), loss)).collect();
-            inquiry.hear(audited, start + Duration::from_secs(seconds))
-        };
-        assert_eq!(hear(0, None), Standing::Unproven);
-        assert_eq!(hear(60, None), Standing::Unproven, "the stores may still be booting");
-        assert_eq!(hear(61, Some((0, None))), Standing::Unproven);
-        assert_eq!(hear(71, Some((0, None))), Standing::Presumed);
-        assert_eq!(hear(80, Some((1, Some(Loss::InPartition)))), Standing::Lost);
-        assert_eq!(hear(900, None), Standing::Lost);
-        assert_eq!(hear(901, Some((1, None))), Standing::Cleared);
+        let mut hear = hearing(2);
+        assert_eq!(hear(0, &[(0, Held), (1, Held)]), Standing::Unproven);
+        assert_eq!(hear(60, &[]), Standing::Unproven, "the stores may still be booting");
+        assert_eq!(hear(61, &[(0, Agrees)]), Standing::Unproven);
+        assert_eq!(hear(71, &[(0, Agrees)]), Standing::Presumed);
+        assert_eq!(hear(80, &[(1, Lost(Loss::InPartition))]), Standing::Lost);
+        assert_eq!(hear(900, &[(1, Held)]), Standing::Lost);
+        assert_eq!(hear(901, &[(1, Agrees)]), Standing::Cleared);
+    }
+
+    #[test]
+    fn a_partition_is_waited_for_until_some_copy_of_it_is_whole() {
+        let mut hear = hearing(2);
+        assert_eq!(hear(0, &[(0, Agrees)]), Standing::Unproven);
+        assert_eq!(hear(900, &[(0, Agrees)]), Standing::Unproven);
+        assert_eq!(hear(901, &[(1, Held)]), Standing::Presumed);
     }
 }

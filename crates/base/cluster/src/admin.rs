@@ -37,7 +37,7 @@ pub struct Status {
     pub partition_leaders: Vec<Option<String>>,
 }
 
-/// Has a store compare with the log the partitions that it leads, or finds empty on every node.
+/// Has a store compare its replicas with the log.
 #[derive(Serialize, Deserialize)]
 pub struct Audit;
 
@@ -46,8 +46,31 @@ impl Message for Audit {
     type Reply = Audited;
 }
 
-/// The partitions that could be compared with the log. `None` is for one that agrees.
-pub type Audited = BTreeMap<PartitionId, Option<Loss>>;
+/// The partitions of which something could be said.
+pub type Audited = BTreeMap<PartitionId, Testimony>;
+
+/// How a partition compares with the log, with the weakest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Testimony {
+    /// One copy has all that the log has ordered. It does not lead, so it speaks for no other.
+    Held,
+    Agrees,
+    Lost(Loss),
+}
+
+impl Testimony {
+    /// Whether it speaks for the whole partition.
+    pub fn is_final(self) -> bool {
+        self != Self::Held
+    }
+
+    pub fn loss(self) -> Option<Loss> {
+        match self {
+            Self::Lost(loss) => Some(loss),
+            Self::Held | Self::Agrees => None,
+        }
+    }
+}
 
 /// Has the log's leader put an [`Audit`] to every store, after this call was made.
 #[derive(Clone, Serialize, Deserialize)]
@@ -63,7 +86,7 @@ impl Message for AuditAll {
 }
 
 /// Which of a partition and the log lacks history that the other has.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Loss {
     InPartition,
     InLog,

@@ -200,7 +200,7 @@ impl Cluster {
         self.0.frontiers.submit(()).await
     }
 
-    /// Compares every partition that has a leader with the log, as both are after this call.
+    /// Compares the partitions with the log, as both are after this call.
     pub async fn audit(&self) -> Result<Audited> {
         self.0.links.ask_log_leader(AuditAll).await
     }

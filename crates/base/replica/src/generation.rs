@@ -17,9 +17,9 @@ impl Generation {
         Self(term >> u32::BITS)
     }
 
-    /// A restore cannot ask the disks that it replaces, and may repeat an earlier restore, so only
-    /// the clock can put it after them. That matters only if such a disk is started by mistake.
-    pub fn of_restore() -> Self {
+    /// For a history that replaces disks which cannot be asked, as in a restore. Only the clock can
+    /// put it after them. That matters only if such a disk is started by mistake.
+    pub fn by_clock() -> Self {
         Self(SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs())
     }
 

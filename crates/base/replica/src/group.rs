@@ -6,7 +6,9 @@ use std::{
     time::Duration,
 };
 
-use openraft::{LogIdOptionExt, ReadPolicy, async_runtime::WatchReceiver};
+use openraft::{
+    EntryPayload, LogIdOptionExt, RaftLogReader, ReadPolicy, async_runtime::WatchReceiver,
+};
 use tokio::{
     sync::watch,
     time::{Instant, sleep},
@@ -14,13 +16,14 @@ use tokio::{
 use tokio_util::sync::DropGuard;
 
 use crate::{
-    disk::View,
+    disk::{Space, View},
     doubt::Doubts,
     host::Host,
     machine::Machine,
-    proposals::{Leadership, Pending, Proposals, ProposeError},
+    proposals::{Leadership, Pending, Proposals, ProposeError, unpack},
     recovery::is_removed,
     replica::{Phase, Replica, Status},
+    storage::Applied,
     types::{Member, Members},
 };
 
@@ -57,6 +60,18 @@ impl<M: Machine> Group<M> {
         self.0.replica.storage.rows.view()
     }
 
+    /// The rows, and the entries that follow them in this replica's log, committed or not.
+    pub async fn view_and_unapplied(&self) -> io::Result<(View, Vec<M::Entry>)> {
+        let view = self.view();
+        let first = Applied::of(&view)?.last.next_index();
+        let entries = self.0.replica.storage.log.clone().try_get_log_entries(first..).await?;
+        let proposed = entries.iter().filter_map(|entry| match &entry.payload {
+            EntryPayload::Normal(proposal) if !proposal.is_opening() => Some(unpack(proposal)),
+            _ => None,
+        });
+        Ok((view, proposed.collect::<io::Result<_>>()?))
+    }
+
     /// `Some` while this replica leads. On any change, drop whatever was built on pending proposals.
     pub fn leadership(&self) -> watch::Receiver<Option<Leadership>> {
         self.0.proposals.leadership().subscribe()
@@ -68,10 +83,11 @@ impl<M: Machine> Group<M> {
         leadership: Leadership,
         entry: M::Entry,
     ) -> Result<Pending<M::Outcome>, ProposeError> {
-        if self.0.replica.disk.is_full() {
-            return Err(ProposeError::DiskFull);
+        match self.0.replica.disk.space() {
+            Space::Enough => self.0.proposals.propose(leadership, entry),
+            Space::Low if M::may_use_reserve(&entry) => self.0.proposals.propose(leadership, entry),
+            Space::Low | Space::Exhausted => Err(ProposeError::DiskFull),
         }
-        self.0.proposals.propose(leadership, entry)
     }
 
     /// For a leader with several writers. It should gather their writes into one entry until the

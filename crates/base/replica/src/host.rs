@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    io,
+    io, mem,
     sync::{
         Arc, Weak,
         atomic::{AtomicUsize, Ordering::SeqCst},
@@ -127,7 +127,10 @@ impl Host {
 
     /// While there is one, the node's replicas leave the lead to those that have none.
     pub fn set_doubt(&self, doubt: Option<Doubt>) {
-        self.0.doubt.send_if_modified(|held| std::mem::replace(held, doubt) != doubt);
+        let has_changed = self.0.doubt.send_if_modified(|held| mem::replace(held, doubt) != doubt);
+        if has_changed && doubt.is_none_or(|doubt| doubt.is_loss_known) {
+            self.0.disk.note_loss(doubt.is_some());
+        }
     }
 
     pub fn doubt(&self) -> Option<Doubt> {
@@ -202,15 +205,11 @@ impl Replicas {
         })
     }
 
-    pub async fn fingerprint(
-        &self,
-        probe: Probe,
-        index: u64,
-    ) -> Result<Option<Fingerprint>, Refusal> {
+    pub async fn fingerprint(&self, probe: Probe, index: u64) -> Result<Fingerprint, Refusal> {
         Ok(match self.find(probe).await? {
             Found::Open(replica) => replica.storage.fingerprint(index).await?,
             Found::Stored(Some(storage), _changing) => storage.fingerprint(index).await?,
-            Found::Stored(None, _) => None,
+            Found::Stored(None, _) => Fingerprint::default(),
         })
     }
 

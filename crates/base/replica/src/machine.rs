@@ -17,6 +17,11 @@ pub trait Machine: Send + 'static {
     /// Its group is founded empty only after [`allow_founding`](crate::Group::allow_founding).
     const NEEDS_LEAVE_TO_FOUND: bool = false;
 
+    /// Whether the entry is small and may be the way out of a full disk, so that it can use the reserve.
+    fn may_use_reserve(_entry: &Self::Entry) -> bool {
+        false
+    }
+
     /// Rebuilds whatever is kept in memory: at the start, and after a snapshot replaced the rows.
     fn load(&mut self, view: &View) -> io::Result<()>;
 
@@ -69,6 +74,10 @@ impl Batch {
     fn write(&mut self, key: Slice, value: Option<Slice>) {
         assert!(key.first().is_some_and(|&first| first != RESERVED[0]), "a reserved key");
         self.writes.insert(key, value);
+    }
+
+    pub(crate) fn put_reserved(&mut self, key: Vec<u8>, value: Vec<u8>) {
+        self.writes.insert(key.into(), Some(value.into()));
     }
 
     pub(crate) fn into_writes(self) -> impl Iterator<Item = (Slice, Option<Slice>)> {

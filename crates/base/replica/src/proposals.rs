@@ -14,6 +14,7 @@ use std::{
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::{
@@ -164,10 +165,10 @@ impl<M: Machine> Proposals<M> {
     }
 }
 
-fn decompress(entry: &[u8]) -> io::Result<Vec<u8>> {
+pub fn unpack<T: DeserializeOwned>(proposal: &Proposal) -> io::Result<T> {
     let invalid = |error| io::Error::new(io::ErrorKind::InvalidData, error);
-    let (bytes, block) = lz4_flex::block::uncompressed_size(entry).map_err(invalid)?;
-    lz4_flex::decompress(block, bytes.min(MAX_ENTRY_BYTES)).map_err(invalid)
+    let (bytes, block) = lz4_flex::block::uncompressed_size(&proposal.entry).map_err(invalid)?;
+    decode(&lz4_flex::decompress(block, bytes.min(MAX_ENTRY_BYTES)).map_err(invalid)?)
 }
 
 /// Runs the machine, and hands each outcome to its proposer once readers can see the effect.
@@ -193,9 +194,7 @@ impl<M: Machine> Apply for Applier<M> {
             Some(Waiting { entry, outcome, .. }) => {
                 self.outcomes.push((outcome, self.machine.apply(term, entry, batch)?));
             }
-            None => {
-                drop(self.machine.apply(term, decode(&decompress(&proposal.entry)?)?, batch)?)
-            }
+            None => drop(self.machine.apply(term, unpack(proposal)?, batch)?),
         }
         Ok(())
     }

@@ -58,6 +58,8 @@ pub struct Report {
     /// See [`Doubt`](crate::Doubt).
     pub in_doubt_for: Option<Duration>,
     pub knows_of_loss: bool,
+    /// An earlier process on its disk did, and this one has not yet seen the loss end.
+    pub knew_of_loss: bool,
     /// Names its process.
     pub life: u64,
     /// Once it has started, the processes that it heard from then.
@@ -71,6 +73,10 @@ impl Report {
     /// Whether it shows that the asker's group has not gone back as a whole.
     pub fn vouches(&self) -> bool {
         self.is_ready && self.in_doubt_for.is_none() && !self.is_rival
+    }
+
+    pub fn last(&self) -> Option<LogId> {
+        self.history.as_ref()?.last
     }
 }
 
@@ -133,11 +139,16 @@ pub fn judge(
             missing.extend(unheard);
         }
     }
+    // Otherwise the group needs this replica to elect a leader, and only a leader sees a loss end.
+    let is_outrun = membership.get_joint_config().iter().all(|voters| {
+        let ahead = voters.iter().filter_map(report).filter(|it| it.last() > reports[me].last());
+        ahead.count() > voters.len() / 2
+    });
     // Raft would have this replica follow a rival that leads, however few agree with that one.
     let is_ruled = |id: &ReplicaId| {
-        reports
-            .get(&node(id).name)
-            .is_some_and(|it| (it.is_rival && it.is_elected) || may_mislead(&reports[me], it))
+        reports.get(&node(id).name).is_some_and(|it| {
+            (it.is_rival && it.is_elected) || (is_outrun && may_mislead(&reports[me], it))
+        })
     };
     let rulers = Vec::from_iter(membership.voter_ids().filter(is_ruled));
     missing.extend(&rulers);
@@ -163,12 +174,10 @@ pub fn judge(
 /// A disk that lags agrees with both of two histories. If it has just returned to a group that is
 /// known to run on old disks, catching up could make it a rival of those that are yet to return.
 fn may_mislead(own: &Report, peer: &Report) -> bool {
-    let Some((ours, theirs)) = own.history.as_ref().zip(peer.history.as_ref()) else {
-        return false;
-    };
-    peer.knows_of_loss
-        && peer.started_with.as_ref().is_some_and(|heard| !heard.contains(&own.life))
-        && theirs.applied > ours.last
+    let started_before = peer.started_with.as_ref().is_some_and(|heard| !heard.contains(&own.life));
+    own.history.is_some()
+        && (peer.knew_of_loss || (peer.knows_of_loss && started_before))
+        && peer.last() > own.last()
 }
 
 fn newest_membership(reports: &Reports) -> Option<&Membership> {
@@ -319,16 +328,16 @@ mod tests {
     #[test]
     fn a_disk_that_lags_does_not_return_to_a_group_that_is_known_to_have_lost_history() {
         let three = |id, index| report(id, 1, index, &[&[1, 2, 3]]);
-        let verdict = |knows_of_loss, heard| {
-            let (name, mut ahead) = three(2, 9);
-            ahead.history.iter_mut().for_each(|history| history.applied = history.last);
+        let verdict = |knows_of_loss, heard, third| {
+            let (name, ahead) = three(2, 9);
             let ahead = Report { knows_of_loss, started_with: Some([heard].into()), ..ahead };
             let (me, own) = three(1, 5);
-            verdict_of_1([(me, Report { life: 77, ..own }), (name, ahead), three(3, 9)])
+            verdict_of_1([(me, Report { life: 77, ..own }), (name, ahead), three(3, third)])
         };
-        assert_eq!(verdict(true, 11), Verdict::Wait(vec![node(2)]));
-        assert_eq!(verdict(true, 77), join(1, 9), "they started together");
-        assert_eq!(verdict(false, 11), join(1, 9));
+        assert_eq!(verdict(true, 11, 9), Verdict::Wait(vec![node(2)]));
+        assert_eq!(verdict(true, 77, 9), join(1, 9), "they started together");
+        assert_eq!(verdict(false, 11, 9), join(1, 9));
+        assert_eq!(verdict(true, 11, 5), join(1, 9), "there is no majority without it");
     }
 
     #[test]

@@ -291,8 +291,12 @@ impl Replica {
 /// What the disk alone can say, whether or not the group is open.
 pub fn stored_report(disk: &Disk, storage: Option<&Storage>) -> io::Result<Report> {
     static LIFE: LazyLock<u64> = LazyLock::new(rand::random);
-    let mut report =
-        Report { has_set_aside: disk.has_set_aside(), life: *LIFE, ..Report::default() };
+    let mut report = Report {
+        has_set_aside: disk.has_set_aside(),
+        knew_of_loss: disk.knew_of_loss(),
+        life: *LIFE,
+        ..Report::default()
+    };
     if let Some(storage) = storage {
         report.id = Some(storage.id);
         // In this order, because founding turns the seed into history.

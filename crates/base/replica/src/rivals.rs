@@ -7,7 +7,7 @@
 //!
 //! No IO happens here.
 
-use openraft::LogIdOptionExt;
+use openraft::{EntryPayload, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -17,13 +17,33 @@ use crate::{
     types::{Entry, LogId, encode},
 };
 
-/// Of one entry. Its id is not enough, since a group that went back uses its terms again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Fingerprint(u64);
+/// Of a history up to one entry, as far as a replica can still tell. Ids are not enough, since a
+/// group that went back uses its terms again.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Fingerprint {
+    /// The hash of that entry, until the log is trimmed.
+    pub entry: Option<u64>,
+    /// The hash of the last [landmark](is_landmark) up to it, once it is applied.
+    pub landmark: Option<u64>,
+}
 
 impl Fingerprint {
-    pub fn of(entry: &Entry) -> Self {
-        Self(xxh3_64(&encode(entry)))
+    pub fn differs_from(self, other: Self) -> bool {
+        let differ = |one: Option<u64>, other| one.zip(other).is_some_and(|(a, b)| a != b);
+        differ(self.entry, other.entry) || differ(self.landmark, other.landmark)
+    }
+}
+
+pub fn hash(entry: &Entry) -> u64 {
+    xxh3_64(&encode(entry))
+}
+
+/// Histories part only where a leadership begins, so the rows keep those entries' hashes for good.
+pub fn is_landmark(entry: &Entry) -> bool {
+    match &entry.payload {
+        EntryPayload::Blank => true,
+        EntryPayload::Normal(proposal) => proposal.is_opening(),
+        EntryPayload::Membership(_) => false,
     }
 }
 
@@ -31,7 +51,7 @@ impl Fingerprint {
 pub enum Comparison {
     Alike,
     Rivals,
-    /// They are rivals if both still have the entry at this index, and it differs.
+    /// They are rivals if their fingerprints at this index differ.
     DependsOn(u64),
 }
 

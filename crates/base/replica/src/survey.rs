@@ -52,13 +52,12 @@ impl<'a> Survey<'a> {
         self.call(node, EnterTerm(self.probe(node), term)).await
     }
 
-    /// The inner `None` is for an entry that the node does not hold.
-    async fn fingerprint(&self, node: &Member, index: u64) -> Option<Option<Fingerprint>> {
+    async fn fingerprint(&self, node: &Member, index: u64) -> Option<Fingerprint> {
         self.call(node, AskFingerprint(self.probe(node), index)).await
     }
 
     /// The report of `peer`, which says whether it is a rival of the replica that `own` describes.
-    pub async fn compared<F: Future<Output = Option<Option<Fingerprint>>>>(
+    pub async fn compared<F: Future<Output = Option<Fingerprint>>>(
         &self,
         own: &Report,
         own_fingerprint: impl FnOnce(u64) -> F,
@@ -70,7 +69,7 @@ impl<'a> Survey<'a> {
             Comparison::Rivals => true,
             Comparison::DependsOn(index) => {
                 let theirs = self.fingerprint(peer, index).await?;
-                own_fingerprint(index).await?.zip(theirs).is_some_and(|(a, b)| a != b)
+                own_fingerprint(index).await?.differs_from(theirs)
             }
         };
         Some(Report { is_rival, ..report })
@@ -117,7 +116,7 @@ pub async fn majority(network: &Network, group: GroupId, nodes: &[Member]) -> Op
     let is_united = |side: &Reports| {
         !rivals.iter().any(|(one, other)| side.contains_key(*one) && side.contains_key(*other))
     };
-    let last = |side: &Reports| side.values().filter_map(|it| it.history.as_ref()?.last).max();
+    let last = |side: &Reports| side.values().filter_map(Report::last).max();
     let newest = views.iter().filter_map(|(_, view)| last(view)).max();
     let is_new = |side: &Reports| newest.is_none() && !side.values().any(|it| it.has_set_aside);
     let able = sides.filter(|side| is_united(side) && (has_majority(side) || is_new(side)));

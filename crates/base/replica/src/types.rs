@@ -89,6 +89,10 @@ impl Proposal {
     pub fn opening() -> Self {
         Self { serial: Serial { run: rand::random(), number: u64::MAX }, entry: Bytes::new() }
     }
+
+    pub fn is_opening(&self) -> bool {
+        self.serial.number == u64::MAX
+    }
 }
 
 impl fmt::Display for Proposal {

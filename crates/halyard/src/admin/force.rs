@@ -76,7 +76,9 @@ pub async fn run(remote: &Remote, is_accepted: bool) -> Result<()> {
     }
     ensure!(is_accepted, "a forced recovery was cut short. To finish it, add --accept-lost-writes");
 
-    let forcing = Forcing { remote, generations: Mutex::default() };
+    // Disks that have lost history may also have forgotten a restore, or an earlier forcing.
+    let least = (!lost.is_empty() || survey.is_sealed).then(|| Generation::by_clock().next());
+    let forcing = Forcing { remote, least, generations: Mutex::default() };
     let ended = persist(async || forcing.seal().await).await.context("cannot seal the log")?;
     persist(async || forcing.renew(ended).await)
         .await
@@ -189,6 +191,7 @@ fn ensure_same_partitions(remote: &Remote, survey: &Survey) -> Result<()> {
 /// One run of the command.
 struct Forcing<'a> {
     remote: &'a Remote,
+    least: Option<Generation>,
     /// Each is chosen once, so that repeated attempts do not leave each other behind.
     generations: Mutex<BTreeMap<GroupId, Generation>>,
 }
@@ -197,6 +200,7 @@ impl Forcing<'_> {
     async fn force(&self, survey: &Survey, group: GroupId) -> Result<Generation> {
         let Majority { nodes, next_generation, .. } =
             majority(self.remote, survey, group, &BTreeSet::new()).await?;
+        let next_generation = self.least.map_or(next_generation, |it| it.max(next_generation));
         let generation = *self.generations.lock().entry(group).or_insert(next_generation);
         let addresses = nodes.iter().map(|node| survey.address(node));
         try_join_all(addresses.map(|it| self.remote.call(it, Force(group, generation)))).await?;

@@ -39,8 +39,8 @@ async fn disagreements_with_log(remote: &Remote, survey: &Survey) -> Vec<String>
     // A store that does not answer is reported as down.
     let stores = survey.answering().filter(|(_, node)| !node.partitions.is_empty());
     let audits = join_all(stores.map(|(name, _)| remote.call(survey.address(name), Audit))).await;
-    let findings = audits.into_iter().flatten().flatten().sorted_by_key(|(id, _)| *id).dedup();
-    let losses = findings.filter_map(|(id, loss)| Some((id, loss?)));
+    let findings = audits.into_iter().flatten().flatten();
+    let losses = findings.filter_map(|(id, it)| Some((id, it.loss()?))).sorted().dedup();
     let causes =
         causes.chain(losses.map(|(id, loss)| (loss.words(), GroupId(id.0.into()).to_string())));
     let by_cause = causes.into_group_map().into_iter().sorted();

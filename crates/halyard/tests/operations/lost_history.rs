@@ -1,17 +1,19 @@
 //! Disks that go back in time, or come back empty, with no newer copy to correct them.
 
-use std::{fs, time::Duration};
+use std::{collections::BTreeMap, fs, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use halyard::node::DISK_FAILED;
-use halyard_sim::{Method, escape};
+use halyard_model::ClusterMap;
+use halyard_sim::{Dialect, Method, escape};
+use nix::sys::signal::Signal;
 use serde_json::Value;
 use tokio::time::timeout;
 
 use crate::{
     load::{Counter, Load, RESET},
-    site::{LOGS, PATIENCE, STORES, Site, assert_refused, copy_dir},
+    site::{LOGS, PATIENCE, SERVER, STORES, Site, assert_refused, copy_dir},
 };
 
 const FORCE: &str = "force-recovery --accept-lost-writes";
@@ -30,12 +32,17 @@ pub async fn copy_disks(site: &mut Site, nodes: &[&str]) -> Result<()> {
 /// Restarts the nodes, each with its disk and its copy exchanged.
 pub async fn swap_disks(site: &mut Site, nodes: &[&str]) -> Result<()> {
     site.kill(nodes).await?;
+    exchange_disks(site, nodes)?;
+    site.start(nodes)
+}
+
+fn exchange_disks(site: &Site, nodes: &[&str]) -> Result<()> {
     for node in nodes {
         fs::rename(site.data(node), site.path("swapping"))?;
         fs::rename(site.path(node), site.data(node))?;
         fs::rename(site.path("swapping"), site.path(node))?;
     }
-    site.start(nodes)
+    Ok(())
 }
 
 async fn count(load: &mut Load, steps: usize) -> Result<()> {
@@ -170,6 +177,137 @@ async fn newer_disks_that_return_to_the_log_one_at_a_time_are_kept() -> Result<(
 #[tokio::test]
 async fn disks_that_return_one_at_a_time_to_stores_that_started_empty_are_kept() -> Result<()> {
     return_one_at_a_time(STORES, LOGS[0], true).await
+}
+
+/// The log gets its newer disk back, but only a leader can see that, and it takes a disk that lags
+/// to elect one.
+#[tokio::test]
+async fn two_stores_catch_up_with_a_third_that_runs_on_and_knows_of_a_loss() -> Result<()> {
+    let mut site = Site::of(&[&LOGS[..1], &STORES, &SYNC].concat()).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    let copied = [LOGS[0], STORES[0], STORES[1]];
+    copy_disks(&mut site, &copied).await?;
+    count(&mut load, 2).await?;
+    site.kill(&[&STORES[..], &SYNC].concat()).await?;
+    swap_disks(&mut site, &LOGS[..1]).await?;
+    site.start(&STORES)?;
+    site.until("status", "history is lost").await?;
+    until_all_are_ready(&site).await?;
+
+    swap_disks(&mut site, &copied).await?;
+    site.start(&SYNC)?;
+    site.settle().await?;
+    load.step().await
+}
+
+#[tokio::test]
+async fn a_disk_that_lags_stays_out_of_the_old_history_also_when_that_restarts() -> Result<()> {
+    let mut site = Site::of(&[&LOGS[..1], &STORES, &SYNC].concat()).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    site.stop(STORES[0]).await?;
+    load.step().await?;
+    // With one member down, a restart of the others would stop the groups.
+    site.signal(&STORES[1..], Signal::SIGSTOP)?;
+    for node in STORES {
+        copy_dir(&site.data(node), &site.path(node)).await?;
+    }
+    site.signal(&STORES[1..], Signal::SIGCONT)?;
+    count(&mut load, 2).await?;
+    site.kill(&STORES[1..]).await?;
+    exchange_disks(&site, &STORES)?;
+    site.start(&STORES)?;
+    site.until("status", "history is lost").await?;
+    until_all_are_ready(&site).await?;
+
+    swap_disks(&mut site, &STORES[..1]).await?;
+    site.kill(&STORES[1..]).await?;
+    site.start(&STORES[1..])?;
+    site.until("status", "the log has ordered commits that are missing").await?;
+    swap_disks(&mut site, &STORES[1..]).await?;
+    site.settle().await?;
+    load.step().await
+}
+
+/// Three stores of four start, so that one partition has a leader and the others have none.
+async fn start_without_a_store(are_disks_old: bool) -> Result<(Site, Counter)> {
+    let stores = [&STORES[..], &["store-4"]].concat();
+    let mut site = Site::of(&[&LOGS[..1], &stores, &SYNC].concat()).await?;
+    let status = site.settle().await?;
+    let groups = status["groups"].as_array().context("no groups")?;
+    let whole = groups[1..].iter().position(|it| it["replicas"]["store-4"].is_null());
+    let map = ClusterMap { partitions: vec![Default::default(); 4], ..Default::default() };
+    let is_whole = |owner: &str| Some(usize::from(map.partition_of(owner).0)) == whole;
+    let mut names = (0..).map(|number| format!("user{number}"));
+    let name = names.find(|name| is_whole(&format!("@{name}:{SERVER}"))).context("no name")?;
+    let device = site.homeserver.register(&name).await?;
+    let mut rooms = BTreeMap::new();
+    while rooms.len() < 2 {
+        let room = device.create_room(serde_json::json!({})).await?;
+        rooms.insert(is_whole(&room), room);
+    }
+    copy_disks(&mut site, &stores).await?;
+    device.say(&rooms[&false], "late").await?;
+    site.kill(&stores).await?;
+    if are_disks_old {
+        exchange_disks(&site, &stores)?;
+    }
+    site.start(&STORES)?;
+    let syncer = device.syncer(Dialect::StateAfter, false);
+    Ok((site, Counter { syncer, room: rooms[&true].clone(), said: 0 }))
+}
+
+#[tokio::test]
+async fn a_store_that_is_late_does_not_let_the_others_take_writes_on_old_disks() -> Result<()> {
+    let (_site, writer) = start_without_a_store(true).await?;
+    // Twice as long as a partition without a leader is waited for.
+    let said =
+        timeout(Duration::from_secs(20), writer.syncer.device.say(&writer.room, "lost")).await;
+    ensure!(!matches!(said, Ok(Ok(_))), "a write was acknowledged");
+    Ok(())
+}
+
+#[tokio::test]
+async fn nor_does_it_keep_them_from_taking_writes_on_their_right_ones() -> Result<()> {
+    let (_site, writer) = start_without_a_store(false).await?;
+    timeout(PATIENCE, writer.syncer.device.say(&writer.room, "kept")).await?.map(drop)
+}
+
+#[tokio::test]
+async fn a_disk_of_a_restored_cluster_is_set_aside_after_empty_stores_were_forced() -> Result<()> {
+    let all = [&LOGS[..1], &STORES, &SYNC].concat();
+    let mut site = Site::of(&all).await?;
+    Load::new(&site.homeserver).await?;
+    site.admin("backup backup").await?;
+    site.kill(&all).await?;
+    fs::remove_dir_all(site.path("data"))?;
+    site.admin("restore backup").await?;
+    site.start(&all)?;
+    site.settle().await?;
+    STORES.iter().try_for_each(|node| fs::create_dir(site.path(node)))?;
+    swap_disks(&mut site, &STORES).await?;
+    site.until("status", "the log has ordered commits that are missing from partition-").await?;
+    site.admin(FORCE).await?;
+    site.settle().await?;
+
+    swap_disks(&mut site, &STORES[..1]).await?;
+    assert_eq!(site.ended(STORES[0]).await?.code(), Some(DISK_FAILED));
+    site.start(&STORES[..1])?;
+    site.settle().await.map(drop)
+}
+
+/// The copy of the log is from when some partitions had no commit.
+#[tokio::test]
+async fn a_log_from_before_a_partitions_first_commit_does_not_found_it_again() -> Result<()> {
+    let mut site = Site::of(&["log-1", "store-1", "sync-1"]).await?;
+    site.homeserver.register("first").await?;
+    copy_disks(&mut site, &LOGS[..1]).await?;
+    Load::new(&site.homeserver).await?;
+    site.kill(&["store-1", "sync-1"]).await?;
+    swap_disks(&mut site, &LOGS[..1]).await?;
+    // As if its replicas had since moved to stores that the old map does not list.
+    fs::remove_dir_all(site.data("store-1"))?;
+    site.start(&["store-1"])?;
+    site.until("status", "missing from partition-0, partition-1, partition-2, partition-3").await
 }
 
 #[tokio::test]

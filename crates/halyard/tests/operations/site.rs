@@ -169,6 +169,13 @@ impl Site {
         Ok(())
     }
 
+    pub fn signal(&self, nodes: &[&str], signal: Signal) -> Result<()> {
+        nodes.iter().try_for_each(|node| {
+            let id = self.running[*node].id().context("it has ended")?;
+            Ok(kill(Pid::from_raw(id.cast_signed()), signal)?)
+        })
+    }
+
     pub async fn ended(&mut self, node: &str) -> Result<ExitStatus> {
         Ok(timeout(PATIENCE, self.take(node)?.wait()).await??)
     }

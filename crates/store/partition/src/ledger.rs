@@ -186,6 +186,17 @@ pub(crate) trait Target {
 }
 
 impl Head {
+    /// The newest commit, if `entries` were applied.
+    pub fn commit_after(mut self, entries: &[Entry]) -> CommitNo {
+        for entry in entries {
+            if entry.follows == self.entry {
+                self.entry = entry.id;
+                self.commit.0 += entry.commits.len() as u64;
+            }
+        }
+        self.commit
+    }
+
     /// Returns false, having changed nothing, if the entry is refused.
     pub fn apply(&mut self, entry: Entry, target: &mut impl Target) -> bool {
         if entry.follows != self.entry {

@@ -18,7 +18,7 @@ const RESERVE_BYTES: u64 = 512 << 20;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Space {
     Enough,
-    /// No proposals. Entries from leaders are still taken, so that groups can elect and be read.
+    /// Almost no proposals. Entries from leaders are still taken, so that groups can elect and be read.
     Low,
     /// No entries or snapshots either.
     Exhausted,

@@ -26,7 +26,10 @@ use std::{
     collections::BTreeSet,
     io,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
     time::{Duration, Instant},
 };
 
@@ -87,6 +90,8 @@ pub enum Kind {
     Entry,
     /// How many entries the rows reflect, flushed or not.
     Applied,
+    /// Present from when the node learns that history is lost until its doubt ends.
+    Loss,
 }
 
 impl Kind {
@@ -108,6 +113,7 @@ struct Shared {
     health: Arc<Health>,
     node: String,
     has_set_aside: bool,
+    knew_of_loss: AtomicBool,
 }
 
 impl Disk {
@@ -174,6 +180,7 @@ impl Disk {
         Ok(Self(Arc::new(Shared {
             writer: Writer::start(db.clone(), raft.clone(), health.clone(), syncs, runway)?,
             forest,
+            knew_of_loss: raft.contains_key([Kind::Loss as u8]).map_err(failed)?.into(),
             raft,
             db,
             health,
@@ -235,6 +242,22 @@ impl Disk {
 
     pub(crate) fn has_set_aside(&self) -> bool {
         self.0.has_set_aside
+    }
+
+    /// Whether an earlier run on this disk knew of a loss that this one has not seen end.
+    pub(crate) fn knew_of_loss(&self) -> bool {
+        self.0.knew_of_loss.load(SeqCst)
+    }
+
+    pub(crate) fn note_loss(&self, is_known: bool) {
+        self.0.knew_of_loss.fetch_and(is_known, SeqCst);
+        let mut batch = self.batch();
+        match is_known {
+            true => batch.insert(self.raft(), [Kind::Loss as u8], [1]),
+            false => batch.remove(self.raft(), [Kind::Loss as u8]),
+        }
+        // A failure stops the node.
+        drop(self.write(batch));
     }
 
     pub(crate) fn fail(&self, cause: String) {

@@ -65,7 +65,7 @@ impl View {
         self.get(key)?.map(|value| decode(&value)).transpose()
     }
 
-    fn scan(&self, start: Bound<&[u8]>, end: Bound<&[u8]>) -> Scan {
+    pub(crate) fn scan(&self, start: Bound<&[u8]>, end: Bound<&[u8]>) -> Scan {
         let Moment { seqno, buffers } = &*self.moment;
         let filed = self.lsm.range::<&[u8], _>((start, end), *seqno, None).map(|row| {
             let (key, value) = row.into_inner()?;

@@ -152,7 +152,7 @@ macro_rules! messages {
 
 messages! {
     Probe: "replica.probe", Urgent -> Report;
-    AskFingerprint: "replica.fingerprint", Urgent -> Option<Fingerprint>;
+    AskFingerprint: "replica.fingerprint", Urgent -> Fingerprint;
     EnterTerm: "replica.enter_term", Urgent -> ();
     Rehearse: "replica.rehearse", Urgent -> bool;
     ListPartitions: "replica.list_partitions", Urgent -> Vec<GroupId>;

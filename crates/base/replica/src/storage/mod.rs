@@ -1,5 +1,6 @@
 //! One replica's share of the disk: its id, its log and its rows.
 
+mod landmarks;
 mod log;
 mod rows;
 mod spans;
@@ -20,7 +21,7 @@ use crate::{
     disk::{Disk, Kind, RESERVED, blocking},
     generation::Generation,
     recovery::History,
-    rivals::Fingerprint,
+    rivals::{Fingerprint, hash},
     types::{Entry, GroupId, LogId, Membership, NOBODY, ReplicaId, StoredMembership, Vote, encode},
 };
 
@@ -81,10 +82,14 @@ impl Storage {
         }))
     }
 
-    /// `None` if the log does not hold that entry.
-    pub async fn fingerprint(&self, index: u64) -> io::Result<Option<Fingerprint>> {
+    pub async fn fingerprint(&self, index: u64) -> io::Result<Fingerprint> {
         let entries = self.log.clone().try_get_log_entries(index..=index).await?;
-        blocking(move || Ok(entries.first().map(Fingerprint::of))).await
+        let view = self.rows.view();
+        blocking(move || {
+            let landmark = landmarks::last_upto(&view, index)?;
+            Ok(Fingerprint { entry: entries.first().map(hash), landmark })
+        })
+        .await
     }
 
     pub fn term(&self) -> u64 {
@@ -110,7 +115,7 @@ impl Storage {
             let entry = Entry { log_id, payload: EntryPayload::Membership(membership) };
             return self.log.append_synced(entry).await;
         };
-        let term = Generation::of_restore().first_term();
+        let term = Generation::by_clock().first_term();
         let first = LogId::new_term_index(term, 0);
         // With the first entry applied but not in the log, the others are sent a snapshot.
         let membership = StoredMembership::new(Some(first), membership);

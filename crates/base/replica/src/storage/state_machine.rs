@@ -9,7 +9,7 @@ use openraft::{
     type_config::alias::{SnapshotMetaOf, SnapshotOf},
 };
 
-use super::{Applied, Log, Rows};
+use super::{Applied, Log, Rows, landmarks};
 use crate::{
     disk::{Tree, View},
     machine::Batch,
@@ -97,6 +97,7 @@ impl RaftStateMachine<Types> for StateMachine {
             let batch = open.get_or_insert_with(|| Batch::new(self.rows.view()));
             bytes += entry_bytes(&entry);
             self.applied.last = Some(entry.log_id);
+            landmarks::note(&entry, batch);
             match entry.payload {
                 EntryPayload::Normal(proposal) if proposal.serial.follows(self.applied.serial) => {
                     self.applied.serial = proposal.serial;

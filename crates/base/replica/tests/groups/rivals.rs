@@ -89,3 +89,22 @@ fn a_replica_that_slept_while_the_others_went_back_stops_and_keeps_its_rows() {
     eventually("it names its rivals", || (cluster.status(4).rivals.len() == 4).then_some(()));
     cluster.assert_holds_all(4);
 }
+
+#[test]
+fn a_newer_disk_is_kept_however_far_the_old_ones_have_run_on() {
+    let mut cluster = copied(3);
+    cluster.write(50);
+    cluster.settle();
+    let newest = cluster.status(2).applied_index;
+    swap(&mut cluster, 0..3);
+    cluster.write_through(&[0, 1, 2], 21_000, 1);
+    let has_trimmed = |node| cluster.node(node).group.first_index() > newest + 10;
+    eventually("the logs are trimmed", || (0..2).all(has_trimmed).then_some(()));
+
+    swap(&mut cluster, 2..3);
+    let status = eventually("it has asked its peers", || {
+        let status = cluster.status(2);
+        (status.rivals.len() == 2 || !matches!(status.phase, Phase::Waiting(_))).then_some(status)
+    });
+    assert!(matches!(status.phase, Phase::Waiting(_)), "it is {:?}", status.phase);
+}

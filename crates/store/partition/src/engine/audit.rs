@@ -17,7 +17,7 @@ use std::{
 use futures::future::join_all;
 use halyard_cluster::{
     Cluster,
-    admin::{Audit, Loss},
+    admin::{Audit, Loss, Testimony},
 };
 use halyard_model::{CommitNo, Era, Error, Frontier, Horizon, Ordered, Position, Result};
 use halyard_protocol::{Declined, Stamp};
@@ -28,7 +28,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{Store, hosting::Hosted, turns::Task};
+use super::{Store, hosting::Hosted, machine, turns::Task};
 use crate::{Stamping, THIS_COMMIT, ledger::HEAD, positions};
 
 /// For a reader or an operator, who can then ask another node.
@@ -95,6 +95,11 @@ async fn audit(cluster: &Cluster, hosted: &Hosted) -> Result<Finding> {
     Ok(finding)
 }
 
+/// The log orders no commit until every partition has testified, which one that is not founded cannot.
+async fn were_all_founded(store: &Store) -> Result<bool> {
+    Ok(store.0.cluster.frontier().await?.partitions.iter().any(|it| it.commit > CommitNo(0)))
+}
+
 impl Hosted {
     fn refusal(&self, loss: Loss) -> Error {
         Error::unavailable(format!(
@@ -104,34 +109,44 @@ impl Hosted {
         ))
     }
 
-    /// A partition of which the log has ordered commits may still exist, on disks that are not
-    /// mounted or on stores that an old map does not list. It must not be founded a second time.
+    /// A partition that was once founded may still exist, on disks that are not mounted or on
+    /// stores that an old map does not list. It must not be founded a second time.
     pub async fn found_if_new(&self, store: &Store) -> Infallible {
         loop {
             self.group.until_empty().await;
-            if let Ok(false) = self.has_history(store).await {
+            if let Ok(false) = were_all_founded(store).await {
                 self.group.allow_founding();
             }
             sleep(PAUSE_AFTER_LOSS).await;
         }
     }
 
-    async fn has_history(&self, store: &Store) -> Result<bool> {
-        Ok(store.0.cluster.frontier().await?.horizon(self.id).ordered.commit > CommitNo(0))
-    }
-
-    /// `None` if this replica cannot speak for the partition.
-    async fn testify(&self, store: &Store) -> Option<Option<Loss>> {
+    /// `None` if this replica has nothing to say for the partition.
+    async fn testify(&self, store: &Store) -> Option<Testimony> {
         let is_empty = || self.group.status().phase == Phase::Empty;
+        if is_empty() {
+            let is_lost = were_all_founded(store).await.ok()? && is_empty();
+            return is_lost.then_some(Testimony::Lost(Loss::InPartition));
+        }
         if self.inbox.read().is_none() {
-            let is_lost = is_empty() && self.has_history(store).await.ok()? && is_empty();
-            return is_lost.then_some(Some(Loss::InPartition));
+            return self.holds_all_ordered(store).await?.then_some(Testimony::Held);
         }
         match audit(&store.0.cluster, self).await.ok()? {
-            Finding::Agrees => Some(None),
-            Finding::Lost(loss) => Some(Some(loss)),
+            Finding::Agrees => Some(Testimony::Agrees),
+            Finding::Lost(loss) => Some(Testimony::Lost(loss)),
             Finding::Behind => None,
         }
+    }
+
+    /// Counts entries that are not applied, since only a leader could say that they are committed.
+    async fn holds_all_ordered(&self, store: &Store) -> Option<bool> {
+        let head_of = |view| HEAD.get(&machine::rows(view, THIS_COMMIT), ());
+        let recorded = head_of(self.group.view()).unwrap_or_default().recorded;
+        let logged = store.0.cluster.frontier().await.ok()?.horizon(self.id).ordered.commit;
+        let (view, unapplied) = self.group.view_and_unapplied().await.ok()?;
+        let held = head_of(view).unwrap_or_default().commit_after(&unapplied);
+        let is_founded = !self.group.status().voters.is_empty();
+        Some(is_founded && (recorded..=held).contains(&logged))
     }
 
     /// Waits until this replica can answer as of `horizon`.
