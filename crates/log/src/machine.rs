@@ -13,7 +13,7 @@ use std::{
 
 use halyard_cluster::SharedTail;
 use halyard_exchange::{Partitions, Run, named_in};
-use halyard_model::{ClusterMap, Epoch, Frontier, PartitionId, Record, WithoutReigns};
+use halyard_model::{ClusterMap, Epoch, Frontier, MapChange, PartitionId, Record, WithoutReigns};
 use halyard_replica::{Batch, Machine, View};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -46,6 +46,8 @@ pub enum Entry {
     Renew(Epoch, Vec<Progress>),
     /// Starts a log that takes the place of a lost one, and must first be renewed.
     FoundSealed(#[serde(with = "WithoutReigns")] Frontier),
+    /// Changes the map of a sealed log, since its renewal may need a node that has moved.
+    Remap(MapChange),
 }
 
 /// An append was refused.
@@ -70,7 +72,7 @@ impl LogMachine {
         (Self { frontier: None, unpublished: Vec::new(), tail, is_sealed, maps }, receiver)
     }
 
-    fn begin_epoch(&mut self, frontier: Frontier, batch: &mut Batch) -> io::Result<()> {
+    fn replace(&mut self, frontier: Frontier, batch: &mut Batch) -> io::Result<()> {
         save(batch, rows(&frontier, frontier.map.partition_ids(), true)?);
         self.restart_at(frontier);
         Ok(())
@@ -92,6 +94,19 @@ impl LogMachine {
 impl Machine for LogMachine {
     type Entry = Entry;
     type Outcome = Result<Partitions, Sealed>;
+
+    /// Adding a node and draining another are changes of the map.
+    fn may_use_reserve(entry: &Entry) -> bool {
+        match entry {
+            Entry::Append(records) => {
+                matches!(
+                    records[..],
+                    [Record::MapChange(_)] | [Record::Reign(_), Record::MapChange(_)]
+                )
+            }
+            _ => true,
+        }
+    }
 
     fn load(&mut self, view: &View) -> io::Result<()> {
         let Some((epoch, position)) = read(view, HEAD_KEY)? else { return Ok(()) };
@@ -118,17 +133,24 @@ impl Machine for LogMachine {
                 self.unpublished.push(run);
                 return Ok(Ok(appended));
             }
-            (Entry::Found(frontier), None) => self.begin_epoch(frontier, batch)?,
+            (Entry::Found(frontier), None) => self.replace(frontier, batch)?,
             (Entry::FoundSealed(frontier), None) => {
                 self.seal(batch);
-                self.begin_epoch(frontier, batch)?;
+                self.replace(frontier, batch)?;
             }
             (Entry::Seal(epoch), Some(frontier)) if epoch == frontier.epoch => self.seal(batch),
             (Entry::Renew(epoch, partitions), Some(frontier)) if is_sealed => {
                 let frontier = renewed(frontier, epoch, partitions);
-                self.begin_epoch(frontier, batch)?;
+                self.replace(frontier, batch)?;
                 batch.delete(SEAL_KEY);
                 self.is_sealed.store(false, Ordering::SeqCst);
+            }
+            (Entry::Remap(change), Some(frontier))
+                if is_sealed && change.follows(&frontier.map) =>
+            {
+                let mut frontier = frontier.clone();
+                change.apply_to(Arc::make_mut(&mut frontier.map));
+                self.replace(frontier, batch)?;
             }
             _ => {}
         }

@@ -29,7 +29,8 @@ pub struct Survey {
     pub frontier: Arc<Frontier>,
     /// The log's leader says that a forced recovery is under way.
     pub is_sealed: bool,
-    /// The log's map, or the configured one until the log has been founded.
+    /// The log's map, or the configured one until the log has been founded. A node that answers
+    /// only at its configured address is listed there.
     pub map: Arc<ClusterMap>,
     /// By name, for each node in the map.
     pub nodes: BTreeMap<String, Result<Inspected>>,
@@ -59,7 +60,7 @@ impl Remote {
             let failures = failures.iter().map(|error| format!("{error:#}")).join("; ");
             bail!("no log node answers. Is the cluster running? ({failures})");
         };
-        let map = match frontier.map.version {
+        let mut map = match frontier.map.version {
             0 => {
                 let nodes = self.config.bootstrap().nodes;
                 let log = Placement::on(self.config.cluster.log.keys().cloned().collect());
@@ -67,10 +68,18 @@ impl Remote {
             }
             _ => frontier.map.clone(),
         };
-        let inspections = map
-            .nodes
-            .iter()
-            .map(async |(name, node)| (name.clone(), self.inspect(name, &node.address).await));
+        // The map learns of a node's new address only through a log that has a leader.
+        let planned = &self.config.bootstrap().nodes;
+        let inspections = Arc::make_mut(&mut map).nodes.iter_mut().map(async |(name, node)| {
+            let mut inspected = self.inspect(name, &node.address).await;
+            if inspected.is_err()
+                && let Some(moved) = planned.get(name).filter(|it| it.address != node.address)
+                && let Ok(found) = self.inspect(name, &moved.address).await
+            {
+                (node.address, inspected) = (moved.address.clone(), Ok(found));
+            }
+            (name.clone(), inspected)
+        });
         let nodes = join_all(inspections).await.into_iter().collect();
         let mut survey = Survey { frontier, is_sealed: false, map, nodes };
         if let Some(leader) = survey.leader(GroupId::LOG)

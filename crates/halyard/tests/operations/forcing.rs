@@ -211,3 +211,19 @@ async fn a_forced_recovery_that_was_cut_short_serves_nobody_until_it_is_finished
     load.take_reset().await?;
     load.step().await
 }
+
+#[tokio::test]
+async fn a_cluster_can_be_forced_while_a_node_that_it_needs_has_a_new_address() -> Result<()> {
+    let all = ["node-1", "node-2", "node-3"];
+    let mut site = Site::of(&all).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    let said = load.said();
+    site.kill(&all).await?;
+    site.replan(&["node-2"], &[]).await?;
+    site.start(&all[..2])?;
+    site.until("status", "waiting for node-3: log").await?;
+    site.until("force-recovery --accept-lost-writes", "new epoch").await?;
+    load.take_reset().await?;
+    assert_eq!(load.said(), said);
+    load.step().await
+}

@@ -6,6 +6,7 @@ mod configuration;
 mod federating;
 mod folders;
 mod forcing;
+mod full_disks;
 mod imported_rooms;
 mod load;
 mod lost_history;

@@ -95,7 +95,7 @@ impl Keeper {
             return self.leader.propose(leadership, entry).await.map(drop);
         }
         if self.leader.is_sealed() {
-            return Ok(());
+            return self.follow_moves(leadership).await;
         } else if self.leader.is_suspended() {
             let epoch = self.leader.frontier().epoch;
             return self.leader.propose(leadership, Entry::Seal(epoch)).await.map(drop);
@@ -104,6 +104,19 @@ impl Keeper {
         let map = self.plan(&before);
         publish_metrics(&map);
         self.change(&before, map).await
+    }
+
+    /// A node opens its replicas only once the map has its address. Nothing else changes in a sealed log.
+    async fn follow_moves(&self, leadership: Leadership) -> Result<(), Declined> {
+        let before = self.map();
+        let mut map = (*before).clone();
+        self.liveness.lock().update_nodes(&mut map);
+        if map != *before {
+            self.leader
+                .propose(leadership, Entry::Remap(MapChange::between(&before, &map)))
+                .await?;
+        }
+        Ok(())
     }
 
     fn plan(&self, before: &ClusterMap) -> ClusterMap {

@@ -4,6 +4,9 @@
 //! partition's leader stops applying for a moment, and the log catches up with what they have
 //! applied. The rows count only if one frontier shows exactly their commit numbers, so a failover
 //! or a pause that ran out costs another attempt, never a wrong backup.
+//!
+//! A log with a full disk never catches up. The commits that wait for it were not acknowledged and
+//! nothing builds on them elsewhere, so they stay in the rows, and a restored log orders them.
 
 use std::{
     collections::BTreeMap, fs::DirBuilder, os::unix::fs::DirBuilderExt, path::Path, sync::Arc,
@@ -36,6 +39,7 @@ struct Cut<'a> {
     backup: u64,
     /// The partitions that the node at each address leads.
     leaders: BTreeMap<String, Vec<PartitionId>>,
+    is_log_full: bool,
 }
 
 pub async fn create(remote: &Remote, folder: &Path) -> Result<()> {
@@ -81,7 +85,10 @@ impl<'a> Cut<'a> {
         let survey = remote.survey().await?;
         // Also opens the connections to the log, which is better done before the pause.
         let frontier = remote.ask_log(Request::Status).await?;
-        let mut cut = Self { remote, backup: rand::random(), leaders: BTreeMap::new() };
+        let log = survey.leader(GroupId::LOG);
+        let is_log_full = survey.answering().any(|(name, it)| Some(name) == log && it.is_disk_full);
+        let mut cut =
+            Self { remote, backup: rand::random(), leaders: BTreeMap::new(), is_log_full };
         for partition in frontier.map.partition_ids() {
             let leader = survey.leader(GroupId(partition.0.into()));
             let leader = leader.with_context(|| format!("partition {partition} has no leader"))?;
@@ -110,7 +117,7 @@ impl<'a> Cut<'a> {
                 pairs().all(|(ordered, held)| ordered <= held),
                 "a partition changed its leader"
             );
-            if pairs().all(|(ordered, held)| ordered == held) {
+            if self.is_log_full || pairs().all(|(ordered, held)| ordered == held) {
                 return Ok(frontier);
             }
         }
