@@ -12,7 +12,9 @@ A full log proposed nothing, not even a change of the map. A backup waited for i
 
 ## Fix
 
-Changes of the map may use the first half of the disk's reserve, which is 256 MiB on all but a small disk.
+Changes of the map may use the disk's reserve, down to its last mebibyte, on the leader and on its followers. Its first half was not
+enough, since the flushes that are under way when writes stop can take more. A full follower also takes the writes that are queued
+before such a change, or before a change of members, which would otherwise never arrive.
 
 A backup does not wait for a full log. The commits that have no position were never acknowledged, and no other partition has built on
 them. So the rows are still one moment of the cluster, and a restored log orders them as it would after a crash.

@@ -19,8 +19,11 @@ can. After 5 s the status names it.
 
 The model-run test of this fix found that an idle volume which also holds `statfs` went unnoticed. That call is now part of the round.
 
+A disk that hangs only for the files of the rows never shows in a round. So it also counts while a group has waited 5 s for its rows to be
+flushed or merged.
+
 A single sync of over a second now costs a handover, and one more when the lead returns.
 
 ## Test
 
-`a_leader_whose_disk_hangs_gives_way`, in `crates/base/replica/tests/groups/damage.rs`.
+`a_leader_whose_disk_hangs_gives_way` and its neighbour, in `crates/base/replica/tests/groups/damage.rs`.

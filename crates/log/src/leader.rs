@@ -164,7 +164,8 @@ impl Leader {
     /// A frontier that includes everything that any leader ordered before this call.
     pub async fn fence(self: &Arc<Self>) -> Result<Arc<Frontier>, Declined> {
         let round = timeout(QUORUM_WAIT, self.append(Vec::new())).await;
-        self.fence_after(&round.map_err(|_| self.elsewhere())?).await
+        // Followers with full disks may hold back the record that begins a reign.
+        self.fence_after(&round.unwrap_or_else(|_| Err(self.elsewhere()))).await
     }
 
     /// Reads go on when the log takes no writes, as with a full disk.

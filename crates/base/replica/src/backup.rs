@@ -7,10 +7,12 @@ use std::io::{self, Read};
 
 use tokio::task::coop::unconstrained;
 
+use bytes::Bytes;
 use crc32fast::Hasher;
 
 use crate::{
     disk::{Disk, Kind, View},
+    generation::Generation,
     storage::{Piece, Pieces},
     types::{GroupId, decode, encode},
 };
@@ -48,18 +50,44 @@ impl Iterator for Export {
 impl Disk {
     /// Stores exported rows, from which the group will be founded once it is opened. One of its
     /// wanted members needs them; the others get a snapshot. Blocks.
-    pub fn import(&self, group: GroupId, mut input: impl Read) -> io::Result<()> {
+    pub fn import(&self, group: GroupId, input: impl Read) -> io::Result<()> {
+        self.import_revised(group, input, |_, value| Some(value))
+    }
+
+    /// Like [`Self::import`]. `revise` is given each key and value, and says what to store.
+    pub fn import_revised(
+        &self,
+        group: GroupId,
+        mut input: impl Read,
+        revise: impl Fn(&[u8], Bytes) -> Option<Bytes>,
+    ) -> io::Result<()> {
         if read_array(&mut input)? != *HEADER {
             return Err(invalid("this is not a backup, or its format version is unknown"));
         }
         let mut so_far = Hasher::new();
-        self.seed(group, || read_piece(&mut input, &mut so_far))
+        self.seed(group, || {
+            loop {
+                let piece = read_piece(&mut input, &mut so_far)?;
+                let (is_last, piece) = (piece.is_empty(), piece.revised(&revise));
+                if is_last || !piece.is_empty() {
+                    return Ok(piece);
+                }
+            }
+        })
     }
 
     /// Like [`Self::import`], for a few rows that the caller has made.
     pub fn import_rows(&self, group: GroupId, rows: Vec<(Vec<u8>, Vec<u8>)>) -> io::Result<()> {
         let mut piece = Piece::from(rows);
         self.seed(group, || Ok(std::mem::take(&mut piece)))
+    }
+
+    /// Has every group that is founded from imported rows here come after `generation`, whatever
+    /// the clock says. Blocks.
+    pub fn supersede(&self, generation: Generation) -> io::Result<()> {
+        let mut batch = self.batch();
+        batch.insert(self.raft(), [Kind::Superseded as u8], encode(&generation));
+        block_on(self.write(batch))
     }
 
     fn seed(&self, group: GroupId, mut next: impl FnMut() -> io::Result<Piece>) -> io::Result<()> {

@@ -83,11 +83,11 @@ impl<M: Machine> Group<M> {
         leadership: Leadership,
         entry: M::Entry,
     ) -> Result<Pending<M::Outcome>, ProposeError> {
-        match self.0.replica.disk.space() {
-            Space::Enough => self.0.proposals.propose(leadership, entry),
-            Space::Low if M::may_use_reserve(&entry) => self.0.proposals.propose(leadership, entry),
-            Space::Low | Space::Exhausted => Err(ProposeError::DiskFull),
+        let space = self.0.replica.disk.space();
+        if space == Space::Gone || (space > Space::Enough && !M::may_use_reserve(&entry)) {
+            return Err(ProposeError::DiskFull);
         }
+        self.0.proposals.propose(leadership, entry)
     }
 
     /// For a leader with several writers. It should gather their writes into one entry until the

@@ -3,10 +3,7 @@
 use std::{
     collections::BTreeMap,
     io, mem,
-    sync::{
-        Arc, Weak,
-        atomic::{AtomicUsize, Ordering::SeqCst},
-    },
+    sync::{Arc, Weak, atomic::AtomicUsize},
 };
 
 use futures::future::join_all;
@@ -99,7 +96,7 @@ impl Host {
         let applier = Box::new(Applier::new(machine, proposals.clone()));
         let mut machine = StateMachine::new(storage.rows.clone(), applier)?;
         machine.replay(storage.log.clone()).await?;
-        let replica = Arc::new(Replica::new(
+        let replica = Arc::new(Replica::new::<M>(
             group,
             disk.clone(),
             network.clone(),
@@ -108,7 +105,6 @@ impl Host {
             members,
             Doubts::new(doubt.subscribe()),
         ));
-        replica.may_found.store(!M::NEEDS_LEAVE_TO_FOUND, SeqCst);
         let mut forced = forced.lock();
         replica.allegiance.lock().invited_to = forced.remove(&group);
         open.write().insert(group, Arc::downgrade(&replica));

@@ -23,12 +23,14 @@ use crate::{
     disk::Disk,
     doubt::Doubts,
     generation::Allegiance,
+    machine::Machine,
     net::Incoming,
     pace::{Pace, Pulse},
+    proposals::unpack,
     recovery::{Report, Reports},
     storage::{Applied, Storage},
     survey::Survey,
-    types::{GroupId, LogId, Member, Members, NOBODY, Raft, Vote},
+    types::{GroupId, LogId, Member, Members, NOBODY, Proposal, Raft, Vote},
 };
 
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -73,6 +75,8 @@ pub struct Replica {
     pub started_with: OnceLock<BTreeSet<u64>>,
     pub may_found: AtomicBool,
     pub is_founding: AtomicBool,
+    /// See [`Machine::may_use_reserve`].
+    pub may_use_reserve: fn(&Proposal) -> bool,
     pub doubts: Doubts,
     /// Absent while waiting, which is what keeps the replica out of every quorum.
     pub raft: ArcSwapOption<Raft>,
@@ -92,7 +96,7 @@ pub struct Replica {
 }
 
 impl Replica {
-    pub fn new(
+    pub fn new<M: Machine>(
         group: GroupId,
         disk: Disk,
         network: Network,
@@ -113,7 +117,8 @@ impl Replica {
             phase: watch::Sender::new(Phase::Waiting(Vec::new())),
             rivals: Mutex::default(),
             started_with: OnceLock::new(),
-            may_found: AtomicBool::new(false),
+            may_found: AtomicBool::new(!M::NEEDS_LEAVE_TO_FOUND),
+            may_use_reserve: |proposal| unpack(proposal).is_ok_and(|it| M::may_use_reserve(&it)),
             is_founding: AtomicBool::new(false),
             doubts,
             raft: ArcSwapOption::empty(),

@@ -97,6 +97,7 @@ async fn open(kind: Kind, archive: &Path) -> Result<()> {
             continue;
         }
         let now = ann.call(Method::GET, &path, None).await?;
+        let then = if kind == Kind::Backup { with_no_keys_left(then) } else { then };
         let then = match is_first_release {
             true => with_state_at_start(then, path.contains("since=").then_some(&now)),
             false => then,
@@ -110,6 +111,11 @@ async fn open(kind: Kind, archive: &Path) -> Result<()> {
             continue;
         }
         let now = ann.post(&path, body).await?;
+        if kind == Kind::Backup && path == "/keys/claim" {
+            ensure!(!now.to_string().contains("curve25519"), "a restored key went out: {now}");
+            continue;
+        }
+        let then = if kind == Kind::Backup { with_no_keys_left(then) } else { then };
         ensure!(covers(&now, &then), "POST {path} gave\n{then}\nand now gives\n{now}");
     }
     if let Some(writers) = kept.writers {
@@ -120,6 +126,15 @@ async fn open(kind: Kind, archive: &Path) -> Result<()> {
         outside.gateway.expect(&newest).await?;
     }
     Ok(())
+}
+
+/// A restore takes every one-time key for claimed.
+fn with_no_keys_left(mut answer: Value) -> Value {
+    for place in ["", "/extensions/e2ee"].map(|it| format!("{it}/device_one_time_keys_count")) {
+        let counts = answer.pointer_mut(&place).and_then(Value::as_object_mut);
+        counts.into_iter().flatten().for_each(|(_, left)| *left = 0.into());
+    }
+    answer
 }
 
 /// Version 0.1.0 gave a sync's `state` the values at the timeline's end, where the spec wants those

@@ -197,3 +197,32 @@ async fn a_backup_that_is_damaged_foreign_or_of_an_unknown_version_is_refused() 
     assert_refused(other.admin("restore backup").await, "is not the secret");
     Ok(())
 }
+
+#[tokio::test]
+async fn a_restore_gives_out_no_key_twice_and_has_the_device_upload_new_ones() -> Result<()> {
+    let mut site = Site::of(&["node-1"]).await?;
+    let ann = site.homeserver.register("ann").await?;
+    let mut syncer = ann.syncer(Dialect::StateAfter, false);
+    let (user, device) = (&ann.user_id, &ann.device_id);
+    let claim = async || {
+        let wanted = json!({ "one_time_keys": { user: { device: "curve25519" } } });
+        anyhow::Ok(ann.post("/keys/claim", wanted).await?["one_time_keys"][user][device].clone())
+    };
+    let first = json!({
+        "one_time_keys": { "curve25519:a": "first", "curve25519:b": "second" },
+        "fallback_keys": { "curve25519:z": "fallback" },
+    });
+    ann.post("/keys/upload", first.clone()).await?;
+    syncer.sync().await?;
+    site.admin("backup backup").await?;
+    assert_eq!(claim().await?, json!({ "curve25519:a": "first" }));
+
+    restore_single_node(&mut site).await?;
+    assert_eq!(syncer.sync().await?["device_one_time_keys_count"]["curve25519"], 0);
+    // As if it had never heard the answer.
+    ann.post("/keys/upload", first).await?;
+    assert_eq!(claim().await?, json!({ "curve25519:z": "fallback" }));
+    ann.post("/keys/upload", json!({ "one_time_keys": { "curve25519:a": "new" } })).await?;
+    assert_eq!(claim().await?, json!({ "curve25519:a": "new" }));
+    Ok(())
+}

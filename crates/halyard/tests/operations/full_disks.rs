@@ -9,37 +9,47 @@ use tokio::time::{sleep, timeout};
 
 use crate::{load::Load, site::Site};
 
-/// A cluster in which `full` has used up all but a part of its reserve.
-async fn filled(nodes: &[&str], full: &str) -> Result<(Site, Load)> {
+/// A cluster in which the `full` nodes have used up three quarters of their reserves.
+async fn filled(nodes: &[&str], full: &[&str]) -> Result<(Site, Load)> {
     let mut site = Site::planned(nodes).await?;
-    let config = fs::read_to_string(site.config(full))?;
-    fs::write(site.config(full), config.replace("[node]", "[node]\ndisk_quota_mib = 128"))?;
+    for file in full.iter().map(|node| site.config(node)) {
+        let config = fs::read_to_string(&file)?;
+        fs::write(file, config.replace("[node]", "[node]\ndisk_quota_mib = 128"))?;
+    }
     site.start(nodes)?;
     site.settle().await?;
     let load = Load::new(&site.homeserver).await?;
-    let metrics = site.metrics(full).await?;
-    let free = metrics.lines().find_map(|it| it.strip_prefix("halyard_disk_free_bytes "));
-    let free: f64 = free.context("no free space is shown")?.parse()?;
-    fs::write(site.data(full).join("ballast"), vec![1; free as usize - (28 << 20)])?;
-    while !site.metrics(full).await?.contains("\nhalyard_disk_full 1\n") {
-        sleep(Duration::from_millis(100)).await;
+    for node in full {
+        let metrics = site.metrics(node).await?;
+        let free = metrics.lines().find_map(|it| it.strip_prefix("halyard_disk_free_bytes "));
+        let free: f64 = free.context("no free space is shown")?.parse()?;
+        fs::write(site.data(node).join("ballast"), vec![1; free as usize - (8 << 20)])?;
+        while !site.metrics(node).await?.contains("\nhalyard_disk_full 1\n") {
+            sleep(Duration::from_millis(100)).await;
+        }
     }
     Ok((site, load))
 }
 
 #[tokio::test]
-async fn a_machine_can_be_added_in_place_of_a_full_one() -> Result<()> {
-    let (mut site, mut load) = filled(&["node-1"], "node-1").await?;
-    site.replan(&["node-2"], &[]).await?;
-    site.start(&["node-2"])?;
-    site.until("drain node-1", "").await?;
+async fn machines_can_be_added_in_place_of_full_ones() -> Result<()> {
+    let (full, added) = (["node-1", "node-2", "node-3"], ["node-4", "node-5", "node-6"]);
+    let (mut site, mut load) = filled(&full, &full).await?;
+    site.replan(&added, &[]).await?;
+    site.start(&added)?;
+    for node in added {
+        site.until("status", &format!("\n{node} ")).await?;
+    }
+    for node in full {
+        site.until(&format!("drain {node}"), "").await?;
+    }
     load.step().await
 }
 
 #[tokio::test]
 async fn a_backup_can_be_taken_while_commits_wait_for_a_full_log() -> Result<()> {
     let nodes = ["log-1", "store-1", "sync-1"];
-    let (mut site, mut load) = filled(&nodes, "log-1").await?;
+    let (mut site, mut load) = filled(&nodes, &nodes[..1]).await?;
     let (said, counter) = (load.said(), &load.0[0]);
     let (path, body) = (format!("/rooms/{}/state/waits/", escape(&counter.room)), json!({}));
     let write = counter.syncer.device.request_once(Method::PUT, &path, Some(&body));

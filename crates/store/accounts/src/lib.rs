@@ -32,6 +32,7 @@ use halyard_model::{Error, Result};
 use halyard_partition::Builder;
 pub use introductions::{IntroduceDevices, ResendDevices};
 pub use likeness::note_newcomers;
+pub use pre_keys::retire_one_time_keys;
 use ruma::ServerName;
 
 pub fn register(builder: &mut Builder, server_name: &ServerName) {

@@ -5,7 +5,7 @@
 //! by then some may have been claimed.
 
 use halyard_model::{AccountChange, Error, KeyCounts, Result};
-use halyard_partition::{Builder, THIS_COMMIT, Txn};
+use halyard_partition::{Builder, Restored, THIS_COMMIT, Txn};
 use halyard_protocol::accounts::{ClaimKeys, PreKey};
 use ruma::{CanonicalJsonValue, DeviceId, OwnedDeviceId, UserId};
 
@@ -99,6 +99,14 @@ pub fn clear(txn: &mut Txn, user: &UserId, device: &DeviceId) {
     ONE_TIME_KEYS_SEEN.clear(txn, (user, device));
     ONE_TIME_KEYS_REPLACED.clear(txn, (user, device));
     FALLBACK_KEYS.clear(txn, (user, device));
+}
+
+/// Any key in a backup may have been claimed since, so a restore takes them all for claimed. Their
+/// devices see that none is left, and upload more.
+pub fn retire_one_time_keys(row: &mut Restored) {
+    row.leave_out(ONE_TIME_KEYS.id());
+    ONE_TIME_KEYS_SEEN.revise(row, |seen| seen.claimed = true);
+    KEY_COUNTS.revise(row, |counts| counts.one_time.values_mut().for_each(|left| *left = 0));
 }
 
 fn claim(txn: &mut Txn, command: ClaimKeys) -> Result<Vec<(OwnedDeviceId, PreKey)>> {

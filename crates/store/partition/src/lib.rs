@@ -25,7 +25,9 @@ mod view;
 pub use builder::{Builder, Job};
 pub use engine::{Store, progress};
 pub use order::Stamping;
-pub use rows::{AsKey, Key, Recent, Row, Rows, StartsWith, THIS_COMMIT, Table, TableId, Versioned};
+pub use rows::{
+    AsKey, Key, Recent, Restored, Row, Rows, StartsWith, THIS_COMMIT, Table, TableId, Versioned,
+};
 pub use shard_index::KeysByShard;
 pub use txn::Txn;
 pub use view::View;

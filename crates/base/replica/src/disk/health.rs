@@ -1,27 +1,33 @@
-//! Whether the disk has failed, and whether it has room.
+//! Whether the disk has failed, answers, and has room.
 
 use std::{
     fs, io,
     os::unix::fs::MetadataExt,
     path::Path,
     sync::atomic::{AtomicU8, Ordering},
+    time::Instant,
 };
 
 use fjall::LsmError;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::{DiskConfig, OpenError, directory::Directory};
+use super::{DiskConfig, OpenError, directory::Directory, stalls::Stalls};
 
 /// Compaction needs this much room to work in, or a quarter of a smaller disk.
 const RESERVE_BYTES: u64 = 512 << 20;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+const LAST_BYTES: u64 = 1 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Space {
     Enough,
     /// Almost no proposals. Entries from leaders are still taken, so that groups can elect and be read.
     Low,
-    /// No entries or snapshots either.
+    /// Almost no entries from leaders either.
     Exhausted,
+    /// Not even those that may be the way out.
+    Gone,
 }
 
 pub struct Health {
@@ -29,11 +35,28 @@ pub struct Health {
     directory: Directory,
     failure: watch::Sender<Option<String>>,
     space: AtomicU8,
+    pub stalls: Mutex<Stalls>,
+}
+
+/// Counts as waiting for the disk until it is dropped.
+pub struct Held<'a>(&'a Health, Instant);
+
+impl Drop for Held<'_> {
+    fn drop(&mut self) {
+        self.0.stalls.lock().release(self.1);
+    }
 }
 
 impl Health {
     pub fn new(config: DiskConfig, directory: Directory) -> Self {
-        Self { config, directory, failure: watch::Sender::new(None), space: AtomicU8::new(0) }
+        let (failure, space, stalls) = Default::default();
+        Self { config, directory, failure, space, stalls }
+    }
+
+    pub fn hold(&self) -> Held<'_> {
+        let now = Instant::now();
+        self.stalls.lock().hold(now);
+        Held(self, now)
     }
 
     pub fn check<T>(&self, result: Result<T, impl Into<fjall::Error>>) -> io::Result<T> {
@@ -79,7 +102,8 @@ impl Health {
     }
 
     pub fn space(&self) -> Space {
-        [Space::Enough, Space::Low, Space::Exhausted][self.space.load(Ordering::Relaxed) as usize]
+        [Space::Enough, Space::Low, Space::Exhausted, Space::Gone]
+            [self.space.load(Ordering::Relaxed) as usize]
     }
 
     pub fn measure_space(&self) {
@@ -89,6 +113,7 @@ impl Health {
             Err(error) => return tracing::warn!(%error, "cannot measure the disk's free space"),
         };
         let space = match reserve(size) {
+            reserve if free < LAST_BYTES.min(reserve / 2) => Space::Gone,
             reserve if free < reserve / 2 => Space::Exhausted,
             reserve if free < reserve => Space::Low,
             _ => Space::Enough,

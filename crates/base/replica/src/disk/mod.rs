@@ -92,6 +92,8 @@ pub enum Kind {
     Applied,
     /// Present from when the node learns that history is lost until its doubt ends.
     Loss,
+    /// The generation of the cluster whose backup was restored here.
+    Superseded,
 }
 
 impl Kind {
@@ -202,12 +204,12 @@ impl Disk {
 
     /// For how long the writes that are under way have waited for the disk.
     pub fn waited(&self) -> Duration {
-        self.0.writer.stalls.lock().waited(Instant::now())
+        self.0.health.stalls.lock().waited(Instant::now())
     }
 
     /// Whether the disk is stalled, or lately was.
     pub(crate) fn stalls(&self) -> bool {
-        self.0.writer.stalls.lock().is_recent(Instant::now())
+        self.0.health.stalls.lock().is_recent(Instant::now())
     }
 
     /// The groups that have a replica here.

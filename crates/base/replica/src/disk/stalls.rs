@@ -4,6 +4,8 @@ use std::time::{Duration, Instant};
 
 /// No working disk takes this long over one round of writes.
 const STALL: Duration = Duration::from_secs(1);
+/// Nor does it keep a group waiting this long for its rows to be flushed or merged.
+const STALL_OF_CHORES: Duration = Duration::from_secs(5);
 /// So that nodes whose disks are all slow do not pass the lead around.
 const REMEMBERED: Duration = Duration::from_secs(10);
 
@@ -11,6 +13,8 @@ const REMEMBERED: Duration = Duration::from_secs(10);
 pub struct Stalls {
     round_began: Option<Instant>,
     last_ended: Option<Instant>,
+    /// Since when each write of rows that is held up has waited for the background threads.
+    held: Vec<Instant>,
 }
 
 impl Stalls {
@@ -19,19 +23,35 @@ impl Stalls {
     }
 
     pub fn end_round(&mut self, now: Instant) {
-        if self.waited(now) >= STALL {
+        if self.round_waited(now) >= STALL {
             self.last_ended = Some(now);
         }
         self.round_began = None;
     }
 
-    /// For the round that is under way.
+    pub fn hold(&mut self, since: Instant) {
+        self.held.push(since);
+    }
+
+    pub fn release(&mut self, since: Instant) {
+        if let Some(place) = self.held.iter().position(|held| *held == since) {
+            self.held.swap_remove(place);
+        }
+    }
+
+    /// The longest of the waits that are under way.
     pub fn waited(&self, now: Instant) -> Duration {
+        self.held.iter().map(|since| now - *since).fold(self.round_waited(now), Duration::max)
+    }
+
+    fn round_waited(&self, now: Instant) -> Duration {
         self.round_began.map_or(Duration::ZERO, |began| now - began)
     }
 
     pub fn is_recent(&self, now: Instant) -> bool {
-        self.waited(now) >= STALL || self.last_ended.is_some_and(|ended| now - ended < REMEMBERED)
+        self.round_waited(now) >= STALL
+            || self.waited(now) >= STALL_OF_CHORES
+            || self.last_ended.is_some_and(|ended| now - ended < REMEMBERED)
     }
 }
 

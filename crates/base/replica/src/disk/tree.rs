@@ -155,6 +155,7 @@ impl Tree {
     /// Waits while flushes or compactions are behind.
     async fn room(&self) -> io::Result<()> {
         let Shared { mirror, writing, health, chore_done, .. } = &*self.0;
+        let mut held = None;
         loop {
             let done = chore_done.notified();
             health.status()?;
@@ -163,6 +164,7 @@ impl Tree {
                 return Ok(());
             }
             metrics::counter!("halyard_disk_write_stalls_total").increment(1);
+            held.get_or_insert_with(|| health.hold());
             done.await;
         }
     }
@@ -179,6 +181,7 @@ impl Tree {
 
     fn flush_sealed(&self) -> io::Result<()> {
         let _flushing = self.0.lsm.get_flush_lock();
+        fail::fail_point!(&format!("flush {}", self.0.health.config.dir.display()));
         let (entries, sealed) = {
             let writing = self.0.writing.lock();
             (writing.sealed_entries, writing.sealed.clone())

@@ -15,9 +15,7 @@ use std::{
 use fjall::{Database, Keyspace, OwnedWriteBatch, PersistMode, Snapshot};
 use parking_lot::{Mutex, RwLock};
 
-use super::{
-    Kind, company::Company, directory::SyncCount, health::Health, runway::Runway, stalls::Stalls,
-};
+use super::{Kind, company::Company, directory::SyncCount, health::Health, runway::Runway};
 use crate::types::{GroupId, encode};
 
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -36,7 +34,6 @@ pub struct Writer {
     jobs: mpsc::Sender<Job>,
     snapshot: Arc<RwLock<Arc<Snapshot>>>,
     company: Arc<Mutex<Company>>,
-    pub stalls: Arc<Mutex<Stalls>>,
     thread: Option<JoinHandle<()>>,
 }
 
@@ -52,7 +49,6 @@ impl Writer {
         let (jobs, queue) = mpsc::channel();
         let snapshot = Arc::new(RwLock::new(Arc::new(db.snapshot())));
         let company = Arc::<Mutex<Company>>::default();
-        let stalls = Arc::<Mutex<Stalls>>::default();
         let rounds = Rounds {
             db,
             raft,
@@ -61,10 +57,9 @@ impl Writer {
             runway,
             snapshot: snapshot.clone(),
             company: company.clone(),
-            stalls: stalls.clone(),
         };
         let thread = thread::Builder::new().name("disk".into()).spawn(move || rounds.run(queue))?;
-        Ok(Self { jobs, snapshot, company, stalls, thread: Some(thread) })
+        Ok(Self { jobs, snapshot, company, thread: Some(thread) })
     }
 
     pub fn submit(&self, batch: OwnedWriteBatch, done: Done) {
@@ -120,7 +115,6 @@ struct Rounds {
     runway: Runway,
     snapshot: Arc<RwLock<Arc<Snapshot>>>,
     company: Arc<Mutex<Company>>,
-    stalls: Arc<Mutex<Stalls>>,
 }
 
 impl Rounds {
@@ -136,7 +130,7 @@ impl Rounds {
                 deadline.map_or(check, |at| at.saturating_duration_since(Instant::now()));
             thread::park_timeout(patience.min(check));
             gathered = Instant::now();
-            self.stalls.lock().begin_round(gathered);
+            self.health.stalls.lock().begin_round(gathered);
             // Gathered first, so that a steady stream of writes cannot put off the sync.
             let jobs: Vec<Job> = queue.try_iter().collect();
             is_idle = jobs.is_empty();
@@ -168,7 +162,7 @@ impl Rounds {
                 self.health.measure_space();
                 space_checked = Instant::now();
             }
-            self.stalls.lock().end_round(Instant::now());
+            self.health.stalls.lock().end_round(Instant::now());
         }
     }
 

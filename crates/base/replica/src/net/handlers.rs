@@ -112,25 +112,33 @@ fn ensure_no_rival(
 }
 
 /// An exhausted disk takes no new writes. It takes a little of the older ones, without which a
-/// replica that restarted would never be ready, and a new leader could never serve.
+/// replica that restarted would never be ready, and a new leader could never serve, and of those
+/// that may be the way out, with whatever is queued beside them.
 fn ensure_room(
     host: &Replicas,
     replica: &Replica,
     request: &AppendEntriesRequest<Types>,
 ) -> Result<(), Refusal> {
-    if replica.disk.space() != Space::Exhausted {
+    let space = replica.disk.space();
+    if space < Space::Exhausted {
         host.overdrawn.store(0, Relaxed);
         return Ok(());
     }
     let (floor, term) = (*replica.floor.lock(), request.vote.leader_id.term);
     let is_old = |entry: &Entry| Some(entry.log_id) <= floor || entry.log_id.leader_id.term < term;
+    let is_way_out = |entry: &Entry| match &entry.payload {
+        EntryPayload::Normal(proposal) => (replica.may_use_reserve)(proposal),
+        EntryPayload::Membership(_) => true,
+        EntryPayload::Blank => false,
+    };
+    let has_way_out = || space < Space::Gone && request.entries.iter().any(is_way_out);
     let has_data =
         |entry: &&Entry| matches!(&entry.payload, EntryPayload::Normal(it) if !it.entry.is_empty());
     let data = || request.entries.iter().filter(has_data);
     let bytes: usize = data().map(entry_bytes).sum();
     let draw = |drawn| Some(drawn + bytes).filter(|drawn| *drawn <= OVERDRAFT_BYTES);
-    let is_taken =
-        data().all(is_old) && host.overdrawn.fetch_update(Relaxed, Relaxed, draw).is_ok();
+    let is_taken = (data().all(is_old) || has_way_out())
+        && host.overdrawn.fetch_update(Relaxed, Relaxed, draw).is_ok();
     is_taken.then_some(()).ok_or(Refusal::DiskFull)
 }
 

@@ -115,7 +115,9 @@ impl Storage {
             let entry = Entry { log_id, payload: EntryPayload::Membership(membership) };
             return self.log.append_synced(entry).await;
         };
-        let term = Generation::by_clock().first_term();
+        let superseded = self.disk.raft_view().decoded(&[Kind::Superseded as u8])?;
+        let least = superseded.map_or(Generation::of(0), Generation::next);
+        let term = Generation::by_clock().max(least).first_term();
         let first = LogId::new_term_index(term, 0);
         // With the first entry applied but not in the log, the others are sent a snapshot.
         let membership = StoredMembership::new(Some(first), membership);

@@ -1,6 +1,6 @@
 //! Exporting a group's rows, and founding a group from them.
 
-use halyard_replica::Disk;
+use halyard_replica::{Disk, Generation};
 use tokio::task::coop;
 
 use crate::{
@@ -32,6 +32,20 @@ fn a_group_is_founded_from_the_rows_as_they_were_when_the_view_was_taken() {
             assert_eq!(numbers(&group.view()).unwrap(), Vec::from_iter(0..300));
         }
     }
+}
+
+#[test]
+fn a_restored_group_comes_after_the_one_that_was_backed_up_though_the_clock_is_behind() {
+    let year = 365 * 24 * 3600;
+    let backed_up = Generation::of(Generation::by_clock().first_term() + (year << u32::BITS));
+    let mut cluster = Cluster::stopped(1, &[0]);
+    let disk = Disk::open(cluster.disk_config(0)).unwrap();
+    disk.supersede(backed_up).unwrap();
+    disk.import(GROUP, &backup_of(1)[..]).unwrap();
+    drop(disk);
+    cluster.start(0);
+    cluster.settle();
+    assert!(Generation::of(cluster.status(0).term) > backed_up);
 }
 
 /// A second founder would have no need of a snapshot, and would keep its own rows.

@@ -222,3 +222,25 @@ fn hang_in(call: &str) {
     drop(hang);
     cluster.settle();
 }
+
+#[test]
+fn so_does_one_whose_disk_hangs_only_when_rows_are_flushed() {
+    let mut cluster = Cluster::started(3, 0);
+    let hang =
+        fail::FailGuard::new(format!("flush {}", cluster.dir(0).display()), "pause").unwrap();
+    let leader = cluster.node(0).group.clone();
+    let value = bytes::Bytes::from(vec![0; 1 << 20]);
+    eventually("another node leads", || {
+        // Until its memory for rows is full.
+        if let Some(leadership) = *leader.leadership().borrow()
+            && let status = leader.status()
+            && status.last_index < status.applied_index + 4
+        {
+            drop(leader.propose(leadership, (u64::MAX, value.clone())));
+        }
+        (cluster.leads(1) || cluster.leads(2)).then_some(())
+    });
+    cluster.write_through(&[1, 2], 10, 100);
+    drop(hang);
+    cluster.settle();
+}

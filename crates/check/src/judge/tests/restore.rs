@@ -12,7 +12,8 @@ fn broken_after_restore(doctor: impl FnOnce(&mut Record)) -> Vec<Promise> {
         let severity = Severity::NewEpoch;
         r.outages.push(outage(severity, span(6000, 7000)));
         history(r).pop();
-        r.one_time_keys.claimed.push(("k3".into(), span(7200, 7210)));
+        r.one_time_keys.uploaded.push(("k4".into(), span(7100, 7110)));
+        r.one_time_keys.claimed.push(("k4".into(), span(7200, 7210)));
         let state = [topic(Some("branch"))];
         r.readers[0].polls.push(poll(Some(4), span(7100, 7110), &["a", "b"], &state, &[]));
         let reset = answer(r, 0, 5);
@@ -38,11 +39,16 @@ fn a_restore_must_give_a_reset_and_exactly_what_the_backup_held() {
 }
 
 #[test]
-fn a_restore_undoes_later_claims_logins_and_logouts_and_no_earlier_ones() {
-    assert_eq!(
-        broken_after_restore(|r| r.one_time_keys.claimed[2].0 = "k1".into()),
-        [Durable, Once]
-    );
+fn a_restore_undoes_no_claim_and_keeps_the_keys_that_are_uploaded_after_it() {
+    for key in ["k1", "k3"] {
+        assert_eq!(broken_after_restore(|r| r.one_time_keys.claimed[2].0 = key.into()), [Once]);
+    }
+    let unclaimed = ["k5", "k6"].map(|key| (key.into(), span(7100, 7110)));
+    assert_eq!(broken_after_restore(|r| r.one_time_keys.uploaded.extend(unclaimed)), [Durable]);
+}
+
+#[test]
+fn a_restore_undoes_later_logins_and_logouts_and_no_earlier_ones() {
     let (earlier, later) = (span(10, 20), span(300, 310));
     let used = |import, logout, is_accepted| {
         let (user, tokens, conflicts) = ("imp".into(), ["hly_1".into()].into(), [].into());
@@ -63,6 +69,7 @@ fn forcing_with_an_old_disk_may_lose_only_what_came_after_the_copy() {
         broken_after_restore(|r| {
             let restore = r.restore.as_mut().unwrap();
             (restore.backup, restore.is_one_position) = (span(copied, 6000), false);
+            r.one_time_keys.claimed.push(("k3".into(), span(7200, 7210)));
             // `c` is lost, though a later message is kept.
             r.messages.push(Message {
                 label: "d".into(),

@@ -17,7 +17,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::{join_all, try_join_all};
 use halyard_cluster::admin::Request;
 use halyard_model::{Frontier, PartitionId};
-use halyard_replica::GroupId;
+use halyard_replica::{Generation, GroupId};
 use tokio::{
     fs::File,
     io::AsyncWriteExt,
@@ -40,6 +40,7 @@ struct Cut<'a> {
     /// The partitions that the node at each address leads.
     leaders: BTreeMap<String, Vec<PartitionId>>,
     is_log_full: bool,
+    generation: Option<Generation>,
 }
 
 pub async fn create(remote: &Remote, folder: &Path) -> Result<()> {
@@ -74,6 +75,7 @@ pub async fn create(remote: &Remote, folder: &Path) -> Result<()> {
         cluster: remote.config.fingerprint()?.to_string(),
         frontier: Arc::unwrap_or_clone(frontier),
         hashes: hashes.into_values().collect(),
+        generation: cut.generation,
     };
     let backup = Backup::finish(folder, contents)?;
     println!("{backup} is complete. Writes were held for {} ms.", paused.as_millis());
@@ -87,8 +89,10 @@ impl<'a> Cut<'a> {
         let frontier = remote.ask_log(Request::Status).await?;
         let log = survey.leader(GroupId::LOG);
         let is_log_full = survey.answering().any(|(name, it)| Some(name) == log && it.is_disk_full);
-        let mut cut =
-            Self { remote, backup: rand::random(), leaders: BTreeMap::new(), is_log_full };
+        let replicas = survey.answering().flat_map(|(_, node)| &node.replicas);
+        let generation = replicas.map(|replica| Generation::of(replica.term)).max();
+        let (backup, leaders) = (rand::random(), BTreeMap::new());
+        let mut cut = Self { remote, backup, leaders, is_log_full, generation };
         for partition in frontier.map.partition_ids() {
             let leader = survey.leader(GroupId(partition.0.into()));
             let leader = leader.with_context(|| format!("partition {partition} has no leader"))?;

@@ -14,7 +14,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use halyard_model::{Frontier, PartitionId, WithoutReigns};
-use halyard_replica::{FORMAT_VERSION, OLDEST_FORMAT_VERSION};
+use halyard_replica::{FORMAT_VERSION, Generation, OLDEST_FORMAT_VERSION};
 use ruma::OwnedServerName;
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +45,9 @@ struct Contents {
     frontier: Frontier,
     /// Of each partition's file.
     hashes: Vec<String>,
+    /// The latest of any group. Earlier formats do not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    generation: Option<Generation>,
 }
 
 /// A backup that has been checked, or has just been written.

@@ -11,6 +11,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use halyard_log::Bootstrap;
+use halyard_partition::Restored;
 use halyard_replica::GroupId;
 
 use super::{Backup, Contents, rows_file};
@@ -71,6 +72,7 @@ fn fill(config: &Config, Backup { folder, contents, .. }: &Backup) -> Result<usi
     let partitions = contents.frontier.partitions.len().try_into()?;
     let map = Bootstrap { partitions, ..config.bootstrap() }.first_map()?;
     let (disk, name) = (open_disk(config)?, &config.node.name);
+    contents.generation.into_iter().try_for_each(|generation| disk.supersede(generation))?;
     let mut groups = 0;
     if map.log.replicas.contains(name) {
         halyard_log::recovery::restore(&disk, &contents.frontier, &map)?;
@@ -79,7 +81,9 @@ fn fill(config: &Config, Backup { folder, contents, .. }: &Backup) -> Result<usi
     for (partition, placement) in map.partition_ids().zip(&map.partitions) {
         if placement.replicas.contains(name) {
             let rows = BufReader::new(File::open(rows_file(folder, partition))?);
-            disk.import(GroupId(partition.0.into()), rows)?;
+            disk.import_revised(GroupId(partition.0.into()), rows, |key, value| {
+                Restored::revise(key, value, halyard_accounts::retire_one_time_keys)
+            })?;
             groups += 1;
         }
     }
