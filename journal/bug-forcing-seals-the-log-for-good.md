@@ -18,10 +18,15 @@ A node starts once the map has it at its address, live or not. That also lets it
 second process under its name has another address, and still waits.
 
 The command could also seal the log and only then find a partition short of copies, because it took unopened replicas on
-trust. It now asks their disks first. If a majority dies after the seal, the seal must stay, and the command is run again.
+trust. It now asks their disks first.
+
+A partition could still lose its majority after the seal, and then stopped everyone until it was back. A second run now goes on
+without it, and the log keeps what it has of that partition. If the two differ, the audit finds that when the partition returns, and it
+is forced again. Unsealing by a timer was rejected, since other partitions may already have given up commits.
 
 ## Test
 
 `a_store_that_was_marked_down_before_the_log_stopped_takes_part_in_forcing`,
+`a_partition_that_dies_during_forcing_does_not_keep_the_log_sealed`,
 `a_partition_that_is_short_of_copies_is_found_before_the_log_is_sealed` and `a_log_of_five_can_be_forced_with_three_but_not_with_two`
 in `crates/halyard/tests/operations/forcing.rs`.

@@ -2,7 +2,8 @@
 //!
 //! The log is sealed, the waiting groups go on with the nodes that answer, and the log is renewed
 //! in a new epoch from what the partitions then hold. The seal is durable, so if this is cut short
-//! the cluster refuses requests until it has been run again.
+//! the cluster refuses requests until it has been run again. That run goes on without any partition
+//! that has lost its majority meanwhile, which then holds up only those who need it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -15,7 +16,7 @@ use futures::{
     future::{join_all, try_join_all},
     stream,
 };
-use halyard_log::recovery::{Renew, Suspend};
+use halyard_log::recovery::{Progress, Renew, Suspend};
 use halyard_model::{Epoch, Role};
 use halyard_replica::{Generation, GroupId, Majority, Member, Phase};
 use itertools::Itertools;
@@ -31,6 +32,8 @@ use super::{
 const PATIENCE: Duration = Duration::from_secs(120);
 /// A leader that has just lost its majority has noticed by then.
 const STEP_DOWN_TIME: Duration = Duration::from_secs(2);
+/// Long enough for a node to restart.
+const WAIT_FOR_MAJORITY: Duration = Duration::from_secs(15);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const GROUPS_AT_ONCE: usize = 16;
 
@@ -46,12 +49,16 @@ pub async fn run(remote: &Remote, is_accepted: bool) -> Result<()> {
         survey = remote.survey().await?;
         lost = lost::history(remote, &survey).await;
     }
+    let mut left_out = BTreeSet::new();
+    if survey.is_sealed {
+        (survey, left_out) = await_majorities(remote).await?;
+    }
     let stuck = stuck_groups(&survey);
     ensure!(
         !stuck.is_empty() || !lost.is_empty() || survey.is_sealed,
         "no group is waiting; there is nothing to force"
     );
-    ensure_majorities(remote, &survey).await?;
+    ensure_majorities(remote, &survey, &left_out).await?;
     ensure_same_partitions(remote, &survey)?;
     ensure!(
         is_accepted || lost.is_empty(),
@@ -78,11 +85,17 @@ pub async fn run(remote: &Remote, is_accepted: bool) -> Result<()> {
 
     // Disks that have lost history may also have forgotten a restore, or an earlier forcing.
     let least = (!lost.is_empty() || survey.is_sealed).then(|| Generation::by_clock().next());
-    let forcing = Forcing { remote, least, generations: Mutex::default() };
+    let forcing = Forcing { remote, left_out: &left_out, least, generations: Mutex::default() };
     let ended = persist(async || forcing.seal().await).await.context("cannot seal the log")?;
     persist(async || forcing.renew(ended).await)
         .await
         .context("the log stays sealed until this is run again, or a backup is restored")?;
+    ensure!(
+        left_out.is_empty(),
+        "the cluster is in a new epoch, but most copies of {} are silent, empty or of different \
+         histories. Start them with their data, and force again if the status then asks for it",
+        left_out.iter().format(", ")
+    );
     println!("The cluster is in a new epoch. Replace the lost nodes before restarting any other.");
     Ok(())
 }
@@ -150,12 +163,33 @@ async fn majority(
     })
 }
 
+/// The partitions that still have none after a while, and the survey that shows it.
+async fn await_majorities(remote: &Remote) -> Result<(Survey, BTreeSet<GroupId>)> {
+    let (deadline, nobody) = (Instant::now() + WAIT_FOR_MAJORITY, BTreeSet::new());
+    loop {
+        let (survey, mut short) = (remote.survey().await?, BTreeSet::new());
+        for (group, ..) in survey.groups().filter(|(_, role, _)| *role == Role::Store) {
+            if majority(remote, &survey, group, &nobody).await.is_err() {
+                short.insert(group);
+            }
+        }
+        if short.is_empty() || Instant::now() >= deadline {
+            return Ok((survey, short));
+        }
+        sleep(RETRY_INTERVAL).await;
+    }
+}
+
 /// A group without a majority would keep the log sealed, and so stop all the others too. A node that
 /// one group leaves behind gives up its copies of all, so no other may depend on it.
-async fn ensure_majorities(remote: &Remote, survey: &Survey) -> Result<()> {
-    let rivals = rivals_of_majorities(remote, survey, &BTreeSet::new()).await?;
+async fn ensure_majorities(
+    remote: &Remote,
+    survey: &Survey,
+    left_out: &BTreeSet<GroupId>,
+) -> Result<()> {
+    let rivals = rivals_of_majorities(remote, survey, left_out, &BTreeSet::new()).await?;
     if !rivals.is_empty() {
-        rivals_of_majorities(remote, survey, &rivals).await.with_context(|| {
+        rivals_of_majorities(remote, survey, left_out, &rivals).await.with_context(|| {
             format!(
                 "{} would set their databases aside. Start all nodes on disks of one history",
                 rivals.iter().format(", ")
@@ -168,9 +202,11 @@ async fn ensure_majorities(remote: &Remote, survey: &Survey) -> Result<()> {
 async fn rivals_of_majorities(
     remote: &Remote,
     survey: &Survey,
+    left_out: &BTreeSet<GroupId>,
     without: &BTreeSet<String>,
 ) -> Result<BTreeSet<String>> {
     let groups = survey.groups().map(|(group, ..)| group).chain(lost::orphans(survey));
+    let groups = groups.filter(|group| !left_out.contains(group));
     let majorities = stream::iter(groups).map(|group| majority(remote, survey, group, without));
     let majorities: Vec<_> = majorities.buffered(GROUPS_AT_ONCE).try_collect().await?;
     Ok(majorities.into_iter().flat_map(|majority| majority.rivals).collect())
@@ -191,6 +227,8 @@ fn ensure_same_partitions(remote: &Remote, survey: &Survey) -> Result<()> {
 /// One run of the command.
 struct Forcing<'a> {
     remote: &'a Remote,
+    /// The log keeps what it has of these. If they differ, they say so when they are back.
+    left_out: &'a BTreeSet<GroupId>,
     least: Option<Generation>,
     /// Each is chosen once, so that repeated attempts do not leave each other behind.
     generations: Mutex<BTreeMap<GroupId, Generation>>,
@@ -251,22 +289,26 @@ impl Forcing<'_> {
         if !survey.is_sealed && survey.frontier.epoch != ended {
             return Ok(());
         }
+        let is_included = |group: &GroupId| !self.left_out.contains(group);
+        let groups = || survey.groups().map(|(group, ..)| group).filter(is_included);
         let is_empty = |group: &_| survey.replicas(*group).any(|(_, it)| it.phase == Phase::Empty);
-        let empty = survey.groups().map(|(group, ..)| group).filter(is_empty);
-        try_join_all(
-            stuck_groups(survey).into_iter().chain(empty).map(|group| self.force(survey, group)),
-        )
-        .await?;
-        let led = survey.groups().map(|(group, ..)| self.force_despite_leader(survey, group));
+        let stuck = stuck_groups(survey).into_iter().filter(is_included);
+        try_join_all(stuck.chain(groups().filter(is_empty)).map(|group| self.force(survey, group)))
+            .await?;
+        let led = groups().map(|group| self.force_despite_leader(survey, group));
         join_all(led).await.into_iter().collect::<Result<()>>()?;
 
-        let partitions = survey.groups().filter(|(_, role, _)| *role == Role::Store);
-        let leaders = partitions.map(|(group, ..)| Ok((group, leader(group)?)));
-        let stocks =
-            leaders.collect::<Result<Vec<_>>>()?.into_iter().map(async |(group, address)| {
-                let stock = remote.call(address, TakeStock(group)).await?;
-                stock.with_context(|| format!("{group} changed its leader"))
-            });
+        let partitions = (0..).map(GroupId).zip(&survey.frontier.partitions);
+        let stocks = partitions.map(async |(group, logged)| {
+            if !is_included(&group) {
+                return Ok(Progress {
+                    commit: logged.commit,
+                    positions: logged.unrecorded.clone(),
+                });
+            }
+            let stock = remote.call(leader(group)?, TakeStock(group)).await?;
+            stock.with_context(|| format!("{group} changed its leader"))
+        });
         let stocks = join_all(stocks).await.into_iter().try_collect()?;
         let renewed = remote.call(log, Renew(stocks)).await?;
         renewed.ok().context("the log changed its leader")

@@ -227,3 +227,21 @@ async fn a_cluster_can_be_forced_while_a_node_that_it_needs_has_a_new_address() 
     assert_eq!(load.said(), said);
     load.step().await
 }
+
+#[tokio::test]
+async fn a_partition_that_dies_during_forcing_does_not_keep_the_log_sealed() -> Result<()> {
+    let mut site = Site::of(&["log-1", "store-1", "sync-1"]).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    let said = load.said();
+    site.kill(&["store-1"]).await?;
+    let config = Config::load(&site.config("log-1"))?;
+    config.network("operator")?.call(&config.log_addresses()[0], Suspend).await?;
+    site.until("status", "a forced recovery has not finished").await?;
+
+    assert_refused(site.admin(FORCE).await, "new epoch, but most copies of partition-0");
+    site.start(&["store-1"])?;
+    site.settle().await?;
+    load.take_reset().await?;
+    assert_eq!(load.said(), said);
+    load.step().await
+}
