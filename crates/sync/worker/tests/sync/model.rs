@@ -31,6 +31,8 @@ struct Device {
 #[derive(Clone, Default)]
 struct HeldRoom {
     contents: BTreeMap<StateKey, Value>,
+    /// The same for a client that drops a room when it is told that its user is out.
+    contents_of_stay: BTreeMap<StateKey, Value>,
     preview: Value,
     typists: BTreeSet<String>,
     counts: Counts,
@@ -57,6 +59,8 @@ impl Device {
             self.take_in_data(Some(id), update);
             self.rooms.entry(id.clone()).or_default().take_in(update);
         }
+        let left = response["rooms"]["leave"].as_object().into_iter().flat_map(|all| all.keys());
+        left.for_each(|id| self.rooms.get_mut(id).unwrap().contents_of_stay.clear());
         if self.synced.is_none() {
             self.keys = truth.shared_keys();
         }
@@ -92,6 +96,7 @@ impl Device {
                 "join" => {
                     let contents = room.state.iter().map(|(key, it)| (key.clone(), content(it)));
                     assert_eq!(held.contents, contents.collect(), "the state of {name}");
+                    assert_eq!(held.contents_of_stay, held.contents, "once {name} was dropped");
                     self.check_data(truth, Some(id));
                     let counts = truth.counts(name, self.counts_by_thread);
                     assert_eq!(held.counts, counts, "the counts of {name}");
@@ -125,10 +130,12 @@ impl HeldRoom {
         for event in names.iter().flat_map(|name| events(&update[name])) {
             let Some(key) = event["state_key"].as_str() else { continue };
             let key = StateKey::new(event["type"].as_str().unwrap(), key);
-            match event["unsigned"]["org.halyard.deleted"] == true {
-                true => self.contents.remove(&key),
-                false => self.contents.insert(key, event["content"].clone()),
-            };
+            for contents in [&mut self.contents, &mut self.contents_of_stay] {
+                match event["unsigned"]["org.halyard.deleted"] == true {
+                    true => contents.remove(&key),
+                    false => contents.insert(key.clone(), event["content"].clone()),
+                };
+            }
         }
         let stripped = events(&update["invite_state"]).chain(events(&update["knock_state"]));
         let is_own = |it: &&Value| it["type"] == MEMBER && it["state_key"] == user("ann").as_str();
