@@ -18,11 +18,14 @@ Before another server is given a join or a knock, and when none takes a leave, a
 under way, it sends that server a leave if the user has no membership here, or has left. It looks again just before sending,
 so it does not undo the user's next join.
 
-Two cases are left. An invite of a remote user that is overtaken after their server has signed it stays on that server, since
-the room has no event to withdraw. A failed join by a user who is still invited is left for their next answer to settle,
-since a leave would cost them the invite.
+A leave would cost an invited user the invite, and must wait ten minutes for a joining node that may only be paused. In those
+cases the errand finishes the join instead, if the host has it as the user's membership: it fetches the event and the state before
+it. The client had no answer or a 503, so the join was in doubt, and its stamp keeps it behind a later leave.
+
+An invite of a remote user that is overtaken is [withdrawn](bug-a-crossed-invite-stays.md).
 
 ## Test
 
-`an_invite_that_was_declined_while_its_server_was_down_ends_there_too` and
+`an_invite_that_was_declined_while_its_server_was_down_ends_there_too`, `an_invited_users_join_that_only_the_host_took_is_finished`,
+`a_join_that_the_host_took_is_finished_after_our_crash` and
 `a_join_is_put_off_while_it_would_lose_the_rooms_encryption` in `crates/halyard/tests/errands.rs`.

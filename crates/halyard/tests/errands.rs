@@ -54,6 +54,14 @@ impl Stage {
         Ok(event.map_or(Value::Null, |event| event["content"]["membership"].clone()))
     }
 
+    async fn encrypt_by_third(&self) -> Result<String> {
+        let levels = json!({ "users": { MOD: 100, CAROL: 50 } });
+        self.host.build(&self.room, Draft::state(MOD, "m.room.power_levels", "", levels)).await?;
+        self.third.build(&self.room, Draft::join(CAROL)).await?;
+        let megolm = json!({ "algorithm": "m.megolm.v1.aes-sha2" });
+        self.third.build(&self.room, Draft::state(CAROL, "m.room.encryption", "", megolm)).await
+    }
+
     async fn until_joined(&self, user: &str) -> Result<()> {
         until(user, async || Ok(self.membership(&self.room, user).await? == "join")).await
     }
@@ -104,11 +112,7 @@ async fn members_whose_key_a_join_lacked_return_even_if_the_room_has_closed() ->
 #[tokio::test]
 async fn a_join_is_put_off_while_it_would_lose_the_rooms_encryption() -> Result<()> {
     let s = Stage::start(Topology::Serve).await?;
-    let levels = json!({ "users": { MOD: 100, CAROL: 50 } });
-    s.host.build(&s.room, Draft::state(MOD, "m.room.power_levels", "", levels)).await?;
-    s.third.build(&s.room, Draft::join(CAROL)).await?;
-    let megolm = json!({ "algorithm": "m.megolm.v1.aes-sha2" });
-    let set = s.third.build(&s.room, Draft::state(CAROL, "m.room.encryption", "", megolm)).await?;
+    let set = s.encrypt_by_third().await?;
     s.third.set_offline(true);
     let reply = s.ann.request_once(Method::POST, &s.join_path(), Some(&json!({}))).await?;
     assert_eq!(reply.status, 503);
@@ -366,4 +370,78 @@ async fn an_unban_that_waited_with_its_omitted_ban_stays() -> Result<()> {
     s.close_and_give_key().await?;
     s.until_joined(CAROL).await?;
     s.until_joined_for_good(eve).await
+}
+
+#[tokio::test]
+async fn an_invited_users_join_that_only_the_host_took_is_finished() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    s.host.invite(&s.room, MOD, &s.ann.user_id).await?;
+    s.encrypt_by_third().await?;
+    s.third.set_offline(true);
+    let reply = s.ann.request_once(Method::POST, &s.join_path(), Some(&json!({}))).await?;
+    assert_eq!(reply.status, 503);
+    s.third.set_offline(false);
+    let is_joined = async || Ok(s.ann.get("/joined_rooms").await?["joined_rooms"][0] == s.room);
+    until("the join", is_joined).await
+}
+
+#[tokio::test]
+async fn a_deactivated_user_whom_a_neighbours_join_brings_back_leaves() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let dan = s.server.homeserver.register("dan").await?;
+    dan.post("/account/deactivate", json!({ "auth": { "type": "m.login.password", "identifier": { "type": "m.id.user", "user": "dan" }, "password": Device::PASSWORD } })).await?;
+    s.host.build(&s.room, Draft::member(MOD, &dan.user_id, "invite")).await?;
+    s.join().await?;
+    until("the leave", async || Ok(s.membership(&s.room, &dan.user_id).await? == "leave")).await
+}
+
+#[tokio::test]
+async fn a_neighbours_join_through_the_host_follows_the_messages_before_it() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let bob = s.server.homeserver.register("bob").await?;
+    s.host
+        .build(
+            &s.room,
+            Draft::state(
+                MOD,
+                "m.room.power_levels",
+                "",
+                json!({ "users": { MOD: 100 }, "invite": 50 }),
+            ),
+        )
+        .await?;
+    s.join().await?;
+    let space = bob.create_room(json!({})).await?;
+    let allow = json!([{ "type": "m.room_membership", "room_id": space }]);
+    let rule = json!({ "join_rule": "restricted", "allow": allow });
+    s.host.send(&s.room, Draft::state(MOD, "m.room.join_rules", "", rule)).await?;
+    let mut syncer = s.ann.syncer(Dialect::StateAfter, false);
+    syncer.sync().await?;
+    // None of this has been sent yet.
+    s.host.build(&s.room, Draft::member(MOD, &bob.user_id, "invite")).await?;
+    for text in ["one", "two", "three"] {
+        s.host.build(&s.room, Draft::message(MOD, text)).await?;
+    }
+    bob.join_via(&s.room, "host.test").await?;
+    let synced = syncer.sync().await?;
+    let events =
+        synced["rooms"]["join"][&s.room]["timeline"]["events"].as_array().context("no timeline")?;
+    let texts = Vec::from_iter(events.iter().filter_map(|event| event["content"]["body"].as_str()));
+    assert_eq!(texts, ["one", "two", "three"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_join_that_the_host_took_is_finished_after_our_crash() -> Result<()> {
+    let mut s = Stage::start(Topology::Serve).await?;
+    let (held, path, ann) = (s.host.hold_answer("/send_join/"), s.join_path(), s.ann.clone());
+    let joining =
+        tokio::spawn(async move { ann.request_once(Method::POST, &path, Some(&json!({}))).await });
+    let answer = held.await?;
+    s.server.kill_all();
+    ensure!(joining.await?.is_err(), "the join is in doubt");
+    drop(answer);
+    s.server.restart().await?;
+    let is_joined = async || Ok(s.ann.get("/joined_rooms").await?["joined_rooms"][0] == s.room);
+    until("the join", is_joined).await
 }

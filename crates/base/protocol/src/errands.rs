@@ -132,6 +132,17 @@ pub struct PassedOver {
     pub since: u32,
 }
 
+/// Tells an invitee's server that an invite which it has signed is not in the room. It does nothing if
+/// the user is invited, or if that server is in the room and so sees for itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WithdrawInvite {
+    pub room: OwnedRoomId,
+    pub invite: OwnedEventId,
+    pub inviter: OwnedUserId,
+    pub invitee: OwnedUserId,
+}
+request!(Command WithdrawInvite by room -> ());
+
 /// An errand's owner is its room.
 impl AsRef<str> for Errand {
     fn as_ref(&self) -> &str {

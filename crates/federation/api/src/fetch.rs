@@ -89,6 +89,15 @@ impl Fetch<'_> {
         committed.map_err(|_| Error::unavailable(format!("{} is too slow", self.server)))?
     }
 
+    /// Commits the ancestors of `event` that the room lacks, as if they had been sent.
+    pub async fn commit_parents(&self, event: &Pdu) -> Result<()> {
+        let parents = self.unknown(event.prev_events.clone(), true).await?;
+        let open = parents.iter().map(|id| (id.clone(), event.signed.id.clone()));
+        let mut branch = Branch::behind(open.collect());
+        self.extend(&mut branch, self.fetch_each(parents).await?).await?;
+        self.commit(&mut branch, Source::Transaction).await.map(drop)
+    }
+
     async fn rounds(&self, branch: &mut Branch, source: Source) -> Result<Rejected> {
         let walk_ends = Instant::now() + MAX_WALK_TIME;
         for _ in 0..MAX_ROUNDS {

@@ -14,6 +14,7 @@ use halyard_protocol::{
 use itertools::Itertools;
 use ruma::{
     OwnedServerName, RoomId, RoomVersionId, ServerName,
+    api::federation::event::{get_event, get_room_state},
     api::federation::membership::{
         create_join_event::v2 as send_join, create_knock_event::v1 as send_knock,
         create_leave_event::v2 as send_leave, prepare_join_event::v1 as make_join,
@@ -23,11 +24,12 @@ use ruma::{
 use serde_json::{Value, json, value::RawValue};
 
 use crate::{
+    fetch::{Fetch, unless_refused},
     joining::{LONGEST_JOIN, while_marked},
     omitted::join_command,
     preview,
-    room::{check_order, member_event, servers},
-    unsent::owe_leave,
+    room::{check_order, is_resident, member_event, servers},
+    unsent::{SentJoin, owe_leave},
 };
 
 const SERVERS_TRIED: usize = 8;
@@ -97,7 +99,7 @@ pub async fn leave(services: &Services, room: &RoomId, draft: Draft) -> Result<(
             Err(error) if Disorder::of(&error).is_some() => return Err(error),
             Err(error) => {
                 tracing::debug!(%room, %error, "leaving without telling the room");
-                owe_leave(services, room, &draft.sender, &servers, Some(&own.id)).await?;
+                owe_leave(services, room, &draft.sender, &servers, Some(&own.id), None).await?;
                 let place = json!({ "prev_events": [own.id], "auth_events": [own.id], "depth": 0 });
                 guest.sign(&place, &version)?
             }
@@ -160,8 +162,13 @@ impl Guest<'_> {
     }
 
     /// What `server` is about to be given may yet be refused here, or this node may die.
-    async fn prepare_to_undo(&self, server: &OwnedServerName) -> Result<()> {
-        owe_leave(self.services, self.room, &self.draft.sender, slice::from_ref(server), None).await
+    async fn prepare_to_undo(
+        &self,
+        server: &OwnedServerName,
+        join: Option<SentJoin>,
+    ) -> Result<()> {
+        owe_leave(self.services, self.room, &self.draft.sender, slice::from_ref(server), None, join)
+            .await
     }
 
     /// Only the event's place in the graph and its authoriser come from `template`.
@@ -188,16 +195,55 @@ impl Guest<'_> {
     }
 
     async fn join(&self, server: OwnedServerName) -> Result<()> {
-        let (peers, room) = (&self.services.peers, self.room);
-        let started = Instant::now();
-        let mut request = make_join::Request::new(room.into(), self.draft.sender.clone());
-        request.ver = ROOM_VERSIONS.into();
-        let template = peers.send(&server, request).await?;
+        let template = self.make_join(&server).await?;
         let version = template.room_version.unwrap_or(RoomVersionId::V1);
-        let ours = self.complete(&template.event, &version).await?;
-        self.prepare_to_undo(&server).await?;
-        let request = send_join::Request::new(room.into(), ours.id.clone(), ours.pdu.to_raw());
-        let answer = peers.send_within(&server, request, Limits::BULK).await?.room_state;
+        let event = self.complete(&template.event, &version).await?;
+        let join = SentJoin { version, event, stamp: current_stamp() };
+        self.prepare_to_undo(&server, Some(join.clone())).await?;
+        let (started, ours) = (Instant::now(), &join.event);
+        let request = send_join::Request::new(self.room.into(), ours.id.clone(), ours.pdu.to_raw());
+        let answer = self.services.peers.send_within(&server, request, Limits::BULK).await?;
+        self.take_state(server, join, answer.room_state, started).await
+    }
+
+    async fn make_join(&self, server: &ServerName) -> Result<make_join::Response> {
+        let mut request = make_join::Request::new(self.room.into(), self.draft.sender.clone());
+        request.ver = ROOM_VERSIONS.into();
+        self.services.peers.send(server, request).await
+    }
+
+    /// Fetches what the answer to a join would have held, if `server` has that as the user's membership. Says
+    /// whether it has.
+    pub async fn finish_join(&self, server: OwnedServerName, join: SentJoin) -> Result<bool> {
+        let Some(template) = unless_refused(self.make_join(&server).await)? else {
+            return Ok(false);
+        };
+        let template: Value = serde_json::from_str(template.event.get()).map_err(bad_answer)?;
+        let mut cited = template["auth_events"].as_array().into_iter().flatten();
+        if !cited.any(|id| id == join.event.id.as_str()) {
+            return Ok(false);
+        }
+        let joining = stamped(join.stamp, async {
+            let (peers, id, started) = (&self.services.peers, &join.event.id, Instant::now());
+            let event = peers.send(&server, get_event::v1::Request::new(id.clone())).await?.pdu;
+            let request = get_room_state::v1::Request::new(id.clone(), self.room.into());
+            let state = peers.send_within(&server, request, Limits::BULK).await?;
+            let mut answer = send_join::RoomState::new();
+            (answer.event, answer.state, answer.auth_chain) =
+                (Some(event), state.pdus, state.auth_chain);
+            self.take_state(server, join, answer, started).await
+        });
+        while_marked(self.services, self.room, &self.draft.sender, joining).await.map(|()| true)
+    }
+
+    async fn take_state(
+        &self,
+        server: OwnedServerName,
+        SentJoin { version, event: ours, .. }: SentJoin,
+        answer: send_join::RoomState,
+        started: Instant,
+    ) -> Result<()> {
+        let (peers, room) = (&self.services.peers, self.room);
         let fetched = started.elapsed();
         if answer.members_omitted {
             return Err(bad_answer(format!("{server} left members out of the room's state")));
@@ -209,6 +255,14 @@ impl Guest<'_> {
         let join = peers.check_event(room, &rules, join).await?;
         if join.signed.id != ours.id {
             return Err(bad_answer(format!("{server} changed our join")));
+        }
+        // Our members must first get what is still on its way, or it would come after its descendant.
+        if is_resident(self.services, room).await? {
+            let (services, server, rules) = (self.services, server.clone(), rules.clone());
+            let fetch = Fetch { services, server, room: room.into(), rules, is_news: true };
+            if let Err(error) = stamped(None, fetch.commit_parents(&join)).await {
+                tracing::debug!(%room, %error, "a join will follow a gap");
+            }
         }
         let in_state: HashSet<_> = answer.state.iter().map(|event| event.get()).collect();
         let chain = answer.auth_chain.into_iter().filter(|event| !in_state.contains(event.get()));
@@ -249,7 +303,7 @@ impl Guest<'_> {
         let template = services.peers.send(&server, request).await?;
         let version = template.room_version;
         let event = self.complete(&template.event, &version).await?;
-        self.prepare_to_undo(&server).await?;
+        self.prepare_to_undo(&server, None).await?;
         let request = send_knock::Request::new(room.into(), event.id.clone(), event.pdu.to_raw());
         let shown = services.peers.send(&server, request).await?.knock_room_state;
         let shown = preview::check(services, room, &rules_of(&version)?, shown).await;

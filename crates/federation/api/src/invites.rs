@@ -8,6 +8,7 @@ use halyard_model::{Error, Json, Membership, Result};
 use halyard_peers::{Pdu, bad_answer};
 use halyard_protocol::{
     accounts::ReadCredentials,
+    errands::WithdrawInvite,
     rooms::{Draft, PrepareEvent, RecordMembership},
 };
 use ruma::{
@@ -28,7 +29,29 @@ use crate::{
 
 /// Invites the remote user whom `draft` names.
 pub async fn invite(services: &Services, room: &RoomId, draft: Draft) -> Result<OwnedEventId> {
-    offer(services, room, &draft, prepare(services, room, &draft).await?).await
+    let prepared = prepare(services, room, &draft).await?;
+    let outcome = offer(services, room, &draft, prepared.clone()).await;
+    // Their server may have signed it, and nobody will offer this event again.
+    if outcome.as_ref().is_err_and(|error| !error.is_refusal()) {
+        withdraw(services, room, &draft, &prepared).await?;
+    }
+    outcome
+}
+
+/// For an invite that the invitee's server may have, and the room will not get.
+pub async fn withdraw(
+    services: &Services,
+    room: &RoomId,
+    draft: &Draft,
+    (version, pdu): &Prepared,
+) -> Result<()> {
+    let invite = named(&pdu.parse().map_err(Error::bad_json)?, &rules_of(version)?)?.id;
+    let (room, inviter, invitee) = (room.into(), draft.sender.clone(), invitee(draft)?);
+    services.cluster.write(WithdrawInvite { room, invite, inviter, invitee }).await
+}
+
+pub fn invitee(draft: &Draft) -> Result<OwnedUserId> {
+    draft.state_key.as_deref().unwrap_or_default().try_into().map_err(Error::invalid_param)
 }
 
 /// An invite that we have signed, and its room's version.
@@ -51,14 +74,13 @@ pub async fn offer(
         signatures: BTreeMap<String, BTreeMap<String, String>>,
     }
 
-    let target = OwnedUserId::try_from(draft.state_key.as_deref().unwrap_or_default())
-        .map_err(Error::invalid_param)?;
+    let target = invitee(draft)?;
     let (server, sender) = (target.server_name(), draft.sender.clone());
     admit(services, room, server).await?;
     let rules = rules_of(&version)?;
     let id = named(&pdu.parse().map_err(Error::bad_json)?, &rules)?.id;
     let preview = preview::of_room(services, room, Some(&sender)).await?;
-    let request = v2::Request::new(room.into(), id.clone(), version, pdu.to_raw(), preview);
+    let request = v2::Request::new(room.into(), id.clone(), version.clone(), pdu.to_raw(), preview);
     check_order(services, room, draft).await?;
     let answer = services.peers.send(server, request).await?;
 
@@ -69,8 +91,11 @@ pub async fn offer(
     let mut event: Value = pdu.parse().map_err(Error::bad_json)?;
     event["signatures"][server.as_str()] = json!(theirs);
     let event = named(&serde_json::from_value(event).map_err(Error::bad_json)?, &rules)?;
-    add_handshake(services, room, event).await?;
-    Ok(id)
+    let added = add_handshake(services, room, event).await;
+    if added.as_ref().is_err_and(Error::is_refusal) {
+        withdraw(services, room, draft, &(version, pdu)).await?;
+    }
+    added.map(|()| id)
 }
 
 /// Ruma's request, except that `invite_room_state` may be left out, as the spec allows.

@@ -1,19 +1,20 @@
 //! Tells other servers of the changes of membership that they could not be told of at the time.
 
 use halyard_http::Services;
-use halyard_model::{Error, Json, MEMBER, Membership, Result};
+use halyard_model::{Error, Json, MEMBER, Membership, Result, SignedEvent};
 use halyard_protocol::{
+    Stamp,
     errands::{AddErrand, Errand, Task},
     rooms::{Draft, SendEvent},
 };
 use itertools::Itertools;
-use ruma::{EventId, OwnedEventId, OwnedServerName, OwnedUserId, RoomId, UserId};
+use ruma::{EventId, OwnedEventId, OwnedServerName, OwnedUserId, RoomId, RoomVersionId, UserId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     guest::Guest,
-    invites::{Prepared, invite, offer, prepare},
-    joining::{await_joins, between_handshakes},
+    invites::{Prepared, invite, invitee, offer, prepare, withdraw},
+    joining::{await_joins, between_handshakes, stalled_join},
     room::{is_resident, member_event},
 };
 
@@ -46,13 +47,12 @@ pub async fn invite_again(
     for draft in drafts {
         let (draft, prepared): (Draft, Option<Prepared>) =
             draft.parse().map_err(Error::bad_json)?;
-        let target = UserId::parse(draft.state_key.as_deref().unwrap_or_default());
-        if member_event(services, room, &target.map_err(Error::invalid_param)?).await?.is_none() {
-            match prepared {
-                // Their server may have it already, and a new event would outdate their answer.
-                Some(prepared) => offer(services, room, &draft, prepared).await?,
-                None => invite(services, room, draft).await?,
-            };
+        match (member_event(services, room, &invitee(&draft)?).await?, prepared) {
+            // Their server may have it already, and a new event would outdate their answer.
+            (None, Some(prepared)) => drop(offer(services, room, &draft, prepared).await?),
+            (None, None) => drop(invite(services, room, draft).await?),
+            (Some(_), Some(prepared)) => withdraw(services, room, &draft, &prepared).await?,
+            (Some(_), None) => {}
         }
     }
     Ok(Vec::new())
@@ -64,6 +64,15 @@ struct OwedLeave {
     server: OwnedServerName,
     /// The invite or knock that the user has ended here. A neighbour's join can bring it back.
     ended: Option<OwnedEventId>,
+    join: Option<SentJoin>,
+}
+
+/// A join that a server was given, and whose answer may not have come.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SentJoin {
+    pub version: RoomVersionId,
+    pub event: SignedEvent,
+    pub stamp: Option<Stamp>,
 }
 
 /// Sees to it that `servers` hear that `user` has left, unless the user is in the room by then.
@@ -73,10 +82,12 @@ pub async fn owe_leave(
     user: &UserId,
     servers: &[OwnedServerName],
     ended: Option<&EventId>,
+    join: Option<SentJoin>,
 ) -> Result<()> {
     let owed = |server: &OwnedServerName| OwedLeave {
         server: server.clone(),
         ended: ended.map(Into::into),
+        join: join.clone(),
     };
     let items = servers.iter().map(|server| Json::of(&owed(server))).collect();
     services.cluster.write(AddErrand { errand: Errand::new(room, Task::Leave, user), items }).await
@@ -99,7 +110,12 @@ pub async fn leave_again(
         state_key: Some(user.into()),
         content,
     };
-    await_joins(services, room).await?;
+    let guest = Guest { services, room, draft: &draft };
+    if let Err(error) = await_joins(services, room).await {
+        // The node that was joining may be dead. If it is not, it commits the same event.
+        let is_finished = error == stalled_join() && finish_join(&guest, &owed).await == Ok(true);
+        return if is_finished { Ok(Vec::new()) } else { Err(error) };
+    }
     let seen = member_event(services, room, &sender).await?;
     let is_back =
         seen.as_ref().is_some_and(|own| owed.iter().any(|it| it.ended.as_ref() == Some(&own.id)));
@@ -110,16 +126,20 @@ pub async fn leave_again(
                 SendEvent { room, draft, transaction: None, target_is, member_of: Vec::new() };
             return services.cluster.write(leave).await.map(|_| Vec::new());
         }
-        // The user's next change goes to the room's servers in any case.
+        Some(own) if own.membership == Some(Membership::Join) => return Ok(Vec::new()),
+        // A leave would cost the user an invite or a knock, and a join that the host has ends them.
         Some(own) if !matches!(own.membership, Some(Membership::Leave | Membership::Ban)) => {
-            return Ok(Vec::new());
+            if age_ms < RETRY_EXPECTED_FOR_MS && owed.iter().any(|it| it.join.is_some()) {
+                return Ok(items);
+            }
+            return finish_join(&guest, &owed).await.map(|_| Vec::new());
         }
         _ => {}
     }
     if age_ms < RETRY_EXPECTED_FOR_MS {
         return Ok(items);
     }
-    let (guest, mut left) = (Guest { services, room, draft: &draft }, Vec::new());
+    let mut left = Vec::new();
     for item in owed {
         let tell = async {
             let leave = guest.make_leave(&item.server).await?;
@@ -140,4 +160,16 @@ pub async fn leave_again(
         }
     }
     Ok(left)
+}
+
+/// Says whether any of these servers has a join that it was given.
+async fn finish_join(guest: &Guest<'_>, owed: &[OwedLeave]) -> Result<bool> {
+    for OwedLeave { server, join, .. } in owed.iter().rev() {
+        if let Some(join) = join
+            && guest.finish_join(server.clone(), join.clone()).await?
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }

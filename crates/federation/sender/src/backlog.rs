@@ -2,11 +2,15 @@
 //!
 //! Only the head of the backlog is in memory. When that is full, the backlog notes the newest row
 //! that it was offered and is *behind* in that partition, until it has read the rows for itself. So
-//! a dead peer costs two numbers a partition. No IO happens here.
+//! a dead peer costs two numbers a partition. Rooms take turns within that head, so one room's
+//! backlog does not hold up the others. No IO happens here.
 
-use std::collections::{HashMap, VecDeque};
+use std::{
+    cell::OnceCell,
+    collections::{HashMap, VecDeque},
+};
 
-use halyard_model::{CommitNo, Json, PartitionId};
+use halyard_model::{CommitNo, Hint, Json, PartitionId};
 use halyard_protocol::outgoing::{Parcel, Payload, QueueCursor, QueuePage};
 use itertools::Itertools;
 use ruma::OwnedServerName;
@@ -18,6 +22,8 @@ const MAX_EDUS: usize = 100;
 /// Well below what receivers accept. One payload always fits.
 const MAX_TRANSACTION_BYTES: usize = 1 << 20;
 const MAX_HELD_BYTES: usize = 1 << 20;
+/// A partition of which nothing is held is read up to this, so that it waits for no other.
+const MAX_BYTES_FOR_QUIET: usize = 4 << 20;
 const MAX_FLEETING: usize = 50;
 
 #[derive(Default)]
@@ -36,6 +42,8 @@ struct Lane {
     cursor: QueueCursor,
     /// Every row up to here is delivered or held.
     taken: CommitNo,
+    /// The rows that are held, oldest first, each with how many of its payloads are still owed.
+    rows: VecDeque<(CommitNo, usize)>,
     /// What has changed since the last save.
     changed: bool,
     passed: Vec<CommitNo>,
@@ -43,8 +51,26 @@ struct Lane {
 
 struct Held {
     owed: Owed,
-    /// Set on a row's last payload.
-    ends: Option<(PartitionId, CommitNo)>,
+    partition: PartitionId,
+    commit: CommitNo,
+    /// Worked out only once there is more than one transaction holds.
+    room: OnceCell<Option<Hint>>,
+}
+
+impl Held {
+    /// Payloads with the same answer keep their order. A receipt follows its room's events.
+    fn line(&self) -> (PartitionId, Option<Hint>) {
+        let room = || {
+            let json: Value = self.owed.payload.json().parse().ok()?;
+            match json["edu_type"].as_str() {
+                Some("m.receipt") => {
+                    json["content"].as_object()?.keys().next().map(|it| Hint::of(it))
+                }
+                _ => json["room_id"].as_str().map(Hint::of),
+            }
+        };
+        (self.partition, *self.room.get_or_init(room))
+    }
 }
 
 #[derive(Clone)]
@@ -53,7 +79,7 @@ pub struct Owed {
     pub queued_at_ms: u64,
 }
 
-/// A copy of the head of the backlog.
+/// A copy of some of the head of the backlog.
 pub struct Transaction {
     pub payloads: Vec<Payload>,
     /// When the newest durable payload was queued, if there is any.
@@ -62,6 +88,8 @@ pub struct Transaction {
     pub held: usize,
     /// More is waiting than fitted.
     pub is_full: bool,
+    /// Where the durable payloads are held, in order.
+    places: Vec<usize>,
 }
 
 impl Lane {
@@ -92,7 +120,11 @@ impl Backlog {
         }
         lane.cursor.newest = commit;
         lane.changed = true;
-        if !was_behind && !self.stalled && self.held_bytes < MAX_HELD_BYTES {
+        if !was_behind
+            && !self.stalled
+            && self.held_bytes
+                < if lane.rows.is_empty() { MAX_BYTES_FOR_QUIET } else { MAX_HELD_BYTES }
+        {
             lane.taken = commit;
             self.hold(partition, commit, row);
         }
@@ -106,16 +138,21 @@ impl Backlog {
     }
 
     fn hold(&mut self, partition: PartitionId, commit: CommitNo, row: Vec<Owed>) {
-        for (left, owed) in (0..row.len()).rev().zip(row) {
+        if !row.is_empty() {
+            self.lanes.entry(partition).or_default().rows.push_back((commit, row.len()));
+        }
+        for owed in row {
             self.held_bytes += owed.payload.json().as_str().len();
-            self.held.push_back(Held { owed, ends: (left == 0).then_some((partition, commit)) });
+            self.held.push_back(Held { owed, partition, commit, room: OnceCell::new() });
         }
     }
 
     /// The partitions that are worth reading now, and after which row.
     pub fn wanted(&self) -> Vec<(PartitionId, CommitNo)> {
         let has_room = self.held_bytes < MAX_HELD_BYTES / 2;
-        let behind = self.lanes.iter().filter(|(_, lane)| has_room && lane.is_behind());
+        let may_read =
+            |lane: &Lane| has_room || lane.rows.is_empty() && self.held_bytes < MAX_BYTES_FOR_QUIET;
+        let behind = self.lanes.iter().filter(|(_, lane)| lane.is_behind() && may_read(lane));
         behind.map(|(partition, lane)| (*partition, lane.taken)).collect()
     }
 
@@ -137,21 +174,43 @@ impl Backlog {
     /// What to send next, with at most `most` durable payloads. They stay until it is delivered.
     pub fn next(&mut self, most: usize) -> Option<Transaction> {
         let mut payloads: Vec<_> = self.fleeting.drain(..).collect();
-        let (mut pdus, mut edus, mut bytes) = (0, payloads.len(), 0);
-        let fitting = self.held.iter().take(most).take_while(|held| {
-            let full = bytes >= MAX_TRANSACTION_BYTES;
-            bytes += held.owed.payload.json().as_str().len();
-            match held.owed.payload {
+        let mut places = self.fitting((0..self.held.len()).take(most), payloads.len());
+        let is_full = places.len() < self.held.len();
+        if is_full {
+            let mut counts = HashMap::<_, usize>::new();
+            let turns = self.held.iter().enumerate().map(|(place, held)| {
+                (*counts.entry(held.line()).and_modify(|count| *count += 1).or_default(), place)
+            });
+            let in_turn = turns.sorted_unstable().map(|(_, place)| place);
+            places = self.fitting(in_turn.take(most), payloads.len());
+            places.sort_unstable();
+        }
+        let fitting = || places.iter().map(|place| &self.held[*place].owed);
+        let queued_at_ms = fitting().map(|owed| owed.queued_at_ms).max();
+        payloads.extend(fitting().map(|owed| owed.payload.clone()));
+        let held = places.len();
+        (!payloads.is_empty()).then_some(Transaction {
+            payloads,
+            queued_at_ms,
+            held,
+            is_full,
+            places,
+        })
+    }
+
+    /// The first of `places` that fit a transaction which has so many EDUs already.
+    fn fitting(&self, places: impl Iterator<Item = usize>, mut edus: usize) -> Vec<usize> {
+        let (mut pdus, mut bytes) = (0, 0);
+        let fitting = places.take_while(|place| {
+            let (payload, full) = (&self.held[*place].owed.payload, bytes >= MAX_TRANSACTION_BYTES);
+            bytes += payload.json().as_str().len();
+            match payload {
                 Payload::Pdu(_) => pdus += 1,
                 Payload::Edu(_) => edus += 1,
             }
             !full && pdus <= MAX_PDUS && edus <= MAX_EDUS
         });
-        let fitting: Vec<_> = fitting.map(|held| &held.owed).collect();
-        let queued_at_ms = fitting.iter().map(|owed| owed.queued_at_ms).max();
-        payloads.extend(fitting.iter().map(|owed| owed.payload.clone()));
-        let (held, is_full) = (fitting.len(), fitting.len() < self.held.len());
-        (!payloads.is_empty()).then_some(Transaction { payloads, queued_at_ms, held, is_full })
+        fitting.collect()
     }
 
     /// Puts a redacted event in the place of its original, which has the same signatures.
@@ -175,16 +234,21 @@ impl Backlog {
     /// Brings a transaction that is to be repeated up to date with redactions.
     pub fn refresh(&self, transaction: &mut Transaction) {
         let durable = transaction.payloads.len() - transaction.held;
-        for (payload, held) in transaction.payloads[durable..].iter_mut().zip(&self.held) {
-            *payload = held.owed.payload.clone();
+        for (payload, place) in transaction.payloads[durable..].iter_mut().zip(&transaction.places)
+        {
+            *payload = self.held[*place].owed.payload.clone();
         }
     }
 
     pub fn delivered(&mut self, transaction: Transaction) {
-        for held in self.held.drain(..transaction.held) {
+        for place in transaction.places.into_iter().rev() {
+            let held = self.held.remove(place).expect("only a delivery takes from what is held");
             self.held_bytes -= held.owed.payload.json().as_str().len();
-            if let Some((partition, commit)) = held.ends {
-                let lane = self.lanes.entry(partition).or_default();
+            let lane = self.lanes.entry(held.partition).or_default();
+            let row = lane.rows.partition_point(|(commit, _)| *commit < held.commit);
+            lane.rows[row].1 -= 1;
+            while let Some(&(commit, 0)) = lane.rows.front() {
+                lane.rows.pop_front();
                 lane.cursor.delivered = commit;
                 lane.passed.push(commit);
                 lane.changed = true;

@@ -2,8 +2,8 @@
 //! arrive.
 
 use anyhow::Result;
-use halyard_sim::{Device, Draft, Topology, escape};
-use serde_json::json;
+use halyard_sim::{Device, Draft, RemoteServer, Topology, escape};
+use serde_json::{Value, json};
 
 use crate::{FAY, NED, Stage, eventually};
 
@@ -143,6 +143,41 @@ async fn the_inviters_server_passes_on_a_third_servers_ban() -> Result<()> {
     let ban = s.far.send(&s.room, Draft::member(FAY, &sam, "ban").after([invite])).await?;
     let has_ban = || s.stranger.received_pdus().iter().any(|event| event.id == *ban);
     eventually("the ban is passed on", has_ban).await
+}
+
+/// Waits until the invitee's server has a removal that cites the invite which it was sent first.
+async fn is_withdrawn(server: &RemoteServer) -> Result<()> {
+    let invite = server.received_pdus()[0].id.clone();
+    let ends_it = |event: &Value| {
+        event["content"]["membership"] == "leave" && event["auth_events"] == json!([invite])
+    };
+    let has_it = || server.received_pdus().iter().any(|event| ends_it(&json!(event.json)));
+    eventually("the invite is withdrawn", has_it).await
+}
+
+#[tokio::test]
+async fn an_invite_that_a_ban_crossed_is_withdrawn() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let sam = s.stranger.user("sam");
+    s.alice.set_power(&s.room, &[(FAY, 50)]).await?;
+    let fork = s.alice.say(&s.room, "hello").await?;
+    s.alice.moderate(&s.room, "invite", &sam).await?;
+    s.far.send(&s.room, Draft::member(FAY, &sam, "ban").after([fork])).await?;
+    is_withdrawn(&s.stranger).await
+}
+
+#[tokio::test]
+async fn an_invite_that_is_overtaken_after_it_was_signed_is_withdrawn() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let (sam, held) = (s.stranger.user("sam"), s.stranger.hold_answer("/invite/"));
+    let meanwhile = async {
+        let _answer = held.await?;
+        s.alice.moderate(&s.room, "ban", &sam).await
+    };
+    let (invited, banned) = tokio::join!(s.alice.moderate(&s.room, "invite", &sam), meanwhile);
+    banned?;
+    assert!(invited.is_err());
+    is_withdrawn(&s.stranger).await
 }
 
 #[tokio::test]

@@ -10,7 +10,9 @@ use std::{
 };
 
 use halyard_cluster::{Cluster, stamped};
-use halyard_model::{Delta, Frontier, Json, MEMBER, Membership, Result, TimelineEvent};
+use halyard_model::{
+    Delta, Frontier, Json, MEMBER, MemberExtra, Membership, Result, TimelineEvent,
+};
 use halyard_partition::{Builder, Job, Txn};
 use halyard_protocol::{
     Stamp,
@@ -34,12 +36,26 @@ impl Job for CheckNewcomers {
     const NAME: &'static str = "CheckNewcomers";
 }
 
+/// A room's state has brought back these local users' memberships, which are not new.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct CheckReturned {
+    room: OwnedRoomId,
+    users: Vec<OwnedUserId>,
+}
+
+impl Job for CheckReturned {
+    const NAME: &'static str = "CheckReturned";
+    const RUNS_APART: bool = true;
+}
+
 pub fn register(builder: &mut Builder) {
     let rounds = Arc::new(Rounds::default());
     builder.job(move |cluster, job| check_newcomers(rounds.clone(), cluster, job));
+    builder.job(check_returned);
 }
 
-/// For each of a room's commits. An old event that resolution brings back is left as it is.
+/// For each of a room's commits. An old event that a join or resolution brings back is left as it is,
+/// unless its user has been deactivated.
 pub fn note_newcomers(
     txn: &mut Txn,
     us: &ServerName,
@@ -59,6 +75,28 @@ pub fn note_newcomers(
     if !shown.is_empty() {
         txn.enqueue(&CheckNewcomers { room: room.to_owned(), shown });
     }
+    let returned = deltas.iter().filter_map(|delta| {
+        let event = delta.new.as_ref().filter(|event| {
+            event.membership.is_some_and(|it| replaces(&Likeness::Deactivated).contains(&it))
+        })?;
+        let user = UserId::parse(&delta.key.key).ok().filter(|user| user.server_name() == us)?;
+        // An invite from outside is in no timeline, and was checked when it came.
+        let is_shown = matches!(event.unsigned.member, MemberExtra::StrippedState(_));
+        (!is_shown && !new.contains(&event.id)).then_some(user)
+    });
+    let users = Vec::from_iter(returned);
+    if !users.is_empty() {
+        txn.enqueue(&CheckReturned { room: room.to_owned(), users });
+    }
+}
+
+async fn check_returned(cluster: Cluster, job: CheckReturned) -> Result<()> {
+    let frontier = cluster.frontier().await?;
+    let mut due = read(&cluster, &frontier, job.users).await?;
+    due.retain(|(_, now)| matches!(now, Likeness::Deactivated));
+    let leaves =
+        due.iter().map(|(user, now)| show(&cluster, &frontier, job.room.clone(), user, now));
+    write_each(leaves.collect()).await
 }
 
 async fn check_newcomers(rounds: Arc<Rounds>, cluster: Cluster, job: CheckNewcomers) -> Result<()> {

@@ -16,6 +16,7 @@ mod tables;
 mod traffic;
 mod turn;
 mod unsent;
+mod withdrawal;
 
 use std::sync::Arc;
 
@@ -41,6 +42,7 @@ pub fn register(builder: &mut Builder, server: Server) {
         .command(command(&server, commands::receive_from))
         .slow_command(command(&server, omitted::join_room))
         .slow_command(command(&server, omitted::pass_over))
+        .command(command(&server, withdrawal::withdraw))
         .command(command(&server, commands::record_membership))
         .command(command(&server, commands::record_own_membership))
         .quick_query(queries::read_room_version)

@@ -12,7 +12,7 @@ use crate::{
     invites,
     tables::{self, HEADS, RoomRows},
     traffic::Traffic,
-    unsent,
+    unsent, withdrawal,
 };
 
 pub struct Turn<'a> {
@@ -86,7 +86,12 @@ impl<'a> Turn<'a> {
                 false => Traffic::default(),
             };
             traffic.except_staying(|| halyard_history::servers(self.txn, self.room));
+            let mut crossed = withdrawal::crossed(self.server, self.room, &change.deltas);
+            crossed.retain(|_| had_local_members);
             self.publish(change, is_federated, &mut cache.history);
+            for invite in crossed {
+                withdrawal::send(self.server, self.txn, &writes.head.version, invite)?;
+            }
             traffic.except_remaining(|| halyard_history::servers(self.txn, self.room));
             if had_local_members && !writes.head.has_local_members() {
                 invites::release(self.txn, self.room);

@@ -198,3 +198,23 @@ fn a_transaction_that_is_repeated_has_lost_what_was_redacted_meanwhile() {
     backlog.delivered(transaction);
     assert_eq!(backlog.held_bytes, 0);
 }
+
+#[test]
+fn a_rooms_backlog_holds_up_neither_its_neighbour_nor_another_partition() {
+    let event = |room, n| Payload::Pdu(Json::of(&serde_json::json!({ "room_id": room, "n": n })));
+    let row = |payload| vec![Owed { payload, queued_at_ms: 0 }];
+    let mut backlog = Backlog::default();
+    (1..=500).for_each(|n| backlog.offer(PARTITION, CommitNo(n), row(event("!busy", n))));
+    backlog.offer(PARTITION, CommitNo(501), row(event("!near", 0)));
+    (502..50_000).for_each(|n| backlog.offer(PARTITION, CommitNo(n), row(event("!busy", n))));
+    backlog.offer(PartitionId(1), CommitNo(1), row(event("!far", 0)));
+
+    let transaction = backlog.next(usize::MAX).unwrap();
+    let oldest = (1..=48).map(|n| event("!busy", n));
+    assert_eq!(
+        transaction.payloads,
+        oldest.chain([event("!near", 0), event("!far", 0)]).collect_vec()
+    );
+    backlog.delivered(transaction);
+    assert_eq!(backlog.take_progress(PARTITION).unwrap().0.delivered, CommitNo(48));
+}
