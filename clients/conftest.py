@@ -40,6 +40,7 @@ def driver(library):
         "matrix-js-sdk": [NODE, HERE / "drivers/matrix-js-sdk.js"],
         "matrix-sdk": [MATRIX_SDK, "classic"],
         SLIDING: [MATRIX_SDK, "sliding"],
+        "matrix-sdk-window": [MATRIX_SDK, "window"],
         "hydrogen": [NODE, HERE / "drivers/hydrogen/driver.js"],
     }[library]
 

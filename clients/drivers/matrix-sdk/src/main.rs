@@ -4,7 +4,7 @@
 
 use anyhow::{Context, Result, bail};
 use matrix_sdk::{
-    Client, RoomMemberships,
+    Client, RoomMemberships, SlidingSyncList, SlidingSyncMode,
     config::SyncSettings,
     deserialized_responses::TimelineEvent,
     room::MessagesOptions,
@@ -31,6 +31,10 @@ async fn obey(client: &Client, sliding: Option<&SyncService>, command: Value) ->
         ("invite", Some(room)) => {
             json!(room.invite_user_by_id(&UserId::parse(text("user")?)?).await?)
         }
+        ("leave", Some(room)) => json!(room.leave().await?),
+        ("forget", Some(room)) => json!(room.forget().await?),
+        ("name", room) => json!(room.and_then(|room| room.name())),
+        ("encrypts", room) => json!(room.is_some_and(|it| it.encryption_state().is_encrypted())),
         ("membership", room) => json!(room.map(|room| room.state())),
         ("send", Some(room)) => {
             let content = RoomMessageEventContent::text_plain(text("body")?);
@@ -62,8 +66,26 @@ async fn serve(client: &Client, sliding: Option<&SyncService>) -> Result<()> {
     Ok(())
 }
 
+/// Sliding sync with a fixed range. That of `SyncService` grows until it has every room.
+async fn sync_newest_rooms(client: &Client) -> Result<()> {
+    let settings = ["m.room.create", "m.room.name", "m.room.encryption", "m.room.power_levels"];
+    let settings = settings.map(|kind| (kind.into(), String::new()));
+    let members = ["$LAZY", "$ME"].map(|key| ("m.room.member".into(), key.to_owned()));
+    let list = SlidingSyncList::builder("rooms")
+        .sync_mode(SlidingSyncMode::new_selective().add_range(0..=2))
+        .timeline_limit(10)
+        .required_state([&settings[..], &members].concat());
+    let sync = client.sliding_sync("main")?.add_list(list).with_all_extensions().build().await?;
+    loop {
+        sync.sync_once().await?;
+    }
+}
+
 /// Nothing starts the service again, so a single `M_UNKNOWN_POS` fails the test.
-async fn keep_syncing(client: &Client, sliding: Option<&SyncService>) -> Result<()> {
+async fn keep_syncing(client: &Client, sliding: Option<&SyncService>, dialect: &str) -> Result<()> {
+    if dialect == "window" {
+        return sync_newest_rooms(client).await;
+    }
     let Some(service) = sliding else { return Ok(client.sync(SyncSettings::default()).await?) };
     service.start().await;
     let mut states = service.state();
@@ -87,11 +109,12 @@ async fn main() -> Result<()> {
     let session = client.matrix_auth().login_username(user, password).await?;
     let sliding = match dialect.as_str() {
         "sliding" => Some(SyncService::builder(client.clone()).build().await?),
+        "window" => None,
         _ => client.sync_once(SyncSettings::default()).await.map(|_| None)?,
     };
     println!("{}", json!({ "device": session.device_id, "token": session.access_token }));
     tokio::select! {
-        ended = keep_syncing(&client, sliding.as_ref()) => ended,
+        ended = keep_syncing(&client, sliding.as_ref(), dialect) => ended,
         ended = serve(&client, sliding.as_ref()) => ended,
     }
 }
