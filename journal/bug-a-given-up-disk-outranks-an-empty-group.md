@@ -12,7 +12,7 @@ A restore numbers its generation by the clock. Forcing took the one after the di
 
 ## Fix
 
-When history is lost, forcing too goes by the clock, unless the disks are further. Old disks that predate a restore had the same fault.
+When history is lost, forcing too goes by the clock, unless the disks are further. Old disks that predate a restore or an earlier forcing had the same fault.
 
 ## Test
 

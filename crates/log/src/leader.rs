@@ -27,7 +27,7 @@ use tokio::time::timeout;
 use crate::{
     machine::{Entry, LogMachine, Sealed},
     notices::Notices,
-    recovery::Progress,
+    recovery::{Progress, version_by_clock},
 };
 
 const QUORUM_WAIT: Duration = Duration::from_secs(1);
@@ -143,6 +143,7 @@ impl Leader {
         if partitions.len() != self.frontier().partitions.len() {
             return Err(Declined::Failed(Error::invalid_param("a renewal needs every partition")));
         }
+        self.propose(leadership, Entry::Leap(version_by_clock())).await?;
         self.propose(leadership, Entry::Renew(Epoch(rand::random()), partitions)).await.map(drop)
     }
 

@@ -48,6 +48,8 @@ pub enum Entry {
     FoundSealed(#[serde(with = "WithoutReigns")] Frontier),
     /// Changes the map of a sealed log, since its renewal may need a node that has moved.
     Remap(MapChange),
+    /// Raises the version of a sealed log's map to at least this.
+    Leap(u64),
 }
 
 /// An append was refused.
@@ -150,6 +152,13 @@ impl Machine for LogMachine {
             {
                 let mut frontier = frontier.clone();
                 change.apply_to(Arc::make_mut(&mut frontier.map));
+                self.replace(frontier, batch)?;
+            }
+            (Entry::Leap(version), Some(frontier))
+                if is_sealed && version > frontier.map.version =>
+            {
+                let mut frontier = frontier.clone();
+                Arc::make_mut(&mut frontier.map).version = version;
                 self.replace(frontier, batch)?;
             }
             _ => {}

@@ -68,11 +68,15 @@ pub fn restore(disk: &Disk, backup: &Frontier, map: &ClusterMap) -> io::Result<(
     disk.import_rows(GroupId::LOG, rows(&frontier, frontier.map.partition_ids(), true)?)
 }
 
-/// The start of a log that takes the place of a lost one. Nothing says how far that one's map had
-/// leapt, so only the clock can put this one after it.
+/// Disks that are old or empty do not say how far the map has leapt, so only the clock can put a new
+/// one after it.
+pub(crate) fn version_by_clock() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() * MAP_VERSION_LEAP
+}
+
+/// The start of a log that takes the place of a lost one.
 pub(crate) fn replacement(map: &ClusterMap) -> Frontier {
-    let leaps = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-    let map = ClusterMap { version: map.version + leaps * MAP_VERSION_LEAP, ..map.clone() };
+    let map = ClusterMap { version: map.version + version_by_clock(), ..map.clone() };
     Frontier::new(Epoch(rand::random()), Arc::new(map))
 }
 

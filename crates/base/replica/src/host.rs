@@ -4,12 +4,13 @@ use std::{
     collections::BTreeMap,
     io, mem,
     sync::{Arc, Weak, atomic::AtomicUsize},
+    time::Duration,
 };
 
 use futures::future::join_all;
 use halyard_wire::Network;
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::watch;
+use tokio::{sync::watch, time::sleep};
 
 use crate::{
     disk::{Disk, View},
@@ -20,13 +21,15 @@ use crate::{
     net::{self, Probe, Refusal},
     pace::Pulse,
     proposals::{Applier, Proposals},
-    recovery::Report,
+    recovery::{Report, has_majority},
     replica::{Phase, Replica, Status, StopGuard, stored_report},
     rivals::Fingerprint,
     starting,
     storage::{Pause, StateMachine, Storage},
     types::{GroupId, Members},
 };
+
+const GIVE_WAY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// There is one for each node, however many roles the node has.
 #[derive(Clone)]
@@ -42,6 +45,8 @@ pub struct Replicas {
     /// Groups that were forced before their replicas had been opened.
     forced: Mutex<BTreeMap<GroupId, Generation>>,
     doubt: watch::Sender<Option<Doubt>>,
+    /// Held while the node finds out whether its database can be set aside.
+    giving_way: tokio::sync::Mutex<()>,
     /// The bytes of entries taken since the disk was exhausted.
     pub overdrawn: AtomicUsize,
 }
@@ -53,7 +58,7 @@ enum Found<'a> {
 
 impl Host {
     pub fn new(disk: Disk, network: Network) -> Self {
-        let (pulse, open, changing, forced, doubt, overdrawn) = Default::default();
+        let (pulse, open, changing, forced, doubt, giving_way, overdrawn) = Default::default();
         let replicas = Replicas {
             disk,
             network: network.clone(),
@@ -62,6 +67,7 @@ impl Host {
             changing,
             forced,
             doubt,
+            giving_way,
             overdrawn,
         };
         let replicas = Arc::new(replicas);
@@ -191,6 +197,27 @@ impl Replicas {
 
     fn all(&self) -> Vec<Arc<Replica>> {
         self.open.read().values().filter_map(Weak::upgrade).collect()
+    }
+
+    /// For a replica whose group has gone on to a later generation. It can be rebuilt only with the
+    /// whole database, so it waits for as long as any group would lose its majority by that.
+    pub async fn give_way(self: Arc<Self>, left_behind: Arc<Replica>) {
+        let Ok(_giving_way) = self.giving_way.try_lock() else { return };
+        let Ok(groups) = self.disk.groups() else { return };
+        let others = groups.into_iter().filter(|group| *group != left_behind.group);
+        let spared = others.map(async |group| {
+            let Some(replica) = self.get(group) else { return false };
+            let wanted = replica.members.borrow().wanted.clone();
+            replica.storage.log.last().is_none() || has_majority(&replica.ask(&wanted).await)
+        });
+        let cause = format!("{} was recovered or restored without this node", left_behind.group);
+        if join_all(Vec::from_iter(spared)).await.into_iter().all(|is_spared| is_spared) {
+            self.disk.condemn(cause);
+        } else if left_behind.raft.load().is_some() {
+            // It must answer no more reads, and after a restart it does not.
+            self.disk.fail(cause);
+        }
+        sleep(GIVE_WAY_INTERVAL).await;
     }
 
     /// Answered in every phase, so that a cluster which restarts whole comes back.

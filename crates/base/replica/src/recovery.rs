@@ -51,6 +51,8 @@ pub struct Report {
     pub can_lead: bool,
     /// How late its node has lately been with all its work.
     pub limp: Duration,
+    /// It runs, and holds all that it heard of when it started.
+    pub may_campaign: bool,
     /// Raft takes it for the leader, perhaps of a term that has ended.
     pub is_elected: bool,
     /// It leads, and a quorum has lately answered.
@@ -73,6 +75,10 @@ impl Report {
     /// Whether it shows that the asker's group has not gone back as a whole.
     pub fn vouches(&self) -> bool {
         self.is_ready && self.in_doubt_for.is_none() && !self.is_rival
+    }
+
+    fn started_without(&self, other: &Self) -> bool {
+        self.started_with.as_ref().is_some_and(|heard| !heard.contains(&other.life))
     }
 
     pub fn last(&self) -> Option<LogId> {
@@ -139,15 +145,21 @@ pub fn judge(
             missing.extend(unheard);
         }
     }
-    // Otherwise the group needs this replica to elect a leader, and only a leader sees a loss end.
-    let is_outrun = membership.get_joint_config().iter().all(|voters| {
-        let ahead = voters.iter().filter_map(report).filter(|it| it.last() > reports[me].last());
-        ahead.count() > voters.len() / 2
-    });
+    // Only a leader can end a doubt, so this replica stays out only if one can be elected without it.
+    let own = &reports[me];
+    let are_majority = |test: &dyn Fn(&Report) -> bool| {
+        membership.get_joint_config().iter().all(|voters| {
+            voters.iter().filter_map(report).filter(|it| test(it)).count() > voters.len() / 2
+        })
+    };
+    let is_outrun = are_majority(&|it| it.last() > own.last());
+    let is_outvoted = are_majority(&|it| may_overrule(own, it));
     // Raft would have this replica follow a rival that leads, however few agree with that one.
     let is_ruled = |id: &ReplicaId| {
         reports.get(&node(id).name).is_some_and(|it| {
-            (it.is_rival && it.is_elected) || (is_outrun && may_mislead(&reports[me], it))
+            (it.is_rival && it.is_elected)
+                || (is_outrun && may_mislead(own, it))
+                || (is_outvoted && may_overrule(own, it))
         })
     };
     let rulers = Vec::from_iter(membership.voter_ids().filter(is_ruled));
@@ -174,10 +186,18 @@ pub fn judge(
 /// A disk that lags agrees with both of two histories. If it has just returned to a group that is
 /// known to run on old disks, catching up could make it a rival of those that are yet to return.
 fn may_mislead(own: &Report, peer: &Report) -> bool {
-    let started_before = peer.started_with.as_ref().is_some_and(|heard| !heard.contains(&own.life));
     own.history.is_some()
-        && (peer.knew_of_loss || (peer.knows_of_loss && started_before))
+        && (peer.knew_of_loss || (peer.knows_of_loss && peer.started_without(own)))
         && peer.last() > own.last()
+}
+
+/// A peer in doubt may be on an old disk, and know of no loss yet. If it has not heard this process,
+/// nothing keeps it from voting for a log that lacks the end of this one.
+fn may_overrule(own: &Report, peer: &Report) -> bool {
+    own.history.is_some()
+        && peer.in_doubt_for.is_some()
+        && peer.may_campaign
+        && peer.started_without(own)
 }
 
 fn newest_membership(reports: &Reports) -> Option<&Membership> {

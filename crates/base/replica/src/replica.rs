@@ -4,7 +4,7 @@ use std::{
     collections::BTreeSet,
     io,
     sync::{
-        Arc, LazyLock, OnceLock,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering::SeqCst},
     },
     time::Duration,
@@ -153,7 +153,12 @@ impl Replica {
 
     pub fn report(&self) -> io::Result<Report> {
         // Before the log is read, since a leader is expected to hold what was committed by then.
-        let is_elected = self.raft.load().as_ref().is_some_and(|raft| raft.is_leader());
+        let raft = self.raft.load();
+        let elected_in = raft
+            .as_ref()
+            .filter(|raft| raft.is_leader())
+            .map(|raft| raft.server_metrics().borrow_watched().vote.leader_id.term);
+        let may_campaign = raft.is_some() && self.floor.lock().is_none();
         let (has_quorum, doubt) = (self.opening.borrow().is_some(), self.doubts.now());
         let stored = stored_report(&self.disk, Some(&self.storage))?;
         Ok(Report {
@@ -164,7 +169,9 @@ impl Replica {
             may_found: self.may_found.load(SeqCst),
             is_founding: self.is_founding.load(SeqCst),
             started_with: self.started_with.get().cloned(),
-            is_elected,
+            may_campaign,
+            // Raft says that it leads until its disk has taken the vote of a later term.
+            is_elected: elected_in.is_some_and(|term| term >= self.storage.term()),
             has_quorum,
             in_doubt_for: doubt.map(|doubt| doubt.since.elapsed()),
             knows_of_loss: doubt.is_some_and(|doubt| doubt.is_loss_known),
@@ -295,11 +302,10 @@ impl Replica {
 
 /// What the disk alone can say, whether or not the group is open.
 pub fn stored_report(disk: &Disk, storage: Option<&Storage>) -> io::Result<Report> {
-    static LIFE: LazyLock<u64> = LazyLock::new(rand::random);
     let mut report = Report {
         has_set_aside: disk.has_set_aside(),
         knew_of_loss: disk.knew_of_loss(),
-        life: *LIFE,
+        life: disk.life(),
         ..Report::default()
     };
     if let Some(storage) = storage {

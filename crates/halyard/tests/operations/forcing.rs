@@ -245,3 +245,26 @@ async fn a_partition_that_dies_during_forcing_does_not_keep_the_log_sealed() -> 
     assert_eq!(load.said(), said);
     load.step().await
 }
+
+/// Some partitions begin a new generation without store-4. The others need it, as store-1 is gone.
+#[tokio::test]
+async fn a_store_that_misses_a_part_of_forcing_keeps_the_copies_that_are_needed() -> Result<()> {
+    let stores = [&STORES[..], &["store-4"]].concat();
+    let mut site = Site::of(&[&LOGS[..1], &stores, &SYNCS[..1]].concat()).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    let said = load.said();
+    site.kill(&stores).await?;
+    site.start(&stores[1..])?;
+    site.until("status", "waiting for store-1:").await?;
+    let config = Config::load(&site.config("log-1"))?;
+    config.network("operator")?.call(&config.log_addresses()[0], Suspend).await?;
+    site.until("status", "a forced recovery has not finished").await?;
+    site.kill(&["store-4"]).await?;
+    assert_refused(site.admin(FORCE).await, "new epoch, but most copies of");
+
+    site.start(&["store-4"])?;
+    site.until(FORCE, "new epoch").await?;
+    load.take_reset().await?;
+    assert_eq!(load.said(), said);
+    Ok(())
+}

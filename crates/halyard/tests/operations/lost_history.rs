@@ -4,7 +4,8 @@ use std::{collections::BTreeMap, fs, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
-use halyard::node::DISK_FAILED;
+use halyard::{config::Config, node::DISK_FAILED};
+use halyard_log::recovery::Suspend;
 use halyard_model::ClusterMap;
 use halyard_sim::{Dialect, Method, escape};
 use nix::sys::signal::Signal;
@@ -506,4 +507,24 @@ async fn a_single_disk_that_was_rolled_back_resets_exactly_the_tokens_that_it_cu
 #[tokio::test]
 async fn so_does_a_cluster_whose_disks_were_all_rolled_back_together() -> Result<()> {
     roll_back_every_disk(&[LOGS, STORES].concat(), &SYNC).await
+}
+
+#[tokio::test]
+async fn nodes_that_run_on_follow_the_map_of_a_log_that_went_back_past_a_forcing() -> Result<()> {
+    let mut site = Site::of(&["log-1", "store-1", "sync-1"]).await?;
+    copy_disks(&mut site, &LOGS[..1]).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    let config = Config::load(&site.config("log-1"))?;
+    for _ in 0..2 {
+        config.network("operator")?.call(&config.log_addresses()[0], Suspend).await?;
+        site.until(FORCE, "new epoch").await?;
+    }
+    swap_disks(&mut site, &LOGS[..1]).await?;
+    site.until(FORCE, "new epoch").await?;
+    load.take_reset().await?;
+
+    site.replan(&STORES[1..], &[]).await?;
+    site.start(&STORES[1..])?;
+    site.admin("drain store-1").await?;
+    site.settle().await.map(drop)
 }

@@ -116,6 +116,7 @@ struct Shared {
     node: String,
     has_set_aside: bool,
     knew_of_loss: AtomicBool,
+    life: u64,
 }
 
 impl Disk {
@@ -187,6 +188,7 @@ impl Disk {
             db,
             health,
             node: config.node.clone(),
+            life: rand::random(),
             has_set_aside: directory.has_set_aside()?,
         })))
     }
@@ -236,6 +238,11 @@ impl Disk {
 
     pub(crate) fn node(&self) -> &str {
         &self.0.node
+    }
+
+    /// Differs each time that the disk is opened.
+    pub(crate) fn life(&self) -> u64 {
+        self.0.life
     }
 
     pub(crate) fn space(&self) -> Space {

@@ -79,11 +79,10 @@ fn running(host: &Replicas, to: To) -> Result<(Arc<Replica>, Arc<Raft>), Refusal
 }
 
 /// Only an elected leader calls this, so a later generation has a quorum without this replica.
-fn led(host: &Replicas, to: To, leader: &Vote) -> Result<(Arc<Replica>, Arc<Raft>), Refusal> {
+fn led(host: &Arc<Replicas>, to: To, leader: &Vote) -> Result<(Arc<Replica>, Arc<Raft>), Refusal> {
     let replica = addressed(host, to)?;
     if !replica.admits(leader.leader_id.term) {
-        let group = to.group;
-        replica.disk.condemn(format!("{group} was recovered or restored without this node"));
+        replica.network.spawn(host.clone().give_way(replica.clone()));
         return Err(Refusal::Recovering);
     }
     running(host, to)

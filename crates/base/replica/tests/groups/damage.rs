@@ -244,3 +244,15 @@ fn so_does_one_whose_disk_hangs_only_when_rows_are_flushed() {
     drop(hang);
     cluster.settle();
 }
+
+#[test]
+fn a_former_leader_whose_disk_hangs_keeps_no_follower_from_restarting() {
+    let mut cluster = Cluster::started(3, 0);
+    let hang = fail::FailGuard::new(format!("sync {}", cluster.dir(0).display()), "pause").unwrap();
+    cluster.write(1);
+    cluster.write_through(&[1, 2], 10, 100);
+    cluster.restart(2);
+    cluster.write_through(&[1, 2], 10, 100);
+    drop(hang);
+    cluster.settle();
+}

@@ -108,3 +108,23 @@ fn a_newer_disk_is_kept_however_far_the_old_ones_have_run_on() {
     });
     assert!(matches!(status.phase, Phase::Waiting(_)), "it is {:?}", status.phase);
 }
+
+/// They may be on old disks, and about to elect a leader that would cut off the end of its log.
+#[test]
+fn a_replica_stays_out_of_a_majority_that_started_without_it_until_their_doubt_ends() {
+    let mut cluster = Cluster::started(3, 0);
+    cluster.doubt = Some(Doubt { since: Instant::now(), is_loss_known: false });
+    (0..3).for_each(|node| cluster.kill(node));
+    (0..3).for_each(|node| cluster.start(node));
+    cluster.write(1);
+    cluster.settle();
+
+    cluster.restart(0);
+    let phase = eventually("it has asked its peers", || {
+        let phase = cluster.status(0).phase;
+        (!matches!(&phase, Phase::Waiting(nodes) if nodes.is_empty())).then_some(phase)
+    });
+    assert!(matches!(phase, Phase::Waiting(_)), "it is {phase:?}");
+    (0..3).for_each(|node| cluster.node(node).host.set_doubt(None));
+    cluster.settle();
+}

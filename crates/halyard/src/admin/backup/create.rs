@@ -78,6 +78,10 @@ pub async fn create(remote: &Remote, folder: &Path) -> Result<()> {
         generation: cut.generation,
     };
     let backup = Backup::finish(folder, contents)?;
+    // The folder's own name, and those of the parents that were made for it.
+    for parent in folder.canonicalize()?.ancestors().skip(1) {
+        drop(std::fs::File::open(parent).and_then(|parent| parent.sync_all()));
+    }
     println!("{backup} is complete. Writes were held for {} ms.", paused.as_millis());
     Ok(())
 }

@@ -1,0 +1,23 @@
+# A node that crashed during forcing set aside copies that were needed
+
+Found by the model-run test of the operator's tools. It was in no release.
+
+## How it showed
+
+Of four machines one was gone, and another crashed while `force-recovery` ran. It came back with its own disk and set its database
+aside. The partitions that it shared with the lost machine had one copy left, and forcing was refused for good.
+
+## Cause
+
+The groups that did not need it began a new generation meanwhile. A node that one group leaves behind gave up its copies of all, at once.
+
+## Fix
+
+It now does so only when each of its other groups has a majority without it. Until then the replica that was left behind waits, and the
+others take part. So the command can be finished, the lost machine's replicas are rebuilt, and only then is this node.
+
+Keeping the command's invitation on disk was rejected: it would let a disk join a generation that a later run had begun without it.
+
+## Test
+
+`a_store_that_misses_a_part_of_forcing_keeps_the_copies_that_are_needed` in `crates/halyard/tests/operations/forcing.rs`.
