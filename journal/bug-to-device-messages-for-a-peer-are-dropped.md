@@ -15,7 +15,7 @@ keys had anywhere to go, and not if they were refused.
 ## Fix
 
 Nothing leaves the queue without being set aside on the server's own partition. The sender offers those rows ahead of the queue,
-and deletes them once they are taken. It skips one that is refused until its next round. Each sender also goes through the servers
+and deletes them once they are taken. It first asks an event's room whether the event has been redacted. It skips one that is refused until its next round. Each sender also goes through the servers
 that have such rows, 32 at a time, so that one which never calls us is reached.
 
 To-device messages for a server that is gone stay on disk for good. The first transaction to a server that has been idle waits for

@@ -14,7 +14,8 @@ A join leaves out what it cannot check, since old rooms hold events of servers t
 ## Fix
 
 Such an event stands in for itself, unchecked: it is in the states and wins in resolution as the checked one would, but it
-authorises no other server's event. A claimed state keeps it, and the checked copy replaces it. A ban must cite power levels that we hold and that allow it.
+authorises no other server's event. A claimed state keeps it, and the checked copy replaces it. A ban must cite power levels that we hold and that allow it,
+and stands in without its reason, since no redaction reaches it.
 
 Refusing the join instead would close every room whose settings came from a server that is gone. The cost is that the host
 of a join can make up such an event, which holds here until that key is set again. It could already leave out any member.

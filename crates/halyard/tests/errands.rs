@@ -205,7 +205,8 @@ async fn bans_and_settings_that_a_join_cannot_check_hold_until_it_can() -> Resul
     let levels = json!({ "users": { MOD: 100, CAROL: 50 } });
     s.host.build(&s.room, Draft::state(MOD, "m.room.power_levels", "", levels)).await?;
     s.third.build(&s.room, Draft::join(CAROL)).await?;
-    s.third.build(&s.room, Draft::member(CAROL, &eve.user_id, "ban")).await?;
+    let ban = json!({ "membership": "ban", "reason": "no redaction could take this back" });
+    s.third.build(&s.room, Draft::state(CAROL, "m.room.member", &eve.user_id, ban)).await?;
     let set =
         async |kind, content| s.third.build(&s.room, Draft::state(CAROL, kind, "", content)).await;
     set("m.room.history_visibility", json!({ "history_visibility": "joined" })).await?;
@@ -229,6 +230,7 @@ async fn bans_and_settings_that_a_join_cannot_check_hold_until_it_can() -> Resul
         anyhow::Ok(())
     };
     all_hold().await?;
+    assert!(!json!(s.ann.state(&s.room).await?).to_string().contains("take this back"));
 
     s.third.withhold_keys(false);
     s.until_joined(CAROL).await?;
@@ -444,4 +446,21 @@ async fn a_join_that_the_host_took_is_finished_after_our_crash() -> Result<()> {
     s.server.restart().await?;
     let is_joined = async || Ok(s.ann.get("/joined_rooms").await?["joined_rooms"][0] == s.room);
     until("the join", is_joined).await
+}
+
+#[tokio::test]
+async fn a_server_that_joins_through_us_gets_the_state_that_we_cannot_check() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    s.encrypt_by_third().await?;
+    s.third.withhold_keys(true);
+    s.join().await?;
+    let gus = s.gone.user("gus");
+    let join = s.gone.build(&s.room, Draft::join(&gus)).await?;
+    let path = format!("/v2/send_join/{}/{}", escape(&s.room), escape(&join));
+    let event = json!(s.gone.pdu(&s.room, &join).await?.json);
+    let answer = s.gone.request(Method::PUT, &path, Some(&event)).await?.ok()?;
+    let state = answer["state"].as_array().context("it has the state")?;
+    let count = |field: &str, value: &str| state.iter().filter(|it| it[field] == value).count();
+    assert_eq!((count("state_key", CAROL), count("type", "m.room.encryption")), (1, 1));
+    Ok(())
 }

@@ -219,6 +219,20 @@ async fn a_server_that_we_gave_up_on_gets_the_newest_event_when_it_is_back() -> 
 }
 
 #[tokio::test]
+async fn a_message_that_is_set_aside_and_then_redacted_goes_out_without_its_content() -> Result<()>
+{
+    let s = Stage::start().await?;
+    s.far.limit_requests(10_000);
+    let secret = s.ann.say(&s.room, &"a secret".repeat(2000)).await?;
+    until(|| s.server.log().contains("what a server would not take")).await?;
+    s.ann
+        .put(&format!("/rooms/{}/redact/{}/1", escape(&s.room), escape(&secret)), json!({}))
+        .await?;
+    // Only without its content does it fit.
+    gets_event(&s.far, &secret).await
+}
+
+#[tokio::test]
 async fn a_tip_that_is_passed_on_and_then_redacted_goes_out_without_its_content() -> Result<()> {
     let s = Stage::start().await?;
     s.near.transaction(Vec::new(), Vec::new()).await?;

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Owned, request,
-    rooms::{ReceiveEvents, Received},
+    rooms::{GraphEvents, ReceiveEvents, Received},
 };
 
 /// Part of the disk format.
@@ -142,6 +142,22 @@ pub struct WithdrawInvite {
     pub invitee: OwnedUserId,
 }
 request!(Command WithdrawInvite by room -> ());
+
+/// The state that our own join still lacks, with its auth chain, for a server that joins through us
+/// and may be able to check it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadOmitted {
+    pub room: OwnedRoomId,
+}
+request!(Query ReadOmitted in Bulk by room -> GraphEvents);
+
+/// What a message that we set aside for a server reads as now, if it has been redacted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadIfRedacted {
+    pub room: OwnedRoomId,
+    pub pdu: Json,
+}
+request!(Query ReadIfRedacted by room -> Option<Json>);
 
 /// An errand's owner is its room.
 impl AsRef<str> for Errand {

@@ -6,7 +6,10 @@ use futures::future::try_join_all;
 use halyard_http::{ApiError, ApiResult, Ctx, Routes, Services, Signed};
 use halyard_identity::rules_of;
 use halyard_model::{Error, Json, MEMBER, Membership, Result, SignedEvent};
-use halyard_protocol::rooms::{Draft, PrepareEvent, ReadAllowedRooms, Walk};
+use halyard_protocol::{
+    errands::ReadOmitted,
+    rooms::{Draft, PrepareEvent, ReadAllowedRooms, Walk},
+};
 use http::StatusCode;
 use ruma::{
     EventId, OwnedUserId, RoomId, RoomVersionId, ServerName, UserId,
@@ -178,7 +181,11 @@ async fn send_join(
     let Signed { origin, body } = request;
     let handshake = Handshake::open(&ctx, &origin, &body.room_id, Membership::Join).await?;
     let join = handshake.accept(&body.event_id, handshake.vouch(body.pdu).await?).await?;
-    let before = own_graph(&ctx, &body.room_id, Walk::StateBefore(join.id)).await?;
+    // Read first, so that an event which comes back meanwhile is in one answer or the other.
+    let omitted = ctx.read(ReadOmitted { room: body.room_id.clone() }).await?;
+    let mut before = own_graph(&ctx, &body.room_id, Walk::StateBefore(join.id)).await?;
+    before.events.extend(omitted.events);
+    before.auth_chain.extend(omitted.auth_chain);
     let mut state = send_join::RoomState::new();
     (state.state, state.auth_chain) = raw_state(before).await;
     state.event = Some(join.pdu.to_raw());

@@ -9,11 +9,12 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use halyard_model::{CommitNo, Epoch, PartitionId, Result};
 use halyard_peers::{Receipt, back_off, now_ms};
-use halyard_protocol::outgoing::{
-    Addressees, ForgetMissed, Missed, NoteMissed, Payload, ReadMissed, ReadQueue,
+use halyard_protocol::{
+    errands::ReadIfRedacted,
+    outgoing::{Addressees, ForgetMissed, Missed, NoteMissed, Payload, ReadMissed, ReadQueue},
 };
 use parking_lot::Mutex;
 use ruma::OwnedServerName;
@@ -252,7 +253,11 @@ impl Destination {
                 aside.end_round(Instant::now());
                 return Ok(());
             };
-            let payloads = Vec::from_iter(taken.iter().map(|(_, payload)| payload.clone()));
+            let Ok(payloads) = try_join_all(taken.iter().map(|it| as_it_reads(sender, it))).await
+            else {
+                aside.unreadable(Instant::now());
+                return Ok(());
+            };
             match self.offer(sender, rand::random(), &payloads, 1).await? {
                 Outcome::Indigestible if taken.len() > 1 => most = taken.len() / 2,
                 Outcome::Indigestible => {
@@ -327,4 +332,15 @@ impl Destination {
     pub fn remind(&self) {
         self.is_up.notify_one();
     }
+}
+
+/// A redaction does not reach what is set aside, which is on another partition. An event is there
+/// under its room's id.
+async fn as_it_reads(sender: &Sender, (name, payload): &Missed) -> Result<Payload> {
+    let (Payload::Pdu(pdu), Ok(room)) = (payload, name.as_str().try_into()) else {
+        return Ok(payload.clone());
+    };
+    let read = ReadIfRedacted { room, pdu: pdu.clone() };
+    let redacted = sender.cluster.read(&*sender.feed.fresh().await?, read).await?;
+    Ok(Payload::Pdu(redacted.unwrap_or_else(|| pdu.clone())))
 }

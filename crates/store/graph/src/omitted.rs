@@ -7,12 +7,13 @@
 //! It is in the states, but authorises no other server's event, and is replaced when it can be checked.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeSet, HashMap, HashSet},
     sync::Arc,
 };
 
-use halyard_model::{Membership, Result, SignedEvent};
-use halyard_protocol::rooms::{ReceiveEvents, Source};
+use halyard_identity::named;
+use halyard_model::{Json, Membership, Result, SignedEvent};
+use halyard_protocol::rooms::{GraphEvents, ReceiveEvents, Source};
 use ruma::{EventId, OwnedEventId};
 use ruma_state_res::events::RoomPowerLevelsIntField;
 
@@ -42,7 +43,11 @@ impl Graph<'_> {
     }
 
     fn stand_in(&mut self, event: &SignedEvent) -> Option<Arc<Node>> {
-        let pdu = Pdu::check(event, self.room, &self.rules).ok()?;
+        let mut pdu = Pdu::check(event, self.room, &self.rules).ok()?;
+        // No redaction reaches a stand-in, so it must have no text to take back.
+        if pdu.membership.is_some() {
+            pdu = pdu.pruned(&self.rules);
+        }
         let auth = Vec::from_iter(pdu.fields.auth_events.iter().filter_map(|id| self.find(id)));
         let node = Node { verdict: Verdict::OutOfBand, ..Self::unstored(Arc::new(pdu), &auth) };
         // Resolution cannot rank an event that does not lead to the create event.
@@ -57,6 +62,40 @@ impl Graph<'_> {
                 .map(|no| self.node(no))
                 .unwrap_or_else(|| self.place(node, None)),
         )
+    }
+
+    /// The `waiting` events that a joining server needs beside current state. Those that our join
+    /// `lacked` are state, unless their keys have been set.
+    pub fn omitted_for_peers(
+        &self,
+        waiting: &[Json],
+        lacked: impl Fn(&EventId) -> bool,
+    ) -> GraphEvents {
+        let (mut events, mut auth_chain, mut cited) = (Vec::new(), Vec::new(), Vec::new());
+        for pdu in waiting.iter().filter_map(|pdu| self.identified(pdu)) {
+            if self.holds(pdu.id(), false) {
+                continue;
+            }
+            cited.extend(pdu.fields.auth_events.iter().filter_map(|id| Some(self.find(id)?.no)));
+            let is_unset =
+                pdu.key().is_some_and(|key| self.at_key(self.head.current, &key).is_none());
+            let list = if is_unset && lacked(pdu.id()) { &mut events } else { &mut auth_chain };
+            let is_redacted = !self.marks(pdu.id()).redactions.is_empty();
+            list.push(if is_redacted { pdu.pruned(&self.rules).signed } else { pdu.signed });
+        }
+        let mut seen = HashSet::new();
+        while let Some(no) = cited.pop() {
+            if seen.insert(no) {
+                let event = self.node(no);
+                cited.extend(&event.auth);
+                auth_chain.push(self.for_peers(&self.readable(&event)));
+            }
+        }
+        GraphEvents { events, auth_chain }
+    }
+
+    pub(crate) fn identified(&self, pdu: &Json) -> Option<Pdu> {
+        Pdu::parse(named(&pdu.parse().ok()?, &self.rules).ok()?).ok()
     }
 
     /// Takes these events of `request`, each with the join whose state lacks it, and returns those

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use halyard_model::{Json, Membership, SignedEvent, Visibility};
 use itertools::Itertools;
-use ruma::{EventId, OwnedEventId, OwnedServerName, ServerName};
+use ruma::{EventId, OwnedEventId, OwnedServerName, ServerName, events::TimelineEventType};
 
 use crate::{
     EventNo, Graph, Node, SlotNo,
@@ -92,6 +92,14 @@ impl Graph<'_> {
         });
         let missed = missed.chain(self.cause_of_departure(server, &members));
         missed.map(|removal| self.for_peers(&self.readable(&removal)).pdu).collect()
+    }
+
+    /// For an event that a server is still owed. State and redactions must take effect there first.
+    pub fn if_redacted(&self, pdu: &Json) -> Option<Json> {
+        let event = self.find(self.identified(pdu)?.id())?;
+        let is_redaction = *event.pdu.fields.kind == TimelineEventType::RoomRedaction;
+        (event.redacted_by.is_some() && !event.is_state() && !is_redaction)
+            .then(|| self.for_peers(&self.readable(&event)).pdu)
     }
 
     /// Where a merge has undone a join of `server`'s with no event that names it: the last of this

@@ -95,7 +95,7 @@ fn settle(txn: &mut Txn, SettleErrand { errand, read, left }: SettleErrand) -> R
     Ok(())
 }
 
-fn read(view: &View, ReadErrand { errand }: ReadErrand) -> Result<Option<(Load, Vec<Json>)>> {
+pub fn read(view: &View, ReadErrand { errand }: ReadErrand) -> Result<Option<(Load, Vec<Json>)>> {
     let items = || ITEMS.scan(view, key(&errand)).map(|row| row.value).collect();
     Ok(ERRANDS.get(view, key(&errand)).map(|(_, load)| (load, items())))
 }

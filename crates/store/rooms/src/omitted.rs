@@ -5,14 +5,18 @@ use std::collections::HashMap;
 
 use halyard_graph::{Head, Server};
 use halyard_model::{Error, Result, SignedEvent};
-use halyard_partition::{Table, Txn};
+use halyard_partition::{Table, Txn, View};
 use halyard_protocol::{
-    errands::{Errand, JoinRoom, PassOver, PassedOver, Task},
-    rooms::{ReceiveEvents, Received, Source},
+    errands::{Errand, JoinRoom, PassOver, PassedOver, ReadErrand, ReadOmitted, Task},
+    rooms::{GraphEvents, ReceiveEvents, Received, Source},
 };
-use ruma::{OwnedEventId, OwnedRoomId};
+use ruma::{EventId, OwnedEventId, OwnedRoomId};
 
-use crate::{errands, order, tables::HEADS, turn::Turn};
+use crate::{
+    errands, order, queries,
+    tables::HEADS,
+    turn::{Turn, unknown_room},
+};
 
 /// Each with the join whose state lacks it.
 const OMITTED: Table<(OwnedRoomId, OwnedEventId), OwnedEventId> = Table::new(183);
@@ -50,6 +54,18 @@ pub fn join_room(server: &Server, txn: &mut Txn, command: JoinRoom) -> Result<Re
         errands::add(txn, completion, &omitted);
     }
     Ok(received)
+}
+
+pub fn read(
+    server: &Server,
+    view: &View,
+    ReadOmitted { room }: ReadOmitted,
+) -> Result<GraphEvents> {
+    let errand = Errand::new(&room, Task::CompleteState, "");
+    let waiting = errands::read(view, ReadErrand { errand })?.unwrap_or_default().1;
+    let lacked = |id: &EventId| OMITTED.contains(view, (&room, id));
+    queries::read(server, view, &room, |graph| Ok(graph.omitted_for_peers(&waiting, lacked)))?
+        .ok_or_else(unknown_room)
 }
 
 pub fn pass_over(

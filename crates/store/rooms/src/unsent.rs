@@ -2,13 +2,17 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use halyard_model::{CommitNo, Event, SignedEvent};
-use halyard_partition::{Builder, Job, THIS_COMMIT, Table, Txn};
-use halyard_protocol::outgoing::{RedactedInQueue, Slots, owner};
+use halyard_graph::Server;
+use halyard_model::{CommitNo, Event, Json, Result, SignedEvent};
+use halyard_partition::{Builder, Job, THIS_COMMIT, Table, Txn, View};
+use halyard_protocol::{
+    errands::ReadIfRedacted,
+    outgoing::{RedactedInQueue, Slots, owner},
+};
 use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, RoomId, RoomVersionId};
 use serde::{Deserialize, Serialize};
 
-use crate::tables::EVENT_NUMBERS;
+use crate::{queries, tables::EVENT_NUMBERS};
 
 /// The later commits that queued an event again.
 const PASSED_ON: Table<(OwnedRoomId, OwnedEventId, CommitNo), ()> = Table::new(189);
@@ -31,6 +35,15 @@ pub fn register(builder: &mut Builder) {
         }
         Ok(())
     });
+}
+
+pub fn read_if_redacted(
+    server: &Server,
+    view: &View,
+    query: ReadIfRedacted,
+) -> Result<Option<Json>> {
+    Ok(queries::read(server, view, &query.room, |graph| Ok(graph.if_redacted(&query.pdu)))?
+        .flatten())
 }
 
 /// Queues events that an earlier commit stored.
