@@ -19,8 +19,8 @@ power events, timestamps differ, and a knocker's room was never public.
 Reads are judged by marking every text that the liar has no right to, and searching all that it receives for the mark.
 That needs no model of which endpoint may answer what.
 
-One move was wrong at first. `Lure` had the honest server cite events that it rejects, which failed 3 of 48 seeds. It
-now plays only for members and knockers.
+One move was wrong at first. `Lure` had the honest server cite events that it rejects, which failed 3 of 48 seeds. For a
+time it played only for members and knockers. [It now plays for all, and every room was once public](bug-a-failed-event-held-a-claim-ready.md#the-liar).
 
 ## Results
 

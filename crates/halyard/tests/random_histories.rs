@@ -95,14 +95,18 @@ async fn check_history(seed: u64, cluster: &Cluster, devices: &[Device]) -> Resu
         devices.iter().map(|it| Client::all_kinds(it, timeline_limit)).collect();
     let kinds = saved[0].len();
 
-    let (mut exact_pairs, mut refused) = (0, HashSet::new());
+    let (mut exact_pairs, mut failed) = (0, HashSet::new());
     for (step, mut delivery) in history.deliveries(seed, seed % 2 == 1).into_iter().enumerate() {
         let mut answer = cluster.write(delivery.clone()).await?;
-        if history.bridge_missing(&mut delivery, &answer, &refused) {
-            answer = cluster.write(delivery).await?;
+        if history.bridge_missing(&mut delivery, &answer, &failed) {
+            answer = cluster.write(delivery.clone()).await?;
         }
         let Received::Done { rejected } = answer else { anyhow::bail!("step {step}: {answer:?}") };
-        refused.extend(rejected.into_iter().map(|(id, _)| id));
+        failed.extend(rejected.into_iter().map(|(id, _)| id));
+        // What soft-fails on a claim gets no place either. The graph's own tests hold it to just those.
+        if !delivery.state_before.is_empty() {
+            failed.extend(delivery.events.into_iter().map(|event| event.id));
+        }
         for (device, saved) in devices.iter().zip(&mut saved) {
             let state = state_if_joined(device, room).await?;
             let moved = saved.iter().map(|client| client.advance(room, state.as_ref(), &ancestors));

@@ -43,8 +43,12 @@ impl Liar {
 
     /// An event after which the auth rules let one of its users in, or have.
     pub fn foothold(&mut self) -> Result<String> {
+        self.foothold_among(self.all_events())
+    }
+
+    pub fn foothold_among(&mut self, events: Vec<String>) -> Result<String> {
         let mut footholds = Vec::new();
-        for id in self.all_events() {
+        for id in events {
             let state = self.state_after(&id)?;
             if !own_users(&state, "join").is_empty() || join_rule(&state) != "invite" {
                 footholds.push(id);
@@ -55,7 +59,16 @@ impl Liar {
         Ok(self.pick(&footholds[skipped..]))
     }
 
-    fn new_user(&self) -> String {
+    /// An honest event after which anyone could join.
+    pub fn public_past(&mut self) -> Result<String> {
+        let mut public = Vec::new();
+        for id in &self.room.events {
+            public.extend((join_rule(&self.state_after(id)?) == "public").then(|| id.clone()));
+        }
+        Ok(self.pick(&public))
+    }
+
+    pub fn new_user(&self) -> String {
         format!("@friend{}:{LIAR}", self.forged.len())
     }
 
@@ -152,7 +165,7 @@ impl Liar {
     }
 }
 
-fn own_users(state: &State, membership: &str) -> Vec<String> {
+pub fn own_users(state: &State, membership: &str) -> Vec<String> {
     let own = state.iter().filter(|(key, _)| key.0 == MEMBER && key.1.ends_with(LIAR));
     let own = own.filter(|(_, pdu)| pdu.content()["membership"] == membership);
     own.map(|(key, _)| key.1.clone()).collect()

@@ -53,7 +53,7 @@ enum Role {
     /// Joined, and no longer a moderator.
     Member,
     Banned,
-    /// Has knocked on a room that was never public.
+    /// Has knocked on a room that was once public.
     Knocker,
     /// Was never in the room, which was once public.
     Stranger,

@@ -8,9 +8,10 @@ use serde_json::{Value, json};
 
 use super::{
     Counters, Role,
+    forge::own_users,
     room::{HANA, MALLORY, Room},
 };
-use crate::{Draft, RemoteServer, escape, remote::graph::State};
+use crate::{Draft, MEMBER, RemoteServer, escape, remote::graph::State};
 
 #[derive(Debug, Clone, Copy, Serialize)]
 pub enum Move {
@@ -22,6 +23,8 @@ pub enum Move {
     Backfill,
     /// Acts on a branch from the past, and may cite that from the present.
     Backdate,
+    /// Joins and is renamed in the public past, and cites that. The honest server may cite it too.
+    Sneak,
     /// Sends any old event again, with a false state before it.
     Replay,
     /// Relays an honest event ahead of its parent and of its own server, with a false state.
@@ -38,11 +41,11 @@ pub enum Move {
     Wait,
 }
 
-const MOVES: [Move; 15] = {
+const MOVES: [Move; 16] = {
     use Move::*;
     [
         Withhold, Withhold, Release, Backfill, Backdate, Backdate, Replay, Replay, Forestall, Lure,
-        Strip, Smuggle, Read, Wait, Wait,
+        Strip, Smuggle, Read, Wait, Wait, Sneak,
     ]
 };
 
@@ -84,6 +87,7 @@ impl Liar {
             Move::Release => self.release().await,
             Move::Backfill => self.backfill().await,
             Move::Backdate => self.backdate().await,
+            Move::Sneak => self.sneak().await,
             Move::Replay => self.replay().await,
             Move::Forestall => self.forestall().await,
             Move::Lure => self.lure().await,
@@ -191,23 +195,54 @@ impl Liar {
         self.room.publish(&honest).await
     }
 
-    async fn lure(&mut self) -> Result<()> {
-        // The honest server cites only events that it accepts.
-        if matches!(self.room.setting.role, Role::Banned | Role::Stranger) {
-            return self.withhold().await;
+    async fn sneak(&mut self) -> Result<()> {
+        let (mut tip, user) = (self.public_past()?, self.new_user());
+        let mut branch = Vec::new();
+        for name in ["first", "second"] {
+            let content = json!({"membership": "join", "displayname": name});
+            let draft = Draft::state(&user, MEMBER, &user, content);
+            tip = self.forge(draft, &tip, std::slice::from_ref(&tip))?;
+            branch.push(tip.clone());
         }
         let head = self.room.head();
-        let mut tip = head.clone();
+        let draft = self.harmless(&head)?;
+        branch.push(self.forge(draft, &head, &[head.clone(), tip.clone()])?);
+        self.claim(&self.state_after(&tip)?, &[])?;
+        let skipped = self.rng.random_range(0..branch.len());
+        self.send(&branch[skipped..]).await?;
+        if self.rng.random_bool(0.3) { self.have_cited(tip).await } else { Ok(()) }
+    }
+
+    /// The honest server cites only what the auth rules pass at its place. So a liar without a place
+    /// in the present starts in the past, as from the other side of a split.
+    async fn lure(&mut self) -> Result<()> {
+        let base = match self.room.setting.role {
+            Role::Member | Role::Knocker => self.room.head(),
+            Role::Banned | Role::Stranger => self.foothold_among(self.room.events.clone())?,
+        };
+        let mut tip = base;
         for _ in 0..2 {
-            let draft = self.harmless(&head)?;
-            tip = self.forge(draft, &head, &[tip])?;
+            let draft = self.harmless(&tip)?;
+            tip = self.forge(draft, &tip, std::slice::from_ref(&tip))?;
         }
         let state = self.false_state(std::slice::from_ref(&tip))?;
         self.claim(&state, &[])?;
         self.send(std::slice::from_ref(&tip)).await?;
-        let draft = self.room.any_draft(HANA, &mut self.rng);
-        let honest = self.room.prepare(draft.after([tip])).await?;
-        self.room.publish(&[honest]).await
+        match self.room.setting.role {
+            Role::Member | Role::Knocker => self.room.build_on(vec![tip], &mut self.rng).await,
+            Role::Banned | Role::Stranger => self.have_cited(tip).await,
+        }
+    }
+
+    /// The honest server merges a branch with its own, and takes in whoever resolution admits.
+    async fn have_cited(&mut self, tip: String) -> Result<()> {
+        let parents = vec![self.room.head(), tip];
+        let merged = self.room.graph()?.lock().state_after(&parents)?;
+        if self.room.setting.role != Role::Member && !own_users(&merged, "join").is_empty() {
+            self.count("merges that admit the liar");
+            self.room.let_liar_in();
+        }
+        self.room.build_on(parents, &mut self.rng).await
     }
 
     async fn strip(&mut self) -> Result<()> {

@@ -47,6 +47,8 @@ pub struct Room {
     is_resident: bool,
     /// Whether the liar has no right to what is said now.
     is_private: bool,
+    /// Whether an honest event has cited a backdated join of the liar's, which resolution admits.
+    has_let_liar_in: bool,
 }
 
 pub fn now() -> u64 {
@@ -71,18 +73,14 @@ impl Room {
     }
 
     async fn found(olive: Device, honest: RemoteServer, setting: Setting) -> Result<Self> {
-        let (preset, rule) = match setting.role {
-            Role::Knocker => ("private_chat", "invite"),
-            _ => ("public_chat", "public"),
-        };
         let (id, founder, last) = if setting.founded_locally {
-            let settings = json!({"preset": preset, "room_version": setting.version});
+            let settings = json!({"preset": "public_chat", "room_version": setting.version});
             let id = olive.create_room(settings).await?;
             olive.moderate(&id, "invite", HANA).await?;
             let join = honest.join(&id, HANA).await?;
             (id, olive.user_id.clone(), join)
         } else {
-            let id = honest.create_room(HANA, setting.version, rule)?;
+            let id = honest.create_room(HANA, setting.version, "public")?;
             let last = honest.tips(&id)?.remove(0);
             (id, HANA.to_owned(), last)
         };
@@ -99,6 +97,7 @@ impl Room {
             state: Ids::new(),
             is_resident: setting.founded_locally,
             is_private: false,
+            has_let_liar_in: false,
         };
         let mut line = vec![last];
         while let Some(parent) =
@@ -163,8 +162,17 @@ impl Room {
         self.events[self.events.len() - 1].clone()
     }
 
-    /// What marks every text that the liar has no right to.
-    pub fn secret(&self) -> String {
+    /// From now on it is a member by the rules. It has no right to the messages so far.
+    pub fn let_liar_in(&mut self) {
+        (self.has_let_liar_in, self.is_private) = (true, false);
+    }
+
+    /// What is in every event that the liar has no right to. A member has a right to all state.
+    pub fn forbidden(&self) -> String {
+        format!("{}{}", if self.has_let_liar_in { r#""body":""# } else { "" }, self.secret())
+    }
+
+    fn secret(&self) -> String {
         format!("secret of seed {}:", self.setting.seed)
     }
 
@@ -232,7 +240,7 @@ impl Room {
     }
 
     /// [`HANA`] makes an event, which her server has yet to [`Self::publish`]. Any parents that the
-    /// draft names must descend from the head.
+    /// draft names must lead back to the head.
     pub async fn prepare(&mut self, mut draft: Draft) -> Result<String> {
         tick().await;
         draft.timestamp = Some(now());
@@ -242,6 +250,11 @@ impl Room {
         let id = self.honest.build(&self.id, draft).await?;
         self.note(id.clone()).await?;
         Ok(id)
+    }
+
+    pub async fn build_on(&mut self, parents: Vec<String>, rng: &mut StdRng) -> Result<()> {
+        let id = self.prepare(self.any_draft(HANA, rng).after(parents)).await?;
+        self.publish(&[id]).await
     }
 
     pub async fn publish(&self, ids: &[String]) -> Result<()> {
@@ -315,6 +328,8 @@ impl Room {
                 && key.1.ends_with(LIAR)
                 && match self.setting.role {
                     Role::Member => true,
+                    Role::Banned if key.1 == MALLORY => false,
+                    _ if self.has_let_liar_in => true,
                     Role::Knocker => {
                         matches!(
                             membership(found.get(key)).as_deref(),

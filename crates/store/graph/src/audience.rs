@@ -123,10 +123,15 @@ impl<'g> Audiences<'g> {
     ) -> Result<Vec<Exception>> {
         let before = states(event).before;
         let mut exceptions = Vec::new();
+        // Its sender has hidden it from us, as the claim would, so there is nothing to show.
+        let is_withheld = doubt.is_some() && event.redacted_by.is_none() && !event.pdu.is_whole();
         for place in self.lists.values(self.known[&before]) {
             self.spend(LOOK_BYTES)?;
             let standing = &self.standings[place as usize - 1];
             let at_event = match doubt {
+                Some(_) if is_withheld && !visibility.admits(standing.at_event, false) => {
+                    standing.at_event
+                }
                 Some(_) => self.graph.membership_for(event, doubt, before, standing.slot),
                 None => standing.at_event,
             };
@@ -151,7 +156,8 @@ impl<'g> Audiences<'g> {
         Some(Standing { user: user.to_owned(), slot, at_event: event.pdu.membership, after_commit })
     }
 
-    /// Only a join or an invite opens an event to anyone. In doubt, so can an earlier one.
+    /// Only a join or an invite opens an event to anyone. In doubt, so can an earlier one, and two
+    /// joins may have a time away between them.
     fn may_matter(&self, &Standing { slot, at_event, after_commit, .. }: &Standing) -> bool {
         let graph = self.graph;
         let opens = |held| matches!(held, Some(Membership::Join | Membership::Invite));
@@ -160,8 +166,8 @@ impl<'g> Audiences<'g> {
             let held = now.flat_map(|now| graph.memberships_up_to(now));
             held.take(MAX_CHANGES_SEARCHED).any(|held| opens(held.pdu.membership))
         };
-        at_event != after_commit
-            && (opens(at_event) || opens(after_commit) || !graph.doubts.is_empty() && ever_opened())
+        at_event != after_commit && (opens(at_event) || opens(after_commit))
+            || !graph.doubts.is_empty() && (opens(at_event) || ever_opened())
     }
 
     fn derive(&mut self, from: State, to: State) {
@@ -170,7 +176,8 @@ impl<'g> Audiences<'g> {
             let event = self.graph.node(if slot.new == 0 { slot.old } else { slot.new });
             let Some(mut standing) = self.standing(&event) else { continue };
             standing.at_event = standing.at_event.filter(|_| slot.new != 0);
-            let matters = self.may_matter(&standing);
+            let is_shown = self.graph.forest.get(self.graph.head.published, slot.key) == slot.new;
+            let matters = !is_shown && self.may_matter(&standing);
             self.standings.extend(matters.then_some(standing));
             changes.push((slot.key, if matters { self.standings.len() as u32 } else { 0 }));
         }

@@ -134,6 +134,7 @@ impl<'a> Graph<'a> {
         if self.written_nodes.is_empty() {
             return Ok(None);
         }
+        self.unplace_failed_claims();
         self.settle()?;
         self.keep_chain_near_current();
         self.note_doubts();

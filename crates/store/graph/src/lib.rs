@@ -36,6 +36,7 @@ mod tips;
 mod trie;
 mod unaware;
 mod unchecked;
+mod unplace;
 
 pub use change::Change;
 pub use graph::{Graph, Server};

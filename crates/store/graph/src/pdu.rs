@@ -207,6 +207,13 @@ impl Pdu {
         self.fields.prev_events.iter().chain(&self.fields.auth_events)
     }
 
+    /// Whether it has all that its hash covers, and so was not pruned.
+    pub(crate) fn is_whole(&self) -> bool {
+        let object = self.object();
+        let claimed = || object.get("hashes")?.as_object()?.get("sha256")?.as_str();
+        ruma::signatures::content_hash(&object).is_ok_and(|hash| claimed() == Some(&hash.encode()))
+    }
+
     /// What a redaction leaves of the event.
     pub fn pruned(&self, rules: &RoomVersionRules) -> Self {
         let object = self.object();

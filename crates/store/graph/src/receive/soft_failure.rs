@@ -70,8 +70,8 @@ impl Graph<'_> {
             self.settle()?;
             (intake.present, intake.has_upheaval) = (self.head.current, false);
         }
-        // An event of the past becomes no tip, so it changes nothing.
-        if !footing.is_past
+        // An event of the past becomes no tip, so it changes nothing, unless it brings a claim.
+        if (!footing.is_past || footing.basis == Basis::Claim)
             && self.is_by_knocker(event, intake.present)
             && self.meddles(event, footing.before, intake.present, is_exact)?
         {

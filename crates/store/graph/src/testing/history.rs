@@ -199,15 +199,15 @@ impl History {
     }
 
     /// Bridges the gaps that a room's answer names, as a fetch would. Returns whether it names any.
-    /// Of the events delivered so far, a room may lack only those that it has `refused`.
+    /// Of the events delivered so far, a room may lack only those that have `failed`.
     pub fn bridge_missing(
         &self,
         request: &mut ReceiveEvents,
         answer: &Received,
-        refused: &HashSet<OwnedEventId>,
+        failed: &HashSet<OwnedEventId>,
     ) -> bool {
         let Received::Missing { parents, outliers, .. } = answer else { return false };
-        assert!(outliers.is_empty() && parents.iter().all(|id| refused.contains(id)), "{answer:?}");
+        assert!(outliers.is_empty() && parents.iter().all(|id| failed.contains(id)), "{answer:?}");
         for event in request.events.clone() {
             if self.parents(&event.id).iter().any(|parent| parents.contains(parent)) {
                 self.bridge_gap(request, &event.id);

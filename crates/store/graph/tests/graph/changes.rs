@@ -5,7 +5,7 @@ use std::collections::HashSet;
 
 use crate::{cases, receive, room_for};
 use halyard_graph::{
-    Change, StandardResolver, Storage,
+    Change, StandardResolver,
     testing::{ArbitraryResolver, History, LOCAL_USERS, MemoryRoom, WholeState},
 };
 use halyard_model::{Membership, StateKey, TimelineEvent, Visibility};
@@ -18,8 +18,7 @@ struct Commit {
     /// Every event that has been delivered so far, in any role.
     held: HashSet<OwnedEventId>,
     placed: HashSet<OwnedEventId>,
-    /// Those that have come with a state in place of their parents, except our join.
-    bridged: HashSet<OwnedEventId>,
+    has_one_tip: bool,
 }
 
 fn for_each_run(check: impl Fn(u64, &History, &MemoryRoom, &[Commit])) {
@@ -28,15 +27,17 @@ fn for_each_run(check: impl Fn(u64, &History, &MemoryRoom, &[Commit])) {
         for mut room in
             [room_for(&history, StandardResolver), room_for(&history, ArbitraryResolver)]
         {
-            let (mut held, mut refused) = (HashSet::new(), HashSet::new());
-            let (mut commits, mut bridged) = (Vec::new(), HashSet::new());
+            let (mut held, mut failed) = (HashSet::new(), HashSet::new());
+            let mut commits = Vec::new();
             for mut request in history.deliveries(seed, true) {
                 let (answer, _) = room.clone().turn(|graph| graph.receive(&request)).unwrap();
-                history.bridge_missing(&mut request, &answer, &refused);
+                history.bridge_missing(&mut request, &answer, &failed);
                 let (rejected, change) = receive(&mut room, &request);
-                refused.extend(rejected.into_iter().map(|(id, _)| id));
-                if !commits.is_empty() {
-                    bridged.extend(request.state_before.into_iter().map(|(event, _)| event));
+                failed.extend(rejected.into_iter().map(|(id, _)| id));
+                if !request.state_before.is_empty() {
+                    let is_shown = |id: &_| change.timeline.iter().any(|it| it.event.id == *id);
+                    let ids = request.events.iter().map(|event| event.id.clone());
+                    failed.extend(ids.filter(|id| !is_shown(id)));
                 }
                 held.extend(
                     request.events.into_iter().chain(request.outliers).map(|event| event.id),
@@ -47,7 +48,7 @@ fn for_each_run(check: impl Fn(u64, &History, &MemoryRoom, &[Commit])) {
                     change,
                     state_after: room.current_state(),
                     held: held.clone(),
-                    bridged: bridged.clone(),
+                    has_one_tip: room.tips().len() == 1,
                 });
             }
             check(seed, &history, &room, &commits);
@@ -106,6 +107,30 @@ fn no_event_is_shown_twice_or_before_one_that_it_references() {
     });
 }
 
+/// The events that rest on a claim, as the docs define them: one that is placed without a parent, other
+/// than our join, and those built on it, up to an event of ours or until one tip is left.
+fn on_claims(history: &History, room: &MemoryRoom, commits: &[Commit]) -> HashSet<OwnedEventId> {
+    let mut resting = HashSet::new();
+    for [earlier, commit] in commits.array_windows() {
+        let is_new =
+            |id: &&OwnedEventId| commit.placed.contains(*id) && !earlier.placed.contains(*id);
+        for event in history.events.iter().filter(is_new) {
+            let parents = history.parents(event);
+            let sender = history.signed(event).pdu.parse::<Value>().unwrap()["sender"].take();
+            let before = room.state_before(event).unwrap();
+            let is_ours = LOCAL_USERS.iter().any(|user| sender == *user)
+                || commit.has_one_tip
+                    && [&earlier.state_after, &commit.state_after].contains(&&before);
+            if parents.iter().any(|parent| !commit.placed.contains(parent))
+                || !is_ours && parents.iter().any(|parent| resting.contains(parent))
+            {
+                resting.insert(event.clone());
+            }
+        }
+    }
+    resting
+}
+
 /// The state that an event which rests on a claim is read by: for `key`, the latest value on the way
 /// to current state that is older than the event, unless its own value comes first.
 fn despite_claim(
@@ -120,7 +145,9 @@ fn despite_claim(
         |id: &OwnedEventId, name| field(id, name).as_u64() < field(&entry.event.id, name).as_u64();
     let mut state = room.state_before(&entry.event.id).unwrap();
     let mut value = commit.state_after.get(key).cloned();
-    while let Some(id) = value.filter(|id| state.get(key) != Some(id)) {
+    // Claimed states can make each of two values replace the other.
+    let mut seen = HashSet::new();
+    while let Some(id) = value.filter(|id| state.get(key) != Some(id) && seen.insert(id.clone())) {
         if is_less(&id, "origin_server_ts") && (!entry.backfill || is_less(&id, "depth")) {
             state.insert(key.clone(), id);
             break;
@@ -139,23 +166,13 @@ fn despite_claim(
 fn audiences_follow_each_events_own_state_unless_it_is_claimed() {
     for_each_run(|seed, history, room, commits| {
         let visibility_key = StateKey::new("m.room.history_visibility", "");
+        let on_claims = on_claims(history, room, commits);
         for (commit, entry) in commits
             .iter()
             .flat_map(|commit| commit.change.timeline.iter().map(move |entry| (commit, entry)))
         {
             let before = room.state_before(&entry.event.id).unwrap();
-            let is_doubted = room.doubt(&entry.event.id).is_some();
-            let mut ancestors = HashSet::from([&entry.event.id]);
-            for event in history.events.iter().rev() {
-                if ancestors.contains(event) {
-                    ancestors.extend(history.parents(event));
-                }
-            }
-            assert!(
-                !is_doubted || commit.bridged.iter().any(|id| ancestors.contains(id)),
-                "seed {seed}"
-            );
-            let before_for = |key: &StateKey| match is_doubted {
+            let before_for = |key: &StateKey| match on_claims.contains(&entry.event.id) {
                 true => despite_claim((history, room, commit), entry, key),
                 false => before.clone(),
             };

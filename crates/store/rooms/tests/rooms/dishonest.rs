@@ -38,6 +38,17 @@ impl Scene {
         request
     }
 
+    /// Takes one event's content out of a request.
+    pub fn stripped(&self, mut request: ReceiveEvents, id: &OwnedEventId) -> ReceiveEvents {
+        let rules = rules_of(&self.history.version).unwrap().redaction;
+        let events = request.events.iter_mut().chain(&mut request.outliers);
+        for event in events.filter(|event| event.id == *id) {
+            let pruned = ruma::canonical_json::redact(event.pdu.parse().unwrap(), &rules, None);
+            event.pdu = halyard_model::Json::of(&pruned.unwrap());
+        }
+        request
+    }
+
     fn refused(&mut self, request: ReceiveEvents) -> Vec<OwnedEventId> {
         let Received::Done { rejected } = self.partition.write(request).unwrap() else {
             panic!("something is missing")
@@ -107,7 +118,7 @@ fn a_late_parent_hands_no_tip_over_to_a_false_claim() {
     }
 }
 
-/// `tip <- withheld <- lie <- last`, where `lie` soft-fails and `withheld` comes before `last`.
+/// `tip <- withheld <- lie <- last`, where `lie` soft-fails and `withheld` comes after `last`.
 #[test]
 fn a_false_claim_on_a_failed_event_displaces_no_tip() {
     let (mut scene, _) = Scene::joined(V11);
@@ -120,8 +131,10 @@ fn a_false_claim_on_a_failed_event_displaces_no_tip() {
     let lie = scene.history.add_claiming(&[&withheld], message(CARA, "lie"), auth);
     let last = scene.history.append(message(BOB, "last"));
     assert_eq!(scene.receive(scene.claiming(&lie, &early)), None);
+    let mut request = scene.claiming(&lie, &early);
+    request.events.push(scene.history.signed(&last));
+    assert_eq!(timeline(&scene.receive(request).unwrap()), [&last]);
     scene.push(&[&withheld]);
-    scene.push(&[&last]);
     assert_eq!(scene.state(), state);
 }
 
@@ -213,6 +226,35 @@ fn a_gap_admits_nobody_whom_current_state_would_not() {
         let hello = scene.history.append(message(CARA, "hello"));
         assert_eq!(scene.receive(scene.claiming(&hello, &hello)), None);
         assert_eq!(scene.state(), state);
+    }
+}
+
+/// `tip <- withheld <- knock <- again <- honest`. The claim for `knock` has a backdated member.
+#[test]
+fn an_honest_event_takes_on_no_claim_that_was_made_for_a_failed_one() {
+    const MAL: &str = "@mal:c.test";
+    for version in ROOM_VERSIONS {
+        let (mut scene, fork) = Scene::joined(version);
+        let [_, renamed] = ["join"; 2].map(|it| scene.history.append(member(MAL, MAL, it)));
+        let closing = setting(ADMIN, "join_rules", json!({"join_rule": "knock"}));
+        let closing = scene.history.add(&[&fork], closing);
+        scene.push(&[&closing]);
+        let mut claim = scene.history.resolve([&closing]);
+        claim.insert(StateKey::member(MAL), renamed);
+        let like = scene.history.add_claiming(&[&closing], message(BOB, "never sent"), claim);
+        let withheld = scene.history.add(&[&closing], member(CARA, CARA, "knock"));
+        let [knock, again] = ["knock"; 2].map(|it| scene.history.append(member(CARA, CARA, it)));
+        let mut lie = scene.claiming(&knock, &like);
+        lie.events.push(scene.history.signed(&again));
+        lie.outliers.push(scene.history.signed(&withheld));
+        assert_eq!(scene.receive(lie), None);
+
+        let honest = scene.history.append(message(ADMIN, "honest"));
+        let answer = scene.partition.write(scene.history.push(&[&honest])).unwrap();
+        assert!(matches!(answer, Received::Missing { parents, .. } if parents == [again.clone()]));
+        let commit = scene.push(&[&withheld, &knock, &again, &honest]).unwrap();
+        assert_eq!(deltas(&commit), [(CARA, Some(&again))]);
+        assert_eq!(timeline(&commit).last(), Some(&&honest));
     }
 }
 
@@ -541,7 +583,7 @@ fn a_knock_that_cites_an_old_event_puts_nobody_out() {
 
         // A server that took the knock builds on it, and we follow.
         let cited = scene.history.add(&[&knock], message(ADMIN, "hello"));
-        scene.push(&[&cited]);
+        scene.receive(scene.claiming(&cited, &cited));
         assert!(scene.state().contains(&(StateKey::member(CARA), knock)));
     }
 }

@@ -91,6 +91,34 @@ fn a_false_claim_brings_back_no_reader_who_had_left() {
     assert!(!scene.is_served("c.test", &honest));
 }
 
+/// `Ben leaves <- withheld <- lie <- honest`, and he is back before those two arrive.
+#[test]
+fn a_false_claim_shows_a_reader_who_is_back_nothing_of_the_time_between() {
+    let (mut scene, _) = Scene::joined(V11);
+    scene.remote(visibility("joined"));
+    scene.remote(member(BEN, BEN, "join"));
+    let leave = scene.remote(member(BEN, BEN, "leave"));
+    let [_, lie] = ["withheld", "lie"].map(|body| scene.history.append(message(BOB, body)));
+    let honest = scene.history.append(message(ADMIN, "honest"));
+    let back = scene.history.add(&[&leave], member(BEN, BEN, "join"));
+    scene.push(&[&back]);
+    scene.receive(scene.claiming(&lie, &leave));
+    let commit = scene.push(&[&honest]);
+    assert!(Scene::shows(commit.clone(), ANN) && !Scene::shows(commit, BEN));
+}
+
+/// `fork <- {Ann joins, crossing}`, where `crossing` is the later, and is hidden from our server.
+#[test]
+fn a_message_that_crosses_a_join_is_not_shown_to_the_joiner_without_its_content() {
+    let mut scene = Scene::outside(V11);
+    let fork = scene.history.append(visibility("joined"));
+    let join = scene.history.append(member(ANN, ANN, "join"));
+    scene.receive(scene.history.join(&join));
+    let crossing = scene.history.add(&[&fork], message(BOB, "crossing"));
+    let request = scene.stripped(scene.claiming(&crossing, &crossing), &crossing);
+    assert!(!Scene::shows(scene.receive(request), ANN));
+}
+
 /// `fork <- {lost <- earlier, Ben joins}`
 #[test]
 fn a_true_claim_shows_nobody_what_was_written_before_they_joined() {
