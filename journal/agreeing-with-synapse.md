@@ -65,3 +65,7 @@ not, [except for its sender's own message](bug-a-soft-failed-redaction-was-ignor
 of a version 10 room, the two servers can then judge an invite differently.
 
 Events that an older Halyard rejected stay rejected.
+
+Two differences in state have no one answer to copy. Synapse resolves by redacted power levels' original content only for as long as it keeps
+that, so two Synapses can differ. Behind a rejected event it keeps tips that the spec's graph has ended. Tips are each server's own, and
+the states agree again once an event cites them.

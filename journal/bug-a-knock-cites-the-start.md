@@ -18,18 +18,21 @@ All that an accepted event cites goes into resolution, and anyone may knock.
 
 Only soft failure is ours to choose: it delays an event, and we follow once another server's member cites it. An earlier
 attempt soft-failed every knock that changes others' state. That hides honest knocks from a split, which can undo a change
-on every server. So the rule now asks two things. Does the knock cite what no host offers: a parent that is missing, that we
-did not accept, or that another parent descends from? And would it change another key? An auth chain with a join or an
-invite that we did not accept is enough by itself, since its harm comes later. The rule replaces one for forged joins alone.
+on every server. So the rule now asks two things. Does the knock cite a parent that is missing, that we did not accept, or that another
+parent descends from? And would it do harm: delete another key, take one back, or bring a value that our state would refuse? An auth
+chain with a join or an invite that we would refuse is enough by itself, since its harm comes later. When a knock's missing parents
+arrive, they end no tip if that would do such harm. The rule replaces one for forged joins alone.
 
-The cost: an honest knock whose host took an event that we soft-failed, or that lies across a gap with changes of state, waits
-until a member's event cites it.
+At first any change of another key counted, and across a gap any difference from our state. The model-run test of the fixes then had an
+honest knock cross our join. It was hidden, and so was every later one, since each descended from it.
+
+The cost: if a knock's host holds state that we would refuse, its knocks wait until a member's event cites them.
 
 A forged join must stay in the state that we resolve and give to other servers. But it changes no membership while the creator is
 joined, so clients keep her own join. Otherwise they get it without its content.
 
-The reference in `verdicts_tips_and_states_match_the_full_call_after_each_event` expects these soft failures, and works them
-out from whole states.
+The reference in `verdicts_tips_and_states_match_the_full_call_after_each_event` works out from whole states which knocks must
+soft-fail, as they delete a key, and which must not. For a knock that only changes others' values, it allows either.
 
 ## What cannot be fixed
 
@@ -43,4 +46,4 @@ part from the room. So a member can still put out those who joined a since close
 
 `a_knock_that_cites_an_old_event_puts_nobody_out`, `a_knock_brings_in_nobody_by_its_auth_events` and
 `a_forged_founding_join_does_not_rename_the_creator` in `crates/store/rooms/tests/rooms/dishonest.rs`.
-`a_knock_from_the_other_side_of_a_split_is_taken_whatever_it_undoes` holds the honest case.
+`a_knock_from_the_other_side_of_a_split_is_taken_whatever_it_undoes` and `knocks_that_cross_our_join_are_taken` hold the honest cases.

@@ -24,7 +24,7 @@ pub struct Change {
     pub gap: bool,
     /// The difference from the state that earlier changes add up to.
     pub deltas: Vec<Delta>,
-    /// Events that were redacted, as they now read.
+    /// Events that were redacted or got their content back, as they now read.
     pub redacted: Vec<Arc<Event>>,
     /// History that fills a gap, oldest first.
     pub earlier: Vec<TimelineEvent>,

@@ -74,7 +74,8 @@ impl Graph<'_> {
             if states.is_some_and(|(derived, it)| self.forest.diff(derived, it.before).is_empty()) {
                 self.add_caveat(orphan.id(), |caveats| caveats.is_on_claim = false);
                 if self.was_tip(&orphan) || self.marks(orphan.id()).superseded {
-                    let replaced = self.supersede(&orphan.pdu.fields.prev_events);
+                    let mut replaced = self.supersede(&orphan.pdu.fields.prev_events);
+                    replaced.retain(|tip| !self.would_meddle_with(&orphan, tip));
                     self.advance_tips(&replaced, None);
                 }
             }

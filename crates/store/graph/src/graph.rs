@@ -66,7 +66,7 @@ pub struct Graph<'a> {
     pub(crate) resolutions: Resolutions,
     /// The events given a place in this turn, parents first.
     pub(crate) placed: Vec<Placement>,
-    /// The events redacted in this turn.
+    /// The events that were redacted in this turn, or got their content back.
     pub(crate) redacted: Vec<EventNo>,
     /// What came with this turn's out-of-band membership.
     pub(crate) stripped_state: Option<Json>,

@@ -2,13 +2,12 @@
 //!
 //! Anyone may knock, and a knock's parents and auth events enter resolution like any others. An
 //! honest knock cites the tips of the server that hosts it. One that cites anything else is
-//! soft-failed if that would tell on others. It still counts once a member's event cites it, so we
-//! end with the state of a server that took it.
+//! soft-failed if that would undo others' state, or bring in what we would refuse. It still counts
+//! once a member's event cites it, so we end with the state of a server that took it.
 
 use std::collections::{BTreeSet, HashSet};
 
 use halyard_model::{Membership, Result};
-use ruma::OwnedEventId;
 
 use crate::{EventNo, Graph, Node, storage::State};
 
@@ -29,8 +28,8 @@ impl Graph<'_> {
         }
     }
 
-    /// Whether a knocker's event would change more than its own key, by citing what no host offers.
-    /// Unless `may_resolve`, any difference from `present` is taken for a change.
+    /// Whether a knocker's event would harm others' state, by citing more than tips that we know.
+    /// Unless `may_resolve`, its own state is taken for the outcome.
     pub(crate) fn meddles(
         &mut self,
         event: &Node,
@@ -38,50 +37,55 @@ impl Graph<'_> {
         present: State,
         may_resolve: bool,
     ) -> Result<bool> {
-        if self.cites_unknown_way_in(event) {
+        if self.cites_false_way_in(event, present) {
             return Ok(true);
         }
-        if !self.differs_for_others(event, before, present) {
-            return Ok(false);
-        }
-        let placed = |id: &OwnedEventId| self.find(id).filter(|parent| parent.states.is_some());
-        let parents: Option<Vec<_>> = event.pdu.fields.prev_events.iter().map(placed).collect();
-        // Across a gap we cannot tell which tips it will end.
-        let Some(parents) = parents else { return Ok(true) };
-        let were_tips = parents.iter().all(|parent| self.was_tip(parent));
-        if were_tips && parents.len() == 1 {
+        let cited = &event.pdu.fields.prev_events;
+        let placed = cited.iter().filter_map(|id| self.find(id)).filter(|it| it.states.is_some());
+        let parents = BTreeSet::from_iter(placed.map(|parent| parent.no));
+        let were_tips = cited.iter().all(|id| self.find(id).is_some_and(|it| self.was_tip(&it)));
+        if were_tips && parents.len() == 1 || !self.harms(event, present, before) {
             return Ok(false);
         } else if !may_resolve {
             return Ok(true);
         }
-        let parents = BTreeSet::from_iter(parents.iter().map(|parent| parent.no));
         let (ancestors, lie_apart) = self.search_behind(&parents);
         if were_tips && lie_apart {
             return Ok(false);
-        }
-        let hides_gap = |it: &Node| !self.was_tip(it) && self.caveats(it.id()).is_on_claim;
-        if ancestors.len() >= MAX_ANCESTORS_SEARCHED
-            || parents.iter().chain(&ancestors).any(|no| hides_gap(&self.node(*no)))
-        {
+        } else if ancestors.len() >= MAX_ANCESTORS_SEARCHED {
             return Ok(true);
         }
         let is_left = |tip: &EventNo| !parents.contains(tip) && !ancestors.contains(tip);
         let left = self.head.tips.iter().filter(|(tip, _)| is_left(tip)).map(|(_, state)| *state);
         let outcome = self.resolve(Vec::from_iter(left.chain([before])))?;
-        Ok(self.differs_for_others(event, outcome, present))
+        Ok(self.harms(event, present, outcome))
     }
 
-    /// The next fork would put the auth chain up for resolution, and with it a join that we never took.
-    fn cites_unknown_way_in(&mut self, event: &Node) -> bool {
+    /// Whether an event that anyone could have sent would do harm by ending a tip, now that its
+    /// missing parents have come. The tip then stays until an event cites it.
+    pub(crate) fn would_meddle_with(&mut self, orphan: &Node, tip: &Node) -> bool {
+        let Some((own, tip)) = orphan.states.zip(tip.states) else { return false };
+        (!orphan.is_established() || self.is_by_knocker(orphan, own.before))
+            && self.harms(orphan, tip.after, own.before)
+    }
+
+    /// The next fork would put the auth chain up for resolution, and with it a join that we would refuse.
+    fn cites_false_way_in(&mut self, event: &Node, present: State) -> bool {
         self.new_auth_events(event).iter().any(|cited| {
             matches!(cited.pdu.membership, Some(Membership::Join | Membership::Invite))
                 && !self.was_tip(cited)
+                && !self.would_have_admitted(present, &[cited.no])
         })
     }
 
-    fn differs_for_others(&self, event: &Node, one: State, other: State) -> bool {
+    /// Whether `to` deletes a key other than the event's own, takes one back, or gives one a value
+    /// that `from` would not have led to.
+    fn harms(&mut self, event: &Node, from: State, to: State) -> bool {
         let own = event.pdu.key().and_then(|key| self.slot(&key));
-        self.forest.diff(one, other).iter().any(|slot| Some(slot.key) != own)
+        let changes = self.forest.diff(from, to).into_iter().filter(|slot| Some(slot.key) != own);
+        let values = Vec::from_iter(changes.map(|slot| slot.new));
+        self.resolutions.work += values.len();
+        values.contains(&0) || !self.would_have_admitted(from, &values)
     }
 
     /// The ancestors of `parents` as far back as the oldest parent or tip, and whether that shows

@@ -3,6 +3,7 @@
 //! What a server claims or replays is held back further: see `claims` and `past`.
 
 mod late;
+mod originals;
 mod soft_failure;
 
 use std::{cell::OnceCell, sync::Arc};
@@ -108,8 +109,13 @@ impl Graph<'_> {
             if let Verdict::Rejected(reason) = self.take(arrival, &mut intake)? {
                 rejected.push((arrival.pdu.id().clone(), reason));
             }
-            self.list_released(&mut intake);
+            self.list_released(&mut intake, false);
         }
+        // Last, since the batch may have redacted an event, and has placed outliers as they were held.
+        for copy in request.events.iter().chain(&request.outliers) {
+            self.restore_original(copy, &mut intake);
+        }
+        self.list_released(&mut intake, true);
         if intake.has_replays {
             self.keep_replays_from_sync(&intake.joined_at);
         }
@@ -305,22 +311,27 @@ impl Graph<'_> {
     }
 
     /// History is only ever filed at the front of a gap, so a redaction that is no news stays out
-    /// if that could be before a parent.
-    fn list_released(&mut self, intake: &mut Intake) {
+    /// if that could be before a parent. Until the batch `is_over`, it waits for those that it lacks.
+    fn list_released(&mut self, intake: &mut Intake, is_over: bool) {
         for redaction in std::mem::take(&mut intake.released) {
-            let marks = self.marks(redaction.id());
+            let (marks, missing) =
+                (self.marks(redaction.id()), self.missing_parents(redaction.id()));
+            let is_news = !marks.late && !self.is_past(&redaction);
+            if !is_over && missing.iter().any(|id| !is_news || intake.batch.get(id).is_some()) {
+                intake.released.push(redaction);
+                continue;
+            }
             let mut parents =
                 redaction.pdu.fields.prev_events.iter().filter_map(|id| self.find(id));
             let has_older_parent =
                 parents.any(|it| it.states.is_some() && it.no <= self.last_event_at_start);
             let shown = match intake.source {
-                _ if !marks.late && !self.is_past(&redaction) => Shown::Live,
+                _ if is_news => Shown::Live,
                 _ if has_older_parent => continue,
                 Source::Backfill(_) => Shown::InGap,
                 _ => Shown::Late(marks.precedes),
             };
-            let gap = !self.missing_parents(redaction.id()).is_empty();
-            self.list(&redaction, shown, gap, intake);
+            self.list(&redaction, shown, !missing.is_empty(), intake);
         }
     }
 

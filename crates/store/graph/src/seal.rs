@@ -33,7 +33,7 @@ impl Graph<'_> {
                 || is_backdated(old.as_deref(), &new);
             (is_on_word && opens_room(old.as_deref(), &new)).then_some(new.no)
         });
-        if self.would_have_admitted(&Vec::from_iter(on_word)) {
+        if self.would_have_admitted(known, &Vec::from_iter(on_word)) {
             return None;
         }
         // Whoever an earlier seal shut out stays out.
@@ -61,10 +61,9 @@ impl Graph<'_> {
         resting
     }
 
-    /// Whether the state before this turn leads to these events, if it takes them and their auth
+    /// Whether `state` leads to these events, if it takes them and their auth
     /// events one by one. An event that is less deep than its key's value would be a step back.
-    fn would_have_admitted(&mut self, events: &[EventNo]) -> bool {
-        let mut state = self.current_at_start;
+    pub(crate) fn would_have_admitted(&mut self, mut state: State, events: &[EventNo]) -> bool {
         let (mut steps, mut pending) = (BTreeMap::new(), events.to_vec());
         while let Some(event) = pending.pop() {
             let event = self.node(event);

@@ -59,7 +59,8 @@ impl Graph<'_> {
 
     fn end_tips_behind(&mut self, event: &Node, ancestors: &[OwnedEventId]) {
         if self.was_tip(event) || self.marks(event.id()).superseded {
-            let replaced = self.supersede(ancestors);
+            let mut replaced = self.supersede(ancestors);
+            replaced.retain(|tip| !self.would_meddle_with(event, tip));
             self.advance_tips(&replaced, None);
             // A turn that stores no event changes nothing.
             self.store(event.clone());

@@ -29,7 +29,8 @@ pub struct RoomChange {
     /// History is missing just before `timeline`.
     pub gap: bool,
     pub deltas: Vec<Delta>,
-    /// Earlier events that are now redacted, already pruned. Unknown ones are skipped.
+    /// Earlier events that are now redacted, already pruned. One without `redacted_because` had come
+    /// pruned, and is now whole. Unknown ones are skipped.
     pub redacted: Vec<Arc<Event>>,
     /// An event of the timeline, and history that goes just before its commit, oldest first.
     pub earlier: Option<(OwnedEventId, Vec<TimelineEvent>)>,
@@ -65,12 +66,18 @@ pub fn commit(
     let joiners = joined.map(|change| &*change.user).collect();
     let mut counter = Counter::new(txn, server_name, room, before.tally, joiners);
     // Before the timeline, which takes the stored copy of an event that was only state so far.
-    for pruned in redacted {
-        if let Some(stored) = events::find(txn, room, &pruned.id) {
+    let mut rewritten = Vec::new();
+    for event in redacted {
+        let Some(stored) = events::find(txn, room, &event.id) else { continue };
+        if event.unsigned.redacted_because.is_some() {
             counter.withdraw(txn, &stored);
             timeline::drop_relation(txn, room, &stored);
-            body.redacted.extend(events::redact(txn, room, stored, &pruned));
+        } else if stored.in_timeline {
+            timeline::add_relation(txn, room, &event, stored.place);
         }
+        let changed = events::redact(txn, room, stored, &event);
+        rewritten.push(changed[0].clone());
+        body.redacted.extend(changed);
     }
     let first_in_sync = timeline.iter().position(|shown| !shown.backfill);
     let placed = timeline.into_iter().enumerate().map(|(index, shown)| {
@@ -85,7 +92,7 @@ pub fn commit(
     body.timeline = timeline::extend(txn, room, placed);
     body.totals.tally = counter.tally;
     counter.save(txn, &mut body);
-    let restated = state::note_redacted(txn, room, &mut body.deltas, &body.redacted);
+    let restated = state::note_redacted(txn, room, &mut body.deltas, &rewritten);
     let restated: Vec<_> = restated.iter().filter_map(Move::of).collect();
     members::apply(txn, room, &restated, &mut body.totals);
     moves.extend(restated.into_iter().filter(|change| is_local(&change.user)));

@@ -109,8 +109,8 @@ pub fn apply(txn: &mut Txn, room: &RoomId, deltas: Vec<Delta>) -> Vec<Delta> {
     applied
 }
 
-/// Adds to this commit's `deltas` one for each key whose event it has redacted: a device that
-/// misses the redaction would otherwise keep the content. Returns those that it added.
+/// Adds to this commit's `deltas` one for each key whose event it has rewritten: a device that
+/// misses a redaction would otherwise keep the content. Returns those that it added.
 pub fn note_redacted<'a>(
     txn: &mut Txn,
     room: &RoomId,
@@ -118,7 +118,7 @@ pub fn note_redacted<'a>(
     redacted: &[Arc<Event>],
 ) -> &'a [Delta] {
     let count = deltas.len();
-    for event in redacted.iter().filter(|event| event.unsigned.redacted_because.is_some()) {
+    for event in redacted {
         let Some(key) = event.slot() else { continue };
         let old = holder(txn, room, &key, THIS_COMMIT).filter(|held| held.id == event.id);
         match deltas.iter_mut().find(|delta| delta.key == key) {

@@ -78,7 +78,12 @@ fn add(txn: &mut Txn, room: &RoomId, mut stored: Stored) -> TimelineEvent {
     {
         stored.shown.event = known.shown.event;
     }
-    let (event, Place { commit, index }) = (&stored.shown.event, stored.place);
+    add_relation(txn, room, &stored.shown.event, stored.place);
+    events::put(txn, room, &stored);
+    stored.shown
+}
+
+pub fn add_relation(txn: &mut Txn, room: &RoomId, event: &Event, Place { commit, index }: Place) {
     if let Some(Relation { rel_type, event_id }) = relation(event) {
         let child = Child { id: event.id.clone(), kind: event.kind.clone() };
         for rel_type in [ANY_RELATION, &rel_type] {
@@ -88,8 +93,6 @@ fn add(txn: &mut Txn, room: &RoomId, mut stored: Stored) -> TimelineEvent {
             REPLIES.put(txn, (room, commit, index), &event_id);
         }
     }
-    events::put(txn, room, &stored);
-    stored.shown
 }
 
 /// The index of a commit's oldest event.

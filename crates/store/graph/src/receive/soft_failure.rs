@@ -4,8 +4,9 @@
 //! has done enough of that, it goes by an estimate: the last resolved state, with the events accepted
 //! since laid over it. The estimate may pass an event, but hides none that a resolution would show.
 
-use halyard_model::{Error, Result};
+use halyard_model::{Error, Membership, Result, StateKey};
 use halyard_protocol::rooms::Source;
+use ruma::OwnedEventId;
 use ruma_state_res::Event;
 
 use super::{Basis, Footing, Intake};
@@ -28,6 +29,9 @@ impl Graph<'_> {
         }
         let is_exact = self.resolutions.work < EXACT_WORK;
         let fails = self.fails_present(event, footing, intake, is_exact)?;
+        if fails && self.is_history(event, footing, intake) {
+            return Ok(false);
+        }
         if !fails || is_exact || self.would_fail_exactly(event, footing, intake) {
             return Ok(fails);
         }
@@ -38,6 +42,24 @@ impl Graph<'_> {
         let fails = self.fails_present(event, footing, intake, true)?;
         intake.checking_work += self.resolutions.work - work;
         Ok(fails)
+    }
+
+    /// Whether a message from before our join counts as backfill does, whatever has become of its sender. Either
+    /// a shown event descends from it, or its sender left freely and so has no ban to evade.
+    fn is_history(&self, event: &Node, footing: Footing, intake: &Intake) -> bool {
+        let has_left = || {
+            let member = self.at_key(intake.present, &StateKey::member(event.sender().as_str()));
+            member.is_some_and(|it| {
+                it.pdu.membership == Some(Membership::Leave) && it.sender() == event.sender()
+            })
+        };
+        let is_accepted = |id: &OwnedEventId| self.find(id).is_some_and(|it| it.is_established());
+        !event.is_state()
+            && self.entry_after(event).is_some()
+            && (self.marks(event.id()).late
+                || footing.basis == Basis::Parents
+                    && has_left()
+                    && event.prev_events().all(is_accepted))
     }
 
     /// For an event that the estimate fails: whether all that it is judged by is as last resolved.

@@ -31,12 +31,13 @@ fn tips(history: &History, accepted: &BTreeSet<OwnedEventId>) -> BTreeSet<OwnedE
 }
 
 /// Whether this is a knocker's event that cites what no host offers, and so reaches beyond its key.
+/// If it deletes one, it must soft-fail. `None` leaves that to whether the room would take the new values.
 fn meddles(
     history: &History,
     accepted: &BTreeSet<OwnedEventId>,
     current: &WholeState,
     event: &OwnedEventId,
-) -> bool {
+) -> Option<bool> {
     let pdu = |id: &OwnedEventId| history.signed(id).pdu.parse::<Value>().unwrap();
     let membership = |id: &OwnedEventId| pdu(id)["content"]["membership"].take();
     let own = StateKey::member(pdu(event)["sender"].as_str().unwrap());
@@ -44,12 +45,12 @@ fn meddles(
         && pdu(event)["state_key"] == own.key
         && current.get(&own).is_some_and(|held| membership(held) == "knock");
     if membership(event) != "knock" && !withdraws {
-        return false;
+        return Some(false);
     }
     let unknown = &history.with_auth_chain([event]) - &history.with_auth_chain(current.values());
     let is_way_in = |id| membership(id) == "join" || membership(id) == "invite";
     if unknown.difference(accepted).any(is_way_in) {
-        return true;
+        return None;
     }
     let parents = BTreeSet::from_iter(history.parents(event).iter().cloned());
     let behind = ancestors(history, &parents);
@@ -64,7 +65,13 @@ fn meddles(
             .any(|key| *key != own && state.get(key) != current.get(key))
     };
     let is_offered = parents.is_subset(accepted) && parents.is_disjoint(&behind);
-    !is_offered && differs(before) && differs(&outcome)
+    let deletes =
+        |state: &WholeState| current.keys().any(|key| *key != own && !state.contains_key(key));
+    if is_offered || !differs(before) || !differs(&outcome) {
+        Some(false)
+    } else {
+        (deletes(before) && deletes(&outcome)).then_some(true)
+    }
 }
 
 #[test]
@@ -84,9 +91,10 @@ fn verdicts_tips_and_states_match_the_full_call_after_each_event() {
         for event in history.events.iter().skip_while(|event| **event != first.events[0].id).skip(1)
         {
             let current = room.current_state();
-            let allowed_now = history.is_allowed_by(event, &current)
-                && !meddles(&history, &accepted, &current, event);
+            let meddles = meddles(&history, &accepted, &current, event);
             let (rejected, change) = receive(&mut room, &history.push(&[event]));
+            let allowed_now = history.is_allowed_by(event, &current)
+                && !meddles.unwrap_or(change.timeline.is_empty());
             assert_eq!(
                 !rejected.is_empty(),
                 history.is_rejected(event),

@@ -578,8 +578,11 @@ fn a_knock_that_cites_an_old_event_puts_nobody_out() {
         };
         let knock = scene.history.last();
         assert!(!scene.history.state_before(&knock).contains_key(&StateKey::member(BEN)));
-        assert_eq!(scene.receive(request), None);
-        assert_eq!(scene.state(), state);
+        scene.receive(request);
+        scene.push(&[&scene.history.parents(&knock)[0].clone()]);
+        let mut now = scene.state();
+        now.retain(|(key, _)| key.key != CARA);
+        assert_eq!(now, state);
 
         // A server that took the knock builds on it, and we follow.
         let cited = scene.history.add(&[&knock], message(ADMIN, "hello"));
@@ -602,6 +605,35 @@ fn a_knock_from_the_other_side_of_a_split_is_taken_whatever_it_undoes() {
     scene.remote(scene.history.power_levels(ADMIN, &[]));
     let knock = scene.history.add(&sides, member(CARA, CARA, "knock"));
     assert_eq!(deltas(&scene.push(&[&knock]).unwrap()), [("", None), (CARA, Some(&knock))]);
+}
+
+/// `hello <- {Ann joins, Dan is invited <- he declines <- Cara knocks <- Dan knocks}`, or just the knocks.
+#[test]
+fn knocks_that_cross_our_join_are_taken() {
+    const DAN: &str = "@dan:d.test";
+    for (version, way) in
+        ROOM_VERSIONS.into_iter().flat_map(|it| [0, 1, 2].map(|n| (it.clone(), n)))
+    {
+        let mut scene = Scene::outside(version);
+        scene.history.append(setting(ADMIN, "join_rules", json!({"join_rule": "knock"})));
+        scene.history.append(member(ADMIN, ANN, "invite"));
+        let hello = scene.history.append(message(BOB, "hello"));
+        let join = scene.history.append(member(ANN, ANN, "join"));
+        scene.receive(scene.history.join(&join));
+        let mut parent = hello.clone();
+        match way {
+            0 => {}
+            1 => drop(scene.receive(scene.claiming(&hello, &hello))),
+            _ => {
+                scene.history.add(&[&hello], member(ADMIN, DAN, "invite"));
+                parent = scene.history.append(member(DAN, DAN, "leave"));
+            }
+        }
+        let first = scene.history.add(&[&parent], member(CARA, CARA, "knock"));
+        assert_eq!(timeline(&scene.receive(scene.claiming(&first, &first)).unwrap()), [&first]);
+        let second = scene.remote(member(DAN, DAN, "knock"));
+        assert!(scene.state().contains(&(StateKey::member(DAN), second)));
+    }
 }
 
 /// Mal joins, is renamed and invites Cara, all in the public past. Her knock cites only her decline.

@@ -2,6 +2,7 @@
 
 mod dishonest;
 mod local;
+mod originals;
 mod readers;
 mod remote;
 mod serving;

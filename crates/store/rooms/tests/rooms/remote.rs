@@ -15,6 +15,21 @@ use crate::*;
 
 const CARA: &str = "@cara:c.test";
 
+impl Scene {
+    /// What `/messages` has, oldest first.
+    fn listed(&self) -> Vec<OwnedEventId> {
+        let query = ReadTimeline {
+            room: self.history.room.clone(),
+            after: Cursor::start_of(Position(0)),
+            before: Cursor::end_of(self.partition.position()),
+            backwards: false,
+            limit: 10,
+        };
+        let entries = self.partition.read(query).unwrap().entries;
+        entries.iter().map(|entry| entry.event.event.id.clone()).collect()
+    }
+}
+
 /// `fork <- {Cara joins, the admin closes the room}`
 #[test]
 fn resolution_deletes_a_join_that_nothing_cites() {
@@ -244,17 +259,24 @@ fn a_redaction_that_waited_for_its_target_is_listed_after_it() {
             assert_eq!(timeline(&scene.push(&[&target]).unwrap()), [&target, &redaction]);
             scene.push(&[&next]);
         }
-        let query = ReadTimeline {
-            room: scene.history.room.clone(),
-            after: Cursor::start_of(Position(0)),
-            before: Cursor::end_of(scene.seen),
-            backwards: false,
-            limit: 10,
-        };
-        let listed = scene.partition.read(query).unwrap().entries;
-        let listed = Vec::from_iter(listed.iter().map(|entry| &entry.event.event.id));
-        assert_eq!(listed, [&join, &target, &redaction, &next]);
+        assert_eq!(scene.listed(), [join, target, redaction, next]);
     }
+}
+
+/// `target <- between <- redaction <- Ann joins`, fetched in two pages.
+#[test]
+fn a_redaction_at_the_start_of_a_page_is_listed_after_its_parent() {
+    let mut scene = Scene::outside(V11);
+    let [target, between] = ["oops", "between"].map(|it| scene.history.append(message(BOB, it)));
+    let redaction = scene.history.append(redaction(BOB, &target));
+    let join = scene.history.append(member(ANN, ANN, "join"));
+    scene.receive(scene.history.join(&join));
+    for page in [&[&redaction][..], &[&target, &between]] {
+        let mut request = scene.history.push(page);
+        scene.history.bridge_gap(&mut request, page[0]);
+        scene.receive(ReceiveEvents { source: Source::Backfill(join.clone()), ..request });
+    }
+    assert_eq!(scene.listed(), [target, between, redaction, join]);
 }
 
 /// Among so many tips that they are not resolved after each event, an old leave of Bob's comes late.
@@ -271,4 +293,36 @@ fn a_huge_batch_hides_nothing_that_current_state_allows() {
     events.extend(["1", "2", "3"].map(|body| scene.history.append(message(BOB, body))));
     let commit = scene.push(&Vec::from_iter(&events)).unwrap();
     assert_eq!(timeline(&commit).len(), events.len());
+}
+
+/// `old <- hello <- Bob goes <- later <- Ann joins`, and a queue brings the first four after the join.
+#[test]
+fn a_message_from_before_our_join_is_history_although_its_sender_has_gone() {
+    let cases = [(BOB, 1, true), (ADMIN, 4, true), (ADMIN, 1, false)];
+    for ((by, batch, is_listed), is_repeated) in
+        cases.into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut scene = Scene::outside(V11);
+        if is_repeated {
+            scene.history.append(member(ANN, ANN, "join"));
+        }
+        let drafts = [
+            message(ADMIN, "old"),
+            message(BOB, "hello"),
+            member(by, BOB, "leave"),
+            message(ADMIN, ""),
+        ];
+        let events = drafts.map(|draft| scene.history.append(draft));
+        let join = scene.history.append(member(ANN, ANN, "join"));
+        scene.receive(scene.history.join(&join));
+        // Until the rest comes, nothing tells a kicked user's message from one that he has backdated.
+        for some in events[..if is_listed { 4 } else { 2 }].chunks(batch) {
+            let mut request = scene.history.push(&Vec::from_iter(some));
+            scene.history.bridge_gap(&mut request, &events[0]);
+            let is_synced = scene.receive(request).is_some_and(|it| !timeline(&it).is_empty());
+            assert!(is_repeated || !is_synced);
+        }
+        let query = ReadEvent { room: scene.history.room.clone(), event: events[1].clone() };
+        assert_eq!(scene.partition.read(query).unwrap().is_some(), is_listed);
+    }
 }

@@ -1,0 +1,40 @@
+//! Gives an event that was passed on without its content that content back, when a whole copy comes.
+//!
+//! The hash proves the copy, whoever brings it. But a pruned event may have been rightly redacted, and
+//! only of those since our join can we be sure that the redaction reaches us. So older ones stay.
+
+use std::sync::Arc;
+
+use halyard_model::SignedEvent;
+
+use super::Intake;
+use crate::{Graph, Node, pdu::Pdu};
+
+impl Graph<'_> {
+    pub(super) fn restore_original(&mut self, copy: &SignedEvent, intake: &mut Intake) {
+        let Some(held) = self.find(&copy.id).filter(|held| self.lacks_content(held, copy)) else {
+            return;
+        };
+        let whole = Pdu::check(copy, self.room, &self.rules).ok().filter(Pdu::is_whole);
+        let Some(whole) = whole else { return };
+        let event = self.store(Node { pdu: Arc::new(whole), ..Node::clone(&held) });
+        self.redacted.push(event.no);
+        // Before version 11, what is left of a redaction names no target, so it was withheld.
+        if event.is_established()
+            && event.pdu.redacts(&self.rules) != held.pdu.redacts(&self.rules)
+            && self.apply_redaction(&event, intake.present)
+        {
+            intake.released.push(event);
+        }
+    }
+
+    fn lacks_content(&self, held: &Node, copy: &SignedEvent) -> bool {
+        held.no <= self.last_event_at_start
+            && copy.pdu != held.pdu.signed.pdu
+            && held.redacted_by.is_none()
+            && !held.is_rejected()
+            && self.entry().is_none_or(|join| held.no > join.no)
+            && !self.is_past(held)
+            && !held.pdu.is_whole()
+    }
+}

@@ -1,0 +1,29 @@
+# An event that was passed on without its content stayed empty
+
+Found by a model's review of [what peers are trusted with](a-dishonest-peer.md#finding-5).
+
+## How it showed
+
+A server passed on a third server's message without its content, while that server could not be asked. The author then sent it whole, and
+it stayed `{}`.
+
+## Cause
+
+An event that we held was never looked at again.
+
+## Fix
+
+A copy that passes its hash replaces one that does not, in the graph and in history. A reply joins its thread, a key of current state is
+synced again, and a version 10 redaction gets its target back and takes effect. An honest author keeps sending until we have answered, so
+no job asks for the copy.
+
+An event from before our join stays pruned. It may have been rightly redacted by an event that we never get, and its author could undo that.
+
+## What is left
+
+A device that has synced the empty message is not sent it again: an event comes once, and clients drop a second with its id. Holding the
+empty one back would not do. It looks like a rightly redacted one, and once a child is shown it could no longer be synced at all.
+
+## Test
+
+`crates/store/rooms/tests/rooms/originals.rs`.

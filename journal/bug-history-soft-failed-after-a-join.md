@@ -1,0 +1,24 @@
+# A message from before our join was hidden because its sender had left
+
+Found by the model-written test of random honest use.
+
+## How it showed
+
+The host took Eve's join, and its answer was lost. Fay spoke and left, and Eve joined again. The host's queue then brought
+Fay's message, and Eve could never page to it.
+
+## Cause
+
+It came in a transaction, so it was judged by current state and soft-failed. Backfill would have taken it, but does not ask for what we hold.
+
+## Fix
+
+A message that was written before our join does not soft-fail if a shown event descends from it, which proves that it is history. Nor
+does it if its sender left freely and we accepted its parents.
+
+A kicked or banned user's message still soft-fails if it comes in an earlier transaction than the events that link it to our join. At that
+moment it looks just like one that he has backdated.
+
+## Test
+
+`a_message_from_before_our_join_is_history_although_its_sender_has_gone` in `crates/store/rooms/tests/rooms/remote.rs`.
