@@ -114,3 +114,14 @@ soft-fails the join and the change of name, and admits the user at the knock, in
 |---|---|
 | A replayed message from before our join was synced as news | It is history if both its depth and its timestamp precede the join. Depth alone would let a liar hide what is built on its events |
 | State that entered the timeline in the commit that redacted it kept its content | Redactions are applied to the stored copies first |
+
+## Powers that remain
+
+Most rows of [Wary's table](../docs/promises.md#wary) link to a page of their own. These follow from the protocol:
+
+| A server can | Because |
+|---|---|
+| Give any state to our first join | We hold nothing else of the room. Any other server that we could ask is one that the host has named |
+| Serve history with events left out or redacted | An honest one does both: for what it lacks, and for what is redacted or hidden from us |
+| Invite a local user to a room that we are not in, under any name | We have no state to check the invite by, and the state that comes with it need not be signed |
+| End a knock whose id it knows, while we are not in the room | A refusal may come from any member's server, and we do not know the members |
