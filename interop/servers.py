@@ -12,6 +12,7 @@ import ssl
 import sys
 import tempfile
 from collections.abc import Sequence
+from functools import partial
 from ipaddress import ip_network
 from pathlib import Path
 from typing import Self
@@ -62,7 +63,15 @@ class Halyard(Server):
     ) -> None:
         where = {"name": self.name, "port": self.listen, "data": self.directory / "data"}
         how = {"peers": peers, "options": options, **environment}
-        await asyncio.to_thread(start_whole, self.world.cleanup, HALYARD, form, **where, **how)
+        self.launch = partial(start_whole, self.world.cleanup, HALYARD, form, **where, **how)
+        self.process = await asyncio.to_thread(self.launch)
+
+    async def crash(self) -> None:
+        """Kills a `serve`, and starts it again."""
+        assert self.process.poll() is None, f"{self} has ended by itself"
+        self.process.kill()
+        await asyncio.to_thread(self.process.wait)
+        self.process = await asyncio.to_thread(self.launch)
 
 
 class Synapse(Server):

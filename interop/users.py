@@ -147,11 +147,14 @@ class Follower:
         if self.state_after:
             query["use_state_after"] = "true"
         while True:
-            response = await self.user.call("GET", "sync", query=query)
+            response = await self.sync(query)
             query["since"] = response["next_batch"]
             for section, rooms in response.get("rooms", {}).items():
                 for room, update in rooms.items():
                     self.apply(section, room, update)
+
+    async def sync(self, query: Json) -> Json:
+        return await self.user.call("GET", "sync", query=query)
 
     def apply(self, section: str, room: str, update: Json) -> None:
         part = lambda name: update.get(name, {}).get("events", [])

@@ -70,13 +70,14 @@ def start_whole(
     peers: Mapping[str, str],
     options: Command = (),
     **environment: str,
-) -> None:
+) -> Process:
     """`form` is `serve` or `cluster`, and `peers` maps names to URLs. The log is beside `data`."""
     command = [binary, *FORMS[form], data, "--listen", port.address, "--server-name", name]
     command += ["--open-registration", "--no-rate-limits", *options]
     command += [f"--peer={peer}={url}" for peer, url in peers.items()]
     process = Process(cleanup, command, data.with_name("log"), **environment)
     process.wait_until(port.is_healthy if form == "serve" else (data / "cluster.json").exists)
+    return process
 
 
 @dataclass

@@ -1,4 +1,4 @@
-"""Links between servers that a test can cut or hold."""
+"""Links between servers that a test can cut, hold, slow down or make fail."""
 
 from __future__ import annotations
 
@@ -6,8 +6,13 @@ import asyncio
 import contextlib
 import ssl
 import threading
+import time
 from collections.abc import Iterator
+from random import Random
 from typing import Self
+
+HTTP_STARTS = b"GET /", b"PUT /", b"POST /", b"HTTP/1.1 "
+BAD_GATEWAY = b"HTTP/1.1 502 Bad Gateway\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
 
 
 class Link:
@@ -15,6 +20,12 @@ class Link:
 
     # While this is set, a request that starts with it waits.
     holds: bytes | None = None
+    # Each HTTP request and answer waits for up to this long.
+    latency_s = 0.0
+    # The share of them that are lost, for which the caller gets a 502.
+    loss = 0.0
+    random = Random()
+    last_used = 0.0
 
     @classmethod
     async def to(cls, port: int, tls: ssl.SSLContext | None = None) -> Self:
@@ -52,8 +63,8 @@ class Link:
             if not self.is_cut:
                 from_server, to_server = await asyncio.open_connection("127.0.0.1", self.target)
                 with self.tracking(to_server):
-                    ways = self.pump(from_caller, to_server), self.pump(from_server, to_caller)
-                    await asyncio.gather(*ways)
+                    ways = (from_caller, to_server), (from_server, to_caller)
+                    await asyncio.gather(*(self.pump(*way, to_caller) for way in ways))
 
     @contextlib.contextmanager
     def tracking(self, stream: asyncio.StreamWriter) -> Iterator[None]:
@@ -64,10 +75,22 @@ class Link:
             self.streams.remove(stream)
             stream.transport.abort()
 
-    async def pump(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    async def pump(
+        self,
+        reader: asyncio.StreamReader,
+        writer: asyncio.StreamWriter,
+        to_caller: asyncio.StreamWriter,
+    ) -> None:
         with contextlib.suppress(OSError), contextlib.closing(writer):
             while data := await reader.read(1 << 16):
                 while (held := self.holds) and data.startswith(held):
                     await asyncio.sleep(0.02)
+                if (self.latency_s or self.loss) and data.startswith(HTTP_STARTS):
+                    await asyncio.sleep(self.random.uniform(0, self.latency_s))
+                    if self.random.random() < self.loss:
+                        if not to_caller.is_closing():
+                            to_caller.write(BAD_GATEWAY)
+                        return
+                self.last_used = time.monotonic()
                 writer.write(data)
                 await writer.drain()
