@@ -136,10 +136,14 @@ pub struct Guest<'a> {
 impl Guest<'_> {
     async fn candidates(&self, via: Vec<OwnedServerName>) -> Result<Vec<OwnedServerName>> {
         let Self { services, room, draft } = *self;
-        let inviter = member_event(services, room, &draft.sender).await?;
-        let inviter = inviter.map(|event| event.sender.server_name().to_owned());
+        let own = member_event(services, room, &draft.sender).await?;
+        let inviter = own.as_ref().map(|event| event.sender.server_name().to_owned());
+        // A knock has no inviter, and from version 12 a room's id names no server.
+        let knock = own.as_ref().filter(|event| event.membership == Some(Membership::Knock));
+        let shown = knock.and_then(|knock| knock.unsigned.stripped_state()).map(preview::authors);
         let founder = room.server_name().map(ServerName::to_owned);
-        let all = itertools::chain!(via, inviter, founder, servers(services, room).await?);
+        let known = servers(services, room).await?;
+        let all = itertools::chain!(via, inviter, founder, shown.unwrap_or_default(), known);
         Ok(all.filter(|server| *server != services.server_name).unique().collect())
     }
 

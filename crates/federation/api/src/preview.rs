@@ -7,7 +7,7 @@ use halyard_identity::{MAX_EVENT_BYTES, nests_too_deeply};
 use halyard_model::{Json, Result, StateKey};
 use halyard_protocol::rooms::Walk;
 use ruma::{
-    OwnedUserId, RoomId, UserId, api::federation::membership::RawStrippedState,
+    OwnedServerName, OwnedUserId, RoomId, UserId, api::federation::membership::RawStrippedState,
     room_version_rules::RoomVersionRules,
 };
 use serde::{Deserialize, Serialize};
@@ -38,6 +38,12 @@ struct Stripped {
     sender: OwnedUserId,
     state_key: String,
     r#type: String,
+}
+
+/// The servers that wrote what [`check`] let through.
+pub fn authors(shown: &Json) -> Vec<OwnedServerName> {
+    let events: Vec<Stripped> = shown.parse().unwrap_or_default();
+    events.iter().map(|event| event.sender.server_name().to_owned()).collect()
 }
 
 /// The entries that clients can use. A whole event must be a signed one of this room. Servers from

@@ -132,6 +132,17 @@ async fn an_invite_outlasts_the_knock_or_rejection_that_it_answers() -> Result<(
     Ok(())
 }
 
+#[tokio::test]
+async fn a_knock_is_taken_back_in_a_room_whose_id_names_no_server() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let room = s.far.create_room(FAY, "12", "knock")?;
+    s.alice.post(&format!("/knock/{}?via={}", escape(&room), s.far.name()), json!({})).await?;
+    s.alice.post(&format!("/rooms/{}/leave", escape(&room)), json!({})).await?;
+    let tip = s.far.pdu(&room, &s.far.tips(&room)?[0]).await?;
+    assert_eq!(json!(tip.json)["content"]["membership"], "leave");
+    Ok(())
+}
+
 /// The invitee's server cannot judge a third server's ban, so it takes the inviter's word.
 #[tokio::test]
 async fn the_inviters_server_passes_on_a_third_servers_ban() -> Result<()> {
