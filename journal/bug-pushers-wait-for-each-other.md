@@ -18,8 +18,10 @@ Each partition, account and gateway has a share of the places, and all partition
 from a node, where it got 512.
 
 With fixed shares, two hung gateways or four dead partitions still filled all places. Now a key takes another only while more are free than
-it holds, a free place goes to whoever holds the fewest, and there are spare ones for keys that hold none.
+it holds, a free place goes to whoever holds the fewest, and there are spare ones for keys that hold none. Sixteen accounts with slow
+rules still filled the places for judging, so work that may be slow, by the sizes of the rules and the events, has places of its own.
 
 ## Test
 
 `a_key_that_never_finishes_leaves_places_to_others` and `many_keys_that_never_finish_leave_places_to_others` in `crates/api/push/src/places.rs` test the shares alone.
+`many_accounts_with_slow_rules_hold_up_nobody_elses_push` is in `crates/halyard/tests/accounts/push.rs`.

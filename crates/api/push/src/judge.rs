@@ -14,6 +14,9 @@ use serde_json::{Map, Value, json};
 
 use crate::rules;
 
+/// As for 16 KiB of rules and the longest message.
+const QUICK_BYTES_SQUARED: usize = 1 << 30;
+
 /// The state that a [`Scene`] for these events needs, besides its user's member event.
 pub fn keys(events: &[Arc<Event>]) -> Vec<StateKey> {
     let kinds = ["m.room.create", "m.room.power_levels", "m.room.name", "m.room.canonical_alias"];
@@ -27,6 +30,7 @@ pub fn keys(events: &[Arc<Event>]) -> Vec<StateKey> {
 pub struct Rules {
     ruleset: Ruleset,
     ignored: Value,
+    bytes: usize,
 }
 
 impl Rules {
@@ -38,7 +42,7 @@ impl Rules {
         let stored = setting("m.push_rules")["global"].to_string();
         let ruleset =
             serde_json::from_str(&stored).unwrap_or_else(|_| Ruleset::server_default(user));
-        Self { ruleset, ignored: setting("m.ignored_user_list") }
+        Self { ruleset, ignored: setting("m.ignored_user_list"), bytes: stored.len() }
     }
 }
 
@@ -60,6 +64,12 @@ pub struct Notification {
 }
 
 impl Scene {
+    /// Each pattern may pass over each event.
+    pub fn may_be_slow(&self, events: &[Arc<Event>]) -> bool {
+        let text: usize = events.iter().map(|event| event.content.as_str().len()).sum();
+        text.saturating_mul(self.rules.bytes) > QUICK_BYTES_SQUARED
+    }
+
     pub fn judge(&self, events: &[Arc<Event>]) -> Vec<Notification> {
         let Ok(context) = contain("push context", || self.context()) else { return Vec::new() };
         let judge =
@@ -81,7 +91,7 @@ impl Scene {
     }
 
     fn judge_one(&self, event: &Event, context: &PushConditionRoomCtx) -> Option<Notification> {
-        let Rules { ruleset, ignored } = &*self.rules;
+        let Rules { ruleset, ignored, .. } = &*self.rules;
         if ignored["ignored_users"].get(event.sender.as_str()).is_some() {
             return None;
         }

@@ -271,7 +271,9 @@ impl<'a> Task<'a> {
             Scene { user: user.clone(), room: room.clone(), joined: totals.joined, rules, state };
         self.save_within(SAVE_SILENT_WITHIN);
         drop(place);
-        let place = shared.judging.take(user.clone()).await;
+        let places =
+            if scene.may_be_slow(&events) { &shared.judging_slowly } else { &shared.judging };
+        let place = places.take(user.clone()).await;
         let judging = tokio::task::spawn_blocking(move || (scene.judge(&events), drop(place)).0);
         Ok((judging.await.unwrap_or_default(), next))
     }

@@ -21,6 +21,7 @@ use crate::{
 /// Pushers that read the stores at once. The others' rounds grow meanwhile, and so get cheaper.
 const READING: Bounds = Bounds { all: 64, each: 16, spare: 256 };
 const JUDGING: Bounds = Bounds { all: 16, each: 1, spare: 0 };
+const JUDGING_SLOWLY: Bounds = Bounds { all: 4, each: 1, spare: 0 };
 const SENDING: Bounds = Bounds { all: 512, each: 256, spare: 128 };
 /// The wait after the cluster itself failed to answer.
 pub const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -30,8 +31,9 @@ pub struct Shared {
     pub registry: Mutex<Registry>,
     pub recall: Recall,
     reading: Places<PartitionId>,
-    /// A user's own patterns may take long.
     pub judging: Places<OwnedUserId>,
+    /// For users whose own patterns may take long.
+    pub judging_slowly: Places<OwnedUserId>,
     /// By the gateway's URL.
     pub sending: Places<String>,
     /// Locked before the registry. Dropping a set ends its task.
@@ -48,6 +50,7 @@ pub fn start(ctx: Ctx) {
         ctx,
         reading: Places::new(READING),
         judging: Places::new(JUDGING),
+        judging_slowly: Places::new(JUDGING_SLOWLY),
         sending: Places::new(SENDING),
         tasks: Mutex::default(),
         has_pushers: Notify::new(),

@@ -359,3 +359,28 @@ async fn nothing_is_pushed_to_a_locked_account() -> Result<()> {
     assert_eq!(gateway.next().await?["event_id"], event);
     Ok(())
 }
+
+/// Each of the others' pushers takes many minutes over these messages.
+#[tokio::test]
+async fn many_accounts_with_slow_rules_hold_up_nobody_elses_push() -> Result<()> {
+    let (mut gateway, stage) = Gateway::with_stage(Topology::Serve).await?;
+    let (ann, hall, private) = (&stage.ann, &stage.room().await?, &stage.room().await?);
+    let condition = json!({ "kind": "event_match", "key": "content.body", "pattern": "?z" });
+    let rule = json!({ "conditions": vec![condition; 15_000], "actions": [] });
+    for name in (0..17).map(|number| format!("slow{number}")) {
+        let user = stage.server.homeserver.register(&name).await?;
+        user.join(hall).await?;
+        user.put("/pushrules/global/override/slow", rule.clone()).await?;
+        user.post("/pushers/set", pusher(&name)).await?;
+    }
+    stage.bob.leave(hall).await?;
+    stage.bob.post("/pushers/set", pusher("phone")).await?;
+    for _ in 0..3 {
+        ann.say(hall, &("a ".repeat(30_000) + "zz")).await?;
+    }
+    for _ in 0..10 {
+        let event = ann.say(private, "hello").await?;
+        assert_eq!(gateway.next().await?["event_id"], event);
+    }
+    Ok(())
+}
