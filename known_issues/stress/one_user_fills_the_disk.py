@@ -1,9 +1,10 @@
 """One user cannot stop everyone's writes.
 
-The store has a disk of 300 MiB. Ann stores account data, 1 MB at a time, until she is refused. Then Bob sends a message.
+The store has a disk of 300 MiB. Ann sends long messages, 1 MB at a time, until she is refused. Then Bob sends a message.
 With `--control` she stops at 10 MB.
 """
 
+import asyncio
 import os
 
 from common import CONTROL, healthy, run, running
@@ -18,10 +19,11 @@ async def case():
         node.start()
         await healthy(cluster)
         ann, bob = [await Device.register(session, node.url, name) for name in ("ann", "bob")]
-        room = await bob.create_room()
+        own, room = await ann.create_room(), await bob.create_room()
         for number in range(10 if CONTROL else 2000):
-            stored = await ann.call("PUT", f"/user/{ann.user}/account_data/pad{number}", {"pad": os.urandom(500_000).hex()})
-            if stored.status != 200 and (reply := await bob.call("PUT", f"/rooms/{room}/send/m.test/{number}", {})).status != 200:
+            paths = [f"/rooms/{own}/send/m.test/{number}.{part}" for part in range(16)]
+            stored = await asyncio.gather(*(ann.call("PUT", path, {"pad": os.urandom(31_250).hex()}) for path in paths))
+            if stored[-1].status != 200 and (reply := await bob.call("PUT", f"/rooms/{room}/send/m.test/{number}", {})).status != 200:
                 return f"after {number} MB of Ann's, Bob gets {reply}"
         return None
 

@@ -203,7 +203,11 @@ async fn get_for_session(
 
 async fn delete(ctx: Ctx, user: OwnedUserId, version: &str, scope: BackupScope) -> Reply {
     let delete = DeleteBackupKeys { user, version: number(version)?, scope };
-    Ok(totals(&ctx.cluster.write(delete).await?))
+    let (mut backup, mut is_done) = ctx.cluster.write(delete.clone()).await?;
+    while !is_done {
+        (backup, is_done) = ctx.cluster.write(delete.clone()).await.map_err(Error::in_doubt)?;
+    }
+    Ok(totals(&backup))
 }
 
 async fn delete_all(ctx: Ctx, request: Client<delete_backup_keys::v3::Request>) -> Reply {

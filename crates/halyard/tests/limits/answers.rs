@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use halyard_sim::{Device, Dialect, Launch, Launched, Remotes, Topology, escape};
+use halyard_sim::{Device, Dialect, Launch, Launched, Method, Remotes, Topology, escape};
 use serde_json::{Value, json};
 
 use crate::serve_under;
@@ -97,6 +97,8 @@ async fn a_key_backup_of_138_mb_is_restored_whole_on_a_cluster() -> Result<()> {
     let restored = ann.get("/room_keys/keys?version=1").await?;
     let sessions = restored["rooms"]["!r:a"]["sessions"].as_object().context("no sessions")?;
     assert!(sessions.len() == LARGE_EVENTS && sessions.values().all(|restored| *restored == key));
+    let left = ann.call(Method::DELETE, "/room_keys/keys?version=1", None).await?;
+    assert_eq!(left["count"], 0);
     Ok(())
 }
 

@@ -3,7 +3,7 @@
 //! Account data is overwritten, not accumulated. The last few revisions stay, so that a replica
 //! which is ahead of a reader still answers as of the reader's position.
 
-use halyard_model::{AccountChange, AccountData, CommitNo, Json, Position, Result};
+use halyard_model::{AccountChange, AccountData, CommitNo, Error, Json, Position, Result};
 use halyard_partition::{Builder, Rows, THIS_COMMIT, Txn, View};
 use halyard_protocol::{
     At,
@@ -16,13 +16,15 @@ use ruma::{OwnedRoomId, UserId};
 
 use crate::{
     check_size,
-    tables::{DATA_BY_COMMIT, DATA_CONTENTS, DATA_REVISIONS, FILTERS},
+    tables::{DATA_BY_COMMIT, DATA_CONTENTS, DATA_KIB, DATA_REVISIONS, FILTERS},
 };
 
 /// As many as a `Recent` table keeps.
 const REVISIONS_KEPT: u64 = 8;
 /// `m.direct` takes about 100 bytes a room.
 const MAX_DATA_BYTES: usize = 1 << 20;
+/// Half of the largest answer, since an initial sync has all of it.
+const MAX_TOTAL_MIB: u64 = 256;
 const MAX_KIND_BYTES: usize = 255;
 const MAX_FILTER_BYTES: usize = 65_536;
 const SETTINGS: [&str; 2] = ["m.ignored_user_list", "m.push_rules"];
@@ -71,10 +73,13 @@ fn set(txn: &mut Txn, user: &UserId, data: AccountData) -> Result<()> {
     check_size("Account data", data.content.as_str(), MAX_DATA_BYTES)?;
     check_size("A type", &data.kind, MAX_KIND_BYTES)?;
     let (room, kind) = (room_key(&data.room), &data.kind);
-    match get(txn, user, &data.room, kind) {
-        Some((_, content)) if content == data.content => return Ok(()),
-        Some((written, _)) => DATA_BY_COMMIT.delete(txn, (user, written, room, kind)),
-        None => {}
+    let held = get(txn, user, &data.room, kind);
+    if held.as_ref().is_some_and(|(_, content)| *content == data.content) {
+        return Ok(());
+    }
+    count(txn, user, held.as_ref().map_or(0, |(_, content)| kib(content)), kib(&data.content))?;
+    if let Some((written, _)) = held {
+        DATA_BY_COMMIT.delete(txn, (user, written, room, kind));
     }
     let revision = DATA_REVISIONS.get(txn, (user, room, kind)).map_or(0, |last| last + 1);
     DATA_REVISIONS.put(txn, (user, room, kind), revision);
@@ -82,6 +87,36 @@ fn set(txn: &mut Txn, user: &UserId, data: AccountData) -> Result<()> {
     DATA_BY_COMMIT.put(txn, (user, THIS_COMMIT, room, kind), &());
     txn.publish_account(user, AccountChange::Data(data));
     Ok(())
+}
+
+/// Rounded up, so that a small piece, such as a read marker, changes without changing the total.
+fn kib(content: &Json) -> u64 {
+    content.as_str().len().div_ceil(1024) as u64
+}
+
+fn count(txn: &mut Txn, user: &UserId, old_kib: u64, new_kib: u64) -> Result<()> {
+    if old_kib == new_kib {
+        return Ok(());
+    }
+    let held = DATA_KIB.get(txn, user).map_or_else(|| count_all(txn, user), Ok)?;
+    let total = (held + new_kib).saturating_sub(old_kib);
+    if new_kib > old_kib && total > MAX_TOTAL_MIB << 10 {
+        return Err(Error::too_large(format!(
+            "An account has at most {MAX_TOTAL_MIB} MiB of data"
+        )));
+    }
+    DATA_KIB.put(txn, user, &total);
+    Ok(())
+}
+
+fn count_all(txn: &mut Txn, user: &UserId) -> Result<u64> {
+    if DATA_BY_COMMIT.scan(txn, (user,)).next().is_some() {
+        txn.need_time()?;
+    }
+    let pieces = DATA_BY_COMMIT.scan(txn, (user,)).map(|row| row.key);
+    let contents =
+        pieces.filter_map(|(_, _, room, kind)| get(txn, user, &room.try_into().ok(), &kind));
+    Ok(contents.map(|(_, content)| kib(&content)).sum())
 }
 
 /// The index is scanned past the horizon, because a later write moves a piece's entry there.

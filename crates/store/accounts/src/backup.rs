@@ -3,13 +3,13 @@
 use std::cmp::Reverse;
 
 use halyard_model::{Error, Json, Result};
-use halyard_partition::{Builder, Rows, Txn};
+use halyard_partition::{Builder, Job, Rows, Txn};
 use halyard_protocol::accounts::{
     AddBackupKeys, Backup, BackupKey, BackupScope, CreateBackup, DeleteBackup, DeleteBackupKeys,
-    ReadBackup, ReadBackupKeys, UpdateBackup,
+    DiscardBackupKeys, ReadBackup, ReadBackupKeys, UpdateBackup,
 };
-use ruma::UserId;
-use serde::Deserialize;
+use ruma::{OwnedUserId, UserId};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     check_size,
@@ -17,18 +17,39 @@ use crate::{
 };
 
 const MAX_BYTES: usize = 65_536;
+/// A commit keeps a copy of each key that it deletes, for readers that are behind.
+const DELETED_BYTES_A_COMMIT: usize = 4 << 20;
+
+#[derive(Clone, Serialize, Deserialize)]
+struct EmptyBackup {
+    user: OwnedUserId,
+    version: u64,
+}
+
+impl Job for EmptyBackup {
+    const NAME: &'static str = "EmptyBackup";
+    const RUNS_APART: bool = true;
+}
 
 pub fn register(builder: &mut Builder) {
     builder
         .command(in_order(create))
         .command(in_order(update))
-        .slow_command(in_order(delete))
+        .command(in_order(delete))
+        .job(|cluster, EmptyBackup { user, version }| async move {
+            while !cluster.write(DiscardBackupKeys { user: user.clone(), version }).await? {}
+            Ok(())
+        })
+        .slow_command(|txn, DiscardBackupKeys { user, version }| {
+            let is_deleted = matches!(BACKUPS.get(txn, (&user, version)), Some(None));
+            Ok(!is_deleted || delete_some(txn, &user, version, BackupScope::All).1)
+        })
         .slow_command(in_order(add_keys))
         .slow_command(in_order(delete_keys))
         .query(|view, ReadBackup { user, version }| find(view, &user, version))
         .quick_query(|view, ReadBackupKeys { user, version, scope }| {
             find(view, &user, Some(version))?;
-            Ok(keys_in(view, &user, version, scope))
+            Ok(keys_in(view, &user, version, scope).collect())
         });
 }
 
@@ -59,16 +80,20 @@ fn save(txn: &mut Txn, user: &UserId, backup: &Backup) -> Result<()> {
     Ok(())
 }
 
-fn keys_in(rows: &Rows, user: &UserId, version: u64, scope: BackupScope) -> Vec<BackupKey> {
-    let found: Vec<_> = match scope {
-        BackupScope::All => BACKUP_KEYS.scan(rows, (user, version)).collect(),
-        BackupScope::Room(room) => BACKUP_KEYS.scan(rows, (user, version, room)).collect(),
+fn keys_in<'a>(
+    rows: &'a Rows,
+    user: &'a UserId,
+    version: u64,
+    scope: BackupScope,
+) -> impl Iterator<Item = BackupKey> {
+    let found: Box<dyn Iterator<Item = _>> = match scope {
+        BackupScope::All => Box::new(BACKUP_KEYS.scan(rows, (user, version))),
+        BackupScope::Room(room) => Box::new(BACKUP_KEYS.scan(rows, (user, version, room))),
         BackupScope::Session(room, id) => {
-            BACKUP_KEYS.scan(rows, (user, version, room, id)).collect()
+            Box::new(BACKUP_KEYS.scan(rows, (user, version, room, id)))
         }
     };
-    let keys = found.into_iter();
-    keys.map(|row| BackupKey { room: row.key.2, session: row.key.3, data: row.value }).collect()
+    found.map(|row| BackupKey { room: row.key.2, session: row.key.3, data: row.value })
 }
 
 fn create(txn: &mut Txn, CreateBackup { user, algorithm, auth_data }: CreateBackup) -> Result<u64> {
@@ -88,7 +113,7 @@ fn update(txn: &mut Txn, command: UpdateBackup) -> Result<()> {
 fn delete(txn: &mut Txn, DeleteBackup { user, version }: DeleteBackup) -> Result<()> {
     if BACKUPS.get(txn, (&user, version)).ok_or_else(no_backup)?.is_some() {
         BACKUPS.put(txn, (&user, version), &None);
-        BACKUP_KEYS.clear(txn, (&user, version));
+        txn.enqueue(&EmptyBackup { user, version });
     }
     Ok(())
 }
@@ -129,17 +154,31 @@ fn add_keys(txn: &mut Txn, AddBackupKeys { user, version, keys }: AddBackupKeys)
     Ok(backup)
 }
 
-fn delete_keys(txn: &mut Txn, command: DeleteBackupKeys) -> Result<Backup> {
+fn delete_keys(txn: &mut Txn, command: DeleteBackupKeys) -> Result<(Backup, bool)> {
     let DeleteBackupKeys { user, version, scope } = command;
     let mut backup = find(txn, &user, Some(version))?;
-    let keys = keys_in(txn, &user, version, scope);
-    for key in &keys {
-        BACKUP_KEYS.delete(txn, (&user, version, &key.room, &key.session));
-    }
-    if !keys.is_empty() {
-        backup.count -= keys.len() as u64;
+    let (deleted, is_done) = delete_some(txn, &user, version, scope);
+    if deleted > 0 {
+        backup.count -= deleted;
         backup.etag += 1;
         save(txn, &user, &backup)?;
     }
-    Ok(backup)
+    Ok((backup, is_done))
+}
+
+/// Returns how many keys went, and whether those were all.
+fn delete_some(txn: &mut Txn, user: &UserId, version: u64, scope: BackupScope) -> (u64, bool) {
+    let (mut keys, mut bytes, mut chosen) = (keys_in(txn, user, version, scope), 0, Vec::new());
+    while bytes < DELETED_BYTES_A_COMMIT
+        && let Some(BackupKey { room, session, data }) = keys.next()
+    {
+        bytes += room.as_str().len() + session.len() + data.as_str().len();
+        chosen.push((room, session));
+    }
+    let is_done = keys.next().is_none();
+    drop(keys);
+    for (room, session) in &chosen {
+        BACKUP_KEYS.delete(txn, (user, version, room, session));
+    }
+    (chosen.len() as u64, is_done)
 }

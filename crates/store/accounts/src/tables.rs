@@ -68,6 +68,8 @@ pub const DATA_CONTENTS: Table<(User, DataRoom, DataKind, u64), Json> = Table::n
 /// Each piece of account data, under the commit that last wrote it.
 pub const DATA_BY_COMMIT: Table<(User, CommitNo, DataRoom, DataKind), ()> = Table::new(142);
 pub const FILTERS: Table<(User, String), Json> = Table::new(143).undoable();
+/// The size of all of a user's account data. No row means that it has not been counted.
+pub const DATA_KIB: Table<User, u64> = Table::new(144);
 
 /// `None` once deleted, so that a version is never used again.
 pub const BACKUPS: Table<(User, BackupVersion), Option<Backup>> = Table::new(150).undoable();

@@ -81,10 +81,19 @@ pub struct ReadBackupKeys {
 }
 request!(Query ReadBackupKeys in Bulk by user -> Vec<BackupKey>);
 
+/// Deletes as many as fit in a commit, and says whether that was all.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeleteBackupKeys {
     pub user: OwnedUserId,
     pub version: u64,
     pub scope: BackupScope,
 }
-request!(Command DeleteBackupKeys by user -> Backup);
+request!(Command DeleteBackupKeys by user -> (Backup, bool));
+
+/// The same for the keys of a version that has been deleted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DiscardBackupKeys {
+    pub user: OwnedUserId,
+    pub version: u64,
+}
+request!(Command DiscardBackupKeys by user -> bool);

@@ -37,7 +37,7 @@ fn a_key_is_replaced_only_by_a_better_one() {
     let scope = BackupScope::Session(ruma::owned_room_id!("!room"), "s".into());
     let found = store.read(ReadBackupKeys { user: ann(), version, scope: scope.clone() });
     assert_eq!(found, Ok(vec![key("s", true, 9)]));
-    assert_eq!(store.write(DeleteBackupKeys { user: ann(), version, scope }).unwrap().count, 1);
+    assert_eq!(store.write(DeleteBackupKeys { user: ann(), version, scope }).unwrap().0.count, 1);
 }
 
 #[test]
@@ -51,4 +51,25 @@ fn only_the_newest_version_takes_keys_and_no_version_comes_twice() {
     }
     assert_eq!(refusal(store.read(ReadBackup { user: ann(), version: Some(new) })), "M_NOT_FOUND");
     assert_eq!(create(&mut store), 3);
+}
+
+#[test]
+fn no_commit_deletes_much_of_a_large_backup() {
+    let mut store = with_devices(&[]);
+    let version = create(&mut store);
+    let mut data: serde_json::Value = key("", true, 0).data.parse().unwrap();
+    data["session_data"] = "x".repeat(60_000).into();
+    for session in 0..300 {
+        add(
+            &mut store,
+            version,
+            BackupKey { data: Json::of(&data), ..key(&session.to_string(), true, 0) },
+        );
+    }
+    let delete = DeleteBackupKeys { user: ann(), version, scope: BackupScope::All };
+    let (backup, is_done) = store.write(delete).unwrap();
+    assert_eq!((backup.count, is_done), (230, false));
+    store.write(DeleteBackup { user: ann(), version }).unwrap();
+    let discard = || store.write(DiscardBackupKeys { user: ann(), version }).unwrap();
+    assert_eq!(std::iter::repeat_with(discard).take_while(|is_done| !is_done).count(), 3);
 }

@@ -56,3 +56,17 @@ fn storing_a_filter_again_makes_no_commit() {
     assert_eq!((store.write(command), store.position()), (Ok(id.clone()), stored));
     assert_eq!(store.read(ReadFilter { user: ann(), id }), Ok(Some(Json::empty_object())));
 }
+
+#[test]
+fn an_account_holds_no_more_data_than_a_sync_can_carry() {
+    let (mut store, filler) = (with_devices(&[]), Json::of(&"x".repeat(1_000_000)));
+    let mut set = |kind: usize, content: &Json| {
+        let data = AccountData { content: content.clone(), ..data(&kind.to_string(), 0) };
+        store.write(SetAccountData { user: ann(), data })
+    };
+    let stored = (0..300).take_while(|kind| set(*kind, &filler).is_ok()).count();
+    assert_eq!((stored, refusal(set(stored, &filler))), (268, "M_TOO_LARGE".into()));
+    set(0, &Json::of(&"y".repeat(1_000_000))).unwrap();
+    set(1, &Json::empty_object()).unwrap();
+    set(stored, &filler).unwrap();
+}
