@@ -155,7 +155,12 @@ class Room:
 
     def odd_event(self, parents: list[str], recent: list[str]) -> Json:
         rng, before = self.rng, self.after[parents[0]]
-        content_of = lambda *key: self.events[before[key]]["content"] if key in before else {}
+
+        def content_of(*key: str) -> Json:
+            """Without padding, which could bring the next event to a size that Synapse drops."""
+            content = self.events[before[key]]["content"] if key in before else {}
+            return {name: value for name, value in content.items() if name != "pad"}
+
         earlier = [*recent, *(id for (kind, _), id in before.items() if kind != CREATE)]
         earlier = [id for id in earlier if self.verdicts.get(id) != "rejected"]
         earlier += [before.get((LEVELS, ""), self.first)] * 4
