@@ -17,4 +17,4 @@ fewer than before. What an earlier release has forgotten stays forgotten.
 
 ## Test
 
-`a_retry_is_recognised_however_much_came_in_between` in `crates/store/accounts/tests/accounts/to_device.rs`.
+`a_to_device_retry_is_recognised_after_days_and_thousands_of_others` in `crates/halyard/tests/accounts/late_retries.rs`, which moves the server's clock.

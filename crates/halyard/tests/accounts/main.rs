@@ -4,6 +4,7 @@ mod defaults;
 mod federation;
 mod finding;
 mod keys;
+mod late_retries;
 mod late_writes;
 mod media;
 mod oversight;
