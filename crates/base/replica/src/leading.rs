@@ -12,15 +12,17 @@ use openraft::{
     ChangeMembers, Instant, ServerState, async_runtime::WatchReceiver, impls::ProgressResponder,
     raft::WriteOption,
 };
+use serde::{Deserialize, Serialize};
 use tokio::{
     sync::mpsc,
     time::{sleep, timeout},
 };
 
 use crate::{
+    ballot::SLOW_SYNC,
     machine::Machine,
     pace::{Pulse, TICK},
-    plan::{LIMPING, Step, next_step},
+    plan::{LIMPING, Step, must_go, next_step},
     proposals::Proposals,
     recovery::Reports,
     replica::{Phase, Replica},
@@ -34,7 +36,18 @@ const TICKS_BETWEEN_STEPS: u32 = 2;
 const QUORUM_SILENCE: Duration = Duration::from_millis(700);
 /// How long a handover waits for proposals in flight, and then for the successor.
 const HANDOVER_PATIENCE: Duration = Duration::from_millis(300);
+/// How long a successor's slow disk is given for its vote: the round under way, and the next.
+const SLOW_VOTE: Duration = Duration::from_secs(2);
 const PROPOSALS_AT_ONCE: usize = 1024;
+
+/// How a replica would fare as a candidate.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fitness {
+    /// It cannot call a majority of the voters.
+    CutOff,
+    SlowDisk,
+    Fit,
+}
 
 /// Runs until Raft fails.
 pub async fn lead<M: Machine>(
@@ -58,7 +71,7 @@ pub async fn lead<M: Machine>(
         let (run, proposed) = proposals.begin(leader_id.term, index);
         replica.opening.send_replace(Some(index));
         let mut forwarding = pin!(forward(raft, opening.log_id, proposed));
-        let successor = tokio::select! {
+        let (successor, fitness) = tokio::select! {
             () = &mut forwarding => continue,
             () = replica.reopen.notified() => continue,
             () = quorum_silence(raft, &replica.pulse) => continue,
@@ -69,6 +82,9 @@ pub async fn lead<M: Machine>(
         proposals.wind_down();
         drop(timeout(HANDOVER_PATIENCE, forwarding).await);
         drop(run);
+        if fitness == Fitness::SlowDisk {
+            replica.storage.log.ballot.give_way(SLOW_VOTE);
+        }
         raft.trigger().transfer_leader(successor).await.map_err(io::Error::other)?;
         drop(timeout(HANDOVER_PATIENCE, until_leading_is(raft, false)).await);
     }
@@ -152,7 +168,7 @@ async fn quorum_silence(raft: &Raft, pulse: &Pulse) {
 }
 
 /// Changes the members one step at a time, and returns when another replica should lead.
-async fn steer(replica: &Replica, raft: &Raft) -> io::Result<ReplicaId> {
+async fn steer(replica: &Replica, raft: &Raft) -> io::Result<(ReplicaId, Fitness)> {
     let mut is_closing = false;
     loop {
         tokio::select! {
@@ -166,8 +182,9 @@ async fn steer(replica: &Replica, raft: &Raft) -> io::Result<ReplicaId> {
         let mut reports = replica.own_report()?;
         reports.extend(replica.ask(&members.wanted).await);
         let stored = raft.metrics().borrow_watched().membership_config.clone();
-        let change = match possible_step(replica, stored.membership(), &members, reports).await {
-            Some(Step::HandOver(successor)) => return Ok(successor),
+        let (step, fitness) = possible_step(replica, stored.membership(), &members, reports).await;
+        let change = match step {
+            Some(Step::HandOver(successor)) => return Ok((successor, fitness)),
             _ if is_closing => {
                 replica.stop.cancel();
                 continue;
@@ -184,25 +201,43 @@ async fn steer(replica: &Replica, raft: &Raft) -> io::Result<ReplicaId> {
     }
 }
 
-/// A node that answers may still be unable to call anyone, so a successor must first show that it can.
+/// A node that answers may still be unable to call anyone, or to sync its vote in time, so a
+/// successor must first show that it can. A slow disk is the last resort of a leader that must go.
 async fn possible_step(
     replica: &Replica,
     membership: &Membership,
     members: &Members,
     mut reports: Reports,
-) -> Option<Step> {
+) -> (Option<Step>, Fitness) {
+    let (me, mut slow) = (replica.name(), None);
     loop {
-        let step = next_step(replica.name(), membership, members, &reports)?;
-        let Step::HandOver(successor) = step else { return Some(step) };
-        let node = members.locate(membership.get_node(&successor)?);
-        if Survey::new(&replica.network, replica.group).rehearse(node).await {
-            return Some(step);
+        let step = next_step(me, membership, members, &reports);
+        let Some(Step::HandOver(successor)) = step else {
+            return match slow.filter(|_| must_go(me, members, &reports[me])) {
+                Some(successor) => (Some(Step::HandOver(successor)), Fitness::SlowDisk),
+                None => (step, Fitness::Fit),
+            };
+        };
+        let node = members.locate(membership.get_node(&successor).expect("a voter has a node"));
+        match Survey::new(&replica.network, replica.group).rehearse(node).await {
+            Fitness::Fit => return (step, Fitness::Fit),
+            Fitness::SlowDisk => slow = slow.or(Some(successor)),
+            Fitness::CutOff => {}
         }
-        reports.get_mut(&node.name)?.can_lead = false;
+        reports.get_mut(&node.name).expect("a successor has reported").can_lead = false;
     }
 }
 
-pub async fn reaches_majority(replica: &Replica, raft: &Raft) -> bool {
+pub async fn fitness(replica: &Replica, raft: &Raft) -> Fitness {
+    let sync = timeout(SLOW_SYNC, replica.disk.write(replica.disk.batch()));
+    match tokio::join!(reaches_majority(replica, raft), sync) {
+        (false, _) => Fitness::CutOff,
+        (true, Ok(Ok(()))) => Fitness::Fit,
+        (true, _) => Fitness::SlowDisk,
+    }
+}
+
+async fn reaches_majority(replica: &Replica, raft: &Raft) -> bool {
     let stored = raft.metrics().borrow_watched().membership_config.clone();
     let peers = stored.voter_ids().filter(|id| *id != replica.storage.id);
     let members = replica.members.borrow().clone();

@@ -6,6 +6,7 @@
 
 mod backoff;
 mod backup;
+mod ballot;
 mod campaign;
 mod disk;
 mod doubt;

@@ -46,6 +46,10 @@ pub fn next_step(
         .or_else(|| group.next_voters(voters).map(Step::SetVoters))
 }
 
+pub fn must_go(me: &str, members: &Members, own: &Report) -> bool {
+    !own.can_lead || !members.wants(me)
+}
+
 struct Group<'a> {
     membership: &'a Membership,
     members: &'a Members,
@@ -75,7 +79,7 @@ impl Group<'_> {
     /// The preferred leader if it is well. If we must go or we limp, any voter that would do better.
     fn successor(&self, me: &str, voters: &BTreeSet<ReplicaId>) -> Option<ReplicaId> {
         let own = self.own;
-        let must_go = !own.can_lead || !self.members.wants(me);
+        let must_go = must_go(me, self.members, own);
         let others = self.members.wanted.iter().enumerate().filter(|(_, it)| it.name != me);
         let able = others.filter_map(|(rank, member)| {
             let report = self.caught_up(&member.name)?;

@@ -8,6 +8,7 @@ use tokio::time::timeout;
 
 use crate::{
     generation::Generation,
+    leading::Fitness,
     net::{AskFingerprint, EnterTerm, Probe, Refusal, Rehearse},
     recovery::{Report, Reports, has_majority},
     rivals::{Comparison, Fingerprint, compare},
@@ -44,8 +45,8 @@ impl<'a> Survey<'a> {
         self.call(node, self.probe(node)).await
     }
 
-    pub async fn rehearse(&self, node: &Member) -> bool {
-        self.call(node, Rehearse(self.probe(node))).await == Some(true)
+    pub async fn rehearse(&self, node: &Member) -> Fitness {
+        self.call(node, Rehearse(self.probe(node))).await.unwrap_or(Fitness::CutOff)
     }
 
     pub async fn enter_term(&self, node: &Member, term: u64) -> Option<()> {

@@ -19,7 +19,7 @@ use super::{
 use crate::{
     disk::{Space, Tree, blocking},
     host::Replicas,
-    leading::reaches_majority,
+    leading::{Fitness, fitness},
     replica::Replica,
     rivals::are_apart,
     storage::SnapshotRows,
@@ -149,10 +149,10 @@ async fn enter_term(host: Arc<Replicas>, EnterTerm(to, term): EnterTerm) -> Resu
     Ok(named(&host, &to)?.enter_term(term).await?)
 }
 
-async fn rehearse(host: Arc<Replicas>, Rehearse(to): Rehearse) -> Result<bool, Refusal> {
+async fn rehearse(host: Arc<Replicas>, Rehearse(to): Rehearse) -> Result<Fitness, Refusal> {
     let replica = named(&host, &to)?;
     let raft = replica.raft.load_full().ok_or(Refusal::Recovering)?;
-    Ok(reaches_majority(&replica, &raft).await)
+    Ok(fitness(&replica, &raft).await)
 }
 
 async fn append(
@@ -175,6 +175,9 @@ async fn append(
 
 async fn vote(host: Arc<Replicas>, ask: AskVote) -> Result<VoteResponse<Types>, Refusal> {
     let (replica, raft) = running(&host, ask.to)?;
+    if ask.is_pre_vote {
+        replica.storage.log.ballot.until_free_to_answer().await;
+    }
     // Raft would compare the candidate's log with ours, which may have lost its end.
     let is_behind = ask.request.last_log_id < *replica.floor.lock();
     if is_behind || !replica.admits(ask.request.vote.leader_id.term) {

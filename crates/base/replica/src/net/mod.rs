@@ -20,6 +20,7 @@ pub use self::{
     peer::Peers,
 };
 use crate::{
+    leading::Fitness,
     pace::Cue,
     recovery::Report,
     rivals::Fingerprint,
@@ -67,7 +68,7 @@ pub struct AskFingerprint(pub Probe, pub u64);
 #[derive(Serialize, Deserialize)]
 pub struct EnterTerm(pub Probe, pub u64);
 
-/// Asks whether a replica can call a majority of the voters, as it would have to as their leader.
+/// Has a replica try what it would have to do to win an election.
 #[derive(Serialize, Deserialize)]
 pub struct Rehearse(pub Probe);
 
@@ -154,7 +155,7 @@ messages! {
     Probe: "replica.probe", Urgent -> Report;
     AskFingerprint: "replica.fingerprint", Urgent -> Fingerprint;
     EnterTerm: "replica.enter_term", Urgent -> ();
-    Rehearse: "replica.rehearse", Urgent -> bool;
+    Rehearse: "replica.rehearse", Urgent -> Fitness;
     ListPartitions: "replica.list_partitions", Urgent -> Vec<GroupId>;
     Append: "replica.append", Urgent -> Appended;
     LargeAppend: "replica.large_append", Bulk -> Appended;

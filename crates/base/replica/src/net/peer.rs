@@ -21,6 +21,7 @@ use super::{
     Append, Appended, AskVote, InstallSnapshot, LargeAppend, Refusal, SnapshotPiece, TakeOver, To,
 };
 use crate::{
+    ballot::Ballot,
     disk::{View, blocking},
     generation::Allegiance,
     pace::{Pace, Pulse},
@@ -43,6 +44,7 @@ pub struct Peers {
     network: Network,
     members: watch::Receiver<Members>,
     allegiance: Arc<Mutex<Allegiance>>,
+    ballot: Ballot,
     pace: Pace,
     pulse: Arc<Pulse>,
     rebuilds: Rebuilds,
@@ -57,6 +59,7 @@ impl Peers {
             network,
             members,
             allegiance,
+            ballot: replica.storage.log.ballot.clone(),
             pace,
             pulse: replica.pulse.clone(),
             rebuilds,
@@ -107,7 +110,9 @@ impl Peer {
         is_pre_vote: bool,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         let ask = AskVote { to: self.to, request, is_pre_vote };
-        let response = self.call(ask, SMALL_CALL_TIMEOUT).await?;
+        // A vote waits for the voter's disk.
+        let limit = if is_pre_vote { SMALL_CALL_TIMEOUT } else { DATA_CALL_TIMEOUT };
+        let response = self.call(ask, limit).await?;
         self.heed(&response.vote)?;
         Ok(response)
     }
@@ -183,6 +188,7 @@ impl RaftNetworkV2<Types> for Peer {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.peers.ballot.until_free_to_ask().await;
         self.ask_vote(request, true).await
     }
 

@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 
 use super::{Applied, Rows, spans::Spans};
 use crate::{
+    ballot::Ballot,
     disk::{Disk, Kind, View, blocking},
     pace::Pace,
     types::{Entry, GroupId, LogId, StoredMembership, Types, Vote, decode, encode, entry_bytes},
@@ -37,6 +38,7 @@ pub struct Log {
     rows: Rows,
     tail: Arc<Mutex<Tail>>,
     pub pace: Pace,
+    pub ballot: Ballot,
 }
 
 #[derive(Default)]
@@ -90,7 +92,8 @@ impl Log {
         for entry in stored(&view, group, unapplied) {
             tail.note(&entry?);
         }
-        Ok(Self { disk, group, rows, tail: Arc::new(Mutex::new(tail)), pace: Pace::default() })
+        let (tail, (pace, ballot)) = (Arc::new(Mutex::new(tail)), Default::default());
+        Ok(Self { disk, group, rows, tail, pace, ballot })
     }
 
     pub fn vote(&self) -> Option<Vote> {
@@ -221,10 +224,16 @@ impl RaftLogStorage<Types> for Log {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        self.tail.lock().vote = Some(*vote);
+        let last = self.tail.lock().vote.replace(*vote);
         let mut batch = self.disk.batch();
         batch.insert(self.disk.raft(), Kind::Vote.key(self.group), encode(vote));
-        self.disk.write(batch).await
+        // The term and whom we voted for in it are synced already. Who won it may be forgotten
+        // until that leader's first entry is synced, which takes this write with it.
+        if vote.committed && last.is_some_and(|last| last.leader_id.term == vote.leader_id.term) {
+            self.disk.submit_unhurried(batch);
+            return Ok(());
+        }
+        self.ballot.cast(self.disk.write(batch)).await
     }
 
     async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>

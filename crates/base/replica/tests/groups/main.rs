@@ -10,3 +10,4 @@ mod members;
 mod register;
 mod rivals;
 mod schedules;
+mod slow_disks;
