@@ -1,6 +1,6 @@
 //! The runbook's procedures, carried out step by step under load.
 
-use std::time::Duration;
+use std::{slice::from_ref, time::Duration};
 
 use anyhow::{Result, ensure};
 use rand::{RngExt, seq::IndexedRandom};
@@ -30,6 +30,7 @@ impl Session {
         match (self.ordeal, seed % 4) {
             (Ordeal::Grow, _) => self.grow().await,
             (Ordeal::ForceOld, _) => self.force_with_old_disk(role, rank).await,
+            (Ordeal::Staggered, _) => self.stagger(seed).await,
             (Ordeal::Overload, _) => self.overload().await,
             (Ordeal::Trimmed, _) => self.outlast_the_logs(nth).await,
             (Ordeal::NoQuorum, _) => self.lose_quorum(nth).await,
@@ -90,7 +91,7 @@ impl Session {
         self.meddle(&ANY_FAULT).await?;
         self.rig.until_in_order().await?;
         self.rig.node(&old).terminate().await?;
-        self.rig.remove(&old).await?;
+        self.rig.remove(from_ref(&old)).await?;
         self.note(format!("Replace {old}"), Severity::Planned, start);
 
         let start = self.workload.now();
@@ -98,12 +99,12 @@ impl Session {
         self.rig.node(&lost).lose().await?;
         self.rig.add(role)?;
         self.meddle(&STALLS).await?;
-        self.rig.remove(&lost).await?;
+        self.rig.remove(from_ref(&lost)).await?;
         self.note(format!("Lose {lost}"), Severity::Death, start);
         Ok(())
     }
 
-    async fn back_up_and_restore(&mut self) -> Result<()> {
+    pub(crate) async fn back_up_and_restore(&mut self) -> Result<()> {
         let start = self.workload.now();
         let attempt = tokio::spawn(self.rig.admin(&["backup", "backup"]));
         self.meddle(&ANY_FAULT).await?;
@@ -126,7 +127,14 @@ impl Session {
 
         self.workload.suspend(backup, true).await;
         let start = self.workload.now();
-        self.rig.restore(folder, self.ordeal == Ordeal::Move).await?;
+        if self.ordeal == Ordeal::Staggered {
+            self.rig.restore(folder, false).await?;
+            self.start_in_turn(&[Role::Log, Role::Store]).await?;
+        } else {
+            self.rig.kill_all().await?;
+            self.rig.restore(folder, self.ordeal == Ordeal::Move).await?;
+            self.rig.start_all()?;
+        }
         self.meddle(&ANY_FAULT).await?;
         self.rig.until_in_order().await?;
         self.note("Restore".into(), Severity::NewEpoch, start);
@@ -143,29 +151,37 @@ impl Session {
         sleep(UNTIL_DOWN).await;
         self.rig.node(&second).kill().await?;
         self.rig.node(&second).start()?;
-        self.rig.until_waiting_for(&lost).await?;
+        self.rig.until_waiting_for(from_ref(&lost)).await?;
         self.note(format!("Lose {lost} and restart {second}"), Severity::Beyond, start);
         let start = self.force().await?;
-        self.rebuild(&lost, role, start).await
+        self.rebuild(from_ref(&lost), role, start).await
     }
 
-    /// A group goes on with an old disk and a replica that was cut off, so it loses writes.
-    async fn force_with_old_disk(&mut self, role: Role, rank: usize) -> Result<()> {
+    /// A group goes on with an old disk and the replicas that were cut off, so it loses writes.
+    pub(crate) async fn force_with_old_disk(&mut self, role: Role, rank: usize) -> Result<()> {
         let start = self.workload.now();
-        let [old, behind, lost] = [0, 1, 2].map(|next| self.rig.pick(role, rank + next));
+        let logs = self.rig.members().into_iter().filter(|(_, role)| *role == Role::Log).count();
+        let minority = if role == Role::Log { logs / 2 } else { 1 };
+        let pick = |next| self.rig.pick(role, rank + next);
+        let (old, others) = (pick(0), Vec::from_iter((1..=2 * minority).map(pick)));
+        let (behind, lost) = others.split_at(minority);
         self.rig.node(&old).copy_disk().await?;
         sleep(COPY_AGES).await;
-        self.rig.node(&behind).kill().await?;
+        for name in behind {
+            self.rig.node(name).kill().await?;
+        }
         sleep(CALM).await;
         self.workload.suspend(Span { start, end: NEVER }, false).await;
-        self.rig.node(&lost).lose().await?;
+        for name in lost {
+            self.rig.node(name).lose().await?;
+        }
         self.rig.node(&old).roll_back().await?;
         self.rig.repair().await?;
-        self.rig.until_waiting_for(&lost).await?;
-        self.note(format!("Lose {lost} and roll {old} back"), Severity::Beyond, start);
+        self.rig.until_waiting_for(lost).await?;
+        self.note(format!("Lose {lost:?} and roll {old} back"), Severity::Beyond, start);
         let start = self.force().await?;
         self.workload.resume();
-        self.rebuild(&lost, role, start).await
+        self.rebuild(lost, role, start).await
     }
 
     /// Returns when it was done. If it is meddled with, the command is killed and run again.
@@ -182,21 +198,21 @@ impl Session {
         Ok(self.note("Force recovery".into(), Severity::NewEpoch, start).end)
     }
 
-    async fn rebuild(&mut self, lost: &str, role: Role, start: Micros) -> Result<()> {
-        if self.ordeal == Ordeal::Return {
+    async fn rebuild(&mut self, lost: &[String], role: Role, start: Micros) -> Result<()> {
+        if let (Ordeal::Return, [lost]) = (self.ordeal, lost) {
             sleep(CALM).await;
             self.rig.node(lost).may_exit = true;
             self.rig.node(lost).start()?;
             self.rig.until_in_order().await?;
             self.note(format!("{lost} returns"), Severity::Beyond, start);
             // Now its copies are needed.
-            let rank = (0..).find(|&rank| self.rig.pick(role, rank) != lost).unwrap_or(0);
+            let rank = (0..).find(|&rank| self.rig.pick(role, rank) != *lost).unwrap_or(0);
             return self.suffer(&Episode::of(Kind::Kill, role, rank, CALM)).await;
         }
-        self.rig.add(role)?;
+        lost.iter().try_for_each(|_| self.rig.add(role))?;
         self.meddle(&STALLS).await?;
         self.rig.remove(lost).await?;
-        self.note(format!("Rebuild {lost}"), Severity::Beyond, start);
+        self.note(format!("Rebuild {lost:?}"), Severity::Beyond, start);
         Ok(())
     }
 

@@ -8,20 +8,25 @@
 //! | `schedule` | A seed's cluster and faults |
 //! | `rig` | Runs that cluster on this machine, and does those things to it |
 //! | `drill` | The runbook's procedures, on that cluster |
+//! | `staggered` | The same and worse, one node at a time |
+//! | `gateway` | Takes the pushes of a drill |
 //! | `workload` | Writers, forks and readers |
 //! | `record` | What they sent and got |
 //! | `judge` | Whether that keeps the promises |
 
 mod drill;
+mod gateway;
 pub mod judge;
 pub mod record;
 mod rig;
 pub mod schedule;
+mod staggered;
 mod workload;
 
 use std::{fs, time::Duration};
 
 use anyhow::{Context, Result};
+use gateway::Gateway;
 use halyard_sim::{Homeserver, Remotes};
 use rand::{SeedableRng, rngs::Xoshiro256PlusPlus};
 use record::{Micros, Outage, Record, Severity, Span};
@@ -45,10 +50,14 @@ const CROWD: usize = 5000;
 /// Plays a schedule. The nodes' logs and `record.json` are left in the setup's directory.
 pub async fn play(schedule: &Schedule, setup: &Setup) -> Result<Record> {
     let remotes = Remotes::start(&REMOTE_NAMES).await?;
-    let rig = Rig::start(schedule, setup, &remotes).await?;
+    let gateway = Gateway::start().await?;
+    let rig = Rig::start(schedule, setup, &remotes, &gateway).await?;
     let homeserver = Homeserver::new(SERVER_NAME, &rig.client_urls())?;
     let admin = Admin::new(rig.admin_urls(), rig.admin_password().await?)?;
-    let workload = Workload::start(&homeserver, admin, &remotes, schedule.seed, 1).await?;
+    let mut workload = Workload::start(&homeserver, admin, &remotes, schedule.seed, 1).await?;
+    if schedule.episodes.is_empty() {
+        workload.add_pushes(&homeserver, gateway).await?;
+    }
     let rng = Xoshiro256PlusPlus::seed_from_u64(schedule.seed);
     let (outages, ordeal) = (Vec::new(), schedule.ordeal);
     let mut session = Session { rig, homeserver, workload, outages, ordeal, rng };

@@ -407,10 +407,8 @@ pub enum Severity {
     WorkerStops,
     /// One process died: all of them.
     Death,
-    /// One node, not a worker, failed in another way, or links broke: 2 s for wake-ups and writes.
+    /// One node, not a worker, failed in another way, or links broke or are slow: 2 s for wake-ups and writes.
     Single,
-    /// Every link is slow, within what a cluster may have: 2 s for wake-ups.
-    Sluggish,
     /// Some partitions have no majority: those of Single, for users who need none of them.
     NoQuorum,
     /// Several nodes failed, or a worker hangs with nothing to route round it: none.

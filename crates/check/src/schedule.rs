@@ -146,7 +146,7 @@ impl Episode {
             [Fault { kind: Kind::Pause, .. }] if is_balanced => Severity::Single,
             [Fault { kind: Kind::Kill, .. }] => Severity::Death,
             [Fault { kind: Kind::Lag(..=TOLERABLE_LAG_MS), .. }] => Severity::Single,
-            [Fault { kind: Kind::LagAll(..=TOLERABLE_LAG_MS), .. }] => Severity::Sluggish,
+            [Fault { kind: Kind::LagAll(..=TOLERABLE_LAG_MS), .. }] => Severity::Single,
             [Fault { kind: Kind::Lag(_) | Kind::LagAll(_), .. }] => Severity::Beyond,
             [Fault { kind: Kind::ClockJump | Kind::Sever | Kind::CutFrom(Role::Store), .. }] => {
                 Severity::Single
@@ -182,6 +182,8 @@ pub enum Ordeal {
     Drill,
     /// The same, with faults in the middle of it
     Meddled,
+    /// Log nodes and stores stop, start and change disks in a seeded order, under running sync nodes
+    Staggered,
     /// Each node in turn is restarted with a newer build
     Upgrade,
     /// A single process grows into a cluster
@@ -276,6 +278,7 @@ impl Schedule {
                 resize(Store, 3);
                 resize(Relay, 0);
             }
+            Ordeal::Staggered if seed / 8 % 2 == 1 => resize(Log, 5),
             Ordeal::NoQuorum => resize(Store, 6),
             Ordeal::Grow => nodes = vec![Sync],
             _ => {}

@@ -138,7 +138,6 @@ fn measure(
         (Delay::Write, severity) if severity <= Some(Severity::Death) => SECOND,
         (Delay::Takeover, severity) if severity > Some(Severity::Death) => NEVER,
         (_, severity) if severity <= Some(Severity::Single) => 2 * SECOND,
-        (Delay::Wake | Delay::Murmur, Some(Severity::Sluggish)) => 2 * SECOND,
         _ => NEVER,
     };
     *worst = took.max(*worst);

@@ -24,6 +24,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     SERVER_NAME,
+    gateway::Gateway,
     schedule::{Kind, Ordeal, Role, Schedule},
     workload::PATIENCE,
 };
@@ -53,12 +54,17 @@ pub struct Rig {
     /// The folder of a server that is run by `serve` or `cluster up`.
     whole: Option<PathBuf>,
     setup: Setup,
-    /// The URL of each remote server.
+    /// The URL of each remote server, and of the push gateway.
     peers: BTreeMap<String, String>,
 }
 
 impl Rig {
-    pub async fn start(schedule: &Schedule, setup: &Setup, remotes: &Remotes) -> Result<Self> {
+    pub async fn start(
+        schedule: &Schedule,
+        setup: &Setup,
+        remotes: &Remotes,
+        gateway: &Gateway,
+    ) -> Result<Self> {
         fs::create_dir_all(&setup.dir)?;
         // A loopback network of its own keeps runs apart, and leaves no port to race for.
         let network = [rand::random_range(1..=254), rand::random()];
@@ -84,7 +90,7 @@ impl Rig {
             balancer: None,
             whole: None,
             setup: setup.clone(),
-            peers: peers.collect(),
+            peers: peers.chain([(Gateway::NAME.into(), gateway.url.clone())]).collect(),
         };
         for node in rig.nodes.iter_mut().filter(|_| schedule.ordeal == Ordeal::Upgrade) {
             node.executable = setup.previous.clone().context("an upgrade needs an older build")?;

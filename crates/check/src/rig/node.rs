@@ -144,6 +144,15 @@ impl Node {
         disks::replace(&self.path("data"), &self.path("old"))
     }
 
+    /// Kills the node, and exchanges its disk with the copy.
+    pub async fn swap_disks(&mut self) -> Result<()> {
+        self.kill().await?;
+        for (from, to) in [("data", "spare"), ("old", "data"), ("spare", "old")] {
+            fs::rename(self.path(from), self.path(to))?;
+        }
+        Ok(())
+    }
+
     pub async fn terminate(&mut self) -> Result<()> {
         let Some(Supervisor { stop, exits }) = self.supervisor.take() else { return Ok(()) };
         // It fails only if the supervisor has failed, which `exits` reports.

@@ -34,10 +34,12 @@ impl Rig {
         self.nodes.last_mut().expect("one was pushed").start()
     }
 
-    /// Takes a stopped node out of the map, once that is allowed, and out of the plan.
-    pub async fn remove(&mut self, name: &str) -> Result<()> {
-        self.admin_until(&["remove", name], |output| output.status.success()).await?;
-        self.spares.extend(self.nodes.extract_if(.., |node| node.name == name));
+    /// Takes stopped nodes out of the map, once that is allowed, and out of the plan.
+    pub async fn remove(&mut self, names: &[String]) -> Result<()> {
+        for name in names {
+            self.admin_until(&["remove", name], |output| output.status.success()).await?;
+        }
+        self.spares.extend(self.nodes.extract_if(.., |node| names.contains(&node.name)));
         self.write_configs()?;
         self.until_in_order().await
     }
@@ -48,12 +50,17 @@ impl Rig {
         self.node(name).start()
     }
 
-    /// Restoring `elsewhere` puts the spares in place of all log nodes and stores.
-    pub async fn restore(&mut self, backup: &str, elsewhere: bool) -> Result<()> {
+    pub async fn kill_all(&mut self) -> Result<()> {
         for node in &mut self.nodes {
             node.kill().await?;
         }
-        for node in self.nodes.iter().filter(|node| node.has_disk()) {
+        Ok(())
+    }
+
+    /// Leaves the log nodes and stores stopped. Restoring `elsewhere` puts the spares in their place.
+    pub async fn restore(&mut self, backup: &str, elsewhere: bool) -> Result<()> {
+        for node in self.nodes.iter_mut().filter(|node| node.has_disk()) {
+            node.kill().await?;
             fs::remove_dir_all(node.path("data"))?;
         }
         if elsewhere {
@@ -65,6 +72,10 @@ impl Rig {
             let output = self.admin_on(node, &["restore", backup]).await?;
             ensure!(output.status.success(), "restoring {}: {output:?}", node.name);
         }
+        Ok(())
+    }
+
+    pub fn start_all(&mut self) -> Result<()> {
         self.nodes.iter_mut().try_for_each(Node::start)
     }
 
@@ -73,10 +84,11 @@ impl Rig {
         self.admin(&["status", "--wait", &PATIENCE.as_secs().to_string()]).await
     }
 
-    pub async fn until_waiting_for(&self, name: &str) -> Result<()> {
-        let words = format!("waiting for {name}");
+    /// For any of these.
+    pub async fn until_waiting_for(&self, names: &[String]) -> Result<()> {
         self.admin_until(&["status"], |output| {
-            String::from_utf8_lossy(&output.stdout).contains(&words)
+            let status = String::from_utf8_lossy(&output.stdout);
+            names.iter().any(|name| status.contains(&format!("waiting for {name}")))
         })
         .await
     }

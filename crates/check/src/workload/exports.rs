@@ -1,4 +1,4 @@
-//! Records what the remote servers are sent.
+//! Records what the remote servers and the push gateway are sent.
 
 use std::{collections::HashSet, time::Duration};
 
@@ -8,7 +8,10 @@ use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
 use super::{PATIENCE, Run, caller::Caller};
-use crate::record::{Federation, Key, fields};
+use crate::{
+    gateway::Gateway,
+    record::{Federation, Key, fields},
+};
 
 /// Sends to-device messages to a remote user.
 pub async fn notes(mut caller: Caller, recipient: String) {
@@ -29,12 +32,13 @@ pub async fn collect(mut caller: Caller, remotes: Vec<RemoteServer>) {
     }
 }
 
-pub async fn await_all(run: &Run, remotes: &[RemoteServer]) {
+pub async fn await_all(run: &Run, remotes: &[RemoteServer], gateway: Option<&Gateway>) {
     let deadline = Instant::now() + PATIENCE;
     while Instant::now() < deadline && !run.has_broken_down() {
         // A typing notice is not awaited, so it gets this long.
         sleep(Duration::from_millis(500)).await;
         remotes.iter().for_each(|remote| note_received(run, remote));
+        gateway.into_iter().for_each(|gateway| note_pushed(run, gateway));
         if run.record().federation.missing().all(|(_, e)| e.stream == Federation::TYPING) {
             return;
         }
@@ -42,18 +46,26 @@ pub async fn await_all(run: &Run, remotes: &[RemoteServer]) {
 }
 
 fn note_received(run: &Run, remote: &RemoteServer) {
-    let events = remote.received_pdus().into_iter().filter_map(|pdu| {
-        let content = pdu.content();
-        let label = ["body", "value", "reason"].iter().find_map(|field| content[field].as_str());
-        Some((pdu.room_id.as_ref()?.to_string(), label?.to_owned()))
-    });
-    let edus = remote.received_edus();
-    let streams = events.chain(edus.iter().flat_map(labels)).into_group_map();
+    let pdus = remote.received_pdus().into_iter();
+    let events =
+        pdus.filter_map(|pdu| Some((pdu.room_id.as_ref()?.to_string(), label(&pdu.content())?)));
+    note(run, remote.name(), events.chain(remote.received_edus().iter().flat_map(labels)));
+}
+
+fn note_pushed(run: &Run, gateway: &Gateway) {
+    let event = |it: Value| Some((it["room_id"].as_str()?.to_owned(), label(&it["content"])?));
+    note(run, Gateway::NAME, gateway.take().into_iter().filter_map(event));
+}
+
+fn label(content: &Value) -> Option<String> {
+    ["body", "value", "reason"].iter().find_map(|field| Some(content[field].as_str()?.to_owned()))
+}
+
+fn note(run: &Run, server: &str, sent: impl Iterator<Item = (String, String)>) {
+    let before = run.sent_before.lock();
+    let streams = sent.filter(|(_, label)| !before.contains(label)).into_group_map();
     let mut record = run.record();
-    if record.federation.audiences.is_empty() {
-        return;
-    }
-    let received = record.federation.received.entry(remote.name().into()).or_default();
+    let received = record.federation.received.entry(server.into()).or_default();
     for (stream, labels) in streams {
         let known = received.entry(stream).or_default();
         let mut seen: HashSet<_> = known.iter().cloned().collect();

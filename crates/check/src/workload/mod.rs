@@ -12,6 +12,7 @@
 //! | A lurker | Is in the typists' room and the hasty readers', filters out the first, and reads nothing |
 //! | A host and a guest, anew every few seconds | Knock, ban, mention, redact, read and type, one thing at a time, and sync with random filters |
 //! | Two remote servers, of which one keeps going offline | Are in some of the rooms, and talk on branches of their own in one |
+//! | In drills, a phone | Has every event of one room pushed to it |
 //! | A tinkerer | Changes a profile, a push rule and the like, and reads them back |
 //! | A writer who reads back, with new accounts each time | Races for names and aliases, changes passwords, joins remote rooms and the like, and reads the result |
 //! | An operator | Imports accounts, whose devices are used and logged out |
@@ -51,7 +52,10 @@ use remote::Forker;
 use serde_json::{Value, json};
 use tokio::{sync::Notify, task::JoinSet, time::timeout};
 
-use crate::record::{Federation, Key, Micros, Record, Restore, Span};
+use crate::{
+    gateway::Gateway,
+    record::{Federation, Key, Micros, Record, Restore, Span},
+};
 
 /// How long anything is retried: long enough for a whole cluster to restart on a busy machine.
 pub const PATIENCE: Duration = Duration::from_secs(120);
@@ -80,6 +84,7 @@ pub struct Workload {
     key_owner: Device,
     listener: Device,
     remotes: Vec<RemoteServer>,
+    gateway: Option<Gateway>,
 }
 
 impl Workload {
@@ -142,6 +147,7 @@ impl Workload {
             key_owner: members[0].clone(),
             listener: typists[0].clone(),
             remotes: remotes.servers().to_vec(),
+            gateway: None,
         };
         load.address(remote, &[&forked[0], &forked[1], &typed_in, &hurried, &quiet[0]]);
         load.address(flaky, &[&forked[0], &plain[0], &hurried]);
@@ -203,6 +209,20 @@ impl Workload {
         load.write_in_rooms(&members, &busy, pace);
         load.write_to_accounts(&members, remote);
         Ok(load)
+    }
+
+    /// The gateway is owed a room's events, as a remote server in that room would be.
+    pub(crate) async fn add_pushes(&mut self, server: &Homeserver, gateway: Gateway) -> Result<()> {
+        let pair = register(server, "phone", 2, self.seed).await?;
+        let room = create_room(&pair, "12").await?;
+        let everything = json!({"conditions": [], "actions": ["notify"]});
+        pair[1].put("/pushrules/global/override/everything", everything).await?;
+        pair[1].post("/pushers/set", Gateway::pusher()).await?;
+        self.run.record().federation.audiences.insert(room.clone(), [Gateway::NAME.into()].into());
+        self.write(&pair[0], |caller| writers::messages(caller, room.clone(), 200));
+        self.rooms.push((pair[0].clone(), room));
+        self.gateway = Some(gateway);
+        Ok(())
     }
 
     /// Notes that a remote server is in these rooms.
@@ -313,7 +333,11 @@ impl Workload {
         record.logins.iter_mut().for_each(|login| login.uses.clear());
         record.reads_at_tokens.clear();
         record.readings.clear();
-        record.federation = Federation::default();
+        let Federation { audiences, received, .. } = take(&mut record.federation);
+        record.federation.audiences = audiences;
+        drop(record);
+        let sent = received.into_values().flat_map(|streams| streams.into_values().flatten());
+        self.run.sent_before.lock().extend(sent);
     }
 
     /// Readers go on from their old tokens. Writers take new keys, since the old ones went back.
@@ -325,6 +349,11 @@ impl Workload {
             self.write(&member, |caller| writers::messages(caller, room.clone(), 200));
             self.write(&member, |caller| writers::state(caller, room, 150));
         }
+        let (owner, remotes) = (self.key_owner.clone(), self.remotes.clone());
+        for remote in &remotes {
+            self.write(&owner, |caller| exports::notes(caller, remote.user("admin")));
+        }
+        self.write(&owner, |caller| exports::collect(caller, remotes));
     }
 
     pub async fn finish(mut self) -> Record {
@@ -342,7 +371,7 @@ impl Workload {
         self.resting.extend(take(&mut self.readers).join_all().await);
         imports::use_all(&mut claimer).await;
         settings::read_all(&mut claimer).await;
-        exports::await_all(&run, &self.remotes).await;
+        exports::await_all(&run, &self.remotes, self.gateway.as_ref()).await;
         run.await_watched().await;
         run.record().final_state.clear();
         let rooms = self.rooms.iter().map(|(member, room)| read_back(member, room, &run));

@@ -1,6 +1,7 @@
 //! What all the clients of one run share: the clock, the record, and the signal to stop.
 
 use std::{
+    collections::HashSet,
     mem::take,
     sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     time::{Duration, Instant},
@@ -22,6 +23,8 @@ pub struct Shared {
     began: Instant,
     record: Mutex<Record>,
     labels: AtomicU64,
+    /// What other servers had been sent when the cluster went back.
+    pub sent_before: Mutex<HashSet<String>>,
     pub writing: AtomicBool,
     pub reading: AtomicBool,
     watched: Mutex<Vec<(Span, String, JoinHandle<()>)>>,
@@ -33,6 +36,7 @@ impl Shared {
             began: Instant::now(),
             record: Mutex::new(record),
             labels: AtomicU64::new(0),
+            sent_before: Mutex::default(),
             writing: AtomicBool::new(true),
             reading: AtomicBool::new(true),
             watched: Mutex::default(),

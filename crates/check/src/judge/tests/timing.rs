@@ -20,7 +20,6 @@ fn each_time_bound_holds_for_the_outages_that_it_covers() {
     };
     assert_eq!(slow(Severity::Death), [Prompt, WritesResume, Takeover]);
     assert_eq!(slow(Severity::Single), [Prompt]);
-    assert_eq!(slow(Severity::Sluggish), [Prompt]);
     assert_eq!(slow(Severity::Beyond), []);
 }
 
