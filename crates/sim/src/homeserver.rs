@@ -27,6 +27,8 @@ use crate::{
 
 /// How long a request is retried: long enough for a whole cluster to restart on a busy machine.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(180);
+/// For one request of the set-up that is refused again and again.
+const SET_UP_PATIENCE: Duration = Duration::from_secs(900);
 const LONGEST_BACK_OFF: Duration = Duration::from_secs(16);
 const MAX_IDLE_PER_URL: usize = 1024;
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -205,7 +207,7 @@ impl Homeserver {
 
     /// Repeats the very same request until some node gives a definite answer.
     pub(crate) async fn insist(&self, call: Call<'_>) -> Result<Reply> {
-        let mut deadline = Instant::now() + PATIENCE;
+        let (mut deadline, latest) = (Instant::now() + PATIENCE, Instant::now() + SET_UP_PATIENCE);
         // No error is made ahead of need: with `RUST_BACKTRACE` set, each takes a global lock.
         let mut last_failure = None;
         let (mut failures, mut refusals, mut failed) = (0, 0, Vec::new());
@@ -234,7 +236,7 @@ impl Homeserver {
                         // Set-up gives way to everything, and to its own other requests.
                         None => {
                             sleep(pause_after_refusal(delay, 0)).await;
-                            deadline = Instant::now() + PATIENCE;
+                            deadline = latest.min(Instant::now() + PATIENCE);
                         }
                     }
                     last_failure = Some(Refusal(reply).into());

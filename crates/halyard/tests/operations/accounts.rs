@@ -258,7 +258,9 @@ async fn a_password_is_not_refused_for_a_change_that_has_no_position_yet() -> Re
     let bob = site.homeserver.register("bob").await?;
     let ballast = site.data("log-1").join("ballast");
     fs::write(&ballast, vec![1; 50 << 20])?;
+    let deadline = std::time::Instant::now() + crate::site::PATIENCE;
     while !site.metrics("log-1").await?.contains("\nhalyard_disk_full 1\n") {
+        assert!(std::time::Instant::now() < deadline, "the disk never counts as full");
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
 

@@ -10,7 +10,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::harness::{INDEX, PARTITION, TestCluster};
+use crate::harness::{INDEX, PARTITION, TestCluster, soon};
 
 const STORES: [&str; 3] = ["store-1", "store-2", "store-3"];
 
@@ -105,9 +105,12 @@ async fn a_large_body_leaves_the_stores_once_for_all_workers() {
         let quick = worker.quick_bodies(PARTITION, Source::Leader, vec![LARGE, CommitNo(1)]).await;
         assert_eq!(quick, Ok(vec![None, Some(Commit::Silent)]));
         // On a busy machine a handshake can take so long that the worker goes round the relay.
-        while !worker.network().hears(&relay, halyard_wire::Lane::Bulk) {
-            worker.large_body(PARTITION, LARGE.next()).await.unwrap();
-        }
+        soon(async {
+            while !worker.network().hears(&relay, halyard_wire::Lane::Bulk) {
+                worker.large_body(PARTITION, LARGE.next()).await.unwrap();
+            }
+        })
+        .await;
         assert_eq!(worker.large_body(PARTITION, LARGE).await, Ok(Commit::Silent));
     }
     assert_eq!(*fetches.lock(), 1);

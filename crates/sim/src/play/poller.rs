@@ -19,7 +19,7 @@ use crate::{
         response::Response,
         sliding,
     },
-    clock::{self, Micros, micros},
+    clock::{self, micros},
     escape,
     homeserver::{PATIENCE, escaped, is_transient, pause_after_refusal, retry_pause},
     report::{Counter, Transfer},
@@ -153,7 +153,7 @@ impl Poller {
 
     /// Asks until some node gives a definite answer.
     async fn ask(&mut self, mut is_long: bool) -> Result<(Answer, Timing)> {
-        let mut first_asked = clock::now();
+        let first_asked = clock::now();
         let (mut broke_at, mut failures, mut refusals) = (None, 0, 0);
         let mut failed = Vec::new();
         if !self.link.is_still_right(&self.device) {
@@ -201,13 +201,7 @@ impl Poller {
                 Ok((answer, connection)) if answer.status == 429 => {
                     self.connection = connection;
                     self.world.stats.local().time_since(Series::Refusal, asked);
-                    let [told, pause] =
-                        [0, refusals].map(|it| pause_after_refusal(answer.retry_after, it));
-                    Box::pin(sleep(pause)).await;
-                    if refusals > 0 {
-                        // Prompt counts the wait that the server asked for, but not the device's own.
-                        first_asked += pause.saturating_sub(told).as_micros() as Micros;
-                    }
+                    Box::pin(sleep(pause_after_refusal(answer.retry_after, refusals))).await;
                     // The set-up's initial syncs are few at a time.
                     refusals += u32::from(self.since.is_some());
                     continue;

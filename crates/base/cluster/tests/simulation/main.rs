@@ -80,9 +80,8 @@ fn slow_disks_make_no_writer_wander() {
         for shape in [SMALL, FLAT, TREE] {
             for commits_per_s in [2.0, 50.0] {
                 let judge = play(Shape { sync, commits_per_s, ..shape }, Faults::None, 8, 1);
-                // A busy write also waits at each hop that has all the unanswered asks that it may.
-                let most = if commits_per_s < 10.0 { sync * 2 } else { sync * 4 };
-                assert!(judge.slowest_write < most, "{judge}");
+                // A lost packet may rightly make it move once.
+                assert!(judge.slowest_write < 2 * sync + Duration::from_millis(300), "{judge}");
             }
         }
     }

@@ -66,6 +66,16 @@ impl Model {
         self.dealer.map.holdings.get(&worker.to_string()).map_or(&[], Vec::as_slice)
     }
 
+    /// The work that the newest map gives the busiest worker, as a share of what it can do.
+    fn most_demand(&self) -> f32 {
+        let per_weight = self.load * self.machines.len() as f32 / f32::from(Shard::COUNT);
+        let demand = |(name, machine): (&String, &Machine)| {
+            let weight: f32 = self.shards(name).iter().map(|it| self.weights[it.0 as usize]).sum();
+            (OVERHEAD + weight * per_weight) / machine.speed
+        };
+        self.machines.iter().map(demand).fold(0.0, f32::max)
+    }
+
     fn worst_delay(&self) -> f32 {
         self.machines.values().map(|machine| machine.delay).fold(0.0, f32::max)
     }
@@ -141,6 +151,15 @@ fn a_tenth_at_half_speed_is_relieved_within_ten_seconds_and_stays_so() {
         let moved = model.seconds(140);
         assert!(moved < 80 && model.worst_delay() < TOLERABLE, "{seed}, {workers}: {moved}");
     }
+}
+
+#[test]
+fn slow_workers_are_dealt_no_more_than_they_can_do_within_five_seconds() {
+    let mut model = Model::new(1, 80, 0.6);
+    (0..8).for_each(|worker| model.set_speed(worker, 0.5));
+    assert!(model.most_demand() > 1.3);
+    let moved = model.seconds(5);
+    assert!(model.most_demand() < 0.9 && moved < 300, "{} after {moved}", model.most_demand());
 }
 
 #[test]

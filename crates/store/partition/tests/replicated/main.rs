@@ -33,7 +33,8 @@ async fn a_hot_owner_is_decided_in_turn_and_read_as_of_any_position() {
             count => return count.unwrap(),
         }
     };
-    let mut counts = join_all((0..500).map(write)).await;
+    let writes = tokio::time::timeout(Duration::from_secs(90), join_all((0..500).map(write)));
+    let mut counts = writes.await.expect("some writes are never admitted");
     counts.sort();
     assert!(counts.into_iter().eq(2..=501));
     assert_eq!(rig.count("hot").await, (501, 0));
