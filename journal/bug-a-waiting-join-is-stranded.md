@@ -20,6 +20,10 @@ A room keeps the parents of each event that waits, so a state can be derived thr
 from any source, all its descendants are worked out again. An event whose auth event waits, waits too. A fetch walks on behind
 waiting events until it meets the room's, for up to 2,000 events or 8 MiB.
 
+Returning events are placed oldest first, and the states are derived between them, or a later one would be rejected by a state that
+lacks an earlier. An event that the derived state forbids, such as our invite of someone whose join was waiting, leaves the state, as
+it never entered that of the other servers.
+
 The return of a state event reads every event since, in that room's turn. Only the tips and the last 2,000 are stored again, so
 a new fork from an older one starts from the state that it had.
 

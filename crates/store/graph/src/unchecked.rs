@@ -11,7 +11,10 @@ use std::{
 };
 
 use halyard_model::{Result, SignedEvent};
-use halyard_protocol::{errands::PassedOver, rooms::ReceiveEvents};
+use halyard_protocol::{
+    errands::PassedOver,
+    rooms::{ReceiveEvents, Received},
+};
 use itertools::{Either, Itertools};
 use ruma::OwnedEventId;
 
@@ -93,30 +96,49 @@ impl Graph<'_> {
     }
 
     /// Places the events of `request` that were passed over, even if they come only as auth events.
-    /// One whose parents still wait goes on the state that lies behind those.
-    pub fn take_passed_over(&mut self, request: &ReceiveEvents, waiting: &Waiting) -> Result<()> {
-        let ids = request.events.iter().chain(&request.outliers).map(|event| &event.id);
-        let returned = ids.filter_map(|id| waiting.get_key_value(id));
-        for (id, event) in returned.sorted_by_key(|(_, event)| event.depth) {
-            let mut alone = with_auth_chains(request, vec![id.clone()]);
-            alone.events = alone.outliers.extract_if(.., |event| event.id == *id).collect();
-            if event.parents.iter().any(|parent| self.state_after(parent).is_none()) {
-                let Some((_, state)) = self.behind_each(waiting)?.remove(id) else { continue };
+    /// Each is judged by a state that has the earlier ones. If its parents still wait, that is the
+    /// state behind those.
+    pub fn take_passed_over(
+        &mut self,
+        request: &ReceiveEvents,
+        waiting: &mut Waiting,
+    ) -> Result<()> {
+        self.derive_again(waiting)?;
+        let ids = request.events.iter().chain(&request.outliers).map(|event| &event.id).unique();
+        let returned = ids.filter_map(|id| Some((id.clone(), waiting.get(id)?.clone())));
+        let mut returned = returned.sorted_by_key(|(_, event)| event.depth).peekable();
+        while let Some((first, PassedOver { parents, .. })) = returned.next() {
+            let mut run = HashSet::from([first.clone()]);
+            while let Some((id, _)) =
+                returned.next_if(|(_, it)| it.parents.iter().all(|id| run.contains(id)))
+            {
+                run.insert(id);
+            }
+            let mut part = with_auth_chains(request, run.iter().cloned().collect());
+            part.events = part.outliers.extract_if(.., |event| run.contains(&event.id)).collect();
+            if parents.iter().any(|parent| self.state_after(parent).is_none()) {
+                let Some((_, state)) = self.behind_each(waiting)?.remove(&first) else { continue };
                 let state = self.forest.values(state).map(|no| self.node(no));
                 let state = state.filter(|it| !it.stands_in()).map(|it| it.id().clone());
-                alone.state_before.push((id.clone(), state.collect()));
+                part.state_before.push((first, state.collect()));
             }
-            self.receive(&alone)?;
+            if let Received::Missing { .. } = self.receive(&part)? {
+                break;
+            }
+            self.derive_again(waiting)?;
         }
         Ok(())
     }
 
     /// Gives the descendants of the waiting events that now have a place the states that their
     /// parents lead to, and takes those events out of `waiting`.
-    pub fn derive_again(&mut self, waiting: &mut Waiting) -> Result<()> {
+    fn derive_again(&mut self, waiting: &mut Waiting) -> Result<()> {
         let returned: Waiting = waiting.extract_if(|id, _| self.holds(id, true)).collect();
+        if returned.is_empty() {
+            return Ok(());
+        }
         let (mut known, mut bridges, mut reaches_tip) = (Known::new(), Vec::new(), false);
-        let mut changed = HashSet::new();
+        let (mut changed, mut void) = (HashSet::new(), HashSet::new());
         let cited = HashSet::<_>::from_iter(waiting.values().flat_map(|event| &event.parents));
         for step in self.steps(&returned, waiting) {
             let event = match step {
@@ -139,15 +161,17 @@ impl Graph<'_> {
             else {
                 continue;
             };
-            if !event.is_rejected() && self.check_against(&event, before).is_err() {
-                if has_returned {
-                    // Only a claim allowed it, which must not reach its descendants.
-                    known.insert(id.clone(), (ancestors, before));
-                    changed.insert(id.clone());
-                }
-                continue;
+            // Every server that had the late event has rejected what it forbids.
+            let is_void = |no: &EventNo| void.contains(no) || self.was_voided(*no, &known);
+            let counts = !event.is_rejected()
+                && !event.auth.iter().any(is_void)
+                && self.check_against(&event, before).is_ok();
+            if !counts && event.is_state() {
+                void.insert(event.no);
             }
-            let is_same = self.forest.diff(old.before, before).is_empty();
+            let own = event.slot.filter(|_| counts);
+            let counted = event.slot.filter(|slot| self.forest.get(old.after, *slot) == event.no);
+            let is_same = own == counted && self.forest.diff(old.before, before).is_empty();
             let is_bridge =
                 parents.iter().any(|id| returned.contains_key(id) || waiting.contains_key(id));
             if is_bridge {
@@ -159,7 +183,6 @@ impl Graph<'_> {
             if is_same {
                 continue;
             }
-            let own = event.slot.filter(|slot| self.forest.get(old.after, *slot) == event.no);
             let after = self.forest.with(before, own.map(|slot| (slot, event.no)));
             known.insert(id.clone(), (vec![id.clone()], after));
             if let Some(state) = self.head.tips.get_mut(&event.no) {
@@ -178,15 +201,22 @@ impl Graph<'_> {
         self.settle()
     }
 
+    /// Whether it is one of our events, and an earlier derivation has taken it out of the state.
+    fn was_voided(&self, no: EventNo, derived: &Known) -> bool {
+        let event = self.node(no);
+        let is_out = |(it, slot): (States, _)| self.forest.get(it.after, slot) != no;
+        self.is_local(&event.pdu.fields.sender)
+            && !derived.contains_key(event.id())
+            && event.states.zip(event.slot).is_some_and(is_out)
+    }
+
     /// The `returned` events, those that may descend from them, and those that wait, parents first.
     fn steps<'w>(
         &self,
         returned: &Waiting,
         waiting: &'w Waiting,
     ) -> Vec<Either<EventNo, (&'w OwnedEventId, &'w PassedOver)>> {
-        let Some(since) = returned.values().map(|event| event.since).min() else {
-            return Vec::new();
-        };
+        let since = returned.values().fold(self.head.last_event, |all, it| all.min(it.since));
         let returned = Vec::from_iter(returned.keys().filter_map(|id| self.find(id)));
         // Other events change no state, so only their children need to be found.
         let last = match returned.iter().any(|event| event.is_state()) {

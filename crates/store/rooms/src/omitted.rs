@@ -124,12 +124,11 @@ impl Returned {
         let (restored, received) = turn.run(|graph| {
             let restored = graph.restore_omitted(request, &self.omitted)?;
             if matches!(request.source, Source::Transaction) && !waiting.is_empty() {
-                graph.take_passed_over(request, &waiting)?;
-                graph.derive_again(&mut waiting)?;
+                graph.take_passed_over(request, &mut waiting)?;
             }
             let received = graph.receive(request)?;
-            if !waiting.is_empty() {
-                graph.derive_again(&mut waiting)?;
+            if matches!(received, Received::Done { .. }) && !waiting.is_empty() {
+                graph.take_passed_over(request, &mut waiting)?;
             }
             graph.guard_join(request, &self.guards)?;
             Ok((restored, received))

@@ -13,14 +13,7 @@ fn passed_over() -> (Scene, OwnedEventId, OwnedEventId) {
     let join = scene.history.append(member(CARA, CARA, "join"));
     let closing = setting(ADMIN, "join_rules", json!({"join_rule": "invite"}));
     let closing = scene.history.append(closing);
-    let mut request = scene.history.push(&[&closing]);
-    scene.history.bridge_gap(&mut request, &closing);
-    request.outliers.retain(|event| event.id != join);
-    request.state_before[0].1.retain(|id| *id != join);
-    scene.receive(request);
-    let (room, events) = (scene.history.room.clone(), vec![scene.history.signed(&join)]);
-    scene.partition.write(PassOver { room, events }).unwrap();
-    scene.commit();
+    scene.pass_over(&join, &[], &closing);
     (scene, join, closing)
 }
 
@@ -40,4 +33,48 @@ fn a_join_that_was_passed_over_counts_thousands_of_events_later() {
     assert_eq!(deltas(&scene.push(&[&join]).unwrap()), [(CARA, Some(&join))]);
     let hello = scene.history.append(message(CARA, "hello"));
     assert_eq!(timeline(&scene.push(&[&hello]).unwrap()), [&hello]);
+}
+
+impl Scene {
+    /// Delivers `child`, whose only parent `waiting` cannot be checked, and nor can `others`.
+    fn pass_over(
+        &mut self,
+        waiting: &OwnedEventId,
+        others: &[&OwnedEventId],
+        child: &OwnedEventId,
+    ) {
+        let is_checked = |id: &OwnedEventId| id != waiting && !others.contains(&id);
+        let mut request = self.history.push(&[child]);
+        self.history.bridge_gap(&mut request, child);
+        request.outliers.retain(|event| is_checked(&event.id));
+        request.state_before[0].1.retain(is_checked);
+        self.receive(request);
+        let (room, events) = (self.history.room.clone(), vec![self.history.signed(waiting)]);
+        self.partition.write(PassOver { room, events }).unwrap();
+        self.commit();
+    }
+}
+
+#[test]
+fn an_event_is_judged_with_the_join_that_returns_beside_it() {
+    let (mut scene, join, _) = passed_over();
+    // Further than a rejection looks for a claim.
+    let said = Vec::from_iter((0..300).map(|_| scene.history.append(message(BOB, "hello"))));
+    scene.push(&Vec::from_iter(&said));
+    let answer = scene.history.append(message(CARA, "thanks"));
+    let last = scene.history.append(message(BOB, "anyone else?"));
+    scene.pass_over(&answer, &[&join], &last);
+    let received = scene.partition.write(scene.history.push(&[&join, &answer])).unwrap();
+    assert!(
+        matches!(&received, Received::Done { rejected } if rejected.is_empty()),
+        "{received:?}"
+    );
+}
+
+#[test]
+fn our_invite_of_someone_whose_join_was_waiting_ends_when_it_returns() {
+    let (mut scene, join, _) = passed_over();
+    scene.send(member(ANN, CARA, "invite")).unwrap();
+    scene.commit();
+    assert_eq!(deltas(&scene.push(&[&join]).unwrap()), [(CARA, Some(&join))]);
 }
