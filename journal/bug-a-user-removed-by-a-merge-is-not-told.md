@@ -21,6 +21,9 @@ A merge can also undo a join with no such event, as when the other side made the
 newest change of that commit which can undo joins, and may read the state before it. It resolves that against its own, as the
 others did.
 
+A random test of three servers, with a key withheld, still left a server's users joined there alone in one round of 40. The removal
+had reached that server, and the cause was not traced.
+
 ## Test
 
 `a_server_gets_a_ban_from_a_side_that_did_not_know_of_it` and

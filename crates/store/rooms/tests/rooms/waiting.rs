@@ -1,6 +1,9 @@
 //! Events that wait for their signer's key while the room goes on.
 
-use halyard_protocol::{errands::PassOver, rooms::Source};
+use halyard_protocol::{
+    errands::{JoinRoom, PassOver},
+    rooms::Source,
+};
 use ruma::RoomVersionId::V11;
 
 use crate::*;
@@ -77,4 +80,25 @@ fn our_invite_of_someone_whose_join_was_waiting_ends_when_it_returns() {
     scene.send(member(ANN, CARA, "invite")).unwrap();
     scene.commit();
     assert_eq!(deltas(&scene.push(&[&join]).unwrap()), [(CARA, Some(&join))]);
+}
+
+#[test]
+fn an_omitted_ban_that_did_not_stand_in_ends_a_join_that_was_made_meanwhile() {
+    let mut scene = Scene::outside(V11);
+    let ban = scene.history.append(member(ADMIN, BEN, "ban"));
+    let join = scene.history.append(member(ANN, ANN, "join"));
+    let mut receive = scene.history.join(&join);
+    receive.outliers.retain(|event| event.id != ban);
+    receive.state_before[0].1.retain(|id| *id != ban);
+    let (user, signed) = (ANN.try_into().unwrap(), scene.history.signed(&ban));
+    let (omitted, omitted_state) = (vec![signed.pdu.clone()], vec![ban.clone()]);
+    scene
+        .partition
+        .write(JoinRoom { user, receive, omitted, omitted_state, guards: Vec::new() })
+        .unwrap();
+    scene.commit();
+    scene.send(member(BEN, BEN, "join")).unwrap();
+    scene.commit();
+    let request = ReceiveEvents { outliers: vec![signed], ..scene.history.push(&[]) };
+    assert_eq!(deltas(&scene.receive(request).unwrap()), [(BEN, Some(&ban))]);
 }
