@@ -21,8 +21,9 @@ A merge can also undo a join with no such event, as when the other side made the
 newest change of that commit which can undo joins, and may read the state before it. It resolves that against its own, as the
 others did.
 
-A random test of three servers, with a key withheld, still left a server's users joined there alone in one round of 40. The removal
-had reached that server, and the cause was not traced.
+A random test of three servers, with a key withheld, still left a server's users joined there alone in one round of 40. The merge had
+both a kick of one of its users and a change of join rules, and the server got only the kick. By the code, the cause is looked for only
+if the first undone join has no new removal. Looking always would show a banned server more state, and was not tried.
 
 ## Test
 
