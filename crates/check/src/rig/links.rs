@@ -50,10 +50,9 @@ impl Links {
             let (endpoints, cuts) = (endpoints.clone(), links.cuts.subscribe());
             let (entrance, node) = (endpoint.proxy, endpoint.node);
             proxies.spawn(halyard_link_proxy::serve(listener, node, move |source| {
-                // Reading `/proc` takes a while, so it is begun before any cut needs the answer.
                 let endpoints = endpoints.clone();
-                let finding = spawn_blocking(move || owner_of(source, entrance, &endpoints));
-                let caller = finding.map(|found| found.ok().flatten()).boxed().shared();
+                let find = move || owner_of(source, entrance, &endpoints);
+                let caller = async { spawn_blocking(find).await.ok().flatten() }.boxed().shared();
                 Connection { cuts: cuts.clone(), caller, callee }
             }));
         }
@@ -85,6 +84,9 @@ struct Connection {
 impl Valve for Connection {
     async fn pass(&self, way: Way) -> bool {
         if self.cuts.borrow().is_empty() {
+            // Reading `/proc` takes a while, so it is begun before any cut needs the answer. But not
+            // before bytes pass: for every attempt to reach a dead node, it would starve the cluster.
+            self.caller.clone().now_or_never();
             return true;
         }
         // A caller that cannot be found has gone, and its bytes must not slip through.
