@@ -57,7 +57,11 @@ impl<'a> Counter<'a> {
         // A new name or avatar goes to all of a user's rooms, which they have not thereby read.
         let is_own_member =
             event.kind == MEMBER && event.state_key.as_deref() == Some(sender.as_str());
-        let speaks = is_local && !is_own_member;
+        // An invite to another server lands only once that has signed it, which can take days.
+        let is_remote = |user: &UserId| user.server_name() != self.server_name;
+        let invites_afar = event.membership == Some(Membership::Invite)
+            && event.state_key.as_deref().is_some_and(|key| key.try_into().is_ok_and(is_remote));
+        let speaks = is_local && !is_own_member && !invites_afar;
         let link = relation(event);
         self.relations.extend(link.clone().map(|link| (event.id.clone(), link)));
         let thread = link

@@ -203,11 +203,14 @@ fn an_event_counts_only_for_those_who_may_see_it() {
 }
 
 #[test]
-fn a_members_own_state_event_reads_the_room_unless_it_is_their_profile() {
+fn a_members_own_state_event_reads_the_room_unless_the_server_may_send_it_later() {
     let mut room = Room::with(&["ann", "bob"]);
     let kick = Event { sender: user("ann"), ..member("kick", "cara", "leave") };
     let topic = state("topic", "m.room.topic", json!({}));
-    for (own, unread) in [(topic, 0), (kick, 0), (member("renamed", "ann", "join"), 1)] {
+    let invite = |id, to| Event { sender: user("ann"), ..member(id, to, "invite") };
+    let (near, far) = (invite("near", "dan"), invite("far", "fay:far"));
+    let renamed = member("renamed", "ann", "join");
+    for (own, unread) in [(topic, 0), (kick, 0), (near, 0), (renamed, 1), (far, 2)] {
         room.send([message(&format!("before{}", &own.id.as_str()[1..]), "bob", json!({}))]);
         room.send([own]);
         assert_eq!(room.unread("ann"), (unread, 0));
