@@ -46,6 +46,12 @@ A second run at four times the rate had `jemalloc`'s sampling profiler in place 
 The tail holds 20 s of the peak, and so some 25 minutes of this load. After that log nodes and workers grew by under 0.5 MiB a minute, which we did not trace.
 The stores' cache of blocks is filled by point reads at about 2 MiB a minute, so here it would be full after two hours. We did not run that long.
 
+A third run traced it, for 0.3.0: one node of each role under the same profiler, and 2 million writes in 18 minutes, in rooms of six. Once the tail
+and the recent commits had levelled, the worker's live memory went from 314 to 339 MiB over the last 1.1 million or so. Of that, 17 MiB were what it
+remembers of rooms' past changes, which alone grew steadily. That memo is capped at 512 MiB, and at 16 bytes a write it fills over some 30 million writes.
+We did not run until it was full. The log node's two samples, six minutes apart, were 84 and 86 MiB, and differed by rows and entries on their way to
+the disk. That shows no leak, but two samples cannot rule out a small one.
+
 | Option | Verdict |
 |---|---|
 | Keep the tail and the parcels for a minute at most | On paper. Memory would level sooner, but a node must have room for the peak anyway, and a paused worker would reload more often |
