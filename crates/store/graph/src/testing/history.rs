@@ -207,7 +207,9 @@ impl History {
         failed: &HashSet<OwnedEventId>,
     ) -> bool {
         let Received::Missing { parents, outliers, .. } = answer else { return false };
-        assert!(outliers.is_empty() && parents.iter().all(|id| failed.contains(id)), "{answer:?}");
+        assert!(parents.iter().chain(outliers).all(|id| failed.contains(id)), "{answer:?}");
+        // An event is refused unstored if its parent failed a claim in the same batch.
+        request.outliers.extend(self.with_auth_chain(outliers).iter().map(|id| self.signed(id)));
         for event in request.events.clone() {
             if self.parents(&event.id).iter().any(|parent| parents.contains(parent)) {
                 self.bridge_gap(request, &event.id);
