@@ -132,8 +132,8 @@ pub struct PassedOver {
     pub since: u32,
 }
 
-/// Tells an invitee's server that an invite which it has signed is not in the room. It does nothing if
-/// the user is invited, or if that server is in the room and so sees for itself.
+/// Tells an invitee's server that an invite which it has signed is not in the room. That waits while
+/// the user is invited. It does nothing if that server is in the room and sees for itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WithdrawInvite {
     pub room: OwnedRoomId,

@@ -87,6 +87,7 @@ impl<'a> Turn<'a> {
             };
             traffic.except_staying(|| halyard_history::servers(self.txn, self.room));
             let mut crossed = withdrawal::crossed(self.server, self.room, &change.deltas);
+            crossed.extend(withdrawal::outlived(self.server, self.txn, self.room, &change));
             crossed.retain(|_| had_local_members);
             self.publish(change, is_federated, &mut cache.history);
             for invite in crossed {

@@ -243,3 +243,39 @@ fn the_graph_reads_at_every_position_as_it_did_then() {
         past.iter().for_each(|(at, then)| assert_eq!(read(&scene, *at), *then, "at {at}"));
     }
 }
+
+/// The invitee's server may have kept either of two invites, and takes only a removal that cites it.
+#[test]
+fn a_kick_ends_every_invite_that_was_offered() {
+    const CARA: &str = "@cara:c.test";
+    for is_added in [true, false] {
+        let (mut scene, _) = Scene::joined(V11);
+        scene.remote(scene.history.power_levels(ADMIN, &[(ANN, 50)]));
+        let invite = |reason| {
+            draft(
+                ANN,
+                "m.room.member",
+                Some(CARA),
+                json!({"membership": "invite", "reason": reason}),
+            )
+        };
+        let first = scene.send(invite("first")).unwrap();
+        let mut second = OwnedEventId::try_from("$lost").unwrap();
+        if is_added {
+            second = scene.send(invite("second")).unwrap();
+        } else {
+            let (room, invite) = (scene.history.room.clone(), second.clone());
+            let (inviter, invitee) = (ANN.try_into().unwrap(), CARA.try_into().unwrap());
+            let lost = halyard_protocol::errands::WithdrawInvite { room, invite, inviter, invitee };
+            scene.partition.write(lost).unwrap();
+        }
+        assert!(scene.sent_to("c.test").is_empty());
+        scene.send(member(ANN, CARA, "leave")).unwrap();
+        let sent = scene.sent_to("c.test");
+        for invite in [first, second] {
+            let cites =
+                |it: &&Value| it["auth_events"].as_array().unwrap().contains(&json!(invite));
+            assert_eq!(sent.iter().filter(cites).count(), 1);
+        }
+    }
+}
