@@ -515,7 +515,8 @@ async fn nodes_that_run_on_follow_the_map_of_a_log_that_went_back_past_a_forcing
     copy_disks(&mut site, &LOGS[..1]).await?;
     let mut load = Load::new(&site.homeserver).await?;
     let config = Config::load(&site.config("log-1"))?;
-    for _ in 0..2 {
+    // The store may not hear of the last, and from a single one the map would soon catch up.
+    for _ in 0..3 {
         config.network("operator")?.call(&config.log_addresses()[0], Suspend).await?;
         site.until(FORCE, "new epoch").await?;
     }
