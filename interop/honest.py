@@ -100,7 +100,8 @@ async def judge(story: Story, network: Network, weather: list[str]) -> str:
         await story.everyone_speaks()
         await network.quiet()
     is_lasting = await lasting_faults(story, 0)
-    kind = f"{faults[0].split(':')[0]} {'for good' if is_lasting else 'until someone speaks'}"
+    how_long = "although everyone speaks" if is_lasting else "until someone speaks"
+    kind = f"{faults[0].split(':')[0]} {how_long}"
     steps = sorted(story.log + weather, key=lambda line: float(line.split()[0].rstrip(":")))
     print(
         f"FAILED {story}: {kind}",

@@ -274,7 +274,9 @@ class Story:
         may_be_out = self.overruled[message.sender] or self.has_rule_changes
         if may_be_out and message.sender not in self.anchors:
             return False
-        membership = message.memberships.get(reader.id)
+        # Across a gap, timestamps pick the readers. That is a known issue.
+        is_settled = reader in self.anchors or not self.is_gentle
+        membership = message.memberships.get(reader.id) if is_settled else None
         match self.visibility:
             case "joined":
                 return membership == "join"

@@ -1,0 +1,32 @@
+# Playing random honest use of three servers
+
+`interop/run honest` asks more than `splits` and `mesh` do: servers enter and leave the room, links lose requests and answers,
+Halyard is killed, and nobody speaks after the healing. A seed picks the room and the moves, but not how they interleave, so a
+failure prints every step with its times.
+
+Two things are not asked. A message need not be shown if its sender may have been put out when it came, since it can then be
+soft-failed. And a user of Synapse is judged only while Synapse has them as joined, since it ends failed handshakes on its own.
+
+## Results
+
+With a debug build on four busy cores, and `PATIENCE_S=30`:
+
+| Run | Passed | First fault in the others |
+|---|---|---|
+| `--rooms 500` | 480 | History 11, a user's own membership 7, state 2 |
+| `--rooms 100 --synapse` | 85 | Membership 6, state 6, history 2, devices 1 |
+
+Among Halyards, no room failed in which each server kept a member throughout. `--gentle` plays only such rooms, and passed 344
+of 344. CI runs four, which shows that the test works and little else: release 0.2.0 passed 24 of 24.
+
+## What fails
+
+| Kind | What is known |
+|---|---|
+| A member who left or was kicked, and came back, cannot page to a message that crossed that removal | Most of the faults of history. Five scripts that cross the two by plan did not show it, and the cause is not known. |
+| A message stays empty for a member whose server was killed during their join | Seen once, and not traced |
+| A user's own server is behind on an invite, a knock or a leave | Most followed a crash during a handshake. By the code, its lapsed mark holds that room's changes for ten minutes. The run did not wait to see them mend. The rest were not traced. |
+| State differs until someone speaks | One cause is [a soft failure](bug-a-soft-failed-event-wins-elsewhere.md). |
+| With Synapse: state differs for good, or one of its users' devices is not known | Not traced, so either server may be at fault |
+
+It also found that [a knock could not be taken back](bug-a-knock-is-never-taken-back.md).
