@@ -25,6 +25,10 @@ A random test of three servers, with a key withheld, still left a server's users
 both a kick of one of its users and a change of join rules, and the server got only the kick. By the code, the cause is looked for only
 if the first undone join has no new removal. Looking always would show a banned server more state, and was not tried.
 
+The model-run test of this fix found another case, for which none has been tried. If the joiner's own side closed the room, his
+server has the cause already and lacks the other side's tip. A knock that a merge deletes is not ended at home either.
+`known_issues/federation/undone_join_is_not_told_if_own_side_closed.py` shows both, and is expected to fail.
+
 ## Test
 
 `a_server_gets_a_ban_from_a_side_that_did_not_know_of_it` and
