@@ -28,8 +28,14 @@ pub fn survivors(record: &Record, restore: &Restore) -> Record {
     let key_changes = record.key_changes.iter_mut().map(|change| &mut change.span);
     let logins = record.logins.iter_mut().flat_map(|l| once(&mut l.import).chain(&mut l.logout));
     let keys = &mut record.one_time_keys;
-    // A restore takes every earlier key for claimed, and undoes no claim.
-    keys.uploaded.retain(|(_, span)| !restore.is_one_position || span.start >= restore.at);
+    if restore.is_one_position {
+        // A restore takes every earlier key for claimed, and undoes no claim.
+        let earlier = &restore.before.one_time_keys;
+        let claimed: HashSet<_> = earlier.claimed.iter().map(|(key, _)| key).collect();
+        let dropped = earlier.uploaded.iter().filter(|(key, _)| !claimed.contains(key));
+        keys.claimed.extend(dropped.cloned());
+        keys.doubtful_claims -= earlier.doubtful_claims;
+    }
     let key_spans = keys.uploaded.iter_mut().chain(&mut keys.claimed).map(|(_, span)| span);
     let key_spans = key_spans.filter(|_| !restore.is_one_position);
     let spans =

@@ -40,11 +40,12 @@ fn a_restore_must_give_a_reset_and_exactly_what_the_backup_held() {
 
 #[test]
 fn a_restore_undoes_no_claim_and_keeps_the_keys_that_are_uploaded_after_it() {
-    for key in ["k1", "k3"] {
-        assert_eq!(broken_after_restore(|r| r.one_time_keys.claimed[2].0 = key.into()), [Once]);
+    for key in ["k1", "k2", "k3"] {
+        let claim = (key.into(), span(7300, 7310));
+        assert_eq!(broken_after_restore(|r| r.one_time_keys.claimed.push(claim)), [Once]);
     }
-    let unclaimed = ["k5", "k6"].map(|key| (key.into(), span(7100, 7110)));
-    assert_eq!(broken_after_restore(|r| r.one_time_keys.uploaded.extend(unclaimed)), [Durable]);
+    let unclaimed = ("k5".into(), span(7100, 7110));
+    assert_eq!(broken_after_restore(|r| r.one_time_keys.uploaded.push(unclaimed)), [Durable]);
 }
 
 #[test]
