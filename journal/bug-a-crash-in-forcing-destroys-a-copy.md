@@ -16,8 +16,12 @@ The groups that did not need it began a new generation meanwhile. A node that on
 It now does so only when each of its other groups has a majority without it. Until then the replica that was left behind waits, and the
 others take part. So the command can be finished, the lost machine's replicas are rebuilt, and only then is this node.
 
+The model-run test of this fix had two nodes give way together, each counting on the other. So a node first says that it may, and none
+counts on one that says so. If two do and they share a group, both keep their databases and wait, until an operator empties one.
+
 Keeping the command's invitation on disk was rejected: it would let a disk join a generation that a later run had begun without it.
 
 ## Test
 
-`a_store_that_misses_a_part_of_forcing_keeps_the_copies_that_are_needed` in `crates/halyard/tests/operations/forcing.rs`.
+`a_store_that_misses_a_part_of_forcing_keeps_the_copies_that_are_needed` in `crates/halyard/tests/operations/forcing.rs`, and
+`no_node_gives_way_on_the_strength_of_one_that_may_do_so_too` in `crates/base/replica/src/recovery.rs`.

@@ -3,7 +3,10 @@
 use std::{
     collections::BTreeMap,
     io, mem,
-    sync::{Arc, Weak, atomic::AtomicUsize},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
+    },
     time::Duration,
 };
 
@@ -21,7 +24,7 @@ use crate::{
     net::{self, Probe, Refusal},
     pace::Pulse,
     proposals::{Applier, Proposals},
-    recovery::{Report, has_majority},
+    recovery::{Report, keeps_majority},
     replica::{Phase, Replica, Status, StopGuard, stored_report},
     rivals::Fingerprint,
     starting,
@@ -47,6 +50,8 @@ pub struct Replicas {
     doubt: watch::Sender<Option<Doubt>>,
     /// Held while the node finds out whether its database can be set aside.
     giving_way: tokio::sync::Mutex<()>,
+    /// Set before it asks, so that of two nodes that need each other's copies one at least sees it.
+    may_give_way: AtomicBool,
     /// The bytes of entries taken since the disk was exhausted.
     pub overdrawn: AtomicUsize,
 }
@@ -68,6 +73,7 @@ impl Host {
             forced,
             doubt,
             giving_way,
+            may_give_way: AtomicBool::new(false),
             overdrawn,
         };
         let replicas = Arc::new(replicas);
@@ -203,12 +209,13 @@ impl Replicas {
     /// whole database, so it waits for as long as any group would lose its majority by that.
     pub async fn give_way(self: Arc<Self>, left_behind: Arc<Replica>) {
         let Ok(_giving_way) = self.giving_way.try_lock() else { return };
+        self.may_give_way.store(true, SeqCst);
         let Ok(groups) = self.disk.groups() else { return };
         let others = groups.into_iter().filter(|group| *group != left_behind.group);
         let spared = others.map(async |group| {
             let Some(replica) = self.get(group) else { return false };
             let wanted = replica.members.borrow().wanted.clone();
-            replica.storage.log.last().is_none() || has_majority(&replica.ask(&wanted).await)
+            replica.storage.log.last().is_none() || keeps_majority(replica.ask(&wanted).await)
         });
         let cause = format!("{} was recovered or restored without this node", left_behind.group);
         if join_all(Vec::from_iter(spared)).await.into_iter().all(|is_spared| is_spared) {
@@ -222,10 +229,11 @@ impl Replicas {
 
     /// Answered in every phase, so that a cluster which restarts whole comes back.
     pub async fn report(&self, probe: Probe) -> Result<Report, Refusal> {
-        Ok(match self.find(probe).await? {
+        let report = match self.find(probe).await? {
             Found::Open(replica) => replica.report()?,
             Found::Stored(storage, _changing) => stored_report(&self.disk, storage.as_deref())?,
-        })
+        };
+        Ok(Report { may_give_way: self.may_give_way.load(SeqCst), ..report })
     }
 
     pub async fn fingerprint(&self, probe: Probe, index: u64) -> Result<Fingerprint, Refusal> {

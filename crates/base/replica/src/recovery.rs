@@ -45,6 +45,8 @@ pub struct Report {
     pub may_found: bool,
     /// It keeps a damaged database, which may hold the group's history.
     pub has_set_aside: bool,
+    /// Some group has left its node behind, which may set its whole database aside at any moment.
+    pub may_give_way: bool,
     /// It has recovered and caught up.
     pub is_ready: bool,
     /// It is ready, has room on its disk and is not shutting down.
@@ -226,6 +228,12 @@ pub fn has_majority(reports: &Reports) -> bool {
     })
 }
 
+/// Whether these replicas could elect a leader, also after any of them has given way.
+pub fn keeps_majority(mut reports: Reports) -> bool {
+    reports.retain(|_, report| !report.may_give_way);
+    has_majority(&reports)
+}
+
 fn judge_founding(me: &str, members: &Members, reports: &Reports, forced: bool) -> Verdict {
     let wanted = members.wanted_names();
     let is_blank = |report: &Report| report.history.is_none() && (forced || !report.has_set_aside);
@@ -372,6 +380,15 @@ mod tests {
         assert!(is_removed(&own, &peer(30_009)));
         assert!(!is_removed(&own, &peer(10)));
         assert!(!is_removed(&own, &Report { knows_of_loss: true, ..peer(30_009) }));
+    }
+
+    #[test]
+    fn no_node_gives_way_on_the_strength_of_one_that_may_do_so_too() {
+        let peers = |may_give_way| {
+            let [(name, second), third] = [2, 3].map(|id| report(id, 1, 5, &[&[1, 2, 3]]));
+            Reports::from([(name, Report { may_give_way, ..second }), third])
+        };
+        assert_eq!([false, true].map(|it| keeps_majority(peers(it))), [true, false]);
     }
 
     #[test]
