@@ -1,6 +1,6 @@
 # A worker that is far behind reads rows that are newer than its token
 
-Found by reading the code. Open.
+Found by a model's reading of the code. Open.
 
 ## How it showed
 It has not been shown. A store can take back its last 1,024 commits, and a read mark keeps its last eight values. A reader who is further

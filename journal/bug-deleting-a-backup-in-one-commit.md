@@ -1,6 +1,6 @@
 # Deleting a key backup took memory without bound
 
-Found by reading the code.
+Found by a model's reading of the code.
 
 ## How it showed
 

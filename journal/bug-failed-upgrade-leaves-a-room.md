@@ -1,6 +1,6 @@
 # A failed upgrade left its sender in a room that nothing pointed to
 
-Found by reading the code.
+Found by a model's reading of the code.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A locked account still got pushes
 
-Found by reading the code.
+Found by a model's reading of the code.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Slow disks prolonged elections
 
-**Found by** the model-run test of recorded requests.
+Found by the model-run test of recorded requests.
 
 **How it showed.** With syncs of 200 ms a message took 0.5 s. When a store was then killed, its partitions took no write for 9 to 12 s.
 

@@ -1,6 +1,6 @@
 # The lead is handed to a slow disk for ever
 
-**Found by** the model-run test of recorded requests.
+Found by the model-run test of recorded requests.
 
 **How it showed.** The preferred leader of a group took 700 ms over each sync, which cost nothing until it lost the lead once.
 From then on the healthy leader handed over to it, it lost the election, and the next leader handed over again. Writes took up to 12 s.
