@@ -1,0 +1,10 @@
+# Tests made strict again
+
+| Test | Now |
+|---|---|
+| The fault check's sliding client | Removes no room by itself |
+| The simulator's Prompt | Counts a device's back-off after a 429 again. No overload has been played since |
+| `slow_disks_make_no_writer_wander` | Two syncs and 300 ms again, and passes |
+| The dealer's tests | Relief within 5 s is checked again, and passes. The return of shards is not: they [go back only when another worker is late](dealing-shards-by-delay.md) |
+| `slow-links` | Holds writes to 2 s again while every link is slow. It has not been played since, and a transaction that fetches parents once took 3.1 s |
+| Three tests and the simulator's set-up | Each retry has a bound |
