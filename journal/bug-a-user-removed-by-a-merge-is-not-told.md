@@ -25,11 +25,23 @@ A random test of three servers, with a key withheld, still left a server's users
 both a kick of one of its users and a change of join rules, and the server got only the kick. By the code, the cause is looked for only
 if the first undone join has no new removal. Looking always would show a banned server more state, and was not tried.
 
-The model-run test of this fix found another case, for which none has been tried. If the joiner's own side closed the room, his
-server has the cause already and lacks the other side's tip. A knock that a merge deletes is not ended at home either.
-`known_issues/federation/undone_join_is_not_told_if_own_side_closed.py` shows both, and is expected to fail.
+The model-run test of this fix found another case. If the joiner's own side closed the room, his server has the cause already and
+lacks the other side. So where a merge brings no cause, the server is sent one event of the side that lacks it, and may read the state
+before that one. It is the oldest that is as deep as the join, and a message goes without its content. A ban, or an ACL that denies the
+server, rules this out.
+
+## What is left
+
+By the code, if the other side has only messages and none is as deep as the join, the joiner's server can take it for a replay of the
+past (`past.rs`), and he stays joined there. Depth is all that tells such a side from the join's ancestors, unless clocks are trusted.
+
+A knock that a merge deletes is not ended at home. `known_issues/federation/knock_that_a_merge_deletes_is_not_ended.py` shows
+it, and is expected to fail. No fix has been tried. The knocker's server takes any leave that cites the knock, so `withdrawal.rs` could
+write one as it does for an invite. Only the server that hosted the knock should, or the knocker learns which others are in the room,
+and the leave needs a sender that gives away no member.
 
 ## Test
 
-`a_server_gets_a_ban_from_a_side_that_did_not_know_of_it` and
+`a_server_gets_a_ban_from_a_side_that_did_not_know_of_it`,
+`a_server_whose_own_side_closed_the_room_gets_a_bare_event_of_the_other` and
 `a_server_whose_join_a_merge_undoes_gets_the_cause_and_the_state_before_it` in `crates/halyard/tests/unaware.rs`.

@@ -153,6 +153,27 @@ async fn a_server_whose_join_a_merge_undoes_gets_the_cause_and_the_state_before_
 }
 
 #[tokio::test]
+async fn a_server_whose_own_side_closed_the_room_gets_a_bare_event_of_the_other() -> Result<()> {
+    let s = Stage::start().await?;
+    let secret = Draft::message(FAY, &"a secret".repeat(2000)).after([&s.base]);
+    let first = s.far.build(&s.room, secret).await?;
+    let second = s.far.build(&s.room, Draft::message(FAY, "another").after([&first])).await?;
+    s.hear_of_ned().await?;
+    s.ann.set_state(&s.room, "m.room.join_rules", "", json!({ "join_rule": "invite" })).await?;
+    // Only without its content does it fit.
+    s.near.limit_requests(10_000);
+    s.far.deliver(&s.room, &[&first, &second]).await?;
+    gets_event(&s.near, &first).await?;
+    for (event, status) in [(&first, 200), (&second, 403)] {
+        let path = format!("/v1/state_ids/{}?event_id={}", escape(&s.room), escape(event));
+        assert_eq!(s.near.request(Method::GET, &path, None).await?.status, status);
+    }
+    let path = format!("/v1/event/{}", escape(&first));
+    assert_ne!(s.near.request(Method::GET, &path, None).await?.status, 200);
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_side_that_is_shorter_than_the_one_we_joined_through_counts() -> Result<()> {
     let s = Stage::start().await?;
     let (room, dave) = (s.far.create_room(FAY, "11", "public")?, "@dave:near.test");

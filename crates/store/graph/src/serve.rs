@@ -104,7 +104,8 @@ impl Graph<'_> {
     /// newer than the one that ends it.
     pub(crate) fn note_departure(&mut self, old: Option<&Node>, new: Option<&Node>) {
         let is_join = |event: &&Node| event.pdu.membership == Some(Membership::Join);
-        if let Some(user) = old.filter(is_join).and_then(|join| join.pdu.member())
+        if let Some(join) = old.filter(is_join)
+            && let Some(user) = join.pdu.member()
             && new.filter(is_join).is_none()
             && !self.is_local(user)
         {
@@ -113,7 +114,10 @@ impl Graph<'_> {
                 new.filter(|new| new.no > self.last_event_at_start && new.states.is_some());
             let is_first = !self.departures.contains_key(server);
             let cause = || is_first.then(|| self.newest_cause_of_undone_join(server)).flatten();
-            let cause = removal.map(|it| it.no).or_else(cause).max(new.map(|new| new.no));
+            let is_ban = new.is_some_and(|new| new.pdu.membership == Some(Membership::Ban));
+            let side = || (is_first && !is_ban).then(|| self.side_without(join, server)).flatten();
+            let cause = removal.map(|it| it.no).or_else(cause).or_else(side);
+            let cause = cause.max(new.map(|new| new.no));
             let last = self.departures.entry(server.to_owned());
             let last = last.or_insert(self.last_event_at_start);
             *last = cause.unwrap_or(0).max(*last);

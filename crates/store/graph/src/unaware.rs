@@ -86,12 +86,15 @@ impl Graph<'_> {
         let members = self.storage.member_slots(server);
         let missed = removals.iter().filter_map(|id| self.find(id)).filter(|removal| {
             removal.pdu.fields.sender.server_name() != server
-                && removal
-                    .states
-                    .is_some_and(|it| !self.has_member(it.before, &members, Visibility::Joined))
+                && self.is_unaware_of(removal, &members)
         });
         let missed = missed.chain(self.cause_of_departure(server, &members));
-        missed.map(|removal| self.for_peers(&self.readable(&removal)).pdu).collect()
+        // Of a message the server needs only its place in the graph.
+        let shown = missed.map(|event| match event.is_state() {
+            true => self.as_seen_by(&event, &members),
+            false => self.for_peers(&event.pdu.pruned(&self.rules)),
+        });
+        shown.map(|event| event.pdu).collect()
     }
 
     /// For an event that a server is still owed. State and redactions must take effect there first.
@@ -112,19 +115,39 @@ impl Graph<'_> {
         })
     }
 
-    /// That event, if the server was not sent it.
+    /// Where the change that undoes `join` was here already: an event of the side that this turn
+    /// resolves it against. The oldest tells least, but one less deep than the join may be taken
+    /// for the past.
+    pub(crate) fn side_without(&self, join: &Node, server: &ServerName) -> Option<EventNo> {
+        self.admit(server).ok()?;
+        let members = self.storage.member_slots(server);
+        let known = self.last_event_at_start.max(self.last_sealed(&members));
+        let side = (known + 1..=self.head.last_event).map(|no| self.node(no)).filter(|event| {
+            self.was_tip(event) && self.is_unaware_of(event, &members) && !names(event, server)
+        });
+        let is_shallow = |event: &Node| event.pdu.fields.depth < join.pdu.fields.depth;
+        side.min_by_key(|event| is_shallow(event)).map(|event| event.no)
+    }
+
+    fn is_unaware_of(&self, event: &Node, members: &[SlotNo]) -> bool {
+        event.states.is_some_and(|it| !self.has_member(it.before, members, Visibility::Joined))
+    }
+
+    /// Either of those events, if the server was not sent it.
     pub(crate) fn cause_of_departure(
         &self,
         server: &ServerName,
         members: &[SlotNo],
     ) -> Option<Arc<Node>> {
         self.node_if(self.storage.departure(server)).filter(|event| {
-            may_undo_joins(event, server)
-                && event
-                    .states
-                    .is_some_and(|it| !self.has_member(it.before, members, Visibility::Joined))
+            (may_undo_joins(event, server) || self.was_tip(event) && !names(event, server))
+                && self.is_unaware_of(event, members)
         })
     }
+}
+
+fn names(event: &Node, server: &ServerName) -> bool {
+    event.pdu.member().is_some_and(|user| user.server_name() == server)
 }
 
 /// By closing the room, or by taking away an inviter's place or power.

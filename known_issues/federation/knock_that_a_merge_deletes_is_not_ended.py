@@ -1,19 +1,14 @@
-"""After a split heals, all servers agree on whether a user is in the room.
+"""After a split heals, all servers agree on whether a user is knocking.
 
-a.test and c.test share a public room, and the link between them breaks. Bob of b.test joins through c.test, whose moderator then
-makes the room invite-only. Ann on a.test says one thing. The link heals. Resolution puts the new rule first, so it undoes Bob's
-join. His own server must come to the same result.
-`--rejoin`: Bob was in the room before the split, and leaves and joins again in it.
-`--knock`: the room takes knocks, Bob knocks through c.test, and it is Ann who closes it.
+a.test and c.test share a room that takes knocks, and the link between them breaks. Bob of b.test knocks through c.test, and Ann on
+a.test makes the room invite-only. The link heals. Resolution puts the new rule first, so it deletes Bob's knock. His own server must
+come to the same result.
 `--control`: the link never breaks.
 """
 
 import asyncio
-import sys
 
-from fed import CONTROL, act, escape, eventually, join, main, membership, must_arrive, network, put, say, section
-
-REJOIN, KNOCK = "--rejoin" in sys.argv, "--knock" in sys.argv
+from fed import CONTROL, escape, eventually, join, main, membership, must_arrive, network, put, say, section
 
 
 async def case() -> str | None:
@@ -21,22 +16,13 @@ async def case() -> str | None:
         ann, bob, cy = await net.user("a.test", "ann"), await net.user("b.test", "bob"), await net.user("c.test", "cy")
         room = await ann.create_room(power_level_content_override={"users": {ann.user: 100, cy.user: 50}})
         await join(cy, room, "a.test")
-        if REJOIN:
-            await join(bob, room, "c.test")
-        if KNOCK:
-            await put(ann, room, "m.room.join_rules", {"join_rule": "knock"})
+        await put(ann, room, "m.room.join_rules", {"join_rule": "knock"})
         await net.quiet()
         if not CONTROL:
             net.cut("a.test", "c.test")
-        if REJOIN:
-            await act(bob, room, "leave")
-            await asyncio.sleep(1)
-        if KNOCK:
-            await bob.must("POST", f"/knock/{escape(room)}?via=c.test", {})
-        else:
-            await join(bob, room, "c.test")
+        await bob.must("POST", f"/knock/{escape(room)}?via=c.test", {})
         await asyncio.sleep(1)
-        await put(ann if KNOCK else cy, room, "m.room.join_rules", {"join_rule": "invite"})
+        await put(ann, room, "m.room.join_rules", {"join_rule": "invite"})
         await asyncio.sleep(1)
         await say(ann, room, "hello")
         net.heal()
