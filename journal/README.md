@@ -164,12 +164,15 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A reset does not withdraw a key that only the lost history had](bug-a-reset-cannot-withdraw-a-lost-key.md) | Model-run test of clients | Open |
 | [A restore forgets a signing key that came after the backup](bug-a-restore-forgets-a-later-key.md) | Model-run test of the operator's tools | Open |
 | [A restore undoes later logouts and password changes](bug-a-restore-undoes-a-logout.md) | Model-run test of the operator's tools | Open |
+| [Redacting a restored mention takes another's highlight](bug-a-restored-mention-hides-another.md) | Model-run test of the fixes to the graph | Open |
 | [With one member down, the restart of a second stops a group of three](bug-a-second-restart-stops-a-group.md) | Model-run test of storage | Open |
 | [An event that one server soft-fails wins the merge on another](bug-a-soft-failed-event-wins-elsewhere.md) | `interop/run honest` | Open |
 | [The tip before a gap can undo what happened in the gap](bug-a-stale-tip-before-a-gap.md) | Model's review of [claimed state](claimed-state.md) | Open |
+| [A message that waited for a key is listed after its descendants](bug-a-waiting-message-is-listed-last.md) | Model-run test of the fixes to the graph | Open |
 | [A redaction that waits for its target outlasts a demotion](bug-a-waiting-redaction-outlasts-a-demotion.md) | Model's review of [what a departed server reads](what-a-departed-server-reads.md) | Open |
 | [An ancestor can be listed on the wrong side of a gap](bug-an-ancestor-comes-late.md) | Model's review of [judging a branch in one commit](judging-a-branch-in-one-commit.md) | Open |
 | [A dishonest author can keep his message from a new member](bug-an-author-picks-his-readers.md) | Model's review of [claimed state](claimed-state.md) | Open |
+| [Four accounts with slow rules hold up the push of a long message](bug-few-slow-accounts-hold-up-a-push.md) | Model-run test of the fixes to the graph | Open |
 | [A repeated import gives the tokens of devices that are in use](bug-import-gives-a-live-token.md) | Model-run reading of the journal and the docs | Open |
 | [One user can fill the stores' disks](bug-one-user-fills-the-disk.md) | Model-run reading of the journal and the docs | Open |
 | [Redacted text stays in the data folder](bug-redacted-text-stays-on-disk.md) | Model-run reading of the journal and the docs | Open |
@@ -221,6 +224,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A server whose join we heard of late still missed some changes of keys](bug-a-late-server-still-misses-keys.md) | Model-run test of the fixes to federation | Fixed |
 | [A store that came late let the others take writes on old disks](bug-a-late-store-hides-lost-history.md) | Model-run review of the fix for [writes on old disks](bug-writes-are-taken-on-old-disks.md) | Fixed |
 | [A node that could answer but open no connection was handed the lead for ever](bug-a-leader-that-cannot-call.md) | Model-run test of the operator's tools | Fixed |
+| [Someone who had left could speak and redact by dating it before our join](bug-a-leaver-speaks-and-redacts.md) | Model-run test of the fixes to the graph | Fixed |
 | [An `is_dm` list missed the leave of a direct chat](bug-a-list-of-direct-chats-missed-a-leave.md) | Model-run test of clients | Fixed |
 | [Inside a long commit, `state` lacked the value at the timeline's start](bug-a-long-commit-lost-state-at-the-start.md) | Model-run test of sync | Fixed |
 | [After one log node had moved, another could wait for it for ever](bug-a-moved-log-node-is-not-found.md) | Model-run test of the operator's tools | Fixed |

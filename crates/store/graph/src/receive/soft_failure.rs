@@ -6,7 +6,7 @@
 
 use halyard_model::{Error, Membership, Result, StateKey};
 use halyard_protocol::rooms::Source;
-use ruma::OwnedEventId;
+use ruma::{OwnedEventId, events::TimelineEventType};
 use ruma_state_res::Event;
 
 use super::{Basis, Footing, Intake};
@@ -45,7 +45,8 @@ impl Graph<'_> {
     }
 
     /// Whether a message from before our join counts as backfill does, whatever has become of its sender. Either
-    /// a shown event descends from it, or its sender left freely and so has no ban to evade.
+    /// a shown event descends from it, or its sender left freely and so has no ban to evade. A redaction
+    /// is never that, since it can act on what came later.
     fn is_history(&self, event: &Node, footing: Footing, intake: &Intake) -> bool {
         let has_left = || {
             let member = self.at_key(intake.present, &StateKey::member(event.sender().as_str()));
@@ -53,13 +54,16 @@ impl Graph<'_> {
                 it.pdu.membership == Some(Membership::Leave) && it.sender() == event.sender()
             })
         };
-        let is_accepted = |id: &OwnedEventId| self.find(id).is_some_and(|it| it.is_established());
+        let is_earlier = |id: &OwnedEventId| {
+            self.find(id).is_some_and(|it| it.is_established() && self.entry_after(&it).is_some())
+        };
         !event.is_state()
+            && *event.event_type() != TimelineEventType::RoomRedaction
             && self.entry_after(event).is_some()
             && (self.marks(event.id()).late
                 || footing.basis == Basis::Parents
                     && has_left()
-                    && event.prev_events().all(is_accepted))
+                    && event.prev_events().all(is_earlier))
     }
 
     /// For an event that the estimate fails: whether all that it is judged by is as last resolved.

@@ -502,6 +502,25 @@ fn a_rejected_event_is_refused_each_time_that_it_comes() {
     }
 }
 
+#[test]
+fn someone_who_has_left_says_and_erases_nothing_by_dating_it_before_our_join() {
+    let (mut scene, _) = Scene::joined(V11);
+    scene.remote(scene.history.power_levels(ADMIN, &[(BOB, 50)]));
+    let target = scene.remote(message(ADMIN, "not his"));
+    let parents = [scene.remote(message(BOB, "goodbye"))];
+    let cited = scene.history.references(&parents[0]).filter(|id| **id != target);
+    let auth = Vec::from_iter(cited.cloned());
+    scene.remote(member(BOB, BOB, "leave"));
+    let rules = rules_of(&V11).unwrap();
+    for draft in [message(BOB, "spam"), redaction(BOB, &target)] {
+        let place = Place { parents: &parents, auth: &auth, depth: 1, ts: 0 };
+        let events = vec![unsigned_event(&rules, Some(&scene.history.room), &draft, place)];
+        let commit = scene.receive(ReceiveEvents { events, ..scene.history.push(&[]) });
+        assert!(commit.is_none_or(|commit| commit.timeline.is_empty()));
+    }
+    assert!(!scene.is_redacted(&target));
+}
+
 /// The auth rules pass any join for the creator whose only parent is the create event.
 #[test]
 fn nobody_founds_a_room_a_second_time() {
