@@ -28,6 +28,11 @@ def workers(cluster: Halyard) -> list[dict]:
     return [node for node in nodes if node["client_url"]]
 
 
+def haproxy_uses_first_worker(folder: Path) -> bool:
+    log = (folder / "haproxy.log").read_text()
+    return log.rfind("sync-1 is UP") >= log.rfind("sync-1 is DOWN")
+
+
 @pytest.fixture
 def behind_haproxy(tmp_path: Path) -> Iterator[tuple[Halyard, Halyard]]:
     """A cluster of its own, and its name at the address of the shipped HAProxy set-up."""
@@ -39,7 +44,10 @@ def behind_haproxy(tmp_path: Path) -> Iterator[tuple[Halyard, Halyard]]:
     command = ["haproxy", "-db", "-n", "200", "-f", HERE.parent / "deploy/haproxy.cfg"]
     path = f"{os.environ['PATH']}:/usr/sbin"
     try:
-        with subprocess.Popen(command, env={"PATH": path, **addresses}) as haproxy:
+        with (
+            (tmp_path / "haproxy.log").open("w") as log,
+            subprocess.Popen(command, env={"PATH": path, **addresses}, stdout=log) as haproxy,
+        ):
             try:
                 eventually("HAProxy is up", lambda: is_healthy(front.url))
                 yield cluster, front
@@ -50,7 +58,10 @@ def behind_haproxy(tmp_path: Path) -> Iterator[tuple[Halyard, Halyard]]:
 
 
 def test_the_sync_service_carries_on_when_its_worker_is_killed(
-    behind_haproxy: tuple[Halyard, Halyard], log_in: Callable, request: pytest.FixtureRequest
+    behind_haproxy: tuple[Halyard, Halyard],
+    log_in: Callable,
+    request: pytest.FixtureRequest,
+    tmp_path: Path,
 ) -> None:
     cluster, front = behind_haproxy
     ann, bob = (log_in(SLIDING, front.register(name)) for name in ["ann", "bob"])
@@ -68,9 +79,10 @@ def test_the_sync_service_carries_on_when_its_worker_is_killed(
         bob.send(room, f"answer {number}")
         ann.reads(room, f"answer {number}")
         if number == 0:
+            eventually("HAProxy misses it", lambda: not haproxy_uses_first_worker(tmp_path))
             again = subprocess.Popen(node["command"])
             request.addfinalizer(lambda again=again: (again.kill(), again.wait()))
-            eventually("the worker is back", lambda node=node: is_healthy(node["client_url"]))
+            eventually("the worker is back", lambda: haproxy_uses_first_worker(tmp_path))
 
 
 def test_each_part_of_a_response_follows_the_spec(
