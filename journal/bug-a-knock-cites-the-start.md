@@ -32,7 +32,7 @@ A forged join must stay in the state that we resolve and give to other servers. 
 joined, so clients keep her own join. Otherwise they get it without its content.
 
 The reference in `verdicts_tips_and_states_match_the_full_call_after_each_event` works out from whole states which knocks must
-soft-fail, as they delete a key, and which must not. For a knock that only changes others' values, it allows either.
+soft-fail, as they delete a key, and which must not.
 
 ## What cannot be fixed
 

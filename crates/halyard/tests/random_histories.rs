@@ -4,6 +4,9 @@
 //! every client that was ever saved syncs from its old token to the new one. With the arbitrary
 //! resolver, this shows that sync takes resolution as given.
 
+#[path = "../../store/graph/tests/graph/failing.rs"]
+mod failing;
+
 use std::{
     collections::{HashMap, HashSet},
     sync::Arc,
@@ -16,7 +19,10 @@ use halyard::{
     node::Node,
 };
 use halyard_cluster::Cluster;
-use halyard_graph::testing::{ArbitraryResolver, History, LOCAL_SERVER, LOCAL_USERS};
+use halyard_graph::{
+    StandardResolver,
+    testing::{ArbitraryResolver, History, LOCAL_SERVER, LOCAL_USERS, MemoryRoom, local_server},
+};
 use halyard_model::Role;
 use halyard_protocol::rooms::Received;
 use halyard_rooms::Server;
@@ -31,30 +37,34 @@ type State = HashMap<StateKey, String>;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn with_the_resolver_of_the_spec() -> Result<()> {
-    check_histories(|server| server).await
+    check_histories(false).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn with_an_arbitrary_resolver() -> Result<()> {
-    check_histories(|server| Server { resolver: Arc::new(ArbitraryResolver), ..server }).await
+    check_histories(true).await
 }
 
-async fn check_histories(adapt: fn(Server) -> Server) -> Result<()> {
+async fn check_histories(is_arbitrary: bool) -> Result<()> {
     let mut exact_pairs = 0;
     for seed in 0..SEEDS {
-        let checked = check_on_a_new_node(seed, adapt).await;
+        let checked = check_on_a_new_node(seed, is_arbitrary).await;
         exact_pairs += checked.with_context(|| format!("with seed {seed}"))?;
     }
     ensure!(exact_pairs > 1000, "only {exact_pairs} pairs of tokens ended with the user joined");
     Ok(())
 }
 
-async fn check_on_a_new_node(seed: u64, adapt: fn(Server) -> Server) -> Result<usize> {
+async fn check_on_a_new_node(seed: u64, is_arbitrary: bool) -> Result<usize> {
     let folder = tempfile::tempdir()?;
     let config = one_node(folder.path())?;
     let homeserver = Homeserver::new(LOCAL_SERVER, &[config.node.client_url().unwrap()])?;
     let node = Node::open(config).await?;
-    let cluster = node.start(adapt(Server::new(node.identity.clone()))).await?;
+    let mut server = Server::new(node.identity.clone());
+    if is_arbitrary {
+        server.resolver = Arc::new(ArbitraryResolver);
+    }
+    let cluster = node.start(server).await?;
     let mut devices = Vec::new();
     for user in LOCAL_USERS {
         let device = homeserver.register(<&UserId>::try_from(user)?.localpart()).await?;
@@ -62,7 +72,7 @@ async fn check_on_a_new_node(seed: u64, adapt: fn(Server) -> Server) -> Result<u
         device.put(&format!("/profile/{user}/displayname"), json!({ "displayname": null })).await?;
         devices.push(device);
     }
-    let checked = check_history(seed, &cluster, &devices).await;
+    let checked = check_history(seed, is_arbitrary, &cluster, &devices).await;
     node.stop().await;
     checked
 }
@@ -85,7 +95,12 @@ fn one_node(folder: &std::path::Path) -> Result<Config> {
 }
 
 /// Returns how many pairs of tokens ended with the user joined, and so had a state to compare.
-async fn check_history(seed: u64, cluster: &Cluster, devices: &[Device]) -> Result<usize> {
+async fn check_history(
+    seed: u64,
+    is_arbitrary: bool,
+    cluster: &Cluster,
+    devices: &[Device],
+) -> Result<usize> {
     let version = halyard_identity::ROOM_VERSIONS[seed as usize % 3].clone();
     let history = History::random(seed, version, EVENTS);
     let ancestors = ancestors(&history);
@@ -95,6 +110,13 @@ async fn check_history(seed: u64, cluster: &Cluster, devices: &[Device]) -> Resu
         devices.iter().map(|it| Client::all_kinds(it, timeline_limit)).collect();
     let kinds = saved[0].len();
 
+    // A copy of the graph, since no client can read its states while our users are out of the room.
+    let server = match is_arbitrary {
+        true => local_server(ArbitraryResolver),
+        false => local_server(StandardResolver),
+    };
+    let mut copy = MemoryRoom::new(server, history.room.clone(), history.version.clone());
+
     let (mut exact_pairs, mut failed) = (0, HashSet::new());
     for (step, mut delivery) in history.deliveries(seed, seed % 2 == 1).into_iter().enumerate() {
         let mut answer = cluster.write(delivery.clone()).await?;
@@ -103,10 +125,8 @@ async fn check_history(seed: u64, cluster: &Cluster, devices: &[Device]) -> Resu
         }
         let Received::Done { rejected } = answer else { anyhow::bail!("step {step}: {answer:?}") };
         failed.extend(rejected.into_iter().map(|(id, _)| id));
-        // What soft-fails on a claim gets no place either. The graph's own tests hold it to just those.
-        if !delivery.state_before.is_empty() {
-            failed.extend(delivery.events.into_iter().map(|event| event.id));
-        }
+        failed.extend(failing::may_lose_their_place(&history, &delivery, &copy, is_arbitrary));
+        copy.turn(|graph| graph.receive(&delivery))?;
         for (device, saved) in devices.iter().zip(&mut saved) {
             let state = state_if_joined(device, room).await?;
             let moved = saved.iter().map(|client| client.advance(room, state.as_ref(), &ancestors));

@@ -3,7 +3,7 @@
 
 use std::collections::HashSet;
 
-use crate::{cases, receive, room_for};
+use crate::{cases, failing::may_lose_their_place, receive, room_for};
 use halyard_graph::{
     Change, StandardResolver,
     testing::{ArbitraryResolver, History, LOCAL_USERS, MemoryRoom, WholeState},
@@ -24,20 +24,28 @@ struct Commit {
 fn for_each_run(check: impl Fn(u64, &History, &MemoryRoom, &[Commit])) {
     for (seed, version) in cases() {
         let history = History::random(seed, version, 60);
-        for mut room in
-            [room_for(&history, StandardResolver), room_for(&history, ArbitraryResolver)]
-        {
+        for (mut room, is_arbitrary) in [
+            (room_for(&history, StandardResolver), false),
+            (room_for(&history, ArbitraryResolver), true),
+        ] {
             let (mut held, mut failed) = (HashSet::new(), HashSet::new());
             let mut commits = Vec::new();
             for mut request in history.deliveries(seed, true) {
                 let (answer, _) = room.clone().turn(|graph| graph.receive(&request)).unwrap();
                 history.bridge_missing(&mut request, &answer, &failed);
+                let earlier = room.clone();
                 let (rejected, change) = receive(&mut room, &request);
                 failed.extend(rejected.into_iter().map(|(id, _)| id));
-                if !request.state_before.is_empty() {
-                    let is_shown = |id: &_| change.timeline.iter().any(|it| it.event.id == *id);
-                    let ids = request.events.iter().map(|event| event.id.clone());
-                    failed.extend(ids.filter(|id| !is_shown(id)));
+                let ids = request.events.iter().map(|event| event.id.clone());
+                let is_lost =
+                    |id: &OwnedEventId| room.state_before(id).is_none() && !failed.contains(id);
+                let lost = Vec::from_iter(ids.filter(is_lost));
+                if !lost.is_empty() {
+                    let failing = may_lose_their_place(&history, &request, &earlier, is_arbitrary);
+                    assert!(lost.iter().all(|id| failing.contains(id)), "seed {seed}: {lost:?}");
+                    let is_shown = |id| change.timeline.iter().any(|it| it.event.id == id);
+                    assert!(!lost.iter().cloned().any(is_shown), "seed {seed}: {lost:?}");
+                    failed.extend(lost);
                 }
                 held.extend(
                     request.events.into_iter().chain(request.outliers).map(|event| event.id),

@@ -2,6 +2,7 @@
 
 mod changes;
 mod cost;
+mod failing;
 mod resolution;
 mod rules;
 mod signing;

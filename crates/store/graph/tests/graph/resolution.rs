@@ -4,7 +4,11 @@
 
 use std::collections::BTreeSet;
 
-use crate::{cases, receive, room_for};
+use crate::{
+    cases,
+    failing::{harms, would_take},
+    receive, room_for,
+};
 use halyard_graph::{
     StandardResolver,
     testing::{History, WholeState},
@@ -30,14 +34,14 @@ fn tips(history: &History, accepted: &BTreeSet<OwnedEventId>) -> BTreeSet<OwnedE
     accepted - &ancestors(history, accepted)
 }
 
-/// Whether this is a knocker's event that cites what no host offers, and so reaches beyond its key.
-/// If it deletes one, it must soft-fail. `None` leaves that to whether the room would take the new values.
+/// Whether this is a knocker's event that cites what no host offers, and so harms another key, or
+/// whose auth chain brings a way in that the room would refuse.
 fn meddles(
     history: &History,
     accepted: &BTreeSet<OwnedEventId>,
     current: &WholeState,
     event: &OwnedEventId,
-) -> Option<bool> {
+) -> bool {
     let pdu = |id: &OwnedEventId| history.signed(id).pdu.parse::<Value>().unwrap();
     let membership = |id: &OwnedEventId| pdu(id)["content"]["membership"].take();
     let own = StateKey::member(pdu(event)["sender"].as_str().unwrap());
@@ -45,12 +49,13 @@ fn meddles(
         && pdu(event)["state_key"] == own.key
         && current.get(&own).is_some_and(|held| membership(held) == "knock");
     if membership(event) != "knock" && !withdraws {
-        return Some(false);
+        return false;
     }
     let unknown = &history.with_auth_chain([event]) - &history.with_auth_chain(current.values());
     let is_way_in = |id| membership(id) == "join" || membership(id) == "invite";
-    if unknown.difference(accepted).any(is_way_in) {
-        return None;
+    let mut ways_in = unknown.difference(accepted).filter(|id| is_way_in(id));
+    if ways_in.any(|id| !would_take(history, current, &[id])) {
+        return true;
     }
     let parents = BTreeSet::from_iter(history.parents(event).iter().cloned());
     let behind = ancestors(history, &parents);
@@ -58,20 +63,8 @@ fn meddles(
     let before = history.state_before(event);
     let outcome =
         history.resolve_states(left.iter().map(|tip| history.state_after(tip)).chain([before]));
-    let differs = |state: &WholeState| {
-        state
-            .keys()
-            .chain(current.keys())
-            .any(|key| *key != own && state.get(key) != current.get(key))
-    };
     let is_offered = parents.is_subset(accepted) && parents.is_disjoint(&behind);
-    let deletes =
-        |state: &WholeState| current.keys().any(|key| *key != own && !state.contains_key(key));
-    if is_offered || !differs(before) || !differs(&outcome) {
-        Some(false)
-    } else {
-        (deletes(before) && deletes(&outcome)).then_some(true)
-    }
+    !is_offered && [before, &outcome].iter().all(|state| harms(history, &own, current, state))
 }
 
 #[test]
@@ -91,10 +84,9 @@ fn verdicts_tips_and_states_match_the_full_call_after_each_event() {
         for event in history.events.iter().skip_while(|event| **event != first.events[0].id).skip(1)
         {
             let current = room.current_state();
-            let meddles = meddles(&history, &accepted, &current, event);
-            let (rejected, change) = receive(&mut room, &history.push(&[event]));
             let allowed_now = history.is_allowed_by(event, &current)
-                && !meddles.unwrap_or(change.timeline.is_empty());
+                && !meddles(&history, &accepted, &current, event);
+            let (rejected, change) = receive(&mut room, &history.push(&[event]));
             assert_eq!(
                 !rejected.is_empty(),
                 history.is_rejected(event),

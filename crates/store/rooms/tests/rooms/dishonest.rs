@@ -118,24 +118,36 @@ fn a_late_parent_hands_no_tip_over_to_a_false_claim() {
     }
 }
 
-/// `tip <- withheld <- lie <- last`, where `lie` soft-fails and `withheld` comes after `last`.
+/// `tip <- withheld <- lie <- last`, where `lie` soft-fails and `withheld` comes before or after `last`.
 #[test]
 fn a_false_claim_on_a_failed_event_displaces_no_tip() {
-    let (mut scene, _) = Scene::joined(V11);
-    scene.remote(member(CARA, CARA, "join"));
-    let early = scene.remote(message(BOB, "early"));
-    scene.remote(member(ADMIN, CARA, "ban"));
-    let state = scene.state();
-    let withheld = scene.history.append(message(BOB, "withheld"));
-    let auth = scene.history.state_before(&early).clone();
-    let lie = scene.history.add_claiming(&[&withheld], message(CARA, "lie"), auth);
-    let last = scene.history.append(message(BOB, "last"));
-    assert_eq!(scene.receive(scene.claiming(&lie, &early)), None);
-    let mut request = scene.claiming(&lie, &early);
-    request.events.push(scene.history.signed(&last));
-    assert_eq!(timeline(&scene.receive(request).unwrap()), [&last]);
-    scene.push(&[&withheld]);
-    assert_eq!(scene.state(), state);
+    for parent_is_first in [true, false] {
+        let (mut scene, _) = Scene::joined(V11);
+        scene.remote(member(CARA, CARA, "join"));
+        let early = scene.remote(message(BOB, "early"));
+        scene.remote(member(ADMIN, CARA, "ban"));
+        let state = scene.state();
+        let withheld = scene.history.append(message(BOB, "withheld"));
+        let auth = scene.history.state_before(&early).clone();
+        let lie = scene.history.add_claiming(&[&withheld], message(CARA, "lie"), auth);
+        let last = scene.history.append(message(BOB, "last"));
+        assert_eq!(scene.receive(scene.claiming(&lie, &early)), None);
+        if parent_is_first {
+            scene.push(&[&withheld]);
+            // The lie has kept no place, so it is asked for again.
+            let answer = scene.partition.write(scene.history.push(&[&last])).unwrap();
+            assert!(
+                matches!(answer, Received::Missing { parents, .. } if parents == [lie.clone()])
+            );
+            assert_eq!(scene.state(), state);
+        }
+        let mut request = scene.claiming(&lie, &early);
+        request.events.push(scene.history.signed(&last));
+        assert_eq!(timeline(&scene.receive(request).unwrap()), [&last]);
+        assert_eq!(scene.state(), state);
+        scene.push(&[&withheld]);
+        assert_eq!(scene.state(), state);
+    }
 }
 
 /// `tip <- first <- second <- lie`, where the claim for `second` is true.
@@ -577,7 +589,7 @@ fn a_knock_that_cites_an_old_event_puts_nobody_out() {
         let (mut scene, old) = Scene::joined(version);
         scene.remote(member(BEN, BEN, "join"));
         let tip = scene.remote(setting(ADMIN, "join_rules", json!({"join_rule": "knock"})));
-        let state = scene.state();
+        let mut state = scene.state();
         let knock = member(CARA, CARA, "knock");
         let request = match way {
             0 => {
@@ -597,11 +609,14 @@ fn a_knock_that_cites_an_old_event_puts_nobody_out() {
         };
         let knock = scene.history.last();
         assert!(!scene.history.state_before(&knock).contains_key(&StateKey::member(BEN)));
-        scene.receive(request);
+        // Across the gap our tip stays, and version 12 resolves in its favour, so the knock is harmless.
+        let is_harmless = way == 2 && scene.history.version == V12;
+        assert_eq!(scene.receive(request).is_some(), is_harmless);
+        state.extend(is_harmless.then(|| (StateKey::member(CARA), knock.clone())));
+        state.sort();
+        assert_eq!(scene.state(), state);
         scene.push(&[&scene.history.parents(&knock)[0].clone()]);
-        let mut now = scene.state();
-        now.retain(|(key, _)| key.key != CARA);
-        assert_eq!(now, state);
+        assert_eq!(scene.state(), state);
 
         // A server that took the knock builds on it, and we follow.
         let cited = scene.history.add(&[&knock], message(ADMIN, "hello"));
