@@ -17,7 +17,8 @@ A copy that passes its hash replaces one that does not, in the graph and in hist
 synced again, and a version 10 redaction gets its target back and takes effect. An honest author keeps sending until we have answered, so
 no job asks for the copy.
 
-An event from before our join stays pruned. It may have been rightly redacted by an event that we never get, and its author could undo that.
+State or a redaction from before our join stays pruned. It may have been rightly redacted by an event that we never get, and its author could
+undo that. A message from then [is restored](bug-a-message-that-crossed-a-leave-was-hidden.md).
 
 ## What is left
 

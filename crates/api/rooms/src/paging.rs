@@ -7,6 +7,7 @@ use halyard_model::{Cursor, Event, Position, Result};
 use halyard_protocol::{
     accounts::LoadAccounts,
     history::{Entry, Page, ReadRelations, ReadTimeline},
+    rooms::Unreadable,
 };
 use ruma::{OwnedEventId, OwnedUserId, api::client::filter::RoomEventFilter};
 use serde::{Deserialize, de::IgnoredAny};
@@ -42,6 +43,8 @@ pub struct Walked {
     pub more: bool,
     /// The commits before which a backward walk may have passed over missing history, newest first.
     pub gaps: Vec<Position>,
+    /// Other servers' events that are empty, or hidden from the reader.
+    pub unreadable: Vec<Unreadable>,
 }
 
 impl Walk<'_> {
@@ -51,8 +54,8 @@ impl Walk<'_> {
         let filter = EventFilter::from(self.filter.clone());
         let mut sieve = filter.sieve();
         let limit = self.limit.min(LARGEST_PAGE) as usize;
-        let mut walked =
-            Walked { entries: Vec::new(), end: self.from, more: true, gaps: Vec::new() };
+        let (entries, gaps, unreadable) = Default::default();
+        let mut walked = Walked { entries, end: self.from, more: true, gaps, unreadable };
         let (mut scanned, mut gap) = (0, None);
         let (mut bytes_kept, mut bytes_scanned) = (0, 0);
         let is_full =
@@ -88,10 +91,13 @@ impl Walk<'_> {
                 walked.end = past(entry.cursor);
                 let event = &entry.event.event;
                 bytes_scanned += event.bytes();
-                if reader.viewer().can_see(&entry)
-                    && wanted(event)
-                    && sieve.allows(&reader.room, event).await
-                {
+                let is_hidden = !reader.viewer().can_see(&entry);
+                let is_empty =
+                    event.content.as_str() == "{}" && event.unsigned.redacted_because.is_none();
+                if (is_hidden || is_empty) && !reader.ctx.is_local(&event.sender) {
+                    walked.unreadable.push(Unreadable { event: event.id.clone(), is_hidden });
+                }
+                if !is_hidden && wanted(event) && sieve.allows(&reader.room, event).await {
                     bytes_kept += event.bytes();
                     walked.entries.push(entry);
                 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use halyard_answer::PageToken;
+use halyard_federation::ask_authors;
 use halyard_http::{ApiResult, Client, Ctx, Repeatable, Routes, SpeltOut};
 use halyard_model::{Cursor, Position, Result, StateKey};
 use halyard_protocol::history::Entry;
@@ -55,11 +56,20 @@ async fn messages(
     let (from, to) = (body.from.as_deref(), body.to.as_deref());
     let walk = walk(&reader, from, to, body.dir, limit, &body.filter).await?;
     let mut walked = walk.run(&reader).await?;
+    let mut filled = None;
     if reader.is_joined() && !walked.gaps.is_empty() {
-        let filled = backfill(&reader, &walked.gaps).await;
+        filled = backfill(&reader, &walked.gaps).await;
         // Another request may have filled a gap meanwhile, even if this one did not.
         reader = reader.refresh().await?;
         walked = walk_upto(&reader, &walk, filled).await?;
+    }
+    if reader.is_joined() && !walked.unreadable.is_empty() {
+        let events = std::mem::take(&mut walked.unreadable);
+        let asked = ask_authors(&reader.ctx, &reader.room, &reader.user, events).await;
+        if asked.inspect_err(|error| tracing::debug!(%error, "no author was asked")) == Ok(true) {
+            reader = reader.refresh().await?;
+            walked = walk_upto(&reader, &walk, filled).await?;
+        }
     }
 
     let mut response = messages::Response::new();

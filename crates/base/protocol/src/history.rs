@@ -302,3 +302,12 @@ pub struct Forget {
     pub user: OwnedUserId,
 }
 request!(Command Forget by room -> ());
+
+/// Records what a user's membership was at each of these events, by its author's word.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AdmitReader {
+    pub room: OwnedRoomId,
+    pub user: OwnedUserId,
+    pub events: Vec<(OwnedEventId, Membership)>,
+}
+request!(Command AdmitReader by room -> ());

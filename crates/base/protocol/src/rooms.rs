@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use halyard_model::{CommitNo, Json, Position, SignedEvent, Transaction};
+use halyard_model::{CommitNo, Json, Membership, Position, SignedEvent, Transaction};
 use ruma::{
     OwnedEventId, OwnedRoomAliasId, OwnedRoomId, OwnedServerName, OwnedUserId, RoomVersionId,
 };
@@ -288,3 +288,28 @@ pub struct ReadGap {
     pub position: Position,
 }
 request!(Query ReadGap by room -> HashMap<OwnedEventId, OwnedEventId>);
+
+/// What the authors of these events, which `user` cannot read, could settle.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadQuestions {
+    pub room: OwnedRoomId,
+    pub user: OwnedUserId,
+    pub events: Vec<Unreadable>,
+}
+request!(Query ReadQuestions by room -> Vec<Question>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Unreadable {
+    pub event: OwnedEventId,
+    /// Otherwise it is empty.
+    pub is_hidden: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Question {
+    pub event: OwnedEventId,
+    pub author: OwnedServerName,
+    /// The user's member event in the state that is claimed for it, if only that would admit them.
+    pub claimed: Option<(OwnedEventId, Membership)>,
+    pub lacks_content: bool,
+}

@@ -3,6 +3,7 @@
 //! Everything here runs on a sync node, outside any room's queue. It checks signatures and fetches
 //! what is missing, and only then hands a room one finished batch to decide on.
 
+mod authors;
 mod backfill;
 mod branch;
 mod edus;
@@ -22,6 +23,7 @@ mod room;
 mod transaction;
 mod unsent;
 
+pub use authors::ask_authors;
 pub use backfill::backfill;
 pub use errands::run_errands;
 pub use guest::{join, knock, leave};

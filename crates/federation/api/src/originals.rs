@@ -30,7 +30,7 @@ use crate::{
     room::current_state,
 };
 
-const ONE_EVENT: Limits = Limits { time: Duration::from_secs(5), response_bytes: 128 << 10 };
+pub const ONE_EVENT: Limits = Limits { time: Duration::from_secs(5), response_bytes: 128 << 10 };
 const AUTHORS_AT_ONCE: usize = 4;
 const REQUESTS_AN_AUTHOR: usize = 4;
 const STATES_A_BRANCH: usize = 4;

@@ -1,7 +1,7 @@
 //! `/messages` fetches what we missed: before we joined, while we were away, and in other gaps.
 
 use anyhow::Result;
-use halyard_sim::{Device, Dialect, Draft, Topology, escape};
+use halyard_sim::{Device, Dialect, Draft, Method, Topology, escape};
 use serde_json::json;
 
 use crate::{FAY, NED, Stage};
@@ -310,5 +310,80 @@ async fn history_behind_a_hidden_event_that_crosses_our_join_goes_before_the_joi
     s.near.build(&room, old(redaction(NED, &typo)).after([fork])).await?;
     s.far.send(&room, Draft::message(FAY, "later")).await?;
     assert_eq!(history(&s.alice, &room, 10).await?, ["old", "just before", "later"]);
+    Ok(())
+}
+
+/// In a room whose history is for members, Bob joins and leaves. Returns him and those two events.
+async fn came_and_went(s: &Stage) -> Result<(Device, String, String)> {
+    let closed = json!({ "history_visibility": "joined" });
+    s.alice.set_state(&s.room, "m.room.history_visibility", "", closed).await?;
+    let bob = s.server.homeserver.register("bob").await?;
+    let path = format!("/rooms/{}/state/m.room.member/{}", escape(&s.room), escape(&bob.user_id));
+    let member_event = async || {
+        let event = s.alice.get(&format!("{path}?format=event")).await?;
+        anyhow::Ok(event["event_id"].as_str().expect("an id").to_owned())
+    };
+    bob.join(&s.room).await?;
+    let join = member_event().await?;
+    bob.leave(&s.room).await?;
+    let leave = member_event().await?;
+    Ok((bob, join, leave))
+}
+
+/// `join <- {leave <- rejoin, lost <- crossing <- reply}`, where the leave is the oldest by the clock.
+#[tokio::test]
+async fn a_member_who_is_back_pages_to_what_crossed_his_leave_behind_a_gap() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let (bob, join, leave) = came_and_went(&s).await?;
+    let timestamp = s.json(&leave).await?["origin_server_ts"].as_u64().map(|left| left + 1);
+    let later = |sender, body| Draft { timestamp, ..Draft::message(sender, body) };
+    let lost = s.withheld(later(FAY, "lost"), &join).await?;
+    let crossing = s.withheld(later(FAY, "crossing"), &lost).await?;
+    let reply = s.withheld(later(NED, "reply"), &crossing).await?;
+    s.far.set_hidden(&s.room, &lost, true)?;
+    s.far.deliver(&s.room, &[&crossing, &reply]).await?;
+    bob.join(&s.room).await?;
+
+    s.near.set_offline(true);
+    assert_eq!(history(&bob, &s.room, 10).await?, ["crossing"]);
+    s.near.set_offline(false);
+    assert_eq!(history(&bob, &s.room, 10).await?, ["crossing", "reply"]);
+    bob.get(&format!("/rooms/{}/event/{}", escape(&s.room), escape(&reply))).await.map(drop)
+}
+
+/// `join <- leave <- lost <- lie <- secret`, where Fay's server claims the state from before the leave.
+#[tokio::test]
+async fn only_its_author_opens_a_message_to_a_member_who_had_left() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let (bob, _, leave) = came_and_went(&s).await?;
+    let timestamp = s.json(&leave).await?["origin_server_ts"].as_u64().map(|left| left + 1);
+    let later = |sender, body| Draft { timestamp, ..Draft::message(sender, body) };
+    let lost = s.withheld(later(FAY, "lost"), &leave).await?;
+    let lie = s.withheld(later(FAY, "lie"), &lost).await?;
+    let secret = s.withheld(later(NED, "secret"), &lie).await?;
+    let path = format!("/v1/state_ids/{}?event_id={}", escape(&s.room), escape(&leave));
+    let stale = s.far.request(Method::GET, &path, None).await?.ok()?;
+    s.far.answer(&format!("/v1/state_ids/{}", s.room), stale);
+    s.far.set_hidden(&s.room, &lost, true)?;
+    s.far.deliver(&s.room, &[&lie, &secret]).await?;
+    bob.join(&s.room).await?;
+
+    assert_eq!(history(&s.alice, &s.room, 10).await?, ["lie", "secret"]);
+    assert_eq!(history(&bob, &s.room, 10).await?, ["lie"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_message_that_was_fetched_without_its_content_is_asked_of_its_author() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let room = s.far.create_room(FAY, "11", "public")?;
+    s.near.build(&room, Draft::join(NED)).await?;
+    let said = s.near.build(&room, Draft::message(NED, "hello")).await?;
+    let mut copy = json!(s.far.pdu(&room, &said).await?.json);
+    copy["content"] = json!({});
+    let page = json!({ "origin": s.far.name(), "origin_server_ts": 0, "pdus": [copy] });
+    s.far.answer(&format!("/v1/backfill/{room}"), page);
+    s.alice.join_via(&room, s.far.name()).await?;
+    assert_eq!(history(&s.alice, &room, 10).await?, ["hello"]);
     Ok(())
 }

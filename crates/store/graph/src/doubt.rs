@@ -3,11 +3,15 @@
 //! Honest servers build on a liar's events, so a false state is inherited. For such an event, what
 //! our own current state held at the event's timestamp counts instead. Only its author chooses that
 //! timestamp, so a liar can misplace none but its own events.
+//!
+//! That hides an honest message which crossed a user's leave. So its author may bear the claim out.
 
 use std::sync::Arc;
 
-use halyard_model::Membership;
-use ruma::EventId;
+use halyard_model::{Membership, StateKey};
+use halyard_protocol::rooms::{Question, Unreadable};
+use ruma::{EventId, UserId};
+use ruma_state_res::Event;
 
 use crate::{
     Graph, Node, SlotNo,
@@ -58,6 +62,26 @@ impl Graph<'_> {
             Some(doubt) => self.held_at(event, doubt.is_history, state, slot)?.pdu.membership,
             None => self.membership_at(state, slot),
         }
+    }
+
+    /// What only its author can say of an event that `user` cannot read.
+    pub fn question_for_author(&self, unreadable: &Unreadable, user: &UserId) -> Option<Question> {
+        let event = self.find(&unreadable.event).filter(|it| !self.is_local(it.sender()))?;
+        let mut claimed = None;
+        if unreadable.is_hidden {
+            let visibility = self.doubt(event.id())?.visibility;
+            let member = self.at_key(event.states?.before, &StateKey::member(user))?;
+            let membership = member.pdu.membership.filter(|it| visibility.admits(Some(*it), true));
+            claimed = Some((member.id().clone(), membership?));
+        }
+        let lacks_content = event.is_message() && event.is_stripped();
+        let (event, author) = (event.id().clone(), event.sender().server_name().to_owned());
+        (claimed.is_some() || lacks_content).then_some(Question {
+            event,
+            author,
+            claimed,
+            lacks_content,
+        })
     }
 
     /// Goes back from a key's current value to the first that is older than `event`. The claimed

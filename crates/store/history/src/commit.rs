@@ -7,7 +7,7 @@ use halyard_model::{
     TimelineEvent, UnreadChanges,
 };
 use halyard_partition::{Rows, THIS_COMMIT, Txn};
-use halyard_protocol::history::{Forget, NoteKeyChange};
+use halyard_protocol::history::{AdmitReader, Forget, NoteKeyChange};
 use ruma::{OwnedEventId, RoomId, ServerName, UserId};
 
 use crate::{
@@ -168,6 +168,17 @@ pub fn note_key_change(
     if body.totals.encrypted {
         state::note_key_change(txn, &room, &user);
         publish(txn, body.totals, RoomCommit { key_changes: vec![user], ..body }, Vec::new());
+    }
+    Ok(())
+}
+
+pub fn admit_reader(txn: &mut Txn, AdmitReader { room, user, events }: AdmitReader) -> Result<()> {
+    let mut body = empty_body(txn, &room);
+    for (id, membership) in events {
+        body.redacted.extend(events::admit(txn, &room, &id, &user, membership));
+    }
+    if !body.redacted.is_empty() {
+        publish(txn, body.totals, body, Vec::new());
     }
     Ok(())
 }

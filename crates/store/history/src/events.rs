@@ -3,9 +3,11 @@
 
 use std::sync::Arc;
 
-use halyard_model::{Audience, CommitNo, Event, Json, Tally, TimelineEvent, Visibility};
+use halyard_model::{
+    Audience, CommitNo, Event, Json, Membership, Tally, TimelineEvent, Visibility,
+};
 use halyard_partition::{Rows, THIS_COMMIT, Table, Txn};
-use ruma::{EventId, OwnedEventId, OwnedRoomId, RoomId};
+use ruma::{EventId, OwnedEventId, OwnedRoomId, RoomId, UserId};
 use serde::{Deserialize, Serialize};
 
 const EVENTS: Table<(OwnedRoomId, OwnedEventId), Stored> = Table::new(16);
@@ -88,6 +90,25 @@ pub fn redact(txn: &mut Txn, room: &RoomId, stored: Stored, pruned: &Event) -> V
         }));
     }
     changed
+}
+
+/// Sets a user's membership at an event of the timeline. Returns the event if that is a change.
+pub fn admit(
+    txn: &mut Txn,
+    room: &RoomId,
+    id: &EventId,
+    user: &UserId,
+    membership: Membership,
+) -> Option<Arc<Event>> {
+    let mut stored = find(txn, room, id).filter(|stored| stored.in_timeline)?;
+    let exceptions = &mut stored.shown.audience.exceptions;
+    match exceptions.binary_search_by(|(other, _)| (**other).cmp(user)) {
+        Ok(found) if exceptions[found].1 == Some(membership) => return None,
+        Ok(found) => exceptions[found].1 = Some(membership),
+        Err(place) => exceptions.insert(place, (user.to_owned(), Some(membership))),
+    }
+    put(txn, room, &stored);
+    Some(stored.shown.event)
 }
 
 fn rewrite(

@@ -42,6 +42,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
         .command(move |txn, command| receipts::set(txn, &server_name, command))
         .command(move |txn, note| commit::note_key_change(txn, &rekeying, note))
         .command(commit::forget)
+        .command(commit::admit_reader)
         .query(move |view, query| Ok(rosters.read(view, &ours, query)))
         .command(finding::set_listed)
         .query(move |view, query| Ok(finding::read_directory(view, &listing, query)))

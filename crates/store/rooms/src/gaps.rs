@@ -1,4 +1,4 @@
-//! Says what is missing from a gap in a room's timeline.
+//! Says what is missing from a gap in a room's timeline, and what a gap has left unsettled.
 
 use std::collections::HashMap;
 
@@ -8,7 +8,7 @@ use halyard_model::{Cursor, Result};
 use halyard_partition::View;
 use halyard_protocol::{
     history::{ReadEvent, ReadTimeline},
-    rooms::ReadGap,
+    rooms::{Question, ReadGap, ReadQuestions},
 };
 use ruma::OwnedEventId;
 
@@ -47,4 +47,16 @@ pub fn read_gap(
         Ok(())
     })?;
     Ok(open)
+}
+
+pub fn read_questions(
+    server: &Server,
+    view: &View,
+    ReadQuestions { room, user, events }: ReadQuestions,
+) -> Result<Vec<Question>> {
+    let questions = read(server, view, &room, |graph| {
+        let events = events.iter().take_while(|_| view.has_time());
+        Ok(events.filter_map(|event| graph.question_for_author(event, &user)).collect())
+    });
+    Ok(questions?.unwrap_or_default())
 }

@@ -52,6 +52,7 @@ pub fn register(builder: &mut Builder, server: Server) {
         .query(query(&server, queries::read_graph))
         .query(query(&server, queries::read_outline))
         .query(query(&server, gaps::read_gap))
+        .query(query(&server, gaps::read_questions))
         .query(query(&server, omitted::read))
         .query(query(&server, unsent::read_if_redacted))
         .query(query(&server, queries::find_unknown));

@@ -1,11 +1,13 @@
 //! Gives an event that was passed on without its content that content back, when a whole copy comes.
 //!
 //! The hash proves the copy, whoever brings it. But a pruned event may have been rightly redacted, and
-//! only of those since our join can we be sure that the redaction reaches us. So older ones stay.
+//! only of those since our join can we be sure that the redaction reaches us. So older state and
+//! redactions stay. An older message does not: its author could as well have sent it whole before anyone else.
 
 use std::sync::Arc;
 
 use halyard_model::SignedEvent;
+use ruma::events::TimelineEventType;
 
 use super::Intake;
 use crate::{Graph, Node, pdu::Pdu};
@@ -31,10 +33,21 @@ impl Graph<'_> {
     fn lacks_content(&self, held: &Node, copy: &SignedEvent) -> bool {
         held.no <= self.last_event_at_start
             && copy.pdu != held.pdu.signed.pdu
-            && held.redacted_by.is_none()
             && !held.is_rejected()
-            && self.entry().is_none_or(|join| held.no > join.no)
-            && !self.is_past(held)
-            && !held.pdu.is_whole()
+            && (held.is_message()
+                || self.entry().is_none_or(|join| held.no > join.no) && !self.is_past(held))
+            && held.is_stripped()
+    }
+}
+
+impl Node {
+    /// Neither state nor a redaction, so it has no effect on any other event.
+    pub(crate) fn is_message(&self) -> bool {
+        !self.is_state() && self.pdu.fields.kind != TimelineEventType::RoomRedaction
+    }
+
+    /// It lacks its content, and we know of no redaction.
+    pub(crate) fn is_stripped(&self) -> bool {
+        self.redacted_by.is_none() && !self.pdu.is_whole()
     }
 }

@@ -1,0 +1,92 @@
+//! Asks the servers that wrote a page's events for what a third server's word cannot settle.
+//!
+//! A claimed state admits no reader whom our own had lost by then, and a message may have been passed
+//! on without its content. Its author knows whom it was written for, and what it says.
+
+use std::time::Duration;
+
+use futures::{StreamExt, future::ready, stream};
+use halyard_http::Services;
+use halyard_identity::rules_of;
+use halyard_model::{Membership, Result, SignedEvent};
+use halyard_protocol::{
+    history::AdmitReader,
+    rooms::{Question, ReadQuestions, ReceiveEvents, Source, Unreadable},
+};
+use itertools::Itertools;
+use ruma::{
+    OwnedEventId, RoomId, ServerName, UserId,
+    api::federation::event::{get_event, get_room_state_ids},
+};
+
+use crate::{fetch::unless_refused, originals::ONE_EVENT, room::admit};
+
+/// For all of a page's questions, since a client waits.
+const MAX_ASKING_TIME: Duration = Duration::from_secs(5);
+const AUTHORS_AT_ONCE: usize = 8;
+const REQUESTS_AN_AUTHOR: usize = 4;
+
+#[derive(Default)]
+struct Answer {
+    admission: Option<(OwnedEventId, Membership)>,
+    original: Option<SignedEvent>,
+}
+
+/// Returns whether `user` can now read more of `events`.
+pub async fn ask_authors(
+    services: &Services,
+    room: &RoomId,
+    user: &UserId,
+    events: Vec<Unreadable>,
+) -> Result<bool> {
+    let questions =
+        services.read(ReadQuestions { room: room.into(), user: user.into(), events }).await?;
+    let by_author = questions.into_iter().into_group_map_by(|it| it.author.clone());
+    let answers = stream::iter(by_author.into_values()).map(|questions| {
+        let answers = stream::iter(questions).map(|question| ask(services, room, question));
+        let answers = answers.buffer_unordered(REQUESTS_AN_AUTHOR).map(unless_refused);
+        // An author that is out of reach is asked again by the next reader.
+        answers.take_while(|answer| ready(answer.is_ok())).boxed()
+    });
+    let answers = answers.flatten_unordered(AUTHORS_AT_ONCE);
+    let answers: Vec<_> = answers.take_until(tokio::time::sleep(MAX_ASKING_TIME)).collect().await;
+    let answers = answers.into_iter().flatten().flatten();
+    let (admissions, originals): (Vec<_>, Vec<_>) =
+        answers.map(|it| (it.admission, it.original)).unzip();
+    let events = Vec::from_iter(admissions.into_iter().flatten());
+    let outliers = Vec::from_iter(originals.into_iter().flatten());
+    let has_news = !(events.is_empty() && outliers.is_empty());
+    if !outliers.is_empty() {
+        let (events, state_before, source) = (Vec::new(), Vec::new(), Source::Transaction);
+        let copies = ReceiveEvents { room: room.into(), events, outliers, state_before, source };
+        services.cluster.write(copies).await?;
+    }
+    if !events.is_empty() {
+        services
+            .cluster
+            .write(AdmitReader { room: room.into(), user: user.into(), events })
+            .await?;
+    }
+    Ok(has_news)
+}
+
+async fn ask(services: &Services, room: &RoomId, question: Question) -> Result<Answer> {
+    let Question { event, author, claimed, lacks_content } = question;
+    let (author, mut answer): (&ServerName, _) = (&author, Answer::default());
+    let rules = rules_of(&admit(services, room, author).await?)?;
+    if let Some((member_event, membership)) = claimed {
+        let request = get_room_state_ids::v1::Request::new(event.clone(), room.into());
+        if !services.peers.send(author, request).await?.pdu_ids.contains(&member_event) {
+            return Ok(answer);
+        }
+        answer.admission = Some((event.clone(), membership));
+    }
+    if lacks_content {
+        let request = get_event::v1::Request::new(event.clone());
+        let copy = services.peers.send_within(author, request, ONE_EVENT).await?.pdu;
+        let checked = services.peers.check_events(room, &rules, vec![copy]).await.passed;
+        let whole = checked.into_iter().find(|it| it.signed.id == event && !it.fails_hash);
+        answer.original = whole.map(|it| it.signed);
+    }
+    Ok(answer)
+}
