@@ -21,9 +21,10 @@ A merge can also undo a join with no such event, as when the other side made the
 newest change of that commit which can undo joins, and may read the state before it. It resolves that against its own, as the
 others did.
 
-A random test of three servers, with a key withheld, still left a server's users joined there alone in one round of 40. The merge had
-both a kick of one of its users and a change of join rules, and the server got only the kick. By the code, the cause is looked for only
-if the first undone join has no new removal. Looking always would show a banned server more state, and was not tried.
+Random use of three servers showed two merges in which that change was not sent. One also had a kick of another of the server's
+users. In the other the user's own leave, which their rejoin had crossed, won because the room had closed. Any removal in the merge
+was taken for the whole reason. Now only a ban is, or a removal that follows from the join. The cause has a row of its own, since the
+removal may be newer.
 
 The model-run test of this fix found another case. If the joiner's own side closed the room, his server has the cause already and
 lacks the other side. So where a merge brings no cause, the server is sent one event of the side that lacks it, and may read the state
@@ -45,3 +46,5 @@ and the leave needs a sender that gives away no member.
 `a_server_gets_a_ban_from_a_side_that_did_not_know_of_it`,
 `a_server_whose_own_side_closed_the_room_gets_a_bare_event_of_the_other` and
 `a_server_whose_join_a_merge_undoes_gets_the_cause_and_the_state_before_it` in `crates/halyard/tests/unaware.rs`.
+`a_server_whose_user_is_kicked_in_the_merge_that_closes_the_room_gets_both` and
+`a_server_whose_own_leave_outlasts_its_rejoin_is_told_that_the_room_closed` in `crates/halyard/tests/federation/removals.rs`.

@@ -2,13 +2,13 @@
 //! arrive.
 
 use anyhow::Result;
-use halyard_sim::{Device, Draft, RemoteServer, Topology, escape};
+use halyard_sim::{Device, Draft, Method, RemoteServer, Topology, escape};
 use serde_json::{Value, json};
 
 use crate::{FAY, NED, Stage, eventually};
 
 /// Where a first sync lists the room.
-async fn section(device: &Device, room: &str) -> Result<&'static str> {
+pub async fn section(device: &Device, room: &str) -> Result<&'static str> {
     let filter = escape(r#"{"room":{"include_leave":true}}"#);
     let rooms = device.get(&format!("/sync?filter={filter}")).await?["rooms"].take();
     let mut sections = ["join", "invite", "knock", "leave"].into_iter();
@@ -216,4 +216,40 @@ async fn the_acl_of_a_room_that_we_have_left_stops_no_invite() -> Result<()> {
     s.near.invite(&room, NED, alice).await?;
     assert_eq!(section(&s.alice, &room).await?, "invite");
     Ok(())
+}
+
+async fn gets(server: &RemoteServer, event: &str) -> Result<()> {
+    eventually("it is sent", || server.received_pdus().iter().any(|it| it.id == *event)).await
+}
+
+#[tokio::test]
+async fn a_server_whose_user_is_kicked_in_the_merge_that_closes_the_room_gets_both() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let (sam, sue) = (s.stranger.user("sam"), s.stranger.user("sue"));
+    let fork = s.alice.set_power(&s.room, &[(FAY, 50)]).await?;
+    s.stranger.join(&s.room, &sam).await?;
+    s.stranger.send(&s.room, Draft::join(&sue)).await?;
+    let closing = s.withheld(Draft::join_rule(FAY, "invite"), &fork).await?;
+    let kick = s.withheld(Draft::member(FAY, &sam, "leave"), &closing).await?;
+    s.far.deliver(&s.room, &[&closing, &kick]).await?;
+    gets(&s.stranger, &kick).await?;
+    gets(&s.stranger, &closing).await?;
+    let path = format!("/v1/state_ids/{}?event_id={}", escape(&s.room), escape(&closing));
+    s.stranger.request(Method::GET, &path, None).await?.ok().map(drop)
+}
+
+/// `join <- {rejoin, leave <- closing}`, where the host of the rejoin had not heard of the leave.
+#[tokio::test]
+async fn a_server_whose_own_leave_outlasts_its_rejoin_is_told_that_the_room_closed() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let sam = s.stranger.user("sam");
+    s.alice.set_power(&s.room, &[(FAY, 50)]).await?;
+    let join = s.stranger.join(&s.room, &sam).await?;
+    let leave = Draft::member(&sam, &sam, "leave").after([&join]);
+    let leave = s.stranger.build(&s.room, leave).await?;
+    s.stranger.send(&s.room, Draft::join(&sam).after([&join])).await?;
+    let closing = s.withheld(Draft::join_rule(FAY, "invite"), &leave).await?;
+    s.far.deliver(&s.room, &[&closing]).await?;
+    assert_eq!(s.alice.state_id(&s.room, "m.room.member", &sam).await?, leave);
+    gets(&s.stranger, &closing).await
 }

@@ -75,6 +75,8 @@ pub struct Graph<'a> {
     pub(crate) last_event_at_start: EventNo,
     /// As in [`Storage::departure`].
     pub(crate) departures: BTreeMap<OwnedServerName, EventNo>,
+    /// As in [`Storage::cause`], for the servers whose cause has been looked for.
+    pub(crate) causes: BTreeMap<OwnedServerName, EventNo>,
     pub(crate) doubts: HashMap<OwnedEventId, Doubt>,
     pub(crate) has_rejoined: bool,
     /// As in [`Writes`].
@@ -113,6 +115,7 @@ impl<'a> Graph<'a> {
             published_at_start: head.published,
             last_event_at_start: head.last_event,
             departures: BTreeMap::new(),
+            causes: BTreeMap::new(),
             doubts: HashMap::new(),
             has_rejoined: false,
             entry: None,
@@ -140,6 +143,9 @@ impl<'a> Graph<'a> {
         self.note_doubts();
         let seal = self.new_seal();
         let change = self.describe_change()?;
+        for server in self.departures.keys().filter(|server| self.storage.cause(server) != 0) {
+            self.causes.entry(server.clone()).or_default();
+        }
         let nodes = self.written_nodes.iter().map(|no| self.node(*no)).collect();
         let pages = self.forest.into_pages();
         self.head.pages += pages.len() as u32;
@@ -147,7 +153,7 @@ impl<'a> Graph<'a> {
         let slots = self.written_slots.into_iter().collect();
         let caveats = self.written_caveats.into_iter().collect();
         let doubts = self.doubts.into_iter().collect();
-        let Self { head, departures, entry, missing, .. } = self;
+        let Self { head, departures, causes, entry, missing, .. } = self;
         Ok(Some((
             Writes {
                 head,
@@ -160,6 +166,7 @@ impl<'a> Graph<'a> {
                 doubts,
                 seal,
                 departures,
+                causes,
                 slots,
             },
             change,

@@ -112,12 +112,19 @@ impl Graph<'_> {
             let server = user.server_name();
             let removal =
                 new.filter(|new| new.no > self.last_event_at_start && new.states.is_some());
-            let is_first = !self.departures.contains_key(server);
-            let cause = || is_first.then(|| self.newest_cause_of_undone_join(server)).flatten();
-            let is_ban = new.is_some_and(|new| new.pdu.membership == Some(Membership::Ban));
-            let side = || (is_first && !is_ban).then(|| self.side_without(join, server)).flatten();
-            let cause = removal.map(|it| it.no).or_else(cause).or_else(side);
-            let cause = cause.max(new.map(|new| new.no));
+            // Any other removal can cross a join, and wins only if the room has closed too.
+            let speaks_for_itself = removal.is_some_and(|removal| {
+                let mut earlier = self.memberships_up_to(self.node(removal.no));
+                removal.pdu.membership == Some(Membership::Ban)
+                    || earlier.any(|it| it.no == join.no)
+            });
+            if !speaks_for_itself && !self.causes.contains_key(server) {
+                let is_ban = new.is_some_and(|new| new.pdu.membership == Some(Membership::Ban));
+                let side = || (!is_ban).then(|| self.side_without(join, server)).flatten();
+                let cause = self.newest_cause_of_undone_join(server).or_else(side);
+                self.causes.insert(server.to_owned(), cause.unwrap_or(0));
+            }
+            let cause = self.causes.get(server).copied().max(new.map(|new| new.no));
             let last = self.departures.entry(server.to_owned());
             let last = last.or_insert(self.last_event_at_start);
             *last = cause.unwrap_or(0).max(*last);
@@ -148,7 +155,7 @@ impl Graph<'_> {
         };
         let is_cause = |id: &OwnedEventId| {
             matches!(walk, Walk::StateBefore(_))
-                && self.cause_of_departure(server, members).is_some_and(|it| it.id() == id)
+                && self.cause_of_departure(server).is_some_and(|it| it.id() == id)
         };
         let may_ask = |id| was_in_at(id) || is_cause(id);
         match (1..=MAX_PARENTS).contains(&anchors.len()) && anchors.iter().all(may_ask) {

@@ -42,6 +42,8 @@ pub trait Storage {
     /// The last event that a server could read when a user of its last ceased to be joined in
     /// current state, or 0 if none ever has.
     fn departure(&self, server: &ServerName) -> EventNo;
+    /// The event that shows that server why, if a merge undid a join then. Otherwise 0.
+    fn cause(&self, server: &ServerName) -> EventNo;
     /// The join through another server by which we last came into the room, if one is recorded.
     fn entry(&self) -> Option<EventNo>;
     fn slot(&self, key: &StateKey) -> Option<SlotNo>;
@@ -59,6 +61,7 @@ pub struct Writes {
     pub doubts: Vec<(OwnedEventId, Doubt)>,
     pub seal: Option<Seal>,
     pub departures: BTreeMap<OwnedServerName, EventNo>,
+    pub causes: BTreeMap<OwnedServerName, EventNo>,
     pub slots: Vec<(StateKey, SlotNo)>,
     pub entry: Option<EventNo>,
     /// Parents that history lacks, each with an event of the timeline whose commit it goes before.

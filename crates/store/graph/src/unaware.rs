@@ -88,7 +88,7 @@ impl Graph<'_> {
             removal.pdu.fields.sender.server_name() != server
                 && self.is_unaware_of(removal, &members)
         });
-        let missed = missed.chain(self.cause_of_departure(server, &members));
+        let missed = missed.chain(self.cause_of_departure(server));
         // Of a message the server needs only its place in the graph.
         let shown = missed.map(|event| match event.is_state() {
             true => self.as_seen_by(&event, &members),
@@ -105,13 +105,16 @@ impl Graph<'_> {
             .then(|| self.for_peers(&self.readable(&event)).pdu)
     }
 
-    /// Where a merge has undone a join of `server`'s with no event that names it: the last of this
-    /// turn's changes that can do that. The state before it has the others.
+    /// Where a merge has undone a join of `server`'s: the last of this turn's changes that can do
+    /// that, and that it was not sent. The state before it has the others.
     pub(crate) fn newest_cause_of_undone_join(&self, server: &ServerName) -> Option<EventNo> {
+        let members = self.storage.member_slots(server);
         let new = self.last_event_at_start + 1..=self.head.last_event;
         new.rev().find(|no| {
             let event = self.node(*no);
-            may_undo_joins(&event, server) && event.states.is_some() && self.is_current(&event)
+            may_undo_joins(&event, server)
+                && self.is_current(&event)
+                && self.is_unaware_of(&event, &members)
         })
     }
 
@@ -133,16 +136,9 @@ impl Graph<'_> {
         event.states.is_some_and(|it| !self.has_member(it.before, members, Visibility::Joined))
     }
 
-    /// Either of those events, if the server was not sent it.
-    pub(crate) fn cause_of_departure(
-        &self,
-        server: &ServerName,
-        members: &[SlotNo],
-    ) -> Option<Arc<Node>> {
-        self.node_if(self.storage.departure(server)).filter(|event| {
-            (may_undo_joins(event, server) || self.was_tip(event) && !names(event, server))
-                && self.is_unaware_of(event, members)
-        })
+    /// Either of those events.
+    pub(crate) fn cause_of_departure(&self, server: &ServerName) -> Option<Arc<Node>> {
+        self.node_if(self.storage.cause(server))
     }
 }
 

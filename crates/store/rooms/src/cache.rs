@@ -133,6 +133,10 @@ impl Storage for CachedRows<'_> {
         self.rows.departure(server)
     }
 
+    fn cause(&self, server: &ServerName) -> EventNo {
+        self.rows.cause(server)
+    }
+
     fn slot(&self, key: &StateKey) -> Option<SlotNo> {
         let mut entries = self.cache.entries.borrow_mut();
         entries.slots.get(key).copied().or_else(|| {

@@ -30,6 +30,7 @@ pub const TRANSACTIONS: Table<
 > = Table::new(70);
 const CAVEATS: Table<(OwnedRoomId, OwnedEventId), Caveats> = Table::new(75);
 const DEPARTURES: Table<(OwnedRoomId, OwnedServerName), EventNo> = Table::new(76).undoable();
+const CAUSES: Table<(OwnedRoomId, OwnedServerName), EventNo> = Table::new(197).undoable();
 const DOUBTS: Table<(OwnedRoomId, OwnedEventId), Doubt> = Table::new(77).undoable();
 const SEALS: Table<(OwnedRoomId,), Seal> = Table::new(78).undoable();
 const ENTRIES: Table<(OwnedRoomId,), EventNo> = Table::new(190);
@@ -78,6 +79,10 @@ impl Storage for RoomRows<'_> {
         DEPARTURES.get(self.rows, (self.room, server)).unwrap_or_default()
     }
 
+    fn cause(&self, server: &ServerName) -> EventNo {
+        CAUSES.get(self.rows, (self.room, server)).unwrap_or_default()
+    }
+
     fn slot(&self, key: &StateKey) -> Option<SlotNo> {
         SLOTS.get(self.rows, slot_key(self.room, key))
     }
@@ -114,6 +119,7 @@ pub fn write(txn: &mut Txn, room: &RoomId, earlier: &Head, writes: &Writes) {
     writes.doubts.iter().for_each(|(id, doubt)| DOUBTS.put(txn, (room, id), doubt));
     writes.seal.iter().for_each(|seal| SEALS.put(txn, (room,), seal));
     writes.departures.iter().for_each(|(server, last)| DEPARTURES.put(txn, (room, server), last));
+    writes.causes.iter().for_each(|(server, cause)| CAUSES.put(txn, (room, server), cause));
     writes.entry.iter().for_each(|entry| ENTRIES.put(txn, (room,), entry));
     for (parent, listed) in &writes.missing {
         match listed {

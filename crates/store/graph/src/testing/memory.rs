@@ -25,6 +25,7 @@ pub struct MemoryRoom {
     seal: Option<Seal>,
     entry: Option<EventNo>,
     departures: HashMap<OwnedServerName, EventNo>,
+    causes: HashMap<OwnedServerName, EventNo>,
     slots: HashMap<StateKey, SlotNo>,
     /// How many events and pages have been read.
     pub reads: Cell<usize>,
@@ -45,6 +46,7 @@ impl MemoryRoom {
             seal: None,
             entry: None,
             departures: HashMap::new(),
+            causes: HashMap::new(),
             slots: HashMap::new(),
             reads: Cell::new(0),
         }
@@ -65,6 +67,7 @@ impl MemoryRoom {
         self.seal = writes.seal.or(self.seal);
         self.entry = writes.entry.or(self.entry);
         self.departures.extend(writes.departures);
+        self.causes.extend(writes.causes);
         self.slots.extend(writes.slots);
         Ok((reply, change))
     }
@@ -128,6 +131,10 @@ impl Storage for MemoryRoom {
 
     fn departure(&self, server: &ServerName) -> EventNo {
         self.departures.get(server).copied().unwrap_or_default()
+    }
+
+    fn cause(&self, server: &ServerName) -> EventNo {
+        self.causes.get(server).copied().unwrap_or_default()
     }
 
     fn slot(&self, key: &StateKey) -> Option<SlotNo> {
