@@ -83,8 +83,9 @@ pub struct ThreadMark {
 /// What a commit does to unread counts beyond its tally and its read marks.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UnreadChanges {
+    /// One that the tally had before this commit replaces a withdrawn one.
     pub raised: Vec<Alert>,
-    /// Of events that are now redacted.
+    /// Of events that are now redacted, or have got their content.
     pub withdrawn: Vec<Alert>,
     /// In the order of users.
     pub thread_marks: Vec<ThreadMark>,
@@ -180,7 +181,8 @@ impl Unread {
     /// member has read part of a mixed backlog.
     pub fn after(mut self, commit: &RoomCommit, user: &UserId, ignored: &Ignored) -> Option<Self> {
         let UnreadChanges { raised, withdrawn, thread_marks, hidden_from } = &commit.unread;
-        (!hidden_from.contains(user)).then_some(())?;
+        let recounts = raised.iter().any(|alert| alert.number <= self.tally.notifying);
+        (!recounts && !hidden_from.contains(user)).then_some(())?;
         self.add_plain_messages(commit, ignored)?;
         for alert in raised {
             let count = alert.count_for(user, ignored);

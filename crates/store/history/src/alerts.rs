@@ -1,6 +1,6 @@
 //! The events that the room's tally counts wrongly for most members: replies in threads, those
 //! that notify only whom they name, and redacted ones. Each has one row, whoever is to read it.
-//! So has an event that is hidden from some member.
+//! So has an event that is hidden from some member, or that got its content only after it was counted.
 
 use std::collections::BTreeSet;
 
@@ -13,7 +13,9 @@ const EXCEPTIONS: Table<(OwnedRoomId, u64), Exception> = Table::new(49);
 const NEWEST: Table<OwnedRoomId, Newest> = Table::new(50);
 /// For each member, the exceptions that they may not see.
 const HIDDEN: Table<(OwnedRoomId, OwnedUserId, u64), ()> = Table::new(58);
-/// The commits that withdrew any.
+/// Exceptions that highlight everyone, and that the tally took for plain messages.
+const UNTALLIED: Table<(OwnedRoomId, u64), ()> = Table::new(55);
+/// The commits that withdrew or replaced any.
 const WITHDRAWALS: Table<(OwnedRoomId, CommitNo), ()> = Table::new(59);
 
 #[derive(Serialize, Deserialize)]
@@ -45,6 +47,22 @@ pub fn raise(txn: &mut Txn, room: &RoomId, alert: &Alert, hidden_from: &BTreeSet
 pub fn withdraw(txn: &mut Txn, room: &RoomId, alert: &Alert) {
     put(txn, room, alert, true);
     WITHDRAWALS.put(txn, (room, THIS_COMMIT), &());
+}
+
+pub fn replace(txn: &mut Txn, room: &RoomId, tallied: &Alert, alert: &Alert) {
+    put(txn, room, alert, false);
+    WITHDRAWALS.put(txn, (room, THIS_COMMIT), &());
+    if alert.everyone == Urgency::Highlight && tallied.everyone != Urgency::Highlight {
+        UNTALLIED.put(txn, (room, alert.number), &());
+    }
+}
+
+/// What an exception is to the room's tally.
+pub fn as_tallied(rows: &Rows, room: &RoomId, alert: &Alert) -> Urgency {
+    match alert.everyone {
+        Urgency::Highlight if !UNTALLIED.contains(rows, (room, alert.number)) => Urgency::Highlight,
+        _ => Urgency::Notify,
+    }
 }
 
 pub fn last_withdrawal(

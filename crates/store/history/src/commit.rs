@@ -73,6 +73,7 @@ pub fn commit(
             counter.withdraw(txn, &stored);
             timeline::drop_relation(txn, room, &stored);
         } else if stored.in_timeline {
+            counter.recount(txn, &stored, &event);
             timeline::add_relation(txn, room, &event, stored.place);
         }
         let changed = events::redact(txn, room, stored, &event);

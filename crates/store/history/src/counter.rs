@@ -3,7 +3,8 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use halyard_model::{
-    Alert, MEMBER, Membership, RoomCommit, StateKey, Tally, TimelineEvent, UnreadChanges, Urgency,
+    Alert, Event, MEMBER, Membership, RoomCommit, StateKey, Tally, TimelineEvent, UnreadChanges,
+    Urgency,
 };
 use halyard_partition::{Rows, THIS_COMMIT, Txn};
 use ruma::{EventId, OwnedEventId, OwnedUserId, RoomId, ServerName, UserId};
@@ -43,9 +44,7 @@ impl<'a> Counter<'a> {
     }
 
     pub fn count(&mut self, txn: &mut Txn, TimelineEvent { event, audience, .. }: &TimelineEvent) {
-        let state =
-            |kind: &str| state::event_at(txn, self.room, &StateKey::new(kind, ""), THIS_COMMIT);
-        let (everyone, named) = notifying::judge(event, state);
+        let (everyone, named) = self.judge(txn, event);
         // One commit of many joins gives each a long audience.
         let hidden_from = match everyone == Urgency::Silent && named.is_empty() {
             true => BTreeSet::new(),
@@ -86,6 +85,11 @@ impl<'a> Counter<'a> {
         }
     }
 
+    fn judge(&self, rows: &Rows, event: &Event) -> (Urgency, BTreeSet<OwnedUserId>) {
+        let key = |kind: &str| StateKey::new(kind, "");
+        notifying::judge(event, |kind| state::event_at(rows, self.room, &key(kind), THIS_COMMIT))
+    }
+
     fn relation_of(&self, rows: &Rows, id: &EventId) -> Option<Relation> {
         let stored = || relation(&events::find(rows, self.room, id)?.shown.event);
         self.relations.get(id).cloned().or_else(stored)
@@ -114,23 +118,43 @@ impl<'a> Counter<'a> {
 
     /// Call it before `redacted` is pruned.
     pub fn withdraw(&mut self, txn: &mut Txn, redacted: &Stored) {
-        let (event, number) = (&redacted.shown.event, redacted.tally.notifying);
-        if redacted.shown.backfill || event.unsigned.redacted_because.is_some() {
-            return;
-        }
-        let before = timeline::tally_before(txn, self.room, redacted.place);
-        let everyone = before.urgency_of_step_to(redacted.tally);
-        let alert = match alerts::get(txn, self.room, number) {
-            _ if everyone == Urgency::Silent => return,
-            Some(Exception { alert, .. }) => alert,
-            None => {
-                let named = self.members_among(txn, notifying::judge(event, |_| None).1);
-                Alert { number, sender: event.sender.clone(), thread: None, everyone, named }
-            }
-        };
+        let Some(alert) = self.alert_of(txn, redacted) else { return };
         alerts::withdraw(txn, self.room, &alert);
         self.changes.withdrawn.push(alert);
         self.changes.hidden_from.extend(redacted.shown.audience.shuts_out().cloned());
+    }
+
+    /// Counts an event that came pruned as it now reads, under the number that it has. It stays in the
+    /// main timeline, whose marks are the ones that may have passed it.
+    pub fn recount(&mut self, txn: &mut Txn, stored: &Stored, whole: &Event) {
+        let Some(counted) = self.alert_of(txn, stored) else { return };
+        let (everyone, named) = self.judge(txn, whole);
+        let mut named = self.members_among(txn, named);
+        stored.shown.audience.shuts_out().for_each(|user| _ = named.remove(user));
+        let alert = Alert { everyone, named, ..counted.clone() };
+        if alert != counted {
+            alerts::replace(txn, self.room, &counted, &alert);
+            self.changes.withdrawn.push(counted);
+            self.changes.raised.push(alert);
+        }
+    }
+
+    /// How a stored event is counted, if it is.
+    fn alert_of(&self, rows: &Rows, stored: &Stored) -> Option<Alert> {
+        let (event, number) = (&stored.shown.event, stored.tally.notifying);
+        if stored.shown.backfill || event.unsigned.redacted_because.is_some() {
+            return None;
+        }
+        let before = timeline::tally_before(rows, self.room, stored.place);
+        let everyone = before.urgency_of_step_to(stored.tally);
+        match alerts::get(rows, self.room, number) {
+            _ if everyone == Urgency::Silent => None,
+            Some(Exception { alert, .. }) => Some(alert),
+            None => {
+                let named = self.members_among(rows, notifying::judge(event, |_| None).1);
+                Some(Alert { number, sender: event.sender.clone(), thread: None, everyone, named })
+            }
+        }
     }
 
     pub fn save(self, txn: &mut Txn, body: &mut RoomCommit) {

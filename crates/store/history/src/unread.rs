@@ -85,9 +85,8 @@ impl Reader<'_> {
 
     fn correction(&self, exception: &Exception) -> Correction {
         let alert = &exception.alert;
-        let highlights = alert.everyone.count().highlights;
         Correction {
-            tallied: Count { notifications: 1, highlights },
+            tallied: alerts::as_tallied(self.view, self.room, alert).count(),
             right: if alert.thread.is_none() { self.count_of(exception) } else { Count::default() },
         }
     }
