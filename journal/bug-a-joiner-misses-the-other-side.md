@@ -22,7 +22,16 @@ It does the same when such tips come later and change its state, which covers a 
 The joiner took a side that was less deep than its join for [the past](../docs/rooms.md#the-past). An event is now news if it, or
 the state that is claimed for it, has a key that current state lacks, a later value, or a membership that the current one does not
 follow from. No ancestor of the join has, unless resolution has dropped a value. A member could already make an old state a tip
-with an event of its own, so no server gains a power. Where no Halyard sees both sides, the joiner waits until somebody speaks.
+with an event of its own, so no server gains a power.
+
+## What is left
+
+Where no Halyard sees both sides, the joiner waits until somebody speaks. `known_issues/sync/joiner_misses_other_side.py` shows it.
+
+The protocol has an event sent only by its author, to the servers that it knew of, and has no request for a server's tips. All that
+reaches us is the same as if there had been no split, so nothing tells us to ask. A template from `make_join` or `make_leave` does name
+tips. But a split has no bound, so we would have to keep asking every server of every room that we join until it knows of us, the dead ones for ever. That
+was not built.
 
 ## Test
 

@@ -189,6 +189,71 @@ async fn a_side_that_is_shorter_than_the_one_we_joined_through_counts() -> Resul
     Ok(())
 }
 
+/// For all that we know, Ned has stayed. But he may have left, and `near` have refused the topic.
+#[tokio::test]
+async fn a_server_that_joins_through_us_again_gets_what_was_sent_to_its_earlier_stay() -> Result<()>
+{
+    let s = Stage::start().await?;
+    let stay = s.near.join(&s.room, NED).await?;
+    let topic = Draft::state(FAY, "m.room.topic", "", json!({ "topic": "new" }));
+    let topic = s.far.build(&s.room, topic.after([&stay])).await?;
+    s.near.join(&s.room, "@nina:near.test").await?;
+    s.far.deliver(&s.room, &[&topic]).await?;
+    gets_event(&s.near, &topic).await
+}
+
+/// `base <- {Ann sets the topic, Fay closes the room}`
+#[tokio::test]
+async fn a_change_of_ours_that_others_may_have_soft_failed_is_cited() -> Result<()> {
+    let s = Stage::start().await?;
+    let topic = s.ann.set_state(&s.room, "m.room.topic", "", json!({ "topic": "ours" })).await?;
+    s.far.send(&s.room, Draft::join_rule(FAY, "invite").after([&s.base])).await?;
+    until(|| s.far.received_pdus().iter().any(|it| it.prev_events.iter().any(|id| *id == topic)))
+        .await
+}
+
+/// `Ann joins <- {Eve joins, Ann leaves <- the room is closed} <- merge <- it is opened <- Ann joins`
+#[tokio::test]
+async fn a_backlog_that_comes_after_our_rejoin_revives_nobody() -> Result<()> {
+    let s = Stage::start().await?;
+    let (room, eve) = (s.far.create_room(FAY, "11", "public")?, "@eve:far.test");
+    s.ann.join_via(&room, "far.test").await?;
+    let first = s.ann.state_id(&room, "m.room.member", &s.ann.user_id).await?;
+    s.ann.post(&format!("/rooms/{}/leave", escape(&room)), json!({})).await?;
+    until(|| s.far.tips(&room).is_ok_and(|tips| tips != [&*first])).await?;
+    let early = |draft| Draft { timestamp: Some(1), ..draft };
+    let closing = s.far.build(&room, Draft::join_rule(FAY, "invite")).await?;
+    let undone = s.far.build(&room, early(Draft::join(eve).after([&first]))).await?;
+    let merge = Draft::message(FAY, "merge").after([&closing, &undone]);
+    let merge = s.far.build(&room, merge).await?;
+    s.far.build(&room, Draft::join_rule(FAY, "public").after([merge])).await?;
+    s.ann.join_via(&room, "far.test").await?;
+    s.far.deliver(&room, &[undone]).await?;
+    assert!(s.ann.state(&room).await?.iter().all(|event| event["state_key"] != eve));
+    Ok(())
+}
+
+/// `Ann joins <- secret <- {Ann leaves, Fay redacts it <- she leaves} <- Ann joins`
+#[tokio::test]
+async fn a_redaction_in_such_a_backlog_acts_although_its_sender_has_left() -> Result<()> {
+    let s = Stage::start().await?;
+    let (room, eve) = (s.far.create_room(FAY, "11", "public")?, "@eve:far.test");
+    s.far.build(&room, Draft::join(eve)).await?;
+    s.ann.join_via(&room, "far.test").await?;
+    let secret = s.far.send(&room, Draft::message(eve, "a secret")).await?;
+    s.ann.post(&format!("/rooms/{}/leave", escape(&room)), json!({})).await?;
+    until(|| s.far.tips(&room).is_ok_and(|tips| tips != [&*secret])).await?;
+    let redaction = Draft::new(FAY, "m.room.redaction", json!({ "redacts": secret }));
+    let redaction = Draft { timestamp: Some(1), ..redaction.after([&secret]) };
+    let redaction = s.far.build(&room, redaction).await?;
+    s.far.build(&room, Draft::member(FAY, FAY, "leave")).await?;
+    s.ann.join_via(&room, "far.test").await?;
+    s.far.deliver(&room, &[redaction]).await?;
+    let read = s.ann.get(&format!("/rooms/{}/event/{}", escape(&room), escape(&secret))).await?;
+    assert_eq!(read["content"], json!({}));
+    Ok(())
+}
+
 #[tokio::test]
 async fn an_inviter_hears_of_the_invitees_new_keys() -> Result<()> {
     let s = Stage::start().await?;

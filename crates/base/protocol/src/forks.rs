@@ -1,12 +1,27 @@
-//! The shape of a room's graph, for an operator. It holds no event's content.
+//! The shape of a room's graph, for an operator, and what ends its forks.
 
-use halyard_model::Membership;
+use halyard_model::{Membership, Position, SignedEvent};
 use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId};
 use serde::{Deserialize, Serialize};
 
 use crate::request;
 
-/// A few dozen events in a row. The reply is `None` if the room is unknown.
+/// Sends an empty event on the tips, if another server may have soft-failed a change of ours.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CiteContested {
+    pub room: OwnedRoomId,
+}
+request!(Command CiteContested by room -> ());
+
+/// The commit of our rejoin, if any of `events` may lie in the gap before it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadAbsence {
+    pub room: OwnedRoomId,
+    pub events: Vec<SignedEvent>,
+}
+request!(Query ReadAbsence in Bulk by room -> Option<Position>);
+
+/// A few dozen events in a row, without their content. The reply is `None` if the room is unknown.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadOutline {
     pub room: OwnedRoomId,

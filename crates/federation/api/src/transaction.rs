@@ -6,6 +6,7 @@
 use std::{
     collections::{BTreeMap, HashMap},
     sync::LazyLock,
+    time::Duration,
 };
 
 use futures::future::join_all;
@@ -13,7 +14,10 @@ use halyard_http::{ApiResult, Ctx, Services, Signed};
 use halyard_identity::rules_of;
 use halyard_model::{Error, Json, Result};
 use halyard_peers::Pdu;
-use halyard_protocol::rooms::{AdmitServer, ReadRoomVersion, ReceiveFrom, Received, Source};
+use halyard_protocol::{
+    forks::ReadAbsence,
+    rooms::{AdmitServer, ReadRoomVersion, ReceiveFrom, Received, Source},
+};
 use quick_cache::sync::Cache;
 use ruma::{
     OwnedEventId, OwnedRoomId, OwnedServerName, RoomId, RoomVersionId, ServerName,
@@ -21,8 +25,10 @@ use ruma::{
 };
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::value::RawValue;
+use tokio::time::timeout;
 
 use crate::{
+    backfill::backfill,
     branch::Branch,
     edus::{self, ForRooms, RoomEdus},
     fetch::{Fetch, Rejected, unless_refused},
@@ -35,6 +41,8 @@ use crate::{
 
 const MAX_PDUS: usize = 50;
 const MAX_EDUS: usize = 100;
+const MAX_ABSENCE_PAGES: usize = 10;
+const MAX_ABSENCE_TIME: Duration = Duration::from_secs(20);
 
 /// The versions of rooms that have taken events, after which a version is fixed. A server sends its
 /// next transaction only after the answer, so each read before the write would slow its backlog.
@@ -203,6 +211,9 @@ async fn commit(
         branch = Branch::new(events.clone());
     }
     admit(ctx, &room, origin).await?;
+    if let Ok(filled) = timeout(MAX_ABSENCE_TIME, fill_absence(ctx, &room, &events)).await {
+        filled?;
+    }
     let permit = ctx.peers.fetch_permit(origin).await;
     let (services, server, rules) = (ctx.clone(), origin.clone(), rules_of(&version)?);
     let in_room = room.clone();
@@ -224,6 +235,20 @@ async fn commit(
     }
     rejected.extend(refuse(events, "its history could not be fetched"));
     Ok(rejected)
+}
+
+/// Fetches what happened while we were away, as far back as `events` if they are part of it. They then
+/// have their place as history. If no server gives it, they are judged like a side of a split.
+async fn fill_absence(services: &Services, room: &RoomId, events: &[Pdu]) -> Result<()> {
+    let events = Vec::from_iter(events.iter().map(|event| event.signed.clone()));
+    for _ in 0..MAX_ABSENCE_PAGES {
+        let gap = services.read(ReadAbsence { room: room.into(), events: events.clone() }).await?;
+        let Some(gap) = gap else { break };
+        if backfill(services, room, gap).await.is_err() {
+            break;
+        }
+    }
+    Ok(())
 }
 
 /// Takes the events that end an invite or a knock in a room that we are not in. Returns the others.

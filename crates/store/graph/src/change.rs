@@ -11,7 +11,9 @@ use ruma::{OwnedEventId, OwnedServerName};
 use rustc_hash::FxHashMap;
 use serde_json::json;
 
-use crate::{EventNo, Graph, Node, SlotNo, audience::Audiences, pdu::Pdu, storage::Verdict};
+use crate::{
+    Contested, EventNo, Graph, Node, SlotNo, audience::Audiences, pdu::Pdu, storage::Verdict,
+};
 
 #[derive(Debug, Default)]
 pub struct Change {
@@ -34,6 +36,7 @@ pub struct Change {
     pub departing: Vec<OwnedServerName>,
     /// Events for one server alone: an invite of ours to it has ended.
     pub addressed: Vec<(OwnedServerName, Vec<Json>)>,
+    pub contested: Option<Contested>,
 }
 
 /// An event that got its place in the graph during this turn.
@@ -61,7 +64,8 @@ impl Graph<'_> {
     pub(crate) fn describe_change(&mut self) -> Result<Change> {
         self.publish_current();
         self.keep_true_joins();
-        let mut change = Change { gap: self.passes_gap, ..Change::default() };
+        let mut change =
+            Change { gap: self.passes_gap, contested: self.contested(), ..Change::default() };
         let mut outgoing = Vec::new();
         let mut rendered = FxHashMap::default();
         let placed = std::mem::take(&mut self.placed);

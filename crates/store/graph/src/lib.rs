@@ -14,8 +14,10 @@ mod chain;
 mod change;
 mod claims;
 mod conflict;
+mod contested;
 mod doubt;
 mod graph;
+mod hosted;
 mod knockers;
 mod levels;
 mod local;
@@ -39,6 +41,7 @@ mod unchecked;
 mod unplace;
 
 pub use change::Change;
+pub use contested::Contested;
 pub use graph::{Graph, Server};
 pub use resolver::{Conflict, Resolver, StandardResolver};
 pub use storage::{Caveats, Doubt, EventNo, Head, Marks, Node, Seal, SlotNo, Storage, Writes};

@@ -69,6 +69,17 @@ impl Graph<'_> {
         self.add_local(composed, transaction)
     }
 
+    /// Adds an event that its sender did not ask for. If it were shown, it would mark the room as read.
+    pub(crate) fn send_unshown(&mut self, draft: &Draft, now_ms: u64) -> Result<()> {
+        let Composed { node, parents, before } =
+            self.compose(draft, CanonicalJsonObject::new(), now_ms)?;
+        let node = self.place(node, Some(before));
+        self.advance_tips(&parents, Some(&node));
+        let (event, shown) = (node.no, Shown::Never);
+        self.placed.push(Placement { event, shown, gap: false, ours: true, transaction: None });
+        Ok(())
+    }
+
     /// Places and checks a draft without adding it. It is signed if its sender is local.
     pub fn prepare(
         &mut self,

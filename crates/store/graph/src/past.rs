@@ -6,10 +6,11 @@
 
 use std::{cell::OnceCell, sync::Arc};
 
-use halyard_model::Membership;
+use halyard_model::{Membership, SignedEvent};
 use halyard_protocol::rooms::Moment;
+use ruma::OwnedEventId;
 
-use crate::{Graph, Node, storage::State};
+use crate::{Graph, Node, pdu::Pdu, storage::State};
 
 /// When the longest stay of a local user began, if one is joined.
 pub(crate) type JoinedAt = Option<Moment>;
@@ -47,6 +48,22 @@ impl Graph<'_> {
         };
         let claimed = claim.into_iter().flat_map(|claim| self.forest.diff(current, claim));
         is_new(event) || claimed.filter_map(|slot| self.node_if(slot.new)).any(|it| is_new(&it))
+    }
+
+    /// Our rejoin, if one of these events continues what we had when we left and is older than it.
+    /// Only the history between the two tells whether a merge has since overruled that event.
+    pub fn rejoin_that_may_follow(&self, events: &[SignedEvent]) -> Option<OwnedEventId> {
+        let rejoin = self.entry()?;
+        let is_from_before = |id: &OwnedEventId| {
+            self.find(id).is_some_and(|it| it.states.is_some() && it.no < rejoin.no)
+        };
+        let may_precede = |event: &SignedEvent| {
+            event.pdu.parse::<Moment>().is_ok_and(|it| it.precedes(rejoin.pdu.moment()))
+                && !self.holds(&event.id, true)
+                && Pdu::parse(event.clone())
+                    .is_ok_and(|it| it.fields.prev_events.iter().any(is_from_before))
+        };
+        events.iter().any(may_precede).then(|| rejoin.id().clone())
     }
 
     pub(crate) fn is_current(&self, event: &Node) -> bool {

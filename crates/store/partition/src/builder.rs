@@ -1,6 +1,6 @@
 //! Where store crates register their commands, queries and jobs.
 
-use std::{any::Any, collections::HashMap, sync::Arc};
+use std::{any::Any, collections::HashMap, sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::BoxFuture};
 use halyard_cluster::{Cluster, stamped};
@@ -26,6 +26,8 @@ pub trait Job: Portable {
     /// Has a queue of its own for each owner, so that it holds up none of the owner's other jobs.
     /// No reply waits for it.
     const RUNS_APART: bool = false;
+    /// How long each attempt waits first, and with it the rest of its queue.
+    const DELAY: Duration = Duration::ZERO;
 }
 
 pub(crate) type Decide<C> = Arc<dyn Fn(&mut Txn, C) -> Result<<C as Command>::Reply> + Send + Sync>;
@@ -116,7 +118,11 @@ impl Builder {
         run: impl Fn(Cluster, J) -> F + Send + Sync + 'static,
     ) -> &mut Self {
         let run = move |cluster, stamp, job: &[u8]| {
-            stamped(J::IS_STAMPED.then_some(stamp), run(cluster, decode(job))).boxed()
+            let attempt = stamped(J::IS_STAMPED.then_some(stamp), run(cluster, decode(job)));
+            match J::DELAY.is_zero() {
+                true => attempt.boxed(),
+                false => tokio::time::sleep(J::DELAY).then(|()| attempt).boxed(),
+            }
         };
         self.jobs.insert(J::NAME, Box::new(run));
         self

@@ -12,7 +12,7 @@ use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, RoomVersionId};
 use serde_json::Value;
 
 use crate::{
-    creation, invites,
+    creation, hosted, invites,
     omitted::Returned,
     order,
     tables::{HEADS, TRANSACTIONS},
@@ -130,6 +130,10 @@ pub fn receive_from(server: &Server, txn: &mut Txn, command: ReceiveFrom) -> Res
         let mut turn = Turn::new(server, txn, &receive.room);
         turn.head().filter(|head| head.version == version).ok_or_else(unknown_room)?;
         turn.run(|graph| graph.admit(&sender))?;
+        if turn.run(|graph| Ok(graph.rejoin_that_may_follow(&receive.events)))?.is_some() {
+            let (parents, outliers, tips, entry) = Default::default();
+            return Ok(Received::Missing { parents, outliers, tips, entry });
+        }
     }
     receive_events(server, txn, receive)
 }
@@ -151,8 +155,13 @@ pub fn receive_events(server: &Server, txn: &mut Txn, command: ReceiveEvents) ->
     {
         turn.txn.need_time()?;
     }
+    let known = turn.head().map(Head::last_event);
     let received = returned.receive(&mut turn, &command)?;
     if let Received::Done { rejected } = &received {
+        if matches!(command.source, Source::Handshake) && turn.head().map(Head::last_event) > known
+        {
+            command.events.iter().for_each(|event| hosted::note(turn.txn, &command.room, event));
+        }
         metrics::counter!("halyard_room_events_rejected_total").increment(rejected.len() as u64);
     }
     Ok(received)
@@ -198,6 +207,6 @@ fn draft_turn<'a>(
     Ok(turn)
 }
 
-fn now_ms() -> u64 {
+pub fn now_ms() -> u64 {
     MilliSecondsSinceUnixEpoch::now().get().into()
 }

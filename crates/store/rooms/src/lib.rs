@@ -3,11 +3,14 @@
 //! A command opens the room's [`halyard_graph::Graph`] on the partition's rows. Whatever it adds is
 //! written, indexed for sync and queued for other servers in the same commit.
 
+mod absence;
 mod cache;
 mod commands;
+mod contested;
 mod creation;
 mod errands;
 mod gaps;
+mod hosted;
 mod invites;
 mod omitted;
 mod order;
@@ -27,6 +30,7 @@ use halyard_partition::{Builder, Txn, View};
 /// `Server::new(identity)` resolves state as the spec says.
 pub fn register(builder: &mut Builder, server: Server) {
     let server = Arc::new(server);
+    contested::register(builder);
     errands::register(builder);
     invites::register(builder);
     unsent::register(builder);
@@ -42,6 +46,7 @@ pub fn register(builder: &mut Builder, server: Server) {
         .command(command(&server, commands::receive_from))
         .slow_command(command(&server, omitted::join_room))
         .slow_command(command(&server, omitted::pass_over))
+        .slow_command(command(&server, contested::cite))
         .command(command(&server, withdrawal::withdraw))
         .command(command(&server, commands::record_membership))
         .command(command(&server, commands::record_own_membership))
@@ -53,6 +58,7 @@ pub fn register(builder: &mut Builder, server: Server) {
         .query(query(&server, queries::read_outline))
         .query(query(&server, gaps::read_gap))
         .query(query(&server, gaps::read_questions))
+        .query(query(&server, absence::read_absence))
         .query(query(&server, omitted::read))
         .query(query(&server, unsent::read_if_redacted))
         .query(query(&server, queries::find_unknown));

@@ -9,7 +9,7 @@ use ruma::{EventId, RoomId, RoomVersionId, UserId};
 
 use crate::{
     cache::{CachedRows, RoomCache},
-    invites,
+    contested, hosted, invites,
     tables::{self, HEADS, RoomRows},
     traffic::Traffic,
     unsent, withdrawal,
@@ -118,6 +118,10 @@ impl<'a> Turn<'a> {
                 unsent::pass_on(self.txn, self.room, server, tips);
             }
         }
+        for (server, join) in hosted::joins(self.txn, self.room) {
+            let tips = self.run(|graph| Ok(graph.new_tips_from_earlier_stay(&join, known)))?;
+            unsent::pass_on(self.txn, self.room, server, tips);
+        }
         Ok(())
     }
 
@@ -156,7 +160,9 @@ impl<'a> Turn<'a> {
             outgoing,
             departing,
             addressed,
+            contested,
         } = change;
+        contested.into_iter().for_each(|it| contested::note(self.txn, self.room, it));
         if is_federated {
             invites::forget_arrived(self.txn, self.room, &deltas);
             self.introduce_joiners(&deltas);

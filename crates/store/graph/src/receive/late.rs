@@ -11,6 +11,7 @@ use crate::{
     EventNo, Graph, Marks, Node,
     batch::{Arrival, Batch},
     change::Shown,
+    contested::is_empty_event,
     past::JoinedAt,
 };
 
@@ -129,5 +130,7 @@ impl Graph<'_> {
 
 /// A redaction is withheld although it is accepted, unless it is known to be authorised.
 fn may_be_hidden(event: &Node) -> bool {
-    !event.is_established() || event.pdu.fields.kind == TimelineEventType::RoomRedaction
+    !event.is_established()
+        || event.pdu.fields.kind == TimelineEventType::RoomRedaction
+        || is_empty_event(event)
 }

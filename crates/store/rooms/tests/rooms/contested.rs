@@ -1,0 +1,58 @@
+//! Our changes of state that another server may have soft-failed.
+
+use halyard_protocol::forks::{CiteContested, ReadOutline};
+use ruma::RoomVersionId::V11;
+
+use crate::*;
+
+impl Scene {
+    /// Ann changes her name, and `crossing` does not know of it.
+    fn crossed_by(crossing: Draft) -> Self {
+        let (mut scene, _) = Scene::joined(V11);
+        scene.remote(member(BEN, BEN, "join"));
+        let renamed = json!({"membership": "join", "displayname": "Ann"});
+        scene.send(draft(ANN, "m.room.member", Some(ANN), renamed)).unwrap();
+        scene.commit();
+        scene.remote(crossing);
+        scene
+    }
+
+    /// Whether the wait ends with a new event.
+    fn cites(&mut self) -> bool {
+        let newest = self.newest();
+        self.partition.write(CiteContested { room: self.history.room.clone() }).unwrap();
+        self.newest() != newest
+    }
+
+    fn newest(&self) -> OwnedEventId {
+        let query = ReadOutline { room: self.history.room.clone(), around: None };
+        self.partition.read(query).unwrap().unwrap().events.remove(0).id
+    }
+}
+
+fn closing() -> Draft {
+    setting(ADMIN, "join_rules", json!({"join_rule": "invite"}))
+}
+
+#[test]
+fn a_contested_change_is_cited_once_by_an_event_that_no_client_sees() {
+    let mut scene = Scene::crossed_by(closing());
+    assert!(scene.cites());
+    assert_eq!((scene.tips().as_array().unwrap().len(), scene.commit()), (1, None));
+    assert!(!scene.cites());
+}
+
+#[test]
+fn a_change_is_not_cited_if_it_lost_or_what_crossed_it_has_no_bearing_on_it() {
+    let topic = setting(ADMIN, "topic", json!({"topic": "new"}));
+    for crossing in [member(ADMIN, ANN, "ban"), member(BOB, BOB, "leave"), topic] {
+        assert!(!Scene::crossed_by(crossing).cites());
+    }
+}
+
+#[test]
+fn a_change_is_not_cited_if_someone_has_spoken() {
+    let mut scene = Scene::crossed_by(closing());
+    scene.send(message(ANN, "hello")).unwrap();
+    assert!(!scene.cites());
+}
