@@ -1,4 +1,4 @@
-# Four accounts with slow rules hold up the push of a long message
+# Four accounts with slow rules held up the push of a long message
 
 Found by the model-run test of the fixes to the graph.
 
@@ -8,12 +8,13 @@ A user with 300 muted rooms got a message of 50 KB. Its push waited over 5 s beh
 
 ## Cause
 
-`may_be_slow` counts the bytes of all rules, also of those that never read the text, so he shares the four places for slow work.
+[An earlier fix](bug-pushers-wait-for-each-other.md) guessed at slow work from the bytes of all rules, also of those that never read the text.
+So he shared the four places for slow work.
 
-## Why it is still open
+## Fix
 
-No fix has been tried yet. [The change that brought it](bug-pushers-wait-for-each-other.md) stays, since without it sixteen accounts hold up every push.
+The work is counted as it is done. All judging starts among the quick, and starts again among the slow once it has taken about a tenth of a second.
 
 ## Test
 
-`known_issues/accounts/few_slow_accounts_hold_up_a_push.py`, which is expected to fail.
+`many_accounts_with_slow_rules_hold_up_nobody_elses_push` in `crates/halyard/tests/accounts/push.rs`.

@@ -19,7 +19,7 @@ from a node, where it got 512.
 
 With fixed shares, two hung gateways or four dead partitions still filled all places. Now a key takes another only while more are free than
 it holds, a free place goes to whoever holds the fewest, and there are spare ones for keys that hold none. Sixteen accounts with slow
-rules still filled the places for judging, so work that may be slow, by the sizes of the rules and the events, has places of its own.
+rules still filled the places for judging, so [slow work](bug-few-slow-accounts-hold-up-a-push.md) has places of its own.
 
 ## Test
 

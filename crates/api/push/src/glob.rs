@@ -5,6 +5,11 @@
 
 use std::collections::BTreeMap;
 
+use crate::effort::Effort;
+
+/// What a plain search passes over in one step of [`Effort`].
+const BYTES_A_STEP: usize = 8;
+
 /// A text in lower case, since case never matters.
 pub struct Text(String);
 
@@ -27,7 +32,7 @@ impl Text {
         Self(lower_case(text))
     }
 
-    pub fn matches(&self, pattern: &str, extent: Extent) -> bool {
+    pub fn matches(&self, pattern: &str, extent: Extent, effort: &Effort) -> bool {
         let pattern = lower_case(pattern);
         let tokens = pattern.chars().map(|character| match character {
             '?' => Token::AnyOne,
@@ -36,22 +41,29 @@ impl Text {
         });
         // Most keywords are in few messages, and a plain search says so much sooner.
         let longest = pattern.split(['?', '*']).max_by_key(|run| run.len());
-        self.0.contains(longest.unwrap_or_default()) && self.search(tokens, extent)
+        effort.spend(pattern.len())
+            && self.contains(longest.unwrap_or_default(), effort)
+            && self.search(tokens, extent, effort)
     }
 
     /// Here `?` and `*` stand for themselves.
-    pub fn has_words(&self, words: &str) -> bool {
+    pub fn has_words(&self, words: &str, effort: &Effort) -> bool {
         let words = lower_case(words);
-        self.0.contains(&words) && self.search(words.chars().map(Token::Character), Extent::Words)
+        self.contains(&words, effort)
+            && self.search(words.chars().map(Token::Character), Extent::Words, effort)
     }
 
-    fn search(&self, tokens: impl Iterator<Item = Token>, extent: Extent) -> bool {
+    fn contains(&self, part: &str, effort: &Effort) -> bool {
+        effort.spend(self.0.len() / BYTES_A_STEP) && self.0.contains(part)
+    }
+
+    fn search(&self, tokens: impl Iterator<Item = Token>, extent: Extent, effort: &Effort) -> bool {
         let mut tokens = tokens.peekable();
         if tokens.peek().is_none() {
             return self.0.is_empty();
         }
         let mut prefixes = Prefixes::new(tokens);
-        if prefixes.length > self.0.len() {
+        if prefixes.length > self.0.len() || !effort.spend(self.0.len() * prefixes.matched.len()) {
             return false;
         }
         let is_word = |character: char| character.is_ascii_alphanumeric() || character == '_';
@@ -161,24 +173,29 @@ mod tests {
             ("", Whole, "", true),
             ("", Words, "a b", false),
         ] {
-            assert_eq!(Text::new(text).matches(pattern, extent), expected, "{pattern} in {text}");
+            assert_eq!(
+                Text::new(text).matches(pattern, extent, &Effort::unlimited()),
+                expected,
+                "{pattern} in {text}"
+            );
         }
     }
 
     #[test]
     fn a_name_is_no_pattern() {
-        assert!(Text::new("hello a* there").has_words("A*"));
-        assert!(!Text::new("at a loss").has_words("A*"));
+        assert!(Text::new("hello a* there").has_words("A*", &Effort::unlimited()));
+        assert!(!Text::new("at a loss").has_words("A*", &Effort::unlimited()));
     }
 
     #[test]
     fn a_pattern_may_have_any_length() {
+        let effort = &Effort::unlimited();
         for pairs in [31, 32, 33, 64, 2000] {
             let text = Text::new(&"ab".repeat(pairs));
-            assert!(text.matches(&"a?".repeat(pairs), Whole));
-            assert!(text.matches(&format!("{}*", "a*?".repeat(pairs)), Words));
-            assert!(!text.matches(&"?a".repeat(pairs), Words));
-            assert!(!text.matches(&"a?".repeat(pairs - 1), Words));
+            assert!(text.matches(&"a?".repeat(pairs), Whole, effort));
+            assert!(text.matches(&format!("{}*", "a*?".repeat(pairs)), Words, effort));
+            assert!(!text.matches(&"?a".repeat(pairs), Words, effort));
+            assert!(!text.matches(&"a?".repeat(pairs - 1), Words, effort));
         }
     }
 }

@@ -12,10 +12,7 @@ use ruma::{
 };
 use serde_json::{Map, Value, json};
 
-use crate::rules;
-
-/// As for 16 KiB of rules and the longest message.
-const QUICK_BYTES_SQUARED: usize = 1 << 30;
+use crate::{effort::Effort, rules};
 
 /// The state that a [`Scene`] for these events needs, besides its user's member event.
 pub fn keys(events: &[Arc<Event>]) -> Vec<StateKey> {
@@ -30,7 +27,6 @@ pub fn keys(events: &[Arc<Event>]) -> Vec<StateKey> {
 pub struct Rules {
     ruleset: Ruleset,
     ignored: Value,
-    bytes: usize,
 }
 
 impl Rules {
@@ -42,7 +38,7 @@ impl Rules {
         let stored = setting("m.push_rules")["global"].to_string();
         let ruleset =
             serde_json::from_str(&stored).unwrap_or_else(|_| Ruleset::server_default(user));
-        Self { ruleset, ignored: setting("m.ignored_user_list"), bytes: stored.len() }
+        Self { ruleset, ignored: setting("m.ignored_user_list") }
     }
 }
 
@@ -64,17 +60,16 @@ pub struct Notification {
 }
 
 impl Scene {
-    /// Each pattern may pass over each event.
-    pub fn may_be_slow(&self, events: &[Arc<Event>]) -> bool {
-        let text: usize = events.iter().map(|event| event.content.as_str().len()).sum();
-        text.saturating_mul(self.rules.bytes) > QUICK_BYTES_SQUARED
-    }
-
-    pub fn judge(&self, events: &[Arc<Event>]) -> Vec<Notification> {
-        let Ok(context) = contain("push context", || self.context()) else { return Vec::new() };
-        let judge =
-            |event: &Arc<Event>| contain("push", || self.judge_one(event, &context)).ok()?;
-        events.iter().filter_map(judge).collect()
+    /// `None` if that takes more than `effort`.
+    pub fn judge(&self, events: &[Arc<Event>], effort: &Effort) -> Option<Vec<Notification>> {
+        let Ok(context) = contain("push context", || self.context()) else {
+            return Some(Vec::new());
+        };
+        let judge = |event: &Arc<Event>| {
+            contain("push", || self.judge_one(event, &context, effort)).ok()?
+        };
+        let notifications = events.iter().filter_map(judge).collect();
+        (!effort.has_run_out()).then_some(notifications)
     }
 
     fn context(&self) -> PushConditionRoomCtx {
@@ -90,13 +85,18 @@ impl Scene {
         context
     }
 
-    fn judge_one(&self, event: &Event, context: &PushConditionRoomCtx) -> Option<Notification> {
-        let Rules { ruleset, ignored, .. } = &*self.rules;
+    fn judge_one(
+        &self,
+        event: &Event,
+        context: &PushConditionRoomCtx,
+        effort: &Effort,
+    ) -> Option<Notification> {
+        let Rules { ruleset, ignored } = &*self.rules;
         if ignored["ignored_users"].get(event.sender.as_str()).is_some() {
             return None;
         }
         let shown = serde_json::from_str(render_event(event, Some(&self.room), None).get()).ok()?;
-        let actions = rules::actions(ruleset, &shown, context);
+        let actions = rules::actions(ruleset, &shown, context, effort);
         actions.iter().any(Action::should_notify).then(|| self.word(event, actions))
     }
 

@@ -18,6 +18,7 @@ use serde_json::Value;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{
+    effort::Effort,
     judge::{self, Notification, Rules, Scene},
     registry::{DueRooms, Span, Watcher},
     slots::{RETRY_PAUSE, Shared},
@@ -271,11 +272,17 @@ impl<'a> Task<'a> {
             Scene { user: user.clone(), room: room.clone(), joined: totals.joined, rules, state };
         self.save_within(SAVE_SILENT_WITHIN);
         drop(place);
-        let places =
-            if scene.may_be_slow(&events) { &shared.judging_slowly } else { &shared.judging };
-        let place = places.take(user.clone()).await;
-        let judging = tokio::task::spawn_blocking(move || (scene.judge(&events), drop(place)).0);
-        Ok((judging.await.unwrap_or_default(), next))
+        let work = Arc::new((scene, events));
+        let ways =
+            [(&shared.judging, Effort::quick()), (&shared.judging_slowly, Effort::unlimited())];
+        for (places, effort) in ways {
+            let (place, work) = (places.take(user.clone()).await, work.clone());
+            let judge = move || (work.0.judge(&work.1, &effort), drop(place)).0;
+            if let Ok(Some(notifications)) = tokio::task::spawn_blocking(judge).await {
+                return Ok((notifications, next));
+            }
+        }
+        Ok((Vec::new(), next))
     }
 
     /// Tries until the gateway takes or refuses it. Returns false once the pusher is gone.

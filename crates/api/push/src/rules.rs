@@ -12,22 +12,33 @@ use ruma::{
 };
 use serde_json::Value;
 
-use crate::glob::{Extent, Text};
+use crate::{
+    effort::Effort,
+    glob::{Extent, Text},
+};
 
+/// The [`Effort`] of a rule or a condition, apart from its passes over a text or a list.
+const STEPS_A_TEST: usize = 32;
 const BODY: &str = "content.body";
 /// `m.mentions` replaces them.
 const OLD_MENTION_RULES: [&str; 3] =
     [".m.rule.contains_display_name", ".m.rule.contains_user_name", ".m.rule.roomnotif"];
 
 /// `event` is as a client is shown it, with its room's id.
-pub fn actions<'a>(rules: &'a Ruleset, event: &Value, room: &PushConditionRoomCtx) -> &'a [Action] {
-    let mut subject = Subject { event, room, texts: HashMap::new(), has_name: None };
+pub fn actions<'a>(
+    rules: &'a Ruleset,
+    event: &Value,
+    room: &PushConditionRoomCtx,
+    effort: &Effort,
+) -> &'a [Action] {
+    let mut subject = Subject { event, room, effort, texts: HashMap::new(), has_name: None };
     rules.iter().find(|rule| subject.meets_rule(*rule)).map_or(&[], |rule| rule.actions())
 }
 
 struct Subject<'a> {
     event: &'a Value,
     room: &'a PushConditionRoomCtx,
+    effort: &'a Effort,
     /// By their paths. Many rules look at the same few.
     texts: HashMap<Vec<String>, Option<Text>>,
     has_name: Option<bool>,
@@ -37,7 +48,7 @@ impl Subject<'_> {
     fn meets_rule(&mut self, rule: AnyPushRuleRef) -> bool {
         let is_replaced = OLD_MENTION_RULES.contains(&rule.rule_id())
             && self.event["content"].get("m.mentions").is_some();
-        if !rule.enabled() || is_replaced {
+        if !self.effort.spend(STEPS_A_TEST) || !rule.enabled() || is_replaced {
             return false;
         }
         match rule {
@@ -52,7 +63,10 @@ impl Subject<'_> {
     }
 
     fn meets(&mut self, condition: &PushCondition) -> bool {
-        let (event, room) = (self.event, self.room);
+        let Self { event, room, effort, .. } = *self;
+        if !effort.spend(STEPS_A_TEST) {
+            return false;
+        }
         match condition {
             PushCondition::EventMatch(it) => self.matches(&it.key, &it.pattern),
             PushCondition::EventPropertyIs(it) => {
@@ -60,6 +74,7 @@ impl Subject<'_> {
             }
             PushCondition::EventPropertyContains(it) => field(event, &split_path(&it.key))
                 .and_then(Value::as_array)
+                .filter(|values| effort.spend(values.len()))
                 .is_some_and(|values| values.iter().any(|value| equals(value, &it.value))),
             #[expect(deprecated, reason = "users' own rules still have it")]
             PushCondition::ContainsDisplayName => self.has_name(),
@@ -78,13 +93,14 @@ impl Subject<'_> {
 
     fn matches(&mut self, key: &str, pattern: &str) -> bool {
         let extent = if key == BODY { Extent::Words } else { Extent::Whole };
-        self.text(key).is_some_and(|text| text.matches(pattern, extent))
+        let effort = self.effort;
+        self.text(key).is_some_and(|text| text.matches(pattern, extent, effort))
     }
 
     fn has_name(&mut self) -> bool {
-        let name = &self.room.user_display_name;
+        let (name, effort) = (&self.room.user_display_name, self.effort);
         let found = self.has_name.unwrap_or_else(|| {
-            !name.is_empty() && self.text(BODY).is_some_and(|body| body.has_words(name))
+            !name.is_empty() && self.text(BODY).is_some_and(|body| body.has_words(name, effort))
         });
         *self.has_name.insert(found)
     }
@@ -171,7 +187,8 @@ mod tests {
                         "state_key": "@ann:a", "room_id": room.room_id,
                     });
                     let expected = block_on(rules.get_actions(&Raw::new(&event).unwrap(), &room));
-                    assert_eq!(json!(actions(&rules, &event, &room)), json!(expected), "{event}");
+                    let found = actions(&rules, &event, &room, &Effort::unlimited());
+                    assert_eq!(json!(found), json!(expected), "{event}");
                 }
             }
         }

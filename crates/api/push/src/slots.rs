@@ -32,7 +32,7 @@ pub struct Shared {
     pub recall: Recall,
     reading: Places<PartitionId>,
     pub judging: Places<OwnedUserId>,
-    /// For users whose own patterns may take long.
+    /// For work that has turned out to be slow.
     pub judging_slowly: Places<OwnedUserId>,
     /// By the gateway's URL.
     pub sending: Places<String>,

@@ -374,12 +374,20 @@ async fn many_accounts_with_slow_rules_hold_up_nobody_elses_push() -> Result<()>
         user.post("/pushers/set", pusher(&name)).await?;
     }
     stage.bob.leave(hall).await?;
+    // Many rules and a long text are not slow by themselves.
+    for number in 0..200 {
+        let muted = format!("room/!{number:043}:elsewhere.test");
+        for rule in [muted, format!("content/word{number}")] {
+            let body = json!({ "pattern": format!("word{number}"), "actions": [] });
+            stage.bob.put(&format!("/pushrules/global/{rule}"), body).await?;
+        }
+    }
     stage.bob.post("/pushers/set", pusher("phone")).await?;
     for _ in 0..3 {
         ann.say(hall, &("a ".repeat(30_000) + "zz")).await?;
     }
     for _ in 0..10 {
-        let event = ann.say(private, "hello").await?;
+        let event = ann.say(private, &"log line\n".repeat(5_000)).await?;
         assert_eq!(gateway.next().await?["event_id"], event);
     }
     Ok(())
