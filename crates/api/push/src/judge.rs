@@ -14,14 +14,19 @@ use serde_json::{Map, Value, json};
 
 use crate::{effort::Effort, rules};
 
-/// The state that a [`Scene`] for these events needs, besides its user's member event.
-pub fn keys(events: &[Arc<Event>]) -> Vec<StateKey> {
+/// The state that a [`Scene`] of this event needs, besides its user's member event.
+pub fn keys(event: &Event) -> Vec<StateKey> {
     let kinds = ["m.room.create", "m.room.power_levels", "m.room.name", "m.room.canonical_alias"];
-    let members = events.iter().map(|event| &*event.sender).map(StateKey::member);
-    let mut keys: Vec<_> = members.chain(kinds.map(|kind| StateKey::new(kind, ""))).collect();
-    keys.sort_unstable();
-    keys.dedup();
+    let mut keys = Vec::from(kinds.map(|kind| StateKey::new(kind, "")));
+    keys.push(StateKey::member(&*event.sender));
     keys
+}
+
+/// `None` if that takes more than `effort`.
+pub fn notifications(scenes: &[Scene], effort: &Effort) -> Option<Vec<Notification>> {
+    let judge = |scene: &Scene| contain("push", || scene.judge(effort)).ok()?;
+    let notifications = scenes.iter().filter_map(judge).collect();
+    (!effort.has_run_out()).then_some(notifications)
 }
 
 pub struct Rules {
@@ -42,7 +47,11 @@ impl Rules {
     }
 }
 
+/// An event, and its room as it was then.
 pub struct Scene {
+    pub event: Arc<Event>,
+    /// When it counts as written, in milliseconds since the epoch.
+    pub written_ms: u64,
     pub user: OwnedUserId,
     pub room: OwnedRoomId,
     pub joined: u32,
@@ -53,6 +62,7 @@ pub struct Scene {
 pub struct Notification {
     pub room: OwnedRoomId,
     pub event: OwnedEventId,
+    pub written_ms: u64,
     ids: Map<String, Value>,
     /// What a pusher with the format `event_id_only` is not told.
     details: Map<String, Value>,
@@ -60,18 +70,6 @@ pub struct Notification {
 }
 
 impl Scene {
-    /// `None` if that takes more than `effort`.
-    pub fn judge(&self, events: &[Arc<Event>], effort: &Effort) -> Option<Vec<Notification>> {
-        let Ok(context) = contain("push context", || self.context()) else {
-            return Some(Vec::new());
-        };
-        let judge = |event: &Arc<Event>| {
-            contain("push", || self.judge_one(event, &context, effort)).ok()?
-        };
-        let notifications = events.iter().filter_map(judge).collect();
-        (!effort.has_run_out()).then_some(notifications)
-    }
-
     fn context(&self) -> PushConditionRoomCtx {
         let name = self.content(MEMBER, self.user.as_str())["displayname"].take();
         let name = name.as_str().unwrap_or(self.user.localpart()).to_owned();
@@ -85,18 +83,13 @@ impl Scene {
         context
     }
 
-    fn judge_one(
-        &self,
-        event: &Event,
-        context: &PushConditionRoomCtx,
-        effort: &Effort,
-    ) -> Option<Notification> {
-        let Rules { ruleset, ignored } = &*self.rules;
+    fn judge(&self, effort: &Effort) -> Option<Notification> {
+        let (event, Rules { ruleset, ignored }) = (&*self.event, &*self.rules);
         if ignored["ignored_users"].get(event.sender.as_str()).is_some() {
             return None;
         }
         let shown = serde_json::from_str(render_event(event, Some(&self.room), None).get()).ok()?;
-        let actions = rules::actions(ruleset, &shown, context, effort);
+        let actions = rules::actions(ruleset, &shown, &self.context(), effort);
         actions.iter().any(Action::should_notify).then(|| self.word(event, actions))
     }
 
@@ -127,6 +120,7 @@ impl Scene {
         Notification {
             room: self.room.clone(),
             event: event.id.clone(),
+            written_ms: self.written_ms,
             ids: fields(ids),
             details: fields(details),
             tweaks: tweaks.collect(),

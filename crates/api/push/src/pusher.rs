@@ -2,10 +2,13 @@
 
 use std::{collections::HashSet, convert::identity, sync::Arc, time::Duration};
 
-use futures::FutureExt;
+use futures::{
+    FutureExt,
+    future::{try_join, try_join_all},
+};
 use halyard_answer::Viewer;
 use halyard_model::{
-    Cursor, Epoch, Error, Event, Frontier, Hint, Json, Membership, Position, Result, StateKey,
+    Cursor, Epoch, Error, Frontier, Hint, Json, Membership, Position, Result, StateKey,
 };
 use halyard_protocol::{
     At,
@@ -212,8 +215,7 @@ impl<'a> Task<'a> {
         let own_since = self.memberships_since;
         let own_member = || state(own_since, own_since, vec![StateKey::member(user)]);
 
-        // Nothing is told of the room from after the last event that the user may see.
-        let (mut events, mut next, mut seen) = (Vec::new(), None, after.position);
+        let (mut events, mut next) = (Vec::new(), None);
         let joined = stay_after(viewer, after.position).map(Cursor::start_of);
         let before = Cursor::end_of(upto);
         if let Some(after) = joined.map(|it| it.max(after)).filter(|after| *after < before) {
@@ -231,24 +233,20 @@ impl<'a> Task<'a> {
                     && viewer.membership_at(entry.cursor.position) == Some(Membership::Join)
                     && viewer.can_see(entry)
             };
-            for entry in page.entries.iter().filter(is_news) {
-                events.push(entry.event.event.clone());
-                seen = entry.cursor.position;
-            }
+            let news = page.entries.iter().filter(is_news);
+            events.extend(news.map(|entry| (entry.cursor.position, entry.event.event.clone())));
         }
         let invite = viewer
             .memberships
             .last()
             .filter(|last| last.value == Some(Membership::Invite) && last.position > self.cursor);
         if let Some(invite) = invite.filter(|_| next.is_none()) {
-            events.extend(own_member().await?.iter().cloned());
-            seen = invite.position;
+            events.extend(own_member().await?.iter().map(|event| (invite.position, event.clone())));
         }
-        let now = u64::from(MilliSecondsSinceUnixEpoch::now().get());
-        events.retain(|event: &Arc<Event>| {
+        events.retain(|(_, event)| {
             event.sender != *user
                 && event.unsigned.redacted_because.is_none()
-                && now.saturating_sub(event.origin_server_ts) < STALE_AFTER_MS
+                && !is_stale(event.origin_server_ts)
         });
         if events.is_empty() {
             return Ok((Vec::new(), next));
@@ -259,25 +257,31 @@ impl<'a> Task<'a> {
             let settings = found.into_iter().flatten().flat_map(|account| account.settings);
             Rules::new(user, &Vec::from_iter(settings))
         });
-        let totals = ReadChanges { room: room.clone(), after: upto, upto };
-        let totals = recall.read((frontier, upto), room.as_str(), totals, |it| it.totals);
-        let (rules, totals, own, state) = futures::try_join!(
-            rules,
-            totals,
-            own_member(),
-            state(upto, seen, judge::keys(&events))
-        )?;
-        let state = own.iter().chain(&*state).cloned().collect();
-        let scene =
-            Scene { user: user.clone(), room: room.clone(), joined: totals.joined, rules, state };
+        let rooms_then = events.iter().map(|&(at, ref event)| {
+            let totals = ReadChanges { room: room.clone(), after: at, upto: at };
+            let totals = recall.read((frontier, at), room.as_str(), totals, |it| it.totals);
+            try_join(totals, state(upto, at, judge::keys(event)))
+        });
+        let (rules, own, rooms_then) =
+            futures::try_join!(rules, own_member(), try_join_all(rooms_then))?;
+        let scenes =
+            events.into_iter().zip(rooms_then).map(|((_, event), (totals, state))| Scene {
+                written_ms: event.origin_server_ts.min(now_ms()),
+                event,
+                user: user.clone(),
+                room: room.clone(),
+                joined: totals.joined,
+                rules: rules.clone(),
+                state: own.iter().chain(&*state).cloned().collect(),
+            });
+        let scenes: Arc<[Scene]> = scenes.collect();
         self.save_within(SAVE_SILENT_WITHIN);
         drop(place);
-        let work = Arc::new((scene, events));
         let ways =
             [(&shared.judging, Effort::quick()), (&shared.judging_slowly, Effort::unlimited())];
         for (places, effort) in ways {
-            let (place, work) = (places.take(user.clone()).await, work.clone());
-            let judge = move || (work.0.judge(&work.1, &effort), drop(place)).0;
+            let (place, scenes) = (places.take(user.clone()).await, scenes.clone());
+            let judge = move || (judge::notifications(&scenes, &effort), drop(place)).0;
             if let Ok(Some(notifications)) = tokio::task::spawn_blocking(judge).await {
                 return Ok((notifications, next));
             }
@@ -285,7 +289,7 @@ impl<'a> Task<'a> {
         Ok((Vec::new(), next))
     }
 
-    /// Tries until the gateway takes or refuses it. Returns false once the pusher is gone.
+    /// Tries until it is taken, refused or stale. Returns false once the pusher is gone.
     async fn push(&mut self, notification: &Notification) -> Result<bool> {
         let (ctx, sending) = (&self.shared.ctx, &self.shared.sending);
         let (mut pause, mut awaited) = (RETRY_PAUSE, None);
@@ -294,7 +298,7 @@ impl<'a> Task<'a> {
             let (stored, is_redacted) =
                 futures::try_join!(self.current(), self.is_redacted(notification))?;
             let Some(StoredPusher { pusher, is_locked, .. }) = stored else { return Ok(false) };
-            if is_locked || is_redacted {
+            if is_locked || is_redacted || is_stale(notification.written_ms) {
                 count("withheld");
                 break;
             }
@@ -335,6 +339,14 @@ impl<'a> Task<'a> {
         let found = self.shared.ctx.read(query).await?;
         Ok(found.is_some_and(|entry| entry.event.event.unsigned.redacted_because.is_some()))
     }
+}
+
+fn now_ms() -> u64 {
+    MilliSecondsSinceUnixEpoch::now().get().into()
+}
+
+fn is_stale(written_ms: u64) -> bool {
+    now_ms().saturating_sub(written_ms) >= STALE_AFTER_MS
 }
 
 fn count(outcome: &'static str) {

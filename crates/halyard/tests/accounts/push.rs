@@ -24,13 +24,13 @@ struct Gateway {
 }
 
 impl Gateway {
-    /// It rejects the key `stale`.
+    /// It rejects the key `stale`, and always fails on the text `indigestible`.
     async fn with_stage(topology: Topology) -> Result<(Self, Stage)> {
         let ((take, taken), is_down) =
             (mpsc::unbounded_channel(), Arc::new(AtomicBool::new(false)));
         let (fails, (wait, waiting)) = (is_down.clone(), mpsc::unbounded_channel());
         let notify = async move |Json(mut body): Json<Value>| {
-            if fails.load(SeqCst) {
+            if fails.load(SeqCst) || body["notification"]["content"]["body"] == "indigestible" {
                 return Err(StatusCode::INTERNAL_SERVER_ERROR);
             }
             if body["notification"]["devices"][0]["data"]["is_slow"] == true {
@@ -301,6 +301,46 @@ async fn a_push_that_waited_tells_nothing_redacted_and_nothing_from_after_a_ban(
     _ = call.send((StatusCode::SERVICE_UNAVAILABLE, Value::Null));
     let pushed = gateway.next().await?;
     assert_eq!((&pushed["event_id"], &pushed["room_name"]), (&json!(last), &json!("before")));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_push_that_waited_is_judged_by_the_room_as_it_was_then() -> Result<()> {
+    let (mut gateway, stage) = Gateway::with_stage(Topology::Serve).await?;
+    let (ann, bob, room) = (&stage.ann, &stage.bob, &stage.room().await?);
+    let cy = stage.server.homeserver.register("cy").await?;
+    bob.put("/pushrules/global/underride/.m.rule.message/actions", json!({ "actions": [] }))
+        .await?;
+    bob.post("/pushers/set", slow_pusher("phone")).await?;
+    let first = ann.say(room, "first").await?;
+    let call = gateway.next_call().await?;
+    bob.post("/pushers/set", pusher("phone")).await?;
+    let direct = ann.say(room, "to the two of us").await?;
+    cy.join(room).await?;
+    ann.say(room, "to the group").await?;
+    ann.set_power(room, &[(&cy.user_id, 50)]).await?;
+    let to_all = mention(&cy, room, json!({ "room": true })).await?;
+    ann.set_power(room, &[(&cy.user_id, 0)]).await?;
+    let last = mention(ann, room, json!({ "user_ids": [bob.user_id] })).await?;
+    drop(call);
+    for event in [first, direct, to_all, last] {
+        assert_eq!(gateway.next().await?["event_id"], event);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_push_that_always_fails_is_passed_over_once_it_is_a_day_old() -> Result<()> {
+    let (mut gateway, stage) = Gateway::with_stage(Topology::Serve).await?;
+    let (room, far) = (&stage.room().await?, &stage.far.user("far"));
+    stage.far.join(room, far).await?;
+    stage.bob.post("/pushers/set", pusher("phone")).await?;
+    let now = u64::from(ruma::MilliSecondsSinceUnixEpoch::now().get());
+    let timestamp = Some(now - (24 * 3600 - 3) * 1000);
+    let draft = halyard_sim::Draft::message(far, "indigestible");
+    stage.far.send(room, halyard_sim::Draft { timestamp, ..draft }).await?;
+    let next = stage.ann.say(room, "next").await?;
+    assert_eq!(gateway.next().await?["event_id"], next);
     Ok(())
 }
 
