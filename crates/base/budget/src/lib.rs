@@ -19,6 +19,7 @@ mod ranks;
 mod requeue;
 mod tab;
 mod throttle;
+mod turns;
 
 pub use admission::{Access, admit, take_share, work_of, writes_are_waiting};
 pub use bodies::BodyShare;
@@ -30,6 +31,8 @@ pub use party::Party;
 pub use requeue::requeue;
 pub use tab::{
     LARGEST_ANSWER_BYTES, answer_for, charge, charged, give_way, gives_way, has_tab, leave_gate,
-    memory_for, note, on_a_tab, refund, release, reserve, step_aside, too_large, with_tab,
+    memory_for, note, on_a_tab, refund, release, reserve, step_aside, take_turns, too_large,
+    with_tab,
 };
 pub use throttle::Throttle;
+pub use turns::Turns;

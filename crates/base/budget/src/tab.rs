@@ -3,10 +3,11 @@
 //! The tab goes with the task, so that no read can forget it. Without one these calls do nothing.
 
 use std::{
-    cell::{Cell, OnceCell},
+    cell::{Cell, OnceCell, RefCell},
     future::poll_fn,
     pin::{Pin, pin},
     sync::Arc,
+    task::{Context, Poll, ready},
     time::Duration,
 };
 
@@ -17,7 +18,7 @@ use tokio::{
     task::{block_in_place, yield_now},
 };
 
-use crate::{Party, admission::Admitted, drawn::Drawn};
+use crate::{Party, Turns, admission::Admitted, drawn::Drawn, requeue, turns::InLine};
 
 /// As stored. Building it takes half of a node with 4 GiB.
 pub const LARGEST_ANSWER_BYTES: usize = 512 << 20;
@@ -42,16 +43,34 @@ struct Tab {
     party: Cell<Option<Party>>,
     admitted: Cell<Option<Box<Admitted>>>,
     gives_way: Cell<bool>,
+    in_line: RefCell<Option<Box<InLine>>>,
 }
 
 /// Runs `work` with a tab of its own. While that is heavy, other tasks move to another thread.
 pub fn with_tab<F: Future>(mut work: Pin<&mut F>) -> impl Future<Output = F::Output> {
     let may_block = || Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread;
-    let step = poll_fn(move |cx| match charged() >= HEAVY_BYTES && may_block() {
-        true => block_in_place(|| work.as_mut().poll(cx)),
-        false => work.as_mut().poll(cx),
+    let step = poll_fn(move |cx| {
+        ready!(poll_turn(cx));
+        match charged() >= HEAVY_BYTES && may_block() {
+            true => block_in_place(|| work.as_mut().poll(cx)),
+            false => work.as_mut().poll(cx),
+        }
     });
     TAB.scope(Tab::default(), step)
+}
+
+fn poll_turn(cx: &mut Context<'_>) -> Poll<()> {
+    TAB.with(|tab| tab.in_line.borrow_mut().as_mut().map_or(Poll::Ready(()), |it| it.poll_turn(cx)))
+}
+
+/// From now until it is [released](release), each step of the request waits for one of `turns`.
+pub async fn take_turns(turns: &Turns) {
+    let has_turn = |tab: &Tab| {
+        tab.in_line.borrow_mut().get_or_insert_with(|| Box::new(InLine::new(turns))).has_begun
+    };
+    while !TAB.try_with(has_turn).unwrap_or(true) {
+        requeue().await;
+    }
 }
 
 /// Runs `work` on the request's tab or, in a background task, on one that ends with it.
@@ -178,6 +197,7 @@ pub fn leave_gate() {
 /// The request holds nothing any more.
 pub fn release() {
     leave_gate();
+    _ = TAB.try_with(|tab| tab.in_line.take());
     refund(usize::MAX);
 }
 

@@ -6,6 +6,7 @@ use std::sync::{
 };
 
 use halyard_answer::Tokens;
+use halyard_budget::Turns;
 use halyard_model::{Epoch, Error, Frontier, Result, Shard};
 use halyard_protocol::{Owned, Query};
 use metrics::{Counter, Gauge, Histogram, counter, gauge, histogram};
@@ -65,6 +66,8 @@ pub struct Shared<B> {
     pub is_stalled: AtomicBool,
     pub crowds: Arc<Crowds>,
     pub bursts: Arc<Bursts>,
+    /// For the readers of a mass change.
+    pub turns: Turns,
     pub memo: Memo,
     pub sweeps: AtomicU64,
     pub acknowledgements: Arc<Semaphore>,
@@ -119,6 +122,7 @@ impl<B: Backend> Shared<B> {
             is_stalled: AtomicBool::new(false),
             crowds: Arc::default(),
             bursts: Arc::new(Bursts::new()),
+            turns: Turns::for_this_runtime(),
             memo: Memo::new(config.memo_bytes),
             config,
             sweeps: AtomicU64::new(0),

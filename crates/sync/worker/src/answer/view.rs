@@ -7,6 +7,7 @@ use halyard_answer::{
     Few, ITEMS_PER_BLOCK, LONG_LIST, List, OUTLINE, Placed, RoomSource, Selection, Shown,
     StateList, Step, Stretch, UserList, Viewer, is_present,
 };
+use halyard_budget::take_turns;
 use halyard_model::{
     AccountData, Cursor, Frontier, Ignored, MEMBER, Membership, Position, Receipt, Result,
     RoomTotals, StateKey, Unread,
@@ -36,6 +37,9 @@ use crate::{
     offload::off_thread_if_long,
     shared::Shared,
 };
+
+/// Changed keys times readers on this worker. Fewer are all answered within some tens of milliseconds.
+const MASS_CHANGE: usize = 4096;
 
 pub struct View<'a, B> {
     shared: &'a Shared<B>,
@@ -151,6 +155,13 @@ impl<'a, B: Backend> View<'a, B> {
         Ok(steps)
     }
 
+    fn is_mass_change(&self, steps: &[Arc<Step>]) -> bool {
+        let lists = steps.iter().filter_map(|step| step.state.as_ref());
+        let keys: usize = lists.map(|list| list.items().len()).sum();
+        let readers = || self.followed.as_ref().map_or(1, |it| it.room.count_followers());
+        keys > 0 && keys * readers() >= MASS_CHANGE
+    }
+
     fn state_query(&self, at: Position) -> ReadState {
         let room = self.room();
         ReadState { room, at, non_members: false, members: false, keys: Vec::new(), deleted: false }
@@ -243,6 +254,9 @@ impl<B: Backend> RoomSource for View<'_, B> {
         }
         let commits = self.recent().into_iter().flat_map(|recent| recent.between(after, upto));
         steps.extend(commits.map(|commit| &commit.step).filter(|step| !step.is_empty()).cloned());
+        if self.is_mass_change(&steps) {
+            take_turns(&self.shared.turns).await;
+        }
         Ok(steps)
     }
 

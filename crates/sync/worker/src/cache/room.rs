@@ -112,6 +112,10 @@ impl Room {
         state.followers.is_empty() && state.left <= period
     }
 
+    pub fn count_followers(&self) -> usize {
+        self.state.lock().followers.len()
+    }
+
     /// Each with this room's place in their list.
     pub fn followers(&self) -> Vec<(Arc<User>, u32)> {
         let followers = &self.state.lock().followers;

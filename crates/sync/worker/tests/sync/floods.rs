@@ -4,11 +4,15 @@
 use std::{
     collections::{BTreeSet, HashSet},
     ops::Range,
+    pin::pin,
+    time::Duration,
 };
 
+use halyard_budget::with_tab;
 use halyard_model::{MEMBER, Position, StateKey};
 use halyard_worker::{Body, Worker};
 use serde_json::json;
+use tokio::task::JoinSet;
 
 use crate::{client::*, loads::name_near, slider::*, world::*};
 
@@ -155,4 +159,34 @@ async fn leaving_a_room_does_not_read_everyone_in_her_far_larger_ones() {
     // Those who were in the room are listed once, and looked for on one partition.
     let read = world.lock().users_read;
     assert!(read < 2 * LEFT + 10, "{read} users were read");
+}
+
+/// Another request's step is as quick as the number of large answers that are made before it.
+#[tokio::test(start_paused = true)]
+async fn the_readers_of_a_merge_let_other_tasks_pass() {
+    const READERS: usize = 200;
+    let world = World::new();
+    let (worker, mut polls) = (world.worker(), JoinSet::new());
+    let mut readers = Vec::new();
+    for number in 0..READERS {
+        readers.push(reader(&world, &worker, &format!("reader{number}")).await);
+    }
+    for mut client in readers {
+        client.sync(&worker).await;
+        client.timeout = Duration::from_secs(30);
+        let worker = worker.clone();
+        polls.spawn(async move { with_tab(pin!(client.ask(&worker))).await });
+    }
+    tokio::time::sleep(Duration::from_millis(1)).await;
+
+    world.send("r", (0..8).flat_map(names).map(|name| member(&name, "join")));
+    while !polls.is_empty() {
+        tokio::task::yield_now().await;
+        let answers = Vec::from_iter(std::iter::from_fn(|| polls.try_join_next()));
+        assert!(answers.len() <= 8, "{} answers came before one step", answers.len());
+        for answer in answers {
+            let response = parse(&answer.unwrap().unwrap());
+            assert_eq!(items(&joined(&response, "r")["state_after"]["events"]).count(), 64);
+        }
+    }
 }
