@@ -34,6 +34,7 @@ fn every_scripted_case_gets_the_answers_that_it_expects() {
         "store-outage",
         "log-outage",
         "pushers",
+        "crowded-merge",
     ] {
         let printed = succeeded(sim(&["time", case, "--scale", "0.002"]));
         let figures: Vec<(String, f64)> = serde_json::from_slice(&printed).unwrap();

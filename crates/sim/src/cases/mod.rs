@@ -4,11 +4,13 @@
 
 mod backlog;
 mod beyond_memory;
+mod crowded_merge;
 mod huge_room;
 mod mass_ban;
 mod mixed_transactions;
 mod neighbours;
 mod newcomers;
+mod nodes;
 mod old_tokens;
 mod outage;
 mod overload;
@@ -30,6 +32,9 @@ pub struct Args {
     /// Multiply the case's size by this
     #[arg(long, value_name = "FACTOR", default_value_t = 1.0, value_parser = crate::cli::factor)]
     scale: f64,
+    /// One CPU for each worker of crowded-merge
+    #[arg(long, value_name = "A,B", value_delimiter = ',')]
+    worker_cpus: Vec<usize>,
     /// A command to start the server under, such as `taskset -c 0-7`
     #[arg(last = true)]
     wrapper: Vec<String>,
@@ -67,6 +72,8 @@ enum Case {
     LogOutage,
     /// Ten messages a second are pushed to each of a room's 200 members
     Pushers,
+    /// 20,000 joins reach 3,000 polling devices on two workers, of which one may die
+    CrowdedMerge,
 }
 
 impl Args {
@@ -129,6 +136,7 @@ pub async fn run(args: &Args) -> Result<Figures> {
         Case::StoreOutage => outage::of_stores(args).await,
         Case::LogOutage => outage::of_the_log(args).await,
         Case::Pushers => pushers::run(args).await,
+        Case::CrowdedMerge => crowded_merge::run(args).await,
         Case::Backlog => backlog::run(args).await,
         Case::HugeRoom => huge_room::run(args).await,
         Case::SlowReaders => slow_readers::run(args).await,

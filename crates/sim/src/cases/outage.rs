@@ -2,29 +2,21 @@
 //! what is lost should be served as before, although the others keep asking.
 
 use std::{
-    process::Stdio,
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
-use nix::{
-    sys::signal::{Signal, kill},
-    unistd::Pid,
-};
+use anyhow::{Result, ensure};
 use parking_lot::Mutex;
-use tokio::{
-    process::{Child, Command},
-    task::JoinSet,
-    time::sleep,
-};
+use tokio::{task::JoinSet, time::sleep};
 
 use super::{
     Args, Figures,
+    nodes::{GLANCE, end, restart, until_healthy, with_role},
     stage::{Stage, all},
     watching::Bystander,
 };
-use crate::{Homeserver, Topology, homeserver::PATIENCE, launch::Node};
+use crate::{Topology, homeserver::PATIENCE};
 
 /// A quarter of them keep both their account's partition and their room's.
 const DEVICES_OF_STORES: usize = 1000;
@@ -32,7 +24,6 @@ const DEVICES_OF_THE_LOG: usize = 200;
 const FEWEST_DEVICES: usize = 60;
 const MEAN_PAUSE_S: f64 = 2.0;
 const WATCHED: Duration = Duration::from_secs(10);
-const GLANCE: Duration = Duration::from_millis(25);
 
 pub async fn of_stores(args: &Args) -> Result<Figures> {
     let topology = Topology::Cluster { log: 1, store: 6, relay: 0, sync: 2 };
@@ -40,13 +31,8 @@ pub async fn of_stores(args: &Args) -> Result<Figures> {
     let crowd = Crowd::start(&stage, args.scaled(DEVICES_OF_STORES)).await?;
     with_role(&stage, "store")?.iter().take(3).try_for_each(end)?;
     let (worker, began) = (with_role(&stage, "sync")?.remove(0), Instant::now());
-    let _worker = restart(&worker).await?;
-    let url = worker.client_url.context("a worker has a URL")?;
-    let alone = Homeserver::new(stage.server.homeserver.name(), &[url])?;
-    while !alone.is_healthy().await {
-        ensure!(began.elapsed() < PATIENCE, "the worker does not come back");
-        sleep(GLANCE).await;
-    }
+    let _worker = restart(&worker, None).await?;
+    until_healthy(&stage, &worker).await?;
     let mut figures = Figures::default();
     figures.time("the worker is healthy again", began.elapsed());
     crowd.watch(args, &stage, figures).await
@@ -59,31 +45,8 @@ pub async fn of_the_log(args: &Args) -> Result<Figures> {
     let logs = with_role(&stage, "log")?;
     end(&logs[0])?;
     crowd.until_served_after(Instant::now()).await?;
-    let _second = restart(&logs[1]).await?;
+    let _second = restart(&logs[1], None).await?;
     crowd.watch(args, &stage, Figures::default()).await
-}
-
-fn with_role(stage: &Stage, role: &str) -> Result<Vec<Node>> {
-    Ok(stage.server.nodes()?.into_iter().filter(|node| node.roles == [role]).collect())
-}
-
-fn pid(node: &Node) -> Pid {
-    Pid::from_raw(node.pid.cast_signed())
-}
-
-fn end(node: &Node) -> Result<()> {
-    Ok(kill(pid(node), Signal::SIGKILL)?)
-}
-
-async fn restart(node: &Node) -> Result<Child> {
-    end(node)?;
-    // Until it has been reaped, it may hold its ports.
-    while kill(pid(node), None).is_ok() {
-        sleep(GLANCE).await;
-    }
-    let mut command = Command::new(&node.command[0]);
-    command.args(&node.command[1..]).stdout(Stdio::null()).stderr(Stdio::null());
-    Ok(command.kill_on_drop(true).spawn()?)
 }
 
 struct Crowd {

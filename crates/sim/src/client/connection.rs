@@ -46,6 +46,18 @@ pub struct Answer {
     /// The size of the body before it was decompressed.
     pub wire_bytes: usize,
     pub body: Bytes,
+    is_compressed: bool,
+}
+
+impl Answer {
+    /// The body, decompressed as far as it is read.
+    pub fn plain(&self) -> Box<dyn Read + '_> {
+        if self.is_compressed {
+            Box::new(GzDecoder::new(&*self.body))
+        } else {
+            Box::new(&*self.body)
+        }
+    }
 }
 
 #[derive(Default)]
@@ -101,12 +113,20 @@ impl Connection {
     pub async fn send(
         self,
         method: &str,
-        (path, body): (String, String),
+        request: (String, String),
     ) -> Result<(Answer, Option<Self>)> {
+        self.send_for_head(method, request).await?.read_on().await
+    }
+
+    pub async fn send_for_head(
+        self,
+        method: &str,
+        (path, body): (String, String),
+    ) -> Result<Stalled> {
         let (headers, length) = (&self.after_path, body.len());
         let request = format!("{method} {path}{headers}content-length: {length}\r\n\r\n{body}");
         drop((path, body));
-        self.ask(request).await?.read_on().await
+        self.ask(request).await
     }
 
     async fn ask(mut self, request: String) -> Result<Stalled> {
@@ -165,23 +185,30 @@ impl Head {
 }
 
 impl Stalled {
-    pub async fn read_on(mut self) -> Result<(Answer, Option<Connection>)> {
-        let mut body = match self.head.is_chunked {
+    pub async fn read_on(self) -> Result<(Answer, Option<Connection>)> {
+        let (mut answer, connection) = self.read_as_sent().await?;
+        if answer.is_compressed {
+            // A gzip stream ends with its plain length.
+            let length = answer.body.last_chunk().map_or(0, |length| u32::from_le_bytes(*length));
+            let mut plain = Vec::with_capacity(length as usize);
+            working_on(answer.wire_bytes, || answer.plain().read_to_end(&mut plain))?;
+            (answer.body, answer.is_compressed) = (plain.into(), false);
+        }
+        Ok((answer, connection))
+    }
+
+    /// Leaves the body compressed.
+    pub async fn read_as_sent(mut self) -> Result<(Answer, Option<Connection>)> {
+        let body = match self.head.is_chunked {
             true => Box::pin(self.take_chunks()).await?,
             false => self.take(self.head.length.context("a response has no length")?).await?,
         };
         let Self { connection, head, head_at, unread } = self;
         ensure!(unread.is_empty(), "a response is longer than it says");
         let (end_at, wire_bytes) = (clock::now(), body.len());
-        if head.is_compressed {
-            // A gzip stream ends with its plain length.
-            let length = body.last_chunk().map_or(0, |length| u32::from_le_bytes(*length));
-            let mut plain = Vec::with_capacity(length as usize);
-            working_on(body.len(), || GzDecoder::new(&*body).read_to_end(&mut plain))?;
-            body = plain.into();
-        }
-        let Head { status, retry_after, is_last, .. } = head;
-        let answer = Answer { status, retry_after, head_at, end_at, wire_bytes, body };
+        let Head { status, retry_after, is_last, is_compressed, .. } = head;
+        let answer =
+            Answer { status, retry_after, head_at, end_at, wire_bytes, body, is_compressed };
         Ok((answer, (!is_last).then_some(connection)))
     }
 

@@ -17,6 +17,10 @@ const LAZY_STATE: &str = r#"[["m.room.member","$LAZY"],["m.room.member","$ME"],[
 ["org.halyard.check","*"],["org.halyard.sim.note","*"],["org.halyard.sim.topic","*"],
 ["org.halyard.sim.tip","*"]]"#;
 
+pub fn token(pos: &str, to_device: &str) -> String {
+    format!("{pos}{THEN}{to_device}")
+}
+
 /// The path and the body of the request that follows `token`.
 pub fn request(token: Option<&str>, timeout: Duration, limit: u64, lazy: bool) -> (String, String) {
     let (pos, since) = token.and_then(|token| token.split_once(THEN)).unwrap_or_default();
@@ -136,7 +140,7 @@ pub fn as_sync(response: &str, user: &str) -> Result<String> {
         all.entry(id).or_insert_with(joined).1.ephemeral.events.push(event);
     }
     let mut sync = Sync {
-        next_batch: format!("{pos}{THEN}{}", to_device.next_batch),
+        next_batch: token(pos, to_device.next_batch),
         reset,
         rooms: BTreeMap::new(),
         to_device: Events { events: to_device.events },
