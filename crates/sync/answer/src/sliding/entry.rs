@@ -126,7 +126,10 @@ impl Occasion<'_> {
         claims: &Claims<'_>,
     ) -> Result<Option<(RoomUpdate<'a>, Entry)>> {
         let (last, viewer) = (self.question, self.question.viewer(room));
-        let Some(newest) = viewer.memberships.last() else { return Ok(None) };
+        let Some((first, newest)) = viewer.memberships.first().zip(viewer.memberships.last())
+        else {
+            return Ok(None);
+        };
         let heeded = viewer.heeded(room.inviters(), |user| last.settings.ignores(user));
         let own = heeded.clone().unwrap_or(At { position: newest.position, value: None });
         let is_joined = own.value == Some(Membership::Join);
@@ -140,8 +143,15 @@ impl Occasion<'_> {
         let may_be_covered =
             change.ignored && is_listed(own.value) && newest.value == Some(Membership::Invite);
         let base = base.filter(|base| !may_be_covered || changed_at <= *base);
+        let may_ignore_since = |position| change.ignored && position < changed_at;
         let was_told = |last| heeded.as_ref().is_none_or(|own| own.position <= last);
         let since = match (base, last.since) {
+            // It has only ignored invites, and any answer before the ignoring may have sent one.
+            _ if heeded.is_none()
+                && may_ignore_since(first.position.max(base.unwrap_or_default())) =>
+            {
+                Since::LostEpoch
+            }
             (Some(base), _) => Since::Position(base),
             (None, Since::Position(last)) if !is_listed(own.value) && !was_told(last) => {
                 // Unlike `Nothing`, this tells of a room that the user has also forgotten.
@@ -149,7 +159,9 @@ impl Occasion<'_> {
             }
             // Its invite may have been sent before its sender was ignored.
             (None, Since::Position(last))
-                if !is_listed(own.value) && change.ignored && viewer.is_still_invited(last) =>
+                if !is_listed(own.value)
+                    && may_ignore_since(last)
+                    && viewer.is_still_invited(last) =>
             {
                 Since::Position(last)
             }

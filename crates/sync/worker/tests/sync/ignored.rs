@@ -98,3 +98,18 @@ async fn a_knock_that_was_sent_before_the_invite_comes_again_once_that_is_ignore
     ann.sync(&worker, &json!({"lists": {"l": list(9, 1, json!([[MEMBER, "$ME"]]))}})).await;
     assert_eq!(ann.rooms[room("a").as_str()].membership, "knock");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_subscription_withdraws_one_whose_sender_was_ignored_while_no_list_was_asked_for() {
+    for keeps_pos in [true, false] {
+        let (world, mut ann) = with_rooms(0);
+        let (worker, id) = (world.worker(), room("a").to_string());
+        world.send("a", [invite_from("eve")]);
+        ann.sync(&worker, &listing()).await;
+        ignore(&world, &["eve"]);
+        ann.sync(&worker, &json!({})).await;
+        ann.client.params.since.take_if(|_| !keeps_pos);
+        ann.sync(&worker, &json!({"room_subscriptions": {&id: list(0, 1, json!([]))}})).await;
+        assert_eq!(ann.rooms[&id].membership, "leave");
+    }
+}

@@ -9,6 +9,7 @@ use std::{
 use halyard_answer::Viewer;
 use halyard_model::{Cursor, Ignored, Membership, Position, Record, StateKey, TypingRecord};
 use halyard_protocol::history::Entry;
+use halyard_worker::Worker;
 use proptest::{
     collection::{btree_set, vec},
     option,
@@ -23,6 +24,7 @@ use crate::{
     history::History,
     ignored::{ignore_list, invite_from},
     slider::*,
+    truth::MOVES,
     world::*,
 };
 
@@ -34,6 +36,8 @@ const ENCRYPTION: Name = "m.room.encryption";
 #[derive(Clone, Debug)]
 enum Act {
     Commit(Name, Plan),
+    /// Ann's memberships in turn, each in a commit of its own or all in one.
+    Move(Name, &'static [Name], bool),
     Say(Name),
     /// A commit that is no activity.
     Rekey(Name),
@@ -96,6 +100,8 @@ fn act() -> impl Strategy<Value = Act> {
     let room = || select(&ROOMS);
     prop_oneof![
         10 => (room(), plan()).prop_map(|(room, plan)| Act::Commit(room, plan)),
+        4 => (room(), select(&MOVES), any::<bool>())
+            .prop_map(|(room, moves, at_once)| Act::Move(room, moves, at_once)),
         3 => room().prop_map(Act::Say),
         2 => room().prop_map(Act::Rekey),
         1 => (room(), any::<bool>()).prop_map(|(room, is_on)| Act::Encrypt(room, is_on)),
@@ -158,13 +164,39 @@ impl Ask {
 struct Truth {
     data: BTreeMap<(Option<String>, String), Value>,
     direct: BTreeSet<Name>,
-    ignores_eve: bool,
-    ignore_list_written: Position,
+    /// Each write of the ignore list, and whether it named Eve.
+    ignore_lists: Vec<(Position, bool)>,
     /// Where Bob is typing.
     typing: BTreeSet<Name>,
 }
 
 impl Truth {
+    fn ignores_eve(&self, at: Position) -> bool {
+        self.ignore_lists.iter().rfind(|(written, _)| *written <= at).is_some_and(|it| it.1)
+    }
+
+    /// Whether Ann had an invite of Eve's at `last`, whom she ignores, and it has ended. Only the
+    /// senders of open invites are loaded, so a new worker takes that room to have been listed. It may
+    /// then send it once more.
+    fn has_closed_an_ignored_invite(
+        &self,
+        history: &History,
+        name: Name,
+        last: Option<Position>,
+    ) -> bool {
+        let own = |at| history.state(&room(name), at).remove(&StateKey::member(user("ann")));
+        let now = Position(u64::MAX);
+        let id = room(name);
+        let mut since = history.of_room(&id, now).map(|it| it.0).filter(|at| Some(*at) > last);
+        self.ignores_eve(now)
+            && last.and_then(own).is_some_and(|own| own.sender == user("eve"))
+            && since.any(|at| own(at).is_none_or(|own| own.membership != Some(Membership::Invite)))
+    }
+
+    fn ignore_list_written(&self) -> Position {
+        self.ignore_lists.last().map(|it| it.0).unwrap_or_default()
+    }
+
     fn set_data(&mut self, world: &World, name: Option<Name>, kind: &str, content: Value) {
         self.data.insert((name.map(|it| room(it).to_string()), kind.into()), content.clone());
         world.set_data("ann", name.map(room), kind, content);
@@ -192,7 +224,7 @@ impl Case<'_> {
         for change in own.memberships {
             let state = self.history.state(&room(name), change.position);
             let sender = state.get(&StateKey::member(user("ann"))).map(|event| &event.sender);
-            if !(self.truth.ignores_eve && sender == Some(&user("eve"))) {
+            if !(self.truth.ignores_eve(at) && sender == Some(&user("eve"))) {
                 standing = Some((change.value.unwrap_or(Membership::Leave), change.position));
             } else if matches!(standing, Some((Membership::Join, _))) {
                 standing = Some((Membership::Leave, change.position));
@@ -231,10 +263,10 @@ impl Case<'_> {
             assert_eq!(self.response["lists"][list]["count"], listed.len(), "the count of {list}");
             let before = self.last.into_iter().flat_map(|last| self.listed(filter, last));
             let gone = Vec::from_iter(before.filter(|name| !listed.contains(name)));
-            // The past of `m.direct` and of the ignore list is not kept.
+            // A room that only `m.direct` or the ignore list moves has nothing new to show.
             if filter.is_some_and(|(what, _)| what != "is_dm")
                 && filter == self.earlier.and_then(|ask| ask.second).map(|it| (it.0, it.1))
-                && Some(self.truth.ignore_list_written) <= self.last
+                && Some(self.truth.ignore_list_written()) <= self.last
             {
                 let comes = |name: &Name| self.response["rooms"][room(name).as_str()].is_object();
                 assert!(gone.iter().all(comes), "one of {gone:?} fell out of {list} untold");
@@ -248,10 +280,14 @@ impl Case<'_> {
             let is_joined = |at| matches!(self.standing(name, at), Some((Membership::Join, _)));
             let stay_ended = self.last.is_some_and(is_joined) && !is_joined(self.now);
             assert!(entry.is_object() || !stay_ended || !has_lists, "the end of {name} is untold");
+            let is_listed = |at| self.listed(None, at).contains(&name);
+            let is_gone = self.last.is_some_and(is_listed) && !is_listed(self.now);
+            assert!(entry.is_object() || !is_gone || !has_lists, "that {name} is gone is untold");
             let may_come = wanted.iter().any(|it| it.0 == name)
                 || stay_ended
                 || fallen_out.contains(&name)
-                || !self.listed(None, self.now).contains(&name);
+                || !is_listed(self.now)
+                || self.truth.has_closed_an_ignored_invite(self.history, name, self.last);
             assert!(entry.is_null() || may_come, "{name}");
             let (visible, shown) = (self.visible(name), items(&entry["timeline"]));
             let mut rest = visible.iter();
@@ -277,7 +313,7 @@ impl Case<'_> {
         let held = self.slider.rooms.get(id.as_str()).cloned().unwrap_or_default();
         let Some((membership, _)) = self.standing(name, self.now) else {
             // Only a change of the ignore list withdraws an invite.
-            let own = self.history.member_room(&id, &user("ann"), self.truth.ignore_list_written);
+            let own = self.history.member_room(&id, &user("ann"), self.truth.ignore_list_written());
             return assert!(
                 held.membership.is_empty() || (held.membership == "leave" && own.is_some())
             );
@@ -322,18 +358,63 @@ impl Case<'_> {
     }
 }
 
-async fn run(acts: Vec<Act>) {
+/// A client, and the request that was answered with its `pos`.
+type Held = (Slider, Option<Ask>);
+
+/// Makes a request, and checks what the client then holds. Returns what every worker must send alike.
+async fn slide(
+    (world, truth): (&World, &Truth),
+    worker: &Worker<World>,
+    (slider, earlier): &mut Held,
+    ask: &Ask,
+) -> Map<String, Value> {
+    let pos = slider.client.params.since.as_ref();
+    let pos = pos.map(|pos| worker.tokens().parse_page(pos, &world.lock().frontier));
+    let last = pos.map(|pos| pos.unwrap().position());
+    let (mut response, now) = (slider.sync(worker, &ask.body()).await, world.position());
+    let (history, earlier) = (&world.lock().history, earlier.replace(ask.clone()));
+    let earlier = earlier.as_ref();
+    Case { history, now, last, earlier, truth, ask, slider, response: &response }.check();
+    let rooms = response["rooms"].as_object_mut().unwrap();
+    for name in ROOMS.iter().filter(|name| truth.has_closed_an_ignored_invite(history, name, last))
+    {
+        rooms.remove(room(name).as_str());
+    }
+    news(response)
+}
+
+/// The entries that have more than counts, with their state in one order.
+fn news(mut response: Value) -> Map<String, Value> {
+    let mut rooms = std::mem::take(response["rooms"].as_object_mut().unwrap());
+    let fields = ["initial", "timeline", "invite_state"];
+    rooms.retain(|_, entry| fields.iter().any(|field| !entry[field].is_null()));
+    for entry in rooms.values_mut() {
+        if let Some(Value::Array(state)) = entry.get_mut("required_state") {
+            state.sort_by_cached_key(|event| event["event_id"].to_string());
+        }
+    }
+    rooms
+}
+
+/// With `from_every_pos`, each request is also made without a `pos` and with each earlier one, of a
+/// worker that saw it all and of one that has just started.
+async fn run(acts: Vec<Act>, from_every_pos: bool) {
     let (world, mut truth, mut made) = (World::new(), Truth::default(), Made::new());
-    let mut slider = Slider::new(&world, "ann");
+    let mut held: Held = (Slider::new(&world, "ann"), None);
     for name in &ROOMS[1..] {
         world.send(name, [member("bob", "join"), member("ann", "join")]);
     }
     let mut workers = [world.worker(), world.worker(), world.worker()];
-    let (mut last, mut kept) = (None, None);
+    let (mut last, mut past) = (None, Vec::from_iter(from_every_pos.then(|| held.clone())));
     for (clock, act) in acts.into_iter().enumerate() {
         let mut asked = None;
         match act {
             Act::Commit(room, plan) => play(&world, &Plan { room, ..plan }, &mut made),
+            Act::Move(name, moves, at_once) => {
+                for commit in moves.chunks(if at_once { moves.len() } else { 1 }) {
+                    world.send(name, commit.iter().map(|membership| member("ann", membership)));
+                }
+            }
             Act::Say(name) => world.send(name, [message("bob", "hello")]),
             Act::Rekey(name) => {
                 world.commit(name, Change::default(), |it| it.key_changes.push(user("bob")));
@@ -355,7 +436,7 @@ async fn run(acts: Vec<Act>) {
             Act::IgnoreEve(ignores) => {
                 let list = ignore_list(if ignores { &["eve"] } else { &[] });
                 truth.set_data(&world, None, "m.ignored_user_list", list);
-                (truth.ignores_eve, truth.ignore_list_written) = (ignores, world.position());
+                truth.ignore_lists.push((world.position(), ignores));
             }
             Act::Type(name, starts) => {
                 _ = if starts { truth.typing.insert(name) } else { truth.typing.remove(name) };
@@ -369,55 +450,55 @@ async fn run(acts: Vec<Act>) {
         if ask.worker == workers.len() {
             workers[0] = world.worker();
         }
-        let before = slider.clone();
+        for earlier in &past {
+            let mut rooms = Vec::new();
+            for worker in [&workers[2], &world.worker()] {
+                rooms.push(slide((&world, &truth), worker, &mut earlier.clone(), &ask).await);
+            }
+            assert_eq!(rooms[0], rooms[1], "a warm worker and a cold one differ");
+        }
+        let before = held.clone();
         if ask.fate == Fate::Restarted {
-            slider.client.params.since = None;
-            slider.rooms.values_mut().for_each(|room| room.typists.clear());
+            held.0.client.params.since = None;
+            held.0.rooms.values_mut().for_each(|room| room.typists.clear());
         }
-        let worker = &workers[ask.worker % workers.len()];
-        let pos = slider.client.params.since.as_ref();
-        let pos = pos.map(|pos| worker.tokens().parse_page(pos, &world.lock().frontier));
-        let pos = pos.map(|pos| pos.unwrap().position());
-        let response = &slider.sync(worker, &ask.body()).await;
-        let (now, truth) = (world.position(), &truth);
-        Case {
-            history: &world.lock().history,
-            now,
-            last: pos,
-            earlier: kept.as_ref(),
-            truth,
-            ask: &ask,
-            slider: &slider,
-            response,
-        }
-        .check();
+        slide((&world, &truth), &workers[ask.worker % workers.len()], &mut held, &ask).await;
+        past.extend(from_every_pos.then(|| held.clone()));
 
         // On any other worker, that answer has left nothing to send.
-        let again = slider.clone().sync(&workers[1], &ask.body()).await;
-        let sent = again["rooms"].as_object().unwrap().values();
-        assert_eq!(sent.filter(|it| it["initial"] == true || it["timeline"].is_array()).count(), 0);
+        let again = held.0.clone().sync(&workers[1], &ask.body()).await;
+        assert_eq!(news(again), Map::new());
         match ask.fate {
-            Fate::Lost => slider = before,
+            Fate::Lost => held = before,
             Fate::PosNotKept => {
-                slider.client = before.client;
-                slider.rooms.values_mut().for_each(|room| room.typists.clear());
+                (held.0.client, held.1) = (before.0.client, before.1);
+                held.0.rooms.values_mut().for_each(|room| room.typists.clear());
             }
-            Fate::Applied | Fate::Restarted => kept = Some(ask.clone()),
+            Fate::Applied | Fate::Restarted => {}
         }
         last = Some(ask);
     }
 }
 
+fn config(cases: u32) -> ProptestConfig {
+    let rng_seed = RngSeed::Fixed(1);
+    ProptestConfig { cases, rng_seed, failure_persistence: None, ..ProptestConfig::default() }
+}
+
 proptest! {
-    #![proptest_config(ProptestConfig {
-        cases: 256,
-        rng_seed: RngSeed::Fixed(1),
-        failure_persistence: None,
-        ..ProptestConfig::default()
-    })]
+    #![proptest_config(config(256))]
 
     #[test]
     fn any_ranges_subscriptions_retries_and_workers_end_in_the_servers_state(acts in vec(act(), 1..60)) {
-        in_paused_time(run(acts));
+        in_paused_time(run(acts, false));
+    }
+}
+
+proptest! {
+    #![proptest_config(config(64))]
+
+    #[test]
+    fn a_warm_worker_a_cold_one_and_a_new_connection_agree_from_every_pos(acts in vec(act(), 1..40)) {
+        in_paused_time(run(acts, true));
     }
 }

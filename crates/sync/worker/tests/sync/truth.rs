@@ -23,6 +23,16 @@ pub const PEST: Name = "pest";
 const BORE: Name = "bore";
 const TALKERS: [Name; 4] = [READERS[0], READERS[1], BORE, PEST];
 pub const ENCRYPTION: Name = "m.room.encryption";
+/// Runs of Ann's memberships, which single draws would seldom give: declines, an invite after a
+/// kick, and returns.
+pub const MOVES: [&[Name]; 6] = [
+    &["invite", "leave"],
+    &["invite", "leave", "join"],
+    &["leave", "invite"],
+    &["join", "leave", "invite", "leave"],
+    &["leave", "join"],
+    &["ban", "leave", "invite", "join"],
+];
 
 #[derive(Clone, Debug)]
 pub enum Act {
@@ -31,6 +41,12 @@ pub enum Act {
         room: Name,
         puts: Vec<Put>,
         is_merge: bool,
+    },
+    /// Ann's memberships in turn, each in a commit of its own or all in one.
+    Move {
+        room: Name,
+        puts: Vec<Put>,
+        at_once: bool,
     },
     Talk(Name, Talk),
     IgnoreBore(bool),
@@ -62,7 +78,13 @@ pub fn act() -> impl Strategy<Value = Act> {
         &["join", "join", "join", "invite", "invite", "knock", "leave", "leave", "ban"];
     let put = (key(), weighted(0.85, select(memberships)), select(&["bob", PEST, BORE]))
         .prop_map(|(key, membership, sender)| Put { key, membership, sender });
+    let moves = (select(&MOVES), select(&["bob", BORE])).prop_map(|(moves, sender)| {
+        Vec::from_iter(moves.iter().map(|it| Put { key: "ann", membership: Some(it), sender }))
+    });
+    let data = prop_oneof![4 => (weighted(0.8, room()), select(&["m.tag", "x"])), 1 => Just((None, "m.direct"))];
     prop_oneof![
+        3 => (room(), moves, any::<bool>())
+            .prop_map(|(room, puts, at_once)| Act::Move { room, puts, at_once }),
         10 => (room(), vec(put, 1..3), any::<bool>())
             .prop_map(|(room, puts, is_merge)| Act::Commit { room, puts, is_merge }),
         12 => (room(), talk()).prop_map(|(room, talk)| Act::Talk(room, talk)),
@@ -70,8 +92,7 @@ pub fn act() -> impl Strategy<Value = Act> {
         1 => room().prop_map(Act::Mute),
         1 => (room(), key()).prop_map(|(room, key)| Act::Redact(room, key)),
         3 => other().prop_map(Act::Rekey),
-        2 => (weighted(0.8, room()), select(&["m.tag", "x"]))
-            .prop_map(|(room, kind)| Act::SetData(room, kind)),
+        2 => data.prop_map(|(room, kind)| Act::SetData(room, kind)),
         2 => (room(), other(), any::<bool>())
             .prop_map(|(room, who, starts)| Act::Type { room, who, starts }),
     ]
@@ -154,6 +175,11 @@ impl Truth {
         let clock = self.clock;
         match *act {
             Act::Commit { room, ref puts, is_merge } => self.commit(world, room, puts, is_merge),
+            Act::Move { room, ref puts, at_once } => {
+                for commit in puts.chunks(if at_once { puts.len() } else { 1 }) {
+                    self.commit(world, room, commit, false);
+                }
+            }
             Act::Talk(room, ref talk) => self.talk(world, room, talk.clone()),
             Act::IgnoreBore(ignores) => {
                 self.ignore(world, if ignores { &[PEST, BORE] } else { &[PEST] })

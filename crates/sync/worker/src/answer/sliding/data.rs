@@ -58,11 +58,16 @@ impl<'a, B: Backend> Data<'a, B> {
         Ok(content.as_ref().map(DirectRooms::new).unwrap_or_default())
     }
 
-    /// A room that comes back into a range was last sent before the last answer.
+    /// A room that comes back into a range was last sent before the last answer. And one that has
+    /// only ignored invites may have been sent, if the ignore list was written after the first.
     pub async fn reach_back_for(&mut self, wanted: &[Wanted<'_>]) -> Result<()> {
-        match wanted.iter().filter_map(|room| room.claims.held()).min() {
-            Some(oldest) if Some(oldest) < self.last => self.read_after(oldest).await,
-            _ => Ok(()),
+        let held = wanted.iter().filter_map(|room| room.claims.held());
+        let unheeded = wanted.iter().filter_map(|room| room.unheeded_since);
+        match held.filter(|held| Some(*held) < self.last).chain(unheeded).min() {
+            Some(oldest) => {
+                self.read_after(self.last.map_or(oldest, |last| last.min(oldest))).await
+            }
+            None => Ok(()),
         }
     }
 

@@ -43,6 +43,8 @@ pub struct Wanted<'a> {
     pub own: OwnRoom,
     pub claims: Claims<'a>,
     pub is_joined: bool,
+    /// The first of the user's invites, if they have had nothing but ignored ones.
+    pub unheeded_since: Option<Position>,
 }
 
 impl Wanted<'_> {
@@ -234,8 +236,11 @@ impl<'a, B: Backend> Survey<'a, B> {
                 claims.add_subscription(Claim { wants: &subscription.wants, base });
             }
             (!claims.is_empty()).then(|| {
-                let is_joined = self.membership(&own, self.frontier.position) == JOINED;
-                Wanted { own, claims, is_joined }
+                let heeded = self.heeded(&own, self.frontier.position);
+                let first = own.standing.memberships.first().filter(|_| heeded.is_none());
+                let unheeded_since = first.map(|first| first.position);
+                let is_joined = heeded.is_some_and(|own| own.value == JOINED);
+                Wanted { own, claims, is_joined, unheeded_since }
             })
         };
         rooms.into_iter().zip(claims).filter_map(wanted).collect()
