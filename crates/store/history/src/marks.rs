@@ -12,22 +12,20 @@ use ruma::{EventId, OwnedRoomId, OwnedUserId, RoomId, UserId};
 use crate::alerts;
 
 /// In the main timeline. Every local member has one.
-const MARKS: Recent<(OwnedRoomId, OwnedUserId), ReadMark> = Recent::new(31);
+const MARKS: Recent<(OwnedRoomId, OwnedUserId), ReadMark> = Recent::new(31).undoable();
 /// The numbers of the main timeline's events that name a member. None is deleted, so that they
 /// can be read as of any horizon.
 const MENTIONS: Table<(OwnedUserId, OwnedRoomId, u64), ()> = Table::new(32);
 /// By root, or by the empty string for every thread.
-const THREAD_MARKS: Recent<(OwnedRoomId, OwnedUserId, String), u64> = Recent::new(48);
+const THREAD_MARKS: Recent<(OwnedRoomId, OwnedUserId, String), u64> = Recent::new(48).undoable();
 
-/// One busy sender must not get a whole batch of users refused, so a mark that has moved many
-/// times since the horizon comes with a later value.
 pub fn main(rows: &Rows, room: &RoomId, user: &UserId) -> Option<ReadMark> {
-    MARKS.get_or_later(rows, (room, user))
+    MARKS.get(rows, (room, user))
 }
 
 /// The mark for one thread, or with `None` the one that covers them all.
 pub fn thread(rows: &Rows, room: &RoomId, user: &UserId, root: Option<&EventId>) -> u64 {
-    THREAD_MARKS.get_or_later(rows, (room, user, root.map_or("", EventId::as_str))).unwrap_or(0)
+    THREAD_MARKS.get(rows, (room, user, root.map_or("", EventId::as_str))).unwrap_or(0)
 }
 
 /// Newest first.

@@ -23,7 +23,7 @@ const UNDOABLE_COMMITS: u64 = 1024;
 const SWEPT_A_COMMIT: usize = 1024;
 
 /// The newest commit whose copies may be gone.
-fn settled(rows: &Rows) -> CommitNo {
+pub(crate) fn settled(rows: &Rows) -> CommitNo {
     CommitNo(HEAD.get(rows, ()).unwrap_or_default().recorded.0.saturating_sub(UNDOABLE_COMMITS))
 }
 

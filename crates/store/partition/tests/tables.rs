@@ -114,7 +114,27 @@ fn a_recent_table_keeps_its_last_eight_values() {
     let read = |position: &Position| RECENT.get(&partition.view_at(*position), "key");
     assert!(positions[12..].iter().map(read).eq((12..20).map(Some)));
     assert_eq!(read(&positions[11]), None);
-    assert_eq!(RECENT.get_or_later(&partition.view_at(positions[11]), "key"), Some(12));
+}
+
+#[test]
+fn an_undoable_one_is_exact_for_1024_commits_and_never_gives_a_later_value() {
+    let (mut partition, table) = (partition(), RECENT.undoable());
+    let put = |value| {
+        let put = |txn: &mut halyard_partition::Txn| {
+            table.put(txn, "key", value);
+            Ok(())
+        };
+        partition.transact("owner", put).unwrap();
+        partition.position()
+    };
+    let positions: Vec<_> = (0..1100).map(put).collect();
+    for (value, position) in (0..).zip(positions) {
+        let read = table.get(&partition.view_at(position), "key");
+        assert!(
+            read == Some(value) || (read.is_none() && value < 1100 - 1024),
+            "{value}: {read:?}"
+        );
+    }
 }
 
 #[test]

@@ -122,6 +122,19 @@ fn a_mark_or_a_forgetting_that_is_overwritten_after_the_horizon_stays_within_it(
 }
 
 #[test]
+fn counts_are_those_of_the_horizon_however_often_the_mark_has_moved_since() {
+    let mut room = Room::with(&["ann", "bob"]);
+    let mut horizons = Vec::new();
+    for number in 0..40 {
+        horizons.push(room.send([message(&format!("ask{number}"), "ann", json!({}))]));
+        room.send([message(&format!("answer{number}"), "bob", json!({}))]);
+    }
+    for horizon in horizons {
+        assert_eq!(room.unread_at(horizon, "bob", &Ignored::new()).total().notifications, 1);
+    }
+}
+
+#[test]
 fn threads_beyond_those_listed_still_count_and_come_up_as_others_are_read() {
     let mut room = Room::with(&["ann", "bob"]);
     let roots = Vec::from_iter((0..THREADS_LISTED + 2).map(|number| format!("root{number}")));

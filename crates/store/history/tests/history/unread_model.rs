@@ -12,8 +12,8 @@ use crate::{
 };
 
 const SENDERS: [&str; 4] = [READERS[0], READERS[1], "cara:far", "dave:far"];
-/// Marks that have moved more often than this since a position are no longer kept for it.
-const COMMITS_BEHIND: usize = 6;
+/// More than a mark keeps of its own past.
+const COMMITS_BEHIND: usize = 12;
 
 #[derive(Clone, Debug)]
 enum Act {

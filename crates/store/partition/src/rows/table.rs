@@ -27,7 +27,7 @@ const ROWS_STEPPED_OVER_MAX: usize = 32;
 /// use [`Versioned`](super::Versioned) or [`Recent`](super::Recent).
 pub struct Table<K, V> {
     name: TableName,
-    is_undoable: bool,
+    pub(super) is_undoable: bool,
     types: PhantomData<fn(K) -> V>,
 }
 

@@ -7,7 +7,7 @@ use halyard_model::CommitNo;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{AsKey, Key, Restored, Row, Rows, StartsWith, THIS_COMMIT, Table, TableId};
-use crate::Txn;
+use crate::{Txn, undo};
 
 /// Keeps every value that each key ever had.
 pub struct Versioned<K, V> {
@@ -106,7 +106,8 @@ impl<K, V> Recent<K, V> {
         self.0.id()
     }
 
-    /// Has a deletion, too, show only to queries whose horizon includes it.
+    /// Has a deletion, too, show only to queries whose horizon includes it. And a key that changes
+    /// very often can still be read at any horizon whose later commits can be taken back.
     pub const fn undoable(self) -> Self {
         Self(self.0.undoable())
     }
@@ -133,12 +134,6 @@ impl<K: Key, V: Serialize + DeserializeOwned> Recent<K, V> {
         rows.within_horizon(versions.nearest(written, at)?)
     }
 
-    /// Never refuses the query, and so may give a value from after its horizon.
-    pub fn get_or_later(&self, rows: &Rows, key: impl AsKey<Key = K>) -> Option<V> {
-        let (written, versions) = self.0.stamped(rows, key)?;
-        Some(versions.nearest(written, rows.upto())?.1)
-    }
-
     pub fn scan<P: AsKey>(&self, rows: &Rows, prefix: P) -> impl Iterator<Item = Row<K, V>>
     where
         K: StartsWith<P::Key>,
@@ -151,6 +146,7 @@ impl<K: Key, V: Serialize + DeserializeOwned> Recent<K, V> {
     }
 
     pub fn put(&self, txn: &mut Txn, key: impl AsKey<Key = K>, value: V) {
+        let mut table = self.0.without_undo();
         let superseded = match self.0.stamped(txn, &key) {
             None => vec![(CommitNo(0), None)],
             Some((THIS_COMMIT, versions)) => versions.superseded,
@@ -158,12 +154,17 @@ impl<K: Key, V: Serialize + DeserializeOwned> Recent<K, V> {
                 superseded.push((written, Some(newest)));
                 if superseded.iter().filter(|(_, value)| value.is_some()).count() > SUPERSEDED_KEPT
                 {
-                    superseded.drain(..superseded.len() - SUPERSEDED_KEPT);
+                    let mut dropped = superseded.len() - SUPERSEDED_KEPT;
+                    if self.0.is_undoable && superseded[dropped].0 > undo::settled(txn) {
+                        // A reader may still need them. One copy of the row keeps them all.
+                        (table, dropped) = (table.undoable(), superseded.len() - 1);
+                    }
+                    superseded.drain(..dropped);
                 }
                 superseded
             }
         };
-        self.0.without_undo().put(txn, &key, &Versions { newest: value, superseded });
+        table.put(txn, &key, &Versions { newest: value, superseded });
     }
 
     /// Like [`Table::revise`], for each value that the key has had.
