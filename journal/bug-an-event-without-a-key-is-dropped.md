@@ -17,7 +17,7 @@ was 503, which holds up all that the sender has for us.
 
 Such events are stored as an errand before the 200, and judged again until they can be. So are a room's events that have been
 put off for two minutes for any reason. A 5xx from another server is now a passing failure, so a server whose
-`get_missing_events` always answers 500 no longer gets a gap in its place, and its events wait.
+`get_missing_events` always answers 500 no longer gets a gap in its place. Its events are [fetched singly](bug-a-failing-list-of-parents-held-a-room.md), or wait.
 
 For each room and server, 5,000 events or 16 MiB are kept. An errand that is over half full and has not grown for seven days is
 given up, or it would shut out all later events. `only_events_outlast_seven_days` in `crates/federation/api/src/errands.rs` holds

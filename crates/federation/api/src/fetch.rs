@@ -32,6 +32,7 @@ use crate::{
 const MAX_WALK_EVENTS: usize = 50_000;
 const MAX_WALK_BYTES: usize = 48 << 20;
 const MAX_WALK_TIME: Duration = Duration::from_secs(60);
+const MAX_STEP_TIME: Duration = Duration::from_secs(5);
 /// A branch with its state must fit in one call between nodes.
 const MAX_BRANCH_BYTES: usize = 112 << 20;
 const MAX_FETCH_TIME: Duration = Duration::from_secs(300);
@@ -165,7 +166,11 @@ impl Fetch<'_> {
             known.drain(..known.len().saturating_sub(KNOWN_A_REQUEST));
             let earliest = branch.settled_parents(&latest).into_iter().chain(known.clone());
             let earliest = earliest.unique().collect();
-            let Some(page) = self.page(earliest, latest.clone(), limit).await? else { break };
+            let page = match self.page(earliest, latest.clone(), limit).await {
+                Ok(Some(page)) => page,
+                Ok(None) => break,
+                Err(error) => self.parents_singly(branch, &latest).await.ok_or(error)?,
+            };
             let before = branch.added;
             match self.extend(branch, page).await? {
                 Some(met) => known.extend(met),
@@ -174,6 +179,21 @@ impl Fetch<'_> {
             limit = (4 * (branch.added - before) as u32).clamp(FIRST_PAGE, MAX_MISSING_EVENTS);
         }
         Ok(())
+    }
+
+    /// One step of a walk, for a server that fails to give a page. `None` unless it gives all the
+    /// parents asked for, and soon: a passing failure must not leave a gap.
+    async fn parents_singly(
+        &self,
+        branch: &Branch,
+        events: &[OwnedEventId],
+    ) -> Option<Vec<Box<RawValue>>> {
+        let parents =
+            events.iter().filter_map(|id| branch.event(id)).flat_map(|it| &it.prev_events);
+        let wanted = parents.filter(|id| branch.is_wanted(id)).unique().take(REQUESTS_AT_ONCE);
+        let wanted = wanted.cloned().collect_vec();
+        let found = timeout(MAX_STEP_TIME, self.fetch_each(wanted.clone())).await.ok()?.ok()?;
+        (!found.is_empty() && found.len() == wanted.len()).then_some(found)
     }
 
     /// Walks on behind the events that wait for a key, since they can be passed over only if they

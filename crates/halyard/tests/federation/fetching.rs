@@ -3,8 +3,14 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use halyard_sim::{Draft, Topology, escape};
+use axum::{
+    Router,
+    body::Bytes,
+    http::{HeaderMap, Method, StatusCode, Uri},
+};
+use halyard_sim::{Draft, Launch, Remotes, Topology, escape};
 use serde_json::json;
+use tokio::net::TcpListener;
 
 use crate::{FAY, Stage};
 
@@ -74,5 +80,40 @@ async fn a_branch_that_is_too_large_for_one_commit_is_taken_in_several() -> Resu
     assert_eq!(s.alice.get(&path).await?["chunk"].as_array().map(Vec::len), Some(1600));
     let path = format!("/rooms/{}/messages?dir=b&limit=1", escape(&room));
     assert_eq!(s.alice.get(&path).await?["chunk"][0]["event_id"], last);
+    Ok(())
+}
+
+/// `join <- one <- two <- three`, of which only the last is sent.
+#[tokio::test]
+async fn parents_are_fetched_singly_from_a_server_that_fails_to_list_them() -> Result<()> {
+    let (remotes, front) =
+        (Remotes::start(&["far.test"]).await?, TcpListener::bind("127.0.0.1:0").await?);
+    let mut launch = Launch::new(env!("CARGO_BIN_EXE_halyard"), Topology::Serve);
+    launch.flags.push(format!("--peer=far.test=http://{}", front.local_addr()?));
+    let (client, peer) =
+        (reqwest::Client::builder().no_proxy().build()?, remotes.peers().remove(0));
+    let pass_on = async move |method: Method, uri: Uri, headers: HeaderMap, body: Bytes| {
+        if uri.path().contains("/get_missing_events/") {
+            return (StatusCode::INTERNAL_SERVER_ERROR, Bytes::new());
+        }
+        let url = format!("{}{uri}", peer.trim_start_matches("far.test="));
+        let answer = client.request(method, url).headers(headers).body(body).send().await.unwrap();
+        (answer.status(), answer.bytes().await.unwrap())
+    };
+    tokio::spawn(axum::serve(front, Router::new().fallback(pass_on)).into_future());
+    let server = launch.start(&Remotes::start(&[""; 0]).await?).await?;
+    remotes.connect(&server.homeserver);
+    let (far, alice) = (remotes.get("far.test")?, server.homeserver.register("alice").await?);
+    let room = alice.create_room(json!({ "preset": "public_chat" })).await?;
+    let mut tip = far.join(&room, FAY).await?;
+    for body in ["one", "two", "three"] {
+        tip = far.build(&room, Draft::message(FAY, body).after([&tip])).await?;
+    }
+    tokio::time::timeout(Duration::from_secs(60), far.deliver(&room, &[&tip])).await??;
+
+    let synced = alice.get("/sync").await?["rooms"]["join"][&room]["timeline"]["events"].take();
+    let bodies =
+        synced.as_array().into_iter().flatten().filter_map(|it| it["content"]["body"].as_str());
+    assert_eq!(Vec::from_iter(bodies), ["one", "two", "three"]);
     Ok(())
 }
