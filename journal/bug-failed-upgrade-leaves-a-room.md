@@ -12,12 +12,15 @@ They left it only if the tombstone was refused. Leaving after a tombstone in dou
 
 ## Fix
 
-After any error the worker settles the upgrade, and tries until the partitions answer. It sends a tombstone in doubt again: the first copy
-cannot land after any answer to the second, since both expect the same state. If the old room then names the new one, the addresses move.
-Otherwise the sender leaves the new room, or it is barred from being made.
+An upgrade's first commit leaves a job on the new room's partition. The job asks the upgrade's worker until that no longer has the request,
+and any other worker if that one does not answer. So no clock decides when an upgrade has failed, and a slow one is left alone.
 
-This is held in the worker's memory, so a worker that stops halfway through an upgrade still leaves the room behind.
+To settle, a worker stamps the old room's tombstone key, after which the request's tombstone cannot land. If the old room then names the new
+one, the addresses move. Otherwise the sender leaves the new room, or it is barred from being made.
+
+A first fix settled from the worker's memory, which left the room behind when that worker stopped. An upgrade now costs one more commit.
 
 ## Test
 
-`upgrades_that_fail` in `crates/halyard/tests/panics.rs`.
+`upgrades_that_fail` in `crates/halyard/tests/panics.rs`, and `crates/halyard/tests/accounts/upgrades.rs`, which kills the server before the
+tombstone and after it.

@@ -13,8 +13,12 @@ The tombstone expected only the power levels, the alias and the tombstone to be 
 ## Fix
 
 The tombstone names the commit as of which the state was read, and the store refuses it if any delta since touches a ban or a type that is carried
-over. The upgrade then leaves its room and starts again. During a stream of bans it gets 503.
+over. The upgrade then copies the differences into the same new room and tries again, up to 16 times.
+
+At first it left that room and started again. A room with thousands of bans and a new one every second was then never upgraded, and each
+try left an empty room.
 
 ## Test
 
-`all_that_was_set_before_an_upgrades_tombstone_is_in_the_new_room` in `crates/halyard/tests/accounts/finding.rs`.
+`all_that_was_set_before_an_upgrades_tombstone_is_in_the_new_room` in `crates/halyard/tests/accounts/finding.rs`, and
+`an_upgrade_during_bans` in `crates/halyard/tests/panics.rs`.

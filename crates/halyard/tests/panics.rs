@@ -119,7 +119,8 @@ async fn the_server_goes_on_giving_right_answers() -> Result<()> {
     };
     let stories = async {
         timeout(PATIENCE, story).await??;
-        timeout(PATIENCE * 2, upgrades_that_fail(server.register("cara").await?)).await?
+        timeout(PATIENCE * 2, upgrades_that_fail(server.register("cara").await?)).await??;
+        timeout(PATIENCE, an_upgrade_during_bans(server.register("dan").await?)).await?
     };
     // The first word, `serve`, passes for the program's name.
     let Serve { args } = Serve::parse_from(launch.arguments(folder.path(), listen));
@@ -167,6 +168,47 @@ async fn upgrades_that_fail(cara: Device) -> Result<()> {
     let (new, joined) = (&tombstone["replacement_room"], joined().await?);
     assert_eq!(&addressed().await?["room_id"], new);
     assert!(joined == json!([old, new]) || joined == json!([new, old]), "{joined}");
+    Ok(())
+}
+
+/// While the new room is set up, one user is banned from the old one and another is forgiven.
+async fn an_upgrade_during_bans(dan: Device) -> Result<()> {
+    let old = dan.create_room(json!({})).await?;
+    let act = async |action: &str, nth: u32| {
+        let target = json!({ "user_id": format!("@u{nth}:halyard.test") });
+        dan.post(&format!("/rooms/{old}/{action}"), target).await
+    };
+    // So many are copied on a thread of their own, in the command's second try.
+    for nth in 0..20 {
+        act("ban", nth).await?;
+    }
+    let (calls, (stall, mut stalled)) = (AtomicU32::new(1), mpsc::unbounded_channel());
+    let stall_second = move || {
+        if calls.fetch_add(1, SeqCst) == 2 {
+            let (release, released) = std::sync::mpsc::channel::<()>();
+            _ = stall.send(release);
+            _ = released.recv();
+        }
+    };
+    fail::cfg_callback("Command.SendEvents", stall_second).unwrap();
+    let moderate = async {
+        let _release = stalled.recv().await;
+        act("ban", 20).await?;
+        act("unban", 0).await
+    };
+    let path = format!("/rooms/{old}/upgrade");
+    let (upgraded, _) =
+        tokio::try_join!(dan.post(&path, json!({ "new_version": "12" })), moderate)?;
+
+    let new = upgraded["replacement_room"].as_str().context("a room")?;
+    for (nth, due) in [(0, "leave"), (1, "ban"), (20, "ban")] {
+        let path = format!("/rooms/{new}/state/m.room.member/@u{nth}:halyard.test");
+        let held = dan.request_once(Method::GET, &path, None).await?.body;
+        assert_eq!(held["membership"].as_str().unwrap_or("leave"), due, "user {nth}");
+    }
+    let all = halyard_sim::escape(r#"{"room":{"include_leave":true}}"#);
+    let rooms = dan.get(&format!("/sync?filter={all}")).await?["rooms"].take();
+    assert_eq!(rooms["leave"], Value::Null, "a room was made in vain");
     Ok(())
 }
 

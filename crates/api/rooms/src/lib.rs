@@ -15,6 +15,7 @@ mod paging;
 mod people;
 mod reader;
 mod send;
+mod settling;
 mod state;
 mod summary;
 mod threads;
@@ -25,6 +26,7 @@ use halyard_http::Routes;
 
 pub use import::{import_members, import_rooms};
 pub use new_room::DEFAULT_VERSION;
+pub use settling::settle_upgrades;
 
 pub fn routes() -> Routes {
     Routes::new()

@@ -1,21 +1,22 @@
 //! Room upgrades. The new room is whole before the tombstone points to it, so a request that fails
 //! earlier leaves the old room as it was, and its sender then leaves the new one. One that fails
-//! later is finished by its repeat.
+//! later is finished for it. See [`settling`](crate::settling).
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
 use halyard_account_api::moderates;
-use halyard_cluster::{current_stamp, stamped};
 use halyard_http::{ApiResult, Client, Ctx, Services};
-use halyard_model::{Cursor, Error, Event, Json, MEMBER, Membership, Result, StateKey};
+use halyard_model::{CommitNo, Cursor, Error, Event, Json, MEMBER, Membership, Result, StateKey};
 use halyard_protocol::{
+    Disorder,
     accounts::{CreateAlias, ListAliases},
     finding::{ReadBans, SetListed},
     history::{ReadState, ReadTimeline},
-    rooms::{AbandonRoom, CreateRoom, Draft, PrepareEvent, SendEvents, Settings},
+    rooms::{CreateRoom, Draft, PrepareEvent, SendEvents, Settings},
+    upgrades::Upgrade,
 };
 use ruma::{
-    OwnedRoomId, OwnedUserId, RoomId, RoomVersionId, UserId,
+    OwnedEventId, OwnedRoomId, RoomId, RoomVersionId, UserId,
     api::client::room::{
         create_room,
         upgrade_room::v3::{Request, Response},
@@ -29,6 +30,7 @@ use crate::{
     membership::MemberChange,
     new_room::{CREATORS_TOMBSTONE_LEVEL, NewRoom},
     reader::{Reader, Select},
+    settling::{UnderWay, settle},
     threads::raw,
 };
 
@@ -37,7 +39,7 @@ const ENCRYPTION: &str = "m.room.encryption";
 const POWER_LEVELS: &str = "m.room.power_levels";
 const JOIN_RULES: &str = "m.room.join_rules";
 const CANONICAL_ALIAS: &str = "m.room.canonical_alias";
-const TOMBSTONE: &str = "m.room.tombstone";
+pub const TOMBSTONE: &str = "m.room.tombstone";
 const CARRIED_OVER: [&str; 9] = [
     "m.room.avatar",
     ENCRYPTION,
@@ -50,35 +52,19 @@ const CARRIED_OVER: [&str; 9] = [
     "m.space.parent",
 ];
 const DRAFTS_A_COMMIT: usize = 200;
-const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// How often an upgrade catches up with a room that goes on changing.
+const MOST_ROUNDS: usize = 16;
 
 pub async fn upgrade(ctx: Ctx, request: Client<Request>) -> ApiResult<Response> {
     let Client { user, body, .. } = request;
     let old = &body.room_id;
     let rules = halyard_identity::rules_of(&body.new_version)?.authorization;
     ctx.require_joined(old, &user).await?;
-    let draft = |kind: &str, key: &str, content: &Value| Draft {
-        sender: user.clone(),
-        kind: kind.into(),
-        state_key: Some(key.into()),
-        content: Json::of(content),
-    };
-    let tombstone = |successor: &RoomId| {
-        let body = "This room has been replaced";
-        draft(TOMBSTONE, "", &json!({ "body": body, "replacement_room": successor }))
-    };
-    let trial = PrepareEvent { room: old.clone(), draft: tombstone(old), member_of: Vec::new() };
-    ctx.cluster.write(trial).await?;
+    let draft = tombstone(&user, old);
+    ctx.cluster.write(PrepareEvent { room: old.clone(), draft, member_of: Vec::new() }).await?;
 
-    let reader = Reader::open(ctx.clone(), old.clone(), user.clone()).await?;
-    let (after, before) = (Cursor::START, Cursor::end_of(reader.reach().await?));
-    let (held, (bans, as_of), mut newest) = futures::try_join!(
-        reader.state_and_deleted(None, Select::NonMembersAnd(Vec::new())),
-        reader.read(ReadBans { room: old.clone() }),
-        reader.read(ReadTimeline { room: old.clone(), after, before, backwards: true, limit: 1 }),
-    )?;
-    let state = [held.events, bans].concat();
-    if let Some(new) = successor(&ctx, old, &state, &body.new_version).await? {
+    let mut read = OldRoom::read(&ctx, old, &user).await?;
+    if let Some(new) = successor(&ctx, old, &read.state, &body.new_version).await? {
         // Power in the old room says nothing of who may publish the new one.
         if moderates(&ctx, &user, &new).await? {
             move_addresses(&ctx, old, &new, &user).await?;
@@ -90,11 +76,11 @@ pub async fn upgrade(ctx: Ctx, request: Client<Request>) -> ApiResult<Response> 
     let creators: Vec<&UserId> = others.iter().map(|it| &**it).chain([&*user]).collect();
     let mut creation = json!({ "predecessor": { "room_id": old } });
     // The spec no longer asks for it, but clients refuse a create event without it.
-    if let Some(last) = newest.entries.pop() {
-        creation["predecessor"]["event_id"] = json!(last.event.event.id);
+    if let Some(last) = read.last.take() {
+        creation["predecessor"]["event_id"] = json!(last);
     }
     for field in ["type", "m.federate"] {
-        if let Some(value) = content(&state, CREATE).get(field) {
+        if let Some(value) = content(&read.state, CREATE).get(field) {
             creation[field] = value.clone();
         }
     }
@@ -106,114 +92,176 @@ pub async fn upgrade(ctx: Ctx, request: Client<Request>) -> ApiResult<Response> 
     settings.creation_content = Some(raw(&creation));
     let (new, create) = create_event(&ctx, &NewRoom::new(&settings, &user)?)?;
 
-    // Until there are power levels the creator may do anything, and until there is a join rule
-    // nobody slips in ahead of their ban.
-    let is_carried_over = |event: &&Arc<Event>| match event.membership {
-        Some(Membership::Ban) => {
-            !creators.iter().any(|it| event.state_key.as_deref() == Some(it.as_str()))
-        }
-        _ => CARRIED_OVER.contains(&event.kind.as_str()) && event.content.as_str() != "{}",
-    };
-    let copy = |event: &Arc<Event>| {
-        let mut content: Value = event.content.parse().unwrap_or_default();
-        if event.kind == MEMBER {
-            let kept = ["membership", "reason"];
-            content
-                .as_object_mut()
-                .into_iter()
-                .for_each(|it| it.retain(|key, _| kept.contains(&&**key)));
-        }
-        draft(&event.kind, event.state_key.as_deref().unwrap_or(""), &content)
-    };
-    let mut drafts: Vec<_> = state.iter().filter(is_carried_over).map(copy).collect();
-    // Clients go on encrypting after that event is redacted, or deleted by a merge.
-    let was_encrypted = find(&state, ENCRYPTION).is_some()
-        || held.deleted.iter().any(|(key, _)| *key == StateKey::new(ENCRYPTION, ""));
-    if was_encrypted && content(&state, ENCRYPTION) == json!({}) {
-        drafts.push(draft(ENCRYPTION, "", &json!({ "algorithm": "m.megolm.v1.aes-sha2" })));
-    }
-    let alias =
-        Some(local_aliases(&ctx, content(&state, CANONICAL_ALIAS))).filter(|it| *it != json!({}));
-    drafts.extend(alias.iter().map(|alias| draft(CANONICAL_ALIAS, "", alias)));
-    drafts.extend(find(&state, JOIN_RULES).map(copy));
-    let levels = content(&state, POWER_LEVELS);
-    drafts.push(draft(POWER_LEVELS, "", &carried_levels(&state, &creators, outranks)));
-
-    let mut closing = Vec::from_iter(alias.map(|_| draft(CANONICAL_ALIAS, "", &json!({}))));
-    closing.push(draft(POWER_LEVELS, "", &closed(levels)));
-    let kinds = CARRIED_OVER.iter().chain(&[JOIN_RULES, POWER_LEVELS, CANONICAL_ALIAS, TOMBSTONE]);
-    let expects = Some(Settings { kinds: kinds.map(ToString::to_string).collect(), as_of });
-    let replace = SendEvents {
-        room: old.clone(),
-        drafts: vec![tombstone(&new)],
-        if_allowed: closing,
-        expects,
-    };
-
     let join = vec![MemberChange::own(&user, Membership::Join, None).draft(&ctx).await?];
     let create = CreateRoom { room: new.clone(), version: body.new_version, create, drafts: join };
-    let mut in_doubt = None;
+
+    let under_way = UnderWay::begin(&ctx, old, &new, &user).await?;
     let replacing = async {
         ctx.cluster.write(create).await?;
-        for drafts in drafts.chunks(DRAFTS_A_COMMIT) {
-            let settings = SendEvents::new(new.clone(), drafts.to_vec());
-            ctx.cluster.write(settings).await.map_err(Error::in_doubt)?;
-        }
-        let replaced = ctx.cluster.write(replace.clone()).await.map_err(Error::in_doubt);
-        in_doubt = replaced.as_ref().is_err_and(|error| !error.is_refusal()).then_some(replace);
-        replaced
+        replace(&ctx, &under_way.0, read, &creators, outranks).await.map_err(Error::in_doubt)
     };
     if let Err(error) = replacing.await {
-        let failed = Failed { ctx: ctx.clone(), user, new, in_doubt };
-        if !error.is_refusal() || failed.settle().await.is_err() {
-            ctx.cluster.network().spawn(stamped(current_stamp(), failed.keep_settling()));
+        if error.is_refusal() && settle(&ctx, &under_way.0).await.is_ok() {
+            under_way.end();
         }
         return Err(error.into());
     }
     move_addresses(&ctx, old, &new, &user).await.map_err(Error::in_doubt)?;
+    under_way.end();
     Ok(Response::new(new))
 }
 
-/// An upgrade whose new room may exist.
-struct Failed {
-    ctx: Ctx,
-    user: OwnedUserId,
-    new: OwnedRoomId,
-    /// Its tombstone, if that may have landed or may yet.
-    in_doubt: Option<SendEvents>,
-}
-
-impl Failed {
-    /// Afterwards the old room points to the new one, or nobody is in that, and so nobody can join it.
-    async fn settle(&self) -> Result<()> {
-        let Self { ctx, user, new, in_doubt } = self;
-        if let Some(replace) = in_doubt {
-            // Whatever the answer is, the first copy cannot land after it.
-            match ctx.cluster.write(replace.clone()).await {
-                Err(error) if !error.is_refusal() => return Err(error),
-                _ => ctx.feed.fresh().await?,
-            };
-            let old = &replace.room;
-            if read_content(ctx, old, TOMBSTONE).await?["replacement_room"] == new.as_str() {
-                return move_addresses(ctx, old, new, user).await;
+/// Sets up the new room and closes the old one. What changes there meanwhile is copied too.
+async fn replace(
+    ctx: &Ctx,
+    Upgrade { old, new, user, .. }: &Upgrade,
+    mut read: OldRoom,
+    creators: &[&UserId],
+    outranks: bool,
+) -> Result<()> {
+    let mut copied = Vec::new();
+    for round in 0..MOST_ROUNDS {
+        let (settings, if_allowed, expects) = read.drafts(ctx, user, creators, outranks);
+        for drafts in differences(&copied, &settings).chunks(DRAFTS_A_COMMIT) {
+            match ctx.cluster.write(SendEvents::new(new.clone(), drafts.to_vec())).await {
+                // The new room has its levels by now. Another has none until all is in it.
+                Err(error) if error.is_refusal() && round > 0 => {
+                    return Disorder::Overtaken.refuse();
+                }
+                written => written?,
             }
         }
-        if ctx.cluster.write(AbandonRoom { room: new.clone(), alias: None }).await? {
-            return Ok(());
+        copied = settings;
+        let drafts = vec![tombstone(user, new)];
+        match ctx.cluster.write(SendEvents { room: old.clone(), drafts, if_allowed, expects }).await
+        {
+            Err(error) if Disorder::of(&error).is_some() => ctx.feed.fresh().await?,
+            replaced => return replaced,
+        };
+        let earlier = std::mem::replace(&mut read, OldRoom::read(ctx, old, user).await?);
+        if read.state == earlier.state
+            || find(&read.state, TOMBSTONE) != find(&earlier.state, TOMBSTONE)
+        {
+            break;
         }
-        let leave = MemberChange::own(user, Membership::Leave, None).draft(ctx).await?;
-        stamped(None, ctx.cluster.write(SendEvents::new(new.clone(), vec![leave]))).await
+    }
+    Disorder::Overtaken.refuse()
+}
+
+/// The drafts that turn the state `held` into `wanted`.
+fn differences<'a>(held: &'a [Draft], wanted: &'a [Draft]) -> Vec<Draft> {
+    let key = |draft: &'a Draft| (&*draft.kind, draft.state_key.as_deref().unwrap_or(""));
+    let mut held = BTreeMap::from_iter(held.iter().map(|draft| (key(draft), draft)));
+    let is_new =
+        |draft: &&'a Draft| held.remove(&key(draft)).is_none_or(|it| it.content != draft.content);
+    let changed = Vec::from_iter(wanted.iter().filter(is_new).cloned());
+    let undone = held.into_values().map(|draft| {
+        let empty = if draft.kind == MEMBER { json!({ "membership": "leave" }) } else { json!({}) };
+        Draft { content: Json::of(&empty), ..draft.clone() }
+    });
+    undone.chain(changed).collect()
+}
+
+fn state_draft(sender: &UserId, kind: &str, key: &str, content: &Value) -> Draft {
+    Draft {
+        sender: sender.into(),
+        kind: kind.into(),
+        state_key: Some(key.into()),
+        content: Json::of(content),
+    }
+}
+
+pub fn tombstone(sender: &UserId, successor: &RoomId) -> Draft {
+    let content = json!({ "body": "This room has been replaced", "replacement_room": successor });
+    state_draft(sender, TOMBSTONE, "", &content)
+}
+
+/// What an upgrade reads of its room.
+struct OldRoom {
+    /// Of the members, only the banned.
+    state: Vec<Arc<Event>>,
+    has_lost_encryption: bool,
+    last: Option<OwnedEventId>,
+    as_of: CommitNo,
+}
+
+impl OldRoom {
+    async fn read(ctx: &Ctx, room: &RoomId, user: &UserId) -> Result<Self> {
+        let reader = Reader::open(ctx.clone(), room.into(), user.into()).await?;
+        let (after, before) = (Cursor::START, Cursor::end_of(reader.reach().await?));
+        let (held, (bans, as_of), mut newest) = futures::try_join!(
+            reader.state_and_deleted(None, Select::NonMembersAnd(Vec::new())),
+            reader.read(ReadBans { room: room.into() }),
+            reader.read(ReadTimeline {
+                room: room.into(),
+                after,
+                before,
+                backwards: true,
+                limit: 1
+            }),
+        )?;
+        let encryption = StateKey::new(ENCRYPTION, "");
+        Ok(Self {
+            has_lost_encryption: held.deleted.iter().any(|(key, _)| *key == encryption),
+            state: [held.events, bans].concat(),
+            last: newest.entries.pop().map(|last| last.event.event.id.clone()),
+            as_of,
+        })
     }
 
-    async fn keep_settling(self) {
-        while self.settle().await.is_err_and(|error| !error.is_refusal()) {
-            tokio::time::sleep(RETRY_PAUSE).await;
+    /// The new room's state, what closes this room, and what those two were made from.
+    fn drafts(
+        &self,
+        services: &Services,
+        user: &UserId,
+        creators: &[&UserId],
+        outranks: bool,
+    ) -> (Vec<Draft>, Vec<Draft>, Option<Settings>) {
+        let (state, as_of) = (&self.state[..], self.as_of);
+        let draft = |kind: &str, key: &str, content: &Value| state_draft(user, kind, key, content);
+        // Until there are power levels the creator may do anything, and until there is a join rule
+        // nobody slips in ahead of their ban.
+        let is_carried_over = |event: &&Arc<Event>| match event.membership {
+            Some(Membership::Ban) => {
+                !creators.iter().any(|it| event.state_key.as_deref() == Some(it.as_str()))
+            }
+            _ => CARRIED_OVER.contains(&event.kind.as_str()) && event.content.as_str() != "{}",
+        };
+        let copy = |event: &Arc<Event>| {
+            let mut content: Value = event.content.parse().unwrap_or_default();
+            if event.kind == MEMBER {
+                let kept = ["membership", "reason"];
+                content
+                    .as_object_mut()
+                    .into_iter()
+                    .for_each(|it| it.retain(|key, _| kept.contains(&&**key)));
+            }
+            draft(&event.kind, event.state_key.as_deref().unwrap_or(""), &content)
+        };
+        let mut drafts: Vec<_> = state.iter().filter(is_carried_over).map(copy).collect();
+        // Clients go on encrypting after that event is redacted, or deleted by a merge.
+        let was_encrypted = find(state, ENCRYPTION).is_some() || self.has_lost_encryption;
+        if was_encrypted && content(state, ENCRYPTION) == json!({}) {
+            drafts.push(draft(ENCRYPTION, "", &json!({ "algorithm": "m.megolm.v1.aes-sha2" })));
         }
+        let alias = Some(local_aliases(services, content(state, CANONICAL_ALIAS)))
+            .filter(|it| *it != json!({}));
+        drafts.extend(alias.iter().map(|alias| draft(CANONICAL_ALIAS, "", alias)));
+        drafts.extend(find(state, JOIN_RULES).map(copy));
+        let levels = content(state, POWER_LEVELS);
+        drafts.push(draft(POWER_LEVELS, "", &carried_levels(state, creators, outranks)));
+
+        let mut closing = Vec::from_iter(alias.map(|_| draft(CANONICAL_ALIAS, "", &json!({}))));
+        closing.push(draft(POWER_LEVELS, "", &closed(levels)));
+        let kinds =
+            CARRIED_OVER.iter().chain(&[JOIN_RULES, POWER_LEVELS, CANONICAL_ALIAS, TOMBSTONE]);
+        let expects = Some(Settings { kinds: kinds.map(ToString::to_string).collect(), as_of });
+        (drafts, closing, expects)
     }
 }
 
 /// Of a key of any room's current state.
-async fn read_content(services: &Services, room: &RoomId, kind: &str) -> Result<Value> {
+pub async fn read_content(services: &Services, room: &RoomId, kind: &str) -> Result<Value> {
     let frontier = services.feed.current();
     let query = ReadState {
         room: room.into(),
@@ -251,7 +299,7 @@ async fn successor(
 }
 
 /// An alias counts only while its `user` has a membership in its room.
-async fn move_addresses(
+pub async fn move_addresses(
     services: &Services,
     old: &RoomId,
     new: &RoomId,

@@ -63,6 +63,7 @@ pub async fn serve(
 ) {
     ctx.cluster.report_serving_clients();
     halyard_federation::run_errands(ctx.clone());
+    halyard_room_api::settle_upgrades(ctx.clone());
     let slow_readers = SlowReaders::new(SLOW_READERS_BYTES);
     let routes = crate::routes();
     let server = Arc::new(Server {

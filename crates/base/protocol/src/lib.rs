@@ -14,6 +14,7 @@ pub mod relations;
 mod request;
 pub mod rooms;
 mod stamp;
+pub mod upgrades;
 mod viewer;
 pub mod writers;
 

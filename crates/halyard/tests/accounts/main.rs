@@ -15,6 +15,7 @@ mod sessions;
 mod stock_clients;
 mod threads;
 mod unread;
+mod upgrades;
 
 use std::time::{Duration, Instant};
 

@@ -1,5 +1,5 @@
 //! Accounts as a partition keeps them: sessions, keys, inboxes, private data and profiles. Room
-//! aliases and registration tokens are here too.
+//! aliases, registration tokens and the watch over room upgrades are here too.
 //!
 //! An account's commands are decided in turn, and each is one commit. That alone is why a one-time
 //! key goes out once and to-device messages keep their order. What must also reach the account's
@@ -25,6 +25,7 @@ mod pushers;
 mod registration_tokens;
 mod signed;
 mod tables;
+mod upgrades;
 mod whereabouts;
 
 pub use announcements::{AnnounceKeys, AnnounceProfile, LeaveRooms};
@@ -51,6 +52,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
     pre_keys::register(builder);
     pushers::register(builder);
     registration_tokens::register(builder);
+    upgrades::register(builder);
 }
 
 fn check_size(what: &str, text: &str, max_bytes: usize) -> Result<()> {

@@ -1,0 +1,98 @@
+//! Sees a room upgrade to its end, whatever became of its request. A job of the new room's
+//! partition asks for that until a worker has done it.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Mutex, MutexGuard, PoisonError},
+};
+
+use halyard_cluster::{current_stamp, stamped};
+use halyard_http::Ctx;
+use halyard_model::{Membership, Result};
+use halyard_protocol::{
+    Stamp,
+    rooms::{AbandonRoom, CheckOrder, SendEvents},
+    upgrades::{SettleUpgrade, Upgrade},
+};
+use ruma::{OwnedRoomId, RoomId, UserId};
+
+use crate::{
+    membership::MemberChange,
+    upgrade::{TOMBSTONE, move_addresses, read_content, tombstone},
+};
+
+/// The new rooms of this process's upgrades: those under way, and as `true` those that have ended
+/// well and whose job has not asked since.
+fn handled() -> MutexGuard<'static, BTreeMap<OwnedRoomId, bool>> {
+    static HANDLED: Mutex<BTreeMap<OwnedRoomId, bool>> = Mutex::new(BTreeMap::new());
+    HANDLED.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// An upgrade whose request is being handled. Dropping it leaves the rest to the job.
+pub struct UnderWay(pub Upgrade);
+
+impl UnderWay {
+    pub async fn begin(ctx: &Ctx, old: &RoomId, new: &RoomId, user: &UserId) -> Result<Self> {
+        handled().insert(new.into(), false);
+        let begun = Self(Upgrade {
+            old: old.into(),
+            new: new.into(),
+            user: user.into(),
+            worker: ctx.cluster.name().into(),
+            stamp: current_stamp(),
+            begun: ctx.feed.current().position,
+        });
+        ctx.cluster.write(begun.0.clone()).await?;
+        Ok(begun)
+    }
+
+    /// Nothing is left to do.
+    pub fn end(self) {
+        handled().insert(self.0.new.clone(), true);
+    }
+}
+
+impl Drop for UnderWay {
+    fn drop(&mut self) {
+        if let mut handled = handled()
+            && handled.get(&self.0.new) == Some(&false)
+        {
+            handled.remove(&self.0.new);
+        }
+    }
+}
+
+pub fn settle_upgrades(ctx: Ctx) {
+    ctx.clone().cluster.network().on(move |SettleUpgrade(upgrade)| {
+        let ctx = ctx.clone();
+        async move {
+            let has_ended = handled().get(&upgrade.new).copied();
+            match has_ended {
+                Some(false) => return Ok(false),
+                Some(true) => _ = handled().remove(&upgrade.new),
+                None => settle(&ctx, &upgrade).await?,
+            }
+            Ok(true)
+        }
+    });
+}
+
+/// Afterwards the old room points to the new one, or nobody is in that, and so nobody can join it.
+pub async fn settle(ctx: &Ctx, upgrade: &Upgrade) -> Result<()> {
+    let Upgrade { old, new, user, stamp, begun, .. } = upgrade;
+    // The request's tombstone cannot land after this, nor after a later write that refuses this.
+    let bar = CheckOrder { room: old.clone(), draft: tombstone(user, new), is_write: true };
+    let later = Stamp::of_job(begun.next(), &*ctx.feed.fresh().await?);
+    match stamped(Some(later), ctx.cluster.write(bar)).await {
+        Err(error) if !error.is_refusal() => return Err(error),
+        _ => ctx.feed.fresh().await?,
+    };
+    if read_content(ctx, old, TOMBSTONE).await?["replacement_room"] == new.as_str() {
+        return stamped(*stamp, move_addresses(ctx, old, new, user)).await;
+    }
+    if ctx.cluster.write(AbandonRoom { room: new.clone(), alias: None }).await? {
+        return Ok(());
+    }
+    let leave = MemberChange::own(user, Membership::Leave, None).draft(ctx).await?;
+    stamped(None, ctx.cluster.write(SendEvents::new(new.clone(), vec![leave]))).await
+}
