@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use futures::future::join_all;
 use halyard_account_api::claim_alias;
 use halyard_http::{Ctx, check_client_json};
-use halyard_model::{Error, Membership, Result};
+use halyard_model::{Error, Membership, Result, SignedEvent};
 use halyard_protocol::{
     accounts::{DeleteAlias, Likeness, ReadLikenesses, ResolveAlias},
     history::RoomOf,
@@ -23,7 +23,10 @@ use ruma::{
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use crate::{create::create_event_from, join::locate, membership::MemberChange, new_room::NewRoom};
+use crate::{
+    create::create_event_from, join::locate, membership::MemberChange, new_room::NewRoom,
+    upgrade::read_content,
+};
 
 const MAX_USERS: usize = 1000;
 /// As many as in any other room's id.
@@ -51,7 +54,7 @@ pub struct Rooms {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Entry {
-    /// With the creator and the time it decides the room's id, so that a repeat makes no second room.
+    /// With the creator, the time and the create event's content it decides the room's id, so that a repeat makes no second room.
     key: String,
     creator: OwnedUserId,
     created_ts: MilliSecondsSinceUnixEpoch,
@@ -115,10 +118,7 @@ async fn prepare(ctx: &Ctx, accounts: &Accounts, entry: &Entry) -> Result<Import
         return Err(Error::invalid_param("An import neither invites nor lists a room"));
     }
     let new_room = NewRoom::new(&request, creator)?;
-    // A user's id holds no space, so no two entries give the same text.
-    let nonce = blake3::hash(format!("{creator} {} {key}", created_ts.get()).as_bytes()).to_hex();
-    let (room, create) =
-        create_event_from(ctx, &new_room, &nonce[..NONCE_CHARACTERS], *created_ts)?;
+    let (room, create) = name_room(ctx, &new_room, key, *created_ts).await?;
     let alias = new_room.alias(&ctx.server_name)?;
     let mut drafts = new_room.drafts(accounts.join_of(ctx, creator)?.content, alias.as_deref())?;
     for member in members {
@@ -131,6 +131,31 @@ async fn prepare(ctx: &Ctx, accounts: &Accounts, entry: &Entry) -> Result<Import
         claim_again(ctx, alias, &room, creator).await?;
     }
     Ok(ImportRoom { room, version: new_room.version, create, drafts, alias })
+}
+
+/// The same entry gets the same id, also if release 0.2.0 has made its room.
+async fn name_room(
+    ctx: &Ctx,
+    new_room: &NewRoom<'_>,
+    key: &str,
+    at: MilliSecondsSinceUnixEpoch,
+) -> Result<(OwnedRoomId, SignedEvent)> {
+    let named_after = |text: &str| {
+        let nonce = blake3::hash(text.as_bytes()).to_hex();
+        create_event_from(ctx, new_room, &nonce[..NONCE_CHARACTERS], at)
+    };
+    // A user's id holds no space, so no two entries give the same text.
+    let entry = format!("{} {} {key}", new_room.creator, at.get());
+    let (room, create) = named_after(&entry)?;
+    // Before version 12 an id does not cover the content, and that release left it out.
+    let mut content = json!(new_room.create_content()?);
+    if new_room.rules.authorization.room_create_event_id_as_room_id
+        || read_content(ctx, &room, "m.room.create").await? == content
+    {
+        return Ok((room, create));
+    }
+    content.sort_all_objects();
+    named_after(&format!("{content} {entry}"))
 }
 
 /// An earlier attempt may have claimed the alias for the same room.

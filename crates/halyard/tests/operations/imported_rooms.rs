@@ -175,3 +175,23 @@ async fn the_simulator_leaves_no_second_room_when_answers_get_lost() -> Result<(
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn entries_with_one_key_and_another_version_or_type_are_other_rooms() -> Result<()> {
+    let site = closed_site().await?;
+    let (admin, ann) = (admin_listener(&site).await?, format!("@ann:{SERVER}"));
+    import(&admin, &json!([{ "user": ann }])).await?;
+    let room = |version: &str, content: Value| {
+        let settings = json!({ "room_version": version, "creation_content": content });
+        json!({ "key": "staff", "creator": ann, "created_ts": 1, "settings": settings })
+    };
+    let space = json!({ "type": "m.space" });
+    let batch =
+        json!({ "rooms": [room("11", json!({})), room("11", space), room("10", json!({}))] });
+    let made = post(&admin, "rooms", batch.clone()).await?;
+    let ids =
+        made.1["rooms"].as_array().into_iter().flatten().filter_map(|it| it["room_id"].as_str());
+    assert_eq!(std::collections::BTreeSet::from_iter(ids).len(), 3, "{made:?}");
+    assert_eq!(post(&admin, "rooms", batch).await?, made);
+    Ok(())
+}
