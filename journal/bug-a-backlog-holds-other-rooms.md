@@ -16,9 +16,11 @@ When more is waiting than one transaction holds, the rooms take turns, and so do
 keys. A partition's cursor passes a row only once all before it are delivered. A partition of which nothing is in memory is read even
 if the others fill the head of the backlog.
 
-Only that head, about 1 MiB, is in memory. So a room still waits behind a larger backlog on its own partition. To find its rows
-sooner, the queue would need an index and a cursor for each room and server.
+Only that head, about 1 MiB, is in memory, so a room still waited behind a larger backlog on its own partition. While the head is full, a
+scout now reads on to the end of the queue. It takes the rows of each room of which little is held, unless it has left an earlier row of that
+room. That needs no index and no further cursor, and costs a second reading of a large backlog. A sender that takes over repeats those rows.
 
 ## Test
 
-`a_rooms_backlog_holds_up_neither_its_neighbour_nor_another_partition` in `crates/federation/sender/src/backlog/tests.rs`.
+`a_rooms_backlog_holds_up_neither_its_neighbour_nor_another_partition` and `a_quiet_room_passes_a_backlog_that_is_far_larger_than_the_head` in
+`crates/federation/sender/src/backlog/tests.rs`.

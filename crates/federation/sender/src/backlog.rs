@@ -2,8 +2,11 @@
 //!
 //! Only the head of the backlog is in memory. When that is full, the backlog notes the newest row
 //! that it was offered and is *behind* in that partition, until it has read the rows for itself. So
-//! a dead peer costs two numbers a partition. Rooms take turns within that head, so one room's
-//! backlog does not hold up the others. No IO happens here.
+//! a dead peer costs two numbers a partition. Rooms take turns within that head, and a [`scout`] adds
+//! the quiet ones that lie further back, so one room's backlog does not hold up the others. No IO
+//! happens here.
+
+mod scout;
 
 use std::{
     cell::OnceCell,
@@ -16,6 +19,8 @@ use itertools::Itertools;
 use ruma::OwnedServerName;
 use serde::Deserialize;
 use serde_json::Value;
+
+use self::scout::Scout;
 
 const MAX_PDUS: usize = 50;
 const MAX_EDUS: usize = 100;
@@ -44,6 +49,7 @@ struct Lane {
     taken: CommitNo,
     /// The rows that are held, oldest first, each with how many of its payloads are still owed.
     rows: VecDeque<(CommitNo, usize)>,
+    scout: Scout,
     /// What has changed since the last save.
     changed: bool,
     passed: Vec<CommitNo>,
@@ -58,6 +64,14 @@ struct Held {
 }
 
 impl Held {
+    fn new(owed: Owed, partition: PartitionId, commit: CommitNo) -> Self {
+        Self { owed, partition, commit, room: OnceCell::new() }
+    }
+
+    fn bytes(&self) -> usize {
+        self.owed.payload.json().as_str().len()
+    }
+
     /// Payloads with the same answer keep their order. A receipt follows its room's events.
     fn line(&self) -> (PartitionId, Option<Hint>) {
         let room = || {
@@ -95,6 +109,15 @@ pub struct Transaction {
 impl Lane {
     fn is_behind(&self) -> bool {
         self.taken < self.cursor.newest
+    }
+
+    fn pass_delivered_rows(&mut self) {
+        while let Some(&(commit, 0)) = self.rows.front() {
+            self.rows.pop_front();
+            self.cursor.delivered = commit;
+            self.passed.push(commit);
+            self.changed = true;
+        }
     }
 }
 
@@ -142,22 +165,37 @@ impl Backlog {
             self.lanes.entry(partition).or_default().rows.push_back((commit, row.len()));
         }
         for owed in row {
-            self.held_bytes += owed.payload.json().as_str().len();
-            self.held.push_back(Held { owed, partition, commit, room: OnceCell::new() });
+            let held = Held::new(owed, partition, commit);
+            self.held_bytes += held.bytes();
+            self.held.push_back(held);
         }
+    }
+
+    fn has_room_for(&self, lane: &Lane) -> bool {
+        self.held_bytes
+            < if lane.rows.is_empty() { MAX_BYTES_FOR_QUIET } else { MAX_HELD_BYTES / 2 }
     }
 
     /// The partitions that are worth reading now, and after which row.
     pub fn wanted(&self) -> Vec<(PartitionId, CommitNo)> {
-        let has_room = self.held_bytes < MAX_HELD_BYTES / 2;
-        let may_read =
-            |lane: &Lane| has_room || lane.rows.is_empty() && self.held_bytes < MAX_BYTES_FOR_QUIET;
-        let behind = self.lanes.iter().filter(|(_, lane)| lane.is_behind() && may_read(lane));
-        behind.map(|(partition, lane)| (*partition, lane.taken)).collect()
+        let next = |lane: &Lane| match self.unscouted(lane) {
+            // A scout that has set out goes first, as long as there is anything to send meanwhile.
+            Some(after) if after > lane.taken && !lane.rows.is_empty() => Some(after),
+            _ if self.has_room_for(lane) => Some(lane.taken),
+            unscouted => unscouted,
+        };
+        let behind = self.lanes.iter().filter(|(_, lane)| lane.is_behind());
+        behind.filter_map(|(partition, lane)| Some((*partition, next(lane)?))).collect()
     }
 
     /// Takes a page that was read for this destination alone, as [`wanted`](Self::wanted) asked.
-    pub fn catch_up(&mut self, partition: PartitionId, page: QueuePage) {
+    pub fn catch_up(&mut self, partition: PartitionId, after: CommitNo, page: QueuePage) {
+        if let Some(lane) = self.lanes.get(&partition)
+            && (after > lane.taken
+                || !self.has_room_for(lane) && self.unscouted(lane) == Some(after))
+        {
+            return self.scout(partition, page);
+        }
         let lane = self.lanes.entry(partition).or_default();
         if let Some((last, _)) = page.rows.last() {
             lane.cursor.newest = lane.cursor.newest.max(*last);
@@ -167,8 +205,13 @@ impl Backlog {
         lane.taken = page.upto;
         lane.changed = true;
         for (commit, parcels) in page.rows {
-            self.hold(partition, commit, parcels.iter().flat_map(unpack).collect());
+            let lane = self.lanes.entry(partition).or_default();
+            match lane.scout.early.remove(&commit) {
+                Some(owed) => lane.rows.push_back((commit, owed)),
+                None => self.hold(partition, commit, parcels.iter().flat_map(unpack).collect()),
+            }
         }
+        self.lanes.entry(partition).or_default().pass_delivered_rows();
     }
 
     /// What to send next, with at most `most` durable payloads. They stay until it is delivered.
@@ -243,16 +286,11 @@ impl Backlog {
     pub fn delivered(&mut self, transaction: Transaction) {
         for place in transaction.places.into_iter().rev() {
             let held = self.held.remove(place).expect("only a delivery takes from what is held");
-            self.held_bytes -= held.owed.payload.json().as_str().len();
+            self.held_bytes -= held.bytes();
             let lane = self.lanes.entry(held.partition).or_default();
             let row = lane.rows.partition_point(|(commit, _)| *commit < held.commit);
-            lane.rows[row].1 -= 1;
-            while let Some(&(commit, 0)) = lane.rows.front() {
-                lane.rows.pop_front();
-                lane.cursor.delivered = commit;
-                lane.passed.push(commit);
-                lane.changed = true;
-            }
+            *lane.scout.early.get_mut(&held.commit).unwrap_or_else(|| &mut lane.rows[row].1) -= 1;
+            lane.pass_delivered_rows();
         }
     }
 

@@ -183,7 +183,7 @@ impl Destination {
             sender.cluster.read_partition(&*sender.frontier_in(epoch)?, partition, read).await?;
         let is_further = page.upto > after;
         if is_further {
-            self.update(|backlog| backlog.catch_up(partition, page));
+            self.update(|backlog| backlog.catch_up(partition, after, page));
         }
         Ok(is_further)
     }

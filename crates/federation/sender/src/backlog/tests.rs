@@ -6,6 +6,7 @@ use halyard_protocol::outgoing::{
     Addressees, Progress, ReadProgress, ReadQueue, SaveProgress, Slots,
 };
 use proptest::prelude::*;
+use serde_json::json;
 
 use super::*;
 
@@ -21,7 +22,13 @@ struct World {
     /// For each server, the numbers of the payloads that it is owed, and those that it got.
     owed: [Vec<usize>; SERVERS],
     got: [Vec<usize>; SERVERS],
-    queued: usize,
+    /// By number.
+    rooms: Vec<u8>,
+}
+
+#[derive(Deserialize)]
+struct Numbered {
+    n: usize,
 }
 
 struct Node {
@@ -32,14 +39,15 @@ struct Node {
 impl World {
     fn new() -> Self {
         let partition = MemoryPartition::new(halyard_outgoing::register);
-        Self { partition, owed: Default::default(), got: Default::default(), queued: 0 }
+        Self { partition, owed: Default::default(), got: Default::default(), rooms: Vec::new() }
     }
 
-    fn queue(&mut self, to: &[usize], count: usize, bytes: usize) {
-        let numbers = self.queued..self.queued + count;
-        self.queued = numbers.end;
+    fn queue(&mut self, to: &[usize], room: u8, count: usize, bytes: usize) {
+        let numbers = self.rooms.len()..self.rooms.len() + count;
+        self.rooms.resize(numbers.end, room);
         to.iter().for_each(|&index| self.owed[index].extend(numbers.clone()));
-        let pdus: Vec<_> = numbers.map(|number| Json::of(&(number, " ".repeat(bytes)))).collect();
+        let pdu = |n| json!({ "room_id": room.to_string(), "n": n, "text": " ".repeat(bytes) });
+        let pdus: Vec<_> = numbers.map(|number| Json::of(&pdu(number))).collect();
         let send = self.partition.transact("room", |txn| {
             halyard_outgoing::send_pdus(
                 txn,
@@ -49,6 +57,10 @@ impl World {
             Ok(())
         });
         send.unwrap();
+    }
+
+    fn by_room<'a>(&self, numbers: impl Iterator<Item = &'a usize>) -> HashMap<u8, Vec<usize>> {
+        numbers.copied().into_group_map_by(|number| self.rooms[*number])
     }
 
     fn start(&self) -> Node {
@@ -74,16 +86,17 @@ impl World {
         std::mem::replace(&mut node.scanned, page.upto) < page.upto
     }
 
-    fn deliver(&mut self, node: &mut Node, index: usize) -> bool {
+    fn deliver(&mut self, node: &mut Node, index: usize, pages: usize) -> bool {
         let backlog = node.backlogs.entry(server(index)).or_default();
         backlog.stalled = false;
         let behind = backlog.wanted().pop();
-        if let Some((_, after)) = behind {
-            backlog.catch_up(PARTITION, self.page(after, Addressees::One(server(index))));
+        for _ in 0..pages {
+            let Some((_, after)) = backlog.wanted().pop() else { break };
+            backlog.catch_up(PARTITION, after, self.page(after, Addressees::One(server(index))));
         }
         let Some(transaction) = backlog.next(usize::MAX) else { return behind.is_some() };
         assert!(transaction.payloads.len() <= MAX_PDUS);
-        let number = |payload: &Payload| payload.json().parse::<(usize, &str)>().unwrap().0;
+        let number = |payload: &Payload| payload.json().parse::<Numbered>().unwrap().n;
         self.got[index].extend(transaction.payloads.iter().map(number));
         backlog.delivered(transaction);
         true
@@ -104,16 +117,16 @@ impl World {
 
     fn drain(&mut self, node: &mut Node) {
         while self.scan(node) {}
-        (0..SERVERS).for_each(|index| while self.deliver(node, index) {});
+        (0..SERVERS).for_each(|index| while self.deliver(node, index, 1) {});
         self.save(node);
     }
 }
 
 #[derive(Clone, Debug)]
 enum Step {
-    Queue { to: Vec<usize>, count: usize, bytes: usize },
+    Queue { to: Vec<usize>, room: u8, count: usize, bytes: usize },
     Scan,
-    Deliver(usize),
+    Deliver(usize, usize),
     Stall(usize),
     Save,
     Sweep,
@@ -124,9 +137,9 @@ fn step() -> impl Strategy<Value = Step> {
     let to = proptest::sample::subsequence((0..SERVERS).collect_vec(), 1..=SERVERS);
     let size = prop_oneof![6 => Just((1, 0)), 1 => Just((70, 0)), 1 => Just((7, 60_000))];
     prop_oneof![
-        5 => (to, size).prop_map(|(to, (count, bytes))| Step::Queue { to, count, bytes }),
+        5 => (to, 0..3u8, size).prop_map(|(to, room, (count, bytes))| Step::Queue { to, room, count, bytes }),
         4 => Just(Step::Scan),
-        5 => (0..SERVERS).prop_map(Step::Deliver),
+        5 => (0..SERVERS, 1..9usize).prop_map(|(index, pages)| Step::Deliver(index, pages)),
         1 => (0..SERVERS).prop_map(Step::Stall),
         2 => Just(Step::Save),
         3 => Just(Step::Sweep),
@@ -146,9 +159,9 @@ proptest! {
         for (node, step) in steps {
             let node = &mut nodes[node];
             match step {
-                Step::Queue { to, count, bytes } => world.queue(&to, count, bytes),
+                Step::Queue { to, room, count, bytes } => world.queue(&to, room, count, bytes),
                 Step::Scan => drop(world.scan(node)),
-                Step::Deliver(index) => drop(world.deliver(node, index)),
+                Step::Deliver(index, pages) => drop(world.deliver(node, index, pages)),
                 Step::Stall(index) => node.backlogs.entry(server(index)).or_default().stalled = true,
                 Step::Save => world.save(node),
                 Step::Sweep => node.backlogs.retain(|_, backlog| !backlog.is_settled()),
@@ -157,7 +170,7 @@ proptest! {
         }
         world.drain(&mut nodes[0]);
         for (got, owed) in world.got.iter().zip(&world.owed) {
-            prop_assert_eq!(&got.iter().copied().unique().collect_vec(), owed);
+            prop_assert_eq!(world.by_room(got.iter().unique()), world.by_room(owed.iter()));
         }
         prop_assert!(world.page(CommitNo(0), Addressees::Slots(Slots::ALL)).rows.is_empty());
         prop_assert!(nodes[0].backlogs.values().all(Backlog::is_settled));
@@ -170,9 +183,9 @@ fn a_server_that_takes_nothing_holds_little_memory_and_keeps_its_rows() {
     let mut world = World::new();
     let mut node = world.start();
     for _ in 0..100 {
-        world.queue(&[0, 1], 1, 60_000);
+        world.queue(&[0, 1], 0, 1, 60_000);
         world.scan(&mut node);
-        world.deliver(&mut node, 0);
+        world.deliver(&mut node, 0, 1);
     }
     world.save(&mut node);
     assert_eq!(world.got[0], world.owed[0]);
@@ -185,8 +198,7 @@ fn a_server_that_takes_nothing_holds_little_memory_and_keeps_its_rows() {
 
 #[test]
 fn a_transaction_that_is_repeated_has_lost_what_was_redacted_meanwhile() {
-    let event =
-        |signature, body| Json::of(&serde_json::json!({ "signatures": signature, "body": body }));
+    let event = |signature, body| Json::of(&json!({ "signatures": signature, "body": body }));
     let owed = |pdu| Owed { payload: Payload::Pdu(pdu), queued_at_ms: 0 };
     let mut backlog = Backlog::default();
     backlog.offer_fleeting(Payload::Edu(Json::empty_object()));
@@ -201,7 +213,7 @@ fn a_transaction_that_is_repeated_has_lost_what_was_redacted_meanwhile() {
 
 #[test]
 fn a_rooms_backlog_holds_up_neither_its_neighbour_nor_another_partition() {
-    let event = |room, n| Payload::Pdu(Json::of(&serde_json::json!({ "room_id": room, "n": n })));
+    let event = |room, n| Payload::Pdu(Json::of(&json!({ "room_id": room, "n": n })));
     let row = |payload| vec![Owed { payload, queued_at_ms: 0 }];
     let mut backlog = Backlog::default();
     (1..=500).for_each(|n| backlog.offer(PARTITION, CommitNo(n), row(event("!busy", n))));
@@ -217,4 +229,20 @@ fn a_rooms_backlog_holds_up_neither_its_neighbour_nor_another_partition() {
     );
     backlog.delivered(transaction);
     assert_eq!(backlog.take_progress(PARTITION).unwrap().0.delivered, CommitNo(48));
+}
+
+#[test]
+fn a_quiet_room_passes_a_backlog_that_is_far_larger_than_the_head() {
+    let mut world = World::new();
+    for room in [0; 150].into_iter().chain([1, 0, 1]) {
+        world.queue(&[0], room, 1, if room == 0 { 60_000 } else { 0 });
+    }
+    let mut node = world.start();
+    while world.scan(&mut node) {}
+    world.deliver(&mut node, 0, usize::MAX);
+    assert_eq!(world.by_room(world.got[0].iter()).get(&1), Some(&vec![150, 152]));
+
+    world.drain(&mut node);
+    assert_eq!(world.by_room(world.got[0].iter()), world.by_room(world.owed[0].iter()));
+    assert!(world.page(CommitNo(0), Addressees::Slots(Slots::ALL)).rows.is_empty());
 }
