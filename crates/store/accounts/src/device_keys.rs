@@ -101,8 +101,8 @@ pub fn announce(txn: &mut Txn, user: &UserId, devices: Vec<OwnedDeviceId>, signi
     for device in devices {
         let keys = DEVICES.get(txn, (user, &device)).and_then(|row| row.keys);
         let id = UInt::new_saturating(stream_id + 1);
+        // With no `prev_id` a server fetches the list, so an update that is repeated late undoes none.
         let mut update = DeviceListUpdateContent::new(user.to_owned(), device, id);
-        update.prev_id.extend((stream_id > 0).then(|| UInt::new_saturating(stream_id)));
         update.deleted = Some(keys.is_none());
         update.keys = keys.as_ref().map(Raw::from);
         edus.push(Json::of(&Edu::DeviceListUpdate(update)));
