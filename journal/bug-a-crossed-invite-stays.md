@@ -15,7 +15,8 @@ A server outside the room takes only a removal that cites the invite, since any 
 
 The inviter's server writes a leave in the inviter's name that cites the invite, and sends it to the invitee's server alone. It
 cites no other auth event, so it is rejected wherever anyone brings it into the room, and can undo no ban. The invitee sees an invite
-that was taken back. If the inviter runs other software, nothing that the invitee's server gets can be told from an older removal.
+that was taken back. If the inviter runs other software, the invitee's server
+[finds out by asking](bug-an-invite-or-knock-differs-from-the-room.md).
 
 ## Test
 

@@ -14,8 +14,15 @@ We answered with a state that we knew to be incomplete, and the joiner had no re
 ## Fix
 
 The answer also has the events that our join still lacks, with their auth chain. They keep their signatures, so the joiner checks them
-for itself, or keeps them until it can. One for which a redaction waits goes without its content. Events that came after our join and
-wait for a key are not added.
+for itself, or keeps them until it can. One for which a redaction waits goes without its content.
+
+## What is left
+
+An event that came after our join and waits for a key is not added, so the joiner lacks it too. No host vouches that it is in the state,
+and without the key we cannot judge that. Adding it would let any member put a backdated join into the state of all who join through us.
+Sending it once we can check it would give the joiner a tip that lacks its own join, which undoes that join there if the room has closed.
+Refusing to host meanwhile would let one dead signer shut the room. `a_server_that_joins_through_us_lacks_a_later_event_that_waits_for_its_key`
+asserts the fault.
 
 ## Test
 

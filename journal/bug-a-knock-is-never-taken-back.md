@@ -14,7 +14,7 @@ inviter and shows no members, and from version 12 an id names no server.
 ## Fix
 
 The servers that wrote the state which came with the knock are tried too. That also serves the knocks that earlier releases
-stored. The server through which the user knocked is not kept, so a knock still stays if all of those authors' servers have left.
+stored. Those may all have left, so the server through which the user knocked is now kept too, and is tried first.
 
 ## Test
 

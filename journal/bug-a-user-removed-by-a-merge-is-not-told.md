@@ -24,7 +24,7 @@ others did.
 Random use of three servers showed two merges in which that change was not sent. One also had a kick of another of the server's
 users. In the other the user's own leave, which their rejoin had crossed, won because the room had closed. Any removal in the merge
 was taken for the whole reason. Now only a ban is, or a removal that follows from the join. The cause has a row of its own, since the
-removal may be newer.
+removal may be newer. Nothing was sent either if the merge came with a handshake that we hosted.
 
 The model-run test of this fix found another case. If the joiner's own side closed the room, his server has the cause already and
 lacks the other side. So where a merge brings no cause, the server is sent one event of the side that lacks it, and may read the state
@@ -36,15 +36,11 @@ server, rules this out.
 By the code, if the other side has only messages and none is as deep as the join, the joiner's server can take it for a replay of the
 past (`past.rs`), and he stays joined there. Depth is all that tells such a side from the join's ancestors, unless clocks are trusted.
 
-A knock that a merge deletes is not ended at home. `known_issues/federation/knock_that_a_merge_deletes_is_not_ended.py` shows
-it, and is expected to fail. No fix has been tried. The knocker's server takes any leave that cites the knock, so `withdrawal.rs` could
-write one as it does for an invite. Only the server that hosted the knock should, or the knocker learns which others are in the room,
-and the leave needs a sender that gives away no member.
-
 ## Test
 
 `a_server_gets_a_ban_from_a_side_that_did_not_know_of_it`,
 `a_server_whose_own_side_closed_the_room_gets_a_bare_event_of_the_other` and
 `a_server_whose_join_a_merge_undoes_gets_the_cause_and_the_state_before_it` in `crates/halyard/tests/unaware.rs`.
-`a_server_whose_user_is_kicked_in_the_merge_that_closes_the_room_gets_both` and
+`a_server_whose_user_is_kicked_in_the_merge_that_closes_the_room_gets_both`,
+`a_server_whose_join_is_undone_by_a_handshake_that_we_host_is_told` and
 `a_server_whose_own_leave_outlasts_its_rejoin_is_told_that_the_room_closed` in `crates/halyard/tests/federation/removals.rs`.

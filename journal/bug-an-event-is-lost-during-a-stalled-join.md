@@ -15,8 +15,8 @@ over.
 ## Fix
 
 For ten minutes after a lease lapses, events for a room that we are not in are stored as an errand, and judged once the join
-has ended. A join that takes longer than that is not committed. After a worker dies in a join, the withdrawal of an invite to
-that room can be up to ten minutes late. Knocks and leaves through another server now take the lease too.
+has ended. A join that takes longer than that is not committed.
+Knocks and leaves through another server now take the lease too.
 
 ## Test
 

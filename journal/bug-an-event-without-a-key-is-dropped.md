@@ -19,11 +19,12 @@ Such events are stored as an errand before the 200, and judged again until they 
 put off for two minutes for any reason. A 5xx from another server is now a passing failure, so a server whose
 `get_missing_events` always answers 500 no longer gets a gap in its place. Its events are [fetched singly](bug-a-failing-list-of-parents-held-a-room.md), or wait.
 
-For each room and server, 5,000 events or 16 MiB are kept. An errand that is over half full and has not grown for seven days is
-given up, or it would shut out all later events. `only_events_outlast_seven_days` in `crates/federation/api/src/errands.rs` holds
-that no other is.
+An errand holds 5,000 events or 16 MiB. More were dropped after the 200, and so was an errand that was over half full for seven days. A
+server in the room now gets up to 100 further errands, and none is given up. Beyond that, and for any other server, the answer is 503. That
+alone would have let one dead signer stop all that an honest server sends.
 
 ## Test
 
-`an_event_whose_signer_gives_no_key_is_judged_once_it_does` and
+`an_event_whose_signer_gives_no_key_is_judged_once_it_does`,
+`an_event_that_waits_for_its_key_is_kept_although_five_thousand_wait_already` and
 `the_ban_of_a_user_whose_server_gives_no_key_costs_no_later_event` in `crates/halyard/tests/errands.rs`.

@@ -436,14 +436,7 @@ async fn a_neighbours_join_through_the_host_follows_the_messages_before_it() -> 
 #[tokio::test]
 async fn a_join_that_the_host_took_is_finished_after_our_crash() -> Result<()> {
     let mut s = Stage::start(Topology::Serve).await?;
-    let (held, path, ann) = (s.host.hold_answer("/send_join/"), s.join_path(), s.ann.clone());
-    let joining =
-        tokio::spawn(async move { ann.request_once(Method::POST, &path, Some(&json!({}))).await });
-    let answer = held.await?;
-    s.server.kill_all();
-    ensure!(joining.await?.is_err(), "the join is in doubt");
-    drop(answer);
-    s.server.restart().await?;
+    s.crash_during(&s.ann.clone(), s.join_path(), "/send_join/").await?;
     let is_joined = async || Ok(s.ann.get("/joined_rooms").await?["joined_rooms"][0] == s.room);
     until("the join", is_joined).await
 }
@@ -462,5 +455,95 @@ async fn a_server_that_joins_through_us_gets_the_state_that_we_cannot_check() ->
     let state = answer["state"].as_array().context("it has the state")?;
     let count = |field: &str, value: &str| state.iter().filter(|it| it[field] == value).count();
     assert_eq!((count("state_key", CAROL), count("type", "m.room.encryption")), (1, 1));
+    Ok(())
+}
+
+impl Stage {
+    /// Kills our server once the host has taken what `path` asks for, and starts it again.
+    async fn crash_during(&mut self, device: &Device, path: String, step: &str) -> Result<()> {
+        let (held, device) = (self.host.hold_answer(step), device.clone());
+        let asking = tokio::spawn(async move {
+            device.request_once(Method::POST, &path, Some(&json!({}))).await
+        });
+        let answer = held.await?;
+        self.server.kill_all();
+        ensure!(asking.await?.is_err(), "it is in doubt");
+        drop(answer);
+        self.server.restart().await
+    }
+}
+
+#[tokio::test]
+async fn a_crash_during_a_knock_holds_up_neither_its_undoing_nor_a_withdrawal() -> Result<()> {
+    let mut s = Stage::start(Topology::Serve).await?;
+    let bob = s.server.homeserver.register("bob").await?;
+    s.host.build(&s.room, Draft::join_rule(MOD, "knock")).await?;
+    s.host.invite(&s.room, MOD, &bob.user_id).await?;
+    let knock = format!("/knock/{}?via=host.test", escape(&s.room));
+    s.crash_during(&s.ann.clone(), knock, "/send_knock/").await?;
+    s.until_host_has_ann_as("leave").await?;
+
+    let kick = s.host.build(&s.room, Draft::member(MOD, &bob.user_id, "leave")).await?;
+    s.host.deliver(&s.room, &[kick]).await?;
+    assert!(bob.get("/sync").await?["rooms"]["invite"][&s.room].is_null());
+    Ok(())
+}
+
+#[tokio::test]
+async fn what_comes_between_a_failed_join_and_its_finishing_is_kept() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    s.host.invite(&s.room, MOD, &s.ann.user_id).await?;
+    s.encrypt_by_third().await?;
+    s.third.set_offline(true);
+    let reply = s.ann.request_once(Method::POST, &s.join_path(), Some(&json!({}))).await?;
+    assert_eq!(reply.status, 503);
+    // No try at finishing it is under way, which would hold the event back.
+    s.host.set_offline(true);
+    let join = s.host.build(&s.room, Draft::join("@dan:host.test")).await?;
+    let join = json!(s.host.pdu(&s.room, &join).await?.json);
+    s.host.transaction(vec![join], Vec::new()).await?;
+    s.third.set_offline(false);
+    s.host.set_offline(false);
+    let is_joined = async || Ok(s.ann.get("/joined_rooms").await?["joined_rooms"][0] == s.room);
+    until("the join", is_joined).await?;
+    s.until_joined("@dan:host.test").await
+}
+
+#[tokio::test]
+async fn an_event_that_waits_for_its_key_is_kept_although_five_thousand_wait_already() -> Result<()>
+{
+    let s = Stage::start(Topology::Serve).await?;
+    let base = s.join().await?;
+    s.gone.withhold_keys(true);
+    s.third.withhold_keys(true);
+    let gus = s.gone.build(&s.room, Draft::join("@gus:gone.test")).await?;
+    let mut event = json!(s.gone.pdu(&s.room, &gus).await?.json);
+    for batch in 0..100 {
+        let others = (0..50).map(|n| {
+            event["depth"] = json!(batch * 50 + n);
+            event.clone()
+        });
+        s.host.transaction(others.collect(), Vec::new()).await?;
+    }
+    let join = s.third.build(&s.room, Draft::join(CAROL).after([base])).await?;
+    ensure!(s.host.deliver(&s.room, &[join]).await.is_err(), "it cannot be checked");
+    s.third.withhold_keys(false);
+    s.until_joined(CAROL).await
+}
+
+/// A known issue. This fails once it is fixed.
+#[tokio::test]
+async fn a_server_that_joins_through_us_lacks_a_later_event_that_waits_for_its_key() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    s.join().await?;
+    s.third.withhold_keys(true);
+    s.third.build(&s.room, Draft::join(CAROL)).await?;
+    s.host.send(&s.room, Draft::message(MOD, "welcome")).await?;
+    let join = s.gone.build(&s.room, Draft::join(&s.gone.user("gus"))).await?;
+    let path = format!("/v2/send_join/{}/{}", escape(&s.room), escape(&join));
+    let event = json!(s.gone.pdu(&s.room, &join).await?.json);
+    let answer = s.gone.request(Method::PUT, &path, Some(&event)).await?.ok()?;
+    let state = answer["state"].as_array().context("it has the state")?;
+    assert!(state.iter().all(|event| event["state_key"] != CAROL));
     Ok(())
 }

@@ -5,7 +5,7 @@
 
 use halyard_model::{ClusterMap, Json, Node, PartitionId, Role, SignedEvent};
 use halyard_wire::Message;
-use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId, RoomId};
+use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId, RoomId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -16,7 +16,8 @@ use crate::{
 /// Part of the disk format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Task {
-    /// The items are events that the subject, a server, sent and that we could not judge yet.
+    /// The items are events that the subject, a server, sent and that we could not judge yet. A
+    /// number after a space names a further errand for that server.
     Judge,
     /// The items are events that a join's state had to do without, for want of a key.
     CompleteState,
@@ -24,7 +25,27 @@ pub enum Task {
     Invite,
     /// The items are servers that may hold the subject, our user, for joined, knocking or invited.
     Leave,
+    /// The items are [`Pending`] memberships of the subject, our user, in a room that we are not in.
+    Confirm,
 }
+
+/// What a user was shown of an invite or a knock, and the servers that know best whether it stands.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pending {
+    pub shown: OwnedEventId,
+    pub via: Vec<OwnedServerName>,
+}
+
+/// Shows a user the invite or knock among `cited`, which their room says is in force, if we hold it.
+/// It does nothing if we are in the room, or their membership has changed since it was `seen`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShowPending {
+    pub room: OwnedRoomId,
+    pub user: OwnedUserId,
+    pub seen: Option<OwnedEventId>,
+    pub cited: Vec<OwnedEventId>,
+}
+request!(Command ShowPending by room -> ());
 
 /// Part of the disk format.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -78,9 +99,8 @@ pub struct Load {
 }
 
 impl Load {
-    /// Whether an errand could hold so many times as much.
-    pub fn fits(self, times: u64) -> bool {
-        self.items * times <= 5000 && self.bytes * times <= 16 << 20
+    pub fn fits(self) -> bool {
+        self.items <= 5000 && self.bytes <= 16 << 20
     }
 }
 

@@ -8,9 +8,7 @@ use futures::future::join_all;
 use halyard_http::Ctx;
 use halyard_model::{ClusterMap, Json, PartitionId, Result};
 use halyard_peers::{back_off, now_ms};
-use halyard_protocol::errands::{
-    Errand, ListErrands, Load, ReadErrand, SettleErrand, Task, runner,
-};
+use halyard_protocol::errands::{Errand, ListErrands, ReadErrand, SettleErrand, Task, runner};
 use quick_cache::sync::Cache;
 use tokio::{
     sync::{Notify, Semaphore, mpsc},
@@ -18,7 +16,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use crate::{omitted, parking, unsent};
+use crate::{omitted, parking, pending, unsent};
 
 /// After its last item was added. Events are then kept on, but tried more seldom.
 const KEPT_FOR_MS: u64 = 7 * 24 * 3600 * 1000;
@@ -79,9 +77,9 @@ pub fn run_errands(ctx: Ctx) {
 /// The server that the errand waits for, where its subject tells.
 fn share_of(Errand { room, task, subject }: &Errand) -> &str {
     match task {
-        Task::Judge => subject,
+        Task::Judge => parking::origin_of(subject),
         Task::Invite => subject.split_once(':').map_or(subject, |(_, server)| server),
-        Task::CompleteState | Task::Leave => room.as_str(),
+        Task::CompleteState | Task::Leave | Task::Confirm => room.as_str(),
     }
 }
 
@@ -132,36 +130,41 @@ async fn pursue(
             return errand;
         }
         let permit = (permits[0].acquire().await, permits[1].acquire().await);
-        let mut rest = SHORTEST_PAUSE;
-        match Box::pin(attempt(&ctx, &errand, started.elapsed(), &mut rest)).await {
+        let mut pace = Pace { rest: SHORTEST_PAUSE, pause: None };
+        match Box::pin(attempt(&ctx, &errand, started.elapsed(), &mut pace)).await {
             Ok(true) => return errand,
             Ok(false) => {}
             Err(error) => tracing::debug!(?errand, %error, "an errand will be tried again"),
         }
         drop(permit);
-        sleep(rest).await;
+        sleep(pace.rest).await;
         let is_old = started.elapsed() > Duration::from_millis(KEPT_FOR_MS);
         let pause = if is_old { PAUSE_WHEN_OLD } else { back_off(started.elapsed()) };
-        let pause = pause.saturating_sub(rest);
+        let pause = pace.pause.unwrap_or(pause).saturating_sub(pace.rest);
         if timeout(pause, grown.notified()).await.is_ok() {
             started = Instant::now();
         }
     }
 }
 
-/// Says whether the errand is over, and adds to the `rest` that is due before the next attempt.
-async fn attempt(
-    ctx: &Ctx,
-    errand: &Errand,
-    tried_for: Duration,
-    rest: &mut Duration,
-) -> Result<bool> {
+/// What is due before the next attempt.
+struct Pace {
+    /// Even if the errand grows.
+    rest: Duration,
+    /// Unless it grows, for a task that does not back off as others do.
+    pause: Option<Duration>,
+}
+
+/// Says whether the errand is over.
+async fn attempt(ctx: &Ctx, errand: &Errand, tried_for: Duration, pace: &mut Pace) -> Result<bool> {
     let Some((read, items)) = ctx.read(ReadErrand { errand: errand.clone() }).await? else {
         return Ok(true);
     };
-    *rest += Duration::from_millis(read.bytes / BYTES_A_MS_OF_PAUSE);
+    pace.rest += Duration::from_millis(read.bytes / BYTES_A_MS_OF_PAUSE);
     let (count, age_ms) = (items.len(), now_ms().abs_diff(read.last_added_ms));
-    let is_kept = is_kept(errand.task, read, age_ms, tried_for);
+    pace.pause =
+        (errand.task == Task::Confirm).then(|| pending::pause(Duration::from_millis(age_ms)));
+    let is_kept = is_kept(errand.task, age_ms, tried_for);
     let left = match carry_out(ctx, errand, items, age_ms).await {
         Ok(left) if is_kept || left.is_empty() => left,
         Err(error) if is_kept && !error.is_refusal() => return Err(error),
@@ -176,11 +179,9 @@ async fn attempt(
     Ok(false)
 }
 
-/// The senders of events had a 200, and a key can return at any time. So these are given up only to
-/// make room for later ones.
-fn is_kept(task: Task, load: Load, age_ms: u64, tried_for: Duration) -> bool {
-    task == Task::CompleteState
-        || task == Task::Judge && load.fits(2)
+/// The senders of events had a 200, and a key can return at any time. So these are never given up.
+fn is_kept(task: Task, age_ms: u64, tried_for: Duration) -> bool {
+    matches!(task, Task::Judge | Task::CompleteState | Task::Confirm)
         || age_ms < KEPT_FOR_MS
         || tried_for < TRIED_AT_LEAST
 }
@@ -193,6 +194,9 @@ async fn carry_out(ctx: &Ctx, errand: &Errand, items: Vec<Json>, age_ms: u64) ->
         Task::CompleteState => omitted::complete_state(ctx, room, items).await,
         Task::Invite => unsent::invite_again(ctx, room, items).await,
         Task::Leave => unsent::leave_again(ctx, room, subject, items, age_ms).await,
+        Task::Confirm => {
+            pending::confirm(ctx, room, subject, items, Duration::from_millis(age_ms)).await
+        }
     }
 }
 
@@ -203,8 +207,7 @@ mod tests {
     #[test]
     fn only_events_outlast_seven_days() {
         let tasks = [Task::Judge, Task::CompleteState, Task::Invite, Task::Leave];
-        let kept =
-            tasks.map(|task| is_kept(task, Load::default(), 10 * KEPT_FOR_MS, 10 * TRIED_AT_LEAST));
+        let kept = tasks.map(|task| is_kept(task, 10 * KEPT_FOR_MS, 10 * TRIED_AT_LEAST));
         assert_eq!(kept, [true, true, false, false]);
     }
 }

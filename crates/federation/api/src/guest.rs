@@ -5,15 +5,16 @@ use std::{collections::HashSet, slice, time::Instant};
 use halyard_cluster::{current_stamp, stamped};
 use halyard_http::{Ctx, Services};
 use halyard_identity::{ROOM_VERSIONS, rules_of};
-use halyard_model::{Error, MEMBER, Membership, Result, SignedEvent};
+use halyard_model::{Error, Json, MEMBER, Membership, Result, SignedEvent};
 use halyard_peers::{Limits, bad_answer, now_ms};
 use halyard_protocol::{
     Disorder,
+    errands::Pending,
     rooms::{CheckOrder, Draft, ReadRoomVersion, Received, RecordMembership, RecordOwnMembership},
 };
 use itertools::Itertools;
 use ruma::{
-    OwnedServerName, RoomId, RoomVersionId, ServerName,
+    OwnedServerName, RoomId, RoomVersionId, ServerName, UserId,
     api::federation::event::{get_event, get_room_state},
     api::federation::membership::{
         create_join_event::v2 as send_join, create_knock_event::v1 as send_knock,
@@ -25,14 +26,14 @@ use serde_json::{Value, json, value::RawValue};
 
 use crate::{
     fetch::{Fetch, unless_refused},
-    joining::{LONGEST_JOIN, while_marked},
+    joining::{LONGEST_JOIN, mark_failed_join, while_marked},
     omitted::join_command,
-    preview,
+    pending, preview,
     room::{check_order, is_resident, member_event, servers},
     unsent::{SentJoin, owe_leave},
 };
 
-const SERVERS_TRIED: usize = 8;
+pub const SERVERS_TRIED: usize = 8;
 const AUTHORISER: &str = "join_authorised_via_users_server";
 
 /// Joins, and takes the room's whole state in one commit. `draft` is the user's member event.
@@ -110,6 +111,11 @@ pub async fn leave(services: &Services, room: &RoomId, draft: Draft) -> Result<(
     while_marked(services, room, &draft.sender, leaving).await
 }
 
+pub fn own_leave(user: &UserId) -> Draft {
+    let content = Json::of(&json!({ "membership": "leave" }));
+    Draft { sender: user.into(), kind: MEMBER.into(), state_key: Some(user.to_string()), content }
+}
+
 /// Tries servers in turn. A server's verdict says more than another's silence, so it is kept.
 pub async fn first_success<T, Attempt: Future<Output = Result<T>>>(
     servers: Vec<OwnedServerName>,
@@ -134,16 +140,18 @@ pub struct Guest<'a> {
 }
 
 impl Guest<'_> {
-    async fn candidates(&self, via: Vec<OwnedServerName>) -> Result<Vec<OwnedServerName>> {
+    pub async fn candidates(&self, via: Vec<OwnedServerName>) -> Result<Vec<OwnedServerName>> {
         let Self { services, room, draft } = *self;
         let own = member_event(services, room, &draft.sender).await?;
         let inviter = own.as_ref().map(|event| event.sender.server_name().to_owned());
-        // A knock has no inviter, and from version 12 a room's id names no server.
-        let knock = own.as_ref().filter(|event| event.membership == Some(Membership::Knock));
-        let shown = knock.and_then(|knock| knock.unsigned.stripped_state()).map(preview::authors);
+        // A knock has no inviter, an inviter may leave, and from version 12 an id names no server.
+        let contacts = pending::contacts(services, room, &draft.sender).await?;
+        let shown =
+            own.as_ref().and_then(|own| own.unsigned.stripped_state()).map(preview::authors);
         let founder = room.server_name().map(ServerName::to_owned);
         let known = servers(services, room).await?;
-        let all = itertools::chain!(via, inviter, founder, shown.unwrap_or_default(), known);
+        let all =
+            itertools::chain!(via, inviter, contacts, founder, shown.unwrap_or_default(), known);
         Ok(all.filter(|server| *server != services.server_name).unique().collect())
     }
 
@@ -176,7 +184,7 @@ impl Guest<'_> {
     }
 
     /// Only the event's place in the graph and its authoriser come from `template`.
-    fn sign(&self, template: &Value, version: &RoomVersionId) -> Result<SignedEvent> {
+    pub fn sign(&self, template: &Value, version: &RoomVersionId) -> Result<SignedEvent> {
         let mut content: serde_json::Map<_, _> =
             self.draft.content.parse().map_err(Error::bad_json)?;
         content.remove(AUTHORISER);
@@ -206,8 +214,14 @@ impl Guest<'_> {
         self.prepare_to_undo(&server, Some(join.clone())).await?;
         let (started, ours) = (Instant::now(), &join.event);
         let request = send_join::Request::new(self.room.into(), ours.id.clone(), ours.pdu.to_raw());
-        let answer = self.services.peers.send_within(&server, request, Limits::BULK).await?;
-        self.take_state(server, join, answer.room_state, started).await
+        let joined = match self.services.peers.send_within(&server, request, Limits::BULK).await {
+            Ok(answer) => self.take_state(server, join, answer.room_state, started).await,
+            Err(error) => Err(error),
+        };
+        if joined.is_err() {
+            mark_failed_join(self.services, self.room, &self.draft.sender).await?;
+        }
+        joined
     }
 
     async fn make_join(&self, server: &ServerName) -> Result<make_join::Response> {
@@ -312,6 +326,8 @@ impl Guest<'_> {
         let shown = services.peers.send(&server, request).await?.knock_room_state;
         let shown = preview::check(services, room, &rules_of(&version)?, shown).await;
         let stripped_state = Some(shown);
+        let host = Pending { shown: event.id.clone(), via: vec![server] };
+        pending::watch(services, room, &draft.sender, host).await?;
         let record = RecordMembership { room: room.into(), version, event, stripped_state };
         services.cluster.write(RecordOwnMembership { record, seen }).await
     }

@@ -8,7 +8,7 @@ use halyard_model::{Error, Json, Membership, Result};
 use halyard_peers::{Pdu, bad_answer};
 use halyard_protocol::{
     accounts::ReadCredentials,
-    errands::WithdrawInvite,
+    errands::{Pending, WithdrawInvite},
     rooms::{Draft, PrepareEvent, RecordMembership},
 };
 use ruma::{
@@ -23,6 +23,7 @@ use serde_json::{Value, json, value::RawValue};
 
 use crate::{
     host::incompatible,
+    pending::watch,
     preview,
     room::{add_handshake, admit, check_order, is_resident, member_event},
 };
@@ -176,9 +177,14 @@ pub async fn receive_withdrawal(
             [origin, event.sender.server_name()].contains(&pending.sender.server_name())
         }
         Some(Membership::Knock) => true,
-        _ => false,
+        _ => return Err(irrelevant()),
     };
-    if !entitled || !event.auth_events.contains(&pending.id) {
+    let cites_it = event.auth_events.contains(&pending.id);
+    if !entitled || !cites_it {
+        // It may yet be true. If the inviter's server has left, one that knew the invite is asked.
+        let via = [pending.sender.server_name(), origin].map(Into::into);
+        let via = if cites_it { via.into() } else { Vec::new() };
+        watch(services, room, user, Pending { shown: pending.id.clone(), via }).await?;
         return Err(irrelevant());
     }
     let (room, version) = (room.into(), version.clone());

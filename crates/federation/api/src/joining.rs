@@ -3,7 +3,8 @@
 //! Other servers send us a room's events from the moment that they have our join, which is before
 //! we have its state. The mark that says so is a short lease, so that a node which dies while
 //! joining holds nobody up for long. That node may only be paused or have a slow clock, so for a while
-//! after a lease has lapsed such events are [parked](crate::parking), and not dropped.
+//! after a lease has lapsed such events are [parked](crate::parking), and not dropped. So they are after
+//! a join that failed here, since the host may have it, and it may yet be finished or made again.
 //!
 //! A leave that is sent late takes a mark too, so that it and its user's next handshake do not cross.
 
@@ -29,11 +30,18 @@ const RENEW_EVERY: Duration = Duration::from_secs(3);
 const WAIT: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(50);
 
-/// The marks of late leaves are below this, and are named after their users.
-const FIRST_HANDSHAKE: u64 = 1 << u32::BITS;
+/// The marks of late leaves come first, then those of failed joins. Both are named after their users.
+const FIRST_FAILED_JOIN: u64 = 1 << u32::BITS;
+const FIRST_HANDSHAKE: u64 = 2 << u32::BITS;
 
 fn late_leave(user: &UserId) -> u64 {
     Hint::of(user.as_str()).0.into()
+}
+
+/// Leaves a mark that has lapsed from the start.
+pub async fn mark_failed_join(services: &Services, room: &RoomId, user: &UserId) -> Result<()> {
+    let (attempt, until_ms) = (FIRST_FAILED_JOIN + late_leave(user), Some(now_ms() - LEASE_MS));
+    services.cluster.write(MarkJoining { room: room.into(), attempt, until_ms }).await
 }
 
 /// Runs a handshake of `user`'s.
@@ -116,9 +124,26 @@ pub fn stalled_join() -> Error {
     Error::unavailable("a join of the room has stalled")
 }
 
+/// Fails with [`stalled_join`] while we are not in the room, and a join may yet be committed.
 pub async fn await_joins(services: &Services, room: &RoomId) -> Result<()> {
+    await_marks(services, room, |mark| mark >= FIRST_FAILED_JOIN).await
+}
+
+/// Says whether one has stalled.
+pub async fn await_handshakes(services: &Services, room: &RoomId) -> Result<bool> {
+    has_stalled(await_marks(services, room, is_handshake).await)
+}
+
+pub fn has_stalled(awaited: Result<()>) -> Result<bool> {
+    match awaited {
+        Err(error) if error == stalled_join() => Ok(true),
+        awaited => awaited.map(|()| false),
+    }
+}
+
+async fn await_marks(services: &Services, room: &RoomId, of: fn(u64) -> bool) -> Result<()> {
     let ended = async {
-        while let Some(until_ms) = deadline(services, room, is_handshake).await? {
+        while let Some(until_ms) = deadline(services, room, of).await? {
             match now_ms().checked_sub(until_ms).map(Duration::from_millis) {
                 None => sleep(POLL).await,
                 Some(lapsed) if lapsed > LONGEST_JOIN || is_resident(services, room).await? => {

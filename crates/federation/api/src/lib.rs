@@ -18,6 +18,7 @@ mod keys;
 mod omitted;
 mod originals;
 mod parking;
+mod pending;
 mod preview;
 mod room;
 mod transaction;

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use halyard_http::Ctx;
 use halyard_model::{Error, Json, Result};
 use halyard_peers::Outage;
-use halyard_protocol::errands::{AddErrand, Errand, PassOver, Task};
+use halyard_protocol::errands::{AddErrand, Errand, Load, PassOver, Task};
 use quick_cache::sync::Cache;
 use ruma::{OwnedRoomId, OwnedServerName, RoomId};
 use serde_json::value::RawValue;
@@ -16,12 +16,14 @@ use crate::{
     branch::Branch,
     fetch::unless_refused,
     joining::stalled_join,
-    room::admit,
+    room::{admit, servers},
     transaction::{Verdicts, judge},
 };
 
 /// As many as one transaction holds, so that the limits on a fetch mean the same.
 const JUDGED_AT_ONCE: usize = 50;
+/// For one room and server, beside the first.
+const MAX_ERRANDS: usize = 100;
 
 static PUT_OFF: LazyLock<Cache<(OwnedServerName, OwnedRoomId), Outage>> =
     LazyLock::new(|| Cache::new(10_000));
@@ -36,15 +38,11 @@ pub async fn judge_or_park(
     let key = (origin.clone(), room.to_owned());
     let is_admitted =
         async || unless_refused(admit(ctx, room, origin).await).map(|it| it.is_some());
-    let park = async |items| {
-        let errand = Errand::new(room, Task::Judge, origin);
-        unless_refused(ctx.cluster.write(AddErrand { errand, items }).await)
-    };
     let error = match judge(ctx, origin, room, events.clone()).await {
         Ok((verdicts, unjudged)) => {
             PUT_OFF.remove(&key);
             if !unjudged.is_empty() && is_admitted().await? {
-                park(unjudged).await?;
+                park(ctx, origin, room, unjudged).await?;
             }
             return Ok(verdicts);
         }
@@ -57,8 +55,42 @@ pub async fn judge_or_park(
     if error != stalled_join() && (outage.may_soon_end(now) || !is_admitted().await?) {
         return Err(error);
     }
-    let parked = park(events.iter().map(|event| Json::from(&**event)).collect()).await?;
-    parked.map(|()| Verdicts::new()).ok_or(error)
+    park(ctx, origin, room, events.iter().map(|event| Json::from(&**event)).collect()).await?;
+    Ok(Verdicts::new())
+}
+
+/// A server in the room, which could as well fill the disk with valid events, gets further errands
+/// when one is full. Any other is then put off.
+async fn park(ctx: &Ctx, origin: &OwnedServerName, room: &RoomId, items: Vec<Json>) -> Result<()> {
+    let (mut parts, mut page) = (vec![items], 0);
+    while let Some(mut items) = parts.pop() {
+        let bytes = items.iter().map(|item| item.as_str().len() as u64).sum();
+        if items.len() > 1 && !(Load { last_added_ms: 0, items: items.len() as u64, bytes }).fits()
+        {
+            let later = items.split_off(items.len() / 2);
+            parts.extend([later, items]);
+            continue;
+        }
+        let subject = if page == 0 { origin.to_string() } else { format!("{origin} {page}") };
+        let add =
+            AddErrand { errand: Errand::new(room, Task::Judge, subject), items: items.clone() };
+        match ctx.cluster.write(add).await {
+            Err(Error::Refused { status: 413, .. })
+                if page < MAX_ERRANDS && servers(ctx, room).await?.contains(origin) =>
+            {
+                parts.push(items);
+                page += 1;
+            }
+            Err(error) if error.is_refusal() => return Err(Error::unavailable(error)),
+            added => added?,
+        }
+    }
+    Ok(())
+}
+
+/// The server that an errand's subject names.
+pub fn origin_of(subject: &str) -> &str {
+    subject.split_once(' ').map_or(subject, |(origin, _)| origin)
 }
 
 /// Tells the room of the unchecked events that lie just behind a branch, and returns them, oldest first.
@@ -75,10 +107,11 @@ pub async fn pass_over(ctx: &Ctx, room: &RoomId, branch: &Branch) -> Result<Vec<
 pub async fn judge_again(
     ctx: &Ctx,
     room: &RoomId,
-    origin: &str,
+    subject: &str,
     events: Vec<Json>,
 ) -> Result<Vec<Json>> {
-    let (origin, mut left) = (origin.try_into().map_err(Error::invalid_param)?, Vec::new());
+    let (origin, mut left) =
+        (origin_of(subject).try_into().map_err(Error::invalid_param)?, Vec::new());
     for events in events.chunks(JUDGED_AT_ONCE) {
         match judge(ctx, &origin, room, events.iter().map(Json::to_raw).collect()).await {
             Ok((_, unjudged)) => left.extend(unjudged),

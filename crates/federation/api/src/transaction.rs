@@ -33,7 +33,7 @@ use crate::{
     edus::{self, ForRooms, RoomEdus},
     fetch::{Fetch, Rejected, unless_refused},
     invites::receive_withdrawal,
-    joining::await_joins,
+    joining::{await_joins, has_stalled, stalled_join},
     originals::restore_originals,
     parking::{judge_or_park, pass_over},
     room::{admit, is_resident, not_resident, servers},
@@ -182,21 +182,33 @@ async fn commit(
     origin: &OwnedServerName,
     room: OwnedRoomId,
     version: RoomVersionId,
-    mut events: Vec<Pdu>,
+    events: Vec<Pdu>,
     unjudged: &mut Vec<Json>,
 ) -> Result<Rejected> {
     if events.is_empty() {
         return Ok(Vec::new());
     }
-    let mut branch = Branch::new(events.clone());
-    let receive = branch.command(&room, Source::Transaction);
+    let receive = Branch::new(events.clone()).command(&room, Source::Transaction);
     let command = ReceiveFrom { server: origin.clone(), version: version.clone(), receive };
     let first_try = ctx.cluster.write(command).await;
     if let Some(Received::Done { rejected }) = unless_refused(first_try)? {
         VERSIONS.insert(room, version);
         return Ok(rejected);
     }
-    await_joins(ctx, &room).await?;
+    let has_stalled = has_stalled(await_joins(ctx, &room).await)?;
+    let rejected = fetch_and_commit(ctx, origin, room, version, events, unjudged).await;
+    // What could be taken at once has been. The join may yet be committed, and needs them all.
+    if has_stalled { Err(stalled_join()) } else { rejected }
+}
+
+async fn fetch_and_commit(
+    ctx: &Ctx,
+    origin: &OwnedServerName,
+    room: OwnedRoomId,
+    version: RoomVersionId,
+    mut events: Vec<Pdu>,
+    unjudged: &mut Vec<Json>,
+) -> Result<Rejected> {
     if read_version(ctx, &room).await?.ok_or_else(|| not_resident(&room))? != version {
         VERSIONS.remove(&room);
         return Err(Error::unavailable("the events were checked by another version's rules"));
@@ -208,8 +220,8 @@ async fn commit(
         if events.is_empty() || !members.contains(origin) {
             return Ok(refuse(events, "this server is not in the room"));
         }
-        branch = Branch::new(events.clone());
     }
+    let mut branch = Branch::new(events.clone());
     admit(ctx, &room, origin).await?;
     if let Ok(filled) = timeout(MAX_ABSENCE_TIME, fill_absence(ctx, &room, &events)).await {
         filled?;

@@ -1,20 +1,22 @@
 //! Tells other servers of the changes of membership that they could not be told of at the time.
 
+use halyard_cluster::stamped;
 use halyard_http::Services;
-use halyard_model::{Error, Json, MEMBER, Membership, Result, SignedEvent};
+use halyard_model::{Error, Json, Membership, Result, SignedEvent};
 use halyard_protocol::{
     Stamp,
     errands::{AddErrand, Errand, Task},
-    rooms::{Draft, SendEvent},
+    rooms::{CheckOrder, Draft, SendEvent},
 };
 use itertools::Itertools;
 use ruma::{EventId, OwnedEventId, OwnedServerName, OwnedUserId, RoomId, RoomVersionId, UserId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    guest::Guest,
+    fetch::unless_refused,
+    guest::{Guest, own_leave},
     invites::{Prepared, invite, invitee, offer, prepare, withdraw},
-    joining::{await_joins, between_handshakes, stalled_join},
+    joining::{await_handshakes, between_handshakes},
     room::{is_resident, member_event},
 };
 
@@ -103,18 +105,12 @@ pub async fn leave_again(
     let sender = OwnedUserId::try_from(user).map_err(Error::invalid_param)?;
     let owed = items.iter().unique().map(Json::parse::<OwedLeave>);
     let owed: Vec<_> = owed.try_collect().map_err(Error::bad_json)?;
-    let content = Json::of(&serde_json::json!({ "membership": "leave" }));
-    let draft = Draft {
-        sender: sender.clone(),
-        kind: MEMBER.into(),
-        state_key: Some(user.into()),
-        content,
-    };
+    let draft = own_leave(&sender);
     let guest = Guest { services, room, draft: &draft };
-    if let Err(error) = await_joins(services, room).await {
-        // The node that was joining may be dead. If it is not, it commits the same event.
-        let is_finished = error == stalled_join() && finish_join(&guest, &owed).await == Ok(true);
-        return if is_finished { Ok(Vec::new()) } else { Err(error) };
+    // The node that was joining may be dead. If it is not, it commits the same event.
+    let has_stalled = await_handshakes(services, room).await?;
+    if has_stalled && unless_refused(finish_join(&guest, &owed).await)? == Some(true) {
+        return Ok(Vec::new());
     }
     let seen = member_event(services, room, &sender).await?;
     let is_back =
@@ -129,7 +125,8 @@ pub async fn leave_again(
         Some(own) if own.membership == Some(Membership::Join) => return Ok(Vec::new()),
         // A leave would cost the user an invite or a knock, and a join that the host has ends them.
         Some(own) if !matches!(own.membership, Some(Membership::Leave | Membership::Ban)) => {
-            if age_ms < RETRY_EXPECTED_FOR_MS && owed.iter().any(|it| it.join.is_some()) {
+            let is_early = has_stalled || age_ms < RETRY_EXPECTED_FOR_MS;
+            if is_early && owed.iter().any(|it| it.join.is_some()) {
                 return Ok(items);
             }
             return finish_join(&guest, &owed).await.map(|_| Vec::new());
@@ -144,6 +141,9 @@ pub async fn leave_again(
         let tell = async {
             let leave = guest.make_leave(&item.server).await?;
             let send = async {
+                if has_stalled {
+                    shut_out_handshakes(&guest).await?;
+                }
                 let now = member_event(services, room, &sender).await?;
                 if now.as_ref().map(|it| &it.id) != seen.as_ref().map(|it| &it.id) {
                     return Err(Error::unavailable("the membership has just changed"));
@@ -152,7 +152,7 @@ pub async fn leave_again(
             };
             between_handshakes(services, room, &sender, send).await
         };
-        let may_be_early = item.ended.is_some() && age_ms < INVITE_EXPECTED_FOR_MS;
+        let may_be_early = has_stalled || item.ended.is_some() && age_ms < INVITE_EXPECTED_FOR_MS;
         match tell.await {
             Ok(()) => return Ok(Vec::new()),
             Err(error) if error.is_refusal() && !may_be_early => {}
@@ -160,6 +160,14 @@ pub async fn leave_again(
         }
     }
     Ok(left)
+}
+
+/// If the node whose handshake has stalled is only paused, it must now begin that anew.
+async fn shut_out_handshakes(&Guest { services, room, draft }: &Guest<'_>) -> Result<()> {
+    let now = services.feed.fresh().await?;
+    let write = CheckOrder { room: room.into(), draft: draft.clone(), is_write: true };
+    let stamp = Stamp::of_job(now.position, &now);
+    unless_refused(stamped(Some(stamp), services.cluster.write(write)).await).map(drop)
 }
 
 /// Says whether any of these servers has a join that it was given.

@@ -6,6 +6,7 @@ mod converging;
 mod dishonest;
 mod fetching;
 mod outage;
+mod pending;
 mod receiving;
 mod removals;
 mod sending;

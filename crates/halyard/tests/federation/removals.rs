@@ -253,3 +253,18 @@ async fn a_server_whose_own_leave_outlasts_its_rejoin_is_told_that_the_room_clos
     assert_eq!(s.alice.state_id(&s.room, "m.room.member", &sam).await?, leave);
     gets(&s.stranger, &closing).await
 }
+
+#[tokio::test]
+async fn a_server_whose_join_is_undone_by_a_handshake_that_we_host_is_told() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let base = s.alice.set_power(&s.room, &[(FAY, 50)]).await?;
+    let invite = s.withheld(Draft::member(FAY, "@nia:near.test", "invite"), &base).await?;
+    s.far.deliver(&s.room, &[&invite]).await?;
+    s.stranger.join(&s.room, &s.stranger.user("sam")).await?;
+    s.alice.set_state(&s.room, "m.room.join_rules", "", json!({ "join_rule": "invite" })).await?;
+    // Her template is from before his join.
+    let join = s.withheld(Draft::join("@nia:near.test"), &invite).await?;
+    let path = format!("/v2/send_join/{}/{}", escape(&s.room), escape(&join));
+    s.near.request(Method::PUT, &path, Some(&s.json(&join).await?)).await?.ok()?;
+    gets(&s.stranger, &join).await
+}

@@ -109,6 +109,11 @@ impl RemoteServer {
         self.answer(path, Value::Null);
     }
 
+    /// Answers 404 at such a path from now on.
+    pub fn forget(&self, path: &str) {
+        self.answer(path, false.into());
+    }
+
     /// Holds back the next answer at a path that contains `part`. Once it is ready, the receiver
     /// gets a value, and the answer leaves when that is dropped.
     pub fn hold_answer(&self, part: &str) -> oneshot::Receiver<oneshot::Sender<()>> {
@@ -185,7 +190,7 @@ impl RemoteServer {
         let path = percent_decode_str(path).decode_utf8()?;
         if let Some(answer) = self.0.canned.lock().get(&*path) {
             ensure!(!answer.is_null(), "the script refuses this");
-            return Ok(Some(answer.clone()));
+            return Ok(Some(answer.clone()).filter(|answer| *answer != false));
         }
         let values = |name| query.iter().filter(move |pair| pair.0 == name).map(|pair| &*pair.1);
         let segments = path.split('/').skip(2).filter(|part| !part.is_empty()).collect_vec();

@@ -4,6 +4,7 @@
 
 mod late;
 mod originals;
+mod pending;
 mod soft_failure;
 
 use std::{cell::OnceCell, sync::Arc};

@@ -46,7 +46,7 @@ fn add_within_limits(txn: &mut Txn, AddErrand { errand, items }: AddErrand) -> R
     if items.len() > 1 {
         txn.need_time()?;
     }
-    if !add(txn, errand, &items).fits(1) {
+    if !add(txn, errand, &items).fits() {
         return Err(Error::too_large("too much is waiting already"));
     }
     Ok(())

@@ -14,6 +14,7 @@ mod hosted;
 mod invites;
 mod omitted;
 mod order;
+mod pending;
 mod queries;
 mod tables;
 mod traffic;
@@ -50,6 +51,7 @@ pub fn register(builder: &mut Builder, server: Server) {
         .command(command(&server, withdrawal::withdraw))
         .command(command(&server, commands::record_membership))
         .command(command(&server, commands::record_own_membership))
+        .command(command(&server, pending::show))
         .quick_query(queries::read_room_version)
         .query(queries::find_event)
         .query(query(&server, queries::admit_server))

@@ -9,7 +9,7 @@ use ruma::{EventId, RoomId, RoomVersionId, UserId};
 
 use crate::{
     cache::{CachedRows, RoomCache},
-    contested, hosted, invites,
+    contested, hosted, invites, pending,
     tables::{self, HEADS, RoomRows},
     traffic::Traffic,
     unsent, withdrawal,
@@ -89,22 +89,36 @@ impl<'a> Turn<'a> {
             let mut crossed = withdrawal::crossed(self.server, self.room, &change.deltas);
             crossed.extend(withdrawal::outlived(self.server, self.txn, self.room, &change));
             crossed.retain(|_| had_local_members);
+            let has_local_members = writes.head.has_local_members();
+            if !had_local_members && !has_local_members {
+                pending::watch(self.txn, self.room, pending::among(self.server, &change.deltas));
+            }
             self.publish(change, is_federated, &mut cache.history);
             for invite in crossed {
                 withdrawal::send(self.server, self.txn, &writes.head.version, invite)?;
             }
             traffic.except_remaining(|| halyard_history::servers(self.txn, self.room));
-            if had_local_members && !writes.head.has_local_members() {
-                invites::release(self.txn, self.room);
-            }
             self.cache.insert(cache).absorb(writes);
             self.new_head = None;
+            if had_local_members && !has_local_members {
+                self.step_outside(is_federated)?;
+            }
             if is_news_of_fork {
                 self.pass_on_new_tips(known, &traffic)?;
             }
             self.pass_on_missed(traffic, is_ours)?;
         }
         Ok(reply)
+    }
+
+    /// Our last member has left, so no event will tell what becomes of an invite or a knock.
+    fn step_outside(&mut self, is_federated: bool) -> Result<()> {
+        invites::release(self.txn, self.room);
+        if is_federated {
+            let pending = self.run(|graph| Ok(graph.pending_memberships()))?;
+            pending::watch(self.txn, self.room, pending);
+        }
+        Ok(())
     }
 
     /// The authors of a side that changes our state sent it only to the servers that they knew of.
@@ -140,7 +154,7 @@ impl<'a> Turn<'a> {
             }
         }
         for (server, removals) in went {
-            if !is_ours && !self.server.identity.is_ours(&server) {
+            if !self.server.identity.is_ours(&server) {
                 let removals =
                     self.run(|graph| Ok(graph.removals_missed_by(&server, &removals)))?;
                 halyard_outgoing::send_pdus(self.txn, vec![server], removals);

@@ -1,0 +1,127 @@
+//! Invites and knocks in rooms that we are not in, where no event tells what became of them.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use halyard_sim::{Draft, Topology, escape};
+use serde_json::json;
+use tokio::time::{sleep, timeout};
+
+use crate::{FAY, NED, Stage, removals::section};
+
+const PATIENCE: Duration = Duration::from_secs(90);
+
+impl Stage {
+    async fn until_listed_under(&self, room: &str, wanted: &str) -> Result<()> {
+        let wait = async {
+            while section(&self.alice, room).await? != wanted {
+                sleep(Duration::from_millis(100)).await;
+            }
+            Ok(())
+        };
+        timeout(PATIENCE, wait).await.context(wanted.to_owned())?
+    }
+
+    fn leave_template(&self, room: &str) -> String {
+        format!("/v1/make_leave/{room}/{}", self.alice.user_id)
+    }
+
+    async fn knock(&self, room: &str, via: &str) -> Result<()> {
+        self.alice.post(&format!("/knock/{}?via={via}", escape(room)), json!({})).await.map(drop)
+    }
+}
+
+#[tokio::test]
+async fn a_knock_that_its_host_no_longer_has_ends() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let room = s.far.create_room(FAY, "12", "knock")?;
+    s.knock(&room, s.near.name()).await?;
+    s.near.refuse(&s.leave_template(&room));
+    s.until_listed_under(&room, "leave").await
+}
+
+#[tokio::test]
+async fn an_invite_that_its_server_lacks_ends_and_is_back_once_it_has_it() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let room = s.far.create_room(FAY, "11", "invite")?;
+    let invite = s.far.invite(&room, FAY, &s.alice.user_id).await?;
+    let shown = s.alice.get("/sync").await?["rooms"]["invite"][&room].take();
+    s.far.refuse(&s.leave_template(&room));
+    s.until_listed_under(&room, "leave").await?;
+
+    s.far.answer(&s.leave_template(&room), json!({ "event": { "auth_events": [invite] } }));
+    s.until_listed_under(&room, "invite").await?;
+    let again = s.alice.get("/sync").await?["rooms"]["invite"][&room].take();
+    let count = |room: &serde_json::Value| room["invite_state"]["events"].as_array().map(Vec::len);
+    assert_eq!(count(&again), count(&shown));
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_invite_is_checked_once_our_last_member_has_left() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let (room, bob) =
+        (s.far.create_room(FAY, "11", "public")?, s.server.homeserver.register("bob").await?);
+    bob.join_via(&room, s.far.name()).await?;
+    s.far.send(&room, Draft::member(FAY, &s.alice.user_id, "invite")).await?;
+    bob.leave(&room).await?;
+    s.far.refuse(&s.leave_template(&room));
+    s.until_listed_under(&room, "leave").await
+}
+
+#[tokio::test]
+async fn a_declined_invite_stays_declined_although_its_server_still_has_it() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let room = s.far.create_room(FAY, "11", "invite")?;
+    let invite = s.far.invite(&room, FAY, &s.alice.user_id).await?;
+    s.alice.leave(&room).await?;
+    s.far.answer(&s.leave_template(&room), json!({ "event": { "auth_events": [invite] } }));
+    // The second question follows whatever the first answer led to.
+    for _ in 0..2 {
+        drop(timeout(PATIENCE, s.far.hold_answer("/make_leave/")).await??);
+    }
+    assert_eq!(section(&s.alice, &room).await?, "leave");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_knock_is_taken_back_through_its_host_when_the_previews_authors_have_left() -> Result<()>
+{
+    let s = Stage::start(Topology::Serve).await?;
+    let room = s.far.create_room(FAY, "12", "public")?;
+    s.near.build(&room, Draft::join(NED)).await?;
+    s.far.build(&room, Draft::join_rule(FAY, "knock")).await?;
+    s.knock(&room, s.near.name()).await?;
+    s.far.set_offline(true);
+    s.alice.leave(&room).await?;
+    let tip = s.near.pdu(&room, &s.near.tips(&room)?[0]).await?;
+    assert_eq!(tip.content()["membership"], "leave");
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_withdrawal_of_a_failed_invite_brings_back_the_knock_that_it_hid() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let (room, alice) = (s.far.create_room(FAY, "11", "knock")?, &s.alice.user_id);
+    s.knock(&room, s.far.name()).await?;
+    let knock = s.far.tips(&room)?.remove(0);
+    let invite = s.far.invite(&room, FAY, alice).await?;
+    s.far.answer(&s.leave_template(&room), json!({ "event": { "auth_events": [knock] } }));
+    let leave = s.far.build(&room, Draft::member(FAY, alice, "leave")).await?;
+    let mut bare = json!(s.far.pdu(&room, &leave).await?.json);
+    bare["auth_events"] = json!([invite]);
+    s.far.transaction(vec![s.far.sign_again(&room, bare)?], Vec::new()).await?;
+    s.until_listed_under(&room, "knock").await
+}
+
+#[tokio::test]
+async fn a_third_servers_ban_ends_an_invite_once_the_inviters_server_has_left() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let room = s.far.create_room(FAY, "12", "public")?;
+    s.far.invite(&room, FAY, &s.alice.user_id).await?;
+    s.far.forget(&s.leave_template(&room));
+    s.near.refuse(&s.leave_template(&room));
+    let ban = s.near.build(&room, Draft::member(NED, &s.alice.user_id, "ban")).await?;
+    assert!(s.near.deliver(&room, &[ban]).await.is_err());
+    s.until_listed_under(&room, "leave").await
+}
