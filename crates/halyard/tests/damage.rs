@@ -1,11 +1,13 @@
 //! Each kind of file in a node's folder is damaged in each way, under real processes.
 //!
 //! A cluster must go on answering rightly, with no operator. `serve` must answer rightly or refuse
-//! to start and say why. By default a few cases run; `DAMAGE_SEED=N` runs them all.
+//! to start and say why. An uploaded file has one copy, so it must be given whole or not at all.
+//! By default a few cases run; `DAMAGE_SEED=N` runs them all.
 
 use std::{
     collections::BTreeMap,
     fs,
+    io::Cursor,
     path::{Path, PathBuf},
     process::Command,
     time::Duration,
@@ -13,6 +15,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use halyard_sim::{Device, Dialect, Launch, Launched, Remotes, Syncer, Topology, escape};
+use image::{GrayImage, ImageFormat};
 use itertools::{Itertools, iproduct};
 use nix::{
     sys::signal::{Signal, kill},
@@ -24,6 +27,8 @@ use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
 const SAMPLE: usize = 2;
+/// A file is read in pieces of half a mebibyte.
+const UPLOAD_BYTES: [usize; 2] = [2_000, 1_200_000];
 /// Of 60 KB each. So many are flushed to tables, and the rest stay in the journal.
 const LARGE_MESSAGES: usize = 400;
 const PATIENCE: Duration = Duration::from_secs(180);
@@ -52,6 +57,10 @@ impl Damage {
         }
         Ok(fs::write(file, bytes)?)
     }
+}
+
+fn seed() -> Result<Option<u64>> {
+    Ok(std::env::var("DAMAGE_SEED").ok().map(|seed| seed.parse()).transpose()?)
 }
 
 fn files(dir: &Path) -> Vec<PathBuf> {
@@ -162,7 +171,7 @@ struct Sweep {
 
 impl Sweep {
     async fn new(topology: Topology) -> Result<Self> {
-        let seed = std::env::var("DAMAGE_SEED").ok().map(|seed| seed.parse()).transpose()?;
+        let seed = seed()?;
         let launch = Launch::new(env!("CARGO_BIN_EXE_halyard"), topology);
         let mut server = launch.start(&Remotes::default()).await?;
         let (story, kept) = (Story::write(&server).await?, TempDir::new()?);
@@ -295,4 +304,65 @@ async fn a_cluster_answers_rightly_and_needs_no_operator() -> Result<()> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn serve_answers_rightly_or_refuses_to_start_and_says_why() -> Result<()> {
     sweep(Topology::Serve, &["node-1"]).await
+}
+
+#[tokio::test]
+async fn an_upload_is_given_whole_or_not_at_all_and_a_thumbnail_is_made_again() -> Result<()> {
+    let (is_whole_sweep, mut rng) =
+        (seed()?.is_some(), StdRng::seed_from_u64(seed()?.unwrap_or(1)));
+    let launch = Launch::new(env!("CARGO_BIN_EXE_halyard"), Topology::Serve);
+    let server = launch.start(&Remotes::default()).await?;
+    let token = server.homeserver.register("ann").await?.access_token;
+    let client = reqwest::Client::builder().no_proxy().build()?;
+    let url = server.homeserver.urls()[0].trim_end_matches('/').to_owned();
+    let fetch = async |path: &str| {
+        let request = client.get(format!("{url}/_matrix/client/v1/media/{path}"));
+        let response = request.bearer_auth(&token).send().await?.error_for_status()?;
+        let label =
+            ["content-type", "content-disposition"].map(|it| response.headers()[it].clone());
+        reqwest::Result::Ok((label, response.bytes().await?))
+    };
+    for bytes in UPLOAD_BYTES {
+        let (side, mut picture) = (bytes.isqrt() as u32, Cursor::new(Vec::new()));
+        let noise = GrayImage::from_fn(side, side, |_, _| [rng.random()].into());
+        noise.write_to(&mut picture, ImageFormat::Png)?;
+        let upload = client.post(format!("{url}/_matrix/media/v3/upload?filename=noise.png"));
+        let upload = upload.bearer_auth(&token).header("content-type", "image/png");
+        let reply: Value = upload.body(picture.into_inner()).send().await?.json().await?;
+        let address = reply["content_uri"].as_str().and_then(|it| it.strip_prefix("mxc://"));
+        let (name, id) = address.and_then(|it| it.split_once('/')).context("no address")?;
+        for (folder, path) in [
+            ("files", format!("download/{name}/{id}")),
+            ("thumbnails", format!("thumbnail/{name}/{id}?width=32&height=32&method=crop")),
+        ] {
+            let whole = fetch(&path).await?;
+            let stored = files(&server.data_dir().join("media").join(folder));
+            let file = stored.iter().find(|it| it.to_string_lossy().contains(id));
+            let file = file.context("it is not stored")?;
+            let kept = fs::read(file)?;
+            let judge = async |case: String| {
+                match fetch(&path).await {
+                    Ok(given) => {
+                        ensure!(given == whole, "{case} in {folder}: wrong bytes or label")
+                    }
+                    Err(error) => ensure!(folder == "files", "{case} in {folder}: {error}"),
+                }
+                Ok(fs::write(file, &kept)?)
+            };
+            for how in Damage::ALL {
+                how.strike(file, &mut rng)?;
+                judge(format!("{how:?}")).await?;
+            }
+            let label = kept.iter().position(|byte| *byte == b'\n').context("no label")?;
+            // By default, one byte of the file's type.
+            let places = if is_whole_sweep { 0..=label } else { 20..=20 };
+            for at in places.filter(|_| folder == "files") {
+                let mut flipped = kept.clone();
+                flipped[at] ^= 1 << rng.random_range(0..8);
+                fs::write(file, flipped)?;
+                judge(format!("Flip of byte {at}")).await?;
+            }
+        }
+    }
+    Ok(())
 }

@@ -20,7 +20,7 @@ use serde_json::json;
 use crate::{
     Media, Size,
     file::{File, MediaId},
-    multipart, shelf,
+    multipart,
 };
 
 pub fn routes(media: &'static Media) -> Routes {
@@ -76,10 +76,10 @@ impl Media {
 
     async fn own(&self, asker: &str, id: &MediaId, size: Option<Size>) -> Result<File> {
         let shelf = self.shelf.as_ref().ok_or_else(no_such_file)?;
-        match (shelf.get(shelf::path(id, size)).await?, size) {
-            (Some(file), _) => Ok(file),
-            (None, Some(size)) => self.thumbnails.make(shelf, asker, id, size).await,
-            (None, None) => Err(no_such_file()),
+        let Some(size) = size else { return shelf.file(id).await?.ok_or_else(no_such_file) };
+        match shelf.thumbnail(id, size).await? {
+            Some(thumbnail) => Ok(thumbnail),
+            None => self.thumbnails.make(shelf, asker, id, size).await,
         }
     }
 }

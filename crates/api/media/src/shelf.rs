@@ -1,18 +1,21 @@
 //! Keeps files in a folder or a bucket.
 //!
-//! An object is one line of JSON with the file's label, and then the file. So one write stores it
-//! whole, and a copy of the objects needs nothing from the cluster.
+//! An object is one line of JSON with the file's label, length and checksum, and then the file. So
+//! one write stores it whole, and a copy of the objects needs nothing from the cluster.
 
 use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use crc32fast::Hasher;
+use futures::{StreamExt, TryStreamExt, stream};
 use halyard_model::{Error, Result};
 use object_store::{
     GetOptions, ObjectStore, ObjectStoreExt, PutPayload, RetryConfig, aws::AmazonS3Builder,
     local::LocalFileSystem, path::Path,
 };
+use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
 
 use crate::{
     Size,
@@ -42,6 +45,34 @@ pub struct Bucket {
 pub struct Shelf {
     objects: Arc<dyn ObjectStore>,
     folder: Option<PathBuf>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Heading {
+    #[serde(flatten)]
+    label: Label,
+    /// Release 0.2.0 wrote none.
+    seal: Option<Seal>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Seal {
+    length: u64,
+    /// Of the label, as JSON, and then the file.
+    crc32: u32,
+}
+
+fn checksum_of(label: &Label, bytes: &[u8]) -> Hasher {
+    let mut checksum = Hasher::new();
+    checksum.update(&serde_json::to_vec(label).expect("a label is text"));
+    checksum.update(bytes);
+    checksum
+}
+
+enum Stored {
+    File(File),
+    Absent,
+    Damaged,
 }
 
 /// Where a file is, or one of its thumbnails.
@@ -100,33 +131,80 @@ impl Shelf {
                 "The server's disk has no room for files",
             ));
         }
-        let line = serde_json::to_string(label).expect("a label is text") + "\n";
+        let (label, file) = (label.clone(), bytes.clone());
+        let heading = spawn_blocking(move || {
+            let (length, crc32) = (file.len() as u64, checksum_of(&label, &file).finalize());
+            Heading { label, seal: Some(Seal { length, crc32 }) }
+        });
+        let heading = heading.await.map_err(failed)?;
+        let line = serde_json::to_string(&heading).expect("a label is text") + "\n";
         let object = PutPayload::from_iter([line.into(), bytes]);
         self.objects.put(path, object).await.map(drop).map_err(failed)
     }
 
-    pub async fn get(&self, path: Path) -> Result<Option<File>> {
+    /// A file that is damaged gives an error, at the latest in place of its last piece.
+    pub async fn file(&self, id: &MediaId) -> Result<Option<File>> {
+        let path = path(id, None);
+        match self.get(path.clone()).await? {
+            Stored::File(file) => Ok(Some(file)),
+            Stored::Absent => Ok(None),
+            Stored::Damaged => Err(damaged(&path)),
+        }
+    }
+
+    /// One that is damaged counts as absent, so that it is made again.
+    pub async fn thumbnail(&self, id: &MediaId, size: Size) -> Result<Option<File>> {
+        let Stored::File(file) = self.get(path(id, Some(size))).await? else { return Ok(None) };
+        let pieces: Result<Vec<_>> = file.pieces.try_collect().await;
+        Ok(pieces.ok().map(|pieces| File::whole(file.label, pieces.concat().into())))
+    }
+
+    async fn get(&self, path: Path) -> Result<Stored> {
         let first = GetOptions::new().with_range(Some(0..PIECE_BYTES));
         let found = match self.objects.get_opts(&path, first).await {
-            Err(object_store::Error::NotFound { .. }) => return Ok(None),
-            found => found.map_err(failed)?,
+            Ok(found) => found,
+            Err(object_store::Error::NotFound { .. }) => return Ok(Stored::Absent),
+            Err(_) if self.is_emptied(&path).await => return Ok(Stored::Damaged),
+            Err(error) => return Err(failed(error)),
         };
         let end = found.meta.size;
         let mut first = found.bytes().await.map_err(failed)?;
         let line = first.split_to(memchr::memchr(b'\n', &first).map_or(0, |at| at + 1));
-        let label =
-            serde_json::from_slice(&line).map_err(|_| failed(format!("{path} is damaged")))?;
-        let (objects, held_bytes) = (self.objects.clone(), first.len());
+        let Ok(Heading { label, seal }) = serde_json::from_slice(&line) else {
+            return Ok(Stored::Damaged);
+        };
+        let (length, mut checksum) = (end - line.len() as u64, checksum_of(&label, &first));
+        let differs = move |checksum: &Hasher, read: u64| {
+            read >= end && seal.is_some_and(|seal| seal.crc32 != checksum.clone().finalize())
+        };
+        if seal.is_some_and(|seal| seal.length != length) || differs(&checksum, PIECE_BYTES) {
+            return Ok(Stored::Damaged);
+        }
+        let (objects, held_bytes, name) = (self.objects.clone(), first.len(), path.clone());
         let starts = stream::iter((PIECE_BYTES..end).step_by(PIECE_BYTES as usize));
         let rest = starts.then(move |start| {
-            let (objects, path) = (objects.clone(), path.clone());
+            let (objects, path, stop) = (objects.clone(), path.clone(), start + PIECE_BYTES);
             async move {
-                objects.get_range(&path, start..end.min(start + PIECE_BYTES)).await.map_err(failed)
+                Ok((objects.get_range(&path, start..end.min(stop)).await.map_err(failed)?, stop))
             }
         });
-        let pieces = stream::iter([Ok(first)]).chain(rest).boxed();
-        Ok(Some(File { label, length: end - line.len() as u64, pieces, held_bytes }))
+        let checked = rest.map(move |read: Result<(Bytes, u64)>| {
+            let (piece, stop) = read?;
+            checksum.update(&piece);
+            if differs(&checksum, stop) { Err(damaged(&name)) } else { Ok(piece) }
+        });
+        let pieces = stream::iter([Ok(first)]).chain(checked).boxed();
+        Ok(Stored::File(File { label, length, pieces, held_bytes }))
     }
+
+    /// No range can be read of such a file.
+    async fn is_emptied(&self, path: &Path) -> bool {
+        self.folder.is_some() && self.objects.head(path).await.is_ok_and(|file| file.size == 0)
+    }
+}
+
+fn damaged(path: &Path) -> Error {
+    failed(format!("{path} is damaged"))
 }
 
 /// The cause names addresses and paths, which are for the operator alone.

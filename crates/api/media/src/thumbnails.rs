@@ -48,11 +48,10 @@ impl Thumbnails {
             return Err(refusal);
         }
         // A whole room asks for a new picture at once, and one of them has made it by now.
-        let path = shelf::path(id, Some(size));
-        if let Some(made) = shelf.get(path.clone()).await? {
+        if let Some(made) = shelf.thumbnail(id, size).await? {
             return Ok(made);
         }
-        let original = shelf.get(shelf::path(id, None)).await?.ok_or_else(no_such_file)?;
+        let original = shelf.file(id).await?.ok_or_else(no_such_file)?;
         let shrunk = timeout(LONGEST_TIME, shrink_in_child(original, size)).await;
         let shrunk = shrunk.map_err(|_| Error::unavailable("the thumbnail takes too long"))?;
         let (label, bytes) = shrunk.inspect_err(|error| {
@@ -61,7 +60,7 @@ impl Thumbnails {
             }
         })?;
         // If it cannot be stored, it is made again next time.
-        _ = shelf.put(&path, &label, bytes.clone()).await;
+        _ = shelf.put(&shelf::path(id, Some(size)), &label, bytes.clone()).await;
         Ok(File::whole(label, bytes))
     }
 }
