@@ -16,11 +16,10 @@ start writes `[media]` into each node's file, and 0.1.0 refuses a key that it do
 
 A restore also recognises such a plan by the backup's format, drops the four settings that were flags, and says so.
 
-The released binary cannot be changed, and the nodes need `[media]`. Leaving it out where it is the default would help only `serve`, and
-would turn uploads off for a node that is started from that file. So the changelog's "Going back" has the missing step. With that
-step, 0.1.0 restored its backup into a folder that this release had opened.
+A node's file has no `[media]` section where that would only name the folder's own `media`. A comment says so in its place, and a node that
+is started from the file goes by that. Files of `cluster plan` are as before: the old binary writes them anew from the plan.
 
 ## Test
 
-`nor_is_it_on_a_new_machine_that_has_only_the_plan_and_a_backup`, in `crates/halyard/tests/operations/folders.rs`. The way back needs the
-old binary, and has no test in the project.
+`nor_is_it_on_a_new_machine_that_has_only_the_plan_and_a_backup` and
+`a_start_writes_no_key_that_would_bar_the_way_back_to_the_first_release`, in `crates/halyard/tests/operations/folders.rs`.

@@ -46,6 +46,12 @@ impl Default for Media {
 }
 
 impl Media {
+    /// As in a folder of `serve` or `cluster up`.
+    pub fn or_in_own_folder(self) -> Self {
+        let own = self.s3.is_none().then(|| "../media".into());
+        Self { folder: self.folder.or(own), ..self }
+    }
+
     pub(super) fn check(&self) -> Result<()> {
         ensure!(
             self.folder.is_none() || self.s3.is_none(),

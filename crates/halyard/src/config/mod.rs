@@ -210,6 +210,9 @@ impl Config {
         let mut config = read_toml::<Self>(path)?
             .overridden()
             .with_context(|| format!("a {ENVIRONMENT_PREFIX}__ variable has a mistake"))?;
+        if read_text(path)?.contains(template::OWN_MEDIA) {
+            config.media = config.media.or_in_own_folder();
+        }
         let checked = config.node.check().and(config.media.check());
         checked.with_context(|| format!("{} has a mistake", path.display()))?;
         ensure!(!config.cluster.log.is_empty(), "{}: [cluster.log] lists no node", path.display());

@@ -60,7 +60,7 @@ impl Plan {
         secrets::create_if_missing(&folder.join(SIGNING_KEY_FILE))?;
         let write = |node: &Node| {
             let path = folder.join(format!("{}.toml", node.name));
-            secrets::write_private(&path, &self.config_of(node).to_toml())?;
+            secrets::write_private(&path, &self.config_of(node).to_file())?;
             Ok(path)
         };
         self.nodes.iter().map(write).collect()

@@ -4,9 +4,13 @@ use std::fmt::Display;
 
 use serde::Serialize;
 
-use super::Config;
+use super::{Config, Media};
 
 pub(super) const ORIGIN: &str = "# Written from a plan, and written anew whenever that is applied.";
+/// In place of a `[media]` section that would say no more. Version 0.1.0 refuses such a section, and
+/// must be able to read a folder's files to restore its backup there.
+pub(super) const OWN_MEDIA: &str =
+    "# Unless a [media] section names another place, uploaded files go to ../media.";
 const S3_EXAMPLE: &str = r#"# [media.s3]
 # bucket = "halyard-media"
 # region = "us-east-1"
@@ -16,8 +20,33 @@ const S3_EXAMPLE: &str = r#"# [media.s3]
 "#;
 
 impl Config {
-    pub fn to_toml(&self) -> String {
-        let Self { server_name, node, cluster, clients, federation, media } = self;
+    pub fn to_file(&self) -> String {
+        match self.media == Media::default().or_in_own_folder() {
+            true => self.with_media(&format!("{OWN_MEDIA}\n")),
+            false => self.to_toml(),
+        }
+    }
+
+    /// With every key.
+    pub(super) fn to_toml(&self) -> String {
+        let Media { folder, largest_file_mib, account_quota_mib, s3 } = &self.media;
+        let folder = optional("folder", folder, "\"/var/lib/halyard-media\"");
+        let s3 = s3.as_ref().map_or(S3_EXAMPLE.into(), |s3| format!("[media.s3]\n{}", table(s3)));
+        self.with_media(&format!(
+            "\
+[media]
+# Where uploaded files go if all sync nodes are on one machine. Otherwise name a bucket below.
+# With neither, uploads are refused.
+{folder}
+largest_file_mib = {largest_file_mib}
+account_quota_mib = {account_quota_mib}
+
+{s3}"
+        ))
+    }
+
+    fn with_media(&self, media: &str) -> String {
+        let Self { server_name, node, cluster, clients, federation, .. } = self;
         format!(
             "\
 # One Halyard node. A variable such as HALYARD__CLIENTS__OPEN_REGISTRATION=true overrides a key.
@@ -69,14 +98,7 @@ trusted_proxies = {trusted_proxies}
 # What /.well-known gives as the server's address, if that is not https:// and its name.
 {public_url}
 
-[media]
-# Where uploaded files go if all sync nodes are on one machine. Otherwise name a bucket below.
-# With neither, uploads are refused.
-{media_folder}
-largest_file_mib = {largest_file_mib}
-account_quota_mib = {account_quota_mib}
-
-{s3}
+{media}
 [federation]
 # Certificate authorities to trust besides the system's, in PEM.
 {ca_file}
@@ -107,13 +129,6 @@ notaries = {notaries}
             trusted_proxies = value(&clients.trusted_proxies),
             public_url =
                 optional("public_url", &clients.public_url, "\"https://matrix.example.org\""),
-            media_folder = optional("folder", &media.folder, "\"/var/lib/halyard-media\""),
-            largest_file_mib = media.largest_file_mib,
-            account_quota_mib = media.account_quota_mib,
-            s3 = media
-                .s3
-                .as_ref()
-                .map_or(S3_EXAMPLE.into(), |s3| format!("[media.s3]\n{}", table(s3))),
             ca_file = optional("ca_file", &federation.ca_file, "\"ca.pem\""),
             notaries = value(&federation.notaries),
             peers = table(&federation.peers),

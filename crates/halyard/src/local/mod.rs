@@ -265,9 +265,7 @@ impl Folder {
     /// Returns each node's configuration file.
     fn write(&mut self) -> Result<Vec<PathBuf>> {
         self.plan.check()?;
-        if self.plan.media.s3.is_none() {
-            self.plan.media.folder.get_or_insert_with(|| "../media".into());
-        }
+        self.plan.media = self.plan.media.clone().or_in_own_folder();
         self.reserved.clear();
         self.file.save()?;
         self.plan.write_configs(&self.path.join(CONFIG_FOLDER))

@@ -1,6 +1,6 @@
 //! The folder of `halyard serve`: its plan, and its move to another machine.
 
-use std::{fs, path::Path};
+use std::{collections::BTreeSet, fs, path::Path};
 
 use anyhow::Result;
 use halyard::config::{Config, plan::Plan};
@@ -115,5 +115,30 @@ async fn a_restore_follows_the_plan_as_it_was_last_edited() -> Result<()> {
         .await?;
     let stores = Config::load(&dir.join("config/log-1.toml"))?.cluster.first_stores;
     assert_eq!(Vec::from_iter(stores.into_keys()), ["store-1", "store-2"]);
+    Ok(())
+}
+
+/// Version 0.1.0 refuses a key that it does not know, and so could not restore its own backup.
+#[tokio::test]
+async fn a_start_writes_no_key_that_would_bar_the_way_back_to_the_first_release() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let dir = dir.path();
+    unpack("0.1.0-backup.tgz", &["."], dir)?;
+    let keys = |file: &str| {
+        let tables: toml::Table = fs::read_to_string(dir.join(file))?.parse()?;
+        let keys = tables.into_iter().flat_map(|(name, table)| {
+            let within = table.as_table().into_iter().flat_map(|table| table.keys());
+            Vec::from_iter(within.map(|key| format!("{name}.{key}")).chain([name.clone()]))
+        });
+        anyhow::Ok(BTreeSet::from_iter(keys))
+    };
+    let (file, plan) = ("config/sync-1.toml", keys("plan.toml")?);
+    let known = keys(file)?;
+    fs::remove_file(dir.join(file))?;
+    output(halyard().current_dir(dir).args(["admin", "--dir", ".", "restore", "backup"]), "")
+        .await?;
+    assert_eq!(Vec::from_iter(keys(file)?.difference(&known)), [] as [&str; 0]);
+    assert!(keys("plan.toml")?.is_subset(&plan));
+    assert_eq!(Config::load(&dir.join(file))?.media.folder, Some(dir.join("config/../media")));
     Ok(())
 }
