@@ -112,7 +112,8 @@ async fn open(kind: Kind, archive: &Path) -> Result<()> {
         }
         let now = ann.post(&path, body).await?;
         if kind == Kind::Backup && path == "/keys/claim" {
-            ensure!(!now.to_string().contains("curve25519"), "a restored key went out: {now}");
+            let nothing = serde_json::json!({ "failures": {}, "one_time_keys": {} });
+            ensure!(now == nothing, "a claim after a restore gives {now}");
             continue;
         }
         let then = if kind == Kind::Backup { with_no_keys_left(then) } else { then };
