@@ -1,4 +1,4 @@
-# After forcing without a partition, nobody can sync
+# After forcing without a partition, nobody could sync
 
 Found by the model-run test of the fixes to recovery.
 
@@ -9,13 +9,14 @@ Two of five stores died as `force-recovery` sealed the log, and a second run ren
 
 ## Cause
 
-Read in the code, not traced: in a new epoch a worker needs a fresh roster from every partition, and borrows none from an earlier
-epoch (`crates/sync/worker/src/load/rosters.rs`).
+In a new epoch a worker dropped its rosters, and could load nobody until it had each again. The copies that were left of those
+partitions were waiting, and no other worker had a roster of that epoch to lend.
 
-## Why it is still open
+## Fix
 
-No fix has been tried yet.
+A worker that begins anew keeps the roster of each partition whose commits and positions are as it last saw them. It uses that
+once the partition has been silent for 3 s, and then lends it too.
 
 ## Test
 
-`known_issues/operator/left_out_partition_stops_every_sync.py`, which is expected to fail.
+`those_who_need_no_partition_that_forcing_left_out_can_sync` in `crates/halyard/tests/operations/forcing.rs`.

@@ -14,9 +14,12 @@ Our past keys are kept only in the archive, which the restore takes back.
 
 ## Why it is open
 
-Nothing that is restored knows the later key, or can vouch for it: the old secret is gone when the new one is first used.
+Nothing that is restored knows the later key, and the old key cannot vouch for it: its secret is gone when the new one is first used.
 Other servers hold it, but a key document is signed only by its own key, so any of them could make one up and then speak as our
 users. Notaries are trusted for dead servers, and that trust should not cover our own accounts.
+
+The cluster's secret does outlive a restore, and could vouch for a key through its id or its document. That was weighed and not built. It
+would show that the key was ours once, but not until when. A key that was stolen and replaced after the backup would speak for our users again.
 
 So the operator has to supply it. [The docs](../docs/federation.md#keys) say what to keep after a change of key, and how
 `adopt-keys` brings it back.

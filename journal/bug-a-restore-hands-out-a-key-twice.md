@@ -15,9 +15,16 @@ The backup held the key as unclaimed, and nothing that survives a restore says o
 A restore takes every one-time key for claimed, as it imports the rows. Each device is told that it has none left, and uploads more. Its
 fallback key serves until then. The cost is that a device without one cannot be sent a new session until it has synced.
 
-The fault check's judge used to allow a second claim after a restore, and no longer does. Forcing onto old disks can still repeat a claim,
-as one of the writes that it gives up.
+The fault check's judge used to allow a second claim after a restore, and no longer does.
+
+A later model-run test got a key twice after forcing onto old disks. A claim now uses up every key that was uploaded in an earlier epoch,
+and gives none of them. The device hears that it has none left only then.
+
+It also did so when the one disk of `serve` went back to a copy, and that has no fix. The disk is just as after a restart on the day of the
+copy, and a restart must keep the keys. The runbook says to back such a copy up and restore it.
 
 ## Test
 
-`a_restore_gives_out_no_key_twice_and_has_the_device_upload_new_ones` in `crates/halyard/tests/operations/backups.rs`.
+`a_restore_gives_out_no_key_twice_and_has_the_device_upload_new_ones` in `crates/halyard/tests/operations/backups.rs`, and
+`forcing_gives_out_no_one_time_key_whose_claim_it_gave_up` in `lost_history.rs` beside it.
+`known_issues/operator/rollback_gives_one_time_key_again.py` shows what is left.

@@ -15,6 +15,7 @@ Each node trusted its own key file, and nothing compared them.
 
 Before a store or sync node signs anything, it [asks others](bug-a-stale-key-starts-with-the-rest.md) which key they use, and
 ends with an error that names those that differ. A paused node can add half a second to a start. It adds one message between nodes.
+A new store first asks three of the stores in its file, so that it is refused before the map lists it and gives it replicas.
 
 Asking the archive of keys was rejected. A store cannot wait for it, since the stores hold it, and one node with a wrong key
 would retire the right one for all.

@@ -17,6 +17,10 @@ took no entry.
 A full disk still takes the entries that it heard of when it started, and those of earlier terms, which a new leader must commit
 before it serves. It takes no more than 8 MiB of them, out of its reserve, until it has room again or restarts.
 
+That write then took effect, long after its 503. So followers now say in each answer whether they have room, and a partition's leader
+refuses a write at once while a majority has none.
+
 ## Test
 
-`a_group_whose_disks_filled_in_turn_is_ready_again_after_a_restart` in `crates/base/replica/tests/groups/disks.rs`.
+`a_group_whose_disks_filled_in_turn_is_ready_again_after_a_restart` in `crates/base/replica/tests/groups/disks.rs`, and
+`a_leader_whose_followers_are_full_refuses_a_write_and_it_never_takes_effect` in `crates/halyard/tests/operations/full_disks.rs`.

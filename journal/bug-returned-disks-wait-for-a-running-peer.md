@@ -18,8 +18,11 @@ A replica stays out only if a majority is ahead of it, and so can go on without 
 minority, since a majority holds whatever was committed. So it is still kept out of the old one.
 
 One case is left. If a returning disk ends in an entry that the running store has replaced, it cannot know that this was never
-acknowledged, and waits. A restart of the running store ends that.
+acknowledged, and waits. A restart of the running store ends that. No rule can: the entry may have been acknowledged by the third
+member, which would not show it while that is still on its old disk. Following the running store would then overwrite it.
 
 ## Test
 
 `two_stores_catch_up_with_a_third_that_runs_on_and_knows_of_a_loss` in `crates/halyard/tests/operations/lost_history.rs`.
+`a_disk_that_ends_in_an_unacknowledged_entry_waits_for_a_peer_that_knows_of_a_loss` in `crates/base/replica/tests/groups/rivals.rs` asserts
+the case that is left.

@@ -1,28 +1,37 @@
-# Two kinds of rollback go unnoticed
+# Two kinds of rollback went unnoticed
 
-Found by a model-run review of recovery. Neither was reproduced.
+Found by a model-run review of recovery. The first is fixed but for a rest, and the second is open.
 
-## How it showed
+## A log that lacks only last commits
 
-By reasoning:
+**How it showed.** The log's disk was copied, a user wrote once, and every node restarted with the log on the copy. A read of that
+write got 404 until the commit was ordered again. That took ten seconds when a store was late, and for good beside a known loss.
 
-- The log's machines return to a snapshot of their memory too. The leader goes on in its reign, so a token from after the snapshot is
-  accepted once the log has passed its position.
-- A rolled-back log lacks only commits whose positions their partitions had not recorded, and the stores restart too. Those commits are
-  ordered again, but a read before that misses them.
+**Cause.** A partition records a commit's position only with its next commit. So it took this one for a commit that was never
+acknowledged, and agreed with the log.
 
-## Cause
+**Fix.** A log that has restarted whole begins with a provisional reign. Nobody is answered as of one. It ends when the doubt has, and the
+log has ordered what each partition's leader held. While history is lost nothing is ordered, so then a replica refuses
+to answer without a commit that it holds. The cost is that after a whole restart of the log, reads wait for as long as writes do.
 
-In the first, every witness but the client has gone back. In the second, the partition cannot tell such a commit from one that was
-never acknowledged.
+The rule is at the fence, since a refusal by the stores would miss what a worker answers from memory. Withholding the fence itself
+would deadlock: stores behind relays need it to compare themselves with the log.
 
-## Why it is still open
+**Left.** A log with full disks cannot order those commits, and its reads are promised to go on. Its disks are then just as if the
+commit had waited for room and was never acknowledged, so no rule serves both. The same holds for a partition that has no leader for 10 s,
+whose wait would otherwise stop all the others.
 
-No fix was built. The first needs a hash of the history in each token, and that hash at every position, while the log keeps no records.
+**Tests.** `no_read_misses_the_last_commit_that_a_log_lost_and_has_yet_to_order_again` and the test after it, in
+`crates/halyard/tests/operations/lost_history.rs`. `a_read_misses_the_last_commit_of_a_log_that_went_back_and_is_full`, in
+`full_disks.rs` beside it, asserts what is left.
 
-For the second, a replica could refuse reads after a whole restart until the commits that it started with are ordered. A log with
-full disks always has such commits waiting, so that would stop the reads that are promised then.
+## A snapshot of memory
 
-## Test
+**How it shows.** The log's machines return to a snapshot of their memory too. The leader goes on in its reign, so a token from after the
+snapshot is accepted once the log has passed its position.
 
-None.
+**Why it is open.** Every witness but the client has gone back, and no process can tell that it has. So the token would have to name the
+very records up to its position, and the log to keep a hash for every position of its epoch, where it now keeps no record at all. More
+frequent reigns only narrow the gap. No fix was built.
+
+**Test.** `a_log_that_returns_to_a_snapshot_of_its_memory_admits_a_lost_position` in `crates/base/model/src/frontier.rs` asserts the fault.

@@ -8,9 +8,9 @@ use halyard_cluster::{Cluster, Feed};
 use halyard_http::{GuessLimiter, Limiter, Services, Settings};
 use halyard_identity::Identity;
 use halyard_log::doubts;
-use halyard_model::Role;
+use halyard_model::{ClusterMap, Placement, Role};
 use halyard_peers::{PeerSettings, Peers};
-use halyard_replica::{Disk, DiskConfig, Host};
+use halyard_replica::{Disk, DiskConfig, GroupId, Host, Member};
 use halyard_rooms::Server;
 use halyard_status::Monitor;
 use halyard_wire::Network;
@@ -109,9 +109,16 @@ impl Node {
         let Self { config, network, .. } = self;
         let node = &config.node;
         let host = |role| self.storage.as_ref().filter(|_| node.has(role)).map(|(_, host)| host);
+        if let Some(host) = host(Role::Store)
+            && host.disk().partitions()?.is_empty()
+        {
+            signing_key::require_that_of(&config.cluster.first_stores, network, &self.identity)
+                .await?;
+        }
         self.vitals.host.iter().for_each(doubts::raise);
+        let mut log = None;
         if let Some(host) = host(Role::Log) {
-            halyard_log::start(host, network, config.bootstrap()).await?;
+            log = Some(halyard_log::start(host, network, config.bootstrap()).await?);
         }
 
         let mut entry = halyard_model::Node::new(node.address.to_string(), node.roles.clone());
@@ -120,7 +127,9 @@ impl Node {
             Cluster::join(network.clone(), config.seeds(), node.name.clone(), entry).await;
         self.monitor.watch_cluster(cluster.clone());
         if let Some(host) = &self.vitals.host {
-            network.spawn(doubts::settle(host.clone(), cluster.clone()));
+            let maps = cluster.watch_map();
+            host.locate_groups(move |group| holders(&maps.borrow(), group));
+            network.spawn(doubts::settle(host.clone(), cluster.clone(), log));
         }
         if node.has(Role::Store) || node.has(Role::Sync) {
             signing_key::require_shared(&cluster, &self.identity).await?;
@@ -209,6 +218,16 @@ impl Node {
         }
         self.network.close();
     }
+}
+
+fn holders(map: &ClusterMap, group: GroupId) -> Vec<Member> {
+    let placement =
+        if group == GroupId::LOG { Some(&map.log) } else { map.partitions.get(group.0 as usize) };
+    let nodes = placement.into_iter().flat_map(Placement::holders);
+    let listed = nodes.filter_map(|name| map.nodes.get_key_value(name));
+    listed
+        .map(|(name, node)| Member { name: name.clone(), address: node.address.clone() })
+        .collect()
 }
 
 async fn listen(address: impl ToString, whom: &str) -> Result<TcpListener> {

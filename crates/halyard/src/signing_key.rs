@@ -2,6 +2,7 @@
 //! cluster remembers that key after it has been replaced.
 
 use std::{
+    collections::BTreeMap,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::SeqCst},
@@ -9,13 +10,13 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, bail};
+use anyhow::{Error, Result, anyhow};
 use futures::future::join_all;
 use halyard_cluster::{Cluster, Feed};
 use halyard_identity::Identity;
 use halyard_model::{Node, Role};
 use halyard_peers::Peers;
-use halyard_wire::Message;
+use halyard_wire::{Message, Network};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -23,6 +24,9 @@ use tokio::{
     time::{sleep, timeout},
 };
 
+use crate::config::Address;
+
+const STORES_ASKED_FIRST: usize = 3;
 const SYNC_NODES_ASKED: usize = 9;
 const ROUNDS: usize = 30;
 /// A node or a partition that is down delays a start by no more than this.
@@ -81,6 +85,37 @@ fn whom_to_ask<'a>(
     asked
 }
 
+async fn ask<'a>(network: &Network, nodes: Vec<(&'a String, String)>) -> Vec<(&'a String, Signer)> {
+    let answers = nodes.into_iter().map(async |(name, address)| {
+        Some((name, timeout(PATIENCE, network.call(&address, WhichKey)).await.ok()?.ok()?))
+    });
+    Vec::from_iter(join_all(Vec::from_iter(answers)).await.into_iter().flatten())
+}
+
+fn refusal(ours: &str, answers: &[(&String, Signer)]) -> Error {
+    anyhow!(
+        "this node's signing_key_file is not the signing key of {}, and other servers would drop \
+         what one of them signs. Give them all the same file. To change the key, first stop every \
+         store and sync node",
+        answers.iter().filter(|(_, it)| it.key != ours).map(|(name, _)| name).format(", ")
+    )
+}
+
+/// For a new store, before it joins. Once in the map it would be given replicas, and be missed.
+pub async fn require_that_of(
+    stores: &BTreeMap<String, Address>,
+    network: &Network,
+    identity: &Identity,
+) -> Result<()> {
+    let ours = identity.key_id().to_string();
+    let stores = stores.iter().take(STORES_ASKED_FIRST).map(|(name, at)| (name, at.to_string()));
+    let answers = ask(network, Vec::from_iter(stores)).await;
+    match answers.iter().any(|(_, signer)| signer.has_started && signer.key != ours) {
+        true => Err(refusal(&ours, &answers)),
+        false => Ok(()),
+    }
+}
+
 /// Fails if this node would sign with another key than the rest.
 pub async fn require_shared(cluster: &Cluster, identity: &Identity) -> Result<()> {
     let (network, ours) = (cluster.network(), identity.key_id().to_string());
@@ -94,10 +129,8 @@ pub async fn require_shared(cluster: &Cluster, identity: &Identity) -> Result<()
         let map = cluster.map();
         let others = map.nodes.iter().filter(|(name, _)| *name != cluster.name());
         let asked = whom_to_ask(cluster.node().roles.contains(&Role::Store), others);
-        let answers = asked.into_iter().map(async |(name, node)| {
-            Some((name, timeout(PATIENCE, network.call(&node.address, WhichKey)).await.ok()?.ok()?))
-        });
-        let answers = Vec::from_iter(join_all(answers).await.into_iter().flatten());
+        let asked = Vec::from_iter(asked.into_iter().map(|(name, it)| (name, it.address.clone())));
+        let answers = ask(network, asked).await;
         round += 1;
         match judge(&ours, answers.iter().map(|(_, signer)| signer)) {
             Verdict::Start => {
@@ -105,12 +138,7 @@ pub async fn require_shared(cluster: &Cluster, identity: &Identity) -> Result<()
                 return Ok(());
             }
             Verdict::Wait if round < ROUNDS => sleep(RETRY_PAUSE).await,
-            Verdict::Wait | Verdict::Refuse => bail!(
-                "this node's signing_key_file is not the signing key of {}, and other servers \
-                 would drop what one of them signs. Give them all the same file. To change the \
-                 key, first stop every store and sync node",
-                answers.iter().filter(|(_, it)| it.key != ours).map(|(name, _)| name).format(", ")
-            ),
+            Verdict::Wait | Verdict::Refuse => return Err(refusal(&ours, &answers)),
         }
     }
 }
@@ -138,8 +166,6 @@ pub async fn keep_archived(cluster: &Cluster, feed: &Feed, peers: &Peers) {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
-
     use super::*;
 
     /// One letter for each other node's key, a capital if it has started. Ours is `a`.

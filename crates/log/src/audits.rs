@@ -78,7 +78,7 @@ async fn ask_store(network: &Network, map: &ClusterMap, store: &str) -> Option<A
 #[cfg(test)]
 mod tests {
     use halyard_cluster::admin::Testimony;
-    use halyard_model::{Node, PartitionId};
+    use halyard_model::{CommitNo, Node, PartitionId};
     use tokio::net::TcpListener;
 
     use super::*;
@@ -92,7 +92,7 @@ mod tests {
             (network, accepting)
         };
         let ((store, accepting), (worker, _)) = (node().await, node().await);
-        let agrees = || Audited::from([(PartitionId(0), Testimony::Agrees)]);
+        let agrees = || Audited::from([(PartitionId(0), Testimony::Agrees(CommitNo(0)))]);
         store.on(move |Audit| ready(agrees()));
         worker.call(store.address(), Audit).await.unwrap();
         // From here on only the worker, which has a connection, reaches the store.

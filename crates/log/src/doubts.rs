@@ -7,14 +7,21 @@
 //!
 //! A partition without a leader may be the only one that would show the loss. So it stops holding
 //! up the others only once one of its copies has shown all that the log has ordered.
+//!
+//! A partition learns a commit's position only with its next. So a log that went back by just those
+//! last commits agrees with it, and orders them again. Until it has, its reign is provisional.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use halyard_cluster::{Cluster, admin::Audited};
+use halyard_cluster::{
+    Cluster,
+    admin::{Audited, Testimony},
+};
+use halyard_model::Frontier;
 use halyard_replica::{Doubt, Host};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::audits::ANSWER_WAIT;
+use crate::{Log, audits::ANSWER_WAIT};
 
 /// How long after the last partition came up one that has no leader may still elect one.
 const WAIT_FOR_SILENT: Duration = Duration::from_secs(10);
@@ -26,7 +33,7 @@ pub fn raise(host: &Host) {
 }
 
 /// Ends when the doubt has, for good.
-pub async fn settle(host: Host, cluster: Cluster) {
+pub async fn settle(host: Host, cluster: Cluster, mut log: Option<Log>) {
     let (since, mut inquiry) = (Instant::now(), Inquiry::new(cluster.map().partitions.len()));
     loop {
         // A store that hangs makes each audit slow, which counts as waiting for it.
@@ -43,6 +50,17 @@ pub async fn settle(host: Host, cluster: Cluster) {
             Err(_elapsed) => Some(inquiry.hear(Audited::new(), Instant::now())),
         };
         let doubt = |is_loss_known| host.set_doubt(Some(Doubt { since, is_loss_known }));
+        if matches!(standing, Some(Standing::Cleared | Standing::Presumed | Standing::Lost))
+            && let Some(log) = log.take()
+        {
+            // While history is lost nothing is ordered, and the partitions refuse for themselves.
+            let held = if standing == Some(Standing::Lost) {
+                Audited::new()
+            } else {
+                inquiry.heard.clone()
+            };
+            cluster.network().spawn(catch_up(log, cluster.clone(), held));
+        }
         match standing {
             Some(Standing::Cleared) => return host.set_doubt(None),
             Some(Standing::Presumed) => host.set_doubt(None),
@@ -52,6 +70,23 @@ pub async fn settle(host: Host, cluster: Cluster) {
         }
         sleep((since.elapsed() / 16).clamp(PAUSES.0, PAUSES.1)).await;
     }
+}
+
+/// Ends a provisional reign, once the log has ordered the commits that the partitions' leaders hold.
+async fn catch_up(Log(leader): Log, cluster: Cluster, held: Audited) {
+    let has_all = |log: &Frontier| {
+        held.iter().all(|(id, testimony)| {
+            match (testimony, log.partitions.get(usize::from(id.0))) {
+                (Testimony::Agrees(newest), Some(ordered)) => ordered.commit >= *newest,
+                _ => true,
+            }
+        })
+    };
+    let mut tail = leader.tail.subscribe();
+    drop(timeout(WAIT_FOR_SILENT, tail.wait_for(|tail| has_all(&tail.frontier))).await);
+    leader.note_caught_up();
+    // The next reign begins with the next round.
+    drop(cluster.frontier().await);
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -110,11 +145,13 @@ impl Inquiry {
 mod tests {
     use halyard_cluster::admin::{
         Loss,
-        Testimony::{self, Agrees, Held, Lost},
+        Testimony::{Held, Lost},
     };
-    use halyard_model::PartitionId;
+    use halyard_model::{CommitNo, PartitionId};
 
     use super::*;
+
+    const AGREES: Testimony = Testimony::Agrees(CommitNo(1));
 
     fn hearing(partitions: usize) -> impl FnMut(u64, &[(u16, Testimony)]) -> Standing {
         let (mut inquiry, start) = (Inquiry::new(partitions), Instant::now());
@@ -129,18 +166,18 @@ mod tests {
         let mut hear = hearing(2);
         assert_eq!(hear(0, &[(0, Held), (1, Held)]), Standing::Unproven);
         assert_eq!(hear(60, &[]), Standing::Unproven, "the stores may still be booting");
-        assert_eq!(hear(61, &[(0, Agrees)]), Standing::Unproven);
-        assert_eq!(hear(71, &[(0, Agrees)]), Standing::Presumed);
+        assert_eq!(hear(61, &[(0, AGREES)]), Standing::Unproven);
+        assert_eq!(hear(71, &[(0, AGREES)]), Standing::Presumed);
         assert_eq!(hear(80, &[(1, Lost(Loss::InPartition))]), Standing::Lost);
         assert_eq!(hear(900, &[(1, Held)]), Standing::Lost);
-        assert_eq!(hear(901, &[(1, Agrees)]), Standing::Cleared);
+        assert_eq!(hear(901, &[(1, AGREES)]), Standing::Cleared);
     }
 
     #[test]
     fn a_partition_is_waited_for_until_some_copy_of_it_is_whole() {
         let mut hear = hearing(2);
-        assert_eq!(hear(0, &[(0, Agrees)]), Standing::Unproven);
-        assert_eq!(hear(900, &[(0, Agrees)]), Standing::Unproven);
+        assert_eq!(hear(0, &[(0, AGREES)]), Standing::Unproven);
+        assert_eq!(hear(900, &[(0, AGREES)]), Standing::Unproven);
         assert_eq!(hear(901, &[(1, Held)]), Standing::Presumed);
     }
 }

@@ -18,7 +18,7 @@ use futures::{
 };
 use halyard_cluster::SharedTail;
 use halyard_exchange::{Partitions, Refused};
-use halyard_model::{Epoch, Error, Frontier, Record};
+use halyard_model::{Epoch, Error, Frontier, Record, reign_number};
 use halyard_protocol::Declined;
 use halyard_replica::{Doubts, Group, Leadership, ProposeError};
 use parking_lot::Mutex;
@@ -34,11 +34,19 @@ const QUORUM_WAIT: Duration = Duration::from_secs(1);
 
 type Round = BoxFuture<'static, Result<Partitions, Declined>>;
 
+struct Reign {
+    leadership: Leadership,
+    number: NonZeroU32,
+    is_provisional: bool,
+}
+
 pub struct Leader {
     pub group: Group<LogMachine>,
     pub tail: SharedTail,
-    /// The number that this node drew for its last leadership.
-    reign: Mutex<Option<(Leadership, NonZeroU32)>>,
+    /// What this node drew for its last leadership.
+    reign: Mutex<Option<Reign>>,
+    /// Since this node started, the log has ordered what the partitions then held, or cannot.
+    has_caught_up: AtomicBool,
     notices: Mutex<Notices>,
     is_sealed: Arc<AtomicBool>,
     /// An epoch that an operator is about to end.
@@ -48,8 +56,20 @@ pub struct Leader {
 
 impl Leader {
     pub fn new(group: Group<LogMachine>, tail: SharedTail, is_sealed: Arc<AtomicBool>) -> Self {
-        let (reign, notices, suspended) = Default::default();
-        Self { doubts: group.doubts(), group, tail, reign, notices, is_sealed, suspended }
+        let (reign, has_caught_up, notices, suspended) = Default::default();
+        let doubts = group.doubts();
+        Self { group, tail, reign, has_caught_up, notices, is_sealed, suspended, doubts }
+    }
+
+    pub fn note_caught_up(&self) {
+        self.has_caught_up.store(true, Ordering::SeqCst);
+    }
+
+    /// A log without room could not catch up, and its reads go on.
+    fn may_lack_commits(&self) -> bool {
+        !self.has_caught_up.load(Ordering::SeqCst)
+            && (self.doubts.now().is_some() || self.frontier().is_provisional())
+            && self.group.has_room()
     }
 
     pub fn frontier(&self) -> Arc<Frontier> {
@@ -133,8 +153,11 @@ impl Leader {
     /// The record that comes before whatever else a leadership orders, until the log has it.
     fn opening(&self, leadership: Leadership) -> Option<Record> {
         let mut drawn = self.reign.lock();
-        drawn.take_if(|(held, _)| *held != leadership);
-        let record = Record::Reign(drawn.get_or_insert_with(|| (leadership, rand::random())).1);
+        let is_provisional = self.may_lack_commits();
+        drawn.take_if(|it| it.leadership != leadership || (it.is_provisional && !is_provisional));
+        let number = || reign_number(rand::random(), is_provisional);
+        let draw = || Reign { leadership, number: number(), is_provisional };
+        let record = Record::Reign(drawn.get_or_insert_with(draw).number);
         self.frontier().accepts(&record).then_some(record)
     }
 
@@ -181,7 +204,12 @@ impl Leader {
         if self.is_suspended() {
             return Err(Sealed.into());
         }
-        Ok(self.frontier())
+        let frontier = self.frontier();
+        let is_provisional = self.reign.lock().as_ref().is_some_and(|it| it.is_provisional);
+        if is_provisional && !frontier.is_provisional() {
+            return Err(Declined::Failed(Error::unavailable("the log has not begun its reign")));
+        }
+        Ok(frontier)
     }
 
     async fn confirm(&self) -> Result<(), Declined> {

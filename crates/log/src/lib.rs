@@ -44,8 +44,11 @@ impl Bootstrap {
     }
 }
 
+/// This node's part in the log, for [`doubts::settle`].
+pub struct Log(Arc<Leader>);
+
 /// Opens this node's replica of the log and serves it on `network`. It does not wait for a quorum.
-pub async fn start(host: &Host, network: &Network, bootstrap: Bootstrap) -> io::Result<()> {
+pub async fn start(host: &Host, network: &Network, bootstrap: Bootstrap) -> io::Result<Log> {
     let first_map = Arc::new(bootstrap.first_map()?);
 
     let tail = halyard_cluster::empty_tail();
@@ -57,7 +60,8 @@ pub async fn start(host: &Host, network: &Network, bootstrap: Bootstrap) -> io::
     let leader = Arc::new(Leader::new(group, tail, is_sealed));
     let keeper = Arc::new(Keeper::new(network.clone(), leader.clone(), first_map));
     serve::register(network, &leader, &keeper);
-    rounds::serve(network, leader);
+    rounds::serve(network, leader.clone());
+    network.spawn(keeper.clone().summon_the_silent(network.clone()));
     network.spawn(keeper.run());
-    Ok(())
+    Ok(Log(leader))
 }

@@ -97,13 +97,14 @@ impl Machine for LogMachine {
     type Entry = Entry;
     type Outcome = Result<Partitions, Sealed>;
 
-    /// Adding a node and draining another are changes of the map.
+    /// Adding a node and draining another are changes of the map, and a reign may end a provisional one.
     fn may_use_reserve(entry: &Entry) -> bool {
         match entry {
             Entry::Append(records) => {
                 matches!(
                     records[..],
-                    [Record::MapChange(_)] | [Record::Reign(_), Record::MapChange(_)]
+                    [Record::MapChange(_) | Record::Reign(_)]
+                        | [Record::Reign(_), Record::MapChange(_)]
                 )
             }
             _ => true,

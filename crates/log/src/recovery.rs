@@ -6,16 +6,13 @@
 
 use std::{io, sync::Arc, time::SystemTime};
 
-use halyard_model::{ClusterMap, CommitNo, Epoch, Frontier, Ordered, Position};
+use halyard_model::{ClusterMap, CommitNo, Epoch, Frontier, MAP_VERSION_LEAP, Ordered, Position};
 use halyard_protocol::Declined;
 use halyard_replica::{Disk, GroupId};
 use halyard_wire::Message;
 use serde::{Deserialize, Serialize};
 
 use crate::machine::rows;
-
-/// Nodes take only a newer map than their own, which may be from the history that was lost.
-const MAP_VERSION_LEAP: u64 = 1 << 32;
 
 /// Asks a log node what its own replica holds. It needs no quorum, so the answer may be old.
 #[derive(Serialize, Deserialize)]

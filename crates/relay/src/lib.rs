@@ -28,7 +28,7 @@ pub fn start(cluster: &Cluster, feed: &Feed) {
     let fresh = feed.clone();
     pass_up(cluster, move |_, GetFrontier| {
         let feed = fresh.clone();
-        async move { feed.fresh().await }
+        async move { feed.fresh_or_provisional().await }
     });
     let tail = feed.tail().clone();
     pass_up(cluster, move |cluster, Heartbeat { reports, map_version }| {

@@ -3,9 +3,13 @@
 use std::collections::BTreeMap;
 
 use futures::{FutureExt, StreamExt, future::join, stream};
+use halyard_cluster::stamped;
 use halyard_http::{ApiResult, Client, Ctx, Routes, Services, Signed, SpeltOut};
 use halyard_model::{Error, Json, Result};
-use halyard_protocol::accounts::{ClaimKeys, PreKey, UploadKeys};
+use halyard_protocol::{
+    Stamp,
+    accounts::{ClaimKeys, PreKey, UploadKeys},
+};
 use ruma::{
     OwnedOneTimeKeyId,
     api::{
@@ -106,6 +110,8 @@ async fn answer_server(
     Signed { body, .. }: Signed<server_claim::Request>,
 ) -> ApiResult<server_claim::Response> {
     let (local, _) = remote::split_by_server(&ctx, body.one_time_keys);
-    let (keys, failure) = claim_local(&ctx, local).await;
+    // The stamp tells the partition which keys are of an earlier epoch.
+    let stamp = Stamp::of_request(&ctx.feed.current());
+    let (keys, failure) = stamped(Some(stamp), claim_local(&ctx, local)).await;
     Ok(server_claim::Response::new(unless_empty(keys, failure)?))
 }

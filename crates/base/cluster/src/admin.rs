@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use halyard_model::{Frontier, PartitionId, Result};
+use halyard_model::{CommitNo, Frontier, PartitionId, Result};
 use halyard_protocol::Declined;
 use halyard_wire::{Message, Network};
 use serde::{Deserialize, Serialize};
@@ -54,7 +54,8 @@ pub type Audited = BTreeMap<PartitionId, Testimony>;
 pub enum Testimony {
     /// One copy has all that the log has ordered. It does not lead, so it speaks for no other.
     Held,
-    Agrees,
+    /// With its newest commit, which the log may not have ordered yet.
+    Agrees(CommitNo),
     Lost(Loss),
 }
 
@@ -67,7 +68,7 @@ impl Testimony {
     pub fn loss(self) -> Option<Loss> {
         match self {
             Self::Lost(loss) => Some(loss),
-            Self::Held | Self::Agrees => None,
+            Self::Held | Self::Agrees(_) => None,
         }
     }
 }

@@ -32,6 +32,18 @@ impl Message for Heartbeat {
     type Reply = Result<MapNews, Declined>;
 }
 
+/// From the log's leader to a node that it takes for down, which may only have lost the log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Summon {
+    pub leader: String,
+    pub map_version: u64,
+}
+
+impl Message for Summon {
+    const NAME: &'static str = "cluster.Summon";
+    type Reply = ();
+}
+
 /// What brings a caller's map up to date.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum MapNews {

@@ -104,9 +104,23 @@ impl Feed {
         self.tail().borrow().frontier.clone()
     }
 
-    /// A frontier that includes everything ordered before this call. Concurrent calls share one
+    /// A frontier that includes everything acknowledged before this call. Concurrent calls share one
     /// fence. It waits out an election, and fails once the feed is stalled.
     pub async fn fresh(&self) -> Result<Arc<Frontier>> {
+        let frontier = self.fresh_or_provisional().await?;
+        if frontier.is_provisional() { Box::pin(self.confirmed()).await } else { Ok(frontier) }
+    }
+
+    async fn confirmed(&self) -> Result<Arc<Frontier>> {
+        let mut tail = self.tail().subscribe();
+        match timeout(CATCH_UP_LIMIT, tail.wait_for(|tail| !tail.frontier.is_provisional())).await {
+            Ok(Ok(tail)) => Ok(tail.frontier.clone()),
+            _ => Err(Error::unavailable("the log has restarted, and waits for the partitions")),
+        }
+    }
+
+    /// For a relay, through which the stores compare themselves with the log.
+    pub async fn fresh_or_provisional(&self) -> Result<Arc<Frontier>> {
         let reach = async {
             let (mark, frontier) = (self.cluster.fence().await?, self.current());
             if mark.is_reached_by(&frontier) {

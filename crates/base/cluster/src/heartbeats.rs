@@ -18,7 +18,7 @@ use tokio::time::sleep;
 
 use crate::{
     Batcher,
-    calls::{Heartbeat, MapNews, Report},
+    calls::{Heartbeat, MapNews, Report, Summon},
     links::Links,
     shards::DelayMeter,
 };
@@ -81,6 +81,8 @@ impl Heartbeats {
     pub async fn join(self: &Arc<Self>) {
         let Links { network, name, node: own, map, .. } = &*self.links;
         network.on(async |Greet| ());
+        let links = self.links.clone();
+        network.on(move |summons| answer_summons(links.clone(), summons));
         let mut warned = false;
         loop {
             self.be_heard("waiting for the log; a majority of its nodes must be up").await;
@@ -143,6 +145,16 @@ impl Heartbeats {
             is_full: self.is_full.load(Relaxed),
             delay: self.delay.get().map(|meter| meter.read()),
         }]
+    }
+}
+
+/// If all the log's nodes have moved, only a newer map says where they are.
+async fn answer_summons(links: Arc<Links>, Summon { leader, map_version }: Summon) {
+    let asking = heartbeat(&links, Vec::new());
+    if asking.map_version < map_version
+        && let Ok(Ok(news)) = links.network.call(&leader, asking).await
+    {
+        take_in(&links, news);
     }
 }
 

@@ -16,6 +16,22 @@ use crate::{ClusterMap, CommitNo, Epoch, Era, PartitionId, Position, Record};
 /// Release 0.2.0 kept only this many, so a list that is as long may lack its first.
 const REIGNS_ONCE_KEPT: usize = 1024;
 
+/// At the start of a new epoch. Nodes take only a newer map than their own, which may be from the
+/// history that was lost.
+pub const MAP_VERSION_LEAP: u64 = 1 << 32;
+
+/// The bits of a reign's number that are all clear if it is [provisional](Frontier::is_provisional).
+const KIND_OF_REIGN: u32 = 0xff;
+
+/// Makes the number of a reign from a random one.
+pub fn reign_number(random: u32, is_provisional: bool) -> NonZeroU32 {
+    let number = match is_provisional {
+        true => (random & !KIND_OF_REIGN).max(KIND_OF_REIGN + 1),
+        false => random | u32::from(random & KIND_OF_REIGN == 0),
+    };
+    number.try_into().expect("a bit is set")
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Frontier {
     pub epoch: Epoch,
@@ -68,6 +84,18 @@ impl Frontier {
 
     pub fn era(&self) -> Era {
         self.era_at(self.position)
+    }
+
+    /// Whether a restore or a forced recovery came after `position`.
+    pub fn was_renewed_after(&self, position: Position) -> bool {
+        self.map.version >= MAP_VERSION_LEAP
+            && self.reigns.first().is_none_or(|(first, _)| position < *first)
+    }
+
+    /// Whether the log has restarted whole, and may yet have to order again some commits that were
+    /// acknowledged before its disks went back. Nobody is answered as of such a frontier.
+    pub fn is_provisional(&self) -> bool {
+        self.reigns.last().is_some_and(|(_, reign)| reign.get() & KIND_OF_REIGN == 0)
     }
 
     /// Like [`Self::admits`], but gives no position of a forgotten reign the benefit of the doubt.
@@ -128,6 +156,7 @@ impl Frontier {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::CommitRecord;
 
     fn after(frontier: &Frontier, reigns: impl IntoIterator<Item = u32>) -> Frontier {
         let mut frontier = frontier.clone();
@@ -149,6 +178,27 @@ mod tests {
         for log in [after(&copy, [2]), after(&copy, 2..9)] {
             assert_eq!([&first, &copy, &lost].map(|seen| admits(&log, seen)), [true, true, false]);
         }
+    }
+
+    /// A known issue: this fails once it is mended.
+    #[test]
+    fn a_log_that_returns_to_a_snapshot_of_its_memory_admits_a_lost_position() {
+        let map = ClusterMap { partitions: vec![Default::default(); 2], ..Default::default() };
+        let snapshot = after(&Frontier::new(Epoch(7 << 32), Arc::new(map)), [1]);
+        let [lost, resumed] = [0, 1].map(|partition| {
+            let mut log = snapshot.clone();
+            log.advance(&Record::Commit(CommitRecord {
+                partition: PartitionId(partition),
+                commit: CommitNo(1),
+                recorded: CommitNo(0),
+                room: None,
+                users: Vec::new(),
+                outgoing: false,
+                parcel: None,
+            }));
+            log
+        });
+        assert!(lost != resumed && admits(&resumed, &lost));
     }
 
     #[test]

@@ -90,6 +90,11 @@ impl<M: Machine> Group<M> {
         self.0.proposals.propose(leadership, entry)
     }
 
+    /// For a leader. Without room, a proposal would wait until space is freed, and then take effect.
+    pub fn has_room(&self) -> bool {
+        self.0.replica.has_room()
+    }
+
     /// For a leader with several writers. It should gather their writes into one entry until the
     /// instant returned, and followers may not learn of commits before then.
     pub fn keep_to_beat(&self) -> Instant {

@@ -4,7 +4,7 @@ use std::{
     collections::BTreeMap,
     io, mem,
     sync::{
-        Arc, Weak,
+        Arc, OnceLock, Weak,
         atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
     },
     time::Duration,
@@ -24,12 +24,13 @@ use crate::{
     net::{self, Probe, Refusal},
     pace::Pulse,
     proposals::{Applier, Proposals},
-    recovery::{Report, keeps_majority},
+    recovery::{Report, Reports, keeps_majority},
     replica::{Phase, Replica, Status, StopGuard, stored_report},
     rivals::Fingerprint,
     starting,
     storage::{Pause, StateMachine, Storage},
-    types::{GroupId, Members},
+    survey::Survey,
+    types::{GroupId, Member, Members},
 };
 
 const GIVE_WAY_INTERVAL: Duration = Duration::from_millis(500);
@@ -50,8 +51,9 @@ pub struct Replicas {
     doubt: watch::Sender<Option<Doubt>>,
     /// Held while the node finds out whether its database can be set aside.
     giving_way: tokio::sync::Mutex<()>,
-    /// Set before it asks, so that of two nodes that need each other's copies one at least sees it.
+    /// Set while it asks, so that of two nodes that need each other's copies one at least sees it.
     may_give_way: AtomicBool,
+    holders: OnceLock<Box<dyn Fn(GroupId) -> Vec<Member> + Send + Sync>>,
     /// The bytes of entries taken since the disk was exhausted.
     pub overdrawn: AtomicUsize,
 }
@@ -74,6 +76,7 @@ impl Host {
             doubt,
             giving_way,
             may_give_way: AtomicBool::new(false),
+            holders: OnceLock::new(),
             overdrawn,
         };
         let replicas = Arc::new(replicas);
@@ -122,6 +125,11 @@ impl Host {
         open.write().insert(group, Arc::downgrade(&replica));
         network.spawn(starting::run(StopGuard(replica.clone()), machine, proposals.clone()));
         Ok(Group::new(self.clone(), replica, proposals))
+    }
+
+    /// `holders` says where the cluster now has a group, whatever this node's copy of it knows.
+    pub fn locate_groups(&self, holders: impl Fn(GroupId) -> Vec<Member> + Send + Sync + 'static) {
+        self.0.holders.get_or_init(|| Box::new(holders));
     }
 
     pub fn statuses(&self) -> Vec<Status> {
@@ -213,9 +221,9 @@ impl Replicas {
         let Ok(groups) = self.disk.groups() else { return };
         let others = groups.into_iter().filter(|group| *group != left_behind.group);
         let spared = others.map(async |group| {
-            let Some(replica) = self.get(group) else { return false };
-            let wanted = replica.members.borrow().wanted.clone();
-            replica.storage.log.last().is_none() || keeps_majority(replica.ask(&wanted).await)
+            let replica = self.get(group);
+            replica.as_ref().is_some_and(|it| it.storage.log.last().is_none())
+                || keeps_majority(self.ask_holders(group, replica).await)
         });
         let cause = format!("{} was recovered or restored without this node", left_behind.group);
         if join_all(Vec::from_iter(spared)).await.into_iter().all(|is_spared| is_spared) {
@@ -223,8 +231,24 @@ impl Replicas {
         } else if left_behind.raft.load().is_some() {
             // It must answer no more reads, and after a restart it does not.
             self.disk.fail(cause);
+        } else {
+            // It may have waited for a node that waits for it. One of the two will ask alone.
+            self.may_give_way.store(false, SeqCst);
         }
-        sleep(GIVE_WAY_INTERVAL).await;
+        sleep(GIVE_WAY_INTERVAL.mul_f32(rand::random_range(1.0..2.0))).await;
+    }
+
+    /// A copy may be left over from a role that the node has lost, or know only machines that are gone.
+    async fn ask_holders(&self, group: GroupId, replica: Option<Arc<Replica>>) -> Reports {
+        let mut nodes = self.holders.get().map_or(Vec::new(), |of| of(group));
+        nodes.extend(replica.iter().flat_map(|it| it.members.borrow().wanted.clone()));
+        nodes.retain(|node| node.name != self.disk.node());
+        let survey = &Survey::new(&self.network, group);
+        let calls = nodes.into_iter().map(|node| async move {
+            let report = survey.report(&node).await?;
+            Some((node.name, report))
+        });
+        join_all(Vec::from_iter(calls)).await.into_iter().flatten().collect()
     }
 
     /// Answered in every phase, so that a cluster which restarts whole comes back.

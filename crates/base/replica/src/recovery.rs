@@ -228,9 +228,14 @@ pub fn has_majority(reports: &Reports) -> bool {
     })
 }
 
-/// Whether these replicas could elect a leader, also after any of them has given way.
+/// Whether these replicas could elect a leader, without any that is left behind or may give way.
+/// One that is still starting may need the asker's word to go on.
 pub fn keeps_majority(mut reports: Reports) -> bool {
-    reports.retain(|_, report| !report.may_give_way);
+    let generation = |report: &Report| report.history.as_ref().map(|it| Generation::of(it.term));
+    let newest = reports.values().filter_map(generation).max();
+    reports.retain(|_, report| {
+        report.is_ready && !report.may_give_way && generation(report) == newest
+    });
     has_majority(&reports)
 }
 
@@ -253,14 +258,18 @@ fn judge_founding(me: &str, members: &Members, reports: &Reports, forced: bool) 
     if !missing.is_empty() {
         return Verdict::Wait(missing);
     }
-    let seeded = members.wanted.iter().find(|member| reports[&member.name].has_seed);
+    // The plan may have changed since the restore, so that only a spare has the rows.
+    let spares = members.others.iter().filter(|_| !forced);
+    let has_seed = |node: &&Member| reports.get(&node.name).is_some_and(|it| it.has_seed);
+    let seeded = members.wanted.iter().chain(spares).find(has_seed);
     if seeded.is_none() && !reports[me].may_found && !forced {
         return Verdict::Empty;
     }
     match seeded.or(members.wanted.first()) {
         Some(founder) if founder.name == me => {
             let with_id = |member: &Member| Some((reports[&member.name].id?, member.clone()));
-            let voters: BTreeMap<_, _> = members.wanted.iter().filter_map(with_id).collect();
+            let voters: BTreeMap<_, _> =
+                members.wanted.iter().chain([founder]).filter_map(with_id).collect();
             Verdict::Found(voters.into())
         }
         founder => Verdict::Wait(founder.into_iter().cloned().collect()),
@@ -301,6 +310,10 @@ mod tests {
         let membership = StoredMembership::new(last, Membership::new(voters, nodes).unwrap());
         let history = Some(History { term, last, applied: None, applied_count: 0, membership });
         (id.to_string(), Report { id: Some(id), history, ..Report::default() })
+    }
+
+    fn ready((name, report): (String, Report)) -> (String, Report) {
+        (name, Report { is_ready: true, ..report })
     }
 
     fn verdict_of_1<const N: usize>(reports: [(String, Report); N]) -> Verdict {
@@ -385,10 +398,19 @@ mod tests {
     #[test]
     fn no_node_gives_way_on_the_strength_of_one_that_may_do_so_too() {
         let peers = |may_give_way| {
-            let [(name, second), third] = [2, 3].map(|id| report(id, 1, 5, &[&[1, 2, 3]]));
+            let [(name, second), third] = [2, 3].map(|id| ready(report(id, 1, 5, &[&[1, 2, 3]])));
             Reports::from([(name, Report { may_give_way, ..second }), third])
         };
         assert_eq!([false, true].map(|it| keeps_majority(peers(it))), [true, false]);
+    }
+
+    #[test]
+    fn nor_on_that_of_a_copy_which_its_group_has_left_behind() {
+        let forced = Generation::of(0).next().first_term();
+        let peers = |term| [(2, term), (3, forced)].map(|it| report(it.0, it.1, 5, &[&[1, 2, 3]]));
+        let keeps = |term| keeps_majority(peers(term).map(ready).into());
+        assert_eq!([forced, 1].map(keeps), [true, false]);
+        assert!(!keeps_majority(peers(forced).into()), "nor on one that is starting");
     }
 
     #[test]

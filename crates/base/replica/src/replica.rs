@@ -30,7 +30,7 @@ use crate::{
     recovery::{Report, Reports},
     storage::{Applied, Storage},
     survey::Survey,
-    types::{GroupId, LogId, Member, Members, NOBODY, Proposal, Raft, Vote},
+    types::{GroupId, LogId, Member, Members, NOBODY, Proposal, Raft, ReplicaId, Vote},
 };
 
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -86,6 +86,8 @@ pub struct Replica {
     pub floor: Mutex<Option<LogId>>,
     pub incoming: tokio::sync::Mutex<Option<Incoming>>,
     pub allegiance: Arc<Mutex<Allegiance>>,
+    /// The followers whose disks took no new writes when they last answered this replica.
+    pub exhausted: Arc<Mutex<BTreeSet<ReplicaId>>>,
     /// While it leads, the index of the entry that opened its leadership.
     pub opening: watch::Sender<Option<u64>>,
     /// Ends a leadership, so that a new one starts from the applied rows.
@@ -125,6 +127,7 @@ impl Replica {
             starting: tokio::sync::Mutex::new(()),
             floor: Mutex::new(None),
             incoming: tokio::sync::Mutex::new(None),
+            exhausted: Arc::default(),
             opening: watch::Sender::new(None),
             reopen: Notify::new(),
             closing: CancellationToken::new(),
@@ -145,6 +148,18 @@ impl Replica {
             && !self.disk.is_full()
             && !self.disk.stalls()
             && !self.closing.is_cancelled()
+    }
+
+    /// For a leader: whether its own disk, and those of a majority, take new writes.
+    pub fn has_room(&self) -> bool {
+        let exhausted = self.exhausted.lock().clone();
+        let has_majority = |raft: &Arc<Raft>| {
+            let members = raft.server_metrics().borrow_watched().membership_config.clone();
+            let mut sets = members.membership().get_joint_config().iter();
+            sets.all(|voters| voters.difference(&exhausted).count() > voters.len() / 2)
+        };
+        !self.disk.is_full()
+            && (exhausted.is_empty() || self.raft.load().as_ref().is_none_or(has_majority))
     }
 
     pub async fn reach(&self, phase: Phase) {

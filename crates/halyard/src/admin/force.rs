@@ -284,6 +284,10 @@ impl Forcing<'_> {
             let leader = survey.leader(group).with_context(|| format!("{group} has no leader"))?;
             anyhow::Ok(survey.address(leader))
         };
+        // A log node that has restarted meanwhile waits, as it did before it was forced.
+        if survey.leader(GroupId::LOG).is_none() {
+            self.seal().await?;
+        }
         let log = leader(GroupId::LOG)?;
         // The reply to an earlier attempt may have been lost.
         if !survey.is_sealed && survey.frontier.epoch != ended {

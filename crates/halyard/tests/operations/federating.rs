@@ -75,6 +75,7 @@ async fn a_store_with_another_key_than_the_running_nodes_does_not_start() -> Res
     site.start(&["store-2"])?;
     assert!(!site.ended("store-2").await?.success());
     assert!(fs::read_to_string(site.path("log"))?.contains("is not the signing key of"));
+    assert!(site.admin("status").await?.contains("store-2 has not joined"));
 
     fs::write(&file, right_key)?;
     site.start(&["store-2"])?;

@@ -1,17 +1,25 @@
 //! Going on without a node that the others are waiting for.
 
-use std::{fs, time::Duration};
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    fs,
+    time::Duration,
+};
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use halyard::{config::Config, node::DISK_FAILED};
 use halyard_cluster::admin::{self, Request};
-use halyard_log::recovery::Suspend;
-use halyard_sim::Method;
-use tokio::time::{sleep, timeout};
+use halyard_log::recovery::{Peek, Suspend};
+use halyard_model::ClusterMap;
+use halyard_sim::{Dialect, Method};
+use nix::sys::signal::Signal;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    load::Load,
-    site::{LOGS, PATIENCE, STORES, SYNCS, Site, assert_refused, copy_dir},
+    load::{Load, RESET},
+    site::{
+        LOGS, PATIENCE, SERVER, STORES, SYNCS, Site, assert_refused, copy_dir, halyard, output,
+    },
 };
 
 const FORCE: &str = "force-recovery --accept-lost-writes";
@@ -234,9 +242,7 @@ async fn a_partition_that_dies_during_forcing_does_not_keep_the_log_sealed() -> 
     let mut load = Load::new(&site.homeserver).await?;
     let said = load.said();
     site.kill(&["store-1"]).await?;
-    let config = Config::load(&site.config("log-1"))?;
-    config.network("operator")?.call(&config.log_addresses()[0], Suspend).await?;
-    site.until("status", "a forced recovery has not finished").await?;
+    seal(&site).await?;
 
     assert_refused(site.admin(FORCE).await, "new epoch, but most copies of partition-0");
     site.start(&["store-1"])?;
@@ -256,9 +262,7 @@ async fn a_store_that_misses_a_part_of_forcing_keeps_the_copies_that_are_needed(
     site.kill(&stores).await?;
     site.start(&stores[1..])?;
     site.until("status", "waiting for store-1:").await?;
-    let config = Config::load(&site.config("log-1"))?;
-    config.network("operator")?.call(&config.log_addresses()[0], Suspend).await?;
-    site.until("status", "a forced recovery has not finished").await?;
+    seal(&site).await?;
     site.kill(&["store-4"]).await?;
     assert_refused(site.admin(FORCE).await, "new epoch, but most copies of");
 
@@ -266,5 +270,138 @@ async fn a_store_that_misses_a_part_of_forcing_keeps_the_copies_that_are_needed(
     site.until(FORCE, "new epoch").await?;
     load.take_reset().await?;
     assert_eq!(load.said(), said);
+    Ok(())
+}
+
+async fn seal(site: &Site) -> Result<()> {
+    let config = Config::load(&site.config("log-1"))?;
+    config.network("operator")?.call(&config.log_addresses()[0], Suspend).await?;
+    site.until("status", "a forced recovery has not finished").await
+}
+
+#[tokio::test]
+async fn those_who_need_no_partition_that_forcing_left_out_can_sync() -> Result<()> {
+    let stores = [&STORES[..], &["store-4"]].concat();
+    let mut site = Site::of(&[&LOGS[..1], &stores, &SYNCS[..1]].concat()).await?;
+    let status = site.settle().await?;
+    let map = ClusterMap { partitions: vec![Default::default(); 4], ..Default::default() };
+    let stays = |owner: &str| {
+        let replicas = &status["groups"][1 + usize::from(map.partition_of(owner).0)]["replicas"];
+        stores[2..].iter().any(|store| replicas[store].is_null())
+    };
+    let mut syncers = BTreeMap::new();
+    for name in (0..).map(|number| format!("user{number}")) {
+        let user = format!("@{name}:{SERVER}");
+        if let Entry::Vacant(free) = syncers.entry(map.partition_of(&user)) {
+            let device = site.homeserver.register(&name).await?;
+            free.insert((stays(&user), device.syncer(Dialect::StateAfter, false)));
+        } else if syncers.len() == map.partitions.len() {
+            break;
+        }
+    }
+    let (_, syncer) = syncers.values_mut().find(|it| it.0).context("no partition stays")?;
+    syncer.sync().await?;
+    site.kill(&stores).await?;
+    site.start(&stores[..2])?;
+    site.until("status", "waiting for store-3").await?;
+    seal(&site).await?;
+    assert_refused(site.admin(FORCE).await, "new epoch, but most copies of");
+    assert_eq!(timeout(PATIENCE, syncer.sync()).await??[RESET], true);
+    Ok(())
+}
+
+/// The paused store keeps the command from ending before the crash.
+#[tokio::test]
+async fn forcing_goes_on_when_a_log_node_crashes_after_the_seal() -> Result<()> {
+    let mut site = Site::of(&[&LOGS[..], &["store-1", "sync-1"]].concat()).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    let said = load.said();
+    site.kill(&LOGS).await?;
+    site.start(&LOGS[..2])?;
+    site.until("status", "waiting for log-3").await?;
+    let mut command = halyard();
+    command.current_dir(site.path("")).args(["admin", "--dir", "."]).args(FORCE.split(' '));
+    let forcing = tokio::spawn(async move { output(&mut command, "").await });
+    let config = Config::load(&site.config("log-1"))?;
+    let (network, log) = (config.network("operator")?, &config.log_addresses()[0]);
+    while !network.call(log, Peek).await?.is_sealed {}
+    site.signal(&["store-1"], Signal::SIGSTOP)?;
+    site.kill(&["log-2"]).await?;
+    site.start(&["log-2"])?;
+    site.signal(&["store-1"], Signal::SIGCONT)?;
+    forcing.await??;
+    load.take_reset().await?;
+    assert_eq!(load.said(), said);
+    Ok(())
+}
+
+/// Stores 3 and 4 share two partitions, and each is left behind in another.
+#[tokio::test]
+async fn two_stores_that_both_missed_a_forced_recovery_give_way_in_turn() -> Result<()> {
+    let stores = [&STORES[..], &["store-4"]].concat();
+    let mut site = Site::of(&[&LOGS[..1], &stores, &SYNCS[..1]].concat()).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    let said = load.said();
+    site.kill(&stores).await?;
+    site.start(&stores[..2])?;
+    site.until("status", "waiting for store-3").await?;
+    seal(&site).await?;
+    assert_refused(site.admin(FORCE).await, "new epoch, but most copies of");
+
+    site.start(&stores[2..])?;
+    until_rebuilt(&mut site).await?;
+    load.take_reset().await?;
+    assert_eq!(load.said(), said);
+    load.step().await
+}
+
+/// Under a service manager. A node sets its database aside, unless its replica is first moved away.
+async fn until_rebuilt(site: &mut Site) -> Result<()> {
+    let deadline = Instant::now() + PATIENCE;
+    while let Err(status) = site.admin("status --wait 1").await {
+        ensure!(Instant::now() < deadline, status);
+        site.revive()?;
+    }
+    Ok(())
+}
+
+const MACHINES: [&str; 3] = ["node-1", "node-2", "node-3"];
+
+/// Its copy of the log stays on its disk, and is never opened.
+#[tokio::test]
+async fn a_node_that_once_had_the_log_role_gives_way_too() -> Result<()> {
+    let mut site = Site::of(&MACHINES).await?;
+    Load::new(&site.homeserver).await?;
+    site.kill(&MACHINES).await?;
+    site.start(&MACHINES[..2])?;
+    site.until(FORCE, "new epoch").await?;
+    let file = fs::read_to_string(site.config("node-3"))?;
+    site.replan(&["log-1"], &[]).await?;
+    fs::write(site.config("node-3"), file.replace("roles = [\"log\", ", "roles = ["))?;
+    site.start(&["log-1", "node-3"])?;
+    assert_eq!(site.ended("node-3").await?.code(), Some(DISK_FAILED));
+    site.start(&["node-3"])?;
+    until_rebuilt(&mut site).await?;
+    assert!(site.data("node-3").join("set-aside-1").exists());
+    Ok(())
+}
+
+/// Its copy of the log knows only machines that are gone.
+#[tokio::test]
+async fn so_does_a_machine_from_before_a_restore_on_others() -> Result<()> {
+    let (mut site, others) = (Site::of(&MACHINES).await?, ["node-4", "node-5", "node-6"]);
+    Load::new(&site.homeserver).await?;
+    site.admin("backup backup").await?;
+    site.kill(&MACHINES).await?;
+    site.replan(&others, &MACHINES).await?;
+    site.admin("restore backup").await?;
+    site.start(&others)?;
+    site.settle().await?;
+    site.replan(&["node-3"], &[]).await?;
+    site.start(&["node-3"])?;
+    assert_eq!(site.ended("node-3").await?.code(), Some(DISK_FAILED));
+    site.start(&["node-3"])?;
+    until_rebuilt(&mut site).await?;
+    assert!(site.data("node-3").join("set-aside-1").exists());
     Ok(())
 }

@@ -4,10 +4,14 @@ use std::{fs, time::Duration};
 
 use anyhow::{Context, Result};
 use halyard_sim::{Method, escape};
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
-use crate::{load::Load, site::Site};
+use crate::{
+    load::{Counter, Load},
+    lost_history::exchange_disks,
+    site::{LOGS, PATIENCE, STORES, Site, copy_dir, node},
+};
 
 /// A cluster in which the `full` nodes have used up three quarters of their reserves.
 async fn filled(nodes: &[&str], full: &[&str]) -> Result<(Site, Load)> {
@@ -65,4 +69,66 @@ async fn a_backup_can_be_taken_while_commits_wait_for_a_full_log() -> Result<()>
     load.take_reset().await?;
     assert_eq!(load.said(), said);
     load.step().await
+}
+
+#[tokio::test]
+async fn a_leader_whose_followers_are_full_refuses_a_write_and_it_never_takes_effect() -> Result<()>
+{
+    let nodes = [&["log-1", "sync-1"], &STORES[..]].concat();
+    let (site, mut load) = filled(&nodes, &STORES[1..]).await?;
+    let leads_all = |status: Value| node(&status, STORES[0]).is_some_and(|it| it["leads"] == 4);
+    while !leads_all(serde_json::from_str(&site.admin("status --json").await?)?) {}
+    // Until it has had an answer from each follower since.
+    sleep(Duration::from_secs(2)).await;
+    let Counter { syncer, room, .. } = load.0[0].clone();
+    let (path, body) = (format!("/rooms/{}/state/refused/", escape(&room)), json!({}));
+    let reply = syncer.device.request_once(Method::PUT, &path, Some(&body)).await?;
+    assert!(reply.body.to_string().contains("the disk is full"), "{}", reply.body);
+
+    STORES[1..].iter().try_for_each(|node| fs::remove_file(site.data(node).join("ballast")))?;
+    load.step().await?;
+    assert_eq!(syncer.device.request(Method::GET, &path, None).await?.status, 404);
+    Ok(())
+}
+
+#[tokio::test]
+async fn reads_go_on_after_a_whole_restart_while_commits_wait_for_a_full_log() -> Result<()> {
+    let nodes = [&LOGS[..], &["store-1", "sync-1"]].concat();
+    let (mut site, load) = filled(&nodes, &LOGS[1..]).await?;
+    let Counter { syncer, room, .. } = &load.0[0];
+    let (path, body) = (format!("/rooms/{}/state/waits/", escape(room)), json!({}));
+    drop(
+        timeout(
+            Duration::from_secs(3),
+            syncer.device.request_once(Method::PUT, &path, Some(&body)),
+        )
+        .await,
+    );
+    site.kill(&nodes).await?;
+    site.start(&nodes)?;
+    timeout(PATIENCE, syncer.device.state(room)).await?.map(drop)
+}
+
+/// A known issue: this fails once it is mended.
+#[tokio::test]
+async fn a_read_misses_the_last_commit_of_a_log_that_went_back_and_is_full() -> Result<()> {
+    let nodes = ["log-1", "store-1", "sync-1"];
+    let (mut site, load) = filled(&nodes, &nodes[..1]).await?;
+    site.kill(&nodes[..1]).await?;
+    copy_dir(&site.data("log-1"), &site.path("log-1")).await?;
+    fs::remove_file(site.data("log-1").join("ballast"))?;
+    site.start(&nodes[..1])?;
+    let ann = &load.0[0].syncer.device;
+    let path = format!("/user/{}/account_data/last", ann.user_id);
+    ann.put(&path, json!({})).await?;
+
+    site.kill(&nodes).await?;
+    exchange_disks(&site, &nodes[..1])?;
+    site.start(&nodes)?;
+    site.until("status", "log-1's disk is nearly full").await?;
+    while !site.is_healthy("sync-1").await.unwrap_or(false) {
+        sleep(Duration::from_millis(100)).await;
+    }
+    assert_eq!(ann.request(Method::GET, &path, None).await?.status, 404);
+    Ok(())
 }

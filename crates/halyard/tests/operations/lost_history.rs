@@ -7,9 +7,9 @@ use futures::future::try_join_all;
 use halyard::{config::Config, node::DISK_FAILED};
 use halyard_log::recovery::Suspend;
 use halyard_model::ClusterMap;
-use halyard_sim::{Dialect, Method, escape};
+use halyard_sim::{Device, Dialect, Method, escape};
 use nix::sys::signal::Signal;
-use serde_json::Value;
+use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use crate::{
@@ -37,7 +37,7 @@ pub async fn swap_disks(site: &mut Site, nodes: &[&str]) -> Result<()> {
     site.start(nodes)
 }
 
-fn exchange_disks(site: &Site, nodes: &[&str]) -> Result<()> {
+pub fn exchange_disks(site: &Site, nodes: &[&str]) -> Result<()> {
     for node in nodes {
         fs::rename(site.data(node), site.path("swapping"))?;
         fs::rename(site.path(node), site.data(node))?;
@@ -528,4 +528,76 @@ async fn nodes_that_run_on_follow_the_map_of_a_log_that_went_back_past_a_forcing
     site.start(&STORES[1..])?;
     site.admin("drain store-1").await?;
     site.settle().await.map(drop)
+}
+
+/// Every node restarts, the log on a copy that lacks only Ann's last write to a quiet partition.
+/// With `is_noticed`, it also lacks two writes to another. Returns the path that she wrote to.
+async fn roll_back_last_commit(is_noticed: bool) -> Result<(Site, Device, String)> {
+    let stores = [&STORES[..], &["store-4"]].concat();
+    let mut site = Site::of(&[&LOGS[..1], &stores, &SYNC].concat()).await?;
+    let status = site.settle().await?;
+    let map = ClusterMap { partitions: vec![Default::default(); 4], ..Default::default() };
+    let groups = status["groups"].as_array().context("no groups")?;
+    let whole = groups[1..].iter().position(|it| it["replicas"]["store-4"].is_null());
+    let is_whole = |owner: &str| Some(usize::from(map.partition_of(owner).0)) == whole;
+    let mut names = (0..).map(|number| format!("user{number}"));
+    let mut name = |whole| names.find(|name| is_whole(&format!("@{name}:{SERVER}")) == whole);
+    let ann = site.homeserver.register(&name(true).context("no name")?).await?;
+    let bob = site.homeserver.register(&name(false).context("no name")?).await?;
+    let path = |user: &Device| format!("/user/{}/account_data/last", user.user_id);
+    copy_disks(&mut site, &LOGS[..1]).await?;
+    ann.put(&path(&ann), json!({})).await?;
+    for count in (0..2).filter(|_| is_noticed) {
+        bob.put(&path(&bob), json!({ "count": count })).await?;
+    }
+    site.kill(&[&LOGS[..1], &stores, &SYNC].concat()).await?;
+    exchange_disks(&site, &LOGS[..1])?;
+    // Without its fourth store the log stays in doubt for a while, and orders nothing.
+    site.start(&[&LOGS[..1], &stores[..3 + usize::from(is_noticed)], &SYNC].concat())?;
+    let path = path(&ann);
+    Ok((site, ann, path))
+}
+
+#[tokio::test]
+async fn no_read_misses_the_last_commit_that_a_log_lost_and_has_yet_to_order_again() -> Result<()> {
+    let (_site, ann, path) = roll_back_last_commit(false).await?;
+    timeout(PATIENCE, ann.get(&path)).await?.map(drop)
+}
+
+#[tokio::test]
+async fn nor_does_one_while_a_loss_elsewhere_keeps_it_from_being_ordered() -> Result<()> {
+    let (site, ann, path) = roll_back_last_commit(true).await?;
+    site.until("status", "history is lost").await?;
+    loop {
+        let Ok(reply) = ann.request_once(Method::GET, &path, None).await else { continue };
+        ensure!(reply.status == 503, "a read got {} {}", reply.status, reply.body);
+        if reply.body.to_string().contains("history is lost") {
+            return Ok(());
+        }
+    }
+}
+
+#[tokio::test]
+async fn forcing_gives_out_no_one_time_key_whose_claim_it_gave_up() -> Result<()> {
+    let mut site = Site::of(&[LOGS[0], STORES[0], SYNC[0]]).await?;
+    let ann = site.homeserver.register("ann").await?;
+    let upload =
+        async |keys: Value| ann.post("/keys/upload", json!({ "one_time_keys": keys })).await;
+    let claim = async || {
+        let wanted = json!({ "one_time_keys": { &ann.user_id: { &ann.device_id: "curve25519" } } });
+        let answer = ann.post("/keys/claim", wanted).await?;
+        anyhow::Ok(answer["one_time_keys"][&ann.user_id][&ann.device_id].clone())
+    };
+    upload(json!({ "curve25519:a": "A", "curve25519:b": "B" })).await?;
+    copy_disks(&mut site, &STORES[..1]).await?;
+    assert_eq!(claim().await?, json!({ "curve25519:a": "A" }));
+    swap_disks(&mut site, &STORES[..1]).await?;
+    site.until("status", "history is lost").await?;
+    site.admin(FORCE).await?;
+
+    upload(json!({ "curve25519:c": "C" })).await?;
+    assert_eq!(claim().await?, json!({ "curve25519:c": "C" }));
+    assert_eq!(ann.get("/sync").await?["device_one_time_keys_count"]["curve25519"], 0);
+    assert_eq!(claim().await?, Value::Null);
+    Ok(())
 }

@@ -93,3 +93,14 @@ async fn one_machine_that_grows_to_three_is_in_order_only_with_three_copies() ->
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn nodes_that_run_on_find_the_log_after_all_its_nodes_have_moved() -> Result<()> {
+    let mut site = Site::of(&[&WITH_THREE_LOGS[..], &["relay-1"]].concat()).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    site.kill(&LOGS).await?;
+    readdress(&mut site, &LOGS, &[]).await?;
+    site.start(&LOGS)?;
+    site.settle().await?;
+    load.step().await
+}

@@ -154,6 +154,15 @@ impl Site {
         Ok(())
     }
 
+    /// Starts the nodes that have ended, as a service manager would.
+    pub fn revive(&mut self) -> Result<()> {
+        let mut ended = Vec::new();
+        for (node, process) in &mut self.running {
+            ended.extend(process.try_wait()?.map(|_| node.clone()));
+        }
+        ended.iter().try_for_each(|node| self.start(&[node]))
+    }
+
     fn take(&mut self, node: &str) -> Result<Child> {
         self.running.remove(node).with_context(|| format!("{node} is not running"))
     }

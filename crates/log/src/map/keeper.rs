@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use halyard_cluster::{
     admin::{Request, Status},
-    calls::{Heartbeat, MapNews},
+    calls::{Heartbeat, MapNews, Summon},
     shards::ShardMap,
 };
 use halyard_model::{ClusterMap, Error, MapChange, Record, Role};
@@ -16,7 +16,7 @@ use halyard_replica::Leadership;
 use halyard_wire::Network;
 use itertools::Itertools;
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::{
     dealer::Dealer,
@@ -27,6 +27,7 @@ use super::{
 use crate::{founding::Founder, leader::Leader, machine::Entry};
 
 const TICK: Duration = Duration::from_millis(250);
+const SUMMONS_WAIT: Duration = Duration::from_secs(1);
 
 pub struct Keeper {
     leader: Arc<Leader>,
@@ -84,6 +85,20 @@ impl Keeper {
                 Ok(Ok(())) => *self.liveness.lock() = Liveness::default(),
                 Ok(Err(_closed)) => return,
                 Err(_elapsed) => self.liveness.lock().tick(TICK),
+            }
+        }
+    }
+
+    /// One at a time, so that a large cluster which starts whole is no crowd.
+    pub async fn summon_the_silent(self: Arc<Self>, network: Network) {
+        for turn in 0_usize.. {
+            sleep(TICK).await;
+            let map = self.map();
+            let down = map.nodes.values().filter(|node| !node.live).collect_vec();
+            if self.leader.leadership().is_ok() && !down.is_empty() {
+                let summons = Summon { leader: network.address().into(), map_version: map.version };
+                let call = network.call(&down[turn % down.len()].address, summons);
+                drop(timeout(SUMMONS_WAIT, call).await);
             }
         }
     }

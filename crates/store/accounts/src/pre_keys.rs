@@ -4,10 +4,10 @@
 //! stays behind: a client that never heard the answer to an upload sends the same keys again, and
 //! by then some may have been claimed.
 
-use halyard_model::{AccountChange, Error, KeyCounts, Result};
+use halyard_model::{AccountChange, CommitNo, Error, KeyCounts, Result};
 use halyard_partition::{Builder, Restored, THIS_COMMIT, Txn};
 use halyard_protocol::accounts::{ClaimKeys, PreKey};
-use ruma::{CanonicalJsonValue, DeviceId, OwnedDeviceId, UserId};
+use ruma::{CanonicalJsonValue, DeviceId, OwnedDeviceId, OwnedUserId, UserId};
 
 use crate::{
     check_size,
@@ -23,6 +23,7 @@ const MAX_ONE_TIME_KEYS: u32 = 10_000;
 const MAX_ALGORITHMS: usize = 16;
 
 type Owner<'a> = (&'a UserId, &'a DeviceId);
+type StoredKey = (OwnedUserId, OwnedDeviceId, String, CommitNo, String);
 
 pub fn register(builder: &mut Builder) {
     builder.command(claim);
@@ -113,14 +114,21 @@ fn claim(txn: &mut Txn, command: ClaimKeys) -> Result<Vec<(OwnedDeviceId, PreKey
     if command.algorithms.len() > 20 {
         txn.need_time()?;
     }
-    let claimed = command.algorithms.into_iter().filter_map(|(device, algorithm)| {
+    let mut claimed = Vec::new();
+    for (device, algorithm) in command.algorithms {
         let owner = (&*command.user, &*device);
-        let mut counts = KEY_COUNTS.get(txn, owner)?;
-        let key = take(txn, owner, algorithm, &mut counts)?;
+        let Some(mut counts) = KEY_COUNTS.get(txn, owner) else { continue };
+        // Their claims may be among the writes that a forced recovery gave up.
+        let stored = ONE_TIME_KEYS.scan(txn, (owner.0, owner.1, &algorithm)).map(|row| row.key);
+        for doubtful in Vec::from_iter(stored.take_while(|key| txn.is_of_earlier_epoch(key.3))) {
+            txn.need_time()?;
+            use_up(txn, &doubtful, &mut counts);
+        }
+        let key = take(txn, owner, algorithm, &mut counts);
         set_counts(txn, owner, counts);
-        Some((device, key))
-    });
-    Ok(claimed.collect())
+        claimed.extend(key.map(|key| (device, key)));
+    }
+    Ok(claimed)
 }
 
 fn take(
@@ -129,16 +137,21 @@ fn take(
     algorithm: String,
     counts: &mut KeyCounts,
 ) -> Option<PreKey> {
-    let Some(left) = counts.one_time.get_mut(&algorithm).filter(|left| **left > 0) else {
+    if counts.one_time.get(&algorithm).is_none_or(|left| *left == 0) {
         counts.unused_fallback.retain(|unused| *unused != algorithm);
         return FALLBACK_KEYS.get(txn, (user, device, &algorithm));
-    };
-    *left -= 1;
+    }
     let oldest = ONE_TIME_KEYS.scan(txn, (user, device, &algorithm)).next();
     let oldest = oldest.expect("the count is that of the stored keys");
-    ONE_TIME_KEYS.delete(txn, &oldest.key);
-    let id = (user, device, &algorithm, &oldest.key.4);
+    use_up(txn, &oldest.key, counts);
+    Some(PreKey { algorithm, name: oldest.key.4, key: oldest.value })
+}
+
+fn use_up(txn: &mut Txn, key: &StoredKey, counts: &mut KeyCounts) {
+    let (user, device, algorithm, _, name) = key;
+    counts.one_time.get_mut(algorithm).into_iter().for_each(|left| *left -= 1);
+    ONE_TIME_KEYS.delete(txn, key);
+    let id = (user, device, algorithm, name);
     let seen = ONE_TIME_KEYS_SEEN.get(txn, id).expect("every stored key has been seen");
     ONE_TIME_KEYS_SEEN.put(txn, id, &SeenKey { claimed: true, ..seen });
-    Some(PreKey { algorithm, name: oldest.key.4, key: oldest.value })
 }

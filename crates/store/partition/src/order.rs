@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use halyard_model::{Frontier, Ordered, Result};
+use halyard_model::{CommitNo, Frontier, Ordered, Position, Result};
 use halyard_protocol::Stamp;
 
 use crate::{Table, Txn, positions};
@@ -37,13 +37,22 @@ impl Txn {
 
     /// Refuses as [`Self::in_order`] does, but leaves no stamp.
     pub fn check_order(&self, key: &[&str]) -> Result<()> {
-        let Some(Stamping { stamp, log, ordered, .. }) = &self.stamping else { return Ok(()) };
+        let Some(Stamping { stamp, log, .. }) = &self.stamping else { return Ok(()) };
         stamp.require_within(log)?;
         let (written, last) = STAMPS.stamped(self, (&*self.owner, &key.join("\0"))).unzip();
-        stamp.require_after(last, || {
-            let unrecorded = ordered.unrecorded.iter().find(|it| Some(it.0) == written);
-            positions::of(self, written?).or(unrecorded.map(|(_, position)| *position))
-        })
+        stamp.require_after(last, || self.position_of(written?))
+    }
+
+    /// Whether what followed `commit` may have been lost. Only a stamped command can tell.
+    pub fn is_of_earlier_epoch(&self, commit: CommitNo) -> bool {
+        let known = self.stamping.as_ref().zip(self.position_of(commit));
+        known.is_some_and(|(stamping, position)| stamping.log.was_renewed_after(position))
+    }
+
+    fn position_of(&self, commit: CommitNo) -> Option<Position> {
+        let unrecorded =
+            self.stamping.as_ref()?.ordered.unrecorded.iter().find(|it| it.0 == commit);
+        positions::of(self, commit).or(unrecorded.map(|(_, position)| *position))
     }
 
     /// Runs a command under its stamp. That is written last, so that a refusal has written nothing

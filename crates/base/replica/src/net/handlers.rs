@@ -13,7 +13,7 @@ use openraft::{
 };
 
 use super::{
-    Append, Appended, AskFingerprint, AskVote, EnterTerm, InstallSnapshot, LargeAppend,
+    Append, Appended, AskFingerprint, AskVote, EnterTerm, HasRoom, InstallSnapshot, LargeAppend,
     ListPartitions, Probe, Refusal, Rehearse, SnapshotPiece, TakeOver, To,
 };
 use crate::{
@@ -158,7 +158,7 @@ async fn rehearse(host: Arc<Replicas>, Rehearse(to): Rehearse) -> Result<Fitness
 async fn append(
     host: Arc<Replicas>,
     Append(to, mut request, cue): Append,
-) -> Result<Appended, Refusal> {
+) -> Result<(Appended, HasRoom), Refusal> {
     let (replica, raft) = led(&host, to, &request.vote)?;
     let offered = request.entries.iter().map(|entry| entry.log_id);
     ensure_no_rival(&replica, &raft, &request.vote, offered.chain(request.prev_log_id))?;
@@ -170,7 +170,8 @@ async fn append(
     let term = request.vote.leader_id.term;
     let held = replica.storage.log.last().filter(|last| last.leader_id.term == term);
     request.leader_commit = request.leader_commit.min(sent.max(held));
-    raft.append_entries(request).await.map(Appended::from).map_err(failed)
+    let appended = raft.append_entries(request).await.map_err(failed)?;
+    Ok((appended.into(), HasRoom(replica.disk.space() < Space::Exhausted)))
 }
 
 async fn vote(host: Arc<Replicas>, ask: AskVote) -> Result<VoteResponse<Types>, Refusal> {

@@ -83,6 +83,10 @@ struct Append(To, AppendEntriesRequest<Types>, Cue);
 #[derive(Serialize, Deserialize)]
 struct LargeAppend(Append);
 
+/// Whether the follower's disk takes new writes.
+#[derive(Serialize, Deserialize)]
+struct HasRoom(bool);
+
 /// An [`AppendResult`], which openraft does not serialise.
 #[derive(Serialize, Deserialize)]
 enum Appended {
@@ -157,8 +161,8 @@ messages! {
     EnterTerm: "replica.enter_term", Urgent -> ();
     Rehearse: "replica.rehearse", Urgent -> Fitness;
     ListPartitions: "replica.list_partitions", Urgent -> Vec<GroupId>;
-    Append: "replica.append", Urgent -> Appended;
-    LargeAppend: "replica.large_append", Bulk -> Appended;
+    Append: "replica.append", Urgent -> (Appended, HasRoom);
+    LargeAppend: "replica.large_append", Bulk -> (Appended, HasRoom);
     AskVote: "replica.vote", Urgent -> VoteResponse<Types>;
     TakeOver: "replica.take_over", Urgent -> TransferLeaderResponse<Types>;
     SnapshotPiece: "replica.snapshot_piece", Bulk -> ();

@@ -1,6 +1,6 @@
 //! The calling side. One append to each follower is in flight, and takes all that has gathered.
 
-use std::{error::Error, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, error::Error, sync::Arc, time::Duration};
 
 use futures::{Stream, future::BoxFuture, stream::BoxStream};
 use halyard_wire::{Message, Network};
@@ -18,7 +18,8 @@ use parking_lot::Mutex;
 use tokio::{sync::watch, time::timeout};
 
 use super::{
-    Append, Appended, AskVote, InstallSnapshot, LargeAppend, Refusal, SnapshotPiece, TakeOver, To,
+    Append, Appended, AskVote, HasRoom, InstallSnapshot, LargeAppend, Refusal, SnapshotPiece,
+    TakeOver, To,
 };
 use crate::{
     ballot::Ballot,
@@ -44,6 +45,7 @@ pub struct Peers {
     network: Network,
     members: watch::Receiver<Members>,
     allegiance: Arc<Mutex<Allegiance>>,
+    exhausted: Arc<Mutex<BTreeSet<ReplicaId>>>,
     ballot: Ballot,
     pace: Pace,
     pulse: Arc<Pulse>,
@@ -59,6 +61,7 @@ impl Peers {
             network,
             members,
             allegiance,
+            exhausted: replica.exhausted.clone(),
             ballot: replica.storage.log.ballot.clone(),
             pace,
             pulse: replica.pulse.clone(),
@@ -150,11 +153,18 @@ impl RaftNetworkV2<Types> for Peer {
     ) -> Answer {
         let bytes: usize = request.entries.iter().map(entry_bytes).sum();
         let append = Append(self.to, request, self.peers.pace.cue(&self.peers.pulse));
-        let appended = match bytes {
+        let (appended, HasRoom(has_room)) = match bytes {
             0 => self.call(append, SMALL_CALL_TIMEOUT).await?,
             1..LARGE_APPEND_BYTES => self.call(append, DATA_CALL_TIMEOUT).await?,
             _ => self.call(LargeAppend(append), DATA_CALL_TIMEOUT).await?,
         };
+        let mut exhausted = self.peers.exhausted.lock();
+        _ = if has_room {
+            exhausted.remove(&self.to.replica)
+        } else {
+            exhausted.insert(self.to.replica)
+        };
+        drop(exhausted);
         match &appended {
             Appended::HigherVote(vote) => self.heed(vote)?,
             Appended::Upto(_) if bytes > 0 => self.peers.rebuilds.note_entries(self.to.replica),

@@ -48,6 +48,33 @@ fn a_restored_group_comes_after_the_one_that_was_backed_up_though_the_clock_is_b
     assert!(Generation::of(cluster.status(0).term) > backed_up);
 }
 
+/// A known issue: this fails once it is mended. The first restore's clock stands for the right one.
+#[test]
+fn of_two_restores_of_one_backup_the_first_wins_if_the_clock_went_back_between() {
+    let (backup, year) = (backup_of(1), 365 * 24 * 3600);
+    let ahead = Generation::of(Generation::by_clock().first_term() + (year << u32::BITS));
+    let [first, second] = [Some(ahead), None].map(|clock| {
+        let mut cluster = Cluster::stopped(1, &[0]);
+        let disk = Disk::open(cluster.disk_config(0)).unwrap();
+        clock.into_iter().for_each(|clock| disk.supersede(clock).unwrap());
+        disk.import(GROUP, &backup[..]).unwrap();
+        drop(disk);
+        cluster.start(0);
+        cluster.settle();
+        Generation::of(cluster.status(0).term)
+    });
+    assert!(first > second);
+}
+
+#[test]
+fn a_spare_that_alone_has_imported_rows_founds_the_group() {
+    let mut cluster = Cluster::stopped(4, &[0, 1, 2]);
+    Disk::open(cluster.disk_config(3)).unwrap().import(GROUP, &backup_of(3)[..]).unwrap();
+    (0..4).for_each(|node| cluster.start(node));
+    cluster.settle();
+    assert_eq!(numbers(&cluster.node(0).group.view()).unwrap(), [0, 1, 2]);
+}
+
 /// A second founder would have no need of a snapshot, and would keep its own rows.
 #[test]
 fn of_several_members_with_imported_rows_only_the_first_founds_the_group() {

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use halyard_replica::{Doubt, Phase};
 use tokio::time::Instant;
@@ -127,4 +128,60 @@ fn a_replica_stays_out_of_a_majority_that_started_without_it_until_their_doubt_e
     assert!(matches!(phase, Phase::Waiting(_)), "it is {phase:?}");
     (0..3).for_each(|node| cluster.node(node).host.set_doubt(None));
     cluster.settle();
+}
+
+/// Until `nodes` have heard every peer, and still wait for `rival`.
+fn until_kept_waiting(cluster: &Cluster, nodes: Range<usize>, rival: usize) {
+    for node in nodes {
+        eventually("it waits for a rival", || {
+            let status = cluster.status(node);
+            assert!(matches!(status.phase, Phase::Waiting(_)), "it is {:?}", status.phase);
+            (status.rivals == [name(rival)]).then_some(())
+        });
+    }
+}
+
+/// A known issue: this fails once it is mended.
+#[test]
+fn newer_disks_wait_for_a_right_one_that_lagged_and_started_with_two_old_ones() {
+    let mut cluster = Cluster::started(3, 0);
+    (0..3).for_each(|node| cluster.kill(node));
+    (0..2).for_each(|node| cluster.copy_stopped_disk(node));
+    // The third answers the others' questions, and hears nothing more of them.
+    cluster.misdirect(&[(2, 0), (2, 1)]);
+    (0..3).for_each(|node| cluster.start(node));
+    cluster.write_through(&[0, 1], 50, 1);
+    cluster.kill(2);
+    cluster.misdirect(&[]);
+
+    swap(&mut cluster, 0..2);
+    cluster.start(2);
+    until_led(&cluster, 0..3);
+    cluster.write(1);
+    eventually("it follows", || {
+        (cluster.status(2).applied_index >= cluster.status(0).applied_index).then_some(())
+    });
+    swap(&mut cluster, 0..2);
+    until_kept_waiting(&cluster, 0..2, 2);
+}
+
+/// A known issue: this fails once it is mended.
+#[test]
+fn a_disk_that_ends_in_an_unacknowledged_entry_waits_for_a_peer_that_knows_of_a_loss() {
+    let mut cluster = Cluster::started(3, 0);
+    cluster.settle();
+    let (leader, before) = (cluster.node(0).group.clone(), cluster.status(0).last_index);
+    let leadership = eventually("node 0 leads", || *leader.leadership().borrow());
+    cluster.misdirect(&[(0, 1), (0, 2), (1, 0), (2, 0)]);
+    drop(leader.propose(leadership, (u64::MAX, Bytes::new())));
+    drop(leader);
+    eventually("only it has the entry", || (cluster.status(0).last_index > before).then_some(()));
+    cluster.kill(0);
+    cluster.misdirect(&[]);
+    cluster.write_through(&[1, 2], 1, 1);
+
+    let loss = Some(Doubt { since: Instant::now(), is_loss_known: true });
+    cluster.node(2).host.set_doubt(loss);
+    cluster.start(0);
+    until_kept_waiting(&cluster, 0..1, 2);
 }

@@ -35,6 +35,8 @@ use crate::{Stamping, THIS_COMMIT, ledger::HEAD, positions};
 const LOG_WAIT: Duration = Duration::from_secs(2);
 const PAUSE_IN_DOUBT: Duration = Duration::from_millis(20);
 const PAUSE_AFTER_LOSS: Duration = Duration::from_millis(500);
+const LOST_ELSEWHERE: &str = "history is lost in another partition, and this node's disk may be as \
+                              old. See \"History is lost\" in the runbook";
 
 /// What a replica remembers of the log.
 #[derive(Default)]
@@ -109,6 +111,10 @@ impl Hosted {
         ))
     }
 
+    fn newest_commit(&self) -> CommitNo {
+        HEAD.get(&self.rows(THIS_COMMIT), ()).unwrap_or_default().commit
+    }
+
     /// A partition that was once founded may still exist, on disks that are not mounted or on
     /// stores that an old map does not list. It must not be founded a second time.
     pub async fn found_if_new(&self, store: &Store) -> Infallible {
@@ -132,7 +138,7 @@ impl Hosted {
             return self.holds_all_ordered(store).await?.then_some(Testimony::Held);
         }
         match audit(&store.0.cluster, self).await.ok()? {
-            Finding::Agrees => Some(Testimony::Agrees),
+            Finding::Agrees => Some(Testimony::Agrees(self.newest_commit())),
             Finding::Lost(loss) => Some(Testimony::Lost(loss)),
             Finding::Behind => None,
         }
@@ -152,7 +158,13 @@ impl Hosted {
     /// Waits until this replica can answer as of `horizon`.
     pub async fn reach_horizon(&self, store: &Store, horizon: &Horizon) -> Result<(), Declined> {
         self.audit_if_unknown(store, horizon.era, horizon.position).await?;
-        self.reach(horizon.ordered.commit).await
+        self.reach(horizon.ordered.commit).await?;
+        // The commits that the log lacks may have been acknowledged, and it orders none now.
+        let is_loss_known = store.0.host.doubt().is_some_and(|doubt| doubt.is_loss_known);
+        match is_loss_known && horizon.ordered.commit < self.newest_commit() {
+            true => Err(Declined::Failed(Error::unavailable(LOST_ELSEWHERE))),
+            false => Ok(()),
+        }
     }
 
     /// Call when the command's turn has come, since a later one may have shown a newer era.
@@ -189,10 +201,7 @@ impl Hosted {
         let mut doubts = self.group.doubts();
         match doubts.wait_for(|doubt| doubt.is_none_or(|doubt| doubt.is_loss_known)).await {
             None => Ok(()),
-            Some(_) => Err(Error::unavailable(
-                "history is lost in another partition, and this node's disk may be as old. See \
-                 \"History is lost\" in the runbook",
-            )),
+            Some(_) => Err(Error::unavailable(LOST_ELSEWHERE)),
         }
     }
 

@@ -175,7 +175,7 @@ impl<'a> Leader<'a> {
             self.jobs.start(self.store, owner, &rows, self.outbox.ordered, log);
         }
         let Some(task) = self.turns.begin() else { return };
-        if self.store.0.host.disk().is_full() {
+        if !self.hosted.group.has_room() {
             self.turns.end(&task.owner);
             return drop(task.caller.send(Err(Error::unavailable("the disk is full"))));
         }

@@ -3,7 +3,7 @@
 //! A partition's roster is fetched once. From then on the log keeps it whole, because a commit's
 //! record names every local user whose membership it changes, and its room if that gains a remote user.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use halyard_answer::Few;
 use halyard_model::{CommitNo, CommitRecord, Frontier, Hint, PartitionId, Roster};
@@ -16,6 +16,8 @@ pub struct Rosters {
     pub by_partition: Vec<Roster>,
     /// The partitions whose members from before `since` have yet to be fetched.
     pub missing: Vec<PartitionId>,
+    /// From before `since`, those of missing partitions that have had no commit meanwhile.
+    pub inherited: BTreeMap<PartitionId, Roster>,
 }
 
 impl Rosters {
@@ -25,12 +27,33 @@ impl Rosters {
         let mut missing: Vec<_> = ids().filter(has_commits).collect();
         // Workers that start together must not all ask the same stores first.
         missing.shuffle(&mut rand::rng());
-        Self { by_partition: ids().map(|_| Roster::default()).collect(), missing, since }
+        let by_partition = ids().map(|_| Roster::default()).collect();
+        Self { by_partition, missing, since, inherited: BTreeMap::new() }
+    }
+
+    /// Keeps what still holds of `earlier`, which had taken in every record up to `routed`.
+    pub fn inherit(&mut self, earlier: &Self, routed: &Frontier) {
+        for id in &self.missing {
+            let nth = usize::from(id.0);
+            let roster = match earlier.missing.contains(id) {
+                true => earlier.inherited.get(id),
+                false => earlier.by_partition.get(nth),
+            };
+            if routed.partitions.get(nth) == self.since.partitions.get(nth) {
+                self.inherited.extend(roster.map(|roster| (*id, roster.clone())));
+            }
+        }
     }
 
     pub fn take_in(&mut self, record: &CommitRecord) {
         if record.room.is_some() {
-            self.by_partition[usize::from(record.partition.0)].extend(record.users.iter().copied());
+            let inherited = self.inherited.get_mut(&record.partition);
+            for roster in inherited
+                .into_iter()
+                .chain([&mut self.by_partition[usize::from(record.partition.0)]])
+            {
+                roster.extend(record.users.iter().copied());
+            }
         }
     }
 

@@ -144,7 +144,12 @@ impl<B: Backend> Following<B> {
 /// Records were missed, so every user is loaded again. Their tokens stay valid.
 fn restart<B: Backend>(shared: &Arc<Shared<B>>, frontier: Arc<Frontier>) {
     let fresh = Directory::new(frontier.clone(), shared.backend.wants(), shared.aging.clone());
-    let stale = std::mem::replace(&mut *shared.directory.write(), fresh);
+    let stale = {
+        let mut directory = shared.directory.write();
+        let stale = std::mem::replace(&mut *directory, fresh);
+        directory.rosters.inherit(&stale.rosters, &stale.routed);
+        stale
+    };
     stale.users.iter().for_each(|user| user.retire(&shared.directory, Halt::Reload));
     shared.published.set(frontier);
     shared.backend.run(load::fetch_missing(shared.clone()));

@@ -1,4 +1,5 @@
-//! Fetches each partition's roster once, from the partition or else from another worker.
+//! Fetches each partition's roster once, from the partition or else from another worker, or from
+//! what this worker knew before it last began anew.
 //!
 //! No user can be loaded without every roster, so a dead partition would otherwise stop them all.
 
@@ -13,13 +14,15 @@ use halyard_answer::Few;
 use halyard_model::{Error, Frontier, Hint, PartitionId, Result, Roster};
 use halyard_protocol::history::ReadRoster;
 use ruma::UserId;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::{PATIENCE, pause_after_failure};
 use crate::{Backend, BorrowRoster, cache::rosters::Rosters, shared::Shared};
 
 const FETCHES_AT_ONCE: usize = 16;
 const LENDER_WAIT: Duration = Duration::from_secs(1);
+/// In a new epoch the same commits could be others, so the partition's own word comes first.
+const INHERIT_AFTER: Duration = Duration::from_secs(3);
 
 /// Fetches what the directory's rosters lack, until they are whole or it has been replaced.
 pub async fn fetch_missing<B: Backend>(shared: Arc<Shared<B>>) {
@@ -46,11 +49,17 @@ async fn fetch<B: Backend>(shared: &Shared<B>, since: &Arc<Frontier>, partition:
         None
     };
     let borrow = async {
+        let began = Instant::now();
         loop {
             pause_after_failure().await;
             let asked = shared.backend.borrow_roster(BorrowRoster(query()));
             if let Ok(Some(roster)) = timeout(LENDER_WAIT, asked).await {
                 return Some(roster);
+            }
+            if began.elapsed() >= INHERIT_AFTER
+                && let Some(roster) = shared.directory.read().rosters.inherited.get(&partition)
+            {
+                return Some(Arc::new(roster.clone()));
             }
         }
     };
@@ -60,6 +69,7 @@ async fn fetch<B: Backend>(shared: &Shared<B>, since: &Arc<Frontier>, partition:
     if let Some(roster) = roster.filter(|_| is_wanted(rosters)) {
         rosters.by_partition[usize::from(partition.0)].merge(&roster);
         rosters.missing.retain(|id| *id != partition);
+        rosters.inherited.remove(&partition);
     }
 }
 
