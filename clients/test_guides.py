@@ -1,0 +1,41 @@
+"""The guides' steps, taken from their pages."""
+
+import re
+import sqlite3
+import subprocess
+from types import SimpleNamespace
+
+from servers import HERE, PASSWORD, POOL
+
+# Of PASSWORD.
+HASH = "$2b$04$ZGX7KeusaluaMIW7y53o2eVPkO7U4hVoK7fM3uIkqcnw4d2Dp1tQ."
+
+
+def test_every_name_from_synapse_is_taken_and_only_active_accounts_log_in(
+    world: SimpleNamespace,
+) -> None:
+    flags = ["deactivated", "is_guest", "locked", "appservice_id"]
+    synapse = sqlite3.connect(":memory:")
+    synapse.execute(
+        "CREATE TABLE users (name, password_hash,"
+        " deactivated DEFAULT 0, is_guest DEFAULT 0, locked DEFAULT 0, appservice_id)"
+    )
+    for name in ["active", *flags]:
+        synapse.execute("INSERT INTO users (name, password_hash) VALUES (?, ?)", (name, HASH))
+    for flag in flags:
+        synapse.execute(f"UPDATE users SET {flag} = 1 WHERE name = '{flag}'")
+    guide = (HERE.parent / "docs/from-synapse.md").read_text()
+    rows = synapse.execute(re.findall("query='([^']*)'", guide)[0])
+    header = [column[0] for column in rows.description]
+    table = "".join(f"{name},{password or ''}\n" for name, password in [header, *rows])
+    admin = [world.home.binary, "admin", "--dir", world.home.directory]
+    subprocess.run([*admin, "accounts", "import", "-"], input=table.encode(), check=True)
+
+    api = f"{world.home.url}/_matrix/client/v3"
+    for name in ["active", *flags]:
+        free = POOL.request("GET", f"{api}/register/available?username={name}")
+        assert free.json().get("errcode") == "M_USER_IN_USE", name
+        user = {"type": "m.id.user", "user": name}
+        login = {"type": "m.login.password", "identifier": user, "password": PASSWORD}
+        status = POOL.request("POST", f"{api}/login", json=login).status
+        assert status == (200 if name == "active" else 403), name
