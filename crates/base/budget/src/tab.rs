@@ -18,7 +18,13 @@ use tokio::{
     task::{block_in_place, yield_now},
 };
 
-use crate::{Party, Turns, admission::Admitted, drawn::Drawn, requeue, turns::InLine};
+use crate::{
+    Party, Turns,
+    admission::Admitted,
+    drawn::Drawn,
+    requeue,
+    turns::{InLine, Turn},
+};
 
 /// As stored. Building it takes half of a node with 4 GiB.
 pub const LARGEST_ANSWER_BYTES: usize = 512 << 20;
@@ -50,7 +56,7 @@ struct Tab {
 pub fn with_tab<F: Future>(mut work: Pin<&mut F>) -> impl Future<Output = F::Output> {
     let may_block = || Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread;
     let step = poll_fn(move |cx| {
-        ready!(poll_turn(cx));
+        let _turn = ready!(poll_turn(cx));
         match charged() >= HEAVY_BYTES && may_block() {
             true => block_in_place(|| work.as_mut().poll(cx)),
             false => work.as_mut().poll(cx),
@@ -59,8 +65,11 @@ pub fn with_tab<F: Future>(mut work: Pin<&mut F>) -> impl Future<Output = F::Out
     TAB.scope(Tab::default(), step)
 }
 
-fn poll_turn(cx: &mut Context<'_>) -> Poll<()> {
-    TAB.with(|tab| tab.in_line.borrow_mut().as_mut().map_or(Poll::Ready(()), |it| it.poll_turn(cx)))
+fn poll_turn(cx: &mut Context<'_>) -> Poll<Option<Turn>> {
+    TAB.with(|tab| match &mut *tab.in_line.borrow_mut() {
+        Some(in_line) => in_line.poll_turn(cx).map(Some),
+        None => Poll::Ready(None),
+    })
 }
 
 /// From now until it is [released](release), each step of the request waits for one of `turns`.

@@ -9,10 +9,18 @@ use std::{
     task::{Context, Poll, ready},
 };
 
-use tokio::{runtime::Handle, sync::Semaphore, task::yield_now};
+use tokio::{
+    runtime::Handle,
+    sync::{OwnedSemaphorePermit, Semaphore},
+    task::yield_now,
+};
 
 /// The steps that a thread takes for the crowd between two looks at its sockets.
 const TURNS_PER_THREAD: usize = 4;
+
+/// Kept for the step, so that those which move off the thread do not crowd it out of its core.
+pub(crate) type Turn = OwnedSemaphorePermit;
+type Waiting = Pin<Box<dyn Future<Output = Turn> + Send>>;
 
 #[derive(Clone)]
 pub struct Turns(Arc<Semaphore>);
@@ -23,12 +31,12 @@ impl Turns {
         Self(Arc::new(Semaphore::new(threads * TURNS_PER_THREAD)))
     }
 
-    /// The place is free again before the step begins, so that a long one holds up no other thread.
-    fn next(&self) -> Pin<Box<dyn Future<Output = ()> + Send>> {
+    fn next(&self) -> Waiting {
         let places = self.0.clone();
         Box::pin(async move {
-            let _place = places.acquire().await;
+            let turn = places.acquire_owned().await.expect("it is never closed");
             yield_now().await;
+            turn
         })
     }
 }
@@ -36,7 +44,7 @@ impl Turns {
 /// A task that takes turns.
 pub(crate) struct InLine {
     turns: Turns,
-    next: Pin<Box<dyn Future<Output = ()> + Send>>,
+    next: Waiting,
     /// It has had a turn, so any step from now on is one.
     pub has_begun: bool,
 }
@@ -46,10 +54,9 @@ impl InLine {
         Self { turns: turns.clone(), next: turns.next(), has_begun: false }
     }
 
-    /// Ready once for each turn.
-    pub fn poll_turn(&mut self, cx: &mut Context<'_>) -> Poll<()> {
-        ready!(self.next.as_mut().poll(cx));
+    pub fn poll_turn(&mut self, cx: &mut Context<'_>) -> Poll<Turn> {
+        let turn = ready!(self.next.as_mut().poll(cx));
         (self.next, self.has_begun) = (self.turns.next(), true);
-        Poll::Ready(())
+        Poll::Ready(turn)
     }
 }
