@@ -8,7 +8,7 @@ use futures::{
 };
 use halyard_answer::Viewer;
 use halyard_model::{
-    Cursor, Epoch, Error, Frontier, Hint, Json, Membership, Position, Result, StateKey,
+    Cursor, Epoch, Error, Frontier, Hint, Json, Membership, PartitionId, Position, Result, StateKey,
 };
 use halyard_protocol::{
     At,
@@ -96,26 +96,35 @@ impl<'a> Task<'a> {
             save_by: (epoch != Some(log.epoch)).then(Instant::now),
         };
         let mut due = DueRooms::default();
-        task.load_rooms(&mut due).await?;
+        task.load_rooms(&log, &log.map.partition_ids().collect(), &mut due).await?;
         while task.round(&mut due).await? {
             task.rest().await;
         }
         Ok(true)
     }
 
-    /// Adds to `due` the rooms that were not watched before.
-    async fn load_rooms(&mut self, due: &mut DueRooms) -> Result<()> {
+    /// Reads those of `partitions` again, and adds to `due` the ones that were not watched before.
+    async fn load_rooms(
+        &mut self,
+        log: &Frontier,
+        partitions: &HashSet<PartitionId>,
+        due: &mut DueRooms,
+    ) -> Result<()> {
         let _place = self.shared.place_to_read(self.id.user.as_str()).await;
-        let mut rooms = self.shared.ctx.worker.rooms_of(&self.id.user).await?;
-        rooms.retain(|room| {
-            matches!(room.membership(), Some(Membership::Join | Membership::Invite))
-                || room.memberships.last().is_some_and(|last| last.position > self.cursor)
-        });
-        let known: HashSet<_> = self.rooms.drain(..).map(|it| it.hint).collect();
-        self.rooms.extend(rooms.into_iter().map(|it| {
+        let read =
+            self.shared.ctx.worker.rooms_on(&self.id.user, |id| partitions.contains(id)).await?;
+        let known: HashSet<_> = self.rooms.iter().map(|it| it.hint).collect();
+        self.rooms.retain(|it| !partitions.contains(&log.map.partition_of(it.room.as_str())));
+        self.rooms.extend(read.into_iter().map(|it| {
             let hint = Hint::of(it.room.as_str());
             Arc::new(Watched { hint, room: it.room, memberships: it.memberships })
         }));
+        self.rooms.retain(|room| {
+            room.memberships.last().is_some_and(|last| {
+                matches!(last.value, Some(Membership::Join | Membership::Invite))
+                    || last.position > self.cursor
+            })
+        });
         let hints = self.rooms.iter().map(|it| it.hint);
         let watched = hints.clone().chain([Hint::of(self.id.user.as_str())]).collect();
         self.shared.registry.lock().watch(self.watcher, watched);
@@ -133,9 +142,9 @@ impl<'a> Task<'a> {
         if due.account {
             self.account_since = frontier.position;
         }
-        if due.memberships {
+        if !due.memberships.is_empty() {
             self.memberships_since = frontier.position;
-            self.load_rooms(rooms).await?;
+            self.load_rooms(&frontier, &due.memberships, rooms).await?;
         }
         if due.pusher && self.current().await?.is_none() {
             return Ok(false);

@@ -6,7 +6,7 @@ use std::{
 };
 
 use halyard_cluster::Update;
-use halyard_model::{Frontier, Hint, Position, Record};
+use halyard_model::{Frontier, Hint, PartitionId, Position, Record};
 use halyard_protocol::push::PusherId;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -16,7 +16,8 @@ use tokio::sync::Notify;
 pub struct Due {
     pub pusher: bool,
     pub account: bool,
-    pub memberships: bool,
+    /// Where the user's own have.
+    pub memberships: HashSet<PartitionId>,
     pub rooms: DueRooms,
 }
 
@@ -124,7 +125,8 @@ impl Registry {
                     let rooms = watcher.hints.lock().iter().map(|it| (*it, Span::ALL)).collect();
                     let rooms = DueRooms(rooms);
                     watcher.note(|due| {
-                        *due = Due { pusher: true, account: true, memberships: true, rooms }
+                        let memberships = frontier.map.partition_ids().collect();
+                        *due = Due { pusher: true, account: true, memberships, rooms }
                     });
                 }
                 return self.frontier = frontier;
@@ -143,7 +145,7 @@ impl Registry {
             };
             let span = Span { after: upto.previous(), upto };
             watching(room).for_each(|it| it.note(|due| due.rooms.add(room, span)));
-            named.for_each(|it| it.note(|due| due.memberships = true));
+            named.for_each(|it| it.note(|due| _ = due.memberships.insert(record.partition)));
         }
         self.frontier = batch.frontier_after;
     }
@@ -152,7 +154,7 @@ impl Registry {
 #[cfg(test)]
 mod tests {
     use halyard_cluster::Batch;
-    use halyard_model::{CommitNo, CommitRecord, Epoch, PartitionId};
+    use halyard_model::{CommitNo, CommitRecord, Epoch};
 
     use super::*;
 
@@ -179,7 +181,10 @@ mod tests {
                 frontier_after: Arc::new(log.clone()),
             }));
             let (due, _) = registry.take(&watcher);
-            assert_eq!((due.memberships, due.rooms.0.contains_key(&room)), (is_reloaded, true));
+            assert_eq!(
+                (!due.memberships.is_empty(), due.rooms.0.contains_key(&room)),
+                (is_reloaded, true)
+            );
         }
     }
 }

@@ -6,6 +6,7 @@ use std::sync::{
 };
 
 use axum::{Json, Router, http::StatusCode, routing::post};
+use halyard_model::PartitionId;
 use tokio::{
     net::TcpListener,
     sync::{mpsc, oneshot},
@@ -171,6 +172,46 @@ async fn another_worker_takes_over_the_pushers_of_one_that_dies() -> Result<()> 
         assert_eq!(pushed["event_id"], event);
         waiting.remove(pushed["devices"][0]["pushkey"].as_str().unwrap());
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_quiet_room_whose_partition_is_down_stops_no_push_from_a_new_room() -> Result<()> {
+    let topology = Topology::Cluster { log: 1, store: 4, relay: 0, sync: 1 };
+    let (mut gateway, stage) = Gateway::with_stage(topology).await?;
+    let mut status = std::process::Command::new(env!("CARGO_BIN_EXE_halyard"));
+    status.args(["admin", "--dir"]).arg(stage.server.data_dir()).args(["status", "--json"]);
+    let status: Value = serde_json::from_slice(&status.output()?.stdout)?;
+    let (partitions, lost) = (&status["groups"].as_array().unwrap()[1..], ["store-1", "store-2"]);
+    let survives = |owner: &str| {
+        let group = &partitions[usize::from(PartitionId::of(owner, partitions.len() as u16).0)];
+        lost.iter().any(|store| group["replicas"][store].is_null())
+    };
+    let names = (0..100).map(|number| format!("user{number}"));
+    let mut names = names.filter(|name| survives(&format!("@{name}:halyard.test")));
+    let ann = stage.server.homeserver.register(&names.next().unwrap()).await?;
+    let bob = stage.server.homeserver.register(&names.next().unwrap()).await?;
+    let mut rooms = [Vec::new(), Vec::new()];
+    while rooms.iter().any(|rooms| rooms.len() < 2) {
+        let room = ann.create_room(json!({ "preset": "public_chat" })).await?;
+        rooms[usize::from(survives(&room))].push(room);
+    }
+    let (quiet, old, new) = (&rooms[0][0], &rooms[1][0], &rooms[1][1]);
+    bob.join(quiet).await?;
+    bob.join(old).await?;
+    bob.post("/pushers/set", pusher("phone")).await?;
+    // The second comes in a later round than the one that read every room.
+    for _ in 0..2 {
+        let event = ann.say(old, "hello").await?;
+        assert_eq!(gateway.next().await?["event_id"], event);
+    }
+
+    for store in stage.server.nodes()?.iter().filter(|node| lost.contains(&&*node.name)) {
+        keys::signal(store, nix::sys::signal::SIGSTOP)?;
+    }
+    bob.join(new).await?;
+    let event = ann.say(new, "welcome").await?;
+    assert_eq!(gateway.next().await?["event_id"], event);
     Ok(())
 }
 

@@ -5,7 +5,7 @@ use std::{pin::Pin, sync::Arc};
 use futures::{Stream, stream};
 use halyard_answer::{Body, DeviceLists, Since, Tokens};
 use halyard_cluster::{Cluster, Feed, Update};
-use halyard_model::{AccessToken, Frontier, Result, Roster, Session};
+use halyard_model::{AccessToken, Frontier, PartitionId, Result, Roster, Session};
 use halyard_protocol::{
     history::{LocateMember, MemberRoom},
     writers::Pass,
@@ -156,8 +156,17 @@ impl<B: Backend> Worker<B> {
 
     /// Every room in which a local user has had a membership, as of some time during the call.
     pub async fn rooms_of(&self, user: &UserId) -> Result<Vec<MemberRoom>> {
+        self.rooms_on(user, |_| true).await
+    }
+
+    /// The same, of some partitions. The others may be down.
+    pub async fn rooms_on(
+        &self,
+        user: &UserId,
+        is_wanted: impl FnMut(&PartitionId) -> bool,
+    ) -> Result<Vec<MemberRoom>> {
         self.0.pass_fence().await?;
-        let rooms = load::rooms_of(&self.0, user).await?.value;
+        let rooms = load::rooms_of(&self.0, user, is_wanted).await?.value;
         Ok(rooms.into_iter().map(|room| room.value).collect())
     }
 

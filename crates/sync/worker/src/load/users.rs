@@ -97,7 +97,7 @@ async fn account<B>(shared: Arc<Shared<B>>, user: Arc<User>) {
 
 async fn rooms<B>(shared: Arc<Shared<B>>, user: Arc<User>) {
     metrics::counter!("halyard_sync_loads_total", "part" => "rooms").increment(1);
-    match rooms_of(&shared, &user.id).await {
+    match rooms_of(&shared, &user.id, |_| true).await {
         Ok(rooms) => user.load_rooms(&shared.directory, rooms),
         Err(error) => give_up(&shared, &user, error),
     }
@@ -105,10 +105,14 @@ async fn rooms<B>(shared: Arc<Shared<B>>, user: Arc<User>) {
 
 /// The user's memberships as of one position. Each room comes with the position, which may be
 /// later, as of which the rest of it was read.
-pub async fn rooms_of<B>(shared: &Shared<B>, user: &UserId) -> Result<At<Vec<At<MemberRoom>>>> {
+pub async fn rooms_of<B>(
+    shared: &Shared<B>,
+    user: &UserId,
+    is_wanted: impl FnMut(&PartitionId) -> bool,
+) -> Result<At<Vec<At<MemberRoom>>>> {
     let (frontier, partitions) = shared.partitions_of(user).await?;
     let ask = |id: PartitionId| shared.misses[usize::from(id.0)].rooms.ask(user.to_owned());
-    let replies = try_join_all(partitions.into_iter().map(ask)).await?;
+    let replies = try_join_all(partitions.into_iter().filter(is_wanted).map(ask)).await?;
     let rooms = replies.into_iter().flat_map(|reply| cut_back(reply, frontier.position));
     Ok(At { position: frontier.position, value: rooms.collect() })
 }
