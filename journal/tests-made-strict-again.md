@@ -8,3 +8,5 @@
 | The dealer's tests | Relief within 5 s is checked again, and passes. The return of shards is not: they [go back only when another worker is late](dealing-shards-by-delay.md) |
 | `slow-links` | Holds writes to 2 s again while every link is slow. It has not been played since, and a transaction that fetches parents once took 3.1 s |
 | Three tests and the simulator's set-up | Each retry has a bound |
+| The simulator's liar | Is banned once a merge has let it in, so Private and Wary are checked to the end. Its memberships must be those of that merge. A knocker also plays a room that was never public |
+| The seeded histories' lost places | An event may lose its place only if it fails the very state that it meets, where any state of its delivery used to do. In 150 seeds 193 did, and the reference failed none beside them that was shown |

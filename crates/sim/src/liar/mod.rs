@@ -53,9 +53,9 @@ enum Role {
     /// Joined, and no longer a moderator.
     Member,
     Banned,
-    /// Has knocked on a room that was once public.
+    /// Has knocked.
     Knocker,
-    /// Was never in the room, which was once public.
+    /// Was never in the room.
     Stranger,
 }
 
@@ -65,18 +65,28 @@ struct Setting {
     role: Role,
     /// Otherwise the server under test joins it, and holds its first state without the history.
     founded_locally: bool,
+    was_public: bool,
     version: &'static str,
 }
 
 impl Setting {
-    fn of(seed: u64) -> Self {
+    /// A knocker's seed is also played in a room that was never public.
+    fn of(seed: u64) -> impl Iterator<Item = Self> {
         let roles = [Role::Member, Role::Banned, Role::Knocker, Role::Stranger];
-        Self {
+        let setting = Self {
             seed,
             role: roles[(seed % 4) as usize],
             founded_locally: (seed / 4).is_multiple_of(2),
+            was_public: true,
             version: ["10", "11", "12"][(seed % 3) as usize],
-        }
+        };
+        let private = Self { was_public: false, ..setting };
+        [setting].into_iter().chain((setting.role == Role::Knocker).then_some(private))
+    }
+
+    /// Tells its room from the others of a run.
+    fn name(self) -> String {
+        format!("{}{}", self.seed, if self.was_public { "" } else { "p" })
     }
 }
 
@@ -122,7 +132,8 @@ pub async fn run(args: &Args) -> Result<Report> {
     let topology = if args.cluster { Topology::CLUSTER } else { Topology::Serve };
     let server = Launch::new(executable, topology).start(&remotes).await?;
 
-    let settings = (0..args.seeds).map(|nth| Setting::of(u64::from(args.first) + u64::from(nth)));
+    let settings =
+        (0..args.seeds).flat_map(|nth| Setting::of(u64::from(args.first) + u64::from(nth)));
     let mut plays = stream::iter(settings)
         .map(|setting| play(&server.homeserver, &remotes, setting, args.moves))
         .buffered(SEEDS_AT_ONCE);

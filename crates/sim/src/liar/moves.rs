@@ -196,6 +196,9 @@ impl Liar {
     }
 
     async fn sneak(&mut self) -> Result<()> {
+        if !self.room.setting.was_public {
+            return self.backdate().await;
+        }
         let (mut tip, user) = (self.public_past()?, self.new_user());
         let mut branch = Vec::new();
         for name in ["first", "second"] {
@@ -238,11 +241,15 @@ impl Liar {
     async fn have_cited(&mut self, tip: String) -> Result<()> {
         let parents = vec![self.room.head(), tip];
         let merged = self.room.graph()?.lock().state_after(&parents)?;
-        if self.room.setting.role != Role::Member && !own_users(&merged, "join").is_empty() {
-            self.count("merges that admit the liar");
-            self.room.let_liar_in();
+        let admitted = own_users(&merged, "join");
+        if self.room.setting.role == Role::Member || admitted.is_empty() {
+            return self.room.build_on(parents, &mut self.rng).await;
         }
-        self.room.build_on(parents, &mut self.rng).await
+        self.count("merges that admit the liar");
+        self.room.let_liar_in(parents, &mut self.rng).await?;
+        self.room.check().await?;
+        self.read().await?;
+        self.room.put_out(&admitted).await
     }
 
     async fn strip(&mut self) -> Result<()> {

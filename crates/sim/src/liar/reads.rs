@@ -56,7 +56,7 @@ impl Liar {
     }
 
     fn check_private(&self, source: &str, received: &str) -> Result<()> {
-        ensure!(!received.contains(&self.room.forbidden()), "Private: {source} gave away a secret");
+        ensure!(!self.room.gives_away(received), "Private: {source} gave away a secret");
         Ok(())
     }
 }

@@ -47,8 +47,8 @@ pub struct Room {
     is_resident: bool,
     /// Whether the liar has no right to what is said now.
     is_private: bool,
-    /// Whether an honest event has cited a backdated join of the liar's, which resolution admits.
-    has_let_liar_in: bool,
+    /// How often an honest event has cited a backdated join of the liar's, which resolution admits.
+    admissions: u32,
 }
 
 pub fn now() -> u64 {
@@ -62,7 +62,7 @@ impl Room {
         setting: Setting,
         rng: &mut StdRng,
     ) -> Result<Self> {
-        let localpart = format!("olive{}", setting.seed);
+        let localpart = format!("olive{}", setting.name());
         let account = NewAccount { localpart, devices: 1, has_password: false };
         let olive = homeserver.create_accounts(vec![account]).await?.remove(0).remove(0);
         let mut room = Self::found(olive, remotes.get(HONEST)?.clone(), setting).await?;
@@ -73,14 +73,18 @@ impl Room {
     }
 
     async fn found(olive: Device, honest: RemoteServer, setting: Setting) -> Result<Self> {
+        let (preset, rule) = match setting.was_public {
+            true => ("public_chat", "public"),
+            false => ("private_chat", "invite"),
+        };
         let (id, founder, last) = if setting.founded_locally {
-            let settings = json!({"preset": "public_chat", "room_version": setting.version});
+            let settings = json!({"preset": preset, "room_version": setting.version});
             let id = olive.create_room(settings).await?;
             olive.moderate(&id, "invite", HANA).await?;
             let join = honest.join(&id, HANA).await?;
             (id, olive.user_id.clone(), join)
         } else {
-            let id = honest.create_room(HANA, setting.version, "public")?;
+            let id = honest.create_room(HANA, setting.version, rule)?;
             let last = honest.tips(&id)?.remove(0);
             (id, HANA.to_owned(), last)
         };
@@ -97,7 +101,7 @@ impl Room {
             state: Ids::new(),
             is_resident: setting.founded_locally,
             is_private: false,
-            has_let_liar_in: false,
+            admissions: 0,
         };
         let mut line = vec![last];
         while let Some(parent) =
@@ -162,18 +166,33 @@ impl Room {
         self.events[self.events.len() - 1].clone()
     }
 
-    /// From now on it is a member by the rules. It has no right to the messages so far.
-    pub fn let_liar_in(&mut self) {
-        (self.has_let_liar_in, self.is_private) = (true, false);
+    /// [`HANA`] cites a branch whose merge makes the liar a member. It then has a right to all state,
+    /// but to none of the messages so far.
+    pub async fn let_liar_in(&mut self, parents: Vec<String>, rng: &mut StdRng) -> Result<()> {
+        let merged = self.graph()?.lock().state_after(&parents)?;
+        let liars = merged.iter().filter(|(key, _)| key.0 == MEMBER && key.1.ends_with(LIAR));
+        self.state.extend(liars.map(|(key, pdu)| (StateKey::clone(key), pdu.id.to_string())));
+        (self.admissions, self.is_private) = (self.admissions + 1, false);
+        self.build_on(parents, rng).await
     }
 
-    /// What is in every event that the liar has no right to. A member has a right to all state.
-    pub fn forbidden(&self) -> String {
-        format!("{}{}", if self.has_let_liar_in { r#""body":""# } else { "" }, self.secret())
+    /// Bans those whom a merge has let in, after which the room is private again.
+    pub async fn put_out(&mut self, users: &[String]) -> Result<()> {
+        for user in users {
+            self.act(Draft::member(&self.founder, user, "ban")).await?;
+        }
+        self.is_private = true;
+        self.speak().await
+    }
+
+    /// Whether `text` has a secret message, or secret state from since the liar was last let in.
+    pub fn gives_away(&self, text: &str) -> bool {
+        let secret = format!("secret of seed {}:", self.setting.name());
+        text.contains(&format!(r#""body":"{secret}"#)) || text.contains(&self.secret())
     }
 
     fn secret(&self) -> String {
-        format!("secret of seed {}:", self.setting.seed)
+        format!("secret of seed {}:{}:", self.setting.name(), self.admissions)
     }
 
     fn words(&self) -> String {
@@ -328,8 +347,6 @@ impl Room {
                 && key.1.ends_with(LIAR)
                 && match self.setting.role {
                     Role::Member => true,
-                    Role::Banned if key.1 == MALLORY => false,
-                    _ if self.has_let_liar_in => true,
                     Role::Knocker => {
                         matches!(
                             membership(found.get(key)).as_deref(),

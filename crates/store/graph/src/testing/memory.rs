@@ -88,8 +88,22 @@ impl MemoryRoom {
         Some(self.whole(self.graph().find(event)?.states?.before))
     }
 
+    /// What its resolver makes of states whose events it holds.
+    pub fn resolve(&self, states: &[WholeState]) -> WholeState {
+        let mut graph = self.graph();
+        let entry = |id| self.nodes[&self.numbers[id]].slot.zip(self.numbers.get(id).copied());
+        let states = states.iter().map(|state| state.values().filter_map(entry));
+        let states = Vec::from_iter(states.map(|it| graph.forest.with(State::EMPTY, it)));
+        let resolved = graph.resolve(states).expect("every event is at hand");
+        self.named(graph.forest.values(resolved))
+    }
+
     fn whole(&self, state: State) -> WholeState {
-        let events = self.graph().forest.values(state).map(|no| &self.nodes[&no]);
+        self.named(self.graph().forest.values(state))
+    }
+
+    fn named(&self, events: impl Iterator<Item = EventNo>) -> WholeState {
+        let events = events.map(|no| &self.nodes[&no]);
         events.map(|event| (event.pdu.key().expect("a state event"), event.id().clone())).collect()
     }
 }

@@ -3,7 +3,7 @@
 
 use std::collections::HashSet;
 
-use crate::{cases, failing::may_lose_their_place, receive, room_for};
+use crate::{cases, failing::failing_on_claims, receive, room_for};
 use halyard_graph::{
     Change, StandardResolver,
     testing::{ArbitraryResolver, History, LOCAL_USERS, MemoryRoom, WholeState},
@@ -35,13 +35,15 @@ fn for_each_run(check: impl Fn(u64, &History, &MemoryRoom, &[Commit])) {
                 history.bridge_missing(&mut request, &answer, &failed);
                 let earlier = room.clone();
                 let (rejected, change) = receive(&mut room, &request);
-                failed.extend(rejected.into_iter().map(|(id, _)| id));
+                let rejected = Vec::from_iter(rejected.into_iter().map(|(id, _)| id));
+                failed.extend(rejected.iter().cloned());
                 let ids = request.events.iter().map(|event| event.id.clone());
                 let is_lost =
                     |id: &OwnedEventId| room.state_before(id).is_none() && !failed.contains(id);
                 let lost = Vec::from_iter(ids.filter(is_lost));
                 if !lost.is_empty() {
-                    let failing = may_lose_their_place(&history, &request, &earlier, is_arbitrary);
+                    let failing =
+                        failing_on_claims(&history, &request, &rejected, &earlier, is_arbitrary);
                     assert!(lost.iter().all(|id| failing.contains(id)), "seed {seed}: {lost:?}");
                     let is_shown = |id| change.timeline.iter().any(|it| it.event.id == id);
                     assert!(!lost.iter().cloned().any(is_shown), "seed {seed}: {lost:?}");
