@@ -68,4 +68,11 @@ Events that an older Halyard rejected stay rejected.
 
 Two differences in state have no one answer to copy. Synapse resolves by redacted power levels' original content only for as long as it keeps
 that, so two Synapses can differ. Behind a rejected event it keeps tips that the spec's graph has ended. Tips are each server's own, and
-the states agree again once an event cites them.
+the states agree again once an event cites them. So the second is no fault of ours: a tip is an event that no other follows, and Synapse
+keeps one that an accepted event descends from.
+
+The first parts any two servers, two Halyards too, if only one of them ever held the levels' original. The other cannot get it, since
+nobody serves redacted content. If the first resolved by what is left, its result would depend on when the redaction came, and differ from
+Synapse's at once. `an_invite_under_redacted_levels_wins_a_merge_only_where_they_came_redacted` in
+`crates/store/rooms/tests/rooms/dishonest/` shows it, in version 10. Later versions keep `invite` through a redaction, but not
+a third-party invite's keys.

@@ -19,16 +19,16 @@ accepted event stands on it or a descendant is shown already. Whoever cites it l
 
 The cost: a run of failed events behind a gap is fetched again for each one that follows, until an event that we accept cites them.
 
-The seeded histories allowed the room to lack only a parent that it had refused. They now also allow one that came across a gap and was
-not shown. `a_false_claim_on_a_failed_event_displaces_no_tip` sends the lie again with its child, which is the only way left to place it.
+The seeded histories allowed the room to lack only a parent that it had refused. They now also allow one that fails on a claim by the
+rules, as a reference works out for each event from the tips that it meets. `a_false_claim_on_a_failed_event_displaces_no_tip` sends the lie again with its child, which is the only way left to place it.
 
 ## The liar
 
 `Lure` was off for a banned liar and a stranger, since it had the honest server cite events that it rejects. Their branch now starts at
 an honest event where the rules pass it, as from a split. `Sneak` is new, and backdates a join and a change of name. The knocker's room
-was never public, and now once was. Where an honest event cites a backdated join, the simulator's own resolution of the true
-history says whether the liar gets in. It must then still read no earlier message.
+is played twice, once with a public past. Where an honest event cites a backdated join, the simulator's own resolution of the true
+history says whether the liar gets in. It must then still read no earlier message, and is banned.
 
 ## Test
 
-`an_honest_event_takes_on_no_claim_that_was_made_for_a_failed_one` in `crates/store/rooms/tests/rooms/dishonest.rs`, and `halyard sim lie --seeds 500`.
+`an_honest_event_takes_on_no_claim_that_was_made_for_a_failed_one` in `crates/store/rooms/tests/rooms/dishonest/`, and `halyard sim lie --seeds 500`.

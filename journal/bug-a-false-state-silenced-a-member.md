@@ -18,4 +18,4 @@ our state leaves it. The event must still pass its own auth events and our curre
 
 ## Test
 
-`a_false_claim_silences_nobody_however_much_follows_it` in `crates/store/rooms/tests/rooms/dishonest.rs`.
+`a_false_claim_silences_nobody_however_much_follows_it` in `crates/store/rooms/tests/rooms/dishonest/`.

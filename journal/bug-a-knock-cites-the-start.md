@@ -45,5 +45,5 @@ part from the room. So a member can still put out those who joined a since close
 ## Test
 
 `a_knock_that_cites_an_old_event_puts_nobody_out`, `a_knock_brings_in_nobody_by_its_auth_events` and
-`a_forged_founding_join_does_not_rename_the_creator` in `crates/store/rooms/tests/rooms/dishonest.rs`.
+`a_forged_founding_join_does_not_rename_the_creator` in `crates/store/rooms/tests/rooms/dishonest/`.
 `a_knock_from_the_other_side_of_a_split_is_taken_whatever_it_undoes` and `knocks_that_cross_our_join_are_taken` hold the honest cases.

@@ -13,8 +13,13 @@ While he was still listed as a moderator, such a redaction erased a recent messa
 
 ## Fix
 
-The parents must be from before our join too, and a redaction never counts as history.
+The parents must be from before our join too, and a redaction never counts as history. An honest one is
+[found in the history before a rejoin](bug-a-rejoin-revives-an-undone-member.md).
+
+He could still build on an event that had crossed our join, and was then heard, with a tip on an old state. So such a message is now of the
+past: it is no tip, and is listed before our join. That much he can still do, since an honest message looks the same.
 
 ## Test
 
-`someone_who_has_left_says_and_erases_nothing_by_dating_it_before_our_join` in `crates/store/rooms/tests/rooms/dishonest.rs`.
+`someone_who_has_left_says_and_erases_nothing_by_dating_it_before_our_join` and
+`someone_who_has_left_is_not_heard_by_building_on_an_event_from_before_our_join` in `crates/store/rooms/tests/rooms/dishonest/`.

@@ -25,11 +25,13 @@ ours it cites every tip, a stale one too.
 
 ## What is left
 
-Other software does not cite its events so. If we soft-fail one, we stay without it until somebody on a server that took it speaks.
+Other software does not cite its events so, nor can a server that has left the room. If we soft-fail one, we stay without it until somebody on a server that took it speaks.
 
 No rule on our side can mend that. Two Synapses that got the events in different orders differ from each other, so we cannot equal
 both. Taking the event once it would pass only changes which of them we differ from, and `interop/run verdicts` holds us to the one that saw our
 order. Making every soft-failed winner a tip would let a stranger in by a [backdated join](bug-backdated-join-reads-history.md).
+
+A third Halyard that took the event could cite it. That was not built, since every one of them would, in every room where two changes cross.
 
 `known_issues/sync/peers_soft_failed_change_stays_out.py` shows it.
 

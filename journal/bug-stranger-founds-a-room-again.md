@@ -23,4 +23,4 @@ A knock or a member's message could still cite such a join. [That has its own pa
 
 ## Test
 
-`nobody_founds_a_room_a_second_time` and `a_knock_brings_in_no_forged_founding_join` in `crates/store/rooms/tests/rooms/dishonest.rs`.
+`nobody_founds_a_room_a_second_time` and `a_knock_brings_in_no_forged_founding_join` in `crates/store/rooms/tests/rooms/dishonest/`.

@@ -17,9 +17,23 @@ Such an event stands in for itself, unchecked: it is in the states and wins in r
 authorises no other server's event. A claimed state keeps it, and the checked copy replaces it. A ban must cite power levels that we hold and that allow it,
 and stands in without its reason, since no redaction reaches it.
 
-Refusing the join instead would close every room whose settings came from a server that is gone. The cost is that the host
-of a join can make up such an event, which holds here until that key is set again. It could already leave out any member.
+At first the host of a rejoin could use this to loosen what we knew: it made up a `shared` visibility or another encryption, under a key id
+that the admin's server would never give. Now the value that we knew stands in, unless the unchecked visibility is at least as strict.
+
+## What is left
+
+The host can still make up a ban, encryption where we knew of none, or a stricter visibility. It holds here until that key is set again.
+Only the signer's key tells such an event from a true one, so whatever we do with one we do with the other:
+
+| Choice | For a true one |
+|---|---|
+| Leave it out | The bug above: the banned read on, and messages go out in the clear |
+| Refuse the join | No room can be joined in which a server that is gone has set one, which is most old ones |
+| Ask another server | It can show only that it holds the event, and at a first join the host has named it |
+
+Each only keeps messages from readers, which the host can do anyway by leaving members out.
 
 ## Test
 
 `bans_and_settings_that_a_join_cannot_check_hold_until_it_can` and `an_unban_that_waited_with_its_omitted_ban_stays` in `crates/halyard/tests/errands.rs`.
+`the_host_of_a_rejoin_loosens_no_setting_by_one_that_cannot_be_checked` in `crates/store/rooms/tests/rooms/dishonest/`.

@@ -354,7 +354,7 @@ impl Fetch<'_> {
 
     /// A server that has removed our last user answers us no more. That user must still learn of
     /// it, and of what comes with it and continues what we have. So these are judged against the
-    /// state that we have.
+    /// state that we have. So is the leave of a server's own user, after which Synapse may answer nobody.
     async fn state_for_removal(
         &self,
         branch: &Branch,
@@ -362,8 +362,15 @@ impl Fetch<'_> {
     ) -> Result<Option<Vec<OwnedEventId>>> {
         let is_removal = |event: &Pdu| removed_user(self.services, event).is_some();
         let continues = |event: &Pdu| event.prev_events.iter().any(|id| !branch.lacks_parent(id));
-        let is_due =
-            |event: &Pdu| is_removal(event) || continues(event) && branch.events().any(is_removal);
+        let is_farewell = |event: &Pdu| {
+            event.membership() == Some((&event.sender, Membership::Leave))
+                && event.sender.server_name() == self.server
+        };
+        let is_due = |event: &Pdu| {
+            is_removal(event)
+                || is_farewell(event)
+                || continues(event) && branch.events().any(is_removal)
+        };
         if !branch.event(event).is_some_and(is_due) {
             return Ok(None);
         }

@@ -268,3 +268,15 @@ async fn a_server_whose_join_is_undone_by_a_handshake_that_we_host_is_told() -> 
     s.near.request(Method::PUT, &path, Some(&s.json(&join).await?)).await?.ok()?;
     gets(&s.stranger, &join).await
 }
+
+/// Synapse gives no history of a room that its last user has left.
+#[tokio::test]
+async fn a_leave_counts_although_its_server_then_answers_nobody() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let unsent = s.withheld(Draft::message(FAY, "goodbye"), &s.base).await?;
+    let leave = s.withheld(Draft::member(FAY, FAY, "leave"), &unsent).await?;
+    shut_out(&s, &s.room, &unsent);
+    offer(&s, &s.room, &[&leave]).await?;
+    assert_eq!(s.alice.state_id(&s.room, "m.room.member", FAY).await?, leave);
+    Ok(())
+}

@@ -12,9 +12,9 @@ use std::{
 };
 
 use halyard_identity::named;
-use halyard_model::{Json, Membership, Result, SignedEvent};
+use halyard_model::{Json, Membership, Result, SignedEvent, Visibility};
 use halyard_protocol::rooms::{GraphEvents, ReceiveEvents, Source};
-use ruma::{EventId, OwnedEventId};
+use ruma::{EventId, OwnedEventId, events::TimelineEventType};
 use ruma_state_res::events::RoomPowerLevelsIntField;
 
 use crate::{
@@ -44,6 +44,10 @@ impl Graph<'_> {
 
     fn stand_in(&mut self, event: &SignedEvent) -> Option<Arc<Node>> {
         let mut pdu = Pdu::check(event, self.room, &self.rules).ok()?;
+        let known = pdu.key().and_then(|key| self.at_key(self.current_at_start, &key));
+        if let Some(known) = known.filter(|known| loosens(&known.pdu, &pdu)) {
+            return Some(known);
+        }
         // No redaction reaches a stand-in, so it must have no text to take back.
         if pdu.membership.is_some() {
             pdu = pdu.pruned(&self.rules);
@@ -80,7 +84,7 @@ impl Graph<'_> {
             let is_unset =
                 pdu.key().is_some_and(|key| self.at_key(self.head.current, &key).is_none());
             let list = if is_unset && lacked(pdu.id()) { &mut events } else { &mut auth_chain };
-            let is_redacted = !self.marks(pdu.id()).redactions.is_empty();
+            let is_redacted = self.awaits_redaction(&pdu);
             list.push(if is_redacted { pdu.pruned(&self.rules).signed } else { pdu.signed });
         }
         let mut seen = HashSet::new();
@@ -176,6 +180,17 @@ impl Graph<'_> {
         let filled = self.forest.with(state, certain);
         let rival = self.forest.with(filled, contested);
         self.resolve([filled, rival])
+    }
+}
+
+/// Whether an unchecked setting may guard less than the one that we knew, which then stands in for it.
+fn loosens(known: &Pdu, unchecked: &Pdu) -> bool {
+    let visibility =
+        |pdu: &Pdu| -> Visibility { pdu.content_field("history_visibility").unwrap_or_default() };
+    match *known.fields.kind {
+        TimelineEventType::RoomEncryption => true,
+        TimelineEventType::RoomHistoryVisibility => visibility(unchecked) < visibility(known),
+        _ => false,
     }
 }
 

@@ -202,7 +202,7 @@ impl Graph<'_> {
         let mut failure = None;
         if node.verdict == Verdict::Accepted {
             failure = self.judge_at_place(&node, &mut footing, intake.source)?;
-            if failure.is_none() && self.soft_fails(&node, footing, intake)? {
+            if failure.is_none() && self.soft_fails(&node, &mut footing, intake)? {
                 node.verdict = Verdict::SoftFailed;
             }
         }

@@ -102,10 +102,20 @@ impl Graph<'_> {
             && !self.caveats(redaction.id()).is_powerless
     }
 
+    /// Whether an event that we do not hold yet will be redacted when it comes.
+    pub(crate) fn awaits_redaction(&self, target: &Pdu) -> bool {
+        let waiting = self.marks(target.id()).redactions;
+        waiting.into_iter().any(|redaction| self.may_redact(target, &self.node(redaction)))
+    }
+
+    fn may_redact(&self, target: &Pdu, redaction: &Node) -> bool {
+        target.fields.sender.server_name() == redaction.sender().server_name()
+            || self.redacts_with_power(redaction)
+    }
+
     /// Returns whether the redaction is authorised.
     fn redact(&mut self, target: &Node, redaction: &Node) -> bool {
-        let same_server = target.sender().server_name() == redaction.sender().server_name();
-        if target.slot == Some(CREATE) || !(same_server || self.redacts_with_power(redaction)) {
+        if target.slot == Some(CREATE) || !self.may_redact(&target.pdu, redaction) {
             return false;
         }
         if target.redacted_by.is_none() {

@@ -21,15 +21,17 @@ impl Graph<'_> {
     pub(super) fn soft_fails(
         &mut self,
         event: &Node,
-        footing: Footing,
+        place: &mut Footing,
         intake: &mut Intake,
     ) -> Result<bool> {
         if matches!(intake.source, Source::Backfill(_) | Source::RemoteJoin(_)) {
             return Ok(false);
         }
-        let is_exact = self.resolutions.work < EXACT_WORK;
+        let (footing, is_exact) = (*place, self.resolutions.work < EXACT_WORK);
         let fails = self.fails_present(event, footing, intake, is_exact)?;
         if fails && self.is_history(event, footing, intake) {
+            // Its date is only its sender's word, so it is no tip and no news.
+            (place.is_past, intake.has_replays) = (true, true);
             return Ok(false);
         }
         if !fails || is_exact || self.would_fail_exactly(event, footing, intake) {
