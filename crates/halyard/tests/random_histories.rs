@@ -124,8 +124,15 @@ async fn check_history(
             answer = cluster.write(delivery.clone()).await?;
         }
         let Received::Done { rejected } = answer else { anyhow::bail!("step {step}: {answer:?}") };
-        failed.extend(rejected.into_iter().map(|(id, _)| id));
-        failed.extend(failing::may_lose_their_place(&history, &delivery, &copy, is_arbitrary));
+        let rejected = Vec::from_iter(rejected.into_iter().map(|(id, _)| id));
+        failed.extend(failing::failing_on_claims(
+            &history,
+            &delivery,
+            &rejected,
+            &copy,
+            is_arbitrary,
+        ));
+        failed.extend(rejected);
         copy.turn(|graph| graph.receive(&delivery))?;
         for (device, saved) in devices.iter().zip(&mut saved) {
             let state = state_if_joined(device, room).await?;

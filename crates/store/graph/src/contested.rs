@@ -112,7 +112,11 @@ impl Graph<'_> {
         members.chain(authors).collect()
     }
 
+    /// For a state event, which we sign as soon as we make it.
     fn is_ours(&self, event: &Node) -> bool {
-        self.is_local(&event.pdu.fields.sender)
+        let name = self.server.identity.server_name.as_str();
+        let is_signed =
+            || Some(event.pdu.object().get("signatures")?.as_object()?.contains_key(name));
+        self.is_local(&event.pdu.fields.sender) && is_signed() == Some(true)
     }
 }

@@ -72,7 +72,7 @@ fn after_part(room: &MemoryRoom, request: &ReceiveEvents, part: &[OwnedEventId])
     let (mut room, mut request) = (room.clone(), request.clone());
     request.events.retain(|event| part.contains(&event.id));
     request.outliers.retain(|event| part.contains(&event.id));
-    crate::receive(&mut room, &request);
+    room.turn(|graph| graph.receive(&request)).unwrap();
     room
 }
 
