@@ -1,6 +1,6 @@
 //! Accounts, their passwords, profiles and devices, and the tokens that allow registration.
 
-use halyard_model::{Error, Life, Session};
+use halyard_model::{Error, Life, Position, Session};
 use ruma::{OwnedDeviceId, OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};
 
@@ -152,7 +152,8 @@ request!(Query ReadLikenesses -> Vec<Option<Likeness>>);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Likeness {
-    Profile(At<Profile>),
+    /// With the position of the stamp of the request that last changed it.
+    Profile(At<Profile>, Position),
     Deactivated,
 }
 
@@ -161,6 +162,8 @@ pub enum Likeness {
 pub struct SetProfile {
     pub user: OwnedUserId,
     pub field: ProfileField,
+    /// The position of the request's stamp.
+    pub asked: Option<Position>,
 }
 request!(Command SetProfile by user -> ());
 
