@@ -85,10 +85,8 @@ impl<B: Backend> Poll<'_, B> {
             return Box::pin(self.slide(sliding, user, quiet_upto)).await;
         }
         let shared = &**self.shared;
-        let frontier = shared.published.now();
+        let (frontier, mut own) = self.check_in_now(user, quiet_upto).await?;
         let upto = frontier.position;
-        let own = user.with_account(upto, |account| self.check_in(account, &frontier, quiet_upto));
-        let mut own = own.await??;
         let messages = self.messages(user, &frontier, &mut own).await?;
         let (since, after) = (own.since, own.since.position().unwrap_or_default());
         let filter = match own.filter {
@@ -103,7 +101,7 @@ impl<B: Backend> Poll<'_, B> {
         let changed_after = if reads_every_room { Position(0) } else { after };
         let rooms = user.with_rooms(upto, |rooms| {
             let with_data = data.iter().filter_map(|data| data.room.as_deref());
-            let (typing, ended) = TypingReview::new(rooms, &own.typing, after);
+            let (typing, ended) = TypingReview::new(rooms, &own.typing, after, upto);
             let changed = rooms.changed_since(changed_after, with_data.chain(ended));
             (changed, typing, rooms.followed_upto)
         });
@@ -187,6 +185,24 @@ impl<B: Backend> Poll<'_, B> {
             Owed::Here(messages) => Ok(std::mem::take(messages)),
             Owed::InStore => {
                 Box::pin(self.stored_messages(user, frontier, &own.device, own.acknowledged)).await
+            }
+        }
+    }
+
+    /// Picks the answer's position. Only the newest settings are kept, so it is not before those.
+    pub async fn check_in_now(
+        &self,
+        user: &User,
+        quiet_upto: Position,
+    ) -> Result<(Arc<Frontier>, Own), Halt> {
+        loop {
+            let frontier = self.shared.published.now().clone();
+            let own = user.with_account(frontier.position, |account| {
+                let is_behind = frontier.position < account.settings_changed;
+                (!is_behind).then(|| self.check_in(account, &frontier, quiet_upto))
+            });
+            if let Some(own) = own.await? {
+                return Ok((frontier, own?));
             }
         }
     }

@@ -9,7 +9,7 @@ use halyard_answer::{
 };
 use halyard_budget::take_turns;
 use halyard_model::{
-    AccountData, Cursor, Frontier, Ignored, MEMBER, Membership, Position, Receipt, Result,
+    AccountData, Cursor, Error, Frontier, Ignored, MEMBER, Membership, Position, Receipt, Result,
     RoomTotals, StateKey, Unread,
 };
 use halyard_protocol::{
@@ -306,6 +306,10 @@ impl<B: Backend> RoomSource for View<'_, B> {
                 Ok((Arc::new(receipts), weight))
             };
             let read = self.remembered(Fact::Receipts { after: wide, upto }, read).await?;
+            // The store keeps only a user's last few, and gives the oldest for any that is gone.
+            if read.iter().any(|receipt| receipt.position > self.frontier.position) {
+                return Err(Error::Overloaded { retry_after_ms: 100 });
+            }
             let newer = read.iter().filter(|receipt| receipt.position > after);
             receipts.extend(newer.map(|receipt| receipt.value.clone()));
         }

@@ -24,6 +24,8 @@ pub struct Account {
     /// In place, because an answer finds its user cold, and waits for each pointer that it follows.
     devices: SmallVec<[DeviceState; 1]>,
     pub settings: Arc<Settings>,
+    /// When they last changed, if that was after the load.
+    pub settings_changed: Position,
     pub keys_changed: Position,
     is_locked: bool,
     /// Every write of account data after `data_from`, oldest first.
@@ -84,6 +86,7 @@ impl Account {
         Self {
             devices: loaded.devices.into_iter().map(device).collect(),
             settings,
+            settings_changed: Position(0),
             keys_changed: loaded.keys_changed,
             is_locked: loaded.is_locked,
             data: VecDeque::new(),
@@ -115,6 +118,7 @@ impl Account {
             AccountChange::Data(data) => {
                 if Settings::depend_on(data) {
                     Arc::make_mut(&mut self.settings).take_in(data);
+                    self.settings_changed = position;
                 }
                 if self.data.len() == DATA_KEPT {
                     self.forget_data(self.data[0].position);

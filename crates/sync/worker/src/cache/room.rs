@@ -1,11 +1,15 @@
 //! A room that this worker follows, because one of its users is joined to it, or just was.
 
-use std::sync::{
-    Arc, Weak,
-    atomic::{AtomicU64, Ordering},
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, Ordering},
+    },
 };
 
 use halyard_model::Position;
+use halyard_protocol::At;
 use parking_lot::Mutex;
 use ruma::{OwnedRoomId, UserId};
 use rustc_hash::FxHashMap;
@@ -17,7 +21,7 @@ use super::{
     pending::{Arrival, Pending},
     recent::Recent,
     shown_typing::TypingOutline,
-    typing::Typing,
+    typing::{Typing, Typist},
     user::User,
 };
 
@@ -38,6 +42,8 @@ struct State {
     recent: Arc<Recent>,
     countable: Countable,
     typing: Typing,
+    /// The lists that it has lately replaced, each with the position that did so. Oldest first.
+    replaced: VecDeque<(Position, At<Arc<[Typist]>>)>,
     /// Its list of typists has not changed after this.
     typing_changed: Position,
     /// By the user's serial.
@@ -81,6 +87,7 @@ impl Room {
                 countable: Countable::new(recent.from),
                 recent,
                 typing: None,
+                replaced: VecDeque::new(),
                 typing_changed: Position(0),
                 followers,
                 listed: 0,
@@ -161,9 +168,9 @@ impl Room {
         all
     }
 
-    pub fn typing_outline(&self) -> TypingOutline {
+    pub fn typing_outline(&self, upto: Position) -> TypingOutline {
         let state = self.state.lock();
-        let typists = state.typing.as_ref().map_or(&[][..], |list| &list.value);
+        let typists = state.typing_at(upto).map_or(&[][..], |list| &list.value);
         TypingOutline {
             goes_on: typists.iter().any(|one| one.if_still_typing().is_some()),
             oldest_notice: typists.iter().map(|one| one.position).min(),
@@ -171,9 +178,13 @@ impl Room {
         }
     }
 
-    pub fn set_typing(&self, typing: Typing, changed: Option<Position>) {
+    pub fn set_typing(self: &Arc<Self>, typing: Typing, changed: Option<Position>) {
         let mut state = self.state.lock();
-        state.typing = typing;
+        if let Some(replaced) = changed.zip(std::mem::replace(&mut state.typing, typing)) {
+            self.aging.reweigh(0, weight_of(&replaced.1));
+            state.replaced.push_back(replaced);
+            state.listed = self.aging.list(state.listed, || Arc::downgrade(self));
+        }
         state.typing_changed = changed.unwrap_or(state.typing_changed);
     }
 
@@ -216,7 +227,7 @@ impl Room {
 
     pub async fn glance(self: Arc<Self>, user: &User, upto: Position) -> Glance {
         let look = |state: &mut State| {
-            (state.recent.clone(), state.typing.clone(), state.counts(user, upto))
+            (state.recent.clone(), state.typing_at(upto).cloned(), state.counts(user, upto))
         };
         let (recent, typing, counted) = self.when_settled(upto, look).await;
         Glance { room: self, recent, typing, counted }
@@ -243,6 +254,7 @@ impl Room {
     pub fn trim(&self, position: Position) {
         let mut state = self.state.lock();
         state.count_upto(position);
+        self.aging.reweigh(state.drop_typing_upto(position), 0);
         let (weight, recent) = (state.recent.weight, &mut state.recent);
         if recent.has_commits_upto(position) {
             Arc::make_mut(recent).drop_upto(position);
@@ -253,11 +265,29 @@ impl Room {
 
 impl Drop for Room {
     fn drop(&mut self) {
-        self.aging.reweigh(self.state.get_mut().recent.weight, 0);
+        let state = self.state.get_mut();
+        self.aging.reweigh(state.recent.weight + state.drop_typing_upto(Position(u64::MAX)), 0);
     }
 }
 
+fn weight_of(list: &At<Arc<[Typist]>>) -> usize {
+    64 + 2 * size_of_val(&*list.value)
+}
+
 impl State {
+    fn typing_at(&self, upto: Position) -> Option<&At<Arc<[Typist]>>> {
+        let then = self.replaced.get(self.replaced.partition_point(|(ended, _)| *ended <= upto));
+        then.map(|(_, list)| list).or(self.typing.as_ref()).filter(|list| list.position <= upto)
+    }
+
+    /// Returns the weight that is freed.
+    fn drop_typing_upto(&mut self, position: Position) -> usize {
+        let count = self.replaced.partition_point(|(ended, _)| *ended <= position);
+        let freed = self.replaced.drain(..count).map(|(_, list)| weight_of(&list)).sum();
+        self.replaced.shrink_to(2 * self.replaced.len());
+        freed
+    }
+
     /// Brings every follower's counts up to `position`, so that no commit before it is needed.
     fn count_upto(&mut self, position: Position) {
         if !self.countable.has_commits_upto(position) {

@@ -4,7 +4,7 @@ use halyard_answer::{Few, RoomUpdate, ShownTyping, TypingRooms};
 use halyard_model::{Hint, Position};
 use ruma::RoomId;
 
-use super::{memberships::Memberships, room::Room};
+use super::memberships::Memberships;
 
 /// One room's typing, without the names.
 pub struct TypingOutline {
@@ -34,20 +34,26 @@ impl TypingReview {
         rooms: &'a Memberships,
         shown: &ShownTyping,
         since: Position,
+        upto: Position,
     ) -> (Self, Few<&'a RoomId>) {
         match shown {
-            ShownTyping::Listed(shown) => Self::of_listed(rooms, shown),
+            ShownTyping::Listed(shown) => Self::of_listed(rooms, shown, upto),
             ShownTyping::Unlisted { after } => {
-                Self::of_unlisted(rooms, since, *after < rooms.heard_after)
+                Self::of_unlisted(rooms, since, upto, *after < rooms.heard_after)
             }
         }
     }
 
-    pub fn of_listed<'a>(rooms: &'a Memberships, shown: &TypingRooms) -> (Self, Few<&'a RoomId>) {
+    pub fn of_listed<'a>(
+        rooms: &'a Memberships,
+        shown: &TypingRooms,
+        upto: Position,
+    ) -> (Self, Few<&'a RoomId>) {
         let (mut going_on, mut ended, mut oldest_notice) = (Few::new(), Few::new(), None);
         for hint in shown.hints() {
             let alike = rooms.followed(*hint);
-            match alike.clone().map(Room::typing_outline).find(|typing| typing.goes_on) {
+            match alike.clone().map(|room| room.typing_outline(upto)).find(|typing| typing.goes_on)
+            {
                 Some(typing) => {
                     going_on.push(*hint);
                     oldest_notice = oldest_notice.into_iter().chain(typing.oldest_notice).min();
@@ -64,9 +70,11 @@ impl TypingReview {
     fn of_unlisted(
         rooms: &Memberships,
         since: Position,
+        upto: Position,
         shows_unheard: bool,
     ) -> (Self, Few<&RoomId>) {
-        let all = rooms.all_followed().map(|(hint, room)| (hint, &*room.id, room.typing_outline()));
+        let all =
+            rooms.all_followed().map(|(hint, room)| (hint, &*room.id, room.typing_outline(upto)));
         let is_stale = |typing: &TypingOutline| shows_unheard || typing.changed > since;
         let all = Vec::from_iter(all.filter(|(.., it)| it.oldest_notice.is_some() || is_stale(it)));
         // Only a list can remember that the device was told of an ending that has no position yet.

@@ -241,8 +241,9 @@ impl User {
     /// Whether a device may show typing in a room in which this worker knows of none.
     pub fn may_typing_have_ended(&self, shown: &ShownTyping) -> bool {
         let ShownTyping::Listed(shown) = shown else { return true };
-        let has_ended =
-            |rooms: &At<Memberships>| !TypingReview::of_listed(&rooms.value, shown).1.is_empty();
+        let has_ended = |rooms: &At<Memberships>| {
+            !TypingReview::of_listed(&rooms.value, shown, Position(u64::MAX)).1.is_empty()
+        };
         !shown.hints().is_empty() && self.state.lock().rooms.loaded.as_ref().is_some_and(has_ended)
     }
 

@@ -14,6 +14,7 @@ mod ignored;
 mod loads;
 mod model;
 mod neighbours;
+mod racing;
 mod returns;
 mod rooms;
 mod slider;

@@ -65,12 +65,10 @@ impl<B: Backend> Poll<'_, B> {
         quiet_upto: Position,
     ) -> Result<Outcome, Halt> {
         let shared = &**self.shared;
-        let frontier = &*shared.published.now().clone();
-        let upto = frontier.position;
         // Windows move only with an answer.
         let quiet_upto = if request.wants_rooms() { Position(0) } else { quiet_upto };
-        let own = user.with_account(upto, |account| self.check_in(account, frontier, quiet_upto));
-        let mut own = own.await??;
+        let (frontier, mut own) = self.check_in_now(user, quiet_upto).await?;
+        let (frontier, upto) = (&*frontier, frontier.position);
         self.check_pos(&own)?;
         let (since, last) = (own.since, own.since.position());
         let (is_reset, new) = (since == Since::LostEpoch, Connection::default());
@@ -87,7 +85,8 @@ impl<B: Backend> Poll<'_, B> {
         let mut data = Data::since_last(shared, user, frontier, request, &mut own).await?;
         let direct = data.direct_rooms().await?;
         let typing = user.with_rooms(upto, |rooms| {
-            let (typing, ended) = TypingReview::new(rooms, &own.typing, last.unwrap_or_default());
+            let (typing, ended) =
+                TypingReview::new(rooms, &own.typing, last.unwrap_or_default(), upto);
             let ended = Vec::from_iter(ended.into_iter().map(ToOwned::to_owned));
             (typing, ended, rooms.followed_upto)
         });
