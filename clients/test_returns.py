@@ -88,7 +88,7 @@ def test_a_member_who_leaves_and_returns_in_one_transaction_decrypts_on_a_new_de
     room = ann.user.create_room(encrypted=True)
     is_in(ann, room)
     # Cara keeps Bob's server in the room, so that his return needs no other.
-    cara = world.away.register("cara")
+    cara, lobby = world.away.register("cara"), bob.user.create_room(encrypted=False)
     for user in cara, bob.user:
         user.call("POST", f"/join/{room}?via={world.home.name}", {})
         ann.sees(room, user.id)
@@ -99,6 +99,9 @@ def test_a_member_who_leaves_and_returns_in_one_transaction_decrypts_on_a_new_de
         cara.call("PUT", f"/rooms/{room}/send/m.room.message/1", {"msgtype": "m.text", "body": "1"})
         bob.user.call("POST", f"/rooms/{room}/leave", {})
         new_device = log_in(sdk, bob.user)
+        # Like Synapse, his server must not speak of that device. So by the time of his return they
+        # share an older room again, which the other server has entered after the login.
+        world.home.register("dan").call("POST", f"/join/{lobby}?via={world.away.name}", {})
         new_device.join(room)
         cara.call("POST", f"/rooms/{room}/leave", {})
 
