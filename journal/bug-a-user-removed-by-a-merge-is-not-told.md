@@ -31,10 +31,21 @@ lacks the other side. So where a merge brings no cause, the server is sent one e
 before that one. It is the oldest that is as deep as the join, and a message goes without its content. A ban, or an ACL that denies the
 server, rules this out.
 
+Synapse rejected that event, since it could not fetch the parents. Such a server may now read from any event that we held before it.
+
 ## What is left
 
-By the code, if the other side has only messages and none is as deep as the join, the joiner's server can take it for a replay of the
+Synapse also wants the state behind those parents, so it is told only by a server that holds that history. And Synapse itself tells nobody.
+
+A server can be put out by a merge of part of the graph, although all of it together would keep the join. Its next events show that, and are
+soft-failed. Taking them would let any outsider into a room that was once public, by a backdated join and one event that merges it.
+
+The joiner's server could ask, as it does about an invite. But a 403 also comes from a server that blocks us or is behind, and a join that is
+ended on that word cannot be brought back.
+
+If the other side has only messages and none is as deep as the join, the joiner's server can take it for a replay of the
 past (`past.rs`), and he stays joined there. Depth is all that tells such a side from the join's ancestors, unless clocks are trusted.
+`a_side_of_shallow_messages_undoes_our_join_only_once_an_event_cites_it` asserts that fault.
 
 ## Test
 
@@ -44,3 +55,4 @@ past (`past.rs`), and he stays joined there. Depth is all that tells such a side
 `a_server_whose_user_is_kicked_in_the_merge_that_closes_the_room_gets_both`,
 `a_server_whose_join_is_undone_by_a_handshake_that_we_host_is_told` and
 `a_server_whose_own_leave_outlasts_its_rejoin_is_told_that_the_room_closed` in `crates/halyard/tests/federation/removals.rs`.
+`crates/halyard/tests/federation/undone.rs`.

@@ -1,20 +1,27 @@
 //! Lets one of our users join, leave or knock on a room that we are not in, through a server that is.
 
-use std::{collections::HashSet, slice, time::Instant};
+use std::{
+    collections::HashSet,
+    slice,
+    time::{Duration, Instant},
+};
 
 use halyard_cluster::{current_stamp, stamped};
 use halyard_http::{Ctx, Services};
 use halyard_identity::{ROOM_VERSIONS, rules_of};
 use halyard_model::{Error, Json, MEMBER, Membership, Result, SignedEvent};
-use halyard_peers::{Limits, bad_answer, now_ms};
+use halyard_peers::{Limits, Receipt, bad_answer, now_ms};
 use halyard_protocol::{
     Disorder,
     errands::Pending,
-    rooms::{CheckOrder, Draft, ReadRoomVersion, Received, RecordMembership, RecordOwnMembership},
+    outgoing::Payload,
+    rooms::{
+        CheckOrder, Draft, ReadRoomVersion, Received, RecordMembership, RecordOwnMembership, Walk,
+    },
 };
 use itertools::Itertools;
 use ruma::{
-    OwnedServerName, RoomId, RoomVersionId, ServerName, UserId,
+    EventId, OwnedServerName, RoomId, RoomVersionId, ServerName, UserId,
     api::federation::event::{get_event, get_room_state},
     api::federation::membership::{
         create_join_event::v2 as send_join, create_knock_event::v1 as send_knock,
@@ -23,17 +30,19 @@ use ruma::{
     },
 };
 use serde_json::{Value, json, value::RawValue};
+use tokio::time::timeout;
 
 use crate::{
     fetch::{Fetch, unless_refused},
     joining::{LONGEST_JOIN, mark_failed_join, while_marked},
     omitted::join_command,
     pending, preview,
-    room::{check_order, is_resident, member_event, servers},
+    room::{check_order, is_resident, member_event, own_graph, servers},
     unsent::{SentJoin, owe_leave},
 };
 
 pub const SERVERS_TRIED: usize = 8;
+const LEAVE_TAKEN_WITHIN: Duration = Duration::from_secs(10);
 const AUTHORISER: &str = "join_authorised_via_users_server";
 
 /// Joins, and takes the room's whole state in one commit. `draft` is the user's member event.
@@ -114,6 +123,11 @@ pub async fn leave(services: &Services, room: &RoomId, draft: Draft) -> Result<(
 pub fn own_leave(user: &UserId) -> Draft {
     let content = Json::of(&json!({ "membership": "leave" }));
     Draft { sender: user.into(), kind: MEMBER.into(), state_key: Some(user.to_string()), content }
+}
+
+fn cites(template: &RawValue, event: &EventId) -> Result<bool> {
+    let template: Value = serde_json::from_str(template.get()).map_err(bad_answer)?;
+    Ok(template["auth_events"].as_array().into_iter().flatten().any(|id| id == event.as_str()))
 }
 
 /// Tries servers in turn. A server's verdict says more than another's silence, so it is kept.
@@ -207,7 +221,10 @@ impl Guest<'_> {
     }
 
     async fn join(&self, server: OwnedServerName) -> Result<()> {
-        let template = self.make_join(&server).await?;
+        let mut template = self.make_join(&server).await?;
+        if self.deliver_last_leave(&server, &template.event).await? {
+            template = self.make_join(&server).await?;
+        }
         let version = template.room_version.unwrap_or(RoomVersionId::V1);
         let event = self.complete(&template.event, &version).await?;
         let join = SentJoin { version, event, stamp: current_stamp() };
@@ -224,6 +241,28 @@ impl Guest<'_> {
         joined
     }
 
+    /// Sends the user's last leave ahead of the queue, if `server` is owed it and may not have it. A
+    /// join that crossed it would be undone when the room closes. Says whether it was taken.
+    async fn deliver_last_leave(
+        &self,
+        server: &OwnedServerName,
+        template: &RawValue,
+    ) -> Result<bool> {
+        let Self { services, room, draft } = *self;
+        let own = member_event(services, room, &draft.sender).await?;
+        let own =
+            own.filter(|it| it.membership == Some(Membership::Leave) && it.sender == draft.sender);
+        let Some(leave) = own else { return Ok(false) };
+        if cites(template, &leave.id)? || !servers(services, room).await?.contains(server) {
+            return Ok(false);
+        }
+        let held = unless_refused(own_graph(services, room, Walk::Event(leave.id.clone())).await)?;
+        let Some(leave) = held.and_then(|mut held| held.events.pop()) else { return Ok(false) };
+        let payloads = [Payload::Pdu(leave.pdu)];
+        let sending = services.peers.send_transaction(server, rand::random(), &payloads);
+        Ok(matches!(timeout(LEAVE_TAKEN_WITHIN, sending).await, Ok(Ok(Receipt::Taken))))
+    }
+
     async fn make_join(&self, server: &ServerName) -> Result<make_join::Response> {
         let mut request = make_join::Request::new(self.room.into(), self.draft.sender.clone());
         request.ver = ROOM_VERSIONS.into();
@@ -236,9 +275,7 @@ impl Guest<'_> {
         let Some(template) = unless_refused(self.make_join(&server).await)? else {
             return Ok(false);
         };
-        let template: Value = serde_json::from_str(template.event.get()).map_err(bad_answer)?;
-        let mut cited = template["auth_events"].as_array().into_iter().flatten();
-        if !cited.any(|id| id == join.event.id.as_str()) {
+        if !cites(&template.event, &join.event.id)? {
             return Ok(false);
         }
         let joining = stamped(join.stamp, async {

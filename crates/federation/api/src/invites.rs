@@ -23,7 +23,7 @@ use serde_json::{Value, json, value::RawValue};
 
 use crate::{
     host::incompatible,
-    pending::watch,
+    pending::ask_soon,
     preview,
     room::{add_handshake, admit, check_order, is_resident, member_event},
 };
@@ -184,7 +184,7 @@ pub async fn receive_withdrawal(
         // It may yet be true. If the inviter's server has left, one that knew the invite is asked.
         let via = [pending.sender.server_name(), origin].map(Into::into);
         let via = if cites_it { via.into() } else { Vec::new() };
-        watch(services, room, user, Pending { shown: pending.id.clone(), via }).await?;
+        ask_soon(services, room, user, Pending { shown: pending.id.clone(), via }).await?;
         return Err(irrelevant());
     }
     let (room, version) = (room.into(), version.clone());

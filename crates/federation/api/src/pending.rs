@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use halyard_http::Services;
 use halyard_model::{Error, Json, Membership, Result};
-use halyard_peers::bad_answer;
+use halyard_peers::{bad_answer, now_ms};
 use halyard_protocol::{
     errands::{AddErrand, Errand, Pending, ReadErrand, ShowPending, Task},
     rooms::{ReadRoomVersion, RecordMembership, RecordOwnMembership},
@@ -44,6 +44,21 @@ pub fn pause(age: Duration) -> Duration {
 pub async fn watch(services: &Services, room: &RoomId, user: &UserId, it: Pending) -> Result<()> {
     let errand = Errand::new(room, Task::Confirm, user);
     services.cluster.write(AddErrand { errand, items: vec![Json::of(&it)] }).await
+}
+
+/// A repeat must not put the first question off for ever.
+pub async fn ask_soon(
+    services: &Services,
+    room: &RoomId,
+    user: &UserId,
+    it: Pending,
+) -> Result<()> {
+    let read = services.read(ReadErrand { errand: Errand::new(room, Task::Confirm, user) }).await?;
+    let is_due_soon = read.is_some_and(|(load, items)| {
+        let age = Duration::from_millis(now_ms().abs_diff(load.last_added_ms));
+        age < 2 * FIRST_ASKED_AFTER && items.contains(&Json::of(&it))
+    });
+    if is_due_soon { Ok(()) } else { watch(services, room, user, it).await }
 }
 
 /// The servers through which the user was invited or knocked, newest first.

@@ -136,6 +136,10 @@ pub async fn leave_again(
     if age_ms < RETRY_EXPECTED_FOR_MS {
         return Ok(items);
     }
+    // The room will tell us what it has. A leave now could end an invite that is still held here.
+    if is_resident(services, room).await? {
+        return Ok(if age_ms < INVITE_EXPECTED_FOR_MS { items } else { Vec::new() });
+    }
     let mut left = Vec::new();
     for item in owed {
         let tell = async {

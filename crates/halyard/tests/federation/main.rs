@@ -12,6 +12,7 @@ mod removals;
 mod sending;
 mod serving;
 mod taking_over;
+mod undone;
 
 use std::time::Duration;
 

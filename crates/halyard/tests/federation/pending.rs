@@ -125,3 +125,21 @@ async fn a_third_servers_ban_ends_an_invite_once_the_inviters_server_has_left() 
     assert!(s.near.deliver(&room, &[ban]).await.is_err());
     s.until_listed_under(&room, "leave").await
 }
+
+#[tokio::test]
+async fn a_removal_that_keeps_coming_does_not_put_off_the_question() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let room = s.far.create_room(FAY, "11", "public")?;
+    s.far.invite(&room, FAY, &s.alice.user_id).await?;
+    s.far.refuse(&s.leave_template(&room));
+    let ban = s.near.build(&room, Draft::member(NED, &s.alice.user_id, "ban")).await?;
+    let repeating = async {
+        while s.near.deliver(&room, &[&ban]).await.is_err() {
+            sleep(Duration::from_secs(1)).await;
+        }
+    };
+    tokio::select! {
+        () = repeating => panic!("a third server's ban was taken"),
+        ended = s.until_listed_under(&room, "leave") => ended,
+    }
+}

@@ -143,9 +143,7 @@ impl<'a> Graph<'a> {
         self.note_doubts();
         let seal = self.new_seal();
         let change = self.describe_change()?;
-        for server in self.departures.keys().filter(|server| self.storage.cause(server) != 0) {
-            self.causes.entry(server.clone()).or_default();
-        }
+        self.causes.retain(|_, cause| *cause != 0);
         let nodes = self.written_nodes.iter().map(|no| self.node(*no)).collect();
         let pages = self.forest.into_pages();
         self.head.pages += pages.len() as u32;

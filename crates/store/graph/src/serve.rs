@@ -153,11 +153,13 @@ impl Graph<'_> {
             let event = self.find(id).filter(|event| event.no <= departure);
             event.and_then(|event| event.states).is_some_and(|states| is_in(states.before))
         };
-        let is_cause = |id: &OwnedEventId| {
-            matches!(walk, Walk::StateBefore(_))
-                && self.cause_of_departure(server).is_some_and(|it| it.id() == id)
+        // Where a merge undid a join, the server must place a side that never had it.
+        let cause = self.storage.cause(server);
+        let leads_to_cause = |id: &OwnedEventId| {
+            let is_behind_it = matches!(walk, Walk::StateBefore(_) | Walk::Missing { .. });
+            self.find(id).is_some_and(|it| it.no < cause || it.no == cause && is_behind_it)
         };
-        let may_ask = |id| was_in_at(id) || is_cause(id);
+        let may_ask = |id| was_in_at(id) || leads_to_cause(id);
         match (1..=MAX_PARENTS).contains(&anchors.len()) && anchors.iter().all(may_ask) {
             true => Ok(departure),
             false => Err(Error::forbidden(format!("{server} is not in the room"))),

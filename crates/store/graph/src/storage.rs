@@ -42,7 +42,7 @@ pub trait Storage {
     /// The last event that a server could read when a user of its last ceased to be joined in
     /// current state, or 0 if none ever has.
     fn departure(&self, server: &ServerName) -> EventNo;
-    /// The event that shows that server why, if a merge undid a join then. Otherwise 0.
+    /// The event that shows that server why a merge last undid a join of its users', or 0.
     fn cause(&self, server: &ServerName) -> EventNo;
     /// The join through another server by which we last came into the room, if one is recorded.
     fn entry(&self) -> Option<EventNo>;
