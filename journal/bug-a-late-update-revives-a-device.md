@@ -9,13 +9,28 @@ The old request then landed, and Synapse had the device again.
 
 ## Cause
 
-An update named the one before it in `prev_id`. Synapse applies one whose predecessor it has seen, however old it is.
+An update named the one before it in `prev_id`. Synapse applies one whose predecessor it has seen, however old it is. An
+`m.signing_key_update` has no number at all.
 
 ## Fix
 
-No update has a `prev_id`, so a server that caches the user's devices fetches the whole list, and any order gives the same result. That
-costs one request for each change and each such server.
+An update only tells a server to fetch the list, so any order gives the same result. None has a `prev_id`, and a change of cross-signing
+keys is followed by one. That costs a request for each change and each server that caches the user's devices.
+
+That alone was worse than the bug. Synapse fetches nothing for an update that comes while it is fetching, so the second of two quick changes
+was lost there until the user's next. The same could always happen to its first fetch, as after a join. So the worker that gives out a list
+checks it after 1, 4, 16 and 75 s, and each time that it is out of date queues another update for that server. A newer fetch replaces the older.
+
+Keeping `prev_id` for new devices alone is not safe. Synapse keeps its old stream id when a fetched list equals its copy, as after a login and
+logout, and would then apply the late login.
+
+## What is left
+
+The checks are in the worker's memory, for at most 65,536 lists. If it stops between an overtaken fetch and its check, Synapse has the older
+list until the user's next change. Storing them would make each fetch a commit, and one change brings a fetch from every server.
 
 ## Test
 
-`each_change_of_keys_is_announced_once_in_an_unbroken_stream` in `crates/store/accounts/tests/accounts/keys.rs`.
+`each_change_of_keys_is_announced_once_in_an_unbroken_stream` in `crates/store/accounts/tests/accounts/keys.rs`, and
+`a_server_that_fetched_a_list_just_before_a_change_is_told_again` and `a_change_of_cross_signing_keys_has_a_server_fetch_the_list` in
+`crates/halyard/tests/accounts/federation.rs`. Against Synapse, a stalled request and two changes 0.3 s apart each left a wrong list before, and not after.

@@ -7,6 +7,7 @@ use futures::future::{join, try_join_all};
 use halyard_http::{ApiResult, Client, Ctx, Routes, Services, Signed, SpeltOut};
 use halyard_identity::RESERVED_KEY;
 use halyard_model::{Error, Json, Result};
+use halyard_peers::KeysFetched;
 use halyard_protocol::accounts::{AddOwnSignatures, ReadKeys, UserKeys};
 use itertools::Itertools;
 use ruma::{
@@ -112,12 +113,14 @@ async fn answer_server(
 
 async fn list_devices_for_server(
     ctx: Ctx,
-    Signed { body, .. }: Signed<server_devices::Request>,
+    Signed { origin, body }: Signed<server_devices::Request>,
 ) -> ApiResult<server_devices::Response> {
     if !ctx.is_local(&body.user_id) {
         return Err(Error::invalid_param("That is not one of our users").into());
     }
     let (user, keys) = read_local(&ctx, vec![body.user_id], false).await?.remove(0);
+    let fetched = KeysFetched { server: origin, user: user.clone(), stream_id: keys.stream_id };
+    ctx.peers.note_keys_fetched(fetched);
     let mut response = server_devices::Response::new(user, UInt::new_saturating(keys.stream_id));
     let describe = |(device, keys)| server_devices::UserDevice::new(device, Raw::from(&keys));
     response.devices = keys.devices.into_iter().map(describe).collect();

@@ -6,7 +6,7 @@
 
 use halyard_model::{ClusterMap, CommitNo, Hint, Json, Node, Role};
 use halyard_wire::Message;
-use ruma::{OwnedRoomId, OwnedServerName};
+use ruma::{OwnedRoomId, OwnedServerName, exports::serde_json::json};
 use serde::{Deserialize, Serialize};
 
 use crate::request;
@@ -72,6 +72,14 @@ pub struct QueueEdu {
     pub edu: Json,
 }
 request!(Command QueueEdu by owner -> ());
+
+/// An update that holds no key, so it may come at any time. With no `prev_id`, a server that has
+/// cached the user's keys fetches them all again.
+pub fn fetch_keys_again(user: &str, stream_id: u64) -> Json {
+    let content =
+        json!({ "deleted": true, "device_id": "-", "stream_id": stream_id, "user_id": user });
+    Json::of(&json!({ "content": content, "edu_type": "m.device_list_update" }))
+}
 
 /// Tells a sender that an event in a queue now reads as `pdu`, in case it holds a copy. Part of the
 /// disk format.

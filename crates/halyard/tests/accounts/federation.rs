@@ -4,7 +4,10 @@ use futures::future::join;
 use halyard_sim::Refusal;
 use nix::sys::signal::Signal;
 
-use super::{keys::signal, *};
+use super::{
+    keys::{signal, signing_key},
+    *,
+};
 
 const CARA: &str = "@cara:far.test";
 
@@ -196,5 +199,40 @@ async fn a_stranger_cannot_make_us_hold_a_large_remote_profile() -> Result<()> {
         let reply = stage.open(Method::GET, &format!("/v3/profile/{CARA}"), None).await?;
         assert_eq!(outcome(&reply), expected);
     }
+    Ok(())
+}
+
+async fn stream_ids(far: &RemoteServer, count: usize) -> Result<Vec<Value>> {
+    let updates = || {
+        let edus = far.received_edus().into_iter();
+        Vec::from_iter(edus.filter(|edu| edu["edu_type"] == "m.device_list_update"))
+    };
+    eventually("the updates have come", async || Ok(updates().len() >= count)).await?;
+    assert!(updates().iter().all(|edu| edu["content"]["prev_id"].is_null()));
+    Ok(updates().iter().map(|edu| edu["content"]["stream_id"].clone()).collect())
+}
+
+/// The list may have reached it after the update, and then stands.
+#[tokio::test]
+async fn a_server_that_fetched_a_list_just_before_a_change_is_told_again() -> Result<()> {
+    let stage = Stage::new().await?;
+    let (bob, far) = (&stage.bob, &stage.far);
+    far.join(&stage.room().await?, CARA).await?;
+    far.request(Method::GET, &format!("/v1/user/devices/{}", bob.user_id), None).await?.ok()?;
+    upload_identity(bob).await?;
+    assert_eq!(stream_ids(far, 2).await?[..2], [1, 1]);
+    Ok(())
+}
+
+/// An `m.signing_key_update` has no number, so a late one would stand.
+#[tokio::test]
+async fn a_change_of_cross_signing_keys_has_a_server_fetch_the_list() -> Result<()> {
+    let stage = Stage::new().await?;
+    let (bob, far) = (&stage.bob, &stage.far);
+    far.join(&stage.room().await?, CARA).await?;
+    let (master, _) = signing_key(bob, "master")?;
+    bob.post("/keys/device_signing/upload", json!({ "master_key": master })).await?;
+    assert_eq!(next_edu(far, "m.signing_key_update").await?["master_key"]["keys"], master["keys"]);
+    assert_eq!(stream_ids(far, 1).await?, [1]);
     Ok(())
 }

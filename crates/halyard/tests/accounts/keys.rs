@@ -114,7 +114,7 @@ async fn no_one_time_key_goes_out_twice_while_a_store_node_dies() -> Result<()> 
 }
 
 /// A cross-signing key of `owner`'s, with the pair that signs for it.
-fn signing_key(owner: &Device, usage: &str) -> Result<(Value, Ed25519KeyPair)> {
+pub fn signing_key(owner: &Device, usage: &str) -> Result<(Value, Ed25519KeyPair)> {
     let document = Ed25519KeyPair::generate();
     let public = Ed25519KeyPair::from_der(&document, String::new())?.public_key();
     let public = <Base64>::new(public.to_vec()).encode();

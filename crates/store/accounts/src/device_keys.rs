@@ -2,7 +2,10 @@
 
 use halyard_model::{AccountChange, Error, Json, KeyCounts, Result};
 use halyard_partition::{Builder, Rows, Txn};
-use halyard_protocol::accounts::{NoteRemoteKeys, ReadKeys, UploadKeys, UserKeys};
+use halyard_protocol::{
+    accounts::{NoteRemoteKeys, ReadKeys, UploadKeys, UserKeys},
+    outgoing::fetch_keys_again,
+};
 use ruma::{
     DeviceId, OwnedDeviceId, UInt, UserId,
     api::federation::transactions::edu::{DeviceListUpdateContent, Edu, SigningKeyUpdateContent},
@@ -97,6 +100,11 @@ pub fn announce(txn: &mut Txn, user: &UserId, devices: Vec<OwnedDeviceId>, signi
         update.master_key = keys.master.as_ref().map(Raw::from);
         update.self_signing_key = keys.self_signing.as_ref().map(Raw::from);
         edus.push(Json::of(&Edu::SigningKeyUpdate(update)));
+        // That has no number, and a late copy of it would replace newer keys.
+        if devices.is_empty() {
+            stream_id += 1;
+            edus.push(fetch_keys_again(user.as_str(), stream_id));
+        }
     }
     for device in devices {
         let keys = DEVICES.get(txn, (user, &device)).and_then(|row| row.keys);

@@ -3,15 +3,12 @@
 
 use std::ops::Bound;
 
-use halyard_model::{Json, Result};
+use halyard_model::Result;
 use halyard_partition::{Table, Txn, View};
 use halyard_protocol::outgoing::{
-    ForgetMissed, ListMissing, Missed, NoteMissed, Payload, ReadMissed,
+    ForgetMissed, ListMissing, Missed, NoteMissed, Payload, ReadMissed, fetch_keys_again,
 };
-use ruma::{
-    OwnedServerName,
-    exports::serde_json::{Value, json},
-};
+use ruma::{OwnedServerName, exports::serde_json::Value};
 
 /// By room, user or receipt, and then the other EDUs in their order.
 const MISSED: Table<(OwnedServerName, String), Payload> = Table::new(186);
@@ -48,13 +45,8 @@ fn mark(payload: &Payload) -> Option<Missed> {
             Some((format!("{room} {user} {}", receipt["data"]["thread_id"]), payload.clone()))
         }
         (_, Some("m.device_list_update" | "m.signing_key_update")) => {
-            // It may follow newer updates, so it holds no key. With no `prev_id`, a server that has
-            // cached the user's keys fetches them all again.
             let user = json["content"]["user_id"].as_str()?;
-            let content =
-                json!({ "deleted": true, "device_id": "-", "stream_id": 0, "user_id": user });
-            let edu = json!({ "content": content, "edu_type": "m.device_list_update" });
-            Some((user.to_owned(), Payload::Edu(Json::of(&edu))))
+            Some((user.to_owned(), Payload::Edu(fetch_keys_again(user, 0))))
         }
         _ => None,
     }
@@ -95,8 +87,9 @@ pub fn list(view: &View, ListMissing { after }: ListMissing) -> Result<Vec<Owned
 
 #[cfg(test)]
 mod tests {
+    use halyard_model::Json;
     use halyard_partition::testing::MemoryPartition;
-    use ruma::owned_server_name;
+    use ruma::{exports::serde_json::json, owned_server_name};
 
     use super::*;
 

@@ -46,7 +46,7 @@ request!(Query ReadKeys in Bulk -> Vec<UserKeys>);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct UserKeys {
-    /// Counts the changes to the user's devices, so that other servers can notice a missed one.
+    /// Counts the changes to the user's devices and cross-signing keys.
     pub stream_id: u64,
     pub devices: BTreeMap<OwnedDeviceId, Json>,
     pub signing: SigningKeys,
