@@ -9,9 +9,10 @@ use std::{
 };
 
 use halyard_cluster::stamped;
-use halyard_model::{CommitNo, Frontier, PartitionId, Result};
+use halyard_model::{CommitNo, Frontier, PartitionId, Position, Result};
 use halyard_protocol::{
     Stamp,
+    accounts::RetellKeys,
     outgoing::{Addressees, ListMissing, Progress, ReadProgress, ReadQueue, SaveProgress},
 };
 use tokio::{
@@ -73,7 +74,27 @@ impl<'a> Queue<'a> {
             self.shift.update(&server, |backlog| backlog.resume(self.partition, cursor));
         }
         self.scanned.store(stored.scanned.0, Ordering::Release);
-        tokio::join!(self.keep_reading(), self.keep_saving(stored.scanned), self.keep_reminding());
+        tokio::join!(
+            self.keep_reading(),
+            self.keep_saving(stored.scanned),
+            self.keep_reminding(),
+            self.retell_keys()
+        );
+    }
+
+    /// An owner of commands that lies on this partition, and is the same for every sender.
+    fn name(&self) -> String {
+        let map = self.sender.cluster.map();
+        let mut names = (0..).map(|n| format!("outgoing/{n}"));
+        names.find(|name| map.partition_of(name) == self.partition).expect("endless")
+    }
+
+    /// Other servers may know of changes of keys that were lost with the last epoch.
+    async fn retell_keys(&self) {
+        if self.frontier().is_ok_and(|frontier| frontier.was_renewed_after(Position(0))) {
+            let retell = RetellKeys { queue: self.name(), epoch: self.shift.epoch, after: None };
+            persist(|| self.sender.cluster.write(retell.clone())).await;
+        }
     }
 
     /// Goes round the servers that have something set aside here, and may never call us.
@@ -124,9 +145,7 @@ impl<'a> Queue<'a> {
     }
 
     async fn keep_saving(&self, mut saved: CommitNo) {
-        let map = self.sender.cluster.map();
-        let mut names = (0..).map(|n| format!("outgoing/{n}"));
-        let queue = names.find(|name| map.partition_of(name) == self.partition).expect("endless");
+        let queue = self.name();
         loop {
             sleep(SAVE_EVERY.mul_f64(rand::random_range(0.5..1.5))).await;
             // Read first, so that the cursors account for at least this much.

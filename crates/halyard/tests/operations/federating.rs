@@ -48,6 +48,38 @@ async fn what_is_written_after_forcing_is_sent_by_a_sync_node_that_kept_running(
     send_mail(&ann, far, "new").await
 }
 
+/// Whom `server` has been told to fetch the keys of.
+fn rekeyed(server: &RemoteServer) -> Vec<Value> {
+    let edus = server.received_edus().into_iter();
+    let updates = edus.filter(|edu| edu["edu_type"] == "m.device_list_update");
+    updates.map(|edu| edu["content"]["user_id"].clone()).collect()
+}
+
+#[tokio::test]
+async fn after_a_restore_other_servers_are_told_to_fetch_our_users_keys() -> Result<()> {
+    let remotes = Remotes::start(&["far.test"]).await?;
+    let far = &remotes.servers()[0];
+    let mut site = Site::among(&["node-1"], &remotes).await?;
+    let ann = site.homeserver.register("ann").await?;
+    site.homeserver.register("loner").await?;
+    far.join(&ann.create_room(json!({ "preset": "public_chat" })).await?, &far.user("bob")).await?;
+    site.admin("backup backup").await?;
+    site.kill(&["node-1"]).await?;
+    assert!(rekeyed(far).is_empty());
+    fs::remove_dir_all(site.path("data"))?;
+    site.admin("restore backup").await?;
+    site.start(&["node-1"])?;
+    site.settle().await?;
+    let arrival = async {
+        while rekeyed(far).is_empty() {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(PATIENCE / 3, arrival).await.context("the other server was never told")?;
+    assert!(rekeyed(far).iter().all(|user| *user == ann.user_id));
+    Ok(())
+}
+
 #[tokio::test]
 async fn a_key_that_nobody_fetched_is_published_once_it_is_replaced() -> Result<()> {
     let mut site = Site::of(&["node-1"]).await?;

@@ -73,7 +73,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
         .job(job(server_name, |finder, LeaveRooms { user }| announce_likeness(finder, user)));
 }
 
-fn job<J, F>(
+pub fn job<J, F>(
     us: &ServerName,
     run: fn(Whereabouts, J) -> F,
 ) -> impl Fn(Cluster, J) -> F + use<J, F> {
@@ -104,8 +104,20 @@ async fn announce_keys(finder: Whereabouts, job: AnnounceKeys) -> Result<()> {
     }
     // A server that comes into a room after the notes is sent them by that room.
     let frontier = cluster.frontier().await?;
+    tell_servers(&finder, &frontier, user, rooms, edus).await
+}
+
+/// Queues `edus` for every other server that `user`'s `rooms` concern.
+pub async fn tell_servers(
+    finder: &Whereabouts,
+    frontier: &Frontier,
+    user: &UserId,
+    rooms: Vec<MemberRoom>,
+    edus: Vec<Json>,
+) -> Result<()> {
+    let cluster = &finder.cluster;
     let mut servers: BTreeSet<OwnedServerName> = stream::iter(rooms)
-        .map(|room| servers_concerned(cluster, &frontier, room, user))
+        .map(|room| servers_concerned(cluster, frontier, room, user))
         .buffer_unordered(ROOMS_AT_ONCE)
         .try_concat()
         .await?

@@ -23,6 +23,7 @@ mod oversight;
 mod pre_keys;
 mod pushers;
 mod registration_tokens;
+mod retelling;
 mod signed;
 mod tables;
 mod upgrades;
@@ -52,6 +53,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
     pre_keys::register(builder);
     pushers::register(builder);
     registration_tokens::register(builder);
+    retelling::register(builder, server_name);
     upgrades::register(builder);
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use halyard_model::{Json, KeyCounts};
+use halyard_model::{Epoch, Json, KeyCounts};
 use ruma::{OwnedDeviceId, OwnedUserId};
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +34,16 @@ pub struct ClaimKeys {
     pub algorithms: BTreeMap<OwnedDeviceId, String>,
 }
 request!(Command ClaimKeys by user -> Vec<(OwnedDeviceId, PreKey)>);
+
+/// Has other servers fetch the keys of a partition's users again, once in `epoch`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RetellKeys {
+    /// Any name that hashes to the partition.
+    pub queue: String,
+    pub epoch: Epoch,
+    pub after: Option<OwnedUserId>,
+}
+request!(Command RetellKeys by queue -> ());
 
 /// Each user's keys, in the order asked for. All must be on one partition.
 #[derive(Clone, Debug, Serialize, Deserialize)]

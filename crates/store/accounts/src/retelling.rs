@@ -1,0 +1,98 @@
+//! After a restore or a forced recovery, has other servers fetch the keys of all our users again.
+//!
+//! They may have cached changes that we have lost, and nothing here says whose. Each partition goes
+//! through its accounts once in each such epoch, a page at a time.
+
+use halyard_cluster::Cluster;
+use halyard_model::{Membership, Result};
+use halyard_partition::{Builder, Job, Table, Txn};
+use halyard_protocol::{accounts::RetellKeys, outgoing::fetch_keys_again};
+use ruma::{OwnedUserId, ServerName};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    announcements::{job, tell_servers},
+    tables::ACCOUNTS,
+    whereabouts::Whereabouts,
+};
+
+/// By epoch, the user after whom the newest page began.
+const RETOLD: Table<u64, Option<OwnedUserId>> = Table::new(173);
+const USERS_A_PAGE: usize = 256;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct RetellUser(OwnedUserId);
+
+impl Job for RetellUser {
+    const NAME: &'static str = "RetellUser";
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct RetellMore(RetellKeys);
+
+impl Job for RetellMore {
+    const NAME: &'static str = "RetellMore";
+}
+
+pub fn register(builder: &mut Builder, us: &ServerName) {
+    builder
+        .slow_command(begin_page)
+        .job(job(us, retell))
+        .job(|cluster: Cluster, RetellMore(next)| async move { cluster.write(next).await });
+}
+
+fn begin_page(txn: &mut Txn, command: RetellKeys) -> Result<()> {
+    if RETOLD.get(txn, command.epoch.0).is_some_and(|begun| command.after <= begun) {
+        return Ok(());
+    }
+    RETOLD.put(txn, command.epoch.0, &command.after);
+    let users = Vec::from_iter(ACCOUNTS.users(txn, command.after.as_deref()).take(USERS_A_PAGE));
+    let after = users.get(USERS_A_PAGE - 1).cloned();
+    users.into_iter().for_each(|user| txn.enqueue(&RetellUser(user)));
+    if after.is_some() {
+        txn.enqueue(&RetellMore(RetellKeys { after, ..command }));
+    }
+    Ok(())
+}
+
+async fn retell(finder: Whereabouts, RetellUser(user): RetellUser) -> Result<()> {
+    let frontier = finder.cluster.frontier().await?;
+    let rooms = finder.rooms_of(&frontier, &user, &[Membership::Join, Membership::Invite]).await?;
+    tell_servers(&finder, &frontier, &user, rooms, vec![fetch_keys_again(user.as_str(), 0)]).await
+}
+
+#[cfg(test)]
+mod tests {
+    use halyard_model::Epoch;
+    use halyard_partition::testing::MemoryPartition;
+    use halyard_protocol::accounts::{Credentials, Profile};
+    use ruma::{UserId, server_name};
+
+    use super::*;
+    use crate::tables::AccountRow;
+
+    #[test]
+    fn each_account_is_retold_once_in_an_epoch_however_often_that_is_asked_for() {
+        let mut store = MemoryPartition::new(|builder| register(builder, server_name!("hs.test")));
+        let users = (0..600).map(|number| UserId::parse(format!("@u{number:03}:hs.test")).unwrap());
+        let users = Vec::from_iter(users);
+        for user in &users {
+            let credentials = Credentials { password_hash: None, deactivated: false };
+            let row = AccountRow { credentials, profile: Profile::default() };
+            let create = |txn: &mut Txn| {
+                ACCOUNTS.put(txn, user, &row);
+                Ok(())
+            };
+            store.transact(user.as_str(), create).unwrap();
+        }
+        for epoch in [7, 3] {
+            for _ in 0..4 {
+                let first = RetellKeys { queue: "queue".into(), epoch: Epoch(epoch), after: None };
+                let further = store.jobs::<RetellMore>().into_iter().map(|job| job.0);
+                further.chain([first]).for_each(|page| store.write(page).unwrap());
+            }
+        }
+        let retold = Vec::from_iter(store.jobs::<RetellUser>().into_iter().map(|job| job.0));
+        assert_eq!(retold, [users.clone(), users].concat());
+    }
+}

@@ -1,0 +1,22 @@
+# After a restore, other servers kept the devices that it took away
+
+Found by reading the code.
+
+## How it showed
+
+A device was added after a backup. After the restore nobody on another server heard that it was gone, so they went on encrypting for it.
+Nor did they hear of a device that the restore brought back.
+
+## Cause
+
+Only a change of keys was announced, and a restore changes them without one.
+
+## Fix
+
+Nothing that survives says whose keys changed. So once in each epoch that follows a restore or a forced recovery, each partition goes through
+its accounts in durable jobs, and tells every server that shares a room with one to fetch their keys. That costs a few reads for each
+account, and a commit for each that has such a room.
+
+## Test
+
+`after_a_restore_other_servers_are_told_to_fetch_our_users_keys` in `crates/halyard/tests/operations/federating.rs`.
