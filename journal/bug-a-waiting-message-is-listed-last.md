@@ -1,4 +1,4 @@
-# A message that waited for a key is listed after its descendants
+# A message that waited for a key was listed after its descendants
 
 Found by the model-run test of the fixes to the graph.
 
@@ -9,12 +9,14 @@ descendants, in four plays of six.
 
 ## Cause
 
-Not traced. It is a race, and close to [an ancestor that comes late](bug-an-ancestor-comes-late.md).
+A shown event marks its ancestors as late, as far as we hold them. The marks ended at the first event that waited, here the redaction. Events
+that waited return oldest first, so the message came back unmarked, and counted as news.
 
-## Why it is still open
+## Fix
 
-No fix has been tried yet.
+We know the parents of each event that was passed over, and its id proves them. The marks now go through those before any of them returns.
+Like every ancestor of a shown event, such a message is then in `/messages` and in no sync.
 
 ## Test
 
-`known_issues/federation/waiting_message_is_listed_last.py`, which is expected to fail.
+`what_waited_behind_another_waiting_event_is_listed_in_its_place` in `crates/store/rooms/tests/rooms/waiting.rs`.

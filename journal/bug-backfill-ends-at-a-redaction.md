@@ -13,8 +13,8 @@ Backfill asked for the parents of a gap's oldest *shown* events. Such a redactio
 ## Fix
 
 Each missing parent has a row, with the commit that it belongs before, until it is placed. Backfill reads those. A page that shows
-nothing gives an empty chunk with an `end`. This adds a table. Gaps from earlier releases have no rows, and are still found by
-their oldest 20 events, so one that had already ended like this stays.
+nothing gives an empty chunk with an `end`. This adds a table. The rows of a room from an earlier release
+are [worked out once](bug-an-old-room-replayed-its-history.md).
 
 ## Test
 

@@ -19,8 +19,8 @@ before it, the sync is `limited`, and its parents are recorded in the gap before
 numbers, and he could as well withhold its parents.
 
 Walking back from our join too would prove by hashes what precedes it. It was not built: it would still fetch up to 50,000
-events for one message, and judge them by today's state. Rooms joined under an earlier release have no record of their join,
-and are walked as before.
+events for one message, and judge them by today's state. The join of a room from an earlier release is
+[worked out once](bug-an-old-room-replayed-its-history.md).
 
 ## Test
 

@@ -17,7 +17,8 @@ A message that was written before our join does not soft-fail if a shown event d
 does it if its sender left freely and we accepted its parents, which are [from before our join too](bug-a-leaver-speaks-and-redacts.md).
 
 A kicked or banned user's message still soft-fails if it comes in an earlier transaction than the events that link it to our join. At that
-moment it looks just like one that he has backdated.
+moment it looks just like one that he has backdated. The verdict is taken back when a shown event turns out to descend from it, and it is
+then listed before our join, so the order of arrival no longer matters.
 
 ## Test
 

@@ -9,7 +9,7 @@ the question was where late history goes. The options were weighed on paper.
 | Fetch it all during the join | The join's time would follow the length of the absence |
 | File it under the commit that fetched it | It would come after newer messages, and behind the token of the client that asked |
 | Order `/messages` by depth | A second order, in which sync tokens are no longer bounds |
-| **File it under the commit after the gap, at indexes counting down from -1** | Chosen. No stored type or token changes, and the gap before our first join is no special case |
+| **File it under the commit after the gap, at indexes counting down from 0** | Chosen. No stored type or token changes, and the gap before our first join is no special case |
 
 Sync never reads those rows, since it stops at the event that marks the gap.
 
@@ -18,8 +18,8 @@ Sync never reads those rows, since it stops at the event that marks the gap.
 We first filed such an event under the commit that received it, after its child. The fault check found that a client
 which pages back from the gap then never meets it, and no fetch brings it, since we hold it. So the graph's mark on a
 missing ancestor now names the earliest shown event that references it, and the ancestor is filed under that event's
-commit, as a fetch would have filed it. Like fetched history it goes to the front of the gap, so one that comes after its
-own parent was filed there is listed before that parent.
+commit, as a fetch would have filed it. If a parent of its own is in that gap, it goes
+[just after that one](bug-a-late-event-was-listed-before-the-start.md).
 
 ## Who may see it
 

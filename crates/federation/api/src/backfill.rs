@@ -1,49 +1,114 @@
 //! Fetches the history in a gap of a room's timeline, one page when a client asks for it.
 
+use std::{collections::HashMap, sync::LazyLock, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
 use halyard_http::Services;
 use halyard_identity::rules_of;
 use halyard_model::{Error, Position, Result};
 use halyard_protocol::rooms::{FindUnknown, ReadGap, Source};
-use ruma::{RoomId, api::federation::backfill::get_backfill};
+use quick_cache::sync::Cache;
+use ruma::{OwnedEventId, OwnedServerName, RoomId, api::federation::backfill::get_backfill};
+use serde_json::value::RawValue;
+use tokio::{
+    sync::OwnedSemaphorePermit,
+    time::{Instant, timeout},
+};
 
 use crate::{
     branch::Branch,
     fetch::Fetch,
-    guest::first_success,
     history::MAX_BACKFILL_EVENTS,
     room::{admit, servers},
 };
 
 const PARENTS_A_REQUEST: usize = 20;
+/// Of servers that give a page which is of no use.
+const MAX_PAGES_TRIED: usize = 8;
+/// Most servers of an old room may be gone.
+const MAX_SERVERS_ASKED: usize = 100;
+const MAX_ASKING_TIME: Duration = Duration::from_secs(30);
+const ASK_ANOTHER_AFTER: Duration = Duration::from_secs(2);
+
+/// The servers that have given no page since they were last asked for one, each with that time.
+static SILENT: LazyLock<Cache<OwnedServerName, Instant>> = LazyLock::new(|| Cache::new(10_000));
+
+/// Missing parents, each with an event of the commit that they go before.
+type Open = HashMap<OwnedEventId, OwnedEventId>;
+
+struct Page<'a> {
+    fetch: Fetch<'a>,
+    events: Vec<Box<RawValue>>,
+    _permit: OwnedSemaphorePermit,
+}
 
 /// Stores events from just before the commit at `gap`, or fails if no server gives any.
 pub async fn backfill(services: &Services, room: &RoomId, gap: Position) -> Result<()> {
-    let nothing = || Error::not_found("There is no earlier history");
     let mut servers = servers(services, room).await?;
     servers.retain(|server| *server != services.server_name);
     if servers.is_empty() {
         return Err(nothing());
     }
     let open = services.read(ReadGap { room: room.into(), position: gap }).await?;
-    let child = open.values().next().ok_or_else(nothing)?;
+    if open.is_empty() {
+        return Err(nothing());
+    }
     // The server that made the room is the likeliest to have all of it.
-    servers.sort_by_key(|server| Some(&**server) != room.server_name());
-    let open = &open;
-    first_success(servers, |server| async move {
-        let rules = rules_of(&admit(services, room, &server).await?)?;
-        let _permit = services.peers.fetch_permit(&server).await;
-        let from = open.keys().take(PARENTS_A_REQUEST).cloned().collect();
-        // A full page, however few the client wants, since each page costs a fetch of state.
-        let request = get_backfill::v1::Request::new(room.into(), from, MAX_BACKFILL_EVENTS.into());
-        let page = services.peers.send(&server, request).await?.pdus;
-        let fetch = Fetch { services, server, room: room.into(), rules, is_news: false };
-        let mut branch = Branch::behind(open.clone());
-        fetch.extend(&mut branch, page).await?;
-        fetch.commit(&mut branch, Source::Backfill(child.clone())).await?;
-        let events = open.keys().cloned().collect();
-        let left =
-            services.read(FindUnknown { room: room.into(), events, as_parents: true }).await?;
-        if left.len() == open.len() { Err(nothing()) } else { Ok(()) }
-    })
-    .await
+    servers
+        .sort_by_cached_key(|server| (SILENT.get(server), Some(&**server) != room.server_name()));
+    let ends = Instant::now() + MAX_ASKING_TIME;
+    let servers = servers.into_iter().take(MAX_SERVERS_ASKED);
+    let mut servers = servers.take_while(|_| Instant::now() < ends);
+    let (mut asking, mut tried, mut failure) = (FuturesUnordered::new(), 0, nothing());
+    while tried < MAX_PAGES_TRIED {
+        asking.extend(servers.next().map(|server| ask(services, room, &open, server)));
+        let filled = match timeout(ASK_ANOTHER_AFTER, asking.next()).await {
+            Err(_) => continue,
+            Ok(None) => break,
+            Ok(Some(Err(error))) => Err(error),
+            Ok(Some(Ok(page))) => {
+                tried += 1;
+                fill(page, &open).await
+            }
+        };
+        match filled {
+            Ok(()) => return Ok(()),
+            // A server's verdict says more than another's silence.
+            Err(_) if matches!(failure, Error::Refused { status: 403, .. }) => {}
+            Err(error) => failure = error,
+        }
+    }
+    Err(failure)
+}
+
+async fn ask<'a>(
+    services: &'a Services,
+    room: &RoomId,
+    open: &Open,
+    server: OwnedServerName,
+) -> Result<Page<'a>> {
+    let rules = rules_of(&admit(services, room, &server).await?)?;
+    let permit = services.peers.fetch_permit(&server).await;
+    let from = open.keys().take(PARENTS_A_REQUEST).cloned().collect();
+    // A full page, however few the client wants, since each page costs a fetch of state.
+    let request = get_backfill::v1::Request::new(room.into(), from, MAX_BACKFILL_EVENTS.into());
+    SILENT.insert(server.clone(), Instant::now());
+    let events = services.peers.send(&server, request).await?.pdus;
+    SILENT.remove(&server);
+    let fetch = Fetch { services, server, room: room.into(), rules, is_news: false };
+    Ok(Page { fetch, events, _permit: permit })
+}
+
+async fn fill(Page { fetch, events, _permit }: Page<'_>, open: &Open) -> Result<()> {
+    let child = open.values().next().ok_or_else(nothing)?;
+    let mut branch = Branch::behind(open.clone());
+    fetch.extend(&mut branch, events).await?;
+    fetch.commit(&mut branch, Source::Backfill(child.clone())).await?;
+    let (room, events) = (fetch.room.clone(), open.keys().cloned().collect());
+    let left = fetch.services.read(FindUnknown { room, events, as_parents: true }).await?;
+    if left.len() == open.len() { Err(nothing()) } else { Ok(()) }
+}
+
+fn nothing() -> Error {
+    Error::not_found("There is no earlier history")
 }

@@ -1,7 +1,7 @@
 //! `/messages` fetches what we missed: before we joined, while we were away, and in other gaps.
 
 use anyhow::Result;
-use halyard_sim::{Device, Dialect, Draft, Method, Topology, escape};
+use halyard_sim::{Device, Dialect, Draft, Launch, Method, Remotes, Topology, escape};
 use serde_json::json;
 
 use crate::{FAY, NED, Stage};
@@ -385,5 +385,42 @@ async fn a_message_that_was_fetched_without_its_content_is_asked_of_its_author()
     s.far.answer(&format!("/v1/backfill/{room}"), page);
     s.alice.join_via(&room, s.far.name()).await?;
     assert_eq!(history(&s.alice, &room, 10).await?, ["hello"]);
+    Ok(())
+}
+
+/// `question <- {three messages <- join, answer <- thanks}`, where the short side comes last.
+#[tokio::test]
+async fn the_other_side_of_a_split_is_listed_after_its_parent_in_fetched_history() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let room = s.far.create_room(FAY, "12", "public")?;
+    let mut parent = s.far.build(&room, Draft::message(FAY, "question")).await?;
+    chat(&s, &room, "chat", 3).await?;
+    s.alice.join_via(&room, s.far.name()).await?;
+    history(&s.alice, &room, 10).await?;
+    for body in ["answer", "thanks"] {
+        let draft = Draft { timestamp: Some(1_000), ..Draft::message(FAY, body) };
+        parent = s.far.send(&room, draft.after([&parent])).await?;
+    }
+    let all = history(&s.alice, &room, 2).await?;
+    assert_eq!(all, ["question", "answer", "thanks", "chat0", "chat1", "chat2"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn history_is_fetched_although_most_of_the_rooms_servers_are_gone() -> Result<()> {
+    let names = Vec::from_iter((10..22).map(|number| format!("s{number}.test")));
+    let remotes = Remotes::start(&names).await?;
+    let server =
+        Launch::new(env!("CARGO_BIN_EXE_halyard"), Topology::Serve).start(&remotes).await?;
+    let [founder, .., host] = remotes.servers() else { unreachable!() };
+    let room = founder.create_room(&founder.user("old"), "11", "public")?;
+    for remote in &remotes.servers()[1..] {
+        remote.build(&room, Draft::join(&remote.user("old"))).await?;
+    }
+    host.build(&room, Draft::message(&host.user("old"), "hello")).await?;
+    let alice = server.homeserver.register("alice").await?;
+    alice.join_via(&room, host.name()).await?;
+    remotes.servers().iter().for_each(|remote| remote.set_offline(remote.name() != host.name()));
+    assert_eq!(history(&alice, &room, 10).await?, ["hello"]);
     Ok(())
 }

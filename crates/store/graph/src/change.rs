@@ -3,8 +3,8 @@
 use std::{collections::HashMap, sync::Arc};
 
 use halyard_model::{
-    Delta, Event, Json, MemberExtra, Membership, Replaced, Result, TimelineEvent, Transaction,
-    Unsigned,
+    Between, Delta, Event, Json, MemberExtra, Membership, Replaced, Result, TimelineEvent,
+    Transaction, Unsigned,
 };
 use itertools::Itertools;
 use ruma::{OwnedEventId, OwnedServerName};
@@ -20,8 +20,8 @@ pub struct Change {
     /// No event that is not backfill comes before one that it references, here or in an earlier
     /// change.
     pub timeline: Vec<TimelineEvent>,
-    /// For backfill in `timeline`, the event that it should have come before.
-    pub precedes: HashMap<OwnedEventId, OwnedEventId>,
+    /// For backfill in `timeline`, where it should have come.
+    pub precedes: HashMap<OwnedEventId, Between>,
     /// History is missing just before `timeline`.
     pub gap: bool,
     /// The difference from the state that earlier changes add up to.
@@ -79,9 +79,9 @@ impl Graph<'_> {
                 change.departing.extend(self.departing_server(&node));
             }
             if let Shown::Late(descendant) = shown
-                && let Some(later) = self.shown_after(descendant)
+                && let Some(place) = self.place_in_history(&node, descendant)
             {
-                change.precedes.insert(node.id().clone(), later.id().clone());
+                change.precedes.insert(node.id().clone(), place);
             }
             let list = match shown {
                 Shown::Live | Shown::Late(_) => &mut change.timeline,

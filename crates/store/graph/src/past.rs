@@ -10,7 +10,7 @@ use halyard_model::{Membership, SignedEvent};
 use halyard_protocol::rooms::Moment;
 use ruma::OwnedEventId;
 
-use crate::{Graph, Node, pdu::Pdu, storage::State};
+use crate::{EventNo, Graph, Node, pdu::Pdu, storage::State};
 
 /// When the longest stay of a local user began, if one is joined.
 pub(crate) type JoinedAt = Option<Moment>;
@@ -87,6 +87,21 @@ impl Graph<'_> {
     /// As in [`crate::Storage::entry`].
     pub(crate) fn entry(&self) -> Option<Arc<Node>> {
         self.node_if(self.entry.or_else(|| self.storage.entry())?)
+    }
+
+    /// Works out [`crate::Storage::entry`] for a room that has no record of it: the newest join of
+    /// a local user that continued nothing of ours.
+    pub fn find_entry(&self) -> Option<EventNo> {
+        let is_entry = |join: &Arc<Node>| {
+            let mut parents = join.pdu.fields.prev_events.iter().filter_map(|id| self.find(id));
+            join.pdu.membership == Some(Membership::Join)
+                && join.is_established()
+                && !parents.any(|it| it.states.is_some() && it.no < join.no && !self.is_past(&it))
+                && !self.is_past(join)
+        };
+        let slots = self.storage.member_slots(&self.server.identity.server_name).into_iter();
+        let members = slots.filter_map(|slot| self.at_slot(self.head.current, slot));
+        members.filter_map(|it| Some(self.memberships_up_to(it).find(is_entry)?.no)).max()
     }
 
     pub(crate) fn is_past(&self, event: &Node) -> bool {

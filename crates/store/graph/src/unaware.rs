@@ -89,10 +89,15 @@ impl Graph<'_> {
                 && self.is_unaware_of(removal, &members)
         });
         let missed = missed.chain(self.cause_of_departure(server));
-        // Of a message the server needs only its place in the graph.
-        let shown = missed.map(|event| match event.is_state() {
-            true => self.as_seen_by(&event, &members),
-            false => self.for_peers(&event.pdu.pruned(&self.rules)),
+        // Of a message the server needs only its place in the graph. Before version 11, what is left of
+        // a redaction would not erase the server's copy of its target.
+        let shown = missed.map(|event| {
+            let pruned = event.pdu.pruned(&self.rules);
+            match event.is_state() || pruned.redacts(&self.rules) != event.pdu.redacts(&self.rules)
+            {
+                true => self.as_seen_by(&event, &members),
+                false => self.for_peers(&pruned),
+            }
         });
         shown.map(|event| event.pdu).collect()
     }

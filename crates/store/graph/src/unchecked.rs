@@ -19,7 +19,7 @@ use itertools::{Either, Itertools};
 use ruma::OwnedEventId;
 
 use crate::{
-    EventNo, Graph, Node,
+    EventNo, Graph, Marks, Node,
     omitted::{MAX_EVENTS_AMENDED, with_auth_chains},
     pdu::Pdu,
     storage::{State, States},
@@ -104,6 +104,7 @@ impl Graph<'_> {
         waiting: &mut Waiting,
     ) -> Result<()> {
         self.derive_again(waiting)?;
+        self.mark_late_behind(waiting);
         let ids = request.events.iter().chain(&request.outliers).map(|event| &event.id).unique();
         let returned = ids.filter_map(|id| Some((id.clone(), waiting.get(id)?.clone())));
         let mut returned = returned.sorted_by_key(|(_, event)| event.depth).peekable();
@@ -128,6 +129,15 @@ impl Graph<'_> {
             self.derive_again(waiting)?;
         }
         Ok(())
+    }
+
+    /// What precedes a shown event by way of waiting ones is no news either.
+    fn mark_late_behind(&mut self, waiting: &Waiting) {
+        for (id, event) in waiting.iter().sorted_by_key(|(_, event)| event.depth).rev() {
+            if let Marks { late: true, precedes, .. } = self.marks(id) {
+                self.mark_late(event.parents.clone(), precedes, None);
+            }
+        }
     }
 
     /// Gives the descendants of the waiting events that now have a place the states that their

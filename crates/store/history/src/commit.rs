@@ -3,8 +3,8 @@
 use std::{collections::HashMap, sync::Arc};
 
 use halyard_model::{
-    CommitNo, Delta, Error, Event, Hint, Membership, Result, RoomCommit, RoomTotals, StateKey,
-    TimelineEvent, UnreadChanges,
+    Between, CommitNo, Delta, Error, Event, Hint, Membership, Result, RoomCommit, RoomTotals,
+    StateKey, TimelineEvent, UnreadChanges,
 };
 use halyard_partition::{Rows, THIS_COMMIT, Txn};
 use halyard_protocol::history::{AdmitReader, Forget, NoteKeyChange};
@@ -24,8 +24,8 @@ use crate::{
 pub struct RoomChange {
     /// Parents before children.
     pub timeline: Vec<TimelineEvent>,
-    /// For backfill in `timeline`, the event that it should have come before.
-    pub precedes: HashMap<OwnedEventId, OwnedEventId>,
+    /// For backfill in `timeline`, where it should have come.
+    pub precedes: HashMap<OwnedEventId, Between>,
     /// History is missing just before `timeline`.
     pub gap: bool,
     pub deltas: Vec<Delta>,

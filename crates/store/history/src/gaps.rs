@@ -1,9 +1,10 @@
 //! Puts fetched history into a gap of the timeline, such as the one before our join.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
-use halyard_model::{Audience, CommitNo, Membership, Tally, TimelineEvent};
+use halyard_model::{Audience, Between, CommitNo, Membership, Tally, TimelineEvent};
 use halyard_partition::{Rows, Txn};
+use itertools::Itertools;
 use ruma::{EventId, OwnedEventId, OwnedUserId, RoomId, ServerName};
 
 use crate::{
@@ -18,7 +19,21 @@ struct Moved {
     has_joined: bool,
 }
 
-/// Puts `earlier`, oldest first, before everything in the commit of the event `before`.
+/// The indexes from one event of a gap to the next. Those between them are for events that come later.
+const SPACING: i64 = 1 << 36;
+/// The same for those, so that a long branch fits.
+const LATE_SPACING: i64 = 1 << 18;
+const MOST_PASSED_OVER: usize = 64;
+
+/// The gap before one commit.
+struct Gap<'a> {
+    room: &'a RoomId,
+    commit: CommitNo,
+    moved: BTreeMap<OwnedUserId, Moved>,
+}
+
+/// Puts `earlier`, oldest first, before everything in the commit of the event `before`. The client
+/// that had it fetched may have paged past any other place.
 pub fn fill(
     txn: &mut Txn,
     server_name: &ServerName,
@@ -26,52 +41,88 @@ pub fn fill(
     before: &EventId,
     earlier: Vec<TimelineEvent>,
 ) {
-    if let Some(commit) = commit_listing(txn, room, before) {
-        put_before(txn, server_name, room, commit, earlier);
+    if let Some(Place { commit, .. }) = listing(txn, room, before) {
+        Gap::before(txn, server_name, room, commit).put_first(txn, earlier);
     }
 }
 
-/// Takes out of `timeline` each event that `precedes` one which is listed already, and puts it
-/// where a fetch would have. A client that pages back from that one then meets it.
+/// Takes out of `timeline` each event that `precedes` one which is listed already, and puts it in the
+/// gap before that one, after its parents. A client that pages back from that one then meets it.
 pub fn file_late(
     txn: &mut Txn,
     server_name: &ServerName,
     room: &RoomId,
     timeline: &mut Vec<TimelineEvent>,
-    precedes: &HashMap<OwnedEventId, OwnedEventId>,
+    precedes: &HashMap<OwnedEventId, Between>,
 ) {
-    let mut late = BTreeMap::<_, Vec<_>>::new();
-    timeline.retain(|shown| {
-        let commit = precedes.get(&shown.event.id).and_then(|id| commit_listing(txn, room, id));
-        commit.map(|commit| late.entry(commit).or_default().push(shown.clone())).is_none()
-    });
-    for (commit, earlier) in late {
-        put_before(txn, server_name, room, commit, earlier);
+    if precedes.is_empty() {
+        return;
     }
+    let (mut gaps, mut staying) = (BTreeMap::new(), HashSet::new());
+    for shown in std::mem::take(timeline) {
+        let between = precedes.get(&shown.event.id);
+        if let Some(Between { parents, before, is_ancestor }) = between
+            && let Some(Place { commit, .. }) = listing(txn, room, before)
+        {
+            let (gap, first) = gaps
+                .entry(commit)
+                .or_insert_with(|| (Gap::before(txn, server_name, room, commit), Vec::new()));
+            let places = Vec::from_iter(parents.iter().filter_map(|id| listing(txn, room, id)));
+            let in_gap = places.iter().filter(|place| place.commit == commit && place.index < 0);
+            let free = in_gap.max().map(|parent| gap.free_index_after(txn, parent.index));
+            let fits = free != Some(None)
+                && places.iter().all(|place| *place < Place { commit, index: 0 })
+                && !parents.iter().any(|id| staying.contains(id));
+            if fits || *is_ancestor {
+                match free.flatten() {
+                    Some(index) => gap.put(txn, [(index, shown)]),
+                    None => first.push(shown),
+                }
+                continue;
+            }
+        }
+        staying.insert(shown.event.id.clone());
+        timeline.push(shown);
+    }
+    gaps.into_values().for_each(|(gap, first)| gap.put_first(txn, first));
 }
 
-fn commit_listing(rows: &Rows, room: &RoomId, id: &EventId) -> Option<CommitNo> {
-    Some(events::find(rows, room, id).filter(|known| known.in_timeline)?.place.commit)
+fn listing(rows: &Rows, room: &RoomId, id: &EventId) -> Option<Place> {
+    Some(events::find(rows, room, id).filter(|known| known.in_timeline)?.place)
 }
 
-fn put_before(
-    txn: &mut Txn,
-    server_name: &ServerName,
-    room: &RoomId,
-    commit: CommitNo,
-    mut earlier: Vec<TimelineEvent>,
-) {
-    earlier.retain(|shown| commit_listing(txn, room, &shown.event.id).is_none());
-    let moved = moved_since(txn, server_name, room, commit);
-    let end = timeline::first_index(txn, room, commit);
-    let stored = (end - earlier.len() as i64..).zip(earlier).map(|(index, shown)| Stored {
-        shown: TimelineEvent { backfill: true, audience: rebase(shown.audience, &moved), ..shown },
-        place: Place { commit, index },
-        in_timeline: true,
-        gap: false,
-        tally: Tally::default(),
-    });
-    timeline::extend(txn, room, stored.collect());
+impl<'a> Gap<'a> {
+    fn before(rows: &Rows, server_name: &ServerName, room: &'a RoomId, commit: CommitNo) -> Self {
+        Self { room, commit, moved: moved_since(rows, server_name, room, commit) }
+    }
+
+    fn put_first(&self, txn: &mut Txn, earlier: Vec<TimelineEvent>) {
+        let end =
+            timeline::indexes_after(txn, self.room, self.commit, i64::MIN).next().unwrap_or(0);
+        let count = earlier.len() as i64;
+        self.put(txn, (-count..).map(|step| end + step * SPACING).zip(earlier));
+    }
+
+    fn put(&self, txn: &mut Txn, events: impl IntoIterator<Item = (i64, TimelineEvent)>) {
+        for (index, shown) in events {
+            if listing(txn, self.room, &shown.event.id).is_none() {
+                let audience = rebase(shown.audience, &self.moved);
+                let shown = TimelineEvent { backfill: true, audience, ..shown };
+                let (place, tally) = (Place { commit: self.commit, index }, Tally::default());
+                let stored = Stored { shown, place, in_timeline: true, gap: false, tally };
+                timeline::extend(txn, self.room, vec![stored]);
+            }
+        }
+    }
+
+    /// Disk formats 2 and 3 left none.
+    fn free_index_after(&self, rows: &Rows, index: i64) -> Option<i64> {
+        let taken = timeline::indexes_after(rows, self.room, self.commit, index);
+        let taken = [index].into_iter().chain(taken.take(MOST_PASSED_OVER));
+        let mut pairs = taken.tuple_windows().take_while(|(before, _)| *before < 0);
+        let (before, next) = pairs.find(|(before, next)| next - before > 1)?;
+        Some(before + LATE_SPACING.min((next - before) / 2))
+    }
 }
 
 fn moved_since(

@@ -1,6 +1,6 @@
 //! The order of a room's events, and of the events that relate to each.
 //!
-//! History that fills a gap is kept under the commit after the gap, counting down from -1.
+//! History that fills a gap is kept under the commit after the gap, at indexes below 0.
 
 use std::ops::Bound;
 
@@ -95,9 +95,16 @@ pub fn add_relation(txn: &mut Txn, room: &RoomId, event: &Event, Place { commit,
     }
 }
 
-/// The index of a commit's oldest event.
-pub fn first_index(rows: &Rows, room: &RoomId, commit: CommitNo) -> i64 {
-    TIMELINE.scan(rows, (room, commit)).next().map_or(0, |row| row.key.2)
+/// The indexes of a commit's events, from the first above `index`.
+pub fn indexes_after(
+    rows: &Rows,
+    room: &RoomId,
+    commit: CommitNo,
+    index: i64,
+) -> impl Iterator<Item = i64> {
+    let first_run = (room, commit, index.saturating_sub(IDS_PER_ROW as i64));
+    let runs = TIMELINE.range(rows, first_run..=(room, commit, i64::MAX));
+    runs.flat_map(|run| (run.key.2..).take(run.value.ids.len())).filter(move |it| *it > index)
 }
 
 /// A redaction removes `m.relates_to`, so the event stops being anyone's child.

@@ -12,7 +12,9 @@ use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, RoomVersionId};
 use serde_json::Value;
 
 use crate::{
-    creation, hosted, invites,
+    creation,
+    gaps::survey,
+    hosted, invites,
     omitted::Returned,
     order,
     tables::{HEADS, TRANSACTIONS},
@@ -142,6 +144,7 @@ pub fn receive_events(server: &Server, txn: &mut Txn, command: ReceiveEvents) ->
     if matches!(command.source, Source::RemoteJoin(_) | Source::Handshake) {
         command.events.iter().try_for_each(|event| order::of_handshake(txn, event))?;
     }
+    survey::record(server, txn, &command.room)?;
     let mut turn = Turn::new(server, txn, &command.room);
     match &command.source {
         Source::RemoteJoin(version) => turn = turn.with_version(version)?,

@@ -1,5 +1,7 @@
 //! Says what is missing from a gap in a room's timeline, and what a gap has left unsettled.
 
+pub mod survey;
+
 use std::collections::HashMap;
 
 use halyard_graph::Server;
@@ -15,7 +17,7 @@ use ruma::OwnedEventId;
 use crate::{queries::read, tables::MISSING};
 
 const MAX_ROWS_READ: usize = 10_000;
-/// Disk formats 2 and 3 have no rows of missing parents, so a commit's oldest events are looked at too.
+/// Disk format 2 has no trace of missing parents, so a commit's oldest events are looked at too.
 const OLDEST_EXAMINED: u32 = 20;
 
 pub fn read_gap(
@@ -24,10 +26,13 @@ pub fn read_gap(
     ReadGap { room, position }: ReadGap,
 ) -> Result<HashMap<OwnedEventId, OwnedEventId>> {
     let mut open = HashMap::new();
-    for row in MISSING.scan(view, (&room,)).take(MAX_ROWS_READ) {
-        let listed = read_event(view, ReadEvent { room: room.clone(), event: row.value.clone() })?;
+    let recorded = MISSING.scan(view, (&room,)).map(|row| (row.key.1, row.value));
+    let unrecorded =
+        read(server, view, &room, |graph| Ok(survey::unrecorded_parents(view, &room, graph)))?;
+    for (parent, child) in recorded.chain(unrecorded.unwrap_or_default()).take(MAX_ROWS_READ) {
+        let listed = read_event(view, ReadEvent { room: room.clone(), event: child.clone() })?;
         if listed.is_some_and(|listed| listed.cursor.position == position) {
-            open.insert(row.key.1, row.value);
+            open.insert(parent, child);
         }
     }
     let oldest = ReadTimeline {

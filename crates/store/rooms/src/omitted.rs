@@ -13,7 +13,9 @@ use halyard_protocol::{
 use ruma::{EventId, OwnedEventId, OwnedRoomId};
 
 use crate::{
-    errands, order, queries,
+    errands,
+    gaps::survey,
+    order, queries,
     tables::HEADS,
     turn::{Turn, unknown_room},
 };
@@ -43,6 +45,7 @@ pub fn join_room(server: &Server, txn: &mut Txn, command: JoinRoom) -> Result<Re
     };
     receive.events.iter().try_for_each(|event| order::of_handshake(txn, event))?;
     txn.need_time()?;
+    survey::record(server, txn, &room)?;
     let received = {
         let mut turn = Turn::new(server, txn, &room).with_version(version)?;
         Returned { guards, ..Returned::among(&turn, &receive) }.receive(&mut turn, &receive)?

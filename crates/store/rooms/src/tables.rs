@@ -28,12 +28,13 @@ pub const TRANSACTIONS: Table<
     (OwnedRoomId, OwnedUserId, OwnedDeviceId, String, String),
     OwnedEventId,
 > = Table::new(70);
-const CAVEATS: Table<(OwnedRoomId, OwnedEventId), Caveats> = Table::new(75);
+pub const CAVEATS: Table<(OwnedRoomId, OwnedEventId), Caveats> = Table::new(75);
 const DEPARTURES: Table<(OwnedRoomId, OwnedServerName), EventNo> = Table::new(76).undoable();
 const CAUSES: Table<(OwnedRoomId, OwnedServerName), EventNo> = Table::new(197).undoable();
 const DOUBTS: Table<(OwnedRoomId, OwnedEventId), Doubt> = Table::new(77).undoable();
 const SEALS: Table<(OwnedRoomId,), Seal> = Table::new(78).undoable();
-const ENTRIES: Table<(OwnedRoomId,), EventNo> = Table::new(190);
+/// With 0 if there is none. Only a room of disk format 2 or 3 has no row: see `gaps::survey`.
+pub const ENTRIES: Table<(OwnedRoomId,), EventNo> = Table::new(190);
 /// As in [`Writes::missing`].
 pub const MISSING: Table<(OwnedRoomId, OwnedEventId), OwnedEventId> = Table::new(191);
 
@@ -120,7 +121,8 @@ pub fn write(txn: &mut Txn, room: &RoomId, earlier: &Head, writes: &Writes) {
     writes.seal.iter().for_each(|seal| SEALS.put(txn, (room,), seal));
     writes.departures.iter().for_each(|(server, last)| DEPARTURES.put(txn, (room, server), last));
     writes.causes.iter().for_each(|(server, cause)| CAUSES.put(txn, (room, server), cause));
-    writes.entry.iter().for_each(|entry| ENTRIES.put(txn, (room,), entry));
+    let entry = writes.entry.or((earlier.last_event() == 0).then_some(0));
+    entry.iter().for_each(|entry| ENTRIES.put(txn, (room,), entry));
     for (parent, listed) in &writes.missing {
         match listed {
             Some(_) if MISSING.contains(txn, (room, parent)) => {}

@@ -5,15 +5,20 @@
 
 use std::{cell::OnceCell, collections::HashSet, sync::Arc};
 
+use halyard_model::Between;
 use ruma::{EventId, OwnedEventId, events::TimelineEventType};
 
 use crate::{
-    EventNo, Graph, Marks, Node,
+    Caveats, EventNo, Graph, Marks, Node,
     batch::{Arrival, Batch},
-    change::Shown,
+    change::{Placement, Shown},
     contested::is_empty_event,
     past::JoinedAt,
+    storage::Verdict,
 };
+
+/// How many ancestors are looked at to find those that a late event is listed after.
+const MAX_HIDDEN_PASSED: usize = 64;
 
 impl Graph<'_> {
     /// Finds the late arrivals. The outliers that came with our join have no marks, and are known by
@@ -67,13 +72,13 @@ impl Graph<'_> {
 
     /// Marks these and all that they reference, through every event that may not be in the timeline.
     /// Returns the missing parents that nothing had led to before.
-    pub(super) fn mark_late(
+    pub(crate) fn mark_late(
         &mut self,
         mut pending: Vec<OwnedEventId>,
         precedes: Option<EventNo>,
         batch: Option<&Batch>,
     ) -> Vec<OwnedEventId> {
-        let mut missing = Vec::new();
+        let (mut missing, mut cleared) = (Vec::new(), Vec::new());
         while let Some(id) = pending.pop() {
             let held = self.find(&id);
             if held.as_ref().is_some_and(|held| !may_be_hidden(held)) {
@@ -85,6 +90,7 @@ impl Graph<'_> {
                 marks.precedes = marks.precedes.into_iter().chain(precedes).min();
             });
             if has_changed {
+                cleared.extend(held.clone().filter(|it| self.failed_before_our_join(it)));
                 match (held, batch.and_then(|batch| batch.get(&id))) {
                     (Some(held), _) => pending.extend(self.ancestors_of(&held)),
                     (None, Some(arrival)) => pending.extend(arrival.pdu.references().cloned()),
@@ -95,12 +101,49 @@ impl Graph<'_> {
                 }
             }
         }
+        cleared.sort_unstable_by_key(|message| (message.pdu.fields.depth, message.no));
+        cleared.into_iter().for_each(|message| self.list_as_history(&message));
         missing
+    }
+
+    /// Whether it is a soft-failed message from before our join, which passes at its own place.
+    fn failed_before_our_join(&self, event: &Node) -> bool {
+        event.verdict == Verdict::SoftFailed
+            && event.is_message()
+            && !is_empty_event(event)
+            && self.entry_after(event).is_some()
+            && event.states.is_some_and(|states| self.check_against(event, states.before).is_ok())
+    }
+
+    /// Takes back a soft failure, which the message would have been spared if its descendant had come first.
+    fn list_as_history(&mut self, message: &Node) {
+        self.store(Node { verdict: Verdict::Accepted, ..message.clone() });
+        self.add_caveat(message.id(), |caveats| caveats.is_past = true);
+        let gap = !self.missing_parents(message.id()).is_empty();
+        let (event, shown) = (message.no, Shown::Late(None));
+        self.placed.retain(|placement| placement.event != event);
+        self.placed.push(Placement { event, shown, gap, ours: false, transaction: None });
     }
 
     /// What a late event goes before: its earliest shown descendant if known, or else our join.
     pub(crate) fn shown_after(&self, descendant: Option<EventNo>) -> Option<Arc<Node>> {
         descendant.map(|it| self.node(it)).or_else(|| self.entry())
+    }
+
+    /// Where a late event goes, given its earliest shown `descendant` if that is known.
+    pub(crate) fn place_in_history(
+        &self,
+        event: &Node,
+        descendant: Option<EventNo>,
+    ) -> Option<Between> {
+        let before = self.shown_after(descendant)?.id().clone();
+        let mut parents = event.pdu.fields.prev_events.clone();
+        for next in 0..MAX_HIDDEN_PASSED {
+            let Some(id) = parents.get(next) else { break };
+            let hidden = self.find(id).filter(|parent| may_be_hidden(parent));
+            parents.extend(hidden.iter().flat_map(|it| it.pdu.fields.prev_events.clone()));
+        }
+        Some(Between { parents, before, is_ancestor: descendant.is_some() })
     }
 
     /// Does for a local event what `show` does for another server's.
@@ -117,6 +160,17 @@ impl Graph<'_> {
         for parent in parents.into_iter().filter(|id| id.as_str().len() <= ruma::ID_MAX_BYTES) {
             self.missing.entry(parent).or_insert_with(|| Some(listed.clone()));
         }
+    }
+
+    /// The event before whose commit a missing parent with these caveats belongs.
+    pub fn gap_for_parent(&self, parent: &Caveats) -> Option<OwnedEventId> {
+        // A query's rows may be newer than its head.
+        let held = |no: EventNo| (no <= self.head.last_event).then(|| self.node(no));
+        let listed = |orphan: Arc<Node>| match may_be_hidden(&orphan) {
+            true => held(self.marks(orphan.id()).precedes?),
+            false => Some(orphan),
+        };
+        parent.orphans.iter().find_map(|orphan| Some(listed(held(*orphan)?)?.id().clone()))
     }
 
     /// The parents of an event that have no place in the graph.

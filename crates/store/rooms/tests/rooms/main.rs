@@ -3,6 +3,7 @@
 mod contested;
 mod dishonest;
 mod local;
+mod old_rooms;
 mod originals;
 mod readers;
 mod remote;

@@ -298,8 +298,15 @@ fn a_huge_batch_hides_nothing_that_current_state_allows() {
 /// `old <- hello <- Bob goes <- later <- Ann joins`, and a queue brings the first four after the join.
 #[test]
 fn a_message_from_before_our_join_is_history_although_its_sender_has_gone() {
-    let cases = [(BOB, 1, true), (ADMIN, 4, true), (ADMIN, 1, false)];
-    for ((by, batch, is_listed), is_repeated) in
+    // Who removes Bob, how many events come at once, and how many in all.
+    let cases = [
+        (BOB, 1, 4, true),
+        (ADMIN, 4, 4, true),
+        (ADMIN, 1, 2, false),
+        (ADMIN, 1, 4, true),
+        (ADMIN, 2, 4, true),
+    ];
+    for ((by, batch, count, is_listed), is_repeated) in
         cases.into_iter().flat_map(|it| [(it, false), (it, true)])
     {
         let mut scene = Scene::outside(V11);
@@ -316,7 +323,7 @@ fn a_message_from_before_our_join_is_history_although_its_sender_has_gone() {
         let join = scene.history.append(member(ANN, ANN, "join"));
         scene.receive(scene.history.join(&join));
         // Until the rest comes, nothing tells a kicked user's message from one that he has backdated.
-        for some in events[..if is_listed { 4 } else { 2 }].chunks(batch) {
+        for some in events[..count].chunks(batch) {
             let mut request = scene.history.push(&Vec::from_iter(some));
             scene.history.bridge_gap(&mut request, &events[0]);
             let is_synced = scene.receive(request).is_some_and(|it| !timeline(&it).is_empty());

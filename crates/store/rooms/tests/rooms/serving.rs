@@ -279,3 +279,15 @@ fn a_kick_ends_every_invite_that_was_offered() {
         }
     }
 }
+
+/// `said <- {Cara joins <- the room closes, redaction}`, where the merge undoes her join.
+#[test]
+fn a_redaction_that_tells_a_server_that_it_is_out_still_names_its_target() {
+    let (mut scene, _) = Scene::joined(RoomVersionId::V10);
+    let said = scene.remote(message(BOB, "oops"));
+    scene.remote(member("@cara:c.test", "@cara:c.test", "join"));
+    scene.remote(setting(ADMIN, "join_rules", json!({"join_rule": "invite"})));
+    let redaction = scene.history.add(&[&said], redaction(BOB, &said));
+    scene.push(&[&redaction]);
+    assert_eq!(scene.sent_to("c.test").last().unwrap()["redacts"], json!(said));
+}

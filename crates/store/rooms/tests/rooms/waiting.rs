@@ -2,6 +2,7 @@
 
 use halyard_protocol::{
     errands::{JoinRoom, PassOver},
+    history::ReadEvent,
     rooms::Source,
 };
 use ruma::RoomVersionId::V11;
@@ -101,4 +102,21 @@ fn an_omitted_ban_that_did_not_stand_in_ends_a_join_that_was_made_meanwhile() {
     scene.commit();
     let request = ReceiveEvents { outliers: vec![signed], ..scene.history.push(&[]) };
     assert_eq!(deltas(&scene.receive(request).unwrap()), [(BEN, Some(&ban))]);
+}
+
+/// `first <- second <- later`, where the two that waited come back one at a time.
+#[test]
+fn what_waited_behind_another_waiting_event_is_listed_in_its_place() {
+    let (mut scene, _) = Scene::joined(V11);
+    scene.remote(member(CARA, CARA, "join"));
+    let [first, second] = ["one", "two"].map(|body| scene.history.append(message(CARA, body)));
+    let later = scene.history.append(message(BOB, "later"));
+    scene.receive(scene.claiming(&later, &later));
+    let room = scene.history.room.clone();
+    let events = [&second, &first].map(|id| scene.history.signed(id)).into();
+    scene.partition.write(PassOver { room: room.clone(), events }).unwrap();
+    scene.commit();
+    assert_eq!([&first, &second].map(|id| scene.push(&[id])), [None, None]);
+    let place = |event| scene.partition.read(ReadEvent { room: room.clone(), event }).unwrap();
+    assert!([first, second, later].map(|id| place(id).unwrap().cursor).is_sorted());
 }

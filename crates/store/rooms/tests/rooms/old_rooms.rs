@@ -1,0 +1,70 @@
+//! Rooms that were joined before our way in and the missing parents were recorded.
+
+use halyard_partition::Table;
+use halyard_protocol::rooms::{ReadGap, Source};
+use ruma::{OwnedRoomId, RoomVersionId::V11};
+
+use crate::*;
+
+const ENTRIES: Table<(OwnedRoomId,), u32> = Table::new(190);
+const MISSING: Table<(OwnedRoomId, OwnedEventId), OwnedEventId> = Table::new(191);
+
+impl Scene {
+    /// Leaves the room as disk format 3 had it.
+    fn drop_newer_rows(&mut self) {
+        let room = self.history.room.clone();
+        let dropped = self.partition.transact(room.as_str(), |txn| {
+            ENTRIES.delete(txn, (&room,));
+            MISSING.clear(txn, (&room,));
+            Ok(())
+        });
+        dropped.unwrap();
+        self.commit();
+    }
+}
+
+/// `old <- {crossing, just before <- Ann joins <- Ben joins <- Ann leaves}`
+#[test]
+fn a_walk_stops_at_a_join_that_an_earlier_release_made() {
+    let mut scene = Scene::outside(V11);
+    let old = scene.history.append(message(BOB, "old"));
+    scene.history.append(message(BOB, "just before"));
+    let join = scene.history.append(member(ANN, ANN, "join"));
+    scene.receive(scene.history.join(&join));
+    for draft in [member(BEN, BEN, "join"), member(ANN, ANN, "leave")] {
+        scene.remote(draft);
+    }
+    let crossing = scene.history.add(&[&old], message(BOB, "crossing"));
+    let entry = |scene: &mut Scene| match scene.partition.write(scene.history.push(&[&crossing])) {
+        Ok(Received::Missing { entry, .. }) => entry.map(|it| (it.depth, it.origin_server_ts)),
+        other => panic!("{other:?}"),
+    };
+    let recorded = entry(&mut scene).unwrap();
+    scene.drop_newer_rows();
+    assert_eq!(entry(&mut scene), Some(recorded));
+}
+
+/// `fork <- {aside, 30 messages} <- merge <- join`, where a page of history had all but `aside`.
+#[test]
+fn a_side_branch_that_an_earlier_release_did_not_fetch_is_asked_for() {
+    let mut scene = Scene::outside(V11);
+    let fork = scene.history.last();
+    let aside = scene.history.append(message(BOB, "aside"));
+    let mut page = vec![scene.history.add(&[&fork], message(BOB, "long"))];
+    page.extend((1..30).map(|_| scene.history.append(message(BOB, "long"))));
+    let merge = scene.history.add(&[&aside, &page[29]], message(BOB, "merge"));
+    page.push(merge.clone());
+    let join = scene.history.append(member(ANN, ANN, "join"));
+    scene.receive(scene.history.join(&join));
+    let position = scene.seen;
+    let mut request = scene.history.push(&Vec::from_iter(&page));
+    [&page[0], &merge].into_iter().for_each(|id| scene.history.bridge_gap(&mut request, id));
+    scene.receive(ReceiveEvents { source: Source::Backfill(join), ..request });
+    scene.drop_newer_rows();
+
+    for _ in ["before any new event", "after one"] {
+        let open = scene.partition.read(ReadGap { room: scene.history.room.clone(), position });
+        assert!(open.unwrap().contains_key(&aside));
+        scene.remote(message(BOB, "news"));
+    }
+}
