@@ -1,18 +1,31 @@
 # An ancestor can be listed on the wrong side of a gap
 
-Found by a model's review of [judging a branch in one commit](judging-a-branch-in-one-commit.md). Both forms are open.
+Found by a model's review of [judging a branch in one commit](judging-a-branch-in-one-commit.md). The second form is fixed.
 
 ## It is synced after a descendant
 
 With `A <- B <- C`, B cannot be fetched, C is shown, and A then comes alone. `known_issues/sync/ancestor_comes_after_descendant.py` shows it.
 
-There is no fix. Only B links them, so A looks just like a message on a side branch, which must be synced. Depth and timestamps do not
-tell the two apart, and keeping both out of sync would lose honest messages.
+There is no fix. Take a second history in which B does not cite A, so that A is a side branch, and must be synced. A is the same event in both,
+and C differs only in the id of a parent that we cannot get, which is a hash. Their depths, timestamps and states can all be equal. So any rule
+treats the two alike, and either syncs the ancestor late or loses the honest message. Where we do hold B, even
+[unsigned](bug-a-waiting-message-is-listed-last.md), A is kept out of sync.
 
-## It is listed before its own parent
+## It was listed before its own parent
 
-A and C come in one commit, and B later. `/messages` has B, A, C. `known_issues/sync/late_event_precedes_its_parent.py` shows it.
+A and C came in one commit, and B later. `/messages` had B, A, C, since history can only be [filed before a commit](filling-gaps-in-a-timeline.md).
 
-This one is ours, and was not attempted. A commit's events have consecutive indexes, which tokens name, so history can only be
-[filed before all of them](filling-gaps-in-a-timeline.md). Committing each side of a gap by itself would mend this case, but not a parent
-that was filed in the gap before its child. That needs indexes with room between them, and so a new format for tokens and rows.
+Events that are shallow enough to lie behind a branch's gap are now committed first, so each gap has a commit of its own. A client that syncs
+both at once gets `limited` and C, and pages back to B and A. A branch stays whole if its later part builds on an event of the earlier that is itself
+on a claim, since that event is judged by what is built on it.
+
+`an_event_that_comes_after_its_parent_and_child_is_listed_between_them` in `crates/halyard/tests/federation/backfill.rs` shows it.
+
+## Fetched history is listed before a parent that came first
+
+With `A <- B <- C`, where C is our join or cites A too, A comes in a transaction and is filed before C. B is then fetched, and goes before A.
+`known_issues/sync/fetched_history_precedes_its_parent.py` shows it.
+
+There is [room after A](bug-a-late-event-was-listed-before-the-start.md), but a gap is fetched only when a client reaches its front. That client's
+token may by then be before A, and it would never meet B. A wrong order was preferred to a missing message. A fix must fetch at each
+event that lacks a parent, and leave room for any number of pages there. That was not built.

@@ -318,16 +318,52 @@ impl Branch {
     pub fn split_off_older(&mut self) -> Option<Self> {
         let mut order = self.parents_first();
         order.truncate(order.len() / 2);
+        self.split_off(order)
+    }
+
+    /// Takes out the outliers and the events that may lie behind the newest gap. Only what is missing
+    /// before a commit can be filed in its place later.
+    pub fn split_off_before_gap(&mut self) -> Option<Self> {
+        let depth = |event: &Pdu| event.signed.pdu.parse::<Moment>().map_or(0, |it| it.depth);
+        let is_bridged = |id: &OwnedEventId| self.state_before.contains_key(id);
+        let bridged = self.state_before.keys().filter_map(|id| self.event(id));
+        let gap =
+            bridged.filter(|event| !self.is_history(event)).map(depth).max()?.checked_sub(1)?;
+        let (mut older, mut on_claim, mut newer) = (Vec::new(), HashSet::new(), HashSet::new());
+        for id in self.parents_first() {
+            let event = self.event(&id)?;
+            let mut cited = event.prev_events.iter().chain(&event.auth_events);
+            let builds_on_claim = cited.clone().any(|id| on_claim.contains(id));
+            if depth(event) < gap && !cited.any(|id| newer.contains(id)) {
+                on_claim.extend((builds_on_claim || is_bridged(&id)).then(|| id.clone()));
+                older.push(id);
+            } else if builds_on_claim {
+                // An event on a claim is judged together with those that build on it.
+                return None;
+            } else {
+                newer.insert(id);
+            }
+        }
+        older.retain(|id| !self.placed.contains(id));
+        self.split_off(older)
+    }
+
+    fn split_off(&mut self, order: Vec<OwnedEventId>) -> Option<Self> {
         if order.is_empty() {
             return None;
         }
-        let mut older = Self { lost: self.lost.clone(), ..Self::default() };
+        let mut older = Self { lost: self.lost.clone(), entry: self.entry, ..Self::default() };
         older.add_outliers(std::mem::take(&mut self.outliers).into_values());
         for id in order {
             older.state_before.extend(self.state_before.remove_entry(&id));
             older.add(self.events.remove(&id)?.1);
         }
         Some(older)
+    }
+
+    /// For a part that was split off and committed, since events may wait behind it too.
+    pub fn take_back(&mut self, older: Self) {
+        self.events.extend(older.events);
     }
 
     fn parents_first(&self) -> Vec<OwnedEventId> {

@@ -105,6 +105,11 @@ impl Fetch<'_> {
             if branch.is_empty() {
                 return Ok(Vec::new());
             }
+            if self.is_news
+                && let Some(older) = branch.split_off_before_gap()
+            {
+                return Box::pin(self.in_turn(older, branch)).await;
+            }
             let command = branch.command(&self.room, source.clone());
             let (parents, outliers, tips) = match self.services.cluster.write(command).await {
                 Ok(Received::Done { rejected }) => return Ok(rejected),
@@ -136,13 +141,14 @@ impl Fetch<'_> {
         Err(Error::invalid_param("The events' history cannot be completed"))
     }
 
-    /// Commits the two halves of a branch that was too large for one commit.
+    /// Commits the two parts of a branch that cannot be one commit.
     async fn in_turn(&self, mut older: Branch, newer: &mut Branch) -> Result<Rejected> {
         let ids = older.ids();
         let mut rejected = self.rounds(&mut older, Source::Transaction).await?;
         newer.unchecked.extend(std::mem::take(&mut older.unchecked));
         newer.note_placed(ids.into_iter().filter(|id| older.holds(id)));
         rejected.extend(self.rounds(newer, Source::Transaction).await?);
+        newer.take_back(older);
         Ok(rejected)
     }
 

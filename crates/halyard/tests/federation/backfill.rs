@@ -424,3 +424,20 @@ async fn history_is_fetched_although_most_of_the_rooms_servers_are_gone() -> Res
     assert_eq!(history(&alice, &room, 10).await?, ["hello"]);
     Ok(())
 }
+
+/// `base <- a <- b <- c <- d <- e`, where `b` and `d` can be had only later.
+#[tokio::test]
+async fn an_event_that_comes_after_its_parent_and_child_is_listed_between_them() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let mut ids = vec![s.base.clone()];
+    for body in ["a", "b", "c", "d", "e"] {
+        ids.push(s.withheld(Draft::message(FAY, body), &ids[ids.len() - 1]).await?);
+    }
+    let [_, a, b, c, d, e] = &ids[..] else { unreachable!() };
+    [b, d].into_iter().try_for_each(|id| s.far.set_hidden(&s.room, id, true))?;
+    s.far.deliver(&s.room, &[a, c, e]).await?;
+    s.far.deliver(&s.room, &[b]).await?;
+    s.far.deliver(&s.room, &[d]).await?;
+    assert_eq!(history(&s.alice, &s.room, 10).await?, ["a", "b", "c", "d", "e"]);
+    Ok(())
+}

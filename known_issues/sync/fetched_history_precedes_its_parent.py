@@ -1,20 +1,26 @@
 """`/messages` has no event before its own parent.
 
-Bob's server has A <- B <- C, and cannot give B. It sends A and C together, and B later. With `--control` it can give B at once.
+Bob's server has A <- B <- C, and C also cites A. It cannot give A or B, and sends C. It then sends A, and B is fetched when Ann pages.
+With `--control` both are fetched.
 """
 
+import aiohttp
 from common import CONTROL, CannotTell, federated, run
 
 
-async def case(session):
+async def case(session: aiohttp.ClientSession) -> str | None:
     async with federated(session) as it:
         a = it.message(it.tip, "A")
         b = it.message(a, "B")
-        c = it.message(b, "C")
+        c = it.peer.build([a, b], it.bob, None, {"body": "C"})
+        it.withhold(a)
+        it.withhold(b)
+        await it.deliver(c)
+        it.peer.graph.add(a)
+        it.peer.graph.add(b)
         if not CONTROL:
-            it.withhold(b)
-        await it.deliver(a, c)
-        await it.deliver(b)
+            await it.deliver(a)
+        await it.ann.must("GET", f"/rooms/{it.room}/messages?dir=b&limit=100")
         page = await it.ann.must("GET", f"/rooms/{it.room}/messages?dir=f&limit=100")
         order = [event["content"]["body"] for event in page["chunk"] if "body" in event["content"]]
         if sorted(order) != list("ABC"):
