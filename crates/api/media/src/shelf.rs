@@ -8,24 +8,27 @@ use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 use anyhow::Context;
 use bytes::Bytes;
 use crc32fast::Hasher;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use halyard_model::{Error, Result};
 use object_store::{
     GetOptions, ObjectStore, ObjectStoreExt, PutPayload, RetryConfig, aws::AmazonS3Builder,
     local::LocalFileSystem, path::Path,
 };
 use serde::{Deserialize, Serialize};
-use tokio::task::spawn_blocking;
+use tokio::{sync::Semaphore, task::spawn_blocking};
 
 use crate::{
     Size,
     file::{File, Label, MediaId},
+    permits::wait_for,
 };
 
 /// A download holds this much at a time, and nothing of the store's while its reader is slow.
 const PIECE_BYTES: u64 = 512 << 10;
 /// A node that shares the folder's disk stops taking messages with half of this left.
 const DISK_RESERVE_BYTES: u64 = 1 << 30;
+/// A folder that hangs holds no more than these of the threads that logins and disks need too.
+const FOLDER_THREADS: usize = 64;
 const RETRY_TIME: Duration = Duration::from_secs(10);
 
 pub enum Place {
@@ -42,9 +45,11 @@ pub struct Bucket {
     pub secret_key: String,
 }
 
+#[derive(Clone)]
 pub struct Shelf {
     objects: Arc<dyn ObjectStore>,
     folder: Option<PathBuf>,
+    threads: Arc<Semaphore>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -88,6 +93,7 @@ pub fn path(id: &MediaId, size: Option<Size>) -> Path {
 
 impl Shelf {
     pub fn open(place: Place) -> anyhow::Result<Self> {
+        let threads = Arc::new(Semaphore::new(FOLDER_THREADS));
         match place {
             Place::Folder(folder) => {
                 let create = || {
@@ -96,7 +102,7 @@ impl Shelf {
                 };
                 create().with_context(|| format!("cannot create {}", folder.display()))?;
                 let objects = LocalFileSystem::new_with_prefix(&folder)?.with_fsync(true);
-                Ok(Self { objects: Arc::new(objects), folder: Some(folder) })
+                Ok(Self { objects: Arc::new(objects), folder: Some(folder), threads })
             }
             Place::Bucket(Bucket { name, region, endpoint, access_key_id, secret_key }) => {
                 let retry =
@@ -115,14 +121,32 @@ impl Shelf {
                         .with_allow_http(endpoint.starts_with("http://"))
                         .with_endpoint(endpoint);
                 }
-                Ok(Self { objects: Arc::new(bucket.build()?), folder: None })
+                Ok(Self { objects: Arc::new(bucket.build()?), folder: None, threads })
             }
         }
     }
 
+    /// Work on a folder keeps its thread when its caller leaves, and so must keep its permit.
+    async fn within_limit<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        work: impl FnOnce(Self) -> F,
+    ) -> Result<T> {
+        let work = work(self.clone());
+        if self.folder.is_none() {
+            return work.await;
+        }
+        let permit = wait_for(self.threads.clone()).await?;
+        tokio::spawn(work.map(|outcome| (outcome, permit).0)).await.map_err(failed)?
+    }
+
     /// Returns once the file would survive a loss of power.
     pub async fn put(&self, path: &Path, label: &Label, bytes: Bytes) -> Result<()> {
-        if let Some(disk) = self.folder.as_ref().and_then(|it| rustix::fs::statvfs(it).ok())
+        self.within_limit(|shelf| shelf.write(path.clone(), label.clone(), bytes)).await
+    }
+
+    async fn write(self, path: Path, label: Label, bytes: Bytes) -> Result<()> {
+        let measure = || self.folder.and_then(|it| rustix::fs::statvfs(&it).ok());
+        if let Some(disk) = spawn_blocking(measure).await.map_err(failed)?
             && disk.f_bavail * disk.f_frsize < DISK_RESERVE_BYTES + bytes.len() as u64
         {
             return Err(Error::refused(
@@ -131,7 +155,7 @@ impl Shelf {
                 "The server's disk has no room for files",
             ));
         }
-        let (label, file) = (label.clone(), bytes.clone());
+        let file = bytes.clone();
         let heading = spawn_blocking(move || {
             let (length, crc32) = (file.len() as u64, checksum_of(&label, &file).finalize());
             Heading { label, seal: Some(Seal { length, crc32 }) }
@@ -139,7 +163,7 @@ impl Shelf {
         let heading = heading.await.map_err(failed)?;
         let line = serde_json::to_string(&heading).expect("a label is text") + "\n";
         let object = PutPayload::from_iter([line.into(), bytes]);
-        self.objects.put(path, object).await.map(drop).map_err(failed)
+        self.objects.put(&path, object).await.map(drop).map_err(failed)
     }
 
     /// A file that is damaged gives an error, at the latest in place of its last piece.
@@ -160,6 +184,10 @@ impl Shelf {
     }
 
     async fn get(&self, path: Path) -> Result<Stored> {
+        self.within_limit(|shelf| shelf.read(path)).await
+    }
+
+    async fn read(self, path: Path) -> Result<Stored> {
         let first = GetOptions::new().with_range(Some(0..PIECE_BYTES));
         let found = match self.objects.get_opts(&path, first).await {
             Ok(found) => found,
@@ -180,13 +208,15 @@ impl Shelf {
         if seal.is_some_and(|seal| seal.length != length) || differs(&checksum, PIECE_BYTES) {
             return Ok(Stored::Damaged);
         }
-        let (objects, held_bytes, name) = (self.objects.clone(), first.len(), path.clone());
+        let (held_bytes, name) = (first.len(), path.clone());
         let starts = stream::iter((PIECE_BYTES..end).step_by(PIECE_BYTES as usize));
         let rest = starts.then(move |start| {
-            let (objects, path, stop) = (objects.clone(), path.clone(), start + PIECE_BYTES);
-            async move {
-                Ok((objects.get_range(&path, start..end.min(stop)).await.map_err(failed)?, stop))
-            }
+            let (shelf, path, stop) = (self.clone(), path.clone(), start + PIECE_BYTES);
+            let read = move |shelf: Self| async move {
+                let piece = shelf.objects.get_range(&path, start..end.min(stop)).await;
+                Ok((piece.map_err(failed)?, stop))
+            };
+            async move { shelf.within_limit(read).await }
         });
         let checked = rest.map(move |read: Result<(Bytes, u64)>| {
             let (piece, stop) = read?;
@@ -211,4 +241,34 @@ fn damaged(path: &Path) -> Error {
 fn failed(cause: impl std::fmt::Display) -> Error {
     tracing::warn!(%cause, "the store for media failed");
     Error::unavailable("the store for media failed")
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::fs::{CWD, FileType, Mode, mknodat};
+    use tokio::{runtime::Builder, time::timeout};
+
+    use super::*;
+
+    /// Opening a pipe hangs until it has a writer.
+    #[test]
+    fn a_folder_that_hangs_leaves_threads_for_other_work() {
+        let (folder, id) = (tempfile::tempdir().unwrap(), MediaId::random());
+        let pipe = folder.path().join(path(&id, None).as_ref());
+        fs::create_dir_all(pipe.parent().unwrap()).unwrap();
+        mknodat(CWD, &pipe, FileType::Fifo, Mode::RWXU, 0).unwrap();
+        let shelf = Shelf::open(Place::Folder(folder.path().into())).unwrap();
+        let mut runtime = Builder::new_current_thread();
+        let runtime =
+            runtime.enable_time().max_blocking_threads(FOLDER_THREADS + 1).build().unwrap();
+        let other_work = runtime.block_on(async {
+            for _ in 0..2 * FOLDER_THREADS {
+                assert!(timeout(Duration::from_millis(1), shelf.file(&id)).await.is_err());
+            }
+            timeout(Duration::from_secs(30), spawn_blocking(|| ())).await
+        });
+        let _writer = fs::File::options().read(true).write(true).open(pipe).unwrap();
+        drop(runtime);
+        assert!(other_work.is_ok());
+    }
 }
