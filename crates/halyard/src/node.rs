@@ -147,9 +147,8 @@ impl Node {
             let feed = Feed::start(cluster.clone()).await;
             self.monitor.watch_feed(feed.clone());
             self.vitals.feed.get_or_init(|| feed.clone());
-            if node.has(Role::Relay) {
-                halyard_relay::start(&cluster, &feed);
-            }
+            // A worker may have to stand in for the relays.
+            halyard_relay::start(&cluster, &feed);
             if let Some(address) = node.client_listen {
                 let media = config.media.open().context("cannot open the store for media")?;
                 let services = self.start_worker(cluster.clone(), feed)?;

@@ -76,13 +76,25 @@ pub fn upstream_of(map: &ClusterMap, name: &str, own: &Node) -> Upstream {
         })
         .map(|(_, (_, node))| node.address.clone());
     let relays = sources.by_ref().take(RELAYS_TRIED).collect_vec();
-    let log = match are_few {
+    let mut log = match are_few {
         true if relays.len() < RELAYS_TRIED => LogUse::AfterRelays,
         true => LogUse::IfNoRelayIsReached,
         false if map.nodes.len() <= CALLERS_OF_LOG => LogUse::IfNoRelayIsReached,
         false => LogUse::Never,
     };
-    let spare_relays = sources.take(RELAYS_TRIED).collect();
+    let mut spare_relays = sources.take(RELAYS_TRIED).collect_vec();
+    if log == LogUse::Never && own_place.is_none() {
+        let stand_ins = stand_ins(map);
+        if stand_ins.iter().any(|(worker, _)| *worker == name) {
+            log = LogUse::IfNoRelayIsReached;
+        } else {
+            let nearest =
+                stand_ins.into_iter().k_smallest_by_key(RELAYS_TRIED, |(worker, node)| {
+                    (!node.live, affinity(worker, name))
+                });
+            spare_relays.extend(nearest.map(|(_, node)| node.address.clone()));
+        }
+    }
     Upstream { relays, spare_relays, log, all_relays: tree.len() }
 }
 
@@ -92,6 +104,15 @@ fn relay_tree(map: &ClusterMap) -> Vec<(&String, &Node)> {
         node.roles.contains(&Role::Relay) && !node.roles.contains(&Role::Log) && !node.draining
     };
     map.nodes.iter().filter(|(_, node)| is_relay(node)).collect()
+}
+
+/// The workers through which others reach the log when they reach no relay. As many as the log has
+/// top relays, so that it has no more readers then.
+fn stand_ins(map: &ClusterMap) -> Vec<(&String, &Node)> {
+    let is_worker = |node: &Node| {
+        node.roles.contains(&Role::Sync) && !node.roles.contains(&Role::Relay) && !node.draining
+    };
+    map.nodes.iter().filter(|(_, node)| is_worker(node)).take(TOP_RELAYS).collect()
 }
 
 /// Where a node may open its line, best first.
@@ -225,6 +246,24 @@ mod tests {
         let log_use = |nodes| upstream_of(&map_of(Role::Relay, nodes), "sync-1", &worker).log;
         assert_eq!([13, 88].map(log_use), [LogUse::IfNoRelayIsReached; 2]);
         assert_eq!(log_use(89), LogUse::Never);
+    }
+
+    #[test]
+    fn in_a_larger_one_twelve_workers_stand_in_for_the_relays() {
+        let mut map = map_of(Role::Relay, 100);
+        for (kind, role) in [("store", Role::Store), ("sync", Role::Sync)] {
+            let names = (0..200).map(|n| format!("{kind}-{n}"));
+            map.nodes.extend(names.map(|name| (name.clone(), Node::new(name, [role]))));
+        }
+        let others = map.nodes.iter().filter(|(_, node)| !node.roles.contains(&Role::Relay));
+        let (rest, callers): (Vec<_>, Vec<_>) = others
+            .map(|(name, node)| (name, upstream_of(&map, name, node)))
+            .partition(|(_, upstream)| upstream.log == LogUse::Never);
+        assert_eq!(callers.len(), TOP_RELAYS);
+        let is_caller = |address: &&String| callers.iter().any(|(name, _)| name == address);
+        let ways = |upstream: &Upstream| upstream.spare_relays.iter().filter(is_caller).count();
+        assert!(rest.iter().all(|(_, upstream)| ways(upstream) == RELAYS_TRIED));
+        assert!(callers.iter().all(|(_, upstream)| ways(upstream) == 0), "there is a loop");
     }
 
     #[test]
