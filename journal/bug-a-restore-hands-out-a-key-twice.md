@@ -17,8 +17,9 @@ fallback key serves until then. The cost is that a device without one cannot be 
 
 The fault check's judge used to allow a second claim after a restore, and no longer does.
 
-A later model-run test got a key twice after forcing onto old disks. A claim now uses up every key that was uploaded in an earlier epoch,
-and gives none of them. The device hears that it has none left only then.
+A later model-run test got a key twice after forcing onto old disks. If forcing finds a partition short of what the log ordered, the new
+epoch's number now says so. A claim then uses up every key from before that epoch, and gives none of them. The device hears that it has
+none left only then. A forced recovery that loses nothing keeps the keys.
 
 It also did so when the one disk of `serve` went back to a copy, and that has no fix. The disk is just as after a restart on the day of the
 copy, and a restart must keep the keys. The runbook says to back such a copy up and restore it.
@@ -26,5 +27,5 @@ copy, and a restart must keep the keys. The runbook says to back such a copy up 
 ## Test
 
 `a_restore_gives_out_no_key_twice_and_has_the_device_upload_new_ones` in `crates/halyard/tests/operations/backups.rs`, and
-`forcing_gives_out_no_one_time_key_whose_claim_it_gave_up` in `lost_history.rs` beside it.
+`forcing_gives_out_no_one_time_key_whose_claim_it_gave_up` and `and_keeps_them_if_it_loses_nothing` in `lost_history.rs` beside it.
 `known_issues/operator/rollback_gives_one_time_key_again.py` shows what is left.

@@ -110,7 +110,7 @@ async fn answer_server(
     Signed { body, .. }: Signed<server_claim::Request>,
 ) -> ApiResult<server_claim::Response> {
     let (local, _) = remote::split_by_server(&ctx, body.one_time_keys);
-    // The stamp tells the partition which keys are of an earlier epoch.
+    // The stamp tells the partition which keys are from before a loss of history.
     let stamp = Stamp::of_request(&ctx.feed.current());
     let (keys, failure) = stamped(Some(stamp), claim_local(&ctx, local)).await;
     Ok(server_claim::Response::new(unless_empty(keys, failure)?))

@@ -20,6 +20,21 @@ const REIGNS_ONCE_KEPT: usize = 1024;
 /// history that was lost.
 pub const MAP_VERSION_LEAP: u64 = 1 << 32;
 
+/// The bits of an epoch's number that are all set if it [follows a loss](Epoch::follows_loss).
+const KIND_OF_EPOCH: u64 = 0xffff;
+
+impl Epoch {
+    /// Makes the number of a forced recovery's epoch from a random one.
+    pub fn forced(random: u64, follows_loss: bool) -> Self {
+        Self(if follows_loss { random | KIND_OF_EPOCH } else { random & !1 })
+    }
+
+    /// Whether forcing gave up commits that the log had ordered, then or before.
+    pub fn follows_loss(self) -> bool {
+        self.0 & KIND_OF_EPOCH == KIND_OF_EPOCH
+    }
+}
+
 /// The bits of a reign's number that are all clear if it is [provisional](Frontier::is_provisional).
 const KIND_OF_REIGN: u32 = 0xff;
 
@@ -84,6 +99,11 @@ impl Frontier {
 
     pub fn era(&self) -> Era {
         self.era_at(self.position)
+    }
+
+    /// Whether a forced recovery may have given up commits that came after `position`.
+    pub fn may_have_lost_after(&self, position: Position) -> bool {
+        self.epoch.follows_loss() && self.was_renewed_after(position)
     }
 
     /// Whether a restore or a forced recovery came after `position`.

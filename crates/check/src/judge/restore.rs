@@ -28,24 +28,20 @@ pub fn survivors(record: &Record, restore: &Restore) -> Record {
     let key_changes = record.key_changes.iter_mut().map(|change| &mut change.span);
     let logins = record.logins.iter_mut().flat_map(|l| once(&mut l.import).chain(&mut l.logout));
     let keys = &mut record.one_time_keys;
+    // No claim is undone. A restore takes every earlier key for claimed, and forcing may.
+    let earlier = &restore.before.one_time_keys;
+    keys.doubtful_claims -= earlier.doubtful_claims;
     if restore.is_one_position {
-        // A restore takes every earlier key for claimed, and undoes no claim.
-        let earlier = &restore.before.one_time_keys;
         let claimed: HashSet<_> = earlier.claimed.iter().map(|(key, _)| key).collect();
         let dropped = earlier.uploaded.iter().filter(|(key, _)| !claimed.contains(key));
         keys.claimed.extend(dropped.cloned());
-        keys.doubtful_claims -= earlier.doubtful_claims;
+    } else {
+        keys.uploaded.retain(|(_, span)| span.start >= restore.at);
     }
-    let key_spans = keys.uploaded.iter_mut().chain(&mut keys.claimed).map(|(_, span)| span);
-    let key_spans = key_spans.filter(|_| !restore.is_one_position);
-    let spans =
-        messages.chain(versions).chain(notes).chain(key_changes).chain(logins).chain(key_spans);
+    let spans = messages.chain(versions).chain(notes).chain(key_changes).chain(logins);
     for span in spans.filter(|span| span.start < restore.at && span.end >= earliest) {
         *span = if span.start > latest { UNSENT } else { Span { end: NEVER, ..*span } };
     }
-    let undone =
-        keys.claimed.extract_if(.., |(_, span)| !restore.is_one_position && span.end == NEVER);
-    keys.doubtful_claims += undone.filter(|(_, span)| *span != UNSENT).count();
     record.messages.retain(|message| message.span != UNSENT);
     record
 }

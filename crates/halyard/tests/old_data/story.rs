@@ -1,5 +1,7 @@
 //! What goes into a kept folder: a little of everything that the store holds.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Context, Result, ensure};
 use halyard_sim::{Device, Draft, Homeserver, RemoteServer, escape};
 use serde_json::{Value, json};
@@ -89,7 +91,10 @@ pub async fn tell(server: &Homeserver, far: &RemoteServer) -> Result<Kept> {
     let invited = bob.create_room(json!({ "invite": [ann.user_id], "name": "Jetty" })).await?;
     // The profile reaches the room in the background.
     let member = format!("{here}/state/m.room.member/{}", bob.user_id);
-    while ann.get(&member).await?["avatar_url"].is_null() {}
+    let deadline = Instant::now() + Duration::from_secs(180);
+    while ann.get(&member).await?["avatar_url"].is_null() {
+        ensure!(Instant::now() < deadline, "the profile never reaches the room");
+    }
     bob.say(&invited, "Before Ann joins").await?;
     bob.say(&room, "Unread").await?;
 

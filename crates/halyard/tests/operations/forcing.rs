@@ -273,7 +273,7 @@ async fn a_store_that_misses_a_part_of_forcing_keeps_the_copies_that_are_needed(
     Ok(())
 }
 
-async fn seal(site: &Site) -> Result<()> {
+pub async fn seal(site: &Site) -> Result<()> {
     let config = Config::load(&site.config("log-1"))?;
     config.network("operator")?.call(&config.log_addresses()[0], Suspend).await?;
     site.until("status", "a forced recovery has not finished").await
@@ -324,7 +324,11 @@ async fn forcing_goes_on_when_a_log_node_crashes_after_the_seal() -> Result<()> 
     let forcing = tokio::spawn(async move { output(&mut command, "").await });
     let config = Config::load(&site.config("log-1"))?;
     let (network, log) = (config.network("operator")?, &config.log_addresses()[0]);
-    while !network.call(log, Peek).await?.is_sealed {}
+    let sealed = async {
+        while !network.call(log, Peek).await?.is_sealed {}
+        anyhow::Ok(())
+    };
+    timeout(PATIENCE, sealed).await??;
     site.signal(&["store-1"], Signal::SIGSTOP)?;
     site.kill(&["log-2"]).await?;
     site.start(&["log-2"])?;

@@ -9,8 +9,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     load::{Counter, Load},
-    lost_history::exchange_disks,
-    site::{LOGS, PATIENCE, STORES, Site, copy_dir, node},
+    lost_history::{exchange_disks, until_listening},
+    site::{LOGS, PATIENCE, STORES, Site, copy_dir, eventually, node},
 };
 
 /// A cluster in which the `full` nodes have used up three quarters of their reserves.
@@ -28,9 +28,8 @@ async fn filled(nodes: &[&str], full: &[&str]) -> Result<(Site, Load)> {
         let free = metrics.lines().find_map(|it| it.strip_prefix("halyard_disk_free_bytes "));
         let free: f64 = free.context("no free space is shown")?.parse()?;
         fs::write(site.data(node).join("ballast"), vec![1; free as usize - (8 << 20)])?;
-        while !site.metrics(node).await?.contains("\nhalyard_disk_full 1\n") {
-            sleep(Duration::from_millis(100)).await;
-        }
+        let is_full = async || Ok(site.metrics(node).await?.contains("\nhalyard_disk_full 1\n"));
+        eventually("the disk is full", is_full).await?;
     }
     Ok((site, load))
 }
@@ -77,7 +76,8 @@ async fn a_leader_whose_followers_are_full_refuses_a_write_and_it_never_takes_ef
     let nodes = [&["log-1", "sync-1"], &STORES[..]].concat();
     let (site, mut load) = filled(&nodes, &STORES[1..]).await?;
     let leads_all = |status: Value| node(&status, STORES[0]).is_some_and(|it| it["leads"] == 4);
-    while !leads_all(serde_json::from_str(&site.admin("status --json").await?)?) {}
+    let leads = async || Ok(leads_all(serde_json::from_str(&site.admin("status --json").await?)?));
+    eventually("the store with room leads", leads).await?;
     // Until it has had an answer from each follower since.
     sleep(Duration::from_secs(2)).await;
     let Counter { syncer, room, .. } = load.0[0].clone();
@@ -126,9 +126,7 @@ async fn a_read_misses_the_last_commit_of_a_log_that_went_back_and_is_full() -> 
     exchange_disks(&site, &nodes[..1])?;
     site.start(&nodes)?;
     site.until("status", "log-1's disk is nearly full").await?;
-    while !site.is_healthy("sync-1").await.unwrap_or(false) {
-        sleep(Duration::from_millis(100)).await;
-    }
+    until_listening(&site).await?;
     assert_eq!(ann.request(Method::GET, &path, None).await?.status, 404);
     Ok(())
 }

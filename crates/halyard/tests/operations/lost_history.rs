@@ -13,8 +13,9 @@ use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use crate::{
+    forcing::seal,
     load::{Counter, Load, RESET},
-    site::{LOGS, PATIENCE, SERVER, STORES, Site, assert_refused, copy_dir},
+    site::{LOGS, PATIENCE, SERVER, STORES, Site, assert_refused, copy_dir, eventually},
 };
 
 const FORCE: &str = "force-recovery --accept-lost-writes";
@@ -53,10 +54,9 @@ async fn count(load: &mut Load, steps: usize) -> Result<()> {
     Ok(())
 }
 
-async fn until_listening(site: &Site) {
-    while !site.is_healthy(SYNC[0]).await.unwrap_or(false) {
-        tokio::time::sleep(Duration::from_millis(20)).await;
-    }
+pub async fn until_listening(site: &Site) -> Result<()> {
+    eventually("a worker serves", async || Ok(site.is_healthy(SYNC[0]).await.unwrap_or(false)))
+        .await
 }
 
 /// A write gets a 503 that has these words.
@@ -110,7 +110,7 @@ async fn a_log_that_was_rolled_back_whole_logs_nobody_out_and_forcing_loses_noth
     site.start(&SYNC)?;
     site.until("status", "history is lost: the log lacks positions that it gave to partition-")
         .await?;
-    until_listening(&site).await;
+    until_listening(&site).await?;
     ensure_refused(&load.0[0], "the log lacks positions").await?;
     site.admin(FORCE).await?;
     load.take_reset().await?;
@@ -453,7 +453,7 @@ async fn write_to_quiet_partitions(group: [&str; 3], other: &str) -> Result<()> 
 
     restart_everything(&mut site).await?;
     site.until("status", "history is lost").await?;
-    until_listening(&site).await;
+    until_listening(&site).await?;
     try_join_all(load.0.iter().map(|counter| ensure_refused(counter, ""))).await?;
 
     restart_everything(&mut site).await?;
@@ -568,17 +568,15 @@ async fn no_read_misses_the_last_commit_that_a_log_lost_and_has_yet_to_order_aga
 async fn nor_does_one_while_a_loss_elsewhere_keeps_it_from_being_ordered() -> Result<()> {
     let (site, ann, path) = roll_back_last_commit(true).await?;
     site.until("status", "history is lost").await?;
-    loop {
-        let Ok(reply) = ann.request_once(Method::GET, &path, None).await else { continue };
+    let is_refused = async || {
+        let Ok(reply) = ann.request_once(Method::GET, &path, None).await else { return Ok(false) };
         ensure!(reply.status == 503, "a read got {} {}", reply.status, reply.body);
-        if reply.body.to_string().contains("history is lost") {
-            return Ok(());
-        }
-    }
+        Ok(reply.body.to_string().contains("history is lost"))
+    };
+    eventually("the refusal names the loss", is_refused).await
 }
 
-#[tokio::test]
-async fn forcing_gives_out_no_one_time_key_whose_claim_it_gave_up() -> Result<()> {
+async fn claim_around_forcing(is_claim_lost: bool) -> Result<()> {
     let mut site = Site::of(&[LOGS[0], STORES[0], SYNC[0]]).await?;
     let ann = site.homeserver.register("ann").await?;
     let upload =
@@ -591,13 +589,30 @@ async fn forcing_gives_out_no_one_time_key_whose_claim_it_gave_up() -> Result<()
     upload(json!({ "curve25519:a": "A", "curve25519:b": "B" })).await?;
     copy_disks(&mut site, &STORES[..1]).await?;
     assert_eq!(claim().await?, json!({ "curve25519:a": "A" }));
-    swap_disks(&mut site, &STORES[..1]).await?;
-    site.until("status", "history is lost").await?;
+    if is_claim_lost {
+        swap_disks(&mut site, &STORES[..1]).await?;
+        site.until("status", "history is lost").await?;
+    } else {
+        seal(&site).await?;
+    }
     site.admin(FORCE).await?;
 
     upload(json!({ "curve25519:c": "C" })).await?;
+    if !is_claim_lost {
+        assert_eq!(claim().await?, json!({ "curve25519:b": "B" }));
+    }
     assert_eq!(claim().await?, json!({ "curve25519:c": "C" }));
     assert_eq!(ann.get("/sync").await?["device_one_time_keys_count"]["curve25519"], 0);
     assert_eq!(claim().await?, Value::Null);
     Ok(())
+}
+
+#[tokio::test]
+async fn forcing_gives_out_no_one_time_key_whose_claim_it_gave_up() -> Result<()> {
+    claim_around_forcing(true).await
+}
+
+#[tokio::test]
+async fn and_keeps_them_if_it_loses_nothing() -> Result<()> {
+    claim_around_forcing(false).await
 }

@@ -60,6 +60,16 @@ pub async fn terminate(child: &mut Child) -> Result<()> {
     Ok(())
 }
 
+pub async fn eventually(what: &str, is_so: impl AsyncFn() -> Result<bool>) -> Result<()> {
+    let waiting = async {
+        while !is_so().await? {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        Ok(())
+    };
+    timeout(PATIENCE, waiting).await.with_context(|| format!("never: {what}"))?
+}
+
 pub struct Site {
     pub homeserver: Homeserver,
     machines: BTreeMap<String, Machine>,

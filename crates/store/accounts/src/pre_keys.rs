@@ -120,7 +120,7 @@ fn claim(txn: &mut Txn, command: ClaimKeys) -> Result<Vec<(OwnedDeviceId, PreKey
         let Some(mut counts) = KEY_COUNTS.get(txn, owner) else { continue };
         // Their claims may be among the writes that a forced recovery gave up.
         let stored = ONE_TIME_KEYS.scan(txn, (owner.0, owner.1, &algorithm)).map(|row| row.key);
-        for doubtful in Vec::from_iter(stored.take_while(|key| txn.is_of_earlier_epoch(key.3))) {
+        for doubtful in Vec::from_iter(stored.take_while(|key| txn.may_have_lost_after(key.3))) {
             txn.need_time()?;
             use_up(txn, &doubtful, &mut counts);
         }

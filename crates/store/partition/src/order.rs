@@ -44,9 +44,9 @@ impl Txn {
     }
 
     /// Whether what followed `commit` may have been lost. Only a stamped command can tell.
-    pub fn is_of_earlier_epoch(&self, commit: CommitNo) -> bool {
+    pub fn may_have_lost_after(&self, commit: CommitNo) -> bool {
         let known = self.stamping.as_ref().zip(self.position_of(commit));
-        known.is_some_and(|(stamping, position)| stamping.log.was_renewed_after(position))
+        known.is_some_and(|(stamping, position)| stamping.log.may_have_lost_after(position))
     }
 
     fn position_of(&self, commit: CommitNo) -> Option<Position> {

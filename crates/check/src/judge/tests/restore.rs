@@ -66,11 +66,11 @@ fn a_restore_undoes_later_logins_and_logouts_and_no_earlier_ones() {
 
 #[test]
 fn forcing_with_an_old_disk_may_lose_only_what_came_after_the_copy() {
-    let forced = |copied| {
+    let forced = |copied, claimed: &str| {
         broken_after_restore(|r| {
             let restore = r.restore.as_mut().unwrap();
             (restore.backup, restore.is_one_position) = (span(copied, 6000), false);
-            r.one_time_keys.claimed.push(("k3".into(), span(7200, 7210)));
+            r.one_time_keys.claimed.push((claimed.into(), span(7200, 7210)));
             // `c` is lost, though a later message is kept.
             r.messages.push(Message {
                 label: "d".into(),
@@ -83,6 +83,7 @@ fn forcing_with_an_old_disk_may_lose_only_what_came_after_the_copy() {
             timeline(r, 5).push("d".into());
         })
     };
-    assert_eq!(forced(170), []);
-    assert!(forced(250).contains(&Durable));
+    assert_eq!(forced(170, "k2"), []);
+    assert!(forced(250, "k2").contains(&Durable));
+    assert_eq!(forced(170, "k3"), [Once], "its claim came after the copy");
 }
