@@ -39,6 +39,16 @@ pub trait Backend: Send + Sync + 'static {
         query: Q,
     ) -> impl Future<Output = Result<Q::Reply>> + Send;
 
+    /// A read that nobody waits for.
+    fn read_ahead<Q: Query>(
+        &self,
+        frontier: &Frontier,
+        partition: PartitionId,
+        query: Q,
+    ) -> impl Future<Output = Result<Q::Reply>> + Send {
+        self.read(frontier, partition, query)
+    }
+
     /// Asks one other worker, drawn at random.
     fn borrow_roster(
         &self,

@@ -1,5 +1,8 @@
 //! Finds which of those who left a room still share another encrypted room with a reader.
 //!
+//! That takes no read for a room whose [company](crate::cache::company) the worker holds. The rest of
+//! this is for the others.
+//!
 //! The worker follows each of the reader's rooms, so it sees who comes and goes there. A partition
 //! is therefore asked about a user once, however many readers there are and rooms that user leaves.
 //! But a reader who leaves a large room has everyone in it to look for, so where their own rooms are
@@ -20,8 +23,9 @@ use super::view::View;
 use crate::{
     Backend,
     cache::{
+        company::Sought,
         memberships::OwnRoom,
-        memo::{Key, Leavers, SMALL_ITEM},
+        memo::{Fact, Key, Leavers, SMALL_ITEM},
         recent::Recent,
         user::User,
     },
@@ -65,7 +69,46 @@ impl<B: Backend> Elsewhere<'_, B> {
         but: &RoomId,
         tokens: [Position; 2],
     ) -> Result<Vec<usize>> {
-        let (others, users) = (self.others(reader, but, tokens).await?, self.users.items());
+        let (mut found, mut unknown) = (Vec::new(), Vec::new());
+        for other in self.others(reader, but, tokens).await? {
+            match self.in_company(&other).await? {
+                Some(places) => found.extend_from_slice(&places),
+                None => unknown.push(other),
+            }
+        }
+        let is_settled = self.users.items().len() == 1 && !found.is_empty();
+        if !unknown.is_empty() && !is_settled {
+            found.extend(self.search(reader, unknown).await?);
+        }
+        Ok(found)
+    }
+
+    /// `None` unless the worker knows who is in that room.
+    async fn in_company(&self, other: &Other) -> Result<Option<Arc<Vec<usize>>>> {
+        let (Some(room), Some(recent)) = (&other.own.followed, &other.recent) else {
+            return Ok(None);
+        };
+        let is_encrypted = recent.is_encrypted(self.frontier.position) == Some(true);
+        let Some(company) = recent.company(self.at).filter(|_| is_encrypted) else {
+            return Ok(None);
+        };
+        let (memo, users, list) = (&self.shared.memo, self.users.items(), self.users.identity());
+        let key = (users.len() > MOST_ASKED_SINGLY).then_some(Key::Sought(list));
+        let hash = || async { Ok((Arc::new(Sought::new(users)), 16 * users.len())) };
+        let sought = memo.get_or_read(key, hash).await?;
+        let fact = Fact::Among(recent.versions(recent.from).state, list);
+        let key = Key::Room { serial: room.serial, redacted: recent.redacted, fact };
+        let key = (sought.count().min(company.count()) > MEMBERS_PER_ROOM).then_some(key);
+        let search = || async {
+            let places = sought.places_in(company);
+            let weight = size_of_val(&places[..]);
+            Ok((Arc::new(places), weight))
+        };
+        memo.get_or_read(key, search).await.map(Some)
+    }
+
+    async fn search(&self, reader: &User, others: Vec<Other>) -> Result<Vec<usize>> {
+        let users = self.users.items();
         if self.is_lone {
             let partitions = self.by_partition(others.iter()).into_values();
             let searches = partitions.map(|rooms| self.ask_or_list(reader, rooms));

@@ -3,7 +3,7 @@
 //! Records are routed and rooms are followed under one lock, so a new follower is told of every
 //! record after `routed`, and `touched` says whether it may have missed one since its load.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use halyard_answer::Few;
 use halyard_cluster::Batch;
@@ -29,6 +29,8 @@ pub struct Directory {
     pub typists: Typists,
     pub rosters: Rosters,
     pub writers: Writers,
+    /// Rooms whose company may have to be read.
+    pub strangers: Vec<Weak<Room>>,
     aging: Arc<Aging<Room>>,
     /// The newest record of any room whose hint falls in each bucket.
     touched: Box<[Position]>,
@@ -47,7 +49,17 @@ impl Directory {
         let (users, rooms) = (ByHint(<_>::default(), wants.clone()), ByHint(<_>::default(), wants));
         let (rosters, writers) = (Rosters::new(routed.clone()), Writers::new(routed.position));
         let typists = Typists::new(routed.position);
-        Self { routed, users, rooms, typists, rosters, writers, aging, touched }
+        Self {
+            routed,
+            users,
+            rooms,
+            typists,
+            rosters,
+            writers,
+            strangers: Vec::new(),
+            aging,
+            touched,
+        }
     }
 
     pub fn user(&self, id: &UserId) -> Option<Arc<User>> {
@@ -96,6 +108,7 @@ impl Directory {
             let room = Room::new(id.to_owned(), recent, self.aging.clone());
             room.set_typing(typing, Some(self.routed.position));
             self.rooms.insert(id.as_str(), room.clone());
+            self.strangers.extend(room.recent().lacks_company().then(|| Arc::downgrade(&room)));
             room
         });
         // The room brings it forward, or drops it if a commit since is not there.

@@ -34,6 +34,8 @@ pub enum Key {
         partition: PartitionId,
         leavers: Leavers,
     },
+    /// The hashes of a list of users, by its identity.
+    Sought(u64),
     /// An inline filter has no owner.
     Filter {
         owner: Option<Arc<str>>,
@@ -65,6 +67,8 @@ pub enum Fact {
     /// No fact, but where reads of members meet.
     Gathering(Position),
     Present(Position),
+    /// The places of a list's users who are present. The list is named by its identity.
+    Among(Position, u64),
     Heroes(Position),
     /// No fact, but the heroes that were last found, with the position that they are of.
     LastHeroes,

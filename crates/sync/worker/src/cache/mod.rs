@@ -3,6 +3,7 @@
 pub mod account;
 pub mod aging;
 pub mod bursts;
+pub mod company;
 pub mod counting;
 pub mod crowd;
 pub mod directory;

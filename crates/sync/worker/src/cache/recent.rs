@@ -10,6 +10,8 @@ use std::{
 use halyard_answer::{Few, Prepared, Shown, StateList, Stretch};
 use halyard_model::{Cursor, Event, Hint, MEMBER, Position, RoomTotals};
 
+use super::company::Company;
+
 /// Enough that a device which is a few seconds behind a busy room needs no read of the store.
 const MOST_COMMITS: usize = 320;
 /// Reads of the store end where these commits begin, and are shared only while that stays put.
@@ -21,6 +23,8 @@ pub struct Recent {
     pub from: Position,
     totals_then: Option<RoomTotals>,
     versions_then: Versions,
+    /// At `from`, once it has been read.
+    company_then: Option<Company>,
     /// What was read from the store before this position may since have been redacted.
     pub redacted: Position,
     commits: VecDeque<Kept>,
@@ -61,7 +65,15 @@ impl Recent {
     /// `totals` are those at `from`, if known.
     pub fn new(from: Position, totals: Option<RoomTotals>) -> Self {
         let (versions_then, redacted, commits) = (Versions::at(from), from, VecDeque::new());
-        Self { from, totals_then: totals, versions_then, redacted, commits, weight: 0 }
+        Self {
+            from,
+            totals_then: totals,
+            versions_then,
+            company_then: None,
+            redacted,
+            commits,
+            weight: 0,
+        }
     }
 
     pub fn push(&mut self, commit: Arc<Prepared>, redacted: &[Arc<Event>]) {
@@ -114,6 +126,11 @@ impl Recent {
         {
             (self.from, self.totals_then) = (position, Some(commit.totals));
             self.versions_then = versions;
+            if let Some((company, changed)) =
+                self.company_then.as_mut().zip(commit.step.state.as_ref())
+            {
+                company.take_in(changed);
+            }
             self.weight -= commit.weight;
         }
         self.commits.shrink_to(2 * self.commits.len());
@@ -152,6 +169,29 @@ impl Recent {
             },
         );
         found.ok_or_else(|| self.versions(at.min(self.from)).state)
+    }
+
+    /// Unless the state has changed between `at` and `from`.
+    pub fn company(&self, at: Position) -> Option<&Company> {
+        let then = self.versions_then.state;
+        self.company_then
+            .as_ref()
+            .filter(|_| then <= at && self.versions(at.max(self.from)).state == then)
+    }
+
+    /// Whether the room may be encrypted, and its company has yet to be read.
+    pub fn lacks_company(&self) -> bool {
+        self.company_then.is_none() && self.is_encrypted(Position(u64::MAX)) != Some(false)
+    }
+
+    /// Takes what was read as of `at`, unless that is no longer where these commits begin.
+    pub fn learn(&mut self, at: Position, totals: RoomTotals, company: Option<Company>) {
+        if at == self.from {
+            self.totals_then = Some(totals);
+        }
+        if (self.versions_then.state..=self.from).contains(&at) {
+            self.company_then = company;
+        }
     }
 
     /// Whether it is known that none of these keys changed in a range.

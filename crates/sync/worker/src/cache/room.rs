@@ -8,7 +8,7 @@ use std::{
     },
 };
 
-use halyard_model::Position;
+use halyard_model::{Position, RoomTotals};
 use halyard_protocol::At;
 use parking_lot::Mutex;
 use ruma::{OwnedRoomId, UserId};
@@ -17,6 +17,7 @@ use tokio::{sync::Notify, time::Instant};
 
 use super::{
     aging::Aging,
+    company::Company,
     counting::{Countable, Counted},
     pending::{Arrival, Pending},
     recent::Recent,
@@ -147,6 +148,11 @@ impl Room {
 
     pub fn recent(&self) -> Arc<Recent> {
         self.state.lock().recent.clone()
+    }
+
+    /// For what was read of the time before its recent commits.
+    pub fn learn(&self, at: Position, totals: RoomTotals, company: Option<Company>) {
+        Arc::make_mut(&mut self.state.lock().recent).learn(at, totals, company);
     }
 
     /// Notes that a wake-up is owed from `now`, unless one already is. Returns whether it is new.

@@ -137,6 +137,10 @@ async fn sweep_users<B>(shared: &Shared<B>, aged: Position) {
 async fn sweep_rooms<B>(shared: &Shared<B>, Period { number, rooms, upto }: Period) {
     for room in rooms.iter().filter_map(Weak::upgrade) {
         room.trim(upto);
+        // It has become encrypted, lost a body, or changed while it was read.
+        if room.recent().lacks_company() {
+            shared.directory.write().strangers.push(Arc::downgrade(&room));
+        }
         // A room outlasts its last follower, so that users removed together share their answers.
         if room.is_deserted_since(number) {
             shared.directory.write().drop_if_deserted(&room, number);

@@ -1,6 +1,7 @@
 //! Fills the cache from the stores.
 
 mod batches;
+mod company;
 mod filters;
 mod rosters;
 mod users;
@@ -20,5 +21,6 @@ use crate::{
 pub fn start<B: Backend>(shared: &Arc<Shared<B>>, (unserved, opened_shards): Queues) {
     unserved.into_iter().for_each(|queues| queues.serve(shared));
     shared.backend.run(writers::read_ahead(shared.clone(), opened_shards));
+    shared.backend.run(company::read_ahead(shared.clone()));
     shared.backend.run(fetch_missing(shared.clone()));
 }

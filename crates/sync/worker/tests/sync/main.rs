@@ -3,6 +3,7 @@
 
 mod accounts;
 mod client;
+mod company;
 mod costs;
 mod counter;
 mod counts;

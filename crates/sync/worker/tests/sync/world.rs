@@ -54,7 +54,7 @@ pub struct Inner {
     /// How long the next reads and fetches take, last first. Later ones take no time.
     pub delays_ms: Vec<u64>,
     pub large_body_delay: Duration,
-    /// How long a read of passes or seats takes, which counts as no other does. `None` fails it.
+    /// How long a read of passes, seats or a room's company takes, which counts as no other does. `None` fails it.
     pub read_ahead_delay: Option<Duration>,
     pub reads: Vec<&'static str>,
     /// How many users the reads have listed or asked about.
@@ -363,10 +363,7 @@ impl Backend for World {
         query: Q,
     ) -> Result<Q::Reply> {
         if [ReadPasses::NAME, ReadSeats::NAME].contains(&Q::NAME) {
-            let delay =
-                self.lock().read_ahead_delay.ok_or(Error::unavailable("not in this test"))?;
-            sleep(delay).await;
-            return Ok(self.lock().history.answer(frontier, partition, &query));
+            return self.read_ahead(frontier, partition, query).await;
         }
         self.lock().reading += 1;
         let reached = self.reach(partition).await;
@@ -383,6 +380,17 @@ impl Backend for World {
         let asked = (&query as &dyn Any).downcast_ref::<RoomsOf>().map(|query| &query.users);
         inner.users_read += asked.or((&reply as &dyn Any).downcast_ref()).map_or(0, Vec::len);
         Ok(reply)
+    }
+
+    async fn read_ahead<Q: Query>(
+        &self,
+        frontier: &Frontier,
+        partition: PartitionId,
+        query: Q,
+    ) -> Result<Q::Reply> {
+        let delay = self.lock().read_ahead_delay.ok_or(Error::unavailable("not in this test"))?;
+        sleep(delay).await;
+        Ok(self.lock().history.answer(frontier, partition, &query))
     }
 
     async fn quick_bodies(
