@@ -17,6 +17,15 @@ Nothing that survives says whose keys changed. So once in each epoch that follow
 its accounts in durable jobs, and tells every server that shares a room with one to fetch their keys. That costs a few reads for each
 account, and a commit for each that has such a room.
 
+When all disks go back together, no epoch begins, and the cluster cannot tell that from a restart. There the first sync token of each lost era
+starts the same pass.
+
+## What is left
+
+A server that came to share a room with the user only after the backup is not told. Neither the backup nor anything else that survives names
+it. `known_issues/operator/restore_misses_a_later_server.py` shows that.
+
 ## Test
 
-`after_a_restore_other_servers_are_told_to_fetch_our_users_keys` in `crates/halyard/tests/operations/federating.rs`.
+`after_a_restore_other_servers_are_told_to_fetch_our_users_keys` and `a_token_that_shows_a_rollback_has_other_servers_fetch_everyones_keys` in
+`crates/halyard/tests/operations/federating.rs`.

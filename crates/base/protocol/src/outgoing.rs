@@ -4,7 +4,7 @@
 //! hash onto a few [`Slots`], and each slot is served by one sync node, so the number of nodes that
 //! read a queue does not grow with the cluster.
 
-use halyard_model::{ClusterMap, CommitNo, Hint, Json, Node, Role};
+use halyard_model::{ClusterMap, CommitNo, Hint, Json, Node, PartitionId, Role};
 use halyard_wire::Message;
 use ruma::{OwnedRoomId, OwnedServerName, exports::serde_json::json};
 use serde::{Deserialize, Serialize};
@@ -34,6 +34,12 @@ impl Slots {
 /// The node that serves a slot.
 pub fn owner(map: &ClusterMap, slot: u8) -> Option<(&str, &Node)> {
     map.owner_among(Role::Sync, &format!("sender/{slot}"))
+}
+
+/// An owner of commands that lies on `partition`, and is the same for every node.
+pub fn queue_name(map: &ClusterMap, partition: PartitionId) -> String {
+    let mut names = (0..).map(|n| format!("outgoing/{n}"));
+    names.find(|name| map.partition_of(name) == partition).expect("endless")
 }
 
 impl FromIterator<u8> for Slots {

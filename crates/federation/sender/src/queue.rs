@@ -9,11 +9,13 @@ use std::{
 };
 
 use halyard_cluster::stamped;
-use halyard_model::{CommitNo, Frontier, PartitionId, Position, Result};
+use halyard_model::{CommitNo, Era, Frontier, PartitionId, Position, Result};
 use halyard_protocol::{
     Stamp,
     accounts::RetellKeys,
-    outgoing::{Addressees, ListMissing, Progress, ReadProgress, ReadQueue, SaveProgress},
+    outgoing::{
+        Addressees, ListMissing, Progress, ReadProgress, ReadQueue, SaveProgress, queue_name,
+    },
 };
 use tokio::{
     sync::Notify,
@@ -82,17 +84,11 @@ impl<'a> Queue<'a> {
         );
     }
 
-    /// An owner of commands that lies on this partition, and is the same for every sender.
-    fn name(&self) -> String {
-        let map = self.sender.cluster.map();
-        let mut names = (0..).map(|n| format!("outgoing/{n}"));
-        names.find(|name| map.partition_of(name) == self.partition).expect("endless")
-    }
-
     /// Other servers may know of changes of keys that were lost with the last epoch.
     async fn retell_keys(&self) {
         if self.frontier().is_ok_and(|frontier| frontier.was_renewed_after(Position(0))) {
-            let retell = RetellKeys { queue: self.name(), epoch: self.shift.epoch, after: None };
+            let queue = queue_name(&self.sender.cluster.map(), self.partition);
+            let retell = RetellKeys { queue, loss: Era(self.shift.epoch.0), after: None };
             persist(|| self.sender.cluster.write(retell.clone())).await;
         }
     }
@@ -145,7 +141,7 @@ impl<'a> Queue<'a> {
     }
 
     async fn keep_saving(&self, mut saved: CommitNo) {
-        let queue = self.name();
+        let queue = queue_name(&self.sender.cluster.map(), self.partition);
         loop {
             sleep(SAVE_EVERY.mul_f64(rand::random_range(0.5..1.5))).await;
             // Read first, so that the cursors account for at least this much.

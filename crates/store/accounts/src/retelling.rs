@@ -1,23 +1,21 @@
-//! After a restore or a forced recovery, has other servers fetch the keys of all our users again.
+//! After a loss of history, has other servers fetch the keys of all our users again.
 //!
 //! They may have cached changes that we have lost, and nothing here says whose. Each partition goes
-//! through its accounts once in each such epoch, a page at a time.
+//! through its accounts once for each loss, a page at a time.
 
 use halyard_cluster::Cluster;
 use halyard_model::{Membership, Result};
-use halyard_partition::{Builder, Job, Table, Txn};
+use halyard_partition::{Builder, Job, Txn};
 use halyard_protocol::{accounts::RetellKeys, outgoing::fetch_keys_again};
 use ruma::{OwnedUserId, ServerName};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     announcements::{job, tell_servers},
-    tables::ACCOUNTS,
+    tables::{ACCOUNTS, RETOLD},
     whereabouts::Whereabouts,
 };
 
-/// By epoch, the user after whom the newest page began.
-const RETOLD: Table<u64, Option<OwnedUserId>> = Table::new(173);
 const USERS_A_PAGE: usize = 256;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,10 +40,10 @@ pub fn register(builder: &mut Builder, us: &ServerName) {
 }
 
 fn begin_page(txn: &mut Txn, command: RetellKeys) -> Result<()> {
-    if RETOLD.get(txn, command.epoch.0).is_some_and(|begun| command.after <= begun) {
+    if RETOLD.get(txn, command.loss.0).is_some_and(|begun| command.after <= begun) {
         return Ok(());
     }
-    RETOLD.put(txn, command.epoch.0, &command.after);
+    RETOLD.put(txn, command.loss.0, &command.after);
     let users = Vec::from_iter(ACCOUNTS.users(txn, command.after.as_deref()).take(USERS_A_PAGE));
     let after = users.get(USERS_A_PAGE - 1).cloned();
     users.into_iter().for_each(|user| txn.enqueue(&RetellUser(user)));
@@ -63,7 +61,7 @@ async fn retell(finder: Whereabouts, RetellUser(user): RetellUser) -> Result<()>
 
 #[cfg(test)]
 mod tests {
-    use halyard_model::Epoch;
+    use halyard_model::Era;
     use halyard_partition::testing::MemoryPartition;
     use halyard_protocol::accounts::{Credentials, Profile};
     use ruma::{UserId, server_name};
@@ -72,7 +70,7 @@ mod tests {
     use crate::tables::AccountRow;
 
     #[test]
-    fn each_account_is_retold_once_in_an_epoch_however_often_that_is_asked_for() {
+    fn each_account_is_retold_once_for_a_loss_however_often_that_is_asked_for() {
         let mut store = MemoryPartition::new(|builder| register(builder, server_name!("hs.test")));
         let users = (0..600).map(|number| UserId::parse(format!("@u{number:03}:hs.test")).unwrap());
         let users = Vec::from_iter(users);
@@ -85,9 +83,9 @@ mod tests {
             };
             store.transact(user.as_str(), create).unwrap();
         }
-        for epoch in [7, 3] {
+        for era in [7, 3] {
             for _ in 0..4 {
-                let first = RetellKeys { queue: "queue".into(), epoch: Epoch(epoch), after: None };
+                let first = RetellKeys { queue: "queue".into(), loss: Era(era), after: None };
                 let further = store.jobs::<RetellMore>().into_iter().map(|job| job.0);
                 further.chain([first]).for_each(|page| store.write(page).unwrap());
             }

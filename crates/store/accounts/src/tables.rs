@@ -92,6 +92,9 @@ pub const PUSH_KEYS: Table<(AppId, PushKey, User), ()> = Table::new(171).undoabl
 /// The epoch in which each pusher's cursor is a position.
 pub const CURSOR_EPOCHS: Table<(User, AppId, PushKey), Epoch> = Table::new(172).undoable();
 
+/// For each loss of history, the user after whom the newest page of retold keys began.
+pub const RETOLD: Table<u64, Option<User>> = Table::new(173);
+
 #[derive(Serialize, Deserialize)]
 pub struct AccountRow {
     pub credentials: Credentials,

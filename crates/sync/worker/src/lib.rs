@@ -17,6 +17,7 @@ mod for_writes;
 mod load;
 mod offload;
 mod published;
+mod rollbacks;
 mod shared;
 mod worker;
 

@@ -25,6 +25,7 @@ use crate::{
         room::Room,
     },
     published::Published,
+    rollbacks::Rollbacks,
 };
 
 const ACKNOWLEDGEMENTS_IN_FLIGHT: usize = 1024;
@@ -64,6 +65,7 @@ pub struct Shared<B> {
     pub published: Published,
     /// What the backend last said.
     pub is_stalled: AtomicBool,
+    pub rollbacks: Rollbacks,
     pub crowds: Arc<Crowds>,
     pub bursts: Arc<Bursts>,
     /// For the readers of a mass change.
@@ -120,6 +122,7 @@ impl<B: Backend> Shared<B> {
             lately: AtomicU64::new(frontier.position.0),
             published: Published::new(frontier),
             is_stalled: AtomicBool::new(false),
+            rollbacks: Rollbacks::default(),
             crowds: Arc::default(),
             bursts: Arc::new(Bursts::new()),
             turns: Turns::for_this_runtime(),

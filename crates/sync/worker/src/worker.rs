@@ -43,7 +43,8 @@ impl Worker {
             Some((subscription.next().await, subscription))
         });
         let network = cluster.network().clone();
-        let worker = Self::over(Live { cluster, feed }, frontier, updates, config);
+        let worker = Self::over(Live { cluster: cluster.clone(), feed }, frontier, updates, config);
+        worker.0.rollbacks.report_to(cluster);
         let lender = worker.clone();
         network.on(move |wanted| {
             let lender = lender.clone();

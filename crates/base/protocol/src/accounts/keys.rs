@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use halyard_model::{Epoch, Json, KeyCounts};
+use halyard_model::{Era, Json, KeyCounts};
 use ruma::{OwnedDeviceId, OwnedUserId};
 use serde::{Deserialize, Serialize};
 
@@ -35,12 +35,13 @@ pub struct ClaimKeys {
 }
 request!(Command ClaimKeys by user -> Vec<(OwnedDeviceId, PreKey)>);
 
-/// Has other servers fetch the keys of a partition's users again, once in `epoch`.
+/// Has other servers fetch the keys of a partition's users again, once for each `loss`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RetellKeys {
     /// Any name that hashes to the partition.
     pub queue: String,
-    pub epoch: Epoch,
+    /// Names a loss of history: an era that was lost, or the first of a new epoch.
+    pub loss: Era,
     pub after: Option<OwnedUserId>,
 }
 request!(Command RetellKeys by queue -> ());

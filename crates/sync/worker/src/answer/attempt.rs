@@ -220,6 +220,9 @@ impl<B: Backend> Poll<'_, B> {
             Some(Since::Position(position)) => Since::Position(position.max(quiet_upto)),
             other => other.unwrap_or(Since::Nothing),
         };
+        if let (Since::LostEpoch, Some(token)) = (since, token) {
+            self.shared.rollbacks.note(token, frontier);
+        }
         let own = self
             .receipt()
             .filter(|it| it.device == device.tag && frontier.vouches_for(it.era, it.position));
