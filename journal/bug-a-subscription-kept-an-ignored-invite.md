@@ -19,4 +19,5 @@ which it was sent. An invite that was ignored from the start is still never ment
 
 Both syncs' property tests now also draw runs of the user's own memberships, as one commit and as several, and `/sync`'s draws `m.direct`. A
 second test of sliding sync repeats each request from every earlier `pos` and from none, on a warm worker and a new one, and compares them.
-They may differ in one way: a new worker may send a room once more if an ignored invite to it has just ended.
+That showed one more difference. A new worker knew only the senders of open invites, so it took a room whose ignored invite had just ended for
+one that the list had held, and sent it unasked. It now reads the sender of an invite that was open at `pos`, if the user ignores anyone.

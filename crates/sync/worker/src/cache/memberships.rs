@@ -24,7 +24,7 @@ const RECENT_ROOMS: usize = 32;
 pub struct Standing {
     pub room: OwnedRoomId,
     pub memberships: Few<At<Option<Membership>>>,
-    /// The sender of each invite that was open when the user was loaded, or has come since.
+    /// The sender of each invite that was open when the user was loaded, has come since, or was asked for.
     pub inviters: Vec<At<OwnedUserId>>,
 }
 
@@ -108,6 +108,15 @@ impl Memberships {
             let latest = At { position, value: commit.totals };
             let known = Known { as_of: position, latest, unread: None };
             self.follow_if_joined(user, directory, place, known);
+        }
+    }
+
+    /// For an invite that had ended before the user was loaded.
+    pub fn note_inviter(&mut self, room: &RoomId, inviter: At<OwnedUserId>) {
+        let Some(place) = self.find(room) else { return };
+        let known = &mut Arc::make_mut(&mut self.rooms[place as usize].standing).inviters;
+        if let Err(place) = known.binary_search_by_key(&inviter.position, |it| it.position) {
+            known.insert(place, inviter);
         }
     }
 

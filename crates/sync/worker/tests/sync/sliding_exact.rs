@@ -175,24 +175,6 @@ impl Truth {
         self.ignore_lists.iter().rfind(|(written, _)| *written <= at).is_some_and(|it| it.1)
     }
 
-    /// Whether Ann had an invite of Eve's at `last`, whom she ignores, and it has ended. Only the
-    /// senders of open invites are loaded, so a new worker takes that room to have been listed. It may
-    /// then send it once more.
-    fn has_closed_an_ignored_invite(
-        &self,
-        history: &History,
-        name: Name,
-        last: Option<Position>,
-    ) -> bool {
-        let own = |at| history.state(&room(name), at).remove(&StateKey::member(user("ann")));
-        let now = Position(u64::MAX);
-        let id = room(name);
-        let mut since = history.of_room(&id, now).map(|it| it.0).filter(|at| Some(*at) > last);
-        self.ignores_eve(now)
-            && last.and_then(own).is_some_and(|own| own.sender == user("eve"))
-            && since.any(|at| own(at).is_none_or(|own| own.membership != Some(Membership::Invite)))
-    }
-
     fn ignore_list_written(&self) -> Position {
         self.ignore_lists.last().map(|it| it.0).unwrap_or_default()
     }
@@ -286,8 +268,7 @@ impl Case<'_> {
             let may_come = wanted.iter().any(|it| it.0 == name)
                 || stay_ended
                 || fallen_out.contains(&name)
-                || !is_listed(self.now)
-                || self.truth.has_closed_an_ignored_invite(self.history, name, self.last);
+                || !is_listed(self.now);
             assert!(entry.is_null() || may_come, "{name}");
             let (visible, shown) = (self.visible(name), items(&entry["timeline"]));
             let mut rest = visible.iter();
@@ -371,15 +352,10 @@ async fn slide(
     let pos = slider.client.params.since.as_ref();
     let pos = pos.map(|pos| worker.tokens().parse_page(pos, &world.lock().frontier));
     let last = pos.map(|pos| pos.unwrap().position());
-    let (mut response, now) = (slider.sync(worker, &ask.body()).await, world.position());
+    let (response, now) = (slider.sync(worker, &ask.body()).await, world.position());
     let (history, earlier) = (&world.lock().history, earlier.replace(ask.clone()));
     let earlier = earlier.as_ref();
     Case { history, now, last, earlier, truth, ask, slider, response: &response }.check();
-    let rooms = response["rooms"].as_object_mut().unwrap();
-    for name in ROOMS.iter().filter(|name| truth.has_closed_an_ignored_invite(history, name, last))
-    {
-        rooms.remove(room(name).as_str());
-    }
     news(response)
 }
 

@@ -2,9 +2,11 @@
 //!
 //! A connection that holds all of its lists looks only at the rooms that changed, as `/sync` does.
 
+use std::collections::BTreeSet;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use halyard_answer::{
-    Few, Settings, SettingsChange, Since, Viewer,
+    Few, RoomSource, Settings, SettingsChange, Since, Viewer,
     sliding::{
         Claim, Claims, Connection, DirectRooms, ListRequest, ListState, Request, Window, is_listed,
     },
@@ -17,7 +19,7 @@ use crate::{
     Backend,
     answer::view::View,
     cache::{
-        memberships::OwnRoom,
+        memberships::{Memberships, OwnRoom},
         user::{Halt, User},
     },
     shared::Shared,
@@ -67,6 +69,9 @@ impl<'a, B: Backend> Survey<'a, B> {
             request.lists.iter().map(|list| connection.state_of(list, self.direct, self.settings))
         };
         let mut lists = Vec::from_iter(states());
+        if self.settings.ignores_anyone() {
+            Box::pin(self.learn_inviters(&lists)).await?;
+        }
         let is_complete = |list: &ListState| {
             list.windows[..] == *self.since.position().map(Window::of_all).as_slice()
         };
@@ -93,22 +98,49 @@ impl<'a, B: Backend> Survey<'a, B> {
         Box::pin(self.among_all(lists)).await
     }
 
-    /// `None` if a list has outgrown its range, or it is unknown what it held.
+    /// A load has only the senders of open invites. What a list held also depends on those of the
+    /// invites that were open then.
+    async fn learn_inviters(&self, lists: &[ListState]) -> Result<(), Halt> {
+        let windows = lists.iter().flat_map(|list| &list.windows).map(|window| window.position);
+        let positions = BTreeSet::from_iter(windows.chain(self.since.position()));
+        let (Some(oldest), upto) = (positions.first(), self.frontier.position) else {
+            return Ok(());
+        };
+        let unknown = |room: OwnRoom| {
+            let is_unknown = |own: &At<_>| {
+                own.value == Some(Membership::Invite)
+                    && room.standing.inviters.iter().all(|known| known.position != own.position)
+            };
+            let invite =
+                positions.iter().filter_map(|at| self.heeded(&room, *at)).find(is_unknown)?;
+            Some((room, invite.position))
+        };
+        loop {
+            let changed =
+                self.user.with_rooms(upto, |all| all.changed_since(*oldest, [].into_iter()));
+            let invites = Vec::from_iter(changed.await?.into_iter().filter_map(unknown));
+            if invites.is_empty() {
+                return Ok(());
+            }
+            for (room, position) in invites {
+                let own =
+                    self.open(&room).await.members(position, &[self.user.id.as_str()]).await?;
+                let value = own.first().map_or(&self.user.id, |own| &own.event.sender);
+                let note = |all: &mut Memberships| {
+                    all.note_inviter(&room.standing.room, At { position, value: value.clone() });
+                };
+                self.user.with_rooms(upto, note).await?;
+            }
+        }
+    }
+
+    /// `None` if a list has outgrown its range.
     async fn among_changed(
         &self,
         rooms: &[OwnRoom],
         lists: &mut [ListState],
         last: Position,
     ) -> Result<Option<Few<Claims<'a>>>> {
-        let lacks_inviter = |room: &OwnRoom| {
-            self.viewer(room, last).memberships.last().is_some_and(|own| {
-                own.value == Some(Membership::Invite)
-                    && room.standing.inviters.iter().all(|known| known.position != own.position)
-            })
-        };
-        if self.settings.ignores_anyone() && rooms.iter().any(lacks_inviter) {
-            return Ok(None);
-        }
         let mut claims = Few::from_elem(Claims::default(), rooms.len());
         for (list, state) in self.request.lists.iter().zip(lists) {
             let before = self.held_by(list, rooms, 0..rooms.len(), last).await?;
