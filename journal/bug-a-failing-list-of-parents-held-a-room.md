@@ -12,5 +12,8 @@ A 5xx is [a passing failure](bug-an-event-without-a-key-is-dropped.md), so that 
 After such a failure the walk takes one step by `GET /event`, and then tries a page again. Unless every parent asked for comes within 5 s,
 the first failure stands.
 
+A second model-run test found that a page which failed after 20 s then cost that long for each parent, until the walk's minute was up and the
+rest became a gap. So a failure that took over 5 s stands too, and single steps don't count towards that minute.
+
 ## Test
-`parents_are_fetched_singly_from_a_server_that_fails_to_list_them` in `crates/halyard/tests/federation/fetching.rs`.
+`parents_are_fetched_singly_from_a_server_that_fails_to_list_them` and `a_server_that_fails_slowly_has_to_send_again` in `crates/halyard/tests/federation/fetching.rs`.

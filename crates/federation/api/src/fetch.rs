@@ -100,7 +100,7 @@ impl Fetch<'_> {
     }
 
     async fn rounds(&self, branch: &mut Branch, source: Source) -> Result<Rejected> {
-        let walk_ends = Instant::now() + MAX_WALK_TIME;
+        let mut walk_ends = Instant::now() + MAX_WALK_TIME;
         for _ in 0..MAX_ROUNDS {
             if branch.is_empty() {
                 return Ok(Vec::new());
@@ -129,7 +129,7 @@ impl Fetch<'_> {
             branch.lose(unusable.cloned().collect());
             branch.reopen(parents);
             if matches!(source, Source::Transaction) {
-                self.walk(branch, tips, walk_ends).await?;
+                self.walk(branch, tips, &mut walk_ends).await?;
             }
             self.bridge_gaps(branch).await?;
             self.fetch_auth_events(branch, outliers).await?;
@@ -156,12 +156,12 @@ impl Fetch<'_> {
         &self,
         branch: &mut Branch,
         mut known: Vec<OwnedEventId>,
-        ends: Instant,
+        ends: &mut Instant,
     ) -> Result<()> {
         let (mut limit, mut dead_ends) = (FIRST_PAGE, HashSet::new());
         while branch.added < MAX_WALK_EVENTS
             && branch.bytes < MAX_WALK_BYTES
-            && Instant::now() < ends
+            && Instant::now() < *ends
         {
             let frontier = branch.frontier().into_iter().filter(|id| !dead_ends.contains(id));
             let latest: Vec<_> = frontier.take(LATEST_A_REQUEST).collect();
@@ -172,10 +172,17 @@ impl Fetch<'_> {
             known.drain(..known.len().saturating_sub(KNOWN_A_REQUEST));
             let earliest = branch.settled_parents(&latest).into_iter().chain(known.clone());
             let earliest = earliest.unique().collect();
+            let began = Instant::now();
             let page = match self.page(earliest, latest.clone(), limit).await {
                 Ok(Some(page)) => page,
                 Ok(None) => break,
-                Err(error) => self.parents_singly(branch, &latest).await.ok_or(error)?,
+                Err(error) if began.elapsed() > MAX_STEP_TIME => return Err(error),
+                Err(error) => {
+                    let parents = self.parents_singly(branch, &latest).await.ok_or(error)?;
+                    // Such small steps must not use up the walk's time, which would leave a gap.
+                    *ends += began.elapsed();
+                    parents
+                }
             };
             let before = branch.added;
             match self.extend(branch, page).await? {

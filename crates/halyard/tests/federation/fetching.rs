@@ -1,6 +1,12 @@
 //! Branches that a server gives in part, or that are too large for one commit.
 
-use std::time::Duration;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 
 use anyhow::Result;
 use axum::{
@@ -83,9 +89,24 @@ async fn a_branch_that_is_too_large_for_one_commit_is_taken_in_several() -> Resu
     Ok(())
 }
 
-/// `join <- one <- two <- three`, of which only the last is sent.
 #[tokio::test]
 async fn parents_are_fetched_singly_from_a_server_that_fails_to_list_them() -> Result<()> {
+    assert!(fetched_singly(usize::MAX, Duration::ZERO).await? >= 2);
+    Ok(())
+}
+
+/// Each step would take as long, until the walk ran out of time and left a gap.
+#[tokio::test]
+async fn a_server_that_fails_slowly_has_to_send_again() -> Result<()> {
+    assert_eq!(fetched_singly(1, Duration::from_secs(6)).await?, 0);
+    Ok(())
+}
+
+/// `join <- one <- two <- three`, of which only the last is sent. So many requests for missing events
+/// fail, each after `delay`. Returns how many events were asked for by id.
+async fn fetched_singly(failures: usize, delay: Duration) -> Result<usize> {
+    let [lists, singles] = [(); 2].map(|()| Arc::new(AtomicUsize::new(0)));
+    let asked = singles.clone();
     let (remotes, front) =
         (Remotes::start(&["far.test"]).await?, TcpListener::bind("127.0.0.1:0").await?);
     let mut launch = Launch::new(env!("CARGO_BIN_EXE_halyard"), Topology::Serve);
@@ -93,7 +114,9 @@ async fn parents_are_fetched_singly_from_a_server_that_fails_to_list_them() -> R
     let (client, peer) =
         (reqwest::Client::builder().no_proxy().build()?, remotes.peers().remove(0));
     let pass_on = async move |method: Method, uri: Uri, headers: HeaderMap, body: Bytes| {
-        if uri.path().contains("/get_missing_events/") {
+        singles.fetch_add(uri.path().contains("/v1/event/").into(), SeqCst);
+        if uri.path().contains("/get_missing_events/") && lists.fetch_add(1, SeqCst) < failures {
+            tokio::time::sleep(delay).await;
             return (StatusCode::INTERNAL_SERVER_ERROR, Bytes::new());
         }
         let url = format!("{}{uri}", peer.trim_start_matches("far.test="));
@@ -115,5 +138,5 @@ async fn parents_are_fetched_singly_from_a_server_that_fails_to_list_them() -> R
     let bodies =
         synced.as_array().into_iter().flatten().filter_map(|it| it["content"]["body"].as_str());
     assert_eq!(Vec::from_iter(bodies), ["one", "two", "three"]);
-    Ok(())
+    Ok(asked.load(SeqCst))
 }
