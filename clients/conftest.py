@@ -1,6 +1,7 @@
 """Starts the servers once, and real clients for each test."""
 
 import sys
+import time
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from types import SimpleNamespace
@@ -76,10 +77,14 @@ def world(tmp_path_factory):
 
     @contextmanager
     def split():
-        """Neither cluster hears of the other's events, so whatever both do forks the room."""
+        """Neither cluster hears of the other's events, so whatever both do forks the room.
+
+        Gives a test of whether `away` has a transaction under way, behind which the rest gather.
+        """
+        began = time.monotonic()
         to_home.holds = to_away.holds = b"PUT /_matrix/federation/v1/send/"
         try:
-            yield
+            yield lambda: to_home.last_held > began
         finally:
             to_home.holds = to_away.holds = None
 

@@ -95,8 +95,9 @@ def test_a_member_who_leaves_and_returns_in_one_transaction_decrypts_on_a_new_de
     sends_encrypted(ann, room, "before")
     bob.reads(room, "before")
 
-    with world.split():
+    with world.split() as is_holding:
         cara.call("PUT", f"/rooms/{room}/send/m.room.message/1", {"msgtype": "m.text", "body": "1"})
+        eventually("a transaction has left without his leave", is_holding)
         bob.user.call("POST", f"/rooms/{room}/leave", {})
         new_device = log_in(sdk, bob.user)
         # Like Synapse, his server must not speak of that device. So by the time of his return they

@@ -20,6 +20,8 @@ class Link:
 
     # While this is set, a request that starts with it waits.
     holds: bytes | None = None
+    # When a request last waited for that.
+    last_held = 0.0
     # Each HTTP request and answer waits for up to this long.
     latency_s = 0.0
     # The share of them that are lost, for which the caller gets a 502.
@@ -84,6 +86,7 @@ class Link:
         with contextlib.suppress(OSError), contextlib.closing(writer):
             while data := await reader.read(1 << 16):
                 while (held := self.holds) and data.startswith(held):
+                    self.last_held = time.monotonic()
                     await asyncio.sleep(0.02)
                 if (self.latency_s or self.loss) and data.startswith(HTTP_STARTS):
                     await asyncio.sleep(self.random.uniform(0, self.latency_s))
