@@ -18,6 +18,16 @@ over. The upgrade then copies the differences into the same new room and tries a
 At first it left that room and started again. A room with thousands of bans and a new one every second was then never upgraded, and each
 try left an empty room.
 
+## What is left
+
+Catching up was built to end the refusals too, and does not: bans that come faster than a round, which is a read and two commits, still
+outlast it. `known_issues/sync/endless_bans_starve_an_upgrade.py` shows that. Two more ways were weighed and not built.
+
+| Way | Costs |
+|---|---|
+| Copy the last bans after the tombstone | The banned user can join meanwhile, and a ban that the upgrader lacks the power for is lost |
+| Keep the new room closed until they are copied | Whoever follows the tombstone at once gets 403, in every upgrade |
+
 ## Test
 
 `all_that_was_set_before_an_upgrades_tombstone_is_in_the_new_room` in `crates/halyard/tests/accounts/finding.rs`, and
