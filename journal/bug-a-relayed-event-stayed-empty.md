@@ -23,7 +23,9 @@ undo that. A message from then [is restored](bug-a-message-that-crossed-a-leave-
 ## What is left
 
 A device that has synced the empty message is not sent it again: an event comes once, and clients drop a second with its id. Holding the
-empty one back would not do. It looks like a rightly redacted one, and once a child is shown it could no longer be synced at all.
+empty one back would not do. It looks like a rightly redacted one, and once a child is shown it could no longer be synced at all. Whoever
+passes it on can send a child with it. From then on there are three choices: sync it empty, never sync it, or sync it after its descendant, and each
+breaks a promise. `/messages` has the content.
 
 ## Test
 

@@ -24,8 +24,13 @@ where the event was rightly redacted. A stripped event that is no longer in that
 The model-run test of the fixes to federation found that an earlier release sends such an event stripped as a tip, which is in
 no state that can be asked for. If its content is empty and it needs a fetch, we refuse it, and fetch it once it is cited.
 
+A room may hold such state from an earlier release. So when a transaction brings it events, a worker looks at its settings, such as
+encryption and the name, at most once an hour. If one came without its content since our join, and we know of no redaction, the sender is asked for
+its state. Other types stay empty, and so does an ACL, which then admits no sender.
+
 ## Test
 
+`a_setting_that_we_hold_without_its_content_is_asked_of_a_server_that_speaks` in `crates/halyard/tests/federation/dishonest.rs`,
 `state_is_served_whole_whatever_the_history_visibility` and `what_began_and_ended_in_a_hidden_time_is_served_pruned` in `crates/store/rooms/tests/rooms/serving.rs`, and
 `state_that_is_fetched_without_its_content_is_fetched_again_as_state` and
 `a_tip_that_is_sent_without_its_content_waits_until_it_is_cited` in `crates/halyard/tests/federation/fetching.rs`.

@@ -298,6 +298,14 @@ pub struct ReadQuestions {
 }
 request!(Query ReadQuestions by room -> Vec<Question>);
 
+/// Those of `events` that came without their content, and that a whole copy may restore.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindStripped {
+    pub room: OwnedRoomId,
+    pub events: Vec<OwnedEventId>,
+}
+request!(Query FindStripped by room -> Vec<OwnedEventId>);
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Unreadable {
     pub event: OwnedEventId,

@@ -11,7 +11,7 @@ use halyard_identity::rules_of;
 use halyard_model::{Membership, Result, SignedEvent};
 use halyard_protocol::{
     history::AdmitReader,
-    rooms::{Question, ReadQuestions, ReceiveEvents, Source, Unreadable},
+    rooms::{Question, ReadQuestions, Unreadable},
 };
 use itertools::Itertools;
 use ruma::{
@@ -19,7 +19,11 @@ use ruma::{
     api::federation::event::{get_event, get_room_state_ids},
 };
 
-use crate::{fetch::unless_refused, originals::ONE_EVENT, room::admit};
+use crate::{
+    fetch::unless_refused,
+    originals::{ONE_EVENT, offer_copies},
+    room::admit,
+};
 
 /// For all of a page's questions, since a client waits.
 const MAX_ASKING_TIME: Duration = Duration::from_secs(5);
@@ -56,11 +60,7 @@ pub async fn ask_authors(
     let events = Vec::from_iter(admissions.into_iter().flatten());
     let outliers = Vec::from_iter(originals.into_iter().flatten());
     let has_news = !(events.is_empty() && outliers.is_empty());
-    if !outliers.is_empty() {
-        let (events, state_before, source) = (Vec::new(), Vec::new(), Source::Transaction);
-        let copies = ReceiveEvents { room: room.into(), events, outliers, state_before, source };
-        services.cluster.write(copies).await?;
-    }
+    offer_copies(services, room, outliers).await?;
     if !events.is_empty() {
         services
             .cluster

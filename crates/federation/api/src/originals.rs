@@ -8,18 +8,20 @@
 
 use std::{
     collections::{HashMap, HashSet},
-    time::Duration,
+    sync::LazyLock,
+    time::{Duration, Instant},
 };
 
 use futures::{StreamExt, future::ready, stream};
-use halyard_http::Services;
-use halyard_model::{Result, StateKey};
+use halyard_http::{Ctx, Services};
+use halyard_model::{Result, SignedEvent, StateKey};
 use halyard_peers::{Limits, Pdu};
-use halyard_protocol::rooms::FindUnknown;
+use halyard_protocol::rooms::{FindStripped, FindUnknown, ReceiveEvents, Source};
 use itertools::Itertools;
+use quick_cache::sync::Cache;
 use ruma::{
-    OwnedEventId, OwnedServerName, RoomId, ServerName, api::federation::event::get_event,
-    room_version_rules::RoomVersionRules,
+    EventId, OwnedEventId, OwnedRoomId, OwnedServerName, RoomId, ServerName,
+    api::federation::event::get_event, room_version_rules::RoomVersionRules,
 };
 use serde::Deserialize;
 use serde_json::{Value, json, value::RawValue};
@@ -35,6 +37,27 @@ const AUTHORS_AT_ONCE: usize = 4;
 const REQUESTS_AN_AUTHOR: usize = 4;
 const STATES_A_BRANCH: usize = 4;
 const HISTORY_VISIBILITY: &str = "m.room.history_visibility";
+/// What a room is set to, as far as pruning leaves nothing of it.
+const SETTINGS: [&str; 8] = [
+    "m.room.avatar",
+    "m.room.canonical_alias",
+    "m.room.encryption",
+    "m.room.guest_access",
+    "m.room.name",
+    "m.room.pinned_events",
+    "m.room.tombstone",
+    "m.room.topic",
+];
+const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(3600);
+
+static LOOKED_AT: LazyLock<Cache<OwnedRoomId, Instant>> = LazyLock::new(|| Cache::new(50_000));
+
+#[derive(Deserialize, PartialEq, Eq, Hash)]
+struct Key {
+    #[serde(rename = "type")]
+    kind: String,
+    state_key: Option<String>,
+}
 
 /// Replaces the new events that `source` gave without their content, where their authors have more.
 pub async fn restore_originals(
@@ -90,13 +113,6 @@ async fn ask_author(
 /// Replaces a branch's stripped state events by their copies in the state at its newest events.
 /// One of those is in no state yet. If nothing is left of it, it is put off until an event cites it.
 pub async fn restore_state(fetch: &Fetch<'_>, branch: &mut Branch) -> Result<()> {
-    #[derive(Deserialize, PartialEq, Eq, Hash)]
-    struct Key {
-        #[serde(rename = "type")]
-        kind: String,
-        state_key: Option<String>,
-    }
-
     if branch.stripped_state().next().is_none() || !may_hide_history(fetch, branch).await? {
         return Ok(());
     }
@@ -107,11 +123,8 @@ pub async fn restore_state(fetch: &Fetch<'_>, branch: &mut Branch) -> Result<()>
         if wanted.is_empty() {
             break;
         }
-        let mut state = unless_refused(fetch.whole_state(&head).await)?.unwrap_or_default();
-        state
-            .retain(|event| serde_json::from_str(event.get()).is_ok_and(|it| wanted.contains(&it)));
-        let checked = fetch.services.peers.check_events(&fetch.room, &fetch.rules, state).await;
-        checked.passed.into_iter().for_each(|whole| branch.restore(whole));
+        let copies = copies_in_state(fetch, &head, &wanted).await?;
+        copies.into_iter().for_each(|whole| branch.restore(whole));
     }
     let is_empty = |event: &Pdu| {
         event.signed.pdu.parse::<Value>().is_ok_and(|event| event["content"] == json!({}))
@@ -120,6 +133,75 @@ pub async fn restore_state(fetch: &Fetch<'_>, branch: &mut Branch) -> Result<()>
     let emptied: HashSet<_> = emptied.map(|event| event.signed.id.clone()).collect();
     branch.heads().iter().filter(|id| emptied.contains(*id)).for_each(|id| branch.set_aside(id));
     Ok(())
+}
+
+/// Now and then, asks `server` for the current state that we hold without its content, as an earlier
+/// release may have left it. It has just sent us `event`, which is the one that it is asked about.
+pub fn mend_state(
+    ctx: &Ctx,
+    server: &ServerName,
+    room: &RoomId,
+    rules: &RoomVersionRules,
+    event: &EventId,
+) {
+    if LOOKED_AT.get(room).is_some_and(|then| then.elapsed() < LOOK_AGAIN_AFTER) {
+        return;
+    }
+    LOOKED_AT.insert(room.into(), Instant::now());
+    let (ctx, server, room) = (ctx.clone(), server.to_owned(), room.to_owned());
+    let (rules, event) = (rules.clone(), event.to_owned());
+    tokio::spawn(async move {
+        let fetch = Fetch { services: &ctx, server, room, rules, is_news: false };
+        if let Err(error) = restore_current_state(&fetch, &event).await {
+            tracing::debug!(%error, "state that lacks its content was not restored");
+        }
+    });
+}
+
+async fn restore_current_state(fetch: &Fetch<'_>, event: &EventId) -> Result<()> {
+    let Fetch { services, server, room, .. } = fetch;
+    let keys = SETTINGS.map(|kind| StateKey::new(kind, "")).into();
+    let mut state = current_state(services, room, Some(keys)).await?;
+    state.retain(|it| it.content.as_str() == "{}" && it.unsigned.redacted_because.is_none());
+    if state.is_empty() {
+        return Ok(());
+    }
+    let events = state.iter().map(|it| it.id.clone()).collect();
+    let stripped = services.read(FindStripped { room: room.clone(), events }).await?;
+    state.retain(|it| stripped.contains(&it.id));
+    if state.is_empty() {
+        return Ok(());
+    }
+    let wanted =
+        state.iter().map(|it| Key { kind: it.kind.clone(), state_key: it.state_key.clone() });
+    let _permit = services.peers.fetch_permit(server).await;
+    let copies = copies_in_state(fetch, event, &wanted.collect()).await?;
+    let copies = copies.into_iter().filter(|it| stripped.contains(&it.signed.id));
+    offer_copies(services, room, copies.map(|it| it.signed).collect()).await
+}
+
+/// The room takes the content of those that are whole, and that it holds without.
+pub async fn offer_copies(
+    services: &Services,
+    room: &RoomId,
+    outliers: Vec<SignedEvent>,
+) -> Result<()> {
+    if !outliers.is_empty() {
+        let (events, state_before, source) = (Vec::new(), Vec::new(), Source::Transaction);
+        let copies = ReceiveEvents { room: room.into(), events, outliers, state_before, source };
+        services.cluster.write(copies).await?;
+    }
+    Ok(())
+}
+
+async fn copies_in_state(
+    fetch: &Fetch<'_>,
+    event: &EventId,
+    wanted: &HashSet<Key>,
+) -> Result<Vec<Pdu>> {
+    let mut state = unless_refused(fetch.whole_state(event).await)?.unwrap_or_default();
+    state.retain(|event| serde_json::from_str(event.get()).is_ok_and(|it| wanted.contains(&it)));
+    Ok(fetch.services.peers.check_events(&fetch.room, &fetch.rules, state).await.passed)
 }
 
 /// Otherwise what is stripped was redacted, and a huge state would be fetched in vain.

@@ -34,7 +34,7 @@ use crate::{
     fetch::{Fetch, Rejected, unless_refused},
     invites::receive_withdrawal,
     joining::{await_joins, has_stalled, stalled_join},
-    originals::restore_originals,
+    originals::{mend_state, restore_originals},
     parking::{judge_or_park, pass_over},
     room::{admit, is_resident, not_resident, servers},
 };
@@ -159,13 +159,18 @@ pub async fn judge(
     let mut verdicts: Verdicts =
         checked.passed.iter().map(|event| (event.signed.id.clone(), Ok(()))).collect();
     let mut unjudged = Vec::from_iter(checked.unchecked.into_iter().map(|event| event.pdu));
-    let rejected = match commit(ctx, origin, room, version, checked.passed, &mut unjudged).await {
-        Ok(rejected) => rejected,
-        Err(error) if error.is_refusal() => {
-            verdicts.keys().map(|id| (id.clone(), error.to_string())).collect()
-        }
-        Err(error) => return Err(error),
-    };
+    let newest = checked.passed.last().map(|event| event.signed.id.clone());
+    let rejected =
+        match commit(ctx, origin, room.clone(), version, checked.passed, &mut unjudged).await {
+            Ok(rejected) => rejected,
+            Err(error) if error.is_refusal() => {
+                verdicts.keys().map(|id| (id.clone(), error.to_string())).collect()
+            }
+            Err(error) => return Err(error),
+        };
+    if let Some(newest) = newest.filter(|_| rejected.is_empty()) {
+        mend_state(ctx, origin, &room, &rules, &newest);
+    }
     for (id, why) in rejected {
         tracing::debug!(%origin, %id, why, "refused an event");
         verdicts.entry(id).and_modify(|verdict| *verdict = Err(why));

@@ -373,18 +373,29 @@ async fn only_its_author_opens_a_message_to_a_member_who_had_left() -> Result<()
     Ok(())
 }
 
+/// One who has been away may not know that it was redacted.
 #[tokio::test]
 async fn a_message_that_was_fetched_without_its_content_is_asked_of_its_author() -> Result<()> {
     let s = Stage::start(Topology::Serve).await?;
-    let room = s.far.create_room(FAY, "11", "public")?;
-    s.near.build(&room, Draft::join(NED)).await?;
-    let said = s.near.build(&room, Draft::message(NED, "hello")).await?;
-    let mut copy = json!(s.far.pdu(&room, &said).await?.json);
-    copy["content"] = json!({});
-    let page = json!({ "origin": s.far.name(), "origin_server_ts": 0, "pdus": [copy] });
-    s.far.answer(&format!("/v1/backfill/{room}"), page);
-    s.alice.join_via(&room, s.far.name()).await?;
-    assert_eq!(history(&s.alice, &room, 10).await?, ["hello"]);
+    for (changes, read) in
+        [(&["join"][..], &["hello"][..]), (&["leave"], &[]), (&["leave", "join"], &[])]
+    {
+        let room = s.far.create_room(FAY, "11", "public")?;
+        s.near.build(&room, Draft::join(NED)).await?;
+        let mut page = vec![s.near.build(&room, Draft::message(NED, "hello")).await?];
+        for membership in changes {
+            page.push(s.near.build(&room, Draft::member(NED, NED, membership)).await?);
+        }
+        let mut pdus = Vec::new();
+        for id in &page {
+            pdus.push(json!(s.far.pdu(&room, id).await?.json));
+        }
+        pdus[0]["content"] = json!({});
+        let answer = json!({ "origin": s.far.name(), "origin_server_ts": 0, "pdus": pdus });
+        s.far.answer(&format!("/v1/backfill/{room}"), answer);
+        s.alice.join_via(&room, s.far.name()).await?;
+        assert_eq!(history(&s.alice, &room, 10).await?, read, "{changes:?}");
+    }
     Ok(())
 }
 

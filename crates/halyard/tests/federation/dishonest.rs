@@ -1,6 +1,8 @@
 //! A server that meddles with other servers' events, or with where ours are placed. The simulator's
 //! liar plays such moves at random, in `simulator.rs`.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use halyard_sim::{Draft, Method, Topology, escape};
 use serde_json::{Value, json};
@@ -41,6 +43,30 @@ async fn a_redacted_copy_is_taken_if_its_author_cannot_be_asked() -> Result<()> 
     s.far.transaction(vec![copy], Vec::new()).await?;
     assert_eq!(s.shown(&id).await?["content"], json!({}));
     Ok(())
+}
+
+#[tokio::test]
+async fn a_setting_that_we_hold_without_its_content_is_asked_of_a_server_that_speaks() -> Result<()>
+{
+    let s = Stage::start(Topology::Serve).await?;
+    let room = s.far.create_room(FAY, "11", "public")?;
+    s.alice.join_via(&room, s.far.name()).await?;
+    let megolm = json!({ "algorithm": "m.megolm.v1.aes-sha2" });
+    let setting = Draft::state(FAY, "m.room.encryption", "", megolm.clone());
+    let setting = s.far.build(&room, setting).await?;
+    let hello = s.far.build(&room, Draft::message(FAY, "hello")).await?;
+    let mut copy = json!(s.far.pdu(&room, &setting).await?.json);
+    copy["content"] = json!({});
+    s.far.transaction(vec![copy, json!(s.far.pdu(&room, &hello).await?.json)], Vec::new()).await?;
+
+    let path = format!("/rooms/{}/state/m.room.encryption/", escape(&room));
+    let restored = async {
+        while s.alice.get(&path).await? != megolm {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        Ok(())
+    };
+    tokio::time::timeout(Duration::from_secs(60), restored).await?
 }
 
 #[tokio::test]

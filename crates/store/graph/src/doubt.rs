@@ -74,7 +74,8 @@ impl Graph<'_> {
             let membership = member.pdu.membership.filter(|it| visibility.admits(Some(*it), true));
             claimed = Some((member.id().clone(), membership?));
         }
-        let lacks_content = event.is_message() && event.is_stripped();
+        let lacks_content =
+            event.is_message() && event.is_stripped() && self.sender_has_stayed(&event);
         let (event, author) = (event.id().clone(), event.sender().server_name().to_owned());
         (claimed.is_some() || lacks_content).then_some(Question {
             event,
@@ -82,6 +83,14 @@ impl Graph<'_> {
             claimed,
             lacks_content,
         })
+    }
+
+    /// Otherwise its server may have missed a redaction that we have not got either.
+    fn sender_has_stayed(&self, event: &Node) -> bool {
+        let member = self.at_key(self.head.current, &StateKey::member(event.sender()));
+        let changes = member.into_iter().flat_map(|now| self.memberships_up_to(now));
+        let stay = changes.take_while(|it| it.pdu.membership == Some(Membership::Join));
+        stay.take(MAX_CHANGES_SEARCHED).any(|join| event.auth.contains(&join.no))
     }
 
     /// Goes back from a key's current value to the first that is older than `event`. The claimed

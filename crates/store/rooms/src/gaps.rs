@@ -10,7 +10,7 @@ use halyard_model::{Cursor, Result};
 use halyard_partition::View;
 use halyard_protocol::{
     history::{ReadEvent, ReadTimeline},
-    rooms::{Question, ReadGap, ReadQuestions},
+    rooms::{FindStripped, Question, ReadGap, ReadQuestions},
 };
 use ruma::OwnedEventId;
 
@@ -64,4 +64,16 @@ pub fn read_questions(
         Ok(events.filter_map(|event| graph.question_for_author(event, &user)).collect())
     });
     Ok(questions?.unwrap_or_default())
+}
+
+pub fn find_stripped(
+    server: &Server,
+    view: &View,
+    FindStripped { room, mut events }: FindStripped,
+) -> Result<Vec<OwnedEventId>> {
+    let stripped = read(server, view, &room, |graph| {
+        events.retain(|id| graph.is_restorable(id));
+        Ok(events)
+    });
+    Ok(stripped?.unwrap_or_default())
 }

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use halyard_model::SignedEvent;
-use ruma::events::TimelineEventType;
+use ruma::{EventId, events::TimelineEventType};
 
 use super::Intake;
 use crate::{Graph, Node, pdu::Pdu};
@@ -33,9 +33,17 @@ impl Graph<'_> {
     fn lacks_content(&self, held: &Node, copy: &SignedEvent) -> bool {
         held.no <= self.last_event_at_start
             && copy.pdu != held.pdu.signed.pdu
-            && !held.is_rejected()
-            && (held.is_message()
-                || self.entry().is_none_or(|join| held.no > join.no) && !self.is_past(held))
+            && self.may_be_restored(held)
+    }
+
+    pub fn is_restorable(&self, id: &EventId) -> bool {
+        self.find(id).is_some_and(|held| self.may_be_restored(&held))
+    }
+
+    fn may_be_restored(&self, held: &Node) -> bool {
+        let is_since_our_join = || held.no > self.entry.or(self.storage.entry()).unwrap_or(0);
+        !held.is_rejected()
+            && (held.is_message() || is_since_our_join() && !self.is_past(held))
             && held.is_stripped()
     }
 }
