@@ -6,7 +6,10 @@
 
 use halyard_model::{ClusterMap, CommitNo, Hint, Json, Node, PartitionId, Role};
 use halyard_wire::Message;
-use ruma::{OwnedRoomId, OwnedServerName, exports::serde_json::json};
+use ruma::{
+    OwnedRoomId, OwnedServerName,
+    exports::serde_json::{Value, json},
+};
 use serde::{Deserialize, Serialize};
 
 use crate::request;
@@ -82,8 +85,17 @@ request!(Command QueueEdu by owner -> ());
 /// An update that holds no key, so it may come at any time. With no `prev_id`, a server that has
 /// cached the user's keys fetches them all again.
 pub fn fetch_keys_again(user: &str, stream_id: u64) -> Json {
-    let content =
-        json!({ "deleted": true, "device_id": "-", "stream_id": stream_id, "user_id": user });
+    update_of_no_device(json!({ "stream_id": stream_id, "user_id": user }))
+}
+
+/// The same, but a server whose copy is of `stream_id` only tells its clients of a change.
+pub fn confirm_keys(user: &str, stream_id: u64) -> Json {
+    update_of_no_device(json!({ "prev_id": [stream_id], "stream_id": stream_id, "user_id": user }))
+}
+
+fn update_of_no_device(mut content: Value) -> Json {
+    (content["deleted"], content["device_id"]) = (true.into(), "-".into());
+    content.sort_all_objects();
     Json::of(&json!({ "content": content, "edu_type": "m.device_list_update" }))
 }
 

@@ -15,8 +15,15 @@ const CHECKED_AFTER: [Duration; 4] = [
 ];
 const COPIES_MAX: usize = 1 << 16;
 
-/// For each user, the servers to check, with the stream id of the list that each was given.
-pub type Due = HashMap<OwnedUserId, Vec<(OwnedServerName, u64)>>;
+pub type Due = HashMap<OwnedUserId, Vec<Check>>;
+
+pub struct Check {
+    pub server: OwnedServerName,
+    /// Of the list that it was given.
+    pub stream_id: u64,
+    /// It has had ample time to store that.
+    pub is_settled: bool,
+}
 
 #[derive(Default)]
 pub struct Copies(HashMap<(OwnedUserId, OwnedServerName), Served>);
@@ -45,7 +52,12 @@ impl Copies {
         self.0.retain(|(user, server), served| {
             let checks = CHECKED_AFTER.partition_point(|after| served.at + *after <= now);
             if std::mem::replace(&mut served.checks, checks) < checks {
-                due.entry(user.clone()).or_default().push((server.clone(), served.stream_id));
+                let check = Check {
+                    server: server.clone(),
+                    stream_id: served.stream_id,
+                    is_settled: checks > 1,
+                };
+                due.entry(user.clone()).or_default().push(check);
             }
             checks < CHECKED_AFTER.len()
         });
@@ -68,7 +80,9 @@ mod tests {
                 let (server, user) = (owned_server_name!("far.test"), owned_user_id!("@a:hs.test"));
                 copies.note(KeysFetched { server, user, stream_id: second }, now);
             }
-            checked.extend(copies.take_due(now).into_values().flatten().map(|it| (second, it.1)));
+            checked.extend(
+                copies.take_due(now).into_values().flatten().map(|it| (second, it.stream_id)),
+            );
         }
         assert_eq!(checked, [(1, 0), (4, 0), (11, 10), (14, 10), (26, 10), (85, 10)]);
         assert!(copies.is_empty());

@@ -1,23 +1,27 @@
 //! Tells a server again of a change of keys that may have overtaken the list which it fetched.
 //!
 //! Synapse fetches nothing for an update that comes while it is fetching that user's list. It then
-//! keeps the list that it gets, which may be from before the change.
+//! keeps the list that it gets, which may be from before the change. And when it gets an empty one it tells
+//! its clients nothing, so that is followed by an update which it can apply.
 
 use std::time::Duration;
 
-use halyard_model::Result;
+use halyard_model::{Json, Result};
 use halyard_protocol::{
-    accounts::ReadKeys,
-    outgoing::{QueueEdu, fetch_keys_again},
+    accounts::{NoteEmptyCopies, ReadKeys},
+    outgoing::{QueueEdu, confirm_keys, fetch_keys_again},
 };
-use ruma::{OwnedServerName, OwnedUserId};
+use ruma::{OwnedServerName, OwnedUserId, UserId};
 use tokio::{
     sync::broadcast::error::RecvError,
     task::JoinSet,
     time::{Instant, MissedTickBehavior, interval},
 };
 
-use crate::{Sender, copies::Copies};
+use crate::{
+    Sender,
+    copies::{Check, Copies},
+};
 
 const TICK: Duration = Duration::from_millis(250);
 
@@ -46,21 +50,35 @@ pub fn start(sender: &Sender) {
     });
 }
 
-async fn check(
-    sender: Sender,
-    user: OwnedUserId,
-    served: Vec<(OwnedServerName, u64)>,
-) -> Result<()> {
+async fn check(sender: Sender, user: OwnedUserId, served: Vec<Check>) -> Result<()> {
     let frontier = sender.feed.fresh().await?;
     let partition = frontier.map.partition_of(user.as_str());
     let read = ReadKeys { users: vec![user.clone()], with_names: false };
     let keys = sender.cluster.read_partition(&frontier, partition, read).await?.pop();
-    let newest = keys.map_or(0, |keys| keys.stream_id);
-    let behind = served.into_iter().filter(|(_, stream_id)| *stream_id != newest);
-    let destinations = Vec::from_iter(behind.map(|(server, _)| server));
+    let (stream_id, is_empty) = keys.map_or((0, false), |it| (it.stream_id, it.devices.is_empty()));
+    let (current, behind): (Vec<_>, Vec<_>) =
+        served.into_iter().partition(|it| it.stream_id == stream_id);
+    let behind = behind.into_iter().map(|it| it.server).collect();
+    queue(&sender, &user, behind, fetch_keys_again(user.as_str(), stream_id)).await?;
+    let servers =
+        Vec::from_iter(current.into_iter().filter(|it| it.is_settled).map(|it| it.server));
+    if !is_empty || servers.is_empty() {
+        return Ok(());
+    }
+    // Only once, since a server that cannot apply it fetches the list again.
+    let note = NoteEmptyCopies { user: user.clone(), stream_id, servers };
+    let servers = sender.cluster.write(note).await?;
+    queue(&sender, &user, servers, confirm_keys(user.as_str(), stream_id)).await
+}
+
+async fn queue(
+    sender: &Sender,
+    user: &UserId,
+    destinations: Vec<OwnedServerName>,
+    edu: Json,
+) -> Result<()> {
     if destinations.is_empty() {
         return Ok(());
     }
-    let edu = fetch_keys_again(user.as_str(), newest);
-    sender.cluster.write(QueueEdu { owner: user.into(), destinations, edu }).await
+    sender.cluster.write(QueueEdu { owner: user.to_string(), destinations, edu }).await
 }

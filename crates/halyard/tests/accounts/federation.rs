@@ -208,8 +208,8 @@ async fn stream_ids(far: &RemoteServer, count: usize) -> Result<Vec<Value>> {
         Vec::from_iter(edus.filter(|edu| edu["edu_type"] == "m.device_list_update"))
     };
     eventually("the updates have come", async || Ok(updates().len() >= count)).await?;
-    assert!(updates().iter().all(|edu| edu["content"]["prev_id"].is_null()));
-    Ok(updates().iter().map(|edu| edu["content"]["stream_id"].clone()).collect())
+    let ids = |edu: &Value| json!([edu["content"]["stream_id"], edu["content"]["prev_id"]]);
+    Ok(updates().iter().map(ids).collect())
 }
 
 /// The list may have reached it after the update, and then stands.
@@ -218,9 +218,24 @@ async fn a_server_that_fetched_a_list_just_before_a_change_is_told_again() -> Re
     let stage = Stage::new().await?;
     let (bob, far) = (&stage.bob, &stage.far);
     far.join(&stage.room().await?, CARA).await?;
-    far.request(Method::GET, &format!("/v1/user/devices/{}", bob.user_id), None).await?.ok()?;
     upload_identity(bob).await?;
-    assert_eq!(stream_ids(far, 2).await?[..2], [1, 1]);
+    let other = stage.server.homeserver.login("bob").await?;
+    far.request(Method::GET, &format!("/v1/user/devices/{}", bob.user_id), None).await?.ok()?;
+    upload_identity(&other).await?;
+    assert_eq!(stream_ids(far, 3).await?[..3], [1, 2, 2].map(|id| json!([id, null])));
+    Ok(())
+}
+
+/// Synapse tells its clients only of the devices in a list that it fetches.
+#[tokio::test]
+async fn a_server_that_fetched_an_empty_list_gets_an_update_that_it_can_apply() -> Result<()> {
+    let stage = Stage::new().await?;
+    let (bob, far) = (&stage.bob, &stage.far);
+    far.join(&stage.room().await?, CARA).await?;
+    upload_identity(bob).await?;
+    bob.post("/logout", json!({})).await?;
+    far.request(Method::GET, &format!("/v1/user/devices/{}", bob.user_id), None).await?.ok()?;
+    assert_eq!(stream_ids(far, 3).await?, [json!([1, null]), json!([2, null]), json!([2, [2]])]);
     Ok(())
 }
 
@@ -233,6 +248,6 @@ async fn a_change_of_cross_signing_keys_has_a_server_fetch_the_list() -> Result<
     let (master, _) = signing_key(bob, "master")?;
     bob.post("/keys/device_signing/upload", json!({ "master_key": master })).await?;
     assert_eq!(next_edu(far, "m.signing_key_update").await?["master_key"]["keys"], master["keys"]);
-    assert_eq!(stream_ids(far, 1).await?, [1]);
+    assert_eq!(stream_ids(far, 1).await?, [json!([1, null])]);
     Ok(())
 }

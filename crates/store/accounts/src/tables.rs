@@ -7,7 +7,8 @@ use halyard_partition::{Recent, Table};
 use halyard_protocol::accounts::{Backup, Credentials, PreKey, Profile, SigningKeys};
 use halyard_protocol::push::Pusher;
 use ruma::{
-    OwnedDeviceId as Device, OwnedRoomAliasId as Alias, OwnedRoomId as Room, OwnedUserId as User,
+    OwnedDeviceId as Device, OwnedRoomAliasId as Alias, OwnedRoomId as Room, OwnedServerName,
+    OwnedUserId as User,
 };
 use serde::{Deserialize, Serialize};
 
@@ -94,6 +95,8 @@ pub const CURSOR_EPOCHS: Table<(User, AppId, PushKey), Epoch> = Table::new(172).
 
 /// For each loss of history, the user after whom the newest page of retold keys began.
 pub const RETOLD: Table<u64, Option<User>> = Table::new(173);
+/// The stream id of the last empty list of the user's devices that a server fetched.
+pub const EMPTY_COPIES: Table<(User, OwnedServerName), u64> = Table::new(174);
 
 #[derive(Serialize, Deserialize)]
 pub struct AccountRow {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use halyard_model::{Era, Json, KeyCounts};
-use ruma::{OwnedDeviceId, OwnedUserId};
+use ruma::{OwnedDeviceId, OwnedServerName, OwnedUserId};
 use serde::{Deserialize, Serialize};
 
 use super::CheckedPassword;
@@ -34,6 +34,16 @@ pub struct ClaimKeys {
     pub algorithms: BTreeMap<OwnedDeviceId, String>,
 }
 request!(Command ClaimKeys by user -> Vec<(OwnedDeviceId, PreKey)>);
+
+/// These servers have fetched `user`'s list at `stream_id`, when it was empty. Replies with those of
+/// which that is news.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NoteEmptyCopies {
+    pub user: OwnedUserId,
+    pub stream_id: u64,
+    pub servers: Vec<OwnedServerName>,
+}
+request!(Command NoteEmptyCopies by user -> Vec<OwnedServerName>);
 
 /// Has other servers fetch the keys of a partition's users again, once for each `loss`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
