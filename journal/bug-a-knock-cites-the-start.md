@@ -36,6 +36,9 @@ soft-fail, as they delete a key, and which must not.
 
 ## What cannot be fixed
 
+Release 0.2.0 gave all of this to any accepted event, a knock too, and took a forged join for the creator from anyone. A knock on a true
+tip of the past can still undo what its sender's side never saw, since an honest one from a split is the same event.
+
 A member's event can cite the same old events. Honest servers do that too, whenever they hold a stale tip. Synapse accepts the event, and
 so do the auth rules. If we hid it, we would hide honest messages. If we showed it and kept it out of our state, the
 next event of any other server would bring it in, and a liar can have two names. If we refused those too, we would

@@ -13,13 +13,16 @@ While he was still listed as a moderator, such a redaction erased a recent messa
 
 ## Fix
 
-The parents must be from before our join too, and a redaction never counts as history. An honest one is
-[found in the history before a rejoin](bug-a-rejoin-revives-an-undone-member.md).
+His word no longer counts. Such a message soft-fails like a banned user's, until a shown event turns out to descend from it. Asking only that
+its parents be from before our join was tried first, and he built on an event that had crossed it.
 
-He could still build on an event that had crossed our join, and was then heard, with a tip on an old state. So such a message is now of the
-past: it is no tip, and is listed before our join. That much he can still do, since an honest message looks the same.
+An outlier that is less deep than our join passed for such an event, and a banned server could plant one. Now it must have come with the
+join, or pass current state. So he needs a server that is still heard to cite his message, and it is then listed before our join, not synced.
+Backfill has always done that for a member, since history is not judged by today's state.
+
+A redaction never counts as history. An honest one is [found in the history before a rejoin](bug-a-rejoin-revives-an-undone-member.md).
 
 ## Test
 
 `someone_who_has_left_says_and_erases_nothing_by_dating_it_before_our_join` and
-`someone_who_has_left_is_not_heard_by_building_on_an_event_from_before_our_join` in `crates/store/rooms/tests/rooms/dishonest/`.
+`someone_who_has_gone_is_not_heard_by_building_on_an_event_from_before_our_join` in `crates/store/rooms/tests/rooms/dishonest/`.

@@ -13,10 +13,10 @@ It came in a transaction, so it was judged by current state and soft-failed. Bac
 
 ## Fix
 
-A message that was written before our join does not soft-fail if a shown event descends from it, which proves that it is history. Nor
-does it if its sender left freely and we accepted its parents, which are [from before our join too](bug-a-leaver-speaks-and-redacts.md).
+A message that was written before our join does not soft-fail if a shown event descends from it, which proves that it is history. That its
+sender left freely [is not enough](bug-a-leaver-speaks-and-redacts.md).
 
-A kicked or banned user's message still soft-fails if it comes in an earlier transaction than the events that link it to our join. At that
+It still soft-fails if it comes in an earlier transaction than the events that link it to our join. At that
 moment it looks just like one that he has backdated. The verdict is taken back when a shown event turns out to descend from it, and it is
 then listed before our join, so the order of arrival no longer matters.
 

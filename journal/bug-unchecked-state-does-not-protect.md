@@ -31,7 +31,8 @@ Only the signer's key tells such an event from a true one, so whatever we do wit
 | Refuse the join | No room can be joined in which a server that is gone has set one, which is most old ones |
 | Ask another server | It can show only that it holds the event, and at a first join the host has named it |
 
-Each only keeps messages from readers, which the host can do anyway by leaving members out.
+This power is new since 0.2.0, which made the first choice. It only keeps messages from readers, and the host of a first join could always do
+that by leaving members out.
 
 ## Test
 

@@ -26,7 +26,13 @@ impl Graph<'_> {
     pub(super) fn mark_late_arrivals(&mut self, batch: &Batch, joined_at: &OnceCell<JoinedAt>) {
         for Arrival { pdu, .. } in &batch.arrivals {
             let is_old = |outlier: Arc<Node>| {
-                self.is_current(&outlier) || self.precedes_our_join(&outlier, joined_at)
+                // Anyone can plant an outlier, and would clear his failed messages by it.
+                let is_credible = || {
+                    self.entry().is_none_or(|join| outlier.no < join.no)
+                        || self.check_as_news(&outlier, self.head.current).is_ok()
+                };
+                self.is_current(&outlier)
+                    || self.precedes_our_join(&outlier, joined_at) && is_credible()
             };
             if self.find(pdu.id()).is_some_and(is_old) {
                 self.mark(pdu.id(), |marks| marks.late = true);

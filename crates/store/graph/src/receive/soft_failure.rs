@@ -4,9 +4,8 @@
 //! has done enough of that, it goes by an estimate: the last resolved state, with the events accepted
 //! since laid over it. The estimate may pass an event, but hides none that a resolution would show.
 
-use halyard_model::{Error, Membership, Result, StateKey};
+use halyard_model::{Error, Result};
 use halyard_protocol::rooms::Source;
-use ruma::{OwnedEventId, events::TimelineEventType};
 use ruma_state_res::Event;
 
 use super::{Basis, Footing, Intake};
@@ -29,9 +28,8 @@ impl Graph<'_> {
         }
         let (footing, is_exact) = (*place, self.resolutions.work < EXACT_WORK);
         let fails = self.fails_present(event, footing, intake, is_exact)?;
-        if fails && self.is_history(event, footing, intake) {
-            // Its date is only its sender's word, so it is no tip and no news.
-            (place.is_past, intake.has_replays) = (true, true);
+        if fails && self.is_history(event) {
+            place.is_past = true;
             return Ok(false);
         }
         if !fails || is_exact || self.would_fail_exactly(event, footing, intake) {
@@ -46,26 +44,10 @@ impl Graph<'_> {
         Ok(fails)
     }
 
-    /// Whether a message from before our join counts as backfill does, whatever has become of its sender. Either
-    /// a shown event descends from it, or its sender left freely and so has no ban to evade. A redaction
-    /// is never that, since it can act on what came later.
-    fn is_history(&self, event: &Node, footing: Footing, intake: &Intake) -> bool {
-        let has_left = || {
-            let member = self.at_key(intake.present, &StateKey::member(event.sender().as_str()));
-            member.is_some_and(|it| {
-                it.pdu.membership == Some(Membership::Leave) && it.sender() == event.sender()
-            })
-        };
-        let is_earlier = |id: &OwnedEventId| {
-            self.find(id).is_some_and(|it| it.is_established() && self.entry_after(&it).is_some())
-        };
-        !event.is_state()
-            && *event.event_type() != TimelineEventType::RoomRedaction
-            && self.entry_after(event).is_some()
-            && (self.marks(event.id()).late
-                || footing.basis == Basis::Parents
-                    && has_left()
-                    && event.prev_events().all(is_earlier))
+    /// Whether a message from before our join counts as backfill does, whatever has become of its sender,
+    /// because a shown event descends from it. A redaction never does, since it can act on what came later.
+    fn is_history(&self, event: &Node) -> bool {
+        event.is_message() && self.entry_after(event).is_some() && self.marks(event.id()).late
     }
 
     /// For an event that the estimate fails: whether all that it is judged by is as last resolved.

@@ -66,22 +66,29 @@ fn only_an_authorised_redaction_prunes_the_unchecked_state_that_a_joiner_gets() 
     }
 }
 
-/// `old <- {Ann joins <- Bob leaves, topic <- spam}`. The topic is news, since it crossed the join.
+/// `old <- {Ann joins <- Bob goes, topic <- spam <- more}`. The topic is news, since it crossed the
+/// join. If `more` is planted as an outlier, it looks like one that came with our join.
 #[test]
-fn someone_who_has_left_is_not_heard_by_building_on_an_event_from_before_our_join() {
-    let mut scene = Scene::outside(V11);
-    let old = scene.history.append(message(BOB, "old"));
-    let topic = scene.history.append(setting(ADMIN, "topic", json!({"topic": "new"})));
-    let spam = scene.history.append(message(BOB, "spam"));
-    scene.history.add(&[&old], message(ADMIN, "1"));
-    scene.history.append(message(ADMIN, "2"));
-    let join = scene.history.append(member(ANN, ANN, "join"));
-    scene.receive(scene.history.join(&join));
-    scene.remote(member(BOB, BOB, "leave"));
-    scene.receive(scene.claiming(&topic, &topic));
-    let tips = scene.tips();
-    assert!(scene.push(&[&spam]).is_none_or(|commit| timeline(&commit).is_empty()));
-    assert_eq!(scene.tips(), tips);
+fn someone_who_has_gone_is_not_heard_by_building_on_an_event_from_before_our_join() {
+    for (by, plants) in [(BOB, false), (BOB, true), (ADMIN, true)] {
+        let mut scene = Scene::outside(V11);
+        let old = scene.history.append(message(BOB, "old"));
+        let topic = scene.history.append(setting(ADMIN, "topic", json!({"topic": "new"})));
+        let [spam, more] = ["spam", "more"].map(|it| scene.history.append(message(BOB, it)));
+        let mut last = old;
+        for _ in 0..3 {
+            last = scene.history.add(&[&last], message(ADMIN, "chat"));
+        }
+        let join = scene.history.append(member(ANN, ANN, "join"));
+        scene.receive(scene.history.join(&join));
+        scene.remote(member(by, BOB, "leave"));
+        scene.receive(scene.claiming(&topic, &topic));
+        let tips = scene.tips();
+        let outliers = Vec::from_iter(plants.then(|| scene.history.signed(&more)));
+        scene.receive(ReceiveEvents { outliers, ..scene.history.push(&[]) });
+        assert_eq!(scene.push(&[&spam, &more]), None);
+        assert_eq!(scene.tips(), tips);
+    }
 }
 
 /// `levels <- redaction <- {Bob invites Cara, message}`. In version 10 a redaction takes `invite` out
