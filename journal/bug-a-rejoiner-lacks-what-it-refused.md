@@ -17,6 +17,9 @@ leave and come back, since her leave was still on its way.
 A room remembers the last join of each of the 32 servers that have last joined through us. A new tip that changes our state and lacks
 that join is passed on to that server.
 
+At first it went alone, and the model-run test of the fixes to federation found that the messages before it were then never synced: the
+server fetches nothing behind an event that is older than its join. So up to 200 of its ancestors that reached us since the join go ahead of it.
+
 ## Test
 
 `a_server_that_joins_through_us_again_gets_what_was_sent_to_its_earlier_stay` in `crates/halyard/tests/unaware.rs`.

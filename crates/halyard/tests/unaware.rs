@@ -196,10 +196,14 @@ async fn a_server_that_joins_through_us_again_gets_what_was_sent_to_its_earlier_
     let s = Stage::start().await?;
     let stay = s.near.join(&s.room, NED).await?;
     let topic = Draft::state(FAY, "m.room.topic", "", json!({ "topic": "new" }));
-    let topic = s.far.build(&s.room, topic.after([&stay])).await?;
+    let said = s.far.build(&s.room, Draft::message(FAY, "hello").after([&stay])).await?;
+    let topic = s.far.build(&s.room, topic.after([&said])).await?;
     s.near.join(&s.room, "@nina:near.test").await?;
+    s.far.deliver(&s.room, &[&said]).await?;
     s.far.deliver(&s.room, &[&topic]).await?;
-    gets_event(&s.near, &topic).await
+    gets_event(&s.near, &topic).await?;
+    assert!(s.near.received_pdus().iter().any(|pdu| pdu.id == said));
+    Ok(())
 }
 
 /// `base <- {Ann sets the topic, Fay closes the room}`
