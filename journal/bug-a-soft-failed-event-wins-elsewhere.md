@@ -25,7 +25,8 @@ ours it cites every tip, a stale one too.
 
 ## What is left
 
-Other software does not cite its events so, nor can a server that has left the room. If we soft-fail one, we stay without it until somebody on a server that took it speaks.
+Other software does not cite its events so, nor can a server that has left the room. Nor do we, if ours lost but its tip changes what
+resolution gives for another key. If we soft-fail such an event, we stay without it until somebody on a server that took it speaks.
 
 No rule on our side can mend that. Two Synapses that got the events in different orders differ from each other, so we cannot equal
 both. Taking the event once it would pass only changes which of them we differ from, and `interop/run verdicts` holds us to the one that saw our

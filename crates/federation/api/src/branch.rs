@@ -266,11 +266,6 @@ impl Branch {
         waiting
     }
 
-    /// Gives up on `ids` and all their descendants.
-    pub fn abandon(&mut self, ids: Vec<OwnedEventId>) {
-        self.remove(ids, |event| event.auth_events.iter().chain(&event.prev_events).collect());
-    }
-
     /// Gives up on a place for this event. Its children stay, and now need their state.
     pub fn set_aside(&mut self, id: &EventId) {
         self.state_before.remove(id);

@@ -306,11 +306,8 @@ impl Fetch<'_> {
             }
             if !servers(self.services, &self.room).await?.contains(&self.server) {
                 // Its own user may have joined in the gap. About others' events it has no say.
-                let is_foreign = |id: &mut OwnedEventId| {
-                    branch.event(id).is_some_and(|event| event.sender.server_name() != self.server)
-                };
-                let foreign = gaps.extract_if(.., is_foreign).collect();
-                branch.abandon(foreign);
+                branch.set_aside_from(gaps.clone(), |it| it.sender.server_name() == self.server);
+                gaps.retain(|id| branch.event(id).is_some());
             }
             // The last of the requests are kept for removals of our users.
             let limit = if asked < MAX_GAPS { MAX_GAPS } else { MAX_GAPS + MAX_LATE_REMOVALS };

@@ -280,3 +280,19 @@ async fn a_leave_counts_although_its_server_then_answers_nobody() -> Result<()> 
     assert_eq!(s.alice.state_id(&s.room, "m.room.member", FAY).await?, leave);
     Ok(())
 }
+
+/// `base <- {Fay is kicked, unsent <- Ned speaks <- Gus of Fay's server joins}`
+#[tokio::test]
+async fn a_join_from_a_server_that_is_out_counts_although_it_follows_anothers_event() -> Result<()>
+{
+    let (s, gus) = (Stage::start(Topology::Serve).await?, "@gus:far.test");
+    s.alice.moderate(&s.room, "kick", FAY).await?;
+    let unsent = s.withheld(Draft::message(NED, "one"), &s.base).await?;
+    let said = s.withheld(Draft::message(NED, "two"), &unsent).await?;
+    let join = s.withheld(Draft::join(gus), &said).await?;
+    s.far.refuse(&format!("/v1/get_missing_events/{}", s.room));
+    offer(&s, &s.room, &[&said, &join]).await?;
+    assert_eq!(s.alice.state_id(&s.room, "m.room.member", gus).await?, join);
+    assert!(s.shown(&said).await.is_err());
+    Ok(())
+}

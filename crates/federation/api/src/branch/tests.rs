@@ -57,13 +57,6 @@ fn a_lost_auth_event_takes_what_it_authorises_and_leaves_a_gap() {
 }
 
 #[test]
-fn an_abandoned_event_takes_its_descendants_only() {
-    let mut branch = Branch::new(vec![event("a", "", ""), event("b", "a", ""), event("c", "", "")]);
-    branch.abandon(ids("a"));
-    assert_eq!(events_of(&branch), ids("c"));
-}
-
-#[test]
 fn a_join_does_without_state_that_cannot_be_checked_but_not_without_its_own_auth() {
     let state = || vec![event("c", "", ""), event("m", "", "cx")];
     let branch = Branch::of_join(event("j", "p", "c"), state(), Vec::new());

@@ -1,0 +1,26 @@
+# Tracing the faults of state in random honest use
+
+Each failed room of [`interop/run honest`](playing-honest-use.md) was read from a record of all traffic between its servers, beside
+Synapse's own tables. With Synapse, `PATIENCE_S` must be over a minute: it tries a server that failed only that often, unless that server calls it.
+
+## Ours
+
+| Cause | Outcome |
+|---|---|
+| A server refused events while it was out, and came back through a host that lacked them | [Fixed](bug-a-rejoiner-lacks-what-it-refused.md) |
+| It refused them after the answer to its join was lost, and then finished that join | [Fixed](bug-an-event-is-lost-during-a-stalled-join.md) |
+| Synapse's last user left, and it gave no history | [Fixed](bug-a-last-leave-is-refused.md) |
+| A server's own events followed one that it passed on | [Fixed](bug-a-passed-on-event-took-a-branch-with-it.md) |
+| One server soft-failed what another kept as a tip | [Fixed for our own changes that win](bug-a-soft-failed-event-wins-elsewhere.md). Three traced rooms were of the kinds that are left |
+
+## Synapse's
+
+| It | Evidence |
+|---|---|
+| Made a join on a parent whose state it did not have, and then differed for good | The parent was an invite that it held from outside. It sent the join 11 s before it fetched the invite's ancestors, which had new join rules. Both servers had the same two tips, and their true states resolve to ours |
+| Forgot a tip of its own when it rejoined | Its user's leave, which it sent to us after the rejoin, was no longer among its tips, and nothing cited it |
+| Acknowledged events and did not store them | A join and nine messages around it were in none of its tables |
+
+## What cannot be had
+
+Equal state in every quiet room. Soft failure is the protocol's, and depends on the order of arrival, so it parts two Synapses too.
