@@ -12,11 +12,19 @@ Each invite's sender took a read, so only 16 were searched. A room is in one sec
 ## Fix
 The senders of open invites come with the user's load, so all are searched. The end of a stay comes with the `leave` that follows an
 invite or a knock. No token says whether the device had it already, so that timeline is `limited`. While the invite is open, `/messages`
-has those events. Listing the room in both sections was rejected: a client that applies `leave` last would lose the invite.
+has those events.
 
-That part stays open, as `/sync` has no way to say it. The spec gives an invited room stripped state and no timeline, and keeps `leave` for
-rooms that the user is out of. The only other way is a `leave` now and the invite in the next answer, which breaks Fresh and Exact for the
-membership, to bring forward events that are not lost.
+## What is left
+The spec gives an invited room stripped state and no timeline, and keeps `leave` for rooms that the user is out of. Listing the room in both
+was built, in two forms, and played against matrix-js-sdk.
+
+| `leave` ends with | Result |
+|---|---|
+| The kick | The client gets the messages, takes the room for left, and so loses the invite |
+| The invite, as its state | That client gets both. But a program that takes the section for the membership, as [the docs](../docs/sync.md#the-users-own-membership) say it may, loses the invite, and `every_pair_of_tokens_is_exact` fails |
+
+The only other way is a `leave` now and the invite in the next answer, which breaks Fresh and Exact for the membership. Each risks an invite
+to bring forward events that are not lost, so none was kept. `known_issues/sync/open_invite_holds_back_end_of_stay.py` shows what is left.
 
 ## Test
 `a_real_invite_is_found_behind_any_number_of_them_in_few_reads` in `crates/sync/worker/tests/sync/ignored.rs`, and
