@@ -18,6 +18,10 @@ and any other worker if that one does not answer. So no clock decides when an up
 To settle, a worker stamps the old room's tombstone key, after which the request's tombstone cannot land. If the old room then names the new
 one, the addresses move. Otherwise the sender leaves the new room, or it is barred from being made.
 
+The model-run test of the operator's tools found two faults in this job. After a crash it made the sender leave a room whose tombstone had
+been emptied since, so it now looks at every tombstone since the upgrade began. And it moved the addresses under the request's stamp, which
+a forced recovery refuses, so it now takes a stamp of its own.
+
 A first fix settled from the worker's memory, which left the room behind when that worker stopped. An upgrade now costs one more commit.
 
 ## Test

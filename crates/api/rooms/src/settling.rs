@@ -6,15 +6,17 @@ use std::{
     sync::{Mutex, MutexGuard, PoisonError},
 };
 
-use halyard_cluster::{current_stamp, stamped};
+use halyard_cluster::stamped;
 use halyard_http::Ctx;
-use halyard_model::{Membership, Result};
+use halyard_model::{Membership, Result, StateKey};
 use halyard_protocol::{
     Stamp,
+    history::ReadChanges,
     rooms::{AbandonRoom, CheckOrder, SendEvents},
     upgrades::{SettleUpgrade, Upgrade},
 };
 use ruma::{OwnedRoomId, RoomId, UserId};
+use serde_json::Value;
 
 use crate::{
     membership::MemberChange,
@@ -39,7 +41,6 @@ impl UnderWay {
             new: new.into(),
             user: user.into(),
             worker: ctx.cluster.name().into(),
-            stamp: current_stamp(),
             begun: ctx.feed.current().position,
         });
         ctx.cluster.write(begun.0.clone()).await?;
@@ -77,9 +78,9 @@ pub fn settle_upgrades(ctx: Ctx) {
     });
 }
 
-/// Afterwards the old room points to the new one, or nobody is in that, and so nobody can join it.
+/// Afterwards the old room has pointed to the new one, or nobody is in that, and so nobody can join it.
 pub async fn settle(ctx: &Ctx, upgrade: &Upgrade) -> Result<()> {
-    let Upgrade { old, new, user, stamp, begun, .. } = upgrade;
+    let Upgrade { old, new, user, begun, .. } = upgrade;
     // The request's tombstone cannot land after this, nor after a later write that refuses this.
     let bar = CheckOrder { room: old.clone(), draft: tombstone(user, new), is_write: true };
     let later = Stamp::of_job(begun.next(), &*ctx.feed.fresh().await?);
@@ -88,11 +89,36 @@ pub async fn settle(ctx: &Ctx, upgrade: &Upgrade) -> Result<()> {
         _ => ctx.feed.fresh().await?,
     };
     if read_content(ctx, old, TOMBSTONE).await?["replacement_room"] == new.as_str() {
-        return stamped(*stamp, move_addresses(ctx, old, new, user)).await;
+        return stamped(Some(later), move_addresses(ctx, old, new, user)).await;
     }
-    if ctx.cluster.write(AbandonRoom { room: new.clone(), alias: None }).await? {
+    if may_have_pointed(ctx, upgrade).await?
+        || ctx.cluster.write(AbandonRoom { room: new.clone(), alias: None }).await?
+    {
         return Ok(());
     }
     let leave = MemberChange::own(user, Membership::Leave, None).draft(ctx).await?;
     stamped(None, ctx.cluster.write(SendEvents::new(new.clone(), vec![leave]))).await
+}
+
+/// Whether the upgrade's tombstone may have landed, and been replaced or redacted since.
+async fn may_have_pointed(
+    ctx: &Ctx,
+    Upgrade { old, new, user, begun, .. }: &Upgrade,
+) -> Result<bool> {
+    let (frontier, key) = (ctx.feed.current(), StateKey::new(TOMBSTONE, ""));
+    let mut upto = frontier.position;
+    while *begun < upto {
+        // Each read has only the key's last change.
+        let query = ReadChanges { room: old.clone(), after: *begun, upto };
+        let deltas = ctx.cluster.read(&frontier, query).await?.deltas;
+        let Some(last) = deltas.into_iter().rfind(|delta| delta.value.key == key) else { break };
+        if let Some(event) = last.value.new.filter(|event| event.sender == *user) {
+            let content: Value = event.content.parse().unwrap_or_default();
+            if content["replacement_room"].as_str().is_none_or(|named| named == new) {
+                return Ok(true);
+            }
+        }
+        upto = last.position.previous();
+    }
+    Ok(false)
 }

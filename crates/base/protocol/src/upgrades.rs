@@ -5,7 +5,7 @@ use halyard_wire::Message;
 use ruma::{OwnedRoomId, OwnedUserId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Stamp, request};
+use crate::request;
 
 /// As a command, it comes before all else of an upgrade, and leaves a job that sees it to its end.
 /// Part of the disk format.
@@ -16,9 +16,7 @@ pub struct Upgrade {
     pub user: OwnedUserId,
     /// The node that has the request.
     pub worker: String,
-    /// The request's.
-    pub stamp: Option<Stamp>,
-    /// That stamp is from no later position.
+    /// The request's stamp is from no later position.
     pub begun: Position,
 }
 request!(Command Upgrade by new -> ());

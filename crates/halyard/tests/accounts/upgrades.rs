@@ -59,3 +59,17 @@ async fn the_addresses_follow_the_tombstone() -> Result<()> {
     assert_eq!(joined(&stage.ann).await?.len(), 2);
     Ok(())
 }
+
+#[tokio::test]
+async fn its_maker_stays_in_a_room_that_a_tombstone_has_once_named() -> Result<()> {
+    let is_reopened = async |ann: &Device, old: &str| {
+        let path = format!("/rooms/{old}/state/m.room.tombstone");
+        let is_closed = attempt(ann, Method::GET, &path, Value::Null).await? == "200";
+        Ok(is_closed && ann.put(&path, json!({})).await.is_ok())
+    };
+    let (stage, _) = cut_short("Query.ListAliases=", is_reopened).await?;
+    // A job that leaves all as it is gives no sign of having run.
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    assert_eq!(joined(&stage.ann).await?.len(), 2);
+    Ok(())
+}
