@@ -11,17 +11,20 @@ write got 404 until the commit was ordered again. That took ten seconds when a s
 acknowledged, and agreed with the log.
 
 **Fix.** A log that has restarted whole begins with a provisional reign. Nobody is answered as of one. It ends when the doubt has, and the
-log has ordered what each partition's leader held. While history is lost nothing is ordered, so then a replica refuses
-to answer without a commit that it holds. The cost is that after a whole restart of the log, reads wait for as long as writes do.
+log has ordered what each partition's leader held. While history is lost nothing is ordered. The reign's number then says so, and a
+replica refuses to answer without a commit that it holds. The cost is that after a whole restart of the log, reads wait as writes do.
+
+The model-run test of this fix found two faults. That refusal went by a store's own doubt, so the followers on stores that ran on still
+answered. And a partition with no copy up kept the reign provisional for good, which stopped everyone's reads. It is now waited for 10 s.
 
 The rule is at the fence, since a refusal by the stores would miss what a worker answers from memory. Withholding the fence itself
 would deadlock: stores behind relays need it to compare themselves with the log.
 
 **Left.** A log with full disks cannot order those commits, and its reads are promised to go on. Its disks are then just as if the
-commit had waited for room and was never acknowledged, so no rule serves both. The same holds for a partition that has no leader for 10 s,
+commit had waited for room and was never acknowledged, so no rule serves both. The same holds while a partition stays away for over 10 s,
 whose wait would otherwise stop all the others.
 
-**Tests.** `no_read_misses_the_last_commit_that_a_log_lost_and_has_yet_to_order_again` and the test after it, in
+**Tests.** `no_read_misses_the_last_commit_that_a_log_lost_and_has_yet_to_order_again` and the three tests after it, in
 `crates/halyard/tests/operations/lost_history.rs`. `a_read_misses_the_last_commit_of_a_log_that_went_back_and_is_full`, in
 `full_disks.rs` beside it, asserts what is left.
 

@@ -50,23 +50,22 @@ pub async fn settle(host: Host, cluster: Cluster, mut log: Option<Log>) {
             Err(_elapsed) => Some(inquiry.hear(Audited::new(), Instant::now())),
         };
         let doubt = |is_loss_known| host.set_doubt(Some(Doubt { since, is_loss_known }));
-        if matches!(standing, Some(Standing::Cleared | Standing::Presumed | Standing::Lost))
-            && let Some(log) = log.take()
-        {
-            // While history is lost nothing is ordered, and the partitions refuse for themselves.
-            let held = if standing == Some(Standing::Lost) {
-                Audited::new()
-            } else {
-                inquiry.heard.clone()
-            };
-            cluster.network().spawn(catch_up(log, cluster.clone(), held));
-        }
         match standing {
-            Some(Standing::Cleared) => return host.set_doubt(None),
-            Some(Standing::Presumed) => host.set_doubt(None),
+            Some(Standing::Cleared | Standing::Presumed) => host.set_doubt(None),
             Some(Standing::Unproven) => doubt(false),
             Some(Standing::Lost) => doubt(true),
             None => {}
+        }
+        let may_order = matches!(standing, Some(Standing::Cleared | Standing::Presumed));
+        // A partition that stays away keeps the log from ordering, but must not stop the others' reads.
+        if (may_order || inquiry.has_given_up)
+            && let Some(log) = log.take()
+        {
+            let held = if may_order { inquiry.heard.clone() } else { Audited::new() };
+            cluster.network().spawn(catch_up(log, cluster.clone(), held));
+        }
+        if standing == Some(Standing::Cleared) {
+            return;
         }
         sleep((since.elapsed() / 16).clamp(PAUSES.0, PAUSES.1)).await;
     }

@@ -18,7 +18,7 @@ use futures::{
 };
 use halyard_cluster::SharedTail;
 use halyard_exchange::{Partitions, Refused};
-use halyard_model::{Epoch, Error, Frontier, Record, reign_number};
+use halyard_model::{Epoch, Error, Frontier, Record, ReignKind};
 use halyard_protocol::Declined;
 use halyard_replica::{Doubts, Group, Leadership, ProposeError};
 use parking_lot::Mutex;
@@ -37,7 +37,7 @@ type Round = BoxFuture<'static, Result<Partitions, Declined>>;
 struct Reign {
     leadership: Leadership,
     number: NonZeroU32,
-    is_provisional: bool,
+    kind: ReignKind,
 }
 
 pub struct Leader {
@@ -65,11 +65,16 @@ impl Leader {
         self.has_caught_up.store(true, Ordering::SeqCst);
     }
 
-    /// A log without room could not catch up, and its reads go on.
-    fn may_lack_commits(&self) -> bool {
-        !self.has_caught_up.load(Ordering::SeqCst)
-            && (self.doubts.now().is_some() || self.frontier().is_provisional())
-            && self.group.has_room()
+    fn due_reign(&self) -> ReignKind {
+        let doubt = self.doubts.now();
+        if doubt.is_some_and(|doubt| doubt.is_loss_known) {
+            return ReignKind::AfterLoss;
+        }
+        // A log without room could not catch up, and its reads go on.
+        let is_catching_up = !self.has_caught_up.load(Ordering::SeqCst)
+            && (doubt.is_some() || self.frontier().is_provisional())
+            && self.group.has_room();
+        if is_catching_up { ReignKind::Provisional } else { ReignKind::Ordinary }
     }
 
     pub fn frontier(&self) -> Arc<Frontier> {
@@ -153,10 +158,11 @@ impl Leader {
     /// The record that comes before whatever else a leadership orders, until the log has it.
     fn opening(&self, leadership: Leadership) -> Option<Record> {
         let mut drawn = self.reign.lock();
-        let is_provisional = self.may_lack_commits();
-        drawn.take_if(|it| it.leadership != leadership || (it.is_provisional && !is_provisional));
-        let number = || reign_number(rand::random(), is_provisional);
-        let draw = || Reign { leadership, number: number(), is_provisional };
+        let kind = self.due_reign();
+        // Requests that were answered in this leadership are not held up afterwards.
+        let has_ended = |held: ReignKind| held != kind && kind != ReignKind::Provisional;
+        drawn.take_if(|it| it.leadership != leadership || has_ended(it.kind));
+        let draw = || Reign { leadership, number: kind.number(rand::random()), kind };
         let record = Record::Reign(drawn.get_or_insert_with(draw).number);
         self.frontier().accepts(&record).then_some(record)
     }
@@ -211,7 +217,8 @@ impl Leader {
             return Err(Sealed.into());
         }
         let frontier = self.frontier();
-        let is_provisional = self.reign.lock().as_ref().is_some_and(|it| it.is_provisional);
+        let is_provisional =
+            self.reign.lock().as_ref().is_some_and(|it| it.kind == ReignKind::Provisional);
         if is_provisional && !frontier.is_provisional() {
             return Err(Declined::Failed(Error::unavailable("the log has not begun its reign")));
         }

@@ -35,16 +35,35 @@ impl Epoch {
     }
 }
 
-/// The bits of a reign's number that are all clear if it is [provisional](Frontier::is_provisional).
-const KIND_OF_REIGN: u32 = 0xff;
+/// What a reign's number says, in its lowest byte, of a log that has restarted whole.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReignKind {
+    Ordinary,
+    /// The log may yet have to order again some commits that were acknowledged before its disks
+    /// went back. Nobody is answered as of such a frontier.
+    Provisional,
+    /// The log may lack such commits too, but history is lost, and it orders none.
+    AfterLoss,
+}
 
-/// Makes the number of a reign from a random one.
-pub fn reign_number(random: u32, is_provisional: bool) -> NonZeroU32 {
-    let number = match is_provisional {
-        true => (random & !KIND_OF_REIGN).max(KIND_OF_REIGN + 1),
-        false => random | u32::from(random & KIND_OF_REIGN == 0),
-    };
-    number.try_into().expect("a bit is set")
+impl ReignKind {
+    fn of(number: u32) -> Self {
+        match number as u8 {
+            0 => Self::Provisional,
+            0x80 => Self::AfterLoss,
+            _ => Self::Ordinary,
+        }
+    }
+
+    /// Makes the number of such a reign from a random one.
+    pub fn number(self, random: u32) -> NonZeroU32 {
+        let number = match self {
+            Self::Provisional => (random & !0xff).max(0x100),
+            Self::AfterLoss => random & !0xff | 0x80,
+            Self::Ordinary => random | u32::from(Self::of(random) != self),
+        };
+        number.try_into().expect("a bit is set")
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -112,10 +131,12 @@ impl Frontier {
             && self.reigns.first().is_none_or(|(first, _)| position < *first)
     }
 
-    /// Whether the log has restarted whole, and may yet have to order again some commits that were
-    /// acknowledged before its disks went back. Nobody is answered as of such a frontier.
+    pub fn reign_kind(&self) -> ReignKind {
+        self.reigns.last().map_or(ReignKind::Ordinary, |(_, reign)| ReignKind::of(reign.get()))
+    }
+
     pub fn is_provisional(&self) -> bool {
-        self.reigns.last().is_some_and(|(_, reign)| reign.get() & KIND_OF_REIGN == 0)
+        self.reign_kind() == ReignKind::Provisional
     }
 
     /// Like [`Self::admits`], but gives no position of a forgotten reign the benefit of the doubt.

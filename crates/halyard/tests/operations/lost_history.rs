@@ -564,6 +564,56 @@ async fn no_read_misses_the_last_commit_that_a_log_lost_and_has_yet_to_order_aga
     timeout(PATIENCE, ann.get(&path)).await?.map(drop)
 }
 
+/// Only the partition's leader was told that the commit had a position.
+#[tokio::test]
+async fn nor_does_one_that_a_follower_answers_under_stores_that_run_on() -> Result<()> {
+    let mut site = Site::of(&[&LOGS[..1], &STORES, &SYNC].concat()).await?;
+    let ann = site.homeserver.register("ann").await?;
+    copy_disks(&mut site, &LOGS[..1]).await?;
+    let path = format!("/user/{}/account_data/last", ann.user_id);
+    ann.put(&path, json!({})).await?;
+    site.kill(&SYNC).await?;
+    swap_disks(&mut site, &LOGS[..1]).await?;
+    site.start(&SYNC)?;
+    site.until("status", "history is lost").await?;
+    // Only a follower can answer now, and its group can elect no other leader.
+    let status: Value = serde_json::from_str(&site.admin("status --json").await?)?;
+    let map = ClusterMap { partitions: vec![Default::default(); 4], ..Default::default() };
+    let group = &status["groups"][1 + usize::from(map.partition_of(&ann.user_id).0)];
+    let follower = STORES.iter().find(|store| group["leader"] != **store);
+    let others = Vec::from_iter(STORES.into_iter().filter(|store| Some(store) != follower));
+    site.kill(&others).await?;
+    // The worker goes on looking for the two others.
+    let is_not_answered = async || {
+        match timeout(Duration::from_secs(5), ann.request_once(Method::GET, &path, None)).await {
+            Ok(Err(_not_listening)) => return Ok(false),
+            Ok(Ok(reply)) => ensure!(reply.status == 503, "a read got {}", reply.body),
+            Err(_elapsed) => {}
+        }
+        Ok(true)
+    };
+    eventually("the worker listens", is_not_answered).await
+}
+
+#[tokio::test]
+async fn reads_go_on_when_the_log_restarts_while_a_partition_has_no_copy_up() -> Result<()> {
+    let stores = [&STORES[..], &["store-4", "store-5", "store-6"]].concat();
+    let mut site = Site::of(&[&LOGS[..1], &stores, &SYNC].concat()).await?;
+    let status = site.settle().await?;
+    let holders = |nth: usize| {
+        let replicas = &status["groups"][1 + nth]["replicas"];
+        Vec::from_iter(stores.iter().copied().filter(|store| !replicas[store].is_null()))
+    };
+    let map = ClusterMap { partitions: vec![Default::default(); 4], ..Default::default() };
+    let own = holders(usize::from(map.partition_of(&format!("@ann:{SERVER}")).0));
+    let spares_her = |dead: &Vec<&str>| own.iter().filter(|store| dead.contains(store)).count() < 2;
+    let dead = (0..4).map(holders).find(spares_her).context("no partition is apart from hers")?;
+    let ann = site.homeserver.register("ann").await?;
+    site.kill(&[&dead, &LOGS[..1]].concat()).await?;
+    site.start(&LOGS[..1])?;
+    timeout(PATIENCE, ann.get("/devices")).await?.map(drop)
+}
+
 #[tokio::test]
 async fn nor_does_one_while_a_loss_elsewhere_keeps_it_from_being_ordered() -> Result<()> {
     let (site, ann, path) = roll_back_last_commit(true).await?;

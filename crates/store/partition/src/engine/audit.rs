@@ -19,7 +19,9 @@ use halyard_cluster::{
     Cluster,
     admin::{Audit, Loss, Testimony},
 };
-use halyard_model::{CommitNo, Era, Error, Frontier, Horizon, Ordered, Position, Result};
+use halyard_model::{
+    CommitNo, Era, Error, Frontier, Horizon, Ordered, Position, ReignKind, Result,
+};
 use halyard_protocol::{Declined, Stamp};
 use halyard_replica::Phase;
 use parking_lot::RwLock;
@@ -35,8 +37,6 @@ use crate::{Stamping, THIS_COMMIT, ledger::HEAD, positions};
 const LOG_WAIT: Duration = Duration::from_secs(2);
 const PAUSE_IN_DOUBT: Duration = Duration::from_millis(20);
 const PAUSE_AFTER_LOSS: Duration = Duration::from_millis(500);
-const LOST_ELSEWHERE: &str = "history is lost in another partition, and this node's disk may be as \
-                              old. See \"History is lost\" in the runbook";
 
 /// What a replica remembers of the log.
 #[derive(Default)]
@@ -160,9 +160,12 @@ impl Hosted {
         self.audit_if_unknown(store, horizon.era, horizon.position).await?;
         self.reach(horizon.ordered.commit).await?;
         // The commits that the log lacks may have been acknowledged, and it orders none now.
-        let is_loss_known = store.0.host.doubt().is_some_and(|doubt| doubt.is_loss_known);
-        match is_loss_known && horizon.ordered.commit < self.newest_commit() {
-            true => Err(Declined::Failed(Error::unavailable(LOST_ELSEWHERE))),
+        let is_after_loss = matches!(
+            &*self.findings.latest.read(),
+            Some(Ok(log)) if log.reign_kind() == ReignKind::AfterLoss
+        );
+        match is_after_loss && horizon.ordered.commit < self.newest_commit() {
+            true => Err(Declined::Failed(self.refusal(Loss::InLog))),
             false => Ok(()),
         }
     }
@@ -201,7 +204,10 @@ impl Hosted {
         let mut doubts = self.group.doubts();
         match doubts.wait_for(|doubt| doubt.is_none_or(|doubt| doubt.is_loss_known)).await {
             None => Ok(()),
-            Some(_) => Err(Error::unavailable(LOST_ELSEWHERE)),
+            Some(_) => Err(Error::unavailable(
+                "history is lost in another partition, and this node's disk may be as old. See \
+                 \"History is lost\" in the runbook",
+            )),
         }
     }
 
