@@ -2,7 +2,7 @@
 
 **Drills.** They forgot what other servers were owed once the cluster went back, and had no push gateway. Both are now judged.
 The `staggered` ordeal adds seeded orders, running sync nodes and a log of five. Seeds 0, 7, 8, 10, 11, 13 and 15 passed once each
-on a release build, bounds included. Seeds 32 to 47, 51 and 55 later gave no wrong answer on a very busy machine, where eleven
+on a release build, bounds included. Seeds 32 to 47, 51 and 55 later gave no wrong answer on a very busy machine, where ten
 of the eighteen missed a time bound. CI plays none of them.
 
 **The rig starved its own cluster.** Drills 3 and 15, and `staggered` 11, failed Recovers on a busy machine. For each attempt to reach a
