@@ -16,6 +16,16 @@ The other bounds stay. Replies and redactions are the room's rows, and every mem
 them at every load, and past 100 unread threads at nearly every reply, so one old room could hold up its partition. An exact count at a
 bounded cost needs a tally for each thread and each sender, which stored rooms lack. That was not built.
 
+Taking the bound away was tried. The counts were then exact, and their cost grew with the backlog:
+
+| Unread replies | One member's count, in a debug build on a busy machine, with rows in memory |
+|---|---|
+| 5,000 | 36 ms |
+| 20,000 | 156 ms |
+| 100,000 | 510 ms |
+
+Any member can add replies without end, and every silent member pays for them at each load. That is a worse bug, so the bound stays.
+
 ## Test
 `every_unread_mention_is_a_highlight_however_many_follow` in `crates/store/history/tests/history/unread.rs`.
 `known_issues/sync/counts_stop_looking_back.py` shows what is open.
