@@ -23,8 +23,8 @@ of 344. CI runs four, which shows that the test works and little else: release 0
 
 | Kind | What is known |
 |---|---|
-| A member who left or was kicked, and came back, cannot page to a message that crossed that removal | Most of the faults of history. Five scripts that cross the two by plan did not show it, and the cause is not known. |
-| A message stays empty for a member whose server was killed during their join | Seen once, and not traced |
+| A member who came back could not page to a message that crossed their leave, or a message stayed empty | [Fixed](bug-a-message-that-crossed-a-leave-was-hidden.md). Since then 720 rooms that hide their history have had no fault of history. The empty message was seen once, and never again |
+| With Synapse: a member lacks a message until someone speaks | Twice in 100 rooms since then. Once Synapse wrote it before it knew of the reader's server, and sent it only to the other. Once the reader was on Synapse, which had given a 200 for both of the message's children |
 | A user's own server is behind on an invite, a knock or a leave | Most followed a crash during a handshake. By the code, its lapsed mark holds that room's changes for ten minutes. The run did not wait to see them mend. The rest were not traced. |
 | State differs until someone speaks | One cause is [a soft failure](bug-a-soft-failed-event-wins-elsewhere.md). |
 | With Synapse: state differs for good, or one of its users' devices is not known | Not traced, so either server may be at fault |
