@@ -18,6 +18,10 @@ Every room with another server notes them, which costs one write there for each 
 a deleted one. The changes are counted from the first join by any of that server's users since it was last in the room, or from
 that join's parents if they are older, in case its clock is ahead.
 
+`interop/run honest` found one more. Our user added a device while the host had their join and we did not, and a third server had joined
+meanwhile. So a join through another server now counts as a change of keys.
+
 ## Test
 
-The three `a_late_server_*` tests in `crates/halyard/tests/unaware.rs`.
+The three `a_late_server_*` tests in `crates/halyard/tests/unaware.rs`, and
+`a_server_that_joins_beside_our_join_hears_of_the_keys_that_changed_meanwhile` in `crates/halyard/tests/errands.rs`.

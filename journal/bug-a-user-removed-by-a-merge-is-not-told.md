@@ -24,7 +24,8 @@ others did.
 Random use of three servers showed two merges in which that change was not sent. One also had a kick of another of the server's
 users. In the other the user's own leave, which their rejoin had crossed, won because the room had closed. Any removal in the merge
 was taken for the whole reason. Now only a ban is, or a removal that follows from the join. The cause has a row of its own, since the
-removal may be newer. Nothing was sent either if the merge came with a handshake that we hosted.
+removal may be newer. Nothing was sent either if the merge came with a handshake that we hosted,
+or if the removal was the user's own decline, which their server holds only out of band.
 
 The model-run test of this fix found another case. If the joiner's own side closed the room, his server has the cause already and
 lacks the other side. So where a merge brings no cause, the server is sent one event of the side that lacks it, and may read the state

@@ -1,4 +1,4 @@
-# While any partition is down, a remote user's change of keys holds up all that its server sends
+# While any partition was down, a remote user's change of keys held up all that its server sends
 
 Found by the model-run test of recorded requests.
 
@@ -12,14 +12,13 @@ sends nothing else until that succeeds.
 Nothing tells which partitions hold a remote user's rooms, so all are asked, and the answer waits until each of those rooms
 has noted the change.
 
-## Why it is still open
+## Fix
 
-The work is durable before the wait, so the transaction could be answered at once. But a sync that starts after that 200
-would then lack the change, which breaks Fresh, and the fault check rightly holds remote keys to it. Keeping both needs the
-rosters to hold remote users, so that only their partitions are asked. That changes the thin records and every roster, and
-was not attempted.
+The rosters hold remote users too, so only that user's partitions are asked. A thin record names each remote user who is new to its room,
+which costs every worker about five bytes once and two bytes of roster. Answering before the rooms have noted the change would have
+broken Fresh, so a partition that holds one of the user's rooms is still waited for.
 
 ## Test
 
-`new_keys_get_503_in_an_outage_and_are_announced_once_accepted` in `crates/halyard/tests/federation/outage.rs` pins the
-present answer.
+`new_keys_are_taken_while_a_partition_without_their_user_is_down` and `new_keys_get_503_in_an_outage_and_are_announced_once_accepted` in
+`crates/halyard/tests/federation/outage.rs`.

@@ -579,3 +579,23 @@ async fn a_decline_that_is_still_owed_ends_no_later_invite() -> Result<()> {
     assert_eq!(s.membership(&s.room, &bob.user_id).await?, "invite");
     Ok(())
 }
+
+#[tokio::test]
+async fn a_server_that_joins_beside_our_join_hears_of_the_keys_that_changed_meanwhile() -> Result<()>
+{
+    let s = Stage::start(Topology::Serve).await?;
+    let held = s.host.hold_answer("/send_join/");
+    let meanwhile = async {
+        let _answer = held.await?;
+        let (user, device) = (&s.ann.user_id, &s.ann.device_id);
+        let keys = json!({
+            "user_id": user, "device_id": device, "algorithms": [], "signatures": {}, "keys": {},
+        });
+        s.ann.post("/keys/upload", json!({ "device_keys": keys })).await?;
+        s.third.build(&s.room, Draft::join(CAROL)).await
+    };
+    let (_, carols) = tokio::try_join!(s.join(), meanwhile)?;
+    until("the host's copy", async || Ok(!s.host.received_edus().is_empty())).await?;
+    s.host.deliver(&s.room, &[carols]).await?;
+    until("the keys", async || Ok(!s.third.received_edus().is_empty())).await
+}

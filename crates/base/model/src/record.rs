@@ -25,7 +25,8 @@ pub struct CommitRecord {
     pub recorded: CommitNo,
     pub room: Option<Hint>,
     /// Local users whose account, or whose own membership of the room, this commit changes.
-    /// A user whose sessions change is here twice, and a room that gains a remote user is here too.
+    /// A user whose sessions change is here twice, and so, once, are a room's new remote
+    /// users, and that room.
     pub users: Vec<Hint>,
     /// The commit queued something for other homeservers.
     pub outgoing: bool,

@@ -1,4 +1,4 @@
-//! Which local users may have a room on a partition, and which of its rooms may have other
+//! Which users may have a room on a partition, and which of its rooms may have other
 //! servers, in about two bytes each.
 
 use roaring::RoaringBitmap;

@@ -53,7 +53,7 @@ request!(Query ReadRoster -> Arc<Roster> {
     }
 });
 
-/// Asks a worker for at least the partitions on which a local user had a room before the call.
+/// Asks a worker for at least the partitions on which a user had a room before the call.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LocateMember {
     pub user: OwnedUserId,

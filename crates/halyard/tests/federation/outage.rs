@@ -2,18 +2,57 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use halyard_model::PartitionId;
 use halyard_sim::{Dialect, Method, Topology};
 use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
 };
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use crate::{FAY, Stage};
 
 const PATIENCE: Duration = Duration::from_secs(60);
+
+/// The names of the stores that hold each partition.
+async fn placement(stage: &Stage) -> Result<Vec<Vec<String>>> {
+    stage.server.settle().await?;
+    let mut status = tokio::process::Command::new(env!("CARGO_BIN_EXE_halyard"));
+    status.args(["admin", "--dir"]).arg(stage.server.data_dir()).args(["status", "--json"]);
+    let status: Value = serde_json::from_slice(&status.output().await?.stdout)?;
+    let groups = status["groups"].as_array().context("it lists the groups")?;
+    let replicas = groups[1..].iter().filter_map(|group| group["replicas"].as_object());
+    Ok(replicas.map(|replicas| replicas.keys().cloned().collect()).collect())
+}
+
+fn stores_of<'a>(placement: &'a [Vec<String>], owner: &str) -> &'a [String] {
+    &placement[usize::from(PartitionId::of(owner, placement.len() as u16).0)]
+}
+
+fn new_keys(stage: &Stage) -> Value {
+    let update = json!({ "user_id": FAY, "device_id": "NEW", "stream_id": 1, "prev_id": [] });
+    let edu = json!({ "edu_type": "m.device_list_update", "content": update });
+    json!({ "origin": stage.far.name(), "origin_server_ts": 1, "pdus": [], "edus": [edu] })
+}
+
+#[tokio::test]
+async fn new_keys_are_taken_while_a_partition_without_their_user_is_down() -> Result<()> {
+    let stage = Stage::start(Topology::Cluster { log: 1, store: 9, relay: 0, sync: 1 }).await?;
+    let placement = placement(&stage).await?;
+    let needed = [FAY, &stage.room, stage.far.name()].map(|owner| stores_of(&placement, owner));
+    let spares = |stores: &&Vec<String>| {
+        needed.iter().all(|kept| kept.iter().filter(|it| stores.contains(it)).count() < 2)
+    };
+    let doomed = placement.iter().find(spares).context("every partition is needed")?;
+    for node in stage.server.nodes()?.iter().filter(|node| doomed.contains(&node.name)) {
+        kill(Pid::from_raw(node.pid as i32), Signal::SIGSTOP)?;
+    }
+    let body = new_keys(&stage);
+    timeout(PATIENCE, stage.far.request(Method::PUT, "/v1/send/keys", Some(&body))).await??.ok()?;
+    Ok(())
+}
 
 #[tokio::test]
 async fn new_keys_get_503_in_an_outage_and_are_announced_once_accepted() -> Result<()> {
@@ -23,14 +62,13 @@ async fn new_keys_get_503_in_an_outage_and_are_announced_once_accepted() -> Resu
     let mut syncer = stage.alice.syncer(Dialect::StateAfter, false);
     syncer.sync().await?;
     let nodes = stage.server.nodes()?;
-    let stores = nodes.iter().filter(|node| node.roles == ["store"]).take(3);
+    let placement = placement(&stage).await?;
+    let stores =
+        nodes.iter().filter(|node| stores_of(&placement, &stage.room).contains(&node.name));
     let signal_all =
         |signal| stores.clone().try_for_each(|it| kill(Pid::from_raw(it.pid as i32), signal));
 
-    let update = json!({ "user_id": FAY, "device_id": "NEW", "stream_id": 1, "prev_id": [] });
-    let edu = json!({ "edu_type": "m.device_list_update", "content": update });
-    let body =
-        json!({ "origin": stage.far.name(), "origin_server_ts": 1, "pdus": [], "edus": [edu] });
+    let body = new_keys(&stage);
     let path = "/_matrix/federation/v1/send/keys";
     let signed = stage.far.authorization(&Method::PUT, path, Some(&body))?;
     let url = format!("{}{path}", stage.server.homeserver.urls()[0].trim_end_matches('/'));

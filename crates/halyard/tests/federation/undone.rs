@@ -4,7 +4,7 @@ use anyhow::Result;
 use halyard_sim::{Draft, Method, Topology, escape};
 use serde_json::json;
 
-use crate::{FAY, NED, Stage, removals::section};
+use crate::{FAY, NED, Stage, eventually, removals::section};
 
 /// Synapse rejects an event that it is sent unless it can fetch its parents.
 #[tokio::test]
@@ -46,4 +46,21 @@ async fn a_side_of_shallow_messages_undoes_our_join_only_once_an_event_cites_it(
     s.far.send(&room, Draft::message(FAY, "the merge")).await?;
     assert_ne!(section(&s.alice, &room).await?, "join");
     Ok(())
+}
+
+#[tokio::test]
+async fn a_server_gets_back_its_users_decline_if_that_undoes_their_join() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let sam = s.stranger.user("sam");
+    s.alice.set_state(&s.room, "m.room.join_rules", "", json!({ "join_rule": "invite" })).await?;
+    s.alice.moderate(&s.room, "invite", &sam).await?;
+    let invite = s.alice.state_id(&s.room, "m.room.member", &sam).await?;
+    // Through another host, so that it is no part of its own server's graph.
+    let decline =
+        s.stranger.build(&s.room, Draft::member(&sam, &sam, "leave").after([&invite])).await?;
+    s.stranger.send(&s.room, Draft::join(&sam).after([&invite])).await?;
+    s.far.deliver(&s.room, &[&decline]).await?;
+    assert_eq!(s.alice.state_id(&s.room, "m.room.member", &sam).await?, decline);
+    let is_sent = || s.stranger.received_pdus().iter().any(|it| it.id == *decline);
+    eventually("it is sent", is_sent).await
 }

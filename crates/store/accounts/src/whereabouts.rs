@@ -35,11 +35,9 @@ impl Whereabouts {
         Ok(answers.into_iter().flatten().flatten().filter(wanted).collect())
     }
 
-    /// Rosters hold only local users.
     async fn locate(&self, user: &UserId) -> Option<Vec<PartitionId>> {
         let (map, network) = (self.cluster.map(), self.cluster.network());
-        let worker = map.owner_among(Role::Sync, self.cluster.name());
-        let (_, worker) = worker.filter(|_| user.server_name() == self.us)?;
+        let (_, worker) = map.owner_among(Role::Sync, self.cluster.name())?;
         let located = network.call(&worker.address, LocateMember { user: user.to_owned() });
         tokio::time::timeout(WORKER_WAIT, located).await.ok()?.ok()?.ok()
     }

@@ -3,7 +3,7 @@
 //! An event goes to the servers in its own state. So whoever sees a fork bring a server in, or put
 //! it out, passes on what the other side did not send it.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
 use halyard_model::{Json, Membership, SignedEvent, Visibility};
 use itertools::Itertools;
@@ -81,14 +81,20 @@ impl Graph<'_> {
         arrivals.min().unwrap_or_default()
     }
 
-    /// For a server that has just been put out of current state, by these member events or by none.
-    pub fn removals_missed_by(&self, server: &ServerName, removals: &[OwnedEventId]) -> Vec<Json> {
+    /// For a server that has just been put out of current state, by these member events or by none,
+    /// when the events after `known` came.
+    pub fn removals_missed_by(
+        &self,
+        server: &ServerName,
+        removals: &[OwnedEventId],
+        known: EventNo,
+    ) -> Vec<Json> {
         let members = self.storage.member_slots(server);
-        let missed = removals.iter().filter_map(|id| self.find(id)).filter(|removal| {
-            removal.pdu.fields.sender.server_name() != server
-                && self.is_unaware_of(removal, &members)
-        });
-        let missed = missed.chain(self.cause_of_departure(server));
+        // Even its user's own leave, which is not in its graph if it was made from outside the room.
+        let removals = removals.iter().filter_map(|id| self.find(id));
+        let missed = removals.filter(|removal| self.is_unaware_of(removal, &members));
+        let missed =
+            missed.chain(self.node_if(self.storage.cause(server)).filter(|it| it.no > known));
         // Of a message the server needs only its place in the graph. Before version 11, what is left of
         // a redaction would not erase the server's copy of its target.
         let shown = missed.map(|event| {
@@ -139,11 +145,6 @@ impl Graph<'_> {
 
     fn is_unaware_of(&self, event: &Node, members: &[SlotNo]) -> bool {
         event.states.is_some_and(|it| !self.has_member(it.before, members, Visibility::Joined))
-    }
-
-    /// Either of those events.
-    pub(crate) fn cause_of_departure(&self, server: &ServerName) -> Option<Arc<Node>> {
-        self.node_if(self.storage.cause(server))
     }
 }
 

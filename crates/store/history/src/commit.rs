@@ -59,7 +59,8 @@ pub fn commit(
     body.totals.encrypted |= body.deltas.iter().any(|delta| delta.key == encryption);
     let mut moves: Vec<_> = body.deltas.iter().filter_map(Move::of).collect();
     members::apply(txn, room, &moves, &mut body.totals);
-    let has_remote_newcomer = moves.iter().any(|it| it.from.is_none() && !is_local(&it.user));
+    let newcomers = moves.iter().filter(|it| it.from.is_none() && !is_local(&it.user));
+    let mut newcomers = Vec::from_iter(newcomers.map(|it| Hint::of(it.user.as_str())));
     moves.retain(|change| is_local(&change.user));
 
     let joined = moves.iter().filter(|change| change.gain(Membership::Join) > 0);
@@ -105,10 +106,12 @@ pub fn commit(
     body.sender = lone_sender(&body)
         .and_then(|user| memo.member_event(user, || member_event(txn, room, user, THIS_COMMIT)));
     if !(body.timeline.is_empty() && body.deltas.is_empty() && body.redacted.is_empty()) {
-        let users = moves.iter().map(|change| change.user.as_str());
-        // Workers' rosters then hold the room.
-        let named = users.chain(has_remote_newcomer.then_some(room.as_str()));
-        publish(txn, before, body, named.map(Hint::of).collect());
+        // Workers' rosters then hold these users, and the room.
+        if !newcomers.is_empty() {
+            newcomers.push(Hint::of(room.as_str()));
+        }
+        let users = moves.iter().map(|change| Hint::of(change.user.as_str()));
+        publish(txn, before, body, users.chain(newcomers).collect());
     }
 }
 

@@ -28,7 +28,7 @@ pub use finding::have_changed;
 use halyard_partition::Builder;
 pub use members::{joined_from, servers};
 pub use memo::HistoryMemo;
-pub use rekeyed::rekeyed_since;
+pub use rekeyed::{note as note_rekeyed, rekeyed_since};
 use ruma::ServerName;
 pub use timeline::{read_event, read_timeline};
 

@@ -148,14 +148,13 @@ pub fn joined_from(rows: &Rows, room: &RoomId, server: &ServerName) -> i64 {
     JOINED_BY_SERVER.get(rows, (room, server)).unwrap_or_default()
 }
 
-/// At least those of a server's users who ever had a membership on this partition, and the rooms in
-/// which anyone else had one.
+/// At least the users who ever had a membership on this partition, and the rooms in which a user of
+/// another server than `server` had one.
 pub fn roster(rows: &Rows, server: &ServerName) -> Roster {
     let mut roster = Roster::default();
     for user in HAS_STANDINGS.users(rows, None) {
-        if user.server_name() == server {
-            roster.extend([Hint::of(user.as_str())]);
-        } else {
+        roster.extend([Hint::of(user.as_str())]);
+        if user.server_name() != server {
             roster.extend(STANDINGS.scan(rows, (&user,)).map(|row| Hint::of(row.key.1.as_str())));
         }
     }

@@ -50,6 +50,8 @@ pub fn join_room(server: &Server, txn: &mut Txn, command: JoinRoom) -> Result<Re
         let mut turn = Turn::new(server, txn, &room).with_version(version)?;
         Returned { guards, ..Returned::among(&turn, &receive) }.receive(&mut turn, &receive)?
     };
+    // Others have had the join for a while, and no change of keys was announced to the room meanwhile.
+    halyard_history::note_rekeyed(txn, &room, &user);
     errands::end(txn, &Errand::new(&room, Task::Leave, user));
     if let Some(join) = join.filter(|_| !omitted_state.is_empty()) {
         omitted_state.iter().for_each(|id| OMITTED.put(txn, (&room, id), &join));

@@ -106,7 +106,7 @@ impl<'a> Turn<'a> {
             if is_news_of_fork {
                 self.pass_on_new_tips(known, &traffic)?;
             }
-            self.pass_on_missed(traffic, is_ours)?;
+            self.pass_on_missed(traffic, known, is_ours)?;
         }
         Ok(reply)
     }
@@ -140,7 +140,12 @@ impl<'a> Turn<'a> {
     }
 
     /// If the commit `is_ours`, we are the first to know of it, so no change of keys came in between.
-    fn pass_on_missed(&mut self, Traffic { came, went }: Traffic, is_ours: bool) -> Result<()> {
+    fn pass_on_missed(
+        &mut self,
+        Traffic { came, went }: Traffic,
+        known: EventNo,
+        is_ours: bool,
+    ) -> Result<()> {
         for (server, join) in came {
             let tips = self.run(|graph| Ok(graph.tips_missed_by(&server, &join.id)))?;
             unsent::pass_on(self.txn, self.room, server.clone(), tips);
@@ -156,7 +161,7 @@ impl<'a> Turn<'a> {
         for (server, removals) in went {
             if !self.server.identity.is_ours(&server) {
                 let removals =
-                    self.run(|graph| Ok(graph.removals_missed_by(&server, &removals)))?;
+                    self.run(|graph| Ok(graph.removals_missed_by(&server, &removals, known)))?;
                 halyard_outgoing::send_pdus(self.txn, vec![server], removals);
             }
         }

@@ -46,7 +46,9 @@ impl World {
         let numbers = self.rooms.len()..self.rooms.len() + count;
         self.rooms.resize(numbers.end, room);
         to.iter().for_each(|&index| self.owed[index].extend(numbers.clone()));
-        let pdu = |n| json!({ "room_id": room.to_string(), "n": n, "text": " ".repeat(bytes) });
+        // Room 3 stands for the payloads that name none.
+        let name = (room != 3).then(|| room.to_string());
+        let pdu = |n| json!({ "room_id": name, "n": n, "text": " ".repeat(bytes) });
         let pdus: Vec<_> = numbers.map(|number| Json::of(&pdu(number))).collect();
         let send = self.partition.transact("room", |txn| {
             halyard_outgoing::send_pdus(
@@ -137,7 +139,7 @@ fn step() -> impl Strategy<Value = Step> {
     let to = proptest::sample::subsequence((0..SERVERS).collect_vec(), 1..=SERVERS);
     let size = prop_oneof![6 => Just((1, 0)), 1 => Just((70, 0)), 1 => Just((7, 60_000))];
     prop_oneof![
-        5 => (to, 0..3u8, size).prop_map(|(to, room, (count, bytes))| Step::Queue { to, room, count, bytes }),
+        5 => (to, 0..4u8, size).prop_map(|(to, room, (count, bytes))| Step::Queue { to, room, count, bytes }),
         4 => Just(Step::Scan),
         5 => (0..SERVERS, 1..9usize).prop_map(|(index, pages)| Step::Deliver(index, pages)),
         1 => (0..SERVERS).prop_map(Step::Stall),

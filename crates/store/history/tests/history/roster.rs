@@ -1,4 +1,4 @@
-//! The set of a partition's local members.
+//! The set of a partition's members.
 
 use halyard_model::{Epoch, Hint, PartitionId, Position, Shard};
 use halyard_protocol::{
@@ -17,15 +17,15 @@ fn listed(room: &Room, at: Position, epoch: u64) -> Vec<&'static str> {
 }
 
 #[test]
-fn a_roster_that_is_brought_forward_holds_the_same_local_members_as_a_new_scan() {
+fn a_roster_that_is_brought_forward_holds_the_same_members_as_a_new_scan() {
     let mut room = Room::with(&["ann", "eve:there"]);
     let first = room.0.position();
-    assert_eq!(listed(&room, first, 1), ["ann"]);
+    assert_eq!(listed(&room, first, 1), ["ann", "eve:there"]);
     room.send([member("invited", "bob", "invite"), member("left", "ann", "leave")]);
     let last = room.send([member("banned", "cara", "ban")]);
-    assert_eq!(listed(&room, first, 1), ["ann"], "the rows are not scanned again");
-    assert_eq!(listed(&room, last, 1), ["ann", "bob", "cara"]);
-    assert_eq!(listed(&room, last, 2), ["ann", "bob", "cara"]);
+    assert_eq!(listed(&room, first, 1), ["ann", "eve:there"], "the rows are not scanned again");
+    assert_eq!(listed(&room, last, 1), ["ann", "bob", "cara", "eve:there"]);
+    assert_eq!(listed(&room, last, 2), ["ann", "bob", "cara", "eve:there"]);
 }
 
 #[test]
@@ -38,6 +38,7 @@ fn a_roster_holds_a_room_once_it_has_had_a_remote_user() {
     assert!(!is_held(&room, 1));
     room.send([member("joined", "eve:there", "join")]);
     assert!(is_held(&room, 1) && is_held(&room, 2));
+    assert_eq!(listed(&room, room.0.position(), 1), ["ann", "eve:there"]);
 }
 
 #[test]

@@ -1,7 +1,8 @@
 //! Which partitions may hold each user's rooms, so that a load asks only those.
 //!
 //! A partition's roster is fetched once. From then on the log keeps it whole, because a commit's
-//! record names every local user whose membership it changes, and its room if that gains a remote user.
+//! record names every local user whose membership it changes, each remote user who is new to its room,
+//! and then that room.
 
 use std::{collections::BTreeMap, sync::Arc};
 
