@@ -23,6 +23,9 @@ The user's own server asks. `make_leave` is refused if the user has nothing to l
 Every server answers it, and it changes nothing. An errand asks the inviter's server or the knock's host, and the next server that we
 know only if that one has left. The user is then shown a leave, or the cited invite or knock if we hold it.
 
+Only a server that has had the invite or the knock can end it: Synapse answers from its old state once it has left the room. No other invite is
+shown while a decline is still owed. The model-run test of this fix found both.
+
 The answer may be behind, so an end on its word can be undone. What the user declined, or a kick ended, is never brought back.
 
 The first question comes after 10 s, since an inviter stores the invite only once it has our answer. Each next waits half as long as all

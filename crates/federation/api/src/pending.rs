@@ -104,11 +104,17 @@ pub async fn confirm(
     if is_over || is_resident(services, room).await? {
         return Ok(Vec::new());
     }
+    // A decline that is still owed is for whichever invite the room has.
+    let owed = ReadErrand { errand: Errand::new(room, Task::Leave, &user) };
+    if !is_open && services.read(owed).await?.is_some() {
+        return Ok(items);
+    }
     let guest = Guest { services, room, draft: &own_leave(&user) };
+    let witnesses = Vec::from_iter(about_own.into_iter().flat_map(|it| it.via));
     // What is shown is decided by the first server that is in the room. Once it has ended, each
     // server that made an earlier offer may say that this stands.
     let mut servers = match is_open {
-        true => guest.candidates(about_own.into_iter().flat_map(|it| it.via).collect()).await?,
+        true => guest.candidates(witnesses.clone()).await?,
         false => others.into_iter().flat_map(|it| it.via).unique().collect(),
     };
     servers.retain(|server| *server != services.server_name);
@@ -119,6 +125,8 @@ pub async fn confirm(
                 let show = ShowPending { room: room.into(), user: user.clone(), seen, cited };
                 services.cluster.write(show).await?
             }
+            // Synapse answers from its old state once it has left, which may be from before the offer.
+            (Ok(Answer::NothingToLeave), _) if !witnesses.contains(server) => continue,
             (Ok(Answer::NothingToLeave), Some(seen)) if is_pending => {
                 end(&guest, seen, servers.clone()).await?
             }

@@ -143,3 +143,33 @@ async fn a_removal_that_keeps_coming_does_not_put_off_the_question() -> Result<(
         ended = s.until_listed_under(&room, "leave") => ended,
     }
 }
+
+#[tokio::test]
+async fn a_server_that_may_never_have_had_an_invite_does_not_end_it() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let room = s.near.create_room(NED, "11", "public")?;
+    s.far.build(&room, Draft::join(FAY)).await?;
+    s.far.invite(&room, FAY, &s.alice.user_id).await?;
+    s.far.forget(&s.leave_template(&room));
+    s.near.refuse(&s.leave_template(&room));
+    for _ in 0..2 {
+        drop(timeout(PATIENCE, s.near.hold_answer("/make_leave/")).await??);
+    }
+    assert_eq!(section(&s.alice, &room).await?, "invite");
+    Ok(())
+}
+
+#[tokio::test]
+async fn no_other_invite_is_shown_while_a_decline_is_owed() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let (room, alice) = (s.far.create_room(FAY, "11", "invite")?, &s.alice.user_id);
+    let other = s.far.invite(&room, FAY, alice).await?;
+    s.far.build(&room, Draft::member(FAY, alice, "leave")).await?;
+    s.far.invite(&room, FAY, alice).await?;
+    // This is no template that a leave can be made from.
+    s.far.answer(&s.leave_template(&room), json!({ "event": { "auth_events": [other] } }));
+    s.alice.leave(&room).await?;
+    sleep(Duration::from_secs(14)).await;
+    assert_eq!(section(&s.alice, &room).await?, "leave");
+    Ok(())
+}
