@@ -18,7 +18,12 @@ use nix::{
     unistd::Pid,
 };
 use serde_json::json;
-use tokio::process::{Child, Command};
+use tokio::{
+    process::{Child, Command},
+    time::timeout,
+};
+
+const PATIENCE: Duration = Duration::from_secs(120);
 
 const CONFIG: &str = include_str!("../../../deploy/haproxy.cfg");
 const SCRIPT: &str = include_str!("../../../deploy/haproxy-shards.lua");
@@ -211,7 +216,8 @@ async fn the_first_worker_back_from_an_outage_of_all_gets_only_its_own_users() -
     ensure!(stage.worker_of(user_of("sync-1"), false).await.is_err(), "no worker is up");
     stage.signal(1, Signal::SIGKILL)?;
     stage.signal(0, Signal::SIGCONT)?;
-    while stage.worker_of(user_of("sync-1"), false).await.is_err() {}
+    let is_down = async || stage.worker_of(user_of("sync-1"), false).await.is_err();
+    timeout(PATIENCE, async { while is_down().await {} }).await?;
     assert!(stage.worker_of(user_of("sync-2"), false).await.is_err());
     Ok(())
 }
@@ -226,7 +232,7 @@ async fn a_worker_that_was_down_gets_its_users_back_a_few_at_a_time() -> Result<
     stage.signal(0, Signal::SIGCONT)?;
     let has_returned =
         |now: Result<Vec<String>>| now.ok().filter(|it| it.contains(&"sync-1".into()));
-    while has_returned(workers().await).is_none() {}
+    timeout(PATIENCE, async { while has_returned(workers().await).is_none() {} }).await?;
     assert_ne!(workers().await?, homes);
     stage.await_map(2).await
 }

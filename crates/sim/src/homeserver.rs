@@ -28,7 +28,7 @@ use crate::{
 /// How long a request is retried: long enough for a whole cluster to restart on a busy machine.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(180);
 /// For one request of the set-up that is refused again and again.
-const SET_UP_PATIENCE: Duration = Duration::from_secs(900);
+pub(crate) const SET_UP_PATIENCE: Duration = Duration::from_secs(900);
 const LONGEST_BACK_OFF: Duration = Duration::from_secs(16);
 const MAX_IDLE_PER_URL: usize = 1024;
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(100);

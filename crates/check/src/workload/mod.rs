@@ -59,6 +59,8 @@ use crate::{
 
 /// How long anything is retried: long enough for a whole cluster to restart on a busy machine.
 pub const PATIENCE: Duration = Duration::from_secs(120);
+/// For taking all that is left, which a server that repeats itself would prolong for ever.
+const DRAINING: Duration = Duration::from_secs(600);
 const PLAIN_ROOMS: usize = 6;
 const FORKED_ROOM_VERSIONS: [&str; 2] = ["11", "12"];
 
@@ -367,7 +369,10 @@ impl Workload {
         run.writing.store(false, Relaxed);
         take(&mut self.writers).join_all().await;
         run.reading.store(false, Relaxed);
-        while writers::claim(&mut claimer, &owner).await {}
+        let claiming = async { while writers::claim(&mut claimer, &owner).await {} };
+        if timeout(DRAINING, claiming).await.is_err() {
+            run.break_down("one-time keys never run out".into());
+        }
         self.resting.extend(take(&mut self.readers).join_all().await);
         imports::use_all(&mut claimer).await;
         settings::read_all(&mut claimer).await;

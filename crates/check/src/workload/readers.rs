@@ -11,7 +11,7 @@ use tokio::{
 };
 
 use super::{
-    PATIENCE,
+    DRAINING, PATIENCE,
     caller::{Attempt, Caller, RETRY_PAUSE, Request, SILENCE},
     reads_at_tokens::Tokens,
 };
@@ -107,7 +107,13 @@ impl Poller {
             }
             self.caller.pause(20).await;
         }
-        while self.poll(Duration::ZERO).await.is_some_and(|answer| !answer.notes.is_empty()) {}
+        let deadline = Instant::now() + DRAINING;
+        while self.poll(Duration::ZERO).await.is_some_and(|answer| !answer.notes.is_empty()) {
+            if Instant::now() > deadline {
+                self.caller.run.break_down("to-device messages never run out".into());
+                break;
+            }
+        }
         self
     }
 

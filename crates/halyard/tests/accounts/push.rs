@@ -177,26 +177,28 @@ async fn another_worker_takes_over_the_pushers_of_one_that_dies() -> Result<()> 
 
 #[tokio::test]
 async fn a_quiet_room_whose_partition_is_down_stops_no_push_from_a_new_room() -> Result<()> {
-    let topology = Topology::Cluster { log: 1, store: 4, relay: 0, sync: 1 };
+    let topology = Topology::Cluster { log: 1, store: 7, relay: 0, sync: 1 };
     let (mut gateway, stage) = Gateway::with_stage(topology).await?;
     let mut status = std::process::Command::new(env!("CARGO_BIN_EXE_halyard"));
     status.args(["admin", "--dir"]).arg(stage.server.data_dir()).args(["status", "--json"]);
     let status: Value = serde_json::from_slice(&status.output()?.stdout)?;
-    let (partitions, lost) = (&status["groups"].as_array().unwrap()[1..], ["store-1", "store-2"]);
-    let survives = |owner: &str| {
+    let partitions = &status["groups"].as_array().unwrap()[1..];
+    let lost = partitions[0]["replicas"].as_object().unwrap();
+    let lost_replicas = |owner: &str| {
         let group = &partitions[usize::from(PartitionId::of(owner, partitions.len() as u16).0)];
-        lost.iter().any(|store| group["replicas"][store].is_null())
+        lost.keys().filter(|store| !group["replicas"][store].is_null()).count()
     };
     let names = (0..100).map(|number| format!("user{number}"));
-    let mut names = names.filter(|name| survives(&format!("@{name}:halyard.test")));
+    let mut names = names.filter(|name| lost_replicas(&format!("@{name}:halyard.test")) <= 1);
     let ann = stage.server.homeserver.register(&names.next().unwrap()).await?;
     let bob = stage.server.homeserver.register(&names.next().unwrap()).await?;
-    let mut rooms = [Vec::new(), Vec::new()];
-    while rooms.iter().any(|rooms| rooms.len() < 2) {
+    let room_with = async |lost| loop {
         let room = ann.create_room(json!({ "preset": "public_chat" })).await?;
-        rooms[usize::from(survives(&room))].push(room);
-    }
-    let (quiet, old, new) = (&rooms[0][0], &rooms[1][0], &rooms[1][1]);
+        if lost_replicas(&room).max(1) == lost {
+            return anyhow::Ok(room);
+        }
+    };
+    let (quiet, old, new) = (&room_with(3).await?, &room_with(1).await?, &room_with(1).await?);
     bob.join(quiet).await?;
     bob.join(old).await?;
     bob.post("/pushers/set", pusher("phone")).await?;
@@ -206,7 +208,7 @@ async fn a_quiet_room_whose_partition_is_down_stops_no_push_from_a_new_room() ->
         assert_eq!(gateway.next().await?["event_id"], event);
     }
 
-    for store in stage.server.nodes()?.iter().filter(|node| lost.contains(&&*node.name)) {
+    for store in stage.server.nodes()?.iter().filter(|node| lost.contains_key(&node.name)) {
         keys::signal(store, nix::sys::signal::SIGSTOP)?;
     }
     bob.join(new).await?;

@@ -78,7 +78,7 @@ async fn one_users_unfinished_bodies_leave_room_for_anothers() -> Result<()> {
         connection.send(&nearly_all).await?;
         held.push(connection);
     }
-    let dense = json!({ "a": vec![json!({}); 50_000] });
+    let dense = json!({ "a": vec![json!({}); 300_000] });
     assert_eq!(outcome(&bob.request_once(Method::PUT, &path(&bob), Some(&dense)).await?), "200");
     Ok(())
 }

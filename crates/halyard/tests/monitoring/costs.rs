@@ -19,7 +19,11 @@ async fn finding_a_users_rooms_does_not_ask_each_of_the_sixteen_partitions() -> 
     for round in 0..ROUNDS {
         let name = json!({ "displayname": round.to_string() });
         ann.call(Method::PUT, &format!("/profile/{user}/displayname"), Some(&name)).await?;
-        while ann.call(Method::GET, &member, None).await?["displayname"] != name["displayname"] {}
+        let renamed = async {
+            while ann.get(&member).await?["displayname"] != name["displayname"] {}
+            anyhow::Ok(())
+        };
+        timeout(Duration::from_secs(120), renamed).await??;
         let joined = ann.call(Method::GET, "/joined_rooms", None).await?;
         assert_eq!(joined["joined_rooms"], json!([stage.room]));
     }

@@ -62,7 +62,11 @@ async fn a_member_who_changes_keys_and_then_leaves_every_room_has_left() -> Resu
     awake.sync().await?;
 
     announce_new_device(&s, BOB).await?;
-    while awake.poll(LONG_POLL).await?["device_lists"].is_null() {}
+    let told = async {
+        while awake.poll(LONG_POLL).await?["device_lists"].is_null() {}
+        anyhow::Ok(())
+    };
+    tokio::time::timeout(4 * LONG_POLL, told).await??;
     for room in [&s.room, &other] {
         s.olive.moderate(room, "kick", BOB).await?;
     }

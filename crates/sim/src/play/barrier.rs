@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
+use tokio::time::timeout;
 
 use crate::{
     Device, Homeserver, Refusal,
@@ -14,6 +15,8 @@ use crate::{
     workload::Slice,
 };
 
+/// Longer than the largest set-up.
+const LONGEST_WAIT: Duration = Duration::from_secs(4 * 3600);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// All slices ask one store, which must also take its part in the set-up.
 const POLL_INTERVAL_PER_SLICE: Duration = Duration::from_millis(5);
@@ -44,13 +47,19 @@ impl Barrier {
             });
             device.create_or_join(settings, &alias).await?;
         }
-        let room = await_found(slice, || device.join(&alias)).await?;
+        let room = timeout(LONGEST_WAIT, await_found(slice, || device.join(&alias))).await;
+        let room = room.context("the first slice never began")??;
         Ok(Self { slice, meeting: Some((device, room)) })
     }
 
     /// Waits until every slice has reached this stage. Returns a moment shortly after, the same
     /// for all of them.
     pub async fn meet(&self, stage: &str) -> Result<Micros> {
+        let met = timeout(LONGEST_WAIT, self.wait_for_all(stage)).await;
+        met.with_context(|| format!("a slice never got to {stage}"))?
+    }
+
+    async fn wait_for_all(&self, stage: &str) -> Result<Micros> {
         let Some((device, room)) = &self.meeting else { return Ok(clock::now()) };
         if self.slice.is_first() {
             let has_arrived = |event: &&Value| event["content"]["stage"] == stage;

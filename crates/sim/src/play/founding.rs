@@ -1,8 +1,8 @@
 //! Makes rooms and joins their members: as clients do, or in batches through the admin API.
 
-use std::{cmp::Reverse, collections::HashSet};
+use std::{cmp::Reverse, collections::HashSet, time::Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rand::seq::SliceRandom;
@@ -12,6 +12,7 @@ use tokio::time::sleep;
 use super::world::{World, each, each_within, imports_at_once};
 use crate::{
     Device, Method,
+    homeserver::SET_UP_PATIENCE,
     homeserver::{is_transient, pause_after_refusal},
 };
 
@@ -160,8 +161,9 @@ impl World {
 
     /// Returns whether an attempt got no definite answer, and so may have made a second room.
     async fn create_as_client(&self, room: usize, creator: &Device) -> Result<bool> {
-        let settings = self.settings(room);
+        let (settings, began) = (self.settings(room), Instant::now());
         loop {
+            ensure!(began.elapsed() < SET_UP_PATIENCE, "createRoom is refused again and again");
             match creator.request_once(Method::POST, "/createRoom", Some(&settings)).await {
                 Ok(reply) if reply.status == 429 => sleep(pause_after_refusal(None, 0)).await,
                 Ok(reply) if !is_transient(reply.status) => {

@@ -160,6 +160,36 @@ fn slow_workers_are_dealt_no_more_than_they_can_do_within_five_seconds() {
     assert!(model.most_demand() > 1.3);
     let moved = model.seconds(5);
     assert!(model.most_demand() < 0.9 && moved < 300, "{} after {moved}", model.most_demand());
+    model.seconds(10);
+    assert!(model.seconds(125) < 20);
+}
+
+#[test]
+fn workers_that_are_well_again_take_the_most_when_others_are_late() {
+    let mut model = Model::new(1, 80, 0.6);
+    (0..8).for_each(|worker| model.set_speed(worker, 0.5));
+    model.seconds(15);
+    assert!((0..8).all(|worker| model.shards(worker).len() < 30));
+    (0..8).for_each(|worker| model.set_speed(worker, 1.0));
+    assert_eq!(model.seconds(120), 0);
+    let before = Vec::from_iter((0..80).map(|worker| model.shards(worker).len()));
+    (8..16).for_each(|worker| model.set_speed(worker, 0.5));
+    model.seconds(15);
+    let gained = |worker: usize| model.shards(worker).len().saturating_sub(before[worker]);
+    assert!((0..8).all(|worker| gained(worker) >= 7) && model.most_demand() < 0.9);
+    assert!((0..8).map(gained).sum::<usize>() / 8 > 3 * (16..80).map(gained).sum::<usize>() / 64);
+}
+
+#[test]
+fn machines_that_differ_twofold_have_room_to_spare_within_twenty_seconds() {
+    for (workers, most) in [(2, 0.85), (20, 0.92), (80, 0.92), (500, 0.95)] {
+        let mut model = Model::new(1, workers, 0.6);
+        for worker in 0..workers {
+            model.set_speed(worker, 0.67 + 0.66 * worker as f32 / (workers - 1) as f32);
+        }
+        model.seconds(20);
+        assert!(model.most_demand() < most, "{workers}: {}", model.most_demand());
+    }
 }
 
 #[test]
