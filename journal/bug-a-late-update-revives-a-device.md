@@ -32,6 +32,7 @@ logout, and would then apply the late login. Nor is it for logouts alone: a late
 
 The checks are in the worker's memory, for at most 65,536 lists. If it stops between an overtaken fetch and its check, Synapse has the older
 list until the user's next change, or tells no client of an empty one. Storing them would make each fetch a commit, and one change brings a fetch from every server.
+`known_issues/sync/overtaken_device_list_stays.py` shows it.
 
 ## Test
 

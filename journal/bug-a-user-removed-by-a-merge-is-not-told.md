@@ -37,6 +37,7 @@ Synapse rejected that event, since it could not fetch the parents. Such a server
 ## What is left
 
 Synapse also wants the state behind those parents, so it is told only by a server that holds that history. And Synapse itself tells nobody.
+`known_issues/sync/undone_join_stays_there.py` shows the first, and `known_issues/sync/undone_join_stays_here.py` the second.
 
 A server can be put out by a merge of part of the graph, although all of it together would keep the join. Its next events show that, and are
 soft-failed. Taking them would let any outsider into a room that was once public, by a backdated join and one event that merges it.
