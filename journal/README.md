@@ -127,6 +127,10 @@ became of each decision.
 | [Playing on many machines](playing-on-many-machines.md) | One script, and a saved world | Stands |
 | [Making a world](making-a-world.md) | Imports in one call to each partition, and simulators as load balancers | Stands |
 | [The fault check](fault-check.md) | A second judge, written from the promises | Stands |
+| [Staggered drills, and a sweep of damage](staggered-drills-and-a-sweep-of-damage.md) | Repairs in seeded orders, and every kind of file spoilt | Stands |
+| [Tests made strict again](tests-made-strict-again.md) | What had been loosened, and what still is | Stands |
+| [Playing honest use](playing-honest-use.md) | Three servers at random, with no last word to help | Stands |
+| [Honest faults of state](tracing-honest-faults-of-state.md) | Which are ours, and which Synapse's | Stands |
 | [A dishonest peer](a-dishonest-peer.md) | A seeded liar judges Wary | Stands |
 | [Real clients fork two clusters](real-clients-fork-two-clusters.md) | Each side of a fork is a real server | Stands |
 | [Splitting from Synapse](splitting-from-synapse.md) | Netsplits against other software | Stands. [Agreeing with Synapse](agreeing-with-synapse.md) found what they missed |
@@ -156,54 +160,56 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [Other servers hold back the events of a node whose clock is over seven days ahead](bug-a-clock-far-ahead-holds-events.md) | Model-run test of federation | Open |
 | [An invite that never entered its room appears when we leave](bug-a-held-invite-appears-later.md) | Model's review of [invites that overtake](invites-that-overtake.md) | Open |
 | [A keyword rule gives no highlight in the unread count](bug-a-keyword-is-not-highlighted.md) | Model-run test of sync | Open |
-| [A leave in a healthy room makes syncs need a quiet partition that is down](bug-a-leave-needs-a-quiet-partition.md) | Model-run test of sync | Open |
-| [After forcing without a partition, nobody can sync](bug-a-left-out-partition-stops-every-sync.md) | Model-run test of the fixes to recovery | Open |
-| [A worker that is far behind reads rows that are newer than its token](bug-a-read-is-newer-than-its-token.md) | Model's reading of the code | Open |
-| [A backlog that arrives after a rejoin revives a member whom a merge had removed](bug-a-rejoin-revives-an-undone-member.md) | Model-run test of the fixes to sync and handshakes | Open |
 | [The host of a rejoin can add a member](bug-a-rejoins-host-adds-a-member.md) | Model's review of [what peers are trusted with](a-dishonest-peer.md#finding-8) | Open |
 | [A reset does not withdraw a key that only the lost history had](bug-a-reset-cannot-withdraw-a-lost-key.md) | Model-run test of clients | Open |
 | [A restore forgets a signing key that came after the backup](bug-a-restore-forgets-a-later-key.md) | Model-run test of the operator's tools | Open |
 | [A restore undoes later logouts and password changes](bug-a-restore-undoes-a-logout.md) | Model-run test of the operator's tools | Open |
-| [Redacting a restored mention takes another's highlight](bug-a-restored-mention-hides-another.md) | Model-run test of the fixes to the graph | Open |
+| [A user who left another server's room after a backup is in it again after the restore](bug-a-restore-undoes-a-remote-leave.md) | Model's reading of the code | Open |
 | [With one member down, the restart of a second stops a group of three](bug-a-second-restart-stops-a-group.md) | Model-run test of storage | Open |
-| [An event that one server soft-fails wins the merge on another](bug-a-soft-failed-event-wins-elsewhere.md) | `interop/run honest` | Open |
 | [The tip before a gap can undo what happened in the gap](bug-a-stale-tip-before-a-gap.md) | Model's review of [claimed state](claimed-state.md) | Open |
-| [A message that waited for a key is listed after its descendants](bug-a-waiting-message-is-listed-last.md) | Model-run test of the fixes to the graph | Open |
-| [A redaction that waits for its target outlasts a demotion](bug-a-waiting-redaction-outlasts-a-demotion.md) | Model's review of [what a departed server reads](what-a-departed-server-reads.md) | Open |
-| [An ancestor can be listed on the wrong side of a gap](bug-an-ancestor-comes-late.md) | Model's review of [judging a branch in one commit](judging-a-branch-in-one-commit.md) | Open |
 | [A dishonest author can keep his message from a new member](bug-an-author-picks-his-readers.md) | Model's review of [claimed state](claimed-state.md) | Open |
-| [Four accounts with slow rules hold up the push of a long message](bug-few-slow-accounts-hold-up-a-push.md) | Model-run test of the fixes to the graph | Open |
 | [A repeated import gives the tokens of devices that are in use](bug-import-gives-a-live-token.md) | Model-run reading of the journal and the docs | Open |
 | [One user can fill the stores' disks](bug-one-user-fills-the-disk.md) | Model-run reading of the journal and the docs | Open |
 | [Redacted text stays in the data folder](bug-redacted-text-stays-on-disk.md) | Model-run reading of the journal and the docs | Open |
-| [While any partition is down, a remote user's change of keys holds up all that its server sends](bug-remote-keys-need-every-partition.md) | Model-run test of recorded requests | Open |
 | [A repeated `createRoom` makes a second room](bug-repeated-create-room.md) | Model-run reading of the journal and the docs | Open |
-| [Two kinds of rollback go unnoticed](bug-two-rollbacks-go-unnoticed.md) | Model-run review of recovery | Open |
+| [A server that joined through us never got the state that we could not check](bug-a-join-through-us-lacks-unchecked-state.md) | Model-run test of the fixes to federation | In part |
 | [A server that joined during a split never got the other side](bug-a-joiner-misses-the-other-side.md) | Model-run test of federation | In part |
+| [Synapse gave out the keys of a device that had logged out](bug-a-late-update-revives-a-device.md) | Model-run test of clients | In part |
+| [The answers to a merge held up other rooms for a second](bug-a-merge-fills-the-run-queue.md) | Model-run test of scale | In part |
 | [A merge stalled workers whose readers used sliding sync or a filter](bug-a-merge-stalled-readers-with-filters.md) | Model-run test of scale | In part |
 | [A restore on a machine whose clock was behind could rank below the disks that it replaced](bug-a-restore-by-a-slow-clock.md) | Model-run review of recovery | In part |
+| [A restore gave out one-time keys a second time](bug-a-restore-hands-out-a-key-twice.md) | Model-run test of the operator's tools | In part |
 | [With a partition down, a rolling restart of the log held all writes for 8 s](bug-a-rolling-restart-waits-in-doubt.md) | Model-run test of the fixes to recovery | In part |
-| [A merge stalled workers if some of the deleted shared a second encrypted room](bug-a-second-encrypted-room-stalled-a-merge.md) | Model-run test of scale | In part |
 | [After lost history a sliding client kept a room that its user was not in](bug-a-sliding-client-kept-a-room-after-lost-history.md) | Model-run test of clients | In part |
+| [An event that one server soft-fails wins the merge on another](bug-a-soft-failed-event-wins-elsewhere.md) | `interop/run honest` | In part |
 | [A user whom a merge removed was never told](bug-a-user-removed-by-a-merge-is-not-told.md) | Model-run test of federation | In part |
+| [An ancestor can be listed on the wrong side of a gap](bug-an-ancestor-comes-late.md) | Model's review of [judging a branch in one commit](judging-a-branch-in-one-commit.md) | In part |
+| [Ignored invites hid a real one, and an invite hid the end of a stay](bug-an-invite-hid-what-came-before-it.md) | Model-run test of sync | In part |
+| [Outside a room, a user kept an invite or a knock that the room did not have, or lost one that it had](bug-an-invite-or-knock-differs-from-the-room.md) | `interop/run honest` | In part |
 | [A join that was backdated to a public time opened a closed room's messages](bug-backdated-join-reads-history.md) | Model-run test of federation | In part |
 | [Counts stop looking back after 5,000 rows](bug-counts-stop-looking-back.md) | Model-run test of sync | In part |
-| [A failed upgrade left its sender in a room that nothing pointed to](bug-failed-upgrade-leaves-a-room.md) | Model's reading of the code | In part |
 | [A sync of over 512 MiB is refused for good](bug-huge-sync-is-refused.md) | Model-run reading of the journal and the docs | In part |
+| [After a restore, other servers kept the devices that it took away](bug-other-servers-keep-lost-devices.md) | Model's reading of the code | In part |
 | [Slow disks prolonged elections](bug-slow-disks-prolong-elections.md) | Model-run test of recorded requests | In part |
 | [A stranger could rename a room's creator and evict its members](bug-stranger-founds-a-room-again.md) | Model-run test of federation | In part |
-| [The loss of more than twelve relays stopped a cluster that the log could have served](bug-the-loss-of-many-relays-stops-all.md) | Model-run test of storage | In part |
+| [Two kinds of rollback went unnoticed](bug-two-rollbacks-go-unnoticed.md) | Model-run review of recovery | In part |
+| [An upgrade lacked a ban that came before its tombstone](bug-upgrade-misses-a-racing-ban.md) | Model-run test of clients | In part |
 | [One room's backlog for another server held up every other room's messages to it](bug-a-backlog-holds-other-rooms.md) | Model-run test of recorded requests | Fixed |
 | [A backlog of joins in ordinary transactions stalled whole workers](bug-a-backlog-of-joins-stalled-workers.md) | Model-run test of scale | Fixed |
+| [A server that was put out was sent a redaction without its target](bug-a-bare-redaction-named-no-target.md) | Model-run test of clients | Fixed |
+| [A crash during a knock held a room's changes for ten minutes, and a failed join lost events](bug-a-crash-in-a-handshake-holds-a-room.md) | `interop/run honest` | Fixed |
 | [A node that crashed during forcing set aside copies that were needed](bug-a-crash-in-forcing-destroys-a-copy.md) | Model-run test of the operator's tools | Fixed |
 | [An invite that the room had lost stayed on the invitee's server](bug-a-crossed-invite-stays.md) | Model-run test of the fixes to federation | Fixed |
 | [A joiner was shown a hidden message without its content](bug-a-crossing-message-was-shown-empty.md) | Model-run test of clients | Fixed |
 | [A relay that had lost its way to the log delayed a large commit by 10 s](bug-a-cut-off-relay-delays-large-bodies.md) | Model-run test of recorded requests | Fixed |
+| [A damaged or half-copied upload was served as whole](bug-a-damaged-upload-is-served.md) | Model-run test of the operator's tools | Fixed |
 | [A deactivated account stayed in the rooms that came back afterwards](bug-a-deactivated-user-returns-with-the-room.md) | Model-run test of the operator's tools | Fixed |
 | [A decline and a later join gave a timeline out of order, with the decline twice](bug-a-decline-came-twice.md) | Model-run test of sync | Fixed |
 | [A user's own decline or ban opened the state of a hidden time](bug-a-decline-opened-hidden-state.md) | Model-run tests of sync and of accounts | Fixed |
 | [A newer disk that returned before its peers knew of the loss joined their history](bug-a-disk-returns-before-the-loss-is-known.md) | One run of `newer_disks_that_return_to_the_stores_one_at_a_time_are_kept` on a busy machine | Fixed |
 | [A stranger's false state became ours once an honest server cited its event](bug-a-failed-event-held-a-claim-ready.md) | Simulator's liar | Fixed |
+| [A server that always failed to list missing events could deliver nothing after a gap](bug-a-failing-list-of-parents-held-a-room.md) | Model-run test of sync | Fixed |
+| [One push that always failed blocked its pusher for good](bug-a-failing-push-blocks-its-pusher.md) | Model-run test of clients | Fixed |
 | [A false state showed a user who had rejoined what was said while she was away](bug-a-false-claim-covered-a-time-away.md) | Graph's seeded histories | Fixed |
 | [A false state silenced a member once 256 events had followed it](bug-a-false-state-silenced-a-member.md) | Model's review of the rules for [claimed state](claimed-state.md) | Fixed |
 | [An event that a fetch could not check was never asked for again](bug-a-fetched-event-without-a-key-is-lost.md) | Model-run test of the fixes to federation | Fixed |
@@ -213,20 +219,27 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A disk that forcing had given up could rejoin with its rows](bug-a-given-up-disk-returns.md) | Model-run test of the operator's tools | Fixed |
 | [A message that a member may not see counted as unread](bug-a-hidden-message-was-unread.md) | Model-run test of sync | Fixed |
 | [A former leader whose disk hung passed for a rival](bug-a-hung-leader-passes-for-a-rival.md) | Model-run test of recorded requests | Fixed |
+| [A media folder that hung stopped chat](bug-a-hung-media-folder-stops-chat.md) | Model-run test of clients | Fixed |
 | [A join while one of our own partitions was down got 200 and lost part of the room's state](bug-a-join-drops-members-in-our-own-outage.md) | Model-run test of recorded requests | Fixed |
 | [One failed key fetch during a join shut a third server out of the room for good](bug-a-join-shuts-out-a-third-server.md) | Model-run test of federation | Fixed |
-| [A server that joined through us never got the state that we could not check](bug-a-join-through-us-lacks-unchecked-state.md) | Model-run test of the fixes to federation | Fixed |
 | [A knock could put members out or let one in, and a member could rename the creator](bug-a-knock-cites-the-start.md) | Model-run tests of federation and of its fixes | Fixed |
 | [A knock on a room of version 12 could not be taken back](bug-a-knock-is-never-taken-back.md) | `interop/run honest` | Fixed |
 | [A newer disk that lagged, and returned first, joined the old history](bug-a-lagging-disk-joins-the-old-history.md) | Model-run test of the fixes to recovery | Fixed |
+| [A server's last leave was refused, because it then gave no history](bug-a-last-leave-is-refused.md) | `interop/run honest --synapse` | Fixed |
+| [A message from the other side of a split was listed before the room's creation](bug-a-late-event-was-listed-before-the-start.md) | Model-run test of clients | Fixed |
 | [A leave that was owed to another server was dropped, or undid the user's next join](bug-a-late-leave-is-lost-or-crosses-a-join.md) | Model-run test of the fixes to federation | Fixed |
 | [A late redaction lowered a count, and sync did not say so](bug-a-late-redaction-left-the-count.md) | Model-run test of sync | Fixed |
 | [A server whose join we heard of late still missed some changes of keys](bug-a-late-server-still-misses-keys.md) | Model-run test of the fixes to federation | Fixed |
 | [A store that came late let the others take writes on old disks](bug-a-late-store-hides-lost-history.md) | Model-run review of the fix for [writes on old disks](bug-writes-are-taken-on-old-disks.md) | Fixed |
 | [A node that could answer but open no connection was handed the lead for ever](bug-a-leader-that-cannot-call.md) | Model-run test of the operator's tools | Fixed |
+| [A leave in a healthy room made syncs need a quiet partition that was down](bug-a-leave-needs-a-quiet-partition.md) | Model-run test of sync | Fixed |
 | [Someone who had left could speak and redact by dating it before our join](bug-a-leaver-speaks-and-redacts.md) | Model-run test of the fixes to the graph | Fixed |
+| [After forcing without a partition, nobody could sync](bug-a-left-out-partition-stops-every-sync.md) | Model-run test of the fixes to recovery | Fixed |
 | [An `is_dm` list missed the leave of a direct chat](bug-a-list-of-direct-chats-missed-a-leave.md) | Model-run test of clients | Fixed |
+| [After a move from Synapse, a stranger could take a locked user's rooms](bug-a-locked-name-is-free-after-synapse.md) | Model-run test of the operator's tools | Fixed |
+| [Forcing failed if a log node crashed during it](bug-a-log-node-crashes-during-forcing.md) | Model-run review of recovery | Fixed |
 | [Inside a long commit, `state` lacked the value at the timeline's start](bug-a-long-commit-lost-state-at-the-start.md) | Model-run test of sync | Fixed |
+| [A member who came back could not page to a message that crossed their leave](bug-a-message-that-crossed-a-leave-was-hidden.md) | `interop/run honest` | Fixed |
 | [After one log node had moved, another could wait for it for ever](bug-a-moved-log-node-is-not-found.md) | Model-run test of the operator's tools | Fixed |
 | [A cluster could not be forced while a node that it needs had a new address](bug-a-moved-node-cannot-be-forced.md) | Model-run test of the fixes to recovery | Fixed |
 | [A neighbour's join through another server put a member's messages out of order](bug-a-neighbours-join-scrambles-messages.md) | Model-run test with real clients | Fixed |
@@ -234,26 +247,38 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A notary was not heard, not asked, or believed over the server itself](bug-a-notary-is-not-heard.md) | Model-run test of clients | Fixed |
 | [A Synapse notary was never made to fetch a key](bug-a-notary-is-not-made-to-fetch.md) | Model-run test of recorded requests | Fixed |
 | [Under an old log, partitions were founded a second time, and forcing could keep the empty twin](bug-a-partition-is-founded-twice.md) | Model-run test of the operator's tools | Fixed |
+| [An event that a server passed on took that server's own events with it](bug-a-passed-on-event-took-a-branch-with-it.md) | `interop/run honest` | Fixed |
+| [Any member could empty the unchecked state that a joining server gets](bug-a-powerless-redaction-pruned-state.md) | Model's reading of the code | Fixed |
+| [A push that waited was judged by the room as it was later](bug-a-push-is-judged-by-later-members.md) | Model-run test of clients | Fixed |
+| [One quiet room on a dead partition stopped all of a user's pushes](bug-a-quiet-dead-room-stops-pushes.md) | Model-run test of clients | Fixed |
+| [An answer held things that were newer than its token](bug-a-read-is-newer-than-its-token.md) | Model's reading of the code | Fixed |
 | [A rebuild never ended if one snapshot took longer than 20,000 entries](bug-a-rebuild-never-ends.md) | Model-run test of storage | Fixed |
+| [A backlog that arrives after a rejoin revived a member whom a merge had removed](bug-a-rejoin-revives-an-undone-member.md) | Model-run test of the fixes to sync and handshakes | Fixed |
 | [A rejoined room came to a sliding client without its state](bug-a-rejoined-room-came-without-its-state.md) | Model-run test of clients | Fixed |
+| [A server that came back lacked what it had refused while it was out](bug-a-rejoiner-lacks-what-it-refused.md) | `interop/run honest` | Fixed |
 | [An event that was passed on without its content stayed empty](bug-a-relayed-event-stayed-empty.md) | Model's review of [what peers are trusted with](a-dishonest-peer.md#finding-5) | Fixed |
 | [An invite that was tried again came back to a user who had declined it](bug-a-repeated-invite-outdates-a-decline.md) | Model-run test of the fixes to federation | Fixed |
 | [A signing key that nobody had fetched was forgotten when it was replaced](bug-a-replaced-key-is-forgotten.md) | Model-run test of the operator's tools | Fixed |
-| [A restore gave out one-time keys a second time](bug-a-restore-hands-out-a-key-twice.md) | Model-run test of the operator's tools | Fixed |
+| [Redacting a restored mention took another's highlight](bug-a-restored-mention-hides-another.md) | Model-run test of the fixes to the graph | Fixed |
+| [A restored node that became a spare before its first start never founded the log](bug-a-restored-node-becomes-a-spare.md) | Model-run test of the operator's tools | Fixed |
 | [A leave and a rejoin in one commit hid that user's new device](bug-a-return-in-one-commit-hid-a-device.md) | Model-run test of clients | Fixed |
 | [A room that its user left and rejoined between two requests lacked a member that was asked for by id](bug-a-return-lacked-a-named-member.md) | Model-run test of the fixes to sync | Fixed |
+| [A merge stalled workers if some of the deleted shared a second encrypted room](bug-a-second-encrypted-room-stalled-a-merge.md) | Model-run test of scale | Fixed |
 | [After a second forcing, running nodes took no new map](bug-a-second-forcing-leaves-stale-maps.md) | Model-run test of the operator's tools | Fixed |
 | [A user who was invited twice stayed invited after a kick](bug-a-second-invite-outlives-a-kick.md) | Model-run test of the fixes | Fixed |
 | [A sliding client missed a kick that an invite followed](bug-a-sliding-client-missed-a-kick.md) | Model-run test of recorded requests | Fixed |
 | [Stores that booted one after another took writes on old disks](bug-a-slow-boot-ends-the-doubt.md) | Model-run test of the fixes to recovery | Fixed |
 | [A message kept its text if its sender was kicked while redacting it](bug-a-soft-failed-redaction-was-ignored.md) | Model-run comparison with Synapse | Fixed |
 | [A store with the old signing key started together with the rest](bug-a-stale-key-starts-with-the-rest.md) | Model-run test of the operator's tools | Fixed |
+| [A change of profile that was given up on replaced a later name for one room](bug-a-stalled-profile-replaced-a-rooms-name.md) | Model-run test of recorded requests | Fixed |
 | [A join that waited for its key was lost on every server if the room closed meanwhile](bug-a-stored-join-is-resolved-away.md) | Model-run test of the fixes to federation | Fixed |
 | [A user who never joined got other events in `leave`](bug-a-stranger-got-more-than-the-ban.md) | Model-run test of clients and connectors | Fixed |
+| [A subscription left a client with an invite that its user had ignored](bug-a-subscription-kept-an-ignored-invite.md) | Property test of sliding sync | Fixed |
 | [A token that a rollback had cut off was accepted after 1,024 further reigns](bug-a-token-of-a-forgotten-reign.md) | Model-run review of recovery | Fixed |
 | [A newer disk was overwritten once the old ones had run on for 20,000 entries](bug-a-trimmed-log-hides-a-rival.md) | Model-run review of the fix for [newer disks](bug-newer-disks-are-overwritten.md) | Fixed |
 | [Someone who had left or was banned was still shown typing](bug-a-typist-had-left.md) | Model-run test of sync | Fixed |
 | [A join that had waited for its key never counted, if anything else happened around it](bug-a-waiting-join-is-stranded.md) | Model-run test of the fixes to federation | Fixed |
+| [A message that waited for a key was listed after its descendants](bug-a-waiting-message-is-listed-last.md) | Model-run test of the fixes to the graph | Fixed |
 | [Keys that were adopted as a cluster started were lost](bug-adopted-keys-are-lost.md) | Model-run test of the operator's tools | Fixed |
 | [A store that was added after a change of key signed with the expired one](bug-an-added-store-signs-with-the-old-key.md) | Model-run test of the operator's tools | Fixed |
 | [After a restart, broken links between the log's leader and the stores stopped all writes](bug-an-audit-takes-no-detour.md) | Model-run test of recorded requests | Fixed |
@@ -262,13 +287,14 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [An event got 200 and was dropped while a paused worker was joining its room](bug-an-event-is-lost-during-a-stalled-join.md) | Model-run test of recorded requests | Fixed |
 | [An event whose signer's key could not be fetched was dropped for good, with 200](bug-an-event-without-a-key-is-dropped.md) | Model-run test of recorded requests | Fixed |
 | [A sliding client kept an invite over its knock, though the sender was now ignored](bug-an-ignored-invite-stayed-over-a-knock.md) | Model-run test of the fixes to sync | Fixed |
-| [Ignored invites hid a real one, and an invite hid the end of a stay](bug-an-invite-hid-what-came-before-it.md) | Model-run test of sync | Fixed |
 | [A running device never got an invite from someone who was no longer ignored](bug-an-invite-was-missed-after-unignoring.md) | Model-run test of sync | Fixed |
 | [A group on old disks had a returning newer copy deleted](bug-an-old-history-deletes-a-newer-copy.md) | Model-run test of the fixes to recovery | Fixed |
 | [A `pos` of the last release went on counting ignored invites](bug-an-old-pos-counted-ignored-invites.md) | Model-run test of the fixes to sync | Fixed |
+| [A room that an earlier release had joined kept two bugs of history](bug-an-old-room-replayed-its-history.md) | Model-run test of the operator's tools | Fixed |
 | [A user's own state event left their unread count](bug-an-own-state-event-left-the-count.md) | Model-run test of accounts | Fixed |
 | [Another server kept a join that failed here, or an invite that was declined here](bug-another-server-keeps-a-membership-that-ended.md) | Model-run test of recorded requests | Fixed |
 | [Any panic aborted the node](bug-any-panic-aborts.md) | Model-run test of stress | Fixed |
+| [Backfill asked the same eight servers, although they were gone](bug-backfill-asked-the-same-eight-servers.md) | Model-run test of clients | Fixed |
 | [Backfill ended where a page's oldest event was hidden](bug-backfill-ends-at-a-redaction.md) | Model-run test of federation | Fixed |
 | [Backfill never fetched the short side of a healed split](bug-backfill-skips-a-side-branch.md) | Model-run test of federation | Fixed |
 | [A ban was dropped if anyone had spoken during the join](bug-ban-after-a-racing-join.md) | Model-run test of federation | Fixed |
@@ -285,7 +311,9 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [The directory showed a deleted alias, even once it named another room](bug-directory-shows-a-deleted-alias.md) | Model-run test of reported bugs | Fixed |
 | [An emptied table, blob file or manifest stopped every start](bug-emptied-file-stops-every-start.md) | Model-run test of storage | Fixed |
 | [A stranger's to-device message ended a Python client's sync for good](bug-endless-number.md) | Model-run test of clients and connectors | Fixed |
+| [A failed upgrade left its sender in a room that nothing pointed to](bug-failed-upgrade-leaves-a-room.md) | Model's reading of the code | Fixed |
 | [With a fast clock, a write that was given up on landed over a later one](bug-fast-clock-lets-a-late-write-win.md) | Model-run test of clients and connectors | Fixed |
+| [Four accounts with slow rules held up the push of a long message](bug-few-slow-accounts-hold-up-a-push.md) | Model-run test of the fixes to the graph | Fixed |
 | [One message of 64 kB took a sync node with pushers to 4 GiB](bug-flattened-message.md) | Model-run test of stress | Fixed |
 | [One flipped bit in a store's list of tables silently dropped rows](bug-flipped-bit-in-a-list-of-tables.md) | Model-run test of storage | Fixed |
 | [Forcing sealed the log for good if a store had been marked down](bug-forcing-seals-the-log-for-good.md) | Model-run test of the operator's tools | Fixed |
@@ -342,11 +370,13 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [In version 10, a redaction made while a server was away never acted there](bug-redaction-missed-while-away.md) | Model-run test of federation | Fixed |
 | [A redaction that rewrote over 64 MiB never committed](bug-redaction-outgrows-an-entry.md) | Model-run test of stress | Fixed |
 | [A refused import of a room barred its key, and bad ones were taken](bug-refused-import-bars-its-key.md) | Model-run test of the operator's tools | Fixed |
+| [While any partition was down, a remote user's change of keys held up all that its server sends](bug-remote-keys-need-every-partition.md) | Model-run test of recorded requests | Fixed |
 | [The walk of a space on another server ended early](bug-remote-space-is-cut-short.md) | Model-run test of reported bugs | Fixed |
 | [A repeated upgrade pointed the tombstone at one room and the alias at another](bug-repeated-upgrade.md) | Model-run test of accounts | Fixed |
 | [One device's id made every query for its user's keys fail](bug-reserved-device-id.md) | Model-run test of clients and connectors | Fixed |
 | [A restore into a folder ignored the edit of its plan](bug-restore-uses-the-old-plan.md) | Model-run test of the operator's tools | Fixed |
 | [Newer disks that returned waited for a store that had never left](bug-returned-disks-wait-for-a-running-peer.md) | Model-run test of the fixes to recovery | Fixed |
+| [Running nodes never found a log whose nodes had all moved](bug-running-nodes-lose-a-log-that-moved.md) | Model-run test of the operator's tools | Fixed |
 | [A flag that 0.1.0 had saved survived a move, and the way back from an upgrade failed](bug-saved-flags-survive-a-move.md) | Model-run test of the operator's tools | Fixed |
 | [One upload of signatures held up everyone who shared a key with its account](bug-signatures-times-devices.md) | Model-run test of clients and connectors | Fixed |
 | [The ACL of a room that we had left refused honest invites](bug-stale-acl-refuses-invites.md) | Model-run test of recorded requests | Fixed |
@@ -354,12 +384,14 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [State reached a joining server without its content](bug-state-arrives-without-content.md) | Model-run test of federation | Fixed |
 | [A server could read state that began and ended while history was hidden from it](bug-state-at-a-hidden-event.md) | Model-run test of the fixes to federation | Fixed |
 | [The lead is handed to a slow disk for ever](bug-the-lead-is-handed-to-a-slow-disk.md) | Model-run test of recorded requests | Fixed |
+| [The loss of more than twelve relays stopped a cluster that the log could have served](bug-the-loss-of-many-relays-stops-all.md) | Model-run test of storage | Fixed |
 | [A third server's ban left the invite standing](bug-third-servers-ban-leaves-an-invite.md) | Model-run test of recorded requests | Fixed |
 | [Past 100 unread threads, two workers gave different counts](bug-thread-count-forgets-unlisted-replies.md) | Model-run test of sync | Fixed |
 | [To-device messages and receipts for another server were dropped](bug-to-device-messages-for-a-peer-are-dropped.md) | Model-run test of recorded requests | Fixed |
 | [A deleted device's transaction ids swallowed its successor's messages](bug-transaction-ids-outlive-a-device.md) | Model-run test of accounts | Fixed |
 | [Two brief outages of a server's keys counted as one long one](bug-two-blips-make-a-server-dead.md) | Model-run test of federation | Fixed |
 | [Two founders with different lists of members could both found a group](bug-two-founders.md) | Model-run review of recovery | Fixed |
+| [Two imported rooms shared an id](bug-two-imported-rooms-shared-an-id.md) | Model-run test of the operator's tools | Fixed |
 | [Two overlapping joins lost all history before them](bug-two-joins-lose-history.md) | Model-run test of federation | Fixed |
 | [When two log nodes moved and the leader ran on, the log had no lasting leader](bug-two-log-nodes-move.md) | Model-run test of the operator's tools | Fixed |
 | [Typing never ended if two of a user's rooms shared a hint](bug-typing-never-ended-in-alike-rooms.md) | Model-run test of sync | Fixed |
@@ -370,10 +402,11 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [An upgrade dropped encryption if that event had been redacted](bug-upgrade-drops-encryption.md) | Model-run test of clients and connectors | Fixed |
 | [An upgrade got 200 with the old room still open](bug-upgrade-half-done.md) | Model-run test of accounts | Fixed |
 | [After an upgrade to version 12 an admin could displace the creator](bug-upgrade-lets-an-admin-take-over.md) | Model-run test of reported bugs | Fixed |
-| [An upgrade lacked a ban that came before its tombstone](bug-upgrade-misses-a-racing-ban.md) | Model-run test of clients | Fixed |
 | [A room that another server had upgraded was replaced again](bug-upgrade-on-two-servers.md) | Model-run test of clients | Fixed |
 | [An upgrade raised its maker from level 50 to 100](bug-upgrade-promotes.md) | Model-run test of reported bugs | Fixed |
 | [Requests that waited for a dead partition or a silent server closed a worker's gate](bug-waiting-closes-the-gate.md) | Model-run test of recorded requests | Fixed |
 | [What we owed another server was dropped without a trace after seven days, or at once after a clock's jump](bug-what-a-peer-is-owed-is-dropped.md) | Model-run test of recorded requests | Fixed |
 | [Two wildcards in a row never matched, and a display name was taken as a pattern](bug-wildcards-and-names.md) | Model-run test of reported bugs | Fixed |
 | [While history was lost, quiet partitions took writes, so the newer disks no longer helped](bug-writes-are-taken-on-old-disks.md) | Model-run test of storage | Fixed |
+| [A delayed profile change was said to land over the next one](bug-a-late-profile-change.md) | Model's reading of the docs | Ruled out |
+| [A redaction that waits for its target outlasts a demotion](bug-a-waiting-redaction-outlasts-a-demotion.md) | Model's review of [what a departed server reads](what-a-departed-server-reads.md) | Ruled out |

@@ -16,3 +16,4 @@ every field, but Private promises that a device gets nothing that its filter exc
 
 ## Test
 `a_merge_is_rendered_once_under_any_filter_and_though_some_share_another_room` in `crates/sync/worker/tests/sync/floods.rs`.
+`a_merge_is_rendered_for_each_reader_if_they_ask_for_five_sets_of_fields` asserts what is left.

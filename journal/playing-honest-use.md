@@ -9,15 +9,16 @@ soft-failed. And a user of Synapse is judged only while Synapse has them as join
 
 ## Results
 
-With a debug build on four busy cores, and `PATIENCE_S=30`:
+With debug builds on busy cores. Each run lacked some of the fixes below.
 
 | Run | Passed | First fault in the others |
 |---|---|---|
-| `--rooms 500` | 480 | History 11, a user's own membership 7, state 2 |
-| `--rooms 100 --synapse` | 85 | Membership 6, state 6, history 2, devices 1 |
+| `--rooms 500`, with `PATIENCE_S=20` | 498 | State 2 |
+| The same, stopped after 432 and not judging history | 429 | State 1, membership 1, devices 1 |
+| `--rooms 100 --synapse`, with `PATIENCE_S=20` | 91 | State 4, membership 2, history 2, devices 1 |
+| The same, not judging history | 98 | State 1, membership 1 |
 
-Among Halyards, no room failed in which each server kept a member throughout. `--gentle` plays only such rooms, and passed 344
-of 344. CI runs four, which shows that the test works and little else: release 0.2.0 passed 24 of 24.
+`--gentle` plays only rooms in which each server keeps a member. CI runs four, which shows that the test works and little else: release 0.2.0 passed 24 of 24.
 
 ## What fails
 
@@ -30,6 +31,6 @@ of 344. CI runs four, which shows that the test works and little else: release 0
 | A join is unknown to a third server until someone speaks | Once in 432 rooms. The joiner's server could not give that server the history behind it, so it was [refused with a 200](bug-an-event-without-history-is-dropped.md), and was not sent again |
 | A device is not known | Once in 432 rooms, and [fixed](bug-a-late-server-still-misses-keys.md) |
 | State differs until someone speaks | One cause is [a soft failure](bug-a-soft-failed-event-wins-elsewhere.md). |
-| With Synapse: state differs for good, or one of its users' devices is not known | Not traced, so either server may be at fault |
+| With Synapse: state differs for good, or one of its users' devices is not known | [Some are Synapse's own](tracing-honest-faults-of-state.md), and the rest are not traced |
 
 It also found that [a knock could not be taken back](bug-a-knock-is-never-taken-back.md).

@@ -25,8 +25,8 @@ pub struct CommitRecord {
     pub recorded: CommitNo,
     pub room: Option<Hint>,
     /// Local users whose account, or whose own membership of the room, this commit changes.
-    /// A user whose sessions change is here twice, and so, once, are a room's new remote
-    /// users, and that room.
+    /// A user whose sessions change is here twice. Remote users who are new to the room are here
+    /// too, with the room itself.
     pub users: Vec<Hint>,
     /// The commit queued something for other homeservers.
     pub outgoing: bool,

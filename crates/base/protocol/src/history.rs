@@ -40,7 +40,7 @@ request!(Query RoomsOf -> Vec<Vec<MemberRoom>> {
     }
 });
 
-/// At least those local users who ever had a membership on the partition that is asked, and the
+/// At least those users who ever had a membership on the partition that is asked, and the
 /// rooms in which a remote user had one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadRoster {

@@ -131,7 +131,7 @@ fn cites(template: &RawValue, event: &EventId) -> Result<bool> {
 }
 
 /// Tries servers in turn. A server's verdict says more than another's silence, so it is kept.
-pub async fn first_success<T, Attempt: Future<Output = Result<T>>>(
+async fn first_success<T, Attempt: Future<Output = Result<T>>>(
     servers: Vec<OwnedServerName>,
     attempt: impl Fn(OwnedServerName) -> Attempt,
 ) -> Result<T> {

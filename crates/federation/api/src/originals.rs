@@ -1,7 +1,7 @@
 //! Keeps a third server from erasing an event by passing it on first, without its content.
 //!
 //! Such a copy has the event's id and signatures, and looks like one that was rightly redacted. Once
-//! stored, it would stand for the event for good. So the server that wrote it is asked for its own.
+//! stored, it is what devices sync. So the server that wrote it is asked for its own.
 //!
 //! An honest server strips what history visibility hides from us too. If that is state, we may
 //! still have it, and must: it can become current. So it is asked for again as state.

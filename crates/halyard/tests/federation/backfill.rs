@@ -377,9 +377,12 @@ async fn only_its_author_opens_a_message_to_a_member_who_had_left() -> Result<()
 #[tokio::test]
 async fn a_message_that_was_fetched_without_its_content_is_asked_of_its_author() -> Result<()> {
     let s = Stage::start(Topology::Serve).await?;
-    for (changes, read) in
-        [(&["join"][..], &["hello"][..]), (&["leave"], &[]), (&["leave", "join"], &[])]
-    {
+    for (changes, read) in [
+        (&[][..], &["hello"][..]),
+        (&["join"], &["hello"]),
+        (&["leave"], &[]),
+        (&["leave", "join"], &[]),
+    ] {
         let room = s.far.create_room(FAY, "11", "public")?;
         s.near.build(&room, Draft::join(NED)).await?;
         let mut page = vec![s.near.build(&room, Draft::message(NED, "hello")).await?];

@@ -128,10 +128,10 @@ impl Model {
 
 #[test]
 fn nothing_moves_while_nobody_is_late_or_all_are() {
-    for (seed, load) in SEEDS.cartesian_product([0.0, 0.6, 2.0]) {
+    for (seed, load) in SEEDS.cartesian_product([0.0, 0.3, 0.6, 2.0]) {
         let mut model = Model::new(seed, 80, load);
         assert!((0..80).all(|worker| (51..=52).contains(&model.shards(worker).len())), "{load}");
-        assert_eq!(model.seconds(40), 0, "{seed}, {load}");
+        assert_eq!(model.seconds(75), 0, "{seed}, {load}");
     }
 }
 
@@ -189,6 +189,8 @@ fn machines_that_differ_twofold_have_room_to_spare_within_twenty_seconds() {
         }
         model.seconds(20);
         assert!(model.most_demand() < most, "{workers}: {}", model.most_demand());
+        let moved = model.seconds(50);
+        assert!(moved < 80, "{workers}: {moved}");
     }
 }
 

@@ -3,8 +3,13 @@
 
 use std::{
     collections::{BTreeSet, HashSet},
+    future::poll_fn,
     ops::Range,
     pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -19,10 +24,15 @@ use crate::{client::*, loads::name_near, slider::*, world::*};
 const COMMITS: usize = 400;
 const JOINS_PER_COMMIT: usize = 8;
 
-fn assert_mostly_shared(body: &Body, other: &Body) {
+/// The bytes of `body` that `other` does not share, and all its bytes.
+fn unshared(body: &Body, other: &Body) -> (usize, usize) {
     let others: HashSet<_> = other.pieces.iter().map(|piece| piece.as_ptr()).collect();
     let own = body.pieces.iter().filter(|piece| !others.contains(&piece.as_ptr()));
-    let (own, all) = (own.map(|piece| piece.len()).sum::<usize>(), body.pieces.concat().len());
+    (own.map(|piece| piece.len()).sum(), body.pieces.concat().len())
+}
+
+fn assert_mostly_shared(body: &Body, other: &Body) {
+    let (own, all) = unshared(body, other);
     assert!(own < all / 8, "{own} of {all} bytes were rendered for one device");
 }
 
@@ -189,4 +199,56 @@ async fn the_readers_of_a_merge_let_other_tasks_pass() {
             assert_eq!(items(&joined(&response, "r")["state_after"]["events"]).count(), 64);
         }
     }
+}
+
+/// A known issue: this asserts the fault.
+#[tokio::test(start_paused = true)]
+async fn a_merge_is_rendered_for_each_reader_if_they_ask_for_five_sets_of_fields() {
+    let world = World::new();
+    let worker = world.worker();
+    let client = reader(&world, &worker, "ann").await;
+    world.send("r", (0..COMMITS).flat_map(names).map(|name| member(&name, "join")));
+    let mut bodies = Vec::new();
+    for field in ["a", "b", "c", "d", "e", "a"] {
+        let filter = json!({"event_fields": ["type", "state_key", field]});
+        bodies.push(client.clone().filtered(filter).ask(&worker).await.unwrap());
+    }
+    let (own, all) = unshared(&bodies[5], &bodies[0]);
+    assert!(own > all / 2, "only {own} of {all} bytes were rendered again");
+}
+
+/// A known issue: this asserts the fault.
+#[tokio::test(start_paused = true)]
+async fn devices_that_come_from_another_worker_do_not_let_other_tasks_pass() {
+    let world = World::new();
+    let (dead, mut readers) = (world.worker(), Vec::new());
+    for number in 0..200 {
+        readers.push(reader(&world, &dead, &format!("reader{number}")).await);
+    }
+    world.send("r", (0..8).flat_map(names).map(|name| member(&name, "join")));
+    let (worker, steps, mut polls) =
+        (world.worker(), Arc::new(AtomicUsize::new(0)), JoinSet::new());
+    for client in readers {
+        let (worker, steps) = (worker.clone(), steps.clone());
+        polls.spawn(async move {
+            let mut answer = pin!(client.ask(&worker));
+            // The first step only reads the request.
+            let mut has_begun = false;
+            with_tab(pin!(poll_fn(|cx| {
+                steps.fetch_add(std::mem::replace(&mut has_begun, true).into(), Relaxed);
+                answer.as_mut().poll(cx)
+            })))
+            .await
+        });
+    }
+    let mut most = 0;
+    while !polls.is_empty() {
+        // It yields once.
+        tokio::time::advance(Duration::from_micros(100)).await;
+        most = most.max(steps.swap(0, Relaxed));
+        while let Some(answer) = polls.try_join_next() {
+            answer.unwrap().unwrap();
+        }
+    }
+    assert!(most > 32, "only {most} steps came before another task's");
 }

@@ -390,6 +390,9 @@ impl Backend for World {
     ) -> Result<Q::Reply> {
         let delay = self.lock().read_ahead_delay.ok_or(Error::unavailable("not in this test"))?;
         sleep(delay).await;
+        if self.lock().down.contains(&partition) {
+            return Err(Error::unavailable("the partition is down"));
+        }
         Ok(self.lock().history.answer(frontier, partition, &query))
     }
 
