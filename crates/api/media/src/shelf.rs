@@ -139,12 +139,23 @@ impl Shelf {
         tokio::spawn(work.map(|outcome| (outcome, permit).0)).await.map_err(failed)?
     }
 
+    /// Without it every file would seem absent, and a write would begin a second folder.
+    async fn require_folder(&self) -> Result<()> {
+        let Some(folder) = self.folder.clone() else { return Ok(()) };
+        let look = move || match fs::metadata(&folder) {
+            Ok(_) => Ok(()),
+            Err(error) => Err(failed(format!("{}: {error}", folder.display()))),
+        };
+        spawn_blocking(look).await.map_err(failed)?
+    }
+
     /// Returns once the file would survive a loss of power.
     pub async fn put(&self, path: &Path, label: &Label, bytes: Bytes) -> Result<()> {
         self.within_limit(|shelf| shelf.write(path.clone(), label.clone(), bytes)).await
     }
 
     async fn write(self, path: Path, label: Label, bytes: Bytes) -> Result<()> {
+        self.require_folder().await?;
         let measure = || self.folder.and_then(|it| rustix::fs::statvfs(&it).ok());
         if let Some(disk) = spawn_blocking(measure).await.map_err(failed)?
             && disk.f_bavail * disk.f_frsize < DISK_RESERVE_BYTES + bytes.len() as u64
@@ -191,7 +202,9 @@ impl Shelf {
         let first = GetOptions::new().with_range(Some(0..PIECE_BYTES));
         let found = match self.objects.get_opts(&path, first).await {
             Ok(found) => found,
-            Err(object_store::Error::NotFound { .. }) => return Ok(Stored::Absent),
+            Err(object_store::Error::NotFound { .. }) => {
+                return self.require_folder().await.map(|()| Stored::Absent);
+            }
             Err(_) if self.is_emptied(&path).await => return Ok(Stored::Damaged),
             Err(error) => return Err(failed(error)),
         };
@@ -249,6 +262,23 @@ mod tests {
     use tokio::{runtime::Builder, time::timeout};
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_folder_that_is_missing_fails_until_it_is_back() {
+        let (dir, id) = (tempfile::tempdir().unwrap(), MediaId::random());
+        let (folder, away) = (dir.path().join("media"), dir.path().join("away"));
+        let shelf = Shelf::open(Place::Folder(folder.clone())).unwrap();
+        let (path, label) = (path(&id, None), Label::new(None, None));
+        shelf.put(&path, &label, "kept".into()).await.unwrap();
+
+        fs::rename(&folder, &away).unwrap();
+        assert!(matches!(shelf.file(&id).await, Err(Error::Unavailable(_))));
+        assert!(matches!(shelf.put(&path, &label, "".into()).await, Err(Error::Unavailable(_))));
+
+        fs::rename(&away, &folder).unwrap();
+        assert_eq!(shelf.file(&id).await.unwrap().unwrap().length, 4);
+        assert!(shelf.file(&MediaId::random()).await.unwrap().is_none());
+    }
 
     /// Opening a pipe hangs until it has a writer.
     #[test]
