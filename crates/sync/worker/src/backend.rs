@@ -30,6 +30,9 @@ pub trait Backend: Send + Sync + 'static {
     /// Whether the log has been silent for so long that "nothing changed" may be false.
     fn is_stalled(&self) -> bool;
 
+    /// Whether the log has restarted whole, and no frontier is [fresh](Self::fresh) yet.
+    fn is_provisional(&self) -> bool;
+
     fn until_stalled_is(&self, wanted: bool) -> impl Future<Output = ()> + Send;
 
     fn read<Q: Query>(
@@ -96,6 +99,10 @@ impl Backend for Live {
 
     fn is_stalled(&self) -> bool {
         self.feed.is_stalled()
+    }
+
+    fn is_provisional(&self) -> bool {
+        self.feed.current().is_provisional()
     }
 
     async fn until_stalled_is(&self, wanted: bool) {

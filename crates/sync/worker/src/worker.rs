@@ -85,6 +85,9 @@ impl<B: Backend> Worker<B> {
         if self.0.backend.is_stalled() {
             return Some("out of touch with the log");
         }
+        if self.0.backend.is_provisional() {
+            return Some("the log has restarted, and waits for the partitions");
+        }
         let lacks_rosters = !self.0.directory.read().rosters.missing.is_empty();
         lacks_rosters.then_some("a partition has not yet listed its members")
     }

@@ -3,7 +3,7 @@
 use std::{collections::HashMap, time::Duration};
 
 use halyard_cluster::Update;
-use halyard_model::{Error, Hint};
+use halyard_model::{Error, Hint, Record, ReignKind};
 use halyard_worker::Config;
 use tokio::time::{Instant, sleep};
 
@@ -52,6 +52,15 @@ async fn a_stalled_worker_refuses_its_parked_polls() {
     world.lock().stalled = true;
     assert!(matches!(poll.await.unwrap(), Err(Error::Unavailable(_))));
     assert!(started.elapsed() < Duration::from_secs(1) && worker.hindrance().is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_worker_is_not_healthy_while_a_restarted_log_makes_reads_wait() {
+    let (world, worker, _) = ann_and_bob().await;
+    world.lock().order(Record::Reign(ReignKind::Provisional.number(1)));
+    assert!(worker.hindrance().is_some());
+    world.lock().order(Record::Reign(ReignKind::Ordinary.number(1)));
+    assert_eq!(worker.hindrance(), None);
 }
 
 #[tokio::test(start_paused = true)]

@@ -350,6 +350,10 @@ impl Backend for World {
         self.lock().stalled
     }
 
+    fn is_provisional(&self) -> bool {
+        self.lock().frontier.is_provisional()
+    }
+
     async fn until_stalled_is(&self, wanted: bool) {
         while self.is_stalled() != wanted {
             sleep(Duration::from_millis(50)).await;
