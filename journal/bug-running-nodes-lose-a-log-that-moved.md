@@ -12,7 +12,8 @@ A node learns the log's addresses from the map, and the map only from the log.
 
 ## Fix
 
-The log's leader calls the nodes that it takes for down, one every 250 ms. One whose map is older fetches the present one from it.
+The log's leader calls the nodes that it takes for down, one every 250 ms. One whose map is older fetches the present one from it,
+if [it is the same log](bug-replaced-log-summons-a-restored-cluster.md).
 
 ## Test
 

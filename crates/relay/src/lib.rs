@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use halyard_cluster::{
     Cluster, Feed,
-    calls::{FetchPackedBody, GetFrontier, Heartbeat, MapNews},
+    calls::{FetchPackedBody, GetFrontier, Heard, Heartbeat},
     shards::GetShards,
 };
 use halyard_model::{Result, Role};
@@ -33,9 +33,7 @@ pub fn start(cluster: &Cluster, feed: &Feed) {
     let tail = feed.tail().clone();
     pass_up(cluster, move |cluster, Heartbeat { reports, map_version }| {
         let tail = tail.clone();
-        async move {
-            cluster.report(reports).await.map(|()| MapNews::since(map_version, &tail.borrow()))
-        }
+        async move { cluster.report(reports).await.map(|()| Heard::since(map_version, &tail.borrow())) }
     });
     pass_up(cluster, async |cluster, GetShards(known)| cluster.shards_or_newer(known).await);
 

@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use halyard_exchange::Tail;
+use halyard_exchange::{Mark, Tail};
 use halyard_model::{ClusterMap, CommitNo, Era, Frontier, MapChange, Node, PartitionId};
 use halyard_protocol::Declined;
 use halyard_wire::{Lane, Message};
@@ -29,7 +29,22 @@ pub struct Heartbeat {
 impl Message for Heartbeat {
     const NAME: &'static str = "log.Heartbeat";
     const LANE: Lane = Lane::Urgent;
-    type Reply = Result<MapNews, Declined>;
+    type Reply = Result<Heard, Declined>;
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Heard {
+    /// By this the caller knows its own log again at other addresses.
+    pub mark: Option<Mark>,
+    pub news: MapNews,
+}
+
+impl Heard {
+    pub fn since(map_version: u64, tail: &Tail) -> Self {
+        let whole = || MapNews::Whole(tail.frontier.map.clone());
+        let news = tail.map_changes_after(map_version).map_or_else(whole, MapNews::Changes);
+        Self { mark: tail.mark(), news }
+    }
 }
 
 /// From the log's leader to a node that it takes for down, which may only have lost the log.
@@ -50,13 +65,6 @@ pub enum MapNews {
     /// Oldest first, and none if the caller's map is as new as the source's.
     Changes(Vec<Arc<MapChange>>),
     Whole(Arc<ClusterMap>),
-}
-
-impl MapNews {
-    pub fn since(version: u64, tail: &Tail) -> Self {
-        let whole = || Self::Whole(tail.frontier.map.clone());
-        tail.map_changes_after(version).map_or_else(whole, Self::Changes)
-    }
 }
 
 /// What one node says about itself.

@@ -14,16 +14,17 @@ use halyard_model::PartitionId;
 use halyard_wire::{Lane, Message};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::{
     Batcher,
-    calls::{Heartbeat, MapNews, Report, Summon},
+    calls::{GetFrontier, Heard, Heartbeat, MapNews, Report, Summon},
     links::Links,
     shards::DelayMeter,
 };
 
 const HEARTBEAT_EVERY: Duration = Duration::from_millis(500);
+const LOG_SILENT_AFTER: Duration = HEARTBEAT_EVERY.saturating_mul(4);
 /// Bounds how often a relay calls upward, however many nodes report to it.
 const REPORTS_GATHER: Duration = Duration::from_millis(100);
 /// How long a node waits for its relays before it asks the log whether they are still the right
@@ -60,8 +61,8 @@ impl Heartbeats {
             move |reports| {
                 let (links, reports) = (owned.clone(), itertools::concat(reports));
                 async move {
-                    let news = links.ask_log(heartbeat(&links, reports)).await?;
-                    take_in(&links, news);
+                    let heard = links.ask_log(heartbeat(&links, reports)).await?;
+                    take_in(&links, heard);
                     Ok(())
                 }
             },
@@ -128,10 +129,10 @@ impl Heartbeats {
             let patience = LEAST_PATIENCE.max(PATIENCE_PER_RELAY * links.relay_count() as u32);
             sleep(patience.mul_f32(rand::random_range(1.0..2.0))).await;
             if links.has_relays()
-                && let Some(news) =
+                && let Some(heard) =
                     links.ask_log_directly(heartbeat(links, self.own_report())).await
             {
-                return take_in(links, news);
+                return take_in(links, heard);
             }
         }
     }
@@ -148,13 +149,17 @@ impl Heartbeats {
     }
 }
 
-/// If all the log's nodes have moved, only a newer map says where they are.
+/// If all the log's nodes have moved, only a newer map says where they are. But the machines of a log
+/// that was replaced summon too, and versions of two histories do not compare. So a node follows
+/// only a log that goes on from where its own fell silent.
 async fn answer_summons(links: Arc<Links>, Summon { leader, map_version }: Summon) {
-    let asking = heartbeat(&links, Vec::new());
-    if asking.map_version < map_version
-        && let Ok(Ok(news)) = links.network.call(&leader, asking).await
+    let silent_at = || links.last_heard.read().filter(|(_, at)| at.elapsed() >= LOG_SILENT_AFTER);
+    if links.map.borrow().version < map_version
+        && silent_at().is_some()
+        && let Ok(Ok(log)) = links.network.call(&leader, GetFrontier).await
+        && silent_at().is_some_and(|(mark, _)| mark.is_reached_by(&log))
     {
-        take_in(&links, news);
+        links.adopt(&log.map);
     }
 }
 
@@ -162,7 +167,8 @@ fn heartbeat(links: &Links, reports: Vec<Report>) -> Heartbeat {
     Heartbeat { reports, map_version: links.map.borrow().version }
 }
 
-fn take_in(links: &Links, news: MapNews) {
+fn take_in(links: &Links, Heard { mark, news }: Heard) {
+    *links.last_heard.write() = mark.map(|mark| (mark, Instant::now()));
     let changes = match news {
         MapNews::Whole(map) => return links.adopt(&map),
         MapNews::Changes(changes) => changes,

@@ -6,12 +6,12 @@ use std::{
     time::Duration,
 };
 
-use halyard_exchange::Duty;
+use halyard_exchange::{Duty, Mark};
 use halyard_model::{ClusterMap, Error, Node, PartitionId, Result, Role};
 use halyard_wire::Network;
 use itertools::Itertools;
 use parking_lot::RwLock;
-use tokio::sync::watch;
+use tokio::{sync::watch, time::Instant};
 
 use crate::{
     Exchange, empty_tail,
@@ -58,6 +58,8 @@ pub struct Links {
     pub name: String,
     pub node: Node,
     pub map: watch::Sender<Arc<ClusterMap>>,
+    /// Where the log was in the last answer to a heartbeat, and when that came.
+    pub last_heard: RwLock<Option<(Mark, Instant)>>,
     configured_log: Vec<String>,
     /// These two are worked out once for each map, because that looks at every node.
     upstream: RwLock<Upstream>,
@@ -99,6 +101,7 @@ impl Links {
             name,
             node,
             map: watch::Sender::default(),
+            last_heard: RwLock::default(),
             configured_log: seeds.log,
             go_betweens: RwLock::default(),
             to_log: Route::default(),

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use halyard_cluster::{
     admin::{Request, Status},
-    calls::{Heartbeat, MapNews, Summon},
+    calls::{Heard, Heartbeat, Summon},
     shards::ShardMap,
 };
 use halyard_model::{ClusterMap, Error, MapChange, Record, Role};
@@ -42,7 +42,7 @@ impl Keeper {
         Self { leader, founder: Founder::new(network, first_map), liveness, dealer }
     }
 
-    pub fn hear(&self, heartbeat: Heartbeat) -> Result<MapNews, Declined> {
+    pub fn hear(&self, heartbeat: Heartbeat) -> Result<Heard, Declined> {
         self.leader.leadership()?;
         let map = self.map();
         let mut liveness = self.liveness.lock();
@@ -50,7 +50,7 @@ impl Keeper {
             report.delay.inspect(|&delay| self.dealer.lock().hear(&report.name, delay));
             liveness.hear(&map, report);
         }
-        Ok(MapNews::since(heartbeat.map_version, &self.leader.tail.borrow()))
+        Ok(Heard::since(heartbeat.map_version, &self.leader.tail.borrow()))
     }
 
     pub fn shards_or_newer(&self, known: Arc<ShardMap>) -> Result<Arc<ShardMap>, Declined> {

@@ -5,3 +5,4 @@ mod harness;
 mod many_nodes;
 mod membership;
 mod partitions;
+mod summons;

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
 use halyard_cluster::{
     Cluster, Seeds,
-    calls::{Heartbeat, MapNews, Report},
+    calls::{Heard, Heartbeat, MapNews, Report},
 };
 use halyard_model::{ClusterMap, Node, Role};
 use halyard_protocol::Declined;
@@ -28,7 +28,7 @@ async fn log_that_answers(
     let (hear, heard) = mpsc::unbounded_channel();
     network.on(move |Heartbeat { reports, .. }| {
         _ = hear.send(reports);
-        std::future::ready(reply.clone())
+        std::future::ready(reply.clone().map(|news| Heard { mark: None, news }))
     });
     tokio::spawn(network.serve(listener));
     (network.address().into(), heard)
