@@ -169,17 +169,11 @@ impl Leader {
 
     pub async fn renew(&self, partitions: Vec<Progress>) -> Result<(), Declined> {
         let leadership = self.leadership()?;
-        let log = self.frontier();
-        if partitions.len() != log.partitions.len() {
+        if partitions.len() != self.frontier().partitions.len() {
             return Err(Declined::Failed(Error::invalid_param("a renewal needs every partition")));
         }
         self.propose(leadership, Entry::Leap(version_by_clock())).await?;
-        let is_short = partitions
-            .iter()
-            .zip(&log.partitions)
-            .any(|(held, logged)| held.commit < logged.commit);
-        let epoch = Epoch::forced(rand::random(), is_short || log.epoch.follows_loss());
-        self.propose(leadership, Entry::Renew(epoch, partitions)).await.map(drop)
+        self.propose(leadership, Entry::Renew(Epoch(rand::random()), partitions)).await.map(drop)
     }
 
     /// Entries are ordered as they are given here, whenever their futures run.

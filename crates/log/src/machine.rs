@@ -25,6 +25,7 @@ use crate::recovery::{Progress, renewed};
 const HEAD_KEY: &[u8] = b"h";
 const MAP_KEY: &[u8] = b"m";
 const REIGNS_KEY: &[u8] = b"r";
+const WHOLE_SINCE_KEY: &[u8] = b"w";
 /// Present from a seal until the renewal.
 const SEAL_KEY: &[u8] = b"s";
 
@@ -118,7 +119,8 @@ impl Machine for LogMachine {
         let rows = rows.map(|row| read_present::<Vec<_>>(view, &partitions_key(row)));
         let partitions = rows.flatten_ok().try_collect()?;
         let reigns = read(view, REIGNS_KEY)?.unwrap_or_default();
-        self.restart_at(Frontier { epoch, position, partitions, map, reigns });
+        let whole_since = read(view, WHOLE_SINCE_KEY)?.unwrap_or_default();
+        self.restart_at(Frontier { epoch, position, partitions, map, reigns, whole_since });
         self.is_sealed.store(view.get(SEAL_KEY)?.is_some(), Ordering::SeqCst);
         Ok(())
     }
@@ -206,6 +208,7 @@ pub fn rows(
     if with_map_and_reigns {
         rows.push((MAP_KEY.into(), encode(&frontier.map)?));
         rows.push((REIGNS_KEY.into(), encode(&frontier.reigns)?));
+        rows.push((WHOLE_SINCE_KEY.into(), encode(&frontier.whole_since)?));
     }
     Ok(rows)
 }

@@ -80,6 +80,7 @@ pub(crate) fn replacement(map: &ClusterMap) -> Frontier {
 /// Orders exactly the commits that the partitions hold. Each keeps its position if either side
 /// knows it, and otherwise comes after every position that either side knows.
 pub(crate) fn renewed(old: &Frontier, epoch: Epoch, partitions: Vec<Progress>) -> Frontier {
+    let is_short = partitions.iter().zip(&old.partitions).any(|(held, it)| held.commit < it.commit);
     let recorded = partitions.iter().flat_map(|it| &it.positions).map(|(_, position)| *position);
     let mut newest = recorded.fold(old.position, Position::max);
     let order = |(Progress { commit, mut positions }, logged): (Progress, &Arc<Ordered>)| {
@@ -97,7 +98,9 @@ pub(crate) fn renewed(old: &Frontier, epoch: Epoch, partitions: Vec<Progress>) -
     };
     let partitions = partitions.into_iter().zip(&old.partitions).map(order).collect();
     let map = ClusterMap { version: old.map.version + MAP_VERSION_LEAP, ..(*old.map).clone() };
-    Frontier { epoch, position: newest, partitions, map: Arc::new(map), reigns: Arc::default() }
+    let whole_since = if is_short { newest.next() } else { old.whole_since };
+    let (map, reigns) = (Arc::new(map), Arc::default());
+    Frontier { epoch, position: newest, partitions, map, reigns, whole_since }
 }
 
 #[cfg(test)]

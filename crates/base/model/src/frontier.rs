@@ -20,21 +20,6 @@ const REIGNS_ONCE_KEPT: usize = 1024;
 /// history that was lost.
 pub const MAP_VERSION_LEAP: u64 = 1 << 32;
 
-/// The bits of an epoch's number that are all set if it [follows a loss](Epoch::follows_loss).
-const KIND_OF_EPOCH: u64 = 0xffff;
-
-impl Epoch {
-    /// Makes the number of a forced recovery's epoch from a random one.
-    pub fn forced(random: u64, follows_loss: bool) -> Self {
-        Self(if follows_loss { random | KIND_OF_EPOCH } else { random & !1 })
-    }
-
-    /// Whether forcing gave up commits that the log had ordered, then or before.
-    pub fn follows_loss(self) -> bool {
-        self.0 & KIND_OF_EPOCH == KIND_OF_EPOCH
-    }
-}
-
 /// What a reign's number says, in its lowest byte, of a log that has restarted whole.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReignKind {
@@ -74,6 +59,8 @@ pub struct Frontier {
     pub map: Arc<ClusterMap>,
     /// Where each of the epoch's reigns began, oldest first.
     pub reigns: Arc<[(Position, NonZeroU32)]>,
+    /// The first position after the last forced recovery that gave up ordered commits, or zero.
+    pub whole_since: Position,
 }
 
 /// How a frontier is stored when a new epoch is to start from it.
@@ -86,6 +73,8 @@ pub struct WithoutReigns {
     map: Arc<ClusterMap>,
     #[serde(skip)]
     reigns: Arc<[(Position, NonZeroU32)]>,
+    #[serde(skip)]
+    whole_since: Position,
 }
 
 /// How far the log has ordered one partition.
@@ -107,7 +96,8 @@ pub struct Horizon {
 impl Frontier {
     pub fn new(epoch: Epoch, map: Arc<ClusterMap>) -> Self {
         let partitions = map.partitions.iter().map(|_| Arc::default()).collect();
-        Self { epoch, position: Position(0), partitions, map, reigns: Arc::default() }
+        let (position, whole_since) = (Position(0), Position(0));
+        Self { epoch, position, partitions, map, reigns: Arc::default(), whole_since }
     }
 
     /// Before the first reign, this is the epoch's own number.
@@ -122,7 +112,7 @@ impl Frontier {
 
     /// Whether a forced recovery may have given up commits that came after `position`.
     pub fn may_have_lost_after(&self, position: Position) -> bool {
-        self.epoch.follows_loss() && self.was_renewed_after(position)
+        position < self.whole_since
     }
 
     /// Whether a restore or a forced recovery came after `position`.

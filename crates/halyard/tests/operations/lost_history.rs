@@ -648,6 +648,12 @@ async fn claim_around_forcing(is_claim_lost: bool) -> Result<()> {
     site.admin(FORCE).await?;
 
     upload(json!({ "curve25519:c": "C" })).await?;
+    // A later forcing that loses nothing neither drops a key nor brings one back.
+    seal(&site).await?;
+    site.admin(FORCE).await?;
+    site.kill(&LOGS[..1]).await?;
+    site.start(&LOGS[..1])?;
+    site.settle().await?;
     if !is_claim_lost {
         assert_eq!(claim().await?, json!({ "curve25519:b": "B" }));
     }
