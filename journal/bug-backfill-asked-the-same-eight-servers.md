@@ -13,7 +13,9 @@ Each request asked the room's maker and the alphabetically first others, eight i
 ## Fix
 
 Up to 100 servers are asked, for 30 s. The next is asked as soon as one fails, or after 2 s without an answer. The limit of eight is now on pages
-that turn out to be of no use. A worker asks those last that did not answer it the last time.
+that turn out to be of no use. A worker asks those last that did not answer it the last time, but the room's maker always first.
+
+At first [the quickest page won, even if it was pruned](bug-a-slow-founder-left-history-empty.md).
 
 ## Test
 

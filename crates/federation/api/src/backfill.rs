@@ -1,11 +1,16 @@
 //! Fetches the history in a gap of a room's timeline, one page when a client asks for it.
 
-use std::{collections::HashMap, sync::LazyLock, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    sync::LazyLock,
+    time::Duration,
+};
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use halyard_http::Services;
 use halyard_identity::rules_of;
 use halyard_model::{Error, Position, Result};
+use halyard_peers::Pdu;
 use halyard_protocol::rooms::{FindUnknown, ReadGap, Source};
 use quick_cache::sync::Cache;
 use ruma::{OwnedEventId, OwnedServerName, RoomId, api::federation::backfill::get_backfill};
@@ -29,6 +34,9 @@ const MAX_PAGES_TRIED: usize = 8;
 const MAX_SERVERS_ASKED: usize = 100;
 const MAX_ASKING_TIME: Duration = Duration::from_secs(30);
 const ASK_ANOTHER_AFTER: Duration = Duration::from_secs(2);
+/// Until then a page with pruned events waits for the servers that were asked before its own. What we
+/// store pruned may stay so. Clients commonly give up after 30 s.
+const TAKE_PRUNED_AFTER: Duration = Duration::from_secs(20);
 
 /// The servers that have given no page since they were last asked for one, each with that time.
 static SILENT: LazyLock<Cache<OwnedServerName, Instant>> = LazyLock::new(|| Cache::new(10_000));
@@ -55,20 +63,38 @@ pub async fn backfill(services: &Services, room: &RoomId, gap: Position) -> Resu
     }
     // The server that made the room is the likeliest to have all of it.
     servers
-        .sort_by_cached_key(|server| (SILENT.get(server), Some(&**server) != room.server_name()));
-    let ends = Instant::now() + MAX_ASKING_TIME;
-    let servers = servers.into_iter().take(MAX_SERVERS_ASKED);
-    let mut servers = servers.take_while(|_| Instant::now() < ends);
+        .sort_by_cached_key(|server| (Some(&**server) != room.server_name(), SILENT.get(server)));
+    let began = Instant::now();
+    let servers = servers.into_iter().take(MAX_SERVERS_ASKED).enumerate();
+    let mut servers = servers.take_while(|_| began.elapsed() < MAX_ASKING_TIME);
     let (mut asking, mut tried, mut failure) = (FuturesUnordered::new(), 0, nothing());
+    let (mut awaited, mut pages) = (BTreeSet::new(), BTreeMap::<usize, Page>::new());
     while tried < MAX_PAGES_TRIED {
-        asking.extend(servers.next().map(|server| ask(services, room, &open, server)));
-        let filled = match timeout(ASK_ANOTHER_AFTER, asking.next()).await {
-            Err(_) => continue,
-            Ok(None) => break,
-            Ok(Some(Err(error))) => Err(error),
-            Ok(Some(Ok(page))) => {
-                tried += 1;
-                fill(page, &open).await
+        let is_due = |turn: &usize, page: &mut Page| {
+            awaited.first().is_none_or(|first| first > turn)
+                || began.elapsed() >= TAKE_PRUNED_AFTER
+                || !page.events.iter().any(|event| Pdu::is_pruned(event))
+        };
+        let due = pages.extract_if(.., is_due).next();
+        let filled = if let Some((_, page)) = due {
+            tried += 1;
+            fill(page, &open).await
+        } else {
+            if pages.is_empty()
+                && let Some((turn, server)) = servers.next()
+            {
+                awaited.insert(turn);
+                asking.push(ask(services, room, &open, server).map(move |answer| (turn, answer)));
+            }
+            let Ok(next) = timeout(ASK_ANOTHER_AFTER, asking.next()).await else { continue };
+            let Some((turn, answer)) = next else { break };
+            awaited.remove(&turn);
+            match answer {
+                Ok(page) => {
+                    pages.insert(turn, page);
+                    continue;
+                }
+                Err(error) => Err(error),
             }
         };
         match filled {

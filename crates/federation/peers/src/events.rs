@@ -49,6 +49,11 @@ pub struct Pdu {
 }
 
 impl Pdu {
+    /// Whether an event that is yet to be checked came without the content that its hash is of.
+    pub fn is_pruned(raw: &RawValue) -> bool {
+        serde_json::from_str(raw.get()).is_ok_and(|event| !has_its_hash(&event))
+    }
+
     /// Whose membership it sets, and to what, if it is a member event.
     pub fn membership(&self) -> Option<(&UserId, Membership)> {
         #[derive(Deserialize)]

@@ -1,5 +1,7 @@
 //! `/messages` fetches what we missed: before we joined, while we were away, and in other gaps.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use halyard_sim::{Device, Dialect, Draft, Launch, Method, Remotes, Topology, escape};
 use serde_json::json;
@@ -436,6 +438,44 @@ async fn history_is_fetched_although_most_of_the_rooms_servers_are_gone() -> Res
     alice.join_via(&room, host.name()).await?;
     remotes.servers().iter().for_each(|remote| remote.set_offline(remote.name() != host.name()));
     assert_eq!(history(&alice, &room, 10).await?, ["hello"]);
+    Ok(())
+}
+
+/// Being overtaken in the first room must not cost the founder its turn in the second.
+#[tokio::test]
+async fn only_a_whole_page_overtakes_that_of_a_slow_founder() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    for is_pruned in [false, true] {
+        let (room, guest) = (s.far.create_room(FAY, "11", "public")?, s.far.user("guest"));
+        s.near.build(&room, Draft::join(NED)).await?;
+        s.far.build(&room, Draft::join(&guest)).await?;
+        let said = s.far.build(&room, Draft::message(&guest, "hello")).await?;
+        let left = s.far.build(&room, Draft::member(&guest, &guest, "leave")).await?;
+        let mut pdus = Vec::new();
+        for id in [&said, &left] {
+            pdus.push(json!(s.far.pdu(&room, id).await?.json));
+        }
+        if is_pruned {
+            pdus[0]["content"] = json!({});
+            let answer = json!({ "origin": s.near.name(), "origin_server_ts": 0, "pdus": pdus });
+            s.near.answer(&format!("/v1/backfill/{room}"), answer);
+        }
+        s.alice.join_via(&room, s.far.name()).await?;
+
+        let (slow, quick) = (s.far.hold_answer("/backfill/"), s.near.hold_answer("/backfill/"));
+        let founder = async {
+            let _held = slow.await;
+            drop(quick.await);
+            // Time in which to take the wrong page.
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        };
+        let mut read = std::pin::pin!(history(&s.alice, &room, 10));
+        let read = tokio::select! {
+            read = &mut read => read,
+            () = founder => read.await,
+        };
+        assert_eq!(read?, ["hello"], "pruned: {is_pruned}");
+    }
     Ok(())
 }
 
