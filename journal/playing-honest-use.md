@@ -28,7 +28,7 @@ With debug builds on busy cores. Each run lacked some of the fixes below.
 | With Synapse: a member lacks a message until someone speaks | Twice in 100 rooms since then. Once Synapse wrote it before it knew of the reader's server, and sent it only to the other. Once the reader was on Synapse, which had given a 200 for both of the message's children |
 | A user's own server is behind on an invite, a knock or a leave | Fixed: [a crash in a handshake](bug-a-crash-in-a-handshake-holds-a-room.md), and [what no event tells](bug-an-invite-or-knock-differs-from-the-room.md) |
 | A user stays joined on their own server alone | Once in 100 rooms with Synapse, whose merge [undid the join](bug-a-user-removed-by-a-merge-is-not-told.md), and which then refused every fetch |
-| A join is unknown to a third server until someone speaks | Once in 432 rooms. The joiner's server could not give that server the history behind it, so it was [refused with a 200](bug-an-event-without-history-is-dropped.md), and was not sent again |
+| A join is unknown to a third server until someone speaks | Once in 432 rooms. The joiner's server could not give that server the history behind it, so it was refused with a 200, and was not sent again. It is [now kept](bug-an-event-without-history-is-dropped.md) |
 | A device is not known | Once in 432 rooms, and [fixed](bug-a-late-server-still-misses-keys.md) |
 | State differs until someone speaks | One cause is [a soft failure](bug-a-soft-failed-event-wins-elsewhere.md). |
 | With Synapse: state differs for good, or one of its users' devices is not known | [Some are Synapse's own](tracing-honest-faults-of-state.md), and the rest are not traced |

@@ -599,3 +599,22 @@ async fn a_server_that_joins_beside_our_join_hears_of_the_keys_that_changed_mean
     s.host.deliver(&s.room, &[carols]).await?;
     until("the keys", async || Ok(!s.third.received_edus().is_empty())).await
 }
+
+#[tokio::test]
+async fn a_join_whose_history_was_refused_counts_once_that_has_come() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    s.join().await?;
+    let said = s.host.build(&s.room, Draft::message(MOD, "during the split")).await?;
+    let join = s.third.build(&s.room, Draft::join(CAROL)).await?;
+    for endpoint in ["get_missing_events", "state_ids"] {
+        s.third.refuse(&format!("/v1/{endpoint}/{}", s.room));
+    }
+    s.third.transaction(vec![json!(s.third.pdu(&s.room, &join).await?.json)], Vec::new()).await?;
+    assert_eq!(s.membership(&s.room, CAROL).await?, Value::Null);
+    // It is kept although a further try fails too.
+    for _ in 0..2 {
+        drop(timeout(Duration::from_secs(60), s.third.hold_answer("/state_ids/")).await??);
+    }
+    s.host.deliver(&s.room, &[said]).await?;
+    s.until_joined(CAROL).await
+}

@@ -27,6 +27,8 @@ pub enum Task {
     Leave,
     /// The items are [`Pending`] memberships of the subject, our user, in a room that we are not in.
     Confirm,
+    /// The items are events of the subject, a server, whose history it did not give.
+    Refetch,
 }
 
 /// What a user was shown of an invite or a knock, and the servers that know best whether it stands.

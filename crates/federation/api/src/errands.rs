@@ -77,7 +77,7 @@ pub fn run_errands(ctx: Ctx) {
 /// The server that the errand waits for, where its subject tells.
 fn share_of(Errand { room, task, subject }: &Errand) -> &str {
     match task {
-        Task::Judge => parking::origin_of(subject),
+        Task::Judge | Task::Refetch => parking::origin_of(subject),
         Task::Invite => subject.split_once(':').map_or(subject, |(_, server)| server),
         Task::CompleteState | Task::Leave | Task::Confirm => room.as_str(),
     }
@@ -179,7 +179,8 @@ async fn attempt(ctx: &Ctx, errand: &Errand, tried_for: Duration, pace: &mut Pac
     Ok(false)
 }
 
-/// The senders of events had a 200, and a key can return at any time. So these are never given up.
+/// The senders of events had a 200, and a key can return at any time. So what waits for one is never
+/// given up.
 fn is_kept(task: Task, age_ms: u64, tried_for: Duration) -> bool {
     matches!(task, Task::Judge | Task::CompleteState | Task::Confirm)
         || age_ms < KEPT_FOR_MS
@@ -190,7 +191,7 @@ fn is_kept(task: Task, age_ms: u64, tried_for: Duration) -> bool {
 async fn carry_out(ctx: &Ctx, errand: &Errand, items: Vec<Json>, age_ms: u64) -> Result<Vec<Json>> {
     let Errand { room, task, subject } = errand;
     match task {
-        Task::Judge => parking::judge_again(ctx, room, subject, items).await,
+        Task::Judge | Task::Refetch => parking::judge_again(ctx, errand, items).await,
         Task::CompleteState => omitted::complete_state(ctx, room, items).await,
         Task::Invite => unsent::invite_again(ctx, room, items).await,
         Task::Leave => unsent::leave_again(ctx, room, subject, items, age_ms).await,
@@ -205,9 +206,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_events_outlast_seven_days() {
-        let tasks = [Task::Judge, Task::CompleteState, Task::Invite, Task::Leave];
+    fn only_events_that_we_could_not_judge_outlast_seven_days() {
+        let tasks = [Task::Judge, Task::CompleteState, Task::Invite, Task::Leave, Task::Refetch];
         let kept = tasks.map(|task| is_kept(task, 10 * KEPT_FOR_MS, 10 * TRIED_AT_LEAST));
-        assert_eq!(kept, [true, true, false, false]);
+        assert_eq!(kept, [true, true, false, false, false]);
     }
 }

@@ -17,7 +17,7 @@ use crate::{
     fetch::unless_refused,
     joining::stalled_join,
     room::{admit, servers},
-    transaction::{Verdicts, judge},
+    transaction::{Unplaced, Verdicts, judge},
 };
 
 /// As many as one transaction holds, so that the limits on a fetch mean the same.
@@ -39,11 +39,12 @@ pub async fn judge_or_park(
     let is_admitted =
         async || unless_refused(admit(ctx, room, origin).await).map(|it| it.is_some());
     let error = match judge(ctx, origin, room, events.clone()).await {
-        Ok((verdicts, unjudged)) => {
+        Ok((verdicts, Unplaced { unjudged, unfetched })) => {
             PUT_OFF.remove(&key);
             if !unjudged.is_empty() && is_admitted().await? {
                 park(ctx, origin, room, unjudged).await?;
             }
+            refetch_later(ctx, origin, room, unfetched).await?;
             return Ok(verdicts);
         }
         Err(error @ Error::Unavailable(_)) => error,
@@ -88,6 +89,20 @@ async fn park(ctx: &Ctx, origin: &OwnedServerName, room: &RoomId, items: Vec<Jso
     Ok(())
 }
 
+/// A server may refuse history for good, so it is not put off when this errand is full.
+async fn refetch_later(
+    ctx: &Ctx,
+    origin: &OwnedServerName,
+    room: &RoomId,
+    items: Vec<Json>,
+) -> Result<()> {
+    if !items.is_empty() {
+        let errand = Errand::new(room, Task::Refetch, origin);
+        unless_refused(ctx.cluster.write(AddErrand { errand, items }).await)?;
+    }
+    Ok(())
+}
+
 /// The server that an errand's subject names.
 pub fn origin_of(subject: &str) -> &str {
     subject.split_once(' ').map_or(subject, |(origin, _)| origin)
@@ -103,18 +118,23 @@ pub async fn pass_over(ctx: &Ctx, room: &RoomId, branch: &Branch) -> Result<Vec<
     Ok(pdus)
 }
 
-/// Returns the events that still cannot be judged.
+/// Returns the events that must go on waiting.
 pub async fn judge_again(
     ctx: &Ctx,
-    room: &RoomId,
-    subject: &str,
+    Errand { room, task, subject }: &Errand,
     events: Vec<Json>,
 ) -> Result<Vec<Json>> {
     let (origin, mut left) =
         (origin_of(subject).try_into().map_err(Error::invalid_param)?, Vec::new());
     for events in events.chunks(JUDGED_AT_ONCE) {
         match judge(ctx, &origin, room, events.iter().map(Json::to_raw).collect()).await {
-            Ok((_, unjudged)) => left.extend(unjudged),
+            Ok((_, Unplaced { unjudged, unfetched })) if *task == Task::Refetch => {
+                left.extend(unjudged.into_iter().chain(unfetched))
+            }
+            Ok((_, Unplaced { unjudged, unfetched })) => {
+                left.extend(unjudged);
+                refetch_later(ctx, &origin, room, unfetched).await?;
+            }
             Err(_) => left.extend_from_slice(events),
         }
     }

@@ -50,6 +50,15 @@ static VERSIONS: LazyLock<Cache<OwnedRoomId, RoomVersionId>> = LazyLock::new(|| 
 
 pub type Verdicts = BTreeMap<OwnedEventId, Result<(), String>>;
 
+/// The events that may get a place later.
+#[derive(Default)]
+pub struct Unplaced {
+    /// For want of a key.
+    pub unjudged: Vec<Json>,
+    /// The sending server's own, whose history it did not give.
+    pub unfetched: Vec<Json>,
+}
+
 pub async fn receive(ctx: Ctx, request: Signed<send::Request>) -> ApiResult<send::Response> {
     let Signed { origin, body } = request;
     if body.pdus.len() > MAX_PDUS || body.edus.len() > MAX_EDUS {
@@ -139,13 +148,12 @@ async fn read_version(services: &Services, room: &RoomId) -> Result<Option<RoomV
     read().await
 }
 
-/// Also returns the events that could not be judged for want of a key.
 pub async fn judge(
     ctx: &Ctx,
     origin: &OwnedServerName,
     room: &RoomId,
     events: Vec<Box<RawValue>>,
-) -> Result<(Verdicts, Vec<Json>)> {
+) -> Result<(Verdicts, Unplaced)> {
     let version = match VERSIONS.get(room) {
         Some(version) => Some(version),
         None => read_version(ctx, room).await?,
@@ -158,10 +166,11 @@ pub async fn judge(
     restore_originals(ctx, &room, &rules, origin, &mut checked.passed).await?;
     let mut verdicts: Verdicts =
         checked.passed.iter().map(|event| (event.signed.id.clone(), Ok(()))).collect();
-    let mut unjudged = Vec::from_iter(checked.unchecked.into_iter().map(|event| event.pdu));
+    let unjudged = Vec::from_iter(checked.unchecked.into_iter().map(|event| event.pdu));
+    let mut unplaced = Unplaced { unjudged, unfetched: Vec::new() };
     let newest = checked.passed.last().map(|event| event.signed.id.clone());
     let rejected =
-        match commit(ctx, origin, room.clone(), version, checked.passed, &mut unjudged).await {
+        match commit(ctx, origin, room.clone(), version, checked.passed, &mut unplaced).await {
             Ok(rejected) => rejected,
             Err(error) if error.is_refusal() => {
                 verdicts.keys().map(|id| (id.clone(), error.to_string())).collect()
@@ -179,7 +188,7 @@ pub async fn judge(
         tracing::debug!(%origin, ?id, %why, "dropped an event");
         verdicts.extend(id.map(|id| (id, Err(why.to_string()))));
     }
-    Ok((verdicts, unjudged))
+    Ok((verdicts, unplaced))
 }
 
 async fn commit(
@@ -188,7 +197,7 @@ async fn commit(
     room: OwnedRoomId,
     version: RoomVersionId,
     events: Vec<Pdu>,
-    unjudged: &mut Vec<Json>,
+    unplaced: &mut Unplaced,
 ) -> Result<Rejected> {
     if events.is_empty() {
         return Ok(Vec::new());
@@ -201,7 +210,7 @@ async fn commit(
         return Ok(rejected);
     }
     let has_stalled = has_stalled(await_joins(ctx, &room).await)?;
-    let rejected = fetch_and_commit(ctx, origin, room, version, events, unjudged).await;
+    let rejected = fetch_and_commit(ctx, origin, room, version, events, unplaced).await;
     // What could be taken at once has been. The join may yet be committed, and needs them all.
     if has_stalled { Err(stalled_join()) } else { rejected }
 }
@@ -212,7 +221,7 @@ async fn fetch_and_commit(
     room: OwnedRoomId,
     version: RoomVersionId,
     mut events: Vec<Pdu>,
-    unjudged: &mut Vec<Json>,
+    unplaced: &mut Unplaced,
 ) -> Result<Rejected> {
     if read_version(ctx, &room).await?.ok_or_else(|| not_resident(&room))? != version {
         VERSIONS.remove(&room);
@@ -247,8 +256,12 @@ async fn fetch_and_commit(
         events = withdraw(ctx, origin, &room, &version, events).await?;
     }
     if !branch.unchecked.is_empty() {
-        unjudged.extend(pass_over(ctx, &room, &branch).await?);
-        unjudged.extend(events.iter().map(|event| event.signed.pdu.clone()));
+        unplaced.unjudged.extend(pass_over(ctx, &room, &branch).await?);
+        unplaced.unjudged.extend(events.iter().map(|event| event.signed.pdu.clone()));
+    } else {
+        // A copy without its content would come to stand for the event.
+        let own = events.iter().filter(|it| it.sender.server_name() == origin && !it.fails_hash);
+        unplaced.unfetched.extend(own.map(|event| event.signed.pdu.clone()));
     }
     rejected.extend(refuse(events, "its history could not be fetched"));
     Ok(rejected)
