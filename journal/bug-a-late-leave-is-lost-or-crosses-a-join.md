@@ -21,9 +21,17 @@ given up on it can still cross a join.
 While we are in the room it sends nothing. A new invite is then only held, so the errand did not see it, and declined that one.
 
 A leave that is still in the queue could cross the user's next join too. The other servers then took the join back when the room closed. If
-the host's template does not cite that leave, it is now sent ahead of the queue, and the template is asked for again.
+the host's template does not cite that leave, the join now wakes the queue, and asks for the template again until it does, for up to 10 s.
+
+The first fix sent the leave ahead of the queue. The model-run test of that fix found that it lost messages: Synapse fetches only ten events behind
+the leave, and soft-fails the older ones, whose sender has left by then.
+
+## What is left
+
+After the 10 s the join goes ahead, and can still cross the leave. It cannot be refused, since a template also does not cite a leave that a ban and an unban have
+replaced. Such a rejoin takes those 10 s.
 
 ## Test
 
-`a_declined_invite_that_a_neighbours_join_brings_back_ends_again`, `a_decline_that_is_still_owed_ends_no_later_invite` and
-`a_rejoin_follows_the_leave_that_is_still_in_the_queue` in `crates/halyard/tests/errands.rs`.
+`a_declined_invite_that_a_neighbours_join_brings_back_ends_again` and `a_decline_that_is_still_owed_ends_no_later_invite` in
+`crates/halyard/tests/errands.rs`. `a_rejoin_follows_the_queued_leave_which_overtakes_no_message` in `crates/halyard/tests/federation/undone.rs`.

@@ -36,6 +36,11 @@ stored are not asked about until such a removal comes.
 
 A change that no event tells of shows late: by up to half the age of the invite, and not at all after seven days.
 
+An invite stays if a ban crosses it and the inviter's server leaves. The ban does not cite the invite, so no server in the room is known to have had it, and
+their refusals do not count. Counting every refusal was the first form of this fix, and let a Synapse that had left end invites that stood. Counting that of
+the ban's sender has not been built: a late ban from a Synapse that has since left would do the same. The model-run test of federation found it, and
+`known_issues/federation/crossed_invite_outlives_ban.py` shows it.
+
 ## Test
 
 `crates/halyard/tests/federation/pending.rs`.

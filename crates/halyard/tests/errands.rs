@@ -549,20 +549,6 @@ async fn a_server_that_joins_through_us_lacks_a_later_event_that_waits_for_its_k
 }
 
 #[tokio::test]
-async fn a_rejoin_follows_the_leave_that_is_still_in_the_queue() -> Result<()> {
-    let s = Stage::start(Topology::Serve).await?;
-    s.join().await?;
-    let held = s.host.hold_answer("/send/");
-    s.ann.say(&s.room, "goodbye").await?;
-    let _answer = held.await?;
-    s.ann.leave(&s.room).await?;
-    let join = s.host.pdu(&s.room, &s.join().await?).await?;
-    let parent = s.host.pdu(&s.room, join.prev_events[0].as_str()).await?;
-    assert_eq!(parent.content()["membership"], "leave");
-    Ok(())
-}
-
-#[tokio::test]
 async fn a_decline_that_is_still_owed_ends_no_later_invite() -> Result<()> {
     let s = Stage::start(Topology::Serve).await?;
     let bob = s.server.homeserver.register("bob").await?;

@@ -10,18 +10,17 @@ use halyard_cluster::{current_stamp, stamped};
 use halyard_http::{Ctx, Services};
 use halyard_identity::{ROOM_VERSIONS, rules_of};
 use halyard_model::{Error, Json, MEMBER, Membership, Result, SignedEvent};
-use halyard_peers::{Limits, Receipt, bad_answer, now_ms};
+use halyard_peers::{Limits, bad_answer, now_ms};
 use halyard_protocol::{
     Disorder,
     errands::Pending,
-    outgoing::Payload,
     rooms::{
         CheckOrder, Draft, ReadRoomVersion, Received, RecordMembership, RecordOwnMembership, Walk,
     },
 };
 use itertools::Itertools;
 use ruma::{
-    EventId, OwnedServerName, RoomId, RoomVersionId, ServerName, UserId,
+    EventId, OwnedEventId, OwnedServerName, RoomId, RoomVersionId, ServerName, UserId,
     api::federation::event::{get_event, get_room_state},
     api::federation::membership::{
         create_join_event::v2 as send_join, create_knock_event::v1 as send_knock,
@@ -30,7 +29,7 @@ use ruma::{
     },
 };
 use serde_json::{Value, json, value::RawValue};
-use tokio::time::timeout;
+use tokio::time::sleep;
 
 use crate::{
     fetch::{Fetch, unless_refused},
@@ -43,6 +42,7 @@ use crate::{
 
 pub const SERVERS_TRIED: usize = 8;
 const LEAVE_TAKEN_WITHIN: Duration = Duration::from_secs(10);
+const ASKED_AGAIN_AFTER: Duration = Duration::from_millis(250);
 const AUTHORISER: &str = "join_authorised_via_users_server";
 
 /// Joins, and takes the room's whole state in one commit. `draft` is the user's member event.
@@ -221,10 +221,7 @@ impl Guest<'_> {
     }
 
     async fn join(&self, server: OwnedServerName) -> Result<()> {
-        let mut template = self.make_join(&server).await?;
-        if self.deliver_last_leave(&server, &template.event).await? {
-            template = self.make_join(&server).await?;
-        }
+        let template = self.make_join_after_leave(&server).await?;
         let version = template.room_version.unwrap_or(RoomVersionId::V1);
         let event = self.complete(&template.event, &version).await?;
         let join = SentJoin { version, event, stamp: current_stamp() };
@@ -241,26 +238,32 @@ impl Guest<'_> {
         joined
     }
 
-    /// Sends the user's last leave ahead of the queue, if `server` is owed it and may not have it. A
-    /// join that crossed it would be undone when the room closes. Says whether it was taken.
-    async fn deliver_last_leave(
-        &self,
-        server: &OwnedServerName,
-        template: &RawValue,
-    ) -> Result<bool> {
+    /// A join that crossed the user's last leave would be undone when the room closes, so this waits a
+    /// while for the queue to deliver it. Sent ahead, it would have Synapse hide the messages before it.
+    async fn make_join_after_leave(&self, server: &OwnedServerName) -> Result<make_join::Response> {
+        let mut template = self.make_join(server).await?;
+        let Some(leave) = self.leave_owed_to(server).await? else { return Ok(template) };
+        let started = Instant::now();
+        while !cites(&template.event, &leave)? && started.elapsed() < LEAVE_TAKEN_WITHIN {
+            self.services.peers.note_heard(server);
+            sleep(ASKED_AGAIN_AFTER).await;
+            template = self.make_join(server).await?;
+        }
+        Ok(template)
+    }
+
+    /// The user's last leave, if it was queued for `server`.
+    async fn leave_owed_to(&self, server: &OwnedServerName) -> Result<Option<OwnedEventId>> {
         let Self { services, room, draft } = *self;
         let own = member_event(services, room, &draft.sender).await?;
         let own =
             own.filter(|it| it.membership == Some(Membership::Leave) && it.sender == draft.sender);
-        let Some(leave) = own else { return Ok(false) };
-        if cites(template, &leave.id)? || !servers(services, room).await?.contains(server) {
-            return Ok(false);
+        let Some(leave) = own else { return Ok(None) };
+        if !servers(services, room).await?.contains(server) {
+            return Ok(None);
         }
         let held = unless_refused(own_graph(services, room, Walk::Event(leave.id.clone())).await)?;
-        let Some(leave) = held.and_then(|mut held| held.events.pop()) else { return Ok(false) };
-        let payloads = [Payload::Pdu(leave.pdu)];
-        let sending = services.peers.send_transaction(server, rand::random(), &payloads);
-        Ok(matches!(timeout(LEAVE_TAKEN_WITHIN, sending).await, Ok(Ok(Receipt::Taken))))
+        Ok(held.filter(|held| !held.events.is_empty()).map(|_| leave.id.clone()))
     }
 
     async fn make_join(&self, server: &ServerName) -> Result<make_join::Response> {

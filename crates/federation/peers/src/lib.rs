@@ -101,9 +101,14 @@ impl Peers {
         &self.0.identity
     }
 
-    /// The origin of each request that this node verifies: a sign that the server is up.
+    /// Servers that are seen to be up, such as the origin of each request that this node verifies.
     pub fn heard(&self) -> broadcast::Receiver<OwnedServerName> {
         self.0.heard.subscribe()
+    }
+
+    pub fn note_heard(&self, server: &OwnedServerName) {
+        // Nobody may be listening.
+        let _ = self.0.heard.send(server.clone());
     }
 
     pub fn note_keys_fetched(&self, fetched: KeysFetched) {

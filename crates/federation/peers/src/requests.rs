@@ -168,8 +168,7 @@ impl Peers {
                 .ok_or_else(|| unauthorized("The request's signature is wrong".into()))
         });
         verify.await?;
-        // Nobody may be listening.
-        let _ = self.0.heard.send(origin.clone());
+        self.note_heard(&origin);
         Ok(origin)
     }
 }

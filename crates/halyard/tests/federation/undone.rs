@@ -1,8 +1,11 @@
 //! Joins that a merge undoes, with no event that names their user.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use halyard_sim::{Draft, Method, Topology, escape};
 use serde_json::json;
+use tokio::time::timeout;
 
 use crate::{FAY, NED, Stage, eventually, removals::section};
 
@@ -63,4 +66,38 @@ async fn a_server_gets_back_its_users_decline_if_that_undoes_their_join() -> Res
     assert_eq!(s.alice.state_id(&s.room, "m.room.member", &sam).await?, decline);
     let is_sent = || s.stranger.received_pdus().iter().any(|it| it.id == *decline);
     eventually("it is sent", is_sent).await
+}
+
+/// Synapse hides messages that come after their sender's leave.
+#[tokio::test]
+async fn a_rejoin_follows_the_queued_leave_which_overtakes_no_message() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let room = s.far.create_room(FAY, "11", "public")?;
+    s.alice.join_via(&room, s.far.name()).await?;
+    let held = s.far.hold_answer("/send/");
+    s.alice.say(&room, "in flight").await?;
+    let transaction = held.await?;
+    s.alice.say(&room, "queued").await?;
+    s.alice.leave(&room).await?;
+
+    let [first, second] = ["/make_join/"; 2].map(|path| s.far.hold_answer(path));
+    let queue_moves = async {
+        drop(first.await?);
+        let _template = timeout(Duration::from_secs(60), second).await??;
+        drop(transaction);
+        eventually("the queue", || {
+            s.far.received_pdus().iter().any(|it| it.content()["body"] == "queued")
+        })
+        .await
+    };
+    tokio::try_join!(s.alice.join_via(&room, s.far.name()), queue_moves)?;
+
+    let received = s.far.received_pdus();
+    let place = |key: &str, value: &str| received.iter().position(|it| it.content()[key] == value);
+    assert!(place("body", "queued") < place("membership", "leave"));
+    let join = s.alice.state_id(&room, "m.room.member", &s.alice.user_id).await?;
+    let join = s.far.pdu(&room, &join).await?;
+    let parent = s.far.pdu(&room, join.prev_events[0].as_str()).await?;
+    assert_eq!(parent.content()["membership"], "leave");
+    Ok(())
 }
