@@ -1,4 +1,4 @@
-# A change of profile that was given up on replaced a later name for one room
+# A change of profile that was given up on replaces a later name for one room
 
 Found by the model-run test of recorded requests.
 
@@ -9,10 +9,13 @@ and its job overwrote the second.
 ## Cause
 The job's writes were stamped with the position of the profile's commit, which came after the room's write.
 
-## Fix
+## An attempt that failed
 The request's position cannot simply take its place: a join between the request and its commit shows the old profile, and must still be
-overwritten. So a member event that a user writes as given leaves a stamp of its own kind. The job carries both positions, and counts from
-the request's against such a stamp, and from the commit's against any other.
+overwritten. So `9abdc2d` gave a name for one room a stamp of its own kind, against which the job counted from the request's position.
+
+The model-run test of those fixes broke it twice. On a quiet server both requests have one position, so an abandoned name for a room outlived a
+later profile. And a request that waits 2 s at the gate has a stamp that is not fenced, so an acknowledged profile missed a room with no
+hang-up at all. That is worse than this bug, so it was undone. The job would need the request's whole stamp, and one that is fenced.
 
 ## Test
-`a_new_profile_that_stalls` in `crates/halyard/tests/panics.rs`.
+`known_issues/storage/abandoned_profile_replaces_room_name.py`, which is expected to fail.

@@ -1,5 +1,5 @@
 //! A panic in each place that contains one costs that piece of work, and nothing else. Nor does
-//! an upgrade that fails halfway leave a room behind, or a write that stalls undo a later one.
+//! an upgrade that fails halfway leave a room behind.
 //!
 //! Failpoints are changed from inside a process, so the server runs in this one.
 
@@ -16,7 +16,6 @@ use std::{
 use anyhow::{Context, Result};
 use axum::{Json, Router, routing::post};
 use clap::Parser;
-use futures::future::{select_ok, try_join_all};
 use halyard::local::{ServeArgs, serve};
 use halyard_check::{
     Setup,
@@ -121,7 +120,6 @@ async fn the_server_goes_on_giving_right_answers() -> Result<()> {
     let stories = async {
         timeout(PATIENCE, story).await??;
         timeout(PATIENCE * 2, upgrades_that_fail(server.register("cara").await?)).await??;
-        timeout(PATIENCE, a_new_profile_that_stalls(server.register("eve").await?)).await??;
         timeout(PATIENCE, an_upgrade_during_bans(server.register("dan").await?)).await?
     };
     // The first word, `serve`, passes for the program's name.
@@ -211,43 +209,6 @@ async fn an_upgrade_during_bans(dan: Device) -> Result<()> {
     let all = halyard_sim::escape(r#"{"room":{"include_leave":true}}"#);
     let rooms = dan.get(&format!("/sync?filter={all}")).await?["rooms"].take();
     assert_eq!(rooms["leave"], Value::Null, "a room was made in vain");
-    Ok(())
-}
-
-/// Its commit comes after a name for one room that was set later.
-async fn a_new_profile_that_stalls(eve: Device) -> Result<()> {
-    let mut rooms = try_join_all((0..12).map(|_| eve.create_room(json!({})))).await?;
-    let (eve, plain, user) = (&eve, rooms.pop().context("a room")?, &eve.user_id);
-    let own = |room: &str| format!("/rooms/{room}/state/m.room.member/{user}");
-    let rename = async |name: &str, room: &str| {
-        let path = format!("/profile/{user}/displayname");
-        eve.put(&path, json!({ "displayname": name })).await?;
-        while eve.get(&own(room)).await?["displayname"] != name {
-            sleep(LOOK_EVERY).await;
-        }
-        anyhow::Ok(())
-    };
-    let (stall, mut stalled) = mpsc::unbounded_channel();
-    let wait = move || {
-        let (release, released) = std::sync::mpsc::channel::<()>();
-        _ = stall.send(release);
-        _ = block_in_place(|| released.recv());
-    };
-    fail::cfg_callback("Command.SetProfile", wait).unwrap();
-    // A room on the account's own partition waits too, so the first to answer is taken.
-    let name_a_room = async move {
-        let _release = stalled.recv().await;
-        let name = async |room: &String| {
-            eve.put(&own(room), json!({ "membership": "join", "displayname": "later" })).await?;
-            anyhow::Ok(room.clone())
-        };
-        select_ok(rooms.iter().map(|room| Box::pin(name(room)))).await.map(|(room, _)| room)
-    };
-    let ((), room) = tokio::try_join!(rename("earlier", &plain), name_a_room)?;
-
-    rename("last", &room).await?;
-    let newest = eve.get(&format!("/rooms/{room}/messages?dir=b&limit=2")).await?;
-    assert_eq!(newest["chunk"][1]["content"]["displayname"], "later");
     Ok(())
 }
 

@@ -1,9 +1,7 @@
 //! Display names and avatars, ours and other servers'.
 
-use halyard_cluster::current_stamp;
 use halyard_http::{ApiResult, Client, Ctx, JsonReply, Open, Routes, Services, Signed};
 use halyard_model::{Error, Result};
-use halyard_protocol::Stamp;
 use halyard_protocol::accounts::{Profile, ProfileField, ReadProfile, SetProfile};
 use ruma::{
     OwnedUserId,
@@ -100,7 +98,7 @@ async fn set_display_name(
 ) -> ApiResult<set_display_name::v3::Response> {
     check_own(&user, &body.user_id)?;
     let field = ProfileField::DisplayName(checked(body.displayname)?);
-    set(&ctx, user, field).await?;
+    ctx.cluster.write(SetProfile { user, field }).await?;
     Ok(set_display_name::v3::Response::new())
 }
 
@@ -110,11 +108,6 @@ async fn set_avatar_url(
 ) -> ApiResult<set_avatar_url::v3::Response> {
     check_own(&user, &body.user_id)?;
     let field = ProfileField::AvatarUrl(checked(body.avatar_url.map(String::from))?);
-    set(&ctx, user, field).await?;
+    ctx.cluster.write(SetProfile { user, field }).await?;
     Ok(set_avatar_url::v3::Response::new())
-}
-
-async fn set(ctx: &Ctx, user: OwnedUserId, field: ProfileField) -> Result<()> {
-    let asked = current_stamp().and_then(Stamp::seen).map(|(_, position)| position);
-    ctx.cluster.write(SetProfile { user, field, asked }).await
 }

@@ -192,7 +192,7 @@ impl Accounts {
         }
         let join = MemberChange::own(user, Membership::Join, None);
         match &self.0[user] {
-            Some(Likeness::Profile(profile, _)) => Ok(join.draft_with(profile.value.clone())),
+            Some(Likeness::Profile(profile)) => Ok(join.draft_with(profile.value.clone())),
             // It could never leave again.
             Some(Likeness::Deactivated) => Err(Error::forbidden(format!("{user} is deactivated"))),
             None => Err(Error::not_found(format!("There is no user {user}"))),

@@ -1,6 +1,5 @@
 //! Sending messages, state and redactions.
 
-use halyard_cluster::{current_stamp, stamped};
 use halyard_http::{ApiResult, Client, Ctx, Repeatable, Routes, Sender};
 use halyard_model::{Error, Json, MEMBER, Membership, Result, StateKey, Transaction};
 use halyard_protocol::rooms::{Draft, SendEvent};
@@ -78,12 +77,7 @@ async fn send_state(ctx: Ctx, request: Client<state::Request>) -> ApiResult<stat
         Some(user) if !ctx.is_local(user) => {
             halyard_federation::invite(&ctx, &body.room_id, draft).await?
         }
-        _ => {
-            let is_choice =
-                draft.kind == MEMBER && draft.state_key.as_deref() == Some(draft.sender.as_str());
-            let stamp = current_stamp().map(|it| if is_choice { it.as_choice() } else { it });
-            stamped(stamp, send_as_member(&ctx, plain_send(&body.room_id, draft))).await?
-        }
+        _ => send_as_member(&ctx, plain_send(&body.room_id, draft)).await?,
     };
     Ok(state::Response::new(event))
 }

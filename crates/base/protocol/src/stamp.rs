@@ -34,10 +34,6 @@ enum Origin {
     Abandoned,
     /// Comes before every request that saw its position. The job knew the log as far as `seen`.
     Job { era: Era, seen: Position },
-    /// A request that names its user for one room.
-    Choice { era: Era, process: u64, count: u64 },
-    /// A job that carries a profile, whose request was stamped at `asked`.
-    Profile { era: Era, seen: Position, asked: Position },
 }
 
 /// Why a write was refused for its stamp. With a new one it may succeed.
@@ -66,35 +62,6 @@ impl Stamp {
         Self { position, origin: Origin::Job { era: seen.era(), seen: seen.position } }
     }
 
-    /// Like [`Self::of_job`], but against a [choice](Self::as_choice) it counts from `asked`. The
-    /// user may have given up on the profile and then chosen, all before its commit. A join of that
-    /// time must still follow it.
-    pub fn of_profile(position: Position, asked: Position, seen: &Frontier) -> Self {
-        Self { position, origin: Origin::Profile { era: seen.era(), seen: seen.position, asked } }
-    }
-
-    /// For a request that writes its user's member event as given, and not from their profile.
-    pub fn as_choice(self) -> Self {
-        let Origin::Request { era, process, count, .. } = self.origin else { return self };
-        Self { origin: Origin::Choice { era, process, count }, ..self }
-    }
-
-    /// The request's or job's stamp that it counts as against `other`.
-    fn against(self, other: Self) -> Self {
-        match (self.origin, other.origin) {
-            (Origin::Choice { era, process, count }, _) => {
-                Self { origin: Origin::Request { era, process, count, ms: 0 }, ..self }
-            }
-            (Origin::Profile { era, seen, asked }, Origin::Choice { .. }) => {
-                Self { position: asked, origin: Origin::Job { era, seen } }
-            }
-            (Origin::Profile { era, seen, .. }, _) => {
-                Self { origin: Origin::Job { era, seen }, ..self }
-            }
-            _ => self,
-        }
-    }
-
     /// For a key that only one partition's jobs write, whose commits' numbers order them as well
     /// as their positions would.
     pub fn of_commit(commit: CommitNo, seen: &Frontier) -> Self {
@@ -113,8 +80,8 @@ impl Stamp {
     /// The point of the log's history on which this stamp rests.
     pub fn seen(self) -> Option<(Era, Position)> {
         match self.origin {
-            Origin::Request { era, .. } | Origin::Choice { era, .. } => Some((era, self.position)),
-            Origin::Job { era, seen } | Origin::Profile { era, seen, .. } => Some((era, seen)),
+            Origin::Request { era, .. } => Some((era, self.position)),
+            Origin::Job { era, seen } => Some((era, seen)),
             Origin::BareJob | Origin::Abandoned => None,
         }
     }
@@ -124,9 +91,7 @@ impl Stamp {
         match self.origin {
             _ if self.seen().is_none_or(|(era, position)| log.admits(era, position)) => Ok(()),
             // A job that is refused is dropped, and this one must run again.
-            Origin::Job { .. } | Origin::Profile { .. } => {
-                Err(Error::unavailable("the job began in another era"))
-            }
+            Origin::Job { .. } => Err(Error::unavailable("the job began in another era")),
             _ => Disorder::Overtaken.refuse(),
         }
     }
@@ -138,14 +103,14 @@ impl Stamp {
         last: Option<Self>,
         landed: impl FnOnce() -> Option<Position>,
     ) -> Result<()> {
-        let last = last.unwrap_or(Self { position: Position(0), origin: Origin::BareJob });
-        let (this, Self { position, origin }) = (self.against(last), last.against(self));
-        match (this.origin, origin) {
+        let Self { position, origin } =
+            last.unwrap_or(Self { position: Position(0), origin: Origin::BareJob });
+        match (self.origin, origin) {
             (Origin::Abandoned, _) => Disorder::Overtaken.refuse(),
-            _ if this.position > position => Ok(()),
+            _ if self.position > position => Ok(()),
             // A commit lies before its own stamp only if the log lost both, and ordered it again.
-            _ if landed().is_some_and(|landed| this.position >= landed) => Ok(()),
-            _ if this.position < position => Disorder::Overtaken.refuse(),
+            _ if landed().is_some_and(|landed| self.position >= landed) => Ok(()),
+            _ if self.position < position => Disorder::Overtaken.refuse(),
             (_, Origin::Job { .. } | Origin::BareJob) => Ok(()),
             (
                 Origin::Request { process, count, .. },
@@ -171,7 +136,6 @@ mod tests {
     fn a_write_passes_only_on_proof_and_no_clock_is_one() {
         let log = Frontier::new(Epoch(1), Default::default());
         let (last, job) = (request(5, 1, 10, 100), |at| Stamp::of_job(Position(at), &log));
-        let profile = |at, asked| Stamp::of_profile(Position(at), Position(asked), &log);
         let cases = [
             (request(6, 2, 0, 0), last, None),
             (request(4, 1, 11, 999), last, Some(Overtaken)),
@@ -186,12 +150,6 @@ mod tests {
             (last, job(5), None),
             (last, job(6), Some(Overtaken)),
             (job(4), job(5), Some(Overtaken)),
-            (profile(6, 5), last, None),
-            (profile(6, 5), last.as_choice(), Some(Overtaken)),
-            (profile(7, 6), last.as_choice(), None),
-            (last.as_choice(), profile(6, 5), None),
-            (last.as_choice(), profile(7, 6), Some(Overtaken)),
-            (profile(6, 4), profile(7, 4), Some(Overtaken)),
         ];
         for (stamp, last, due) in cases {
             let found = stamp.require_after(Some(last), || Some(Position(7))).err();

@@ -16,8 +16,8 @@ use ruma::{OwnedUserId, UserId};
 use crate::{
     AnnounceProfile, LeaveRooms, account_data, devices, inbox,
     tables::{
-        ACCOUNTS, AccountRow, KEY_COUNTS, KEY_STREAMS, LOCKED, PROFILE_CHANGES, PROFILES_ASKED,
-        SESSIONS, SIGNING_KEYS,
+        ACCOUNTS, AccountRow, KEY_COUNTS, KEY_STREAMS, LOCKED, PROFILE_CHANGES, SESSIONS,
+        SIGNING_KEYS,
     },
 };
 
@@ -127,7 +127,7 @@ fn set_password(txn: &mut Txn, command: SetPassword) -> Result<()> {
     devices::delete(txn, &command.user, command.log_out)
 }
 
-fn set_profile(txn: &mut Txn, SetProfile { user, field, asked }: SetProfile) -> Result<()> {
+fn set_profile(txn: &mut Txn, SetProfile { user, field }: SetProfile) -> Result<()> {
     let mut account = active(txn, &user)?;
     let before = account.profile.clone();
     txn.in_order(&["profile"])?;
@@ -138,7 +138,6 @@ fn set_profile(txn: &mut Txn, SetProfile { user, field, asked }: SetProfile) -> 
     if account.profile != before {
         ACCOUNTS.put(txn, &user, &account);
         PROFILE_CHANGES.put(txn, &user, &());
-        PROFILES_ASKED.put(txn, &user, &asked);
         txn.enqueue(&AnnounceProfile { user });
     }
     Ok(())
@@ -160,9 +159,7 @@ fn likeness(view: &View, user: &UserId) -> Option<Likeness> {
     }
     let changed = PROFILE_CHANGES.stamped(view, user).map_or(written, |(commit, ())| commit);
     // A change after the horizon has a job of its own still to come, which finds every room.
-    let profile = view.at((changed, account.profile))?;
-    let asked = PROFILES_ASKED.get(view, user).flatten().unwrap_or(profile.position);
-    Some(Likeness::Profile(profile, asked))
+    view.at((changed, account.profile)).map(Likeness::Profile)
 }
 
 fn summarise(view: &View, user: &UserId) -> Option<Account> {

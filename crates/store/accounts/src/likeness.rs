@@ -102,7 +102,7 @@ async fn check_returned(cluster: Cluster, job: CheckReturned) -> Result<()> {
 async fn check_newcomers(rounds: Arc<Rounds>, cluster: Cluster, job: CheckNewcomers) -> Result<()> {
     let (frontier, mut due) = rounds.read(&cluster, job.shown.keys().cloned().collect()).await?;
     due.retain(
-        |(user, now)| !matches!(now, Likeness::Profile(now, _) if now.value == job.shown[user]),
+        |(user, now)| !matches!(now, Likeness::Profile(now) if now.value == job.shown[user]),
     );
     let shows = due
         .iter()
@@ -123,13 +123,13 @@ pub async fn read(
 /// The room checks these again, so that a new name never undoes a leave that raced with it.
 pub fn replaces(likeness: &Likeness) -> &'static [Membership] {
     match likeness {
-        Likeness::Profile(..) => &[Membership::Join],
+        Likeness::Profile(_) => &[Membership::Join],
         Likeness::Deactivated => &[Membership::Join, Membership::Invite, Membership::Knock],
     }
 }
 
 /// A profile is stamped with the position of its change. So however late or often this runs, it
-/// replaces neither a newer profile nor a name that the user has set for this room since asking.
+/// replaces neither a newer profile nor a name that the user has since set for this room.
 pub async fn show(
     cluster: &Cluster,
     read_at: &Frontier,
@@ -139,11 +139,11 @@ pub async fn show(
 ) -> Result<()> {
     let (content, stamp) = match likeness {
         Likeness::Deactivated => (json!({ "membership": "leave" }), None),
-        Likeness::Profile(profile, asked) => {
+        Likeness::Profile(profile) => {
             let mut content = json!(profile.value);
             content.as_object_mut().expect("it is a struct").retain(|_, value| !value.is_null());
             content["membership"] = "join".into();
-            (content, Some(Stamp::of_profile(profile.position, *asked, read_at)))
+            (content, Some(Stamp::of_job(profile.position, read_at)))
         }
     };
     let draft = Draft {

@@ -2,7 +2,7 @@
 //!
 //! Each that a query reads is `Recent` or undoable, or its reader looks at the rows' commits.
 
-use halyard_model::{CommitNo, Epoch, Json, KeyCounts, Life, Position};
+use halyard_model::{CommitNo, Epoch, Json, KeyCounts, Life};
 use halyard_partition::{Recent, Table};
 use halyard_protocol::accounts::{Backup, Credentials, PreKey, Profile, SigningKeys};
 use halyard_protocol::push::Pusher;
@@ -31,8 +31,6 @@ pub const LIVES: Table<(User, Device), Life> = Table::new(129).undoable();
 pub const DEVICE_LISTS: Table<User, Vec<Device>> = Table::new(119);
 /// Written by each change of profile, for the sake of the row's commit.
 pub const PROFILE_CHANGES: Table<User, ()> = Table::new(115).undoable();
-/// The position of that change's stamp. Earlier releases wrote none.
-pub const PROFILES_ASKED: Table<User, Option<Position>> = Table::new(168).undoable();
 pub const LOCKED: Table<User, ()> = Table::new(116).undoable();
 pub const UPLOADED_BYTES: Table<User, u64> = Table::new(117).undoable();
 

@@ -1,6 +1,6 @@
 //! Accounts, their passwords, profiles and devices, and the tokens that allow registration.
 
-use halyard_model::{Error, Life, Position, Session};
+use halyard_model::{Error, Life, Session};
 use ruma::{OwnedDeviceId, OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};
 
@@ -152,8 +152,7 @@ request!(Query ReadLikenesses -> Vec<Option<Likeness>>);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Likeness {
-    /// With the position of the stamp of the request that last changed it.
-    Profile(At<Profile>, Position),
+    Profile(At<Profile>),
     Deactivated,
 }
 
@@ -162,8 +161,6 @@ pub enum Likeness {
 pub struct SetProfile {
     pub user: OwnedUserId,
     pub field: ProfileField,
-    /// The position of the request's stamp.
-    pub asked: Option<Position>,
 }
 request!(Command SetProfile by user -> ());
 

@@ -64,10 +64,9 @@ fn a_deactivated_account_leaves_its_rooms_and_keeps_its_name() {
 #[test]
 fn only_a_real_change_of_profile_goes_to_the_rooms() {
     let mut store = with_devices(&[]);
-    let asked = store.position();
     for name in ["ann", "Ann", "Ann"] {
         let field = ProfileField::DisplayName(Some(name.into()));
-        store.write(SetProfile { user: ann(), field, asked: Some(asked) }).unwrap();
+        store.write(SetProfile { user: ann(), field }).unwrap();
     }
     assert_eq!(store.jobs::<AnnounceProfile>().len(), 1);
     let profile = Profile { displayname: Some("Ann".into()), avatar_url: None };
@@ -75,7 +74,7 @@ fn only_a_real_change_of_profile_goes_to_the_rooms() {
     let (password_hash, log_out) = ("another".into(), Devices::All);
     store.write(SetPassword { user: ann(), checked: None, password_hash, log_out }).unwrap();
     let read = store.read(ReadLikenesses { users: vec![ann()] });
-    assert_eq!(read, Ok(vec![Some(Likeness::Profile(changed, asked))]));
+    assert_eq!(read, Ok(vec![Some(Likeness::Profile(changed))]));
 }
 
 #[test]
