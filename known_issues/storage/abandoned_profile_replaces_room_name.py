@@ -29,7 +29,8 @@ async def case() -> str | None:
 
         def tell_stores(number: int) -> None:
             for name in [] if CONTROL else paused:
-                assert (process := cluster.nodes[name].process)
+                process = cluster.nodes[name].process
+                assert process
                 process.send_signal(number)
 
         # On a busy machine she may hang up before the worker has passed the write on.

@@ -1,6 +1,6 @@
 //! Finds which of those who left a room still share another encrypted room with a reader.
 //!
-//! That takes no read for a room whose [company](crate::cache::company) the worker holds. The rest of
+//! That takes no read for a room whose company the worker holds. The rest of
 //! this is for the others.
 //!
 //! The worker follows each of the reader's rooms, so it sees who comes and goes there. A partition
