@@ -153,6 +153,29 @@ async fn a_server_whose_join_a_merge_undoes_gets_the_cause_and_the_state_before_
 }
 
 #[tokio::test]
+async fn a_server_whose_join_a_merge_undoes_reads_no_message_of_the_other_side() -> Result<()> {
+    let s = Stage::start().await?;
+    s.near.join(&s.room, NED).await?;
+    let closing = s.far.build(&s.room, Draft::join_rule(FAY, "invite").after([&s.base])).await?;
+    let secret = s.far.build(&s.room, Draft::message(FAY, "a secret").after([&closing])).await?;
+    let leave = s.far.build(&s.room, Draft::member(FAY, FAY, "leave").after([&secret])).await?;
+    s.far.deliver(&s.room, &[&closing, &secret, &leave]).await?;
+    gets_event(&s.near, &leave).await?;
+
+    let (room, id) = (escape(&s.room), escape(&secret));
+    let gap = json!({ "earliest_events": [s.base], "latest_events": [leave] });
+    for (method, path, body) in [
+        (Method::POST, format!("/v1/get_missing_events/{room}"), Some(&gap)),
+        (Method::GET, format!("/v1/backfill/{room}?v={id}&limit=10"), None),
+        (Method::GET, format!("/v1/event/{id}"), None),
+    ] {
+        let answer = s.near.request(method, &path, body).await?.ok()?.to_string();
+        assert!(answer.contains("m.room.message") && !answer.contains("a secret"), "{answer}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_server_whose_own_side_closed_the_room_gets_a_bare_event_of_the_other() -> Result<()> {
     let s = Stage::start().await?;
     let secret = Draft::message(FAY, &"a secret".repeat(2000)).after([&s.base]);

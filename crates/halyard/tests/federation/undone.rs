@@ -26,7 +26,9 @@ async fn a_server_whose_join_is_undone_may_fetch_what_lies_behind_the_cause() ->
         let path = format!("/v1/get_missing_events/{room}");
         s.stranger.request(Method::POST, &path, Some(&body)).await
     };
-    assert_eq!(behind(&closing).await?.ok()?["events"], json!([s.json(&earlier).await?]));
+    let mut bare = s.json(&earlier).await?;
+    bare["content"] = json!({});
+    assert_eq!(behind(&closing).await?.ok()?["events"], json!([bare]));
     assert_eq!(behind(&later).await?.status, 403);
     let path = format!("/v1/state_ids/{room}?event_id={}", escape(&fork));
     s.stranger.request(Method::GET, &path, None).await?.ok().map(drop)

@@ -28,6 +28,13 @@ use crate::{
 
 const MAX_WALK_EVENTS: u32 = 1_000;
 
+/// How much of the graph a server may read.
+struct Reach {
+    last_readable: EventNo,
+    /// It starts from a side that never had it, which it may place but not read.
+    is_only_placing: bool,
+}
+
 impl Graph<'_> {
     /// Refuses a server that the room's ACL denies.
     pub fn admit(&self, server: &ServerName) -> Result<()> {
@@ -52,7 +59,7 @@ impl Graph<'_> {
     pub fn serve(&self, server: &ServerName, walk: &Walk) -> Result<GraphEvents> {
         self.admit(server)?;
         let members = self.storage.member_slots(server);
-        let last_readable = self.last_readable(server, &members, walk)?;
+        let Reach { last_readable, is_only_placing } = self.reach(server, &members, walk)?;
         let whole = |events: Vec<EventNo>| {
             events
                 .into_iter()
@@ -96,8 +103,11 @@ impl Graph<'_> {
             if self.server.identity.is_ours(server) { 0 } else { self.last_sealed(&members) };
         let events = events.iter().filter(|event| event.no <= last_readable);
         let events = events.filter(|event| event.no > last_sealed || event.is_state());
-        let events = events.map(|event| self.as_seen_by(event, &members)).collect();
-        Ok(GraphEvents { events, auth_chain: Vec::new() })
+        let events = events.map(|event| match is_only_placing {
+            true => self.as_placed_by(event, &members),
+            false => self.as_seen_by(event, &members),
+        });
+        Ok(GraphEvents { events: events.collect(), auth_chain: Vec::new() })
     }
 
     /// Notes the end of a remote user's stay in current state. The rest of the turn's events may be
@@ -134,15 +144,10 @@ impl Graph<'_> {
     /// A server that has left may still ask about what we held when it left our current state, or
     /// it could not check the event that removed it. An event's own state gives no such right,
     /// since its sender chooses that state.
-    fn last_readable(
-        &self,
-        server: &ServerName,
-        members: &[SlotNo],
-        walk: &Walk,
-    ) -> Result<EventNo> {
+    fn reach(&self, server: &ServerName, members: &[SlotNo], walk: &Walk) -> Result<Reach> {
         let is_in = |state| self.has_member(state, members, Visibility::Joined);
         if self.server.identity.is_ours(server) || is_in(self.head.current) {
-            return Ok(EventNo::MAX);
+            return Ok(Reach { last_readable: EventNo::MAX, is_only_placing: false });
         }
         let anchors = match walk {
             Walk::Event(id) | Walk::StateBefore(id) | Walk::AuthChain(id) => slice::from_ref(id),
@@ -160,8 +165,9 @@ impl Graph<'_> {
             self.find(id).is_some_and(|it| it.no < cause || it.no == cause && is_behind_it)
         };
         let may_ask = |id| was_in_at(id) || leads_to_cause(id);
+        let is_only_placing = !anchors.iter().all(was_in_at);
         match (1..=MAX_PARENTS).contains(&anchors.len()) && anchors.iter().all(may_ask) {
-            true => Ok(departure),
+            true => Ok(Reach { last_readable: departure, is_only_placing }),
             false => Err(Error::forbidden(format!("{server} is not in the room"))),
         }
     }
@@ -226,6 +232,21 @@ impl Graph<'_> {
         {
             true => self.for_peers(&self.readable(event)),
             false => self.for_peers(&event.pdu.pruned(&self.rules)),
+        }
+    }
+
+    /// For a server that is out of the room. Of a message that was not meant for it, it needs only the
+    /// place in the graph. Before version 11, what is left of a redaction would not erase its target.
+    pub(crate) fn as_placed_by(&self, event: &Node, members: &[SlotNo]) -> SignedEvent {
+        let pruned = event.pdu.pruned(&self.rules);
+        let was_in =
+            event.states.is_some_and(|it| self.has_member(it.before, members, Visibility::Joined));
+        match was_in
+            || event.is_state()
+            || pruned.redacts(&self.rules) != event.pdu.redacts(&self.rules)
+        {
+            true => self.as_seen_by(event, members),
+            false => self.for_peers(&pruned),
         }
     }
 

@@ -95,17 +95,7 @@ impl Graph<'_> {
         let missed = removals.filter(|removal| self.is_unaware_of(removal, &members));
         let missed =
             missed.chain(self.node_if(self.storage.cause(server)).filter(|it| it.no > known));
-        // Of a message the server needs only its place in the graph. Before version 11, what is left of
-        // a redaction would not erase the server's copy of its target.
-        let shown = missed.map(|event| {
-            let pruned = event.pdu.pruned(&self.rules);
-            match event.is_state() || pruned.redacts(&self.rules) != event.pdu.redacts(&self.rules)
-            {
-                true => self.as_seen_by(&event, &members),
-                false => self.for_peers(&pruned),
-            }
-        });
-        shown.map(|event| event.pdu).collect()
+        missed.map(|event| self.as_placed_by(&event, &members).pdu).collect()
     }
 
     /// For an event that a server is still owed. State and redactions must take effect there first.
