@@ -158,8 +158,12 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | Bug | Found by | Today |
 |---|---|---|
 | [Other servers hold back the events of a node whose clock is over seven days ahead](bug-a-clock-far-ahead-holds-events.md) | Model-run test of federation | Open |
+| [A member's first stay is listed before the room's creation](bug-a-first-stay-is-listed-before-the-start.md) | Model-run test of the fixes to federation | Open |
 | [An invite that never entered its room appears when we leave](bug-a-held-invite-appears-later.md) | Model's review of [invites that overtake](invites-that-overtake.md) | Open |
 | [A keyword rule gives no highlight in the unread count](bug-a-keyword-is-not-highlighted.md) | Model-run test of sync | Open |
+| [A message that was fetched without its content stays empty if its sender has left](bug-a-leavers-message-stays-empty.md) | Model-run test of the fixes to federation | Open |
+| [A message is never shown if its sender's leave came first, across a gap](bug-a-message-behind-a-leave-is-never-shown.md) | Model-run test of the fixes to federation | Open |
+| [While one partition's history is lost, a refused write stops reads of a healthy one](bug-a-refused-write-stops-reads.md) | Model-run test of the fixes to recovery | Open |
 | [The host of a rejoin can add a member](bug-a-rejoins-host-adds-a-member.md) | Model's review of [what peers are trusted with](a-dishonest-peer.md#finding-8) | Open |
 | [A reset does not withdraw a key that only the lost history had](bug-a-reset-cannot-withdraw-a-lost-key.md) | Model-run test of clients | Open |
 | [A restore forgets a signing key that came after the backup](bug-a-restore-forgets-a-later-key.md) | Model-run test of the operator's tools | Open |
@@ -167,6 +171,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A user who left another server's room after a backup is in it again after the restore](bug-a-restore-undoes-a-remote-leave.md) | Model's reading of the code | Open |
 | [With one member down, the restart of a second stops a group of three](bug-a-second-restart-stops-a-group.md) | Model-run test of storage | Open |
 | [The tip before a gap can undo what happened in the gap](bug-a-stale-tip-before-a-gap.md) | Model's review of [claimed state](claimed-state.md) | Open |
+| [A change of profile that was given up on replaces a later name for one room](bug-a-stalled-profile-replaced-a-rooms-name.md) | Model-run test of recorded requests | Open |
 | [A dishonest author can keep his message from a new member](bug-an-author-picks-his-readers.md) | Model's review of [claimed state](claimed-state.md) | Open |
 | [A repeated import gives the tokens of devices that are in use](bug-import-gives-a-live-token.md) | Model-run reading of the journal and the docs | Open |
 | [One user can fill the stores' disks](bug-one-user-fills-the-disk.md) | Model-run reading of the journal and the docs | Open |
@@ -268,9 +273,9 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A user who was invited twice stayed invited after a kick](bug-a-second-invite-outlives-a-kick.md) | Model-run test of the fixes | Fixed |
 | [A sliding client missed a kick that an invite followed](bug-a-sliding-client-missed-a-kick.md) | Model-run test of recorded requests | Fixed |
 | [Stores that booted one after another took writes on old disks](bug-a-slow-boot-ends-the-doubt.md) | Model-run test of the fixes to recovery | Fixed |
+| [History stayed empty because the server that had it whole was slow once](bug-a-slow-founder-left-history-empty.md) | Model-run test of the fixes to federation | Fixed |
 | [A message kept its text if its sender was kicked while redacting it](bug-a-soft-failed-redaction-was-ignored.md) | Model-run comparison with Synapse | Fixed |
 | [A store with the old signing key started together with the rest](bug-a-stale-key-starts-with-the-rest.md) | Model-run test of the operator's tools | Fixed |
-| [A change of profile that was given up on replaced a later name for one room](bug-a-stalled-profile-replaced-a-rooms-name.md) | Model-run test of recorded requests | Fixed |
 | [A join that waited for its key was lost on every server if the room closed meanwhile](bug-a-stored-join-is-resolved-away.md) | Model-run test of the fixes to federation | Fixed |
 | [A user who never joined got other events in `leave`](bug-a-stranger-got-more-than-the-ban.md) | Model-run test of clients and connectors | Fixed |
 | [A subscription left a client with an invite that its user had ignored](bug-a-subscription-kept-an-ignored-invite.md) | Property test of sliding sync | Fixed |
@@ -286,6 +291,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [The estimate of current state could hide an honest message](bug-an-estimate-hid-a-message.md) | Model's review of [judging a branch in one commit](judging-a-branch-in-one-commit.md) | Fixed |
 | [An event got 200 and was dropped while a paused worker was joining its room](bug-an-event-is-lost-during-a-stalled-join.md) | Model-run test of recorded requests | Fixed |
 | [An event whose signer's key could not be fetched was dropped for good, with 200](bug-an-event-without-a-key-is-dropped.md) | Model-run test of recorded requests | Fixed |
+| [An event whose history was refused got a 200 and was dropped](bug-an-event-without-history-is-dropped.md) | [random honest use](playing-honest-use.md) | Fixed |
 | [A sliding client kept an invite over its knock, though the sender was now ignored](bug-an-ignored-invite-stayed-over-a-knock.md) | Model-run test of the fixes to sync | Fixed |
 | [A running device never got an invite from someone who was no longer ignored](bug-an-invite-was-missed-after-unignoring.md) | Model-run test of sync | Fixed |
 | [A group on old disks had a returning newer copy deleted](bug-an-old-history-deletes-a-newer-copy.md) | Model-run test of the fixes to recovery | Fixed |
@@ -322,6 +328,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [Reads stopped after a rolling restart on disks that had filled in turn](bug-full-disks-stop-reads.md) | Model-run test of storage | Fixed |
 | [A gap behind a hidden event was forgotten](bug-gap-behind-a-hidden-event.md) | Model-run test of sync | Fixed |
 | [A stranger's guesses kept a user from logging in](bug-guesses-keep-a-user-out.md) | Model-run reading of the journal and the docs | Fixed |
+| [A worker was healthy while its reads waited](bug-healthy-while-reads-wait.md) | Model-run test of the operator's tools | Fixed |
 | [A ban of what is no user id stopped another member's client from syncing](bug-hero-is-no-user.md) | Model-run test of clients | Fixed |
 | [Hidden events cut a timeline short, by how much depending on the worker](bug-hidden-events-cut-a-timeline-short.md) | Property test of sliding sync | Fixed |
 | [Hidden replies took a thread and an edit away, and were counted](bug-hidden-replies-took-a-thread-away.md) | Model-run test of accounts | Fixed |
@@ -344,6 +351,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A locked account still got pushes](bug-locked-account-gets-pushes.md) | Model's reading of the code | Fixed |
 | [A login without a `type` aborted the sync node](bug-login-without-a-type.md) | Model-run test of stress | Fixed |
 | [One stored push rule aborted every sync node in turn](bug-long-push-pattern.md) | Model-run test of accounts | Fixed |
+| [A missing media folder seemed empty](bug-missing-media-folder-seems-empty.md) | Model-run test | Fixed |
 | [One full disk hung the drains and rebuilds of other stores](bug-moves-wait-for-a-full-disk.md) | Model-run test of storage | Fixed |
 | [`createRoom` took another room's alias as canonical](bug-new-room-borrows-an-alias.md) | Model-run test of clients and connectors | Fixed |
 | [After lost history, putting the newer disks back one node at a time destroyed them](bug-newer-disks-are-overwritten.md) | Model-run tests of storage and of the operator's tools | Fixed |
@@ -373,6 +381,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [While any partition was down, a remote user's change of keys held up all that its server sends](bug-remote-keys-need-every-partition.md) | Model-run test of recorded requests | Fixed |
 | [The walk of a space on another server ended early](bug-remote-space-is-cut-short.md) | Model-run test of reported bugs | Fixed |
 | [A repeated upgrade pointed the tombstone at one room and the alias at another](bug-repeated-upgrade.md) | Model-run test of accounts | Fixed |
+| [A replaced log took over a restored cluster](bug-replaced-log-summons-a-restored-cluster.md) | Model-run test of the operator's tools | Fixed |
 | [One device's id made every query for its user's keys fail](bug-reserved-device-id.md) | Model-run test of clients and connectors | Fixed |
 | [A restore into a folder ignored the edit of its plan](bug-restore-uses-the-old-plan.md) | Model-run test of the operator's tools | Fixed |
 | [Newer disks that returned waited for a store that had never left](bug-returned-disks-wait-for-a-running-peer.md) | Model-run test of the fixes to recovery | Fixed |
