@@ -291,7 +291,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [The estimate of current state could hide an honest message](bug-an-estimate-hid-a-message.md) | Model's review of [judging a branch in one commit](judging-a-branch-in-one-commit.md) | Fixed |
 | [An event got 200 and was dropped while a paused worker was joining its room](bug-an-event-is-lost-during-a-stalled-join.md) | Model-run test of recorded requests | Fixed |
 | [An event whose signer's key could not be fetched was dropped for good, with 200](bug-an-event-without-a-key-is-dropped.md) | Model-run test of recorded requests | Fixed |
-| [An event whose history was refused got a 200 and was dropped](bug-an-event-without-history-is-dropped.md) | [random honest use](playing-honest-use.md) | Fixed |
+| [An event whose history was refused got a 200 and was dropped](bug-an-event-without-history-is-dropped.md) | `interop/run honest` | Fixed |
 | [A sliding client kept an invite over its knock, though the sender was now ignored](bug-an-ignored-invite-stayed-over-a-knock.md) | Model-run test of the fixes to sync | Fixed |
 | [A running device never got an invite from someone who was no longer ignored](bug-an-invite-was-missed-after-unignoring.md) | Model-run test of sync | Fixed |
 | [A group on old disks had a returning newer copy deleted](bug-an-old-history-deletes-a-newer-copy.md) | Model-run test of the fixes to recovery | Fixed |
@@ -351,7 +351,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A locked account still got pushes](bug-locked-account-gets-pushes.md) | Model's reading of the code | Fixed |
 | [A login without a `type` aborted the sync node](bug-login-without-a-type.md) | Model-run test of stress | Fixed |
 | [One stored push rule aborted every sync node in turn](bug-long-push-pattern.md) | Model-run test of accounts | Fixed |
-| [A missing media folder seemed empty](bug-missing-media-folder-seems-empty.md) | Model-run test | Fixed |
+| [A missing media folder seemed empty](bug-missing-media-folder-seems-empty.md) | Model-run test of the operator's tools | Fixed |
 | [One full disk hung the drains and rebuilds of other stores](bug-moves-wait-for-a-full-disk.md) | Model-run test of storage | Fixed |
 | [`createRoom` took another room's alias as canonical](bug-new-room-borrows-an-alias.md) | Model-run test of clients and connectors | Fixed |
 | [After lost history, putting the newer disks back one node at a time destroyed them](bug-newer-disks-are-overwritten.md) | Model-run tests of storage and of the operator's tools | Fixed |
