@@ -298,6 +298,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A `pos` of the last release went on counting ignored invites](bug-an-old-pos-counted-ignored-invites.md) | Model-run test of the fixes to sync | Fixed |
 | [A room that an earlier release had joined kept two bugs of history](bug-an-old-room-replayed-its-history.md) | Model-run test of the operator's tools | Fixed |
 | [A user's own state event left their unread count](bug-an-own-state-event-left-the-count.md) | Model-run test of accounts | Fixed |
+| [A server whose join was undone could read the other side's messages](bug-an-undone-joiner-reads-the-other-side.md) | Model-run test of federation | Fixed |
 | [Another server kept a join that failed here, or an invite that was declined here](bug-another-server-keeps-a-membership-that-ended.md) | Model-run test of recorded requests | Fixed |
 | [Any panic aborted the node](bug-any-panic-aborts.md) | Model-run test of stress | Fixed |
 | [Backfill asked the same eight servers, although they were gone](bug-backfill-asked-the-same-eight-servers.md) | Model-run test of clients | Fixed |
