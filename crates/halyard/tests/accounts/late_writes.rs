@@ -361,7 +361,9 @@ async fn a_membership_made_with_another_server_never_lands_over_a_later_one() ->
     let room = s.far.create_room(&fay, "11", "knock")?;
     let (knock, leave) = (format!("/knock/{room}"), format!("/rooms/{room}/leave"));
     s.ann.post(&knock, json!({})).await?;
-    assert_eq!(overtake(&s, "/send_leave/", &leave, &[&knock], json!({})).await?, 503);
+    // The first room is still owed a leave, which must not be held in this one's place.
+    let send_leave = format!("/send_leave/{room}");
+    assert_eq!(overtake(&s, &send_leave, &leave, &[&knock], json!({})).await?, 503);
     assert!(sync(&s.ann, &Value::Null).await?["rooms"]["knock"][&room].is_object());
     assert_eq!(overtake(&s, "/send_knock/", &knock, &[&leave], json!({})).await?, 503);
     assert!(sync(&s.ann, &Value::Null).await?["rooms"]["knock"][&room].is_null());

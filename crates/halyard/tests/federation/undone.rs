@@ -60,6 +60,8 @@ async fn a_server_gets_back_its_users_decline_if_that_undoes_their_join() -> Res
     s.alice.set_state(&s.room, "m.room.join_rules", "", json!({ "join_rule": "invite" })).await?;
     s.alice.moderate(&s.room, "invite", &sam).await?;
     let invite = s.alice.state_id(&s.room, "m.room.member", &sam).await?;
+    // Only a server in the room may fetch what the branches are built on.
+    s.far.pdu(&s.room, &invite).await?;
     // Through another host, so that it is no part of its own server's graph.
     let decline =
         s.stranger.build(&s.room, Draft::member(&sam, &sam, "leave").after([&invite])).await?;
