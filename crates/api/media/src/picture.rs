@@ -12,12 +12,16 @@ use image::{
     DynamicImage, ImageDecoder, ImageError, ImageFormat, ImageReader, ImageResult,
     codecs::jpeg::JpegEncoder,
     error::{LimitError, LimitErrorKind},
+    metadata::Orientation,
 };
 use ruma::media::Method;
+use rustix::process::{Resource, Rlimit, setrlimit};
 
 pub const MOST_PIXELS: u64 = 50_000_000;
 /// The exit code for a picture with more. Any other failure means that it cannot be read.
 pub const TOO_MANY_PIXELS: u8 = 3;
+/// The system holds the process to it, since no decoder says in advance how much it will take.
+pub const MOST_MEMORY_BYTES: u64 = 400_000_000;
 const MOST_DECODED_BYTES: u64 = 4 * MOST_PIXELS;
 const JPEG_QUALITY: u8 = 80;
 
@@ -90,6 +94,10 @@ impl FromStr for Size {
 /// All that `halyard thumbnail` does. It yields the processor to everything else on the machine.
 pub fn shrink_standard_input(size: Size) -> io::Result<ExitCode> {
     _ = rustix::process::nice(19);
+    for (resource, most) in [(Resource::Data, MOST_MEMORY_BYTES), (Resource::Core, 0)] {
+        // It fails only if the limit is lower already.
+        _ = setrlimit(resource, Rlimit { current: Some(most), maximum: Some(most) });
+    }
     let mut file = Vec::new();
     io::stdin().read_to_end(&mut file)?;
     Ok(match shrink(&file, size) {
@@ -116,20 +124,28 @@ fn shrink(file: &[u8], size: Size) -> ImageResult<Vec<u8>> {
     {
         return Err(ImageError::Limits(LimitError::from_kind(LimitErrorKind::DimensionError)));
     }
-    let orientation = decoder.orientation()?;
-    let mut picture = DynamicImage::from_decoder(decoder)?;
-    picture.apply_orientation(orientation);
+    let orientation = orientation(&mut decoder)?;
+    let picture = DynamicImage::from_decoder(decoder)?;
 
-    let (width, height) = (picture.width(), picture.height());
-    let small = match size {
+    // Cropping and turning each make a copy, so they come after the shrinking.
+    let mut small = match size {
         Size::Crop(side) => {
-            let square = width.min(height);
-            let middle =
-                picture.crop_imm((width - square) / 2, (height - square) / 2, square, square);
-            middle.thumbnail_exact(side.min(square), side.min(square))
+            let (square, side) = (width.min(height), side.min(width).min(height));
+            let scaled =
+                |length: u32| (u64::from(length) * u64::from(side) / u64::from(square)) as u32;
+            let (width, height) = (scaled(width), scaled(height));
+            let whole = picture.thumbnail_exact(width, height);
+            whole.crop_imm((width - side) / 2, (height - side) / 2, side, side)
         }
-        Size::Scale(wide, high) => picture.thumbnail(wide.min(width), high.min(height)),
+        Size::Scale(wide, high) => {
+            use Orientation::{Rotate90, Rotate90FlipH, Rotate270, Rotate270FlipH};
+            let is_sideways =
+                matches!(orientation, Rotate90 | Rotate270 | Rotate90FlipH | Rotate270FlipH);
+            let (wide, high) = if is_sideways { (high, wide) } else { (wide, high) };
+            picture.thumbnail(wide.min(width), high.min(height))
+        }
     };
+    small.apply_orientation(orientation);
     let mut encoded = Cursor::new(Vec::new());
     let pixels = small.to_rgba8();
     if pixels.pixels().any(|pixel| pixel[3] < u8::MAX) {
@@ -140,9 +156,19 @@ fn shrink(file: &[u8], size: Size) -> ImageResult<Vec<u8>> {
     Ok(encoded.into_inner())
 }
 
+/// Some programs put the name of JPEG's segment before the Exif data of any format.
+fn orientation(decoder: &mut impl ImageDecoder) -> ImageResult<Orientation> {
+    let exif = decoder.exif_metadata()?.unwrap_or_default();
+    let exif = exif.strip_prefix(b"Exif\0\0").unwrap_or(&exif);
+    Ok(Orientation::from_exif_chunk(exif).unwrap_or(Orientation::NoTransforms))
+}
+
 #[cfg(test)]
 mod tests {
-    use image::{GenericImageView, ImageEncoder, Rgba, RgbaImage};
+    use image::{
+        ExtendedColorType, GenericImageView, ImageEncoder, Rgba, RgbaImage,
+        codecs::{png::PngEncoder, webp::WebPEncoder},
+    };
 
     use super::*;
 
@@ -185,12 +211,31 @@ mod tests {
     }
 
     #[test]
+    fn a_crop_is_the_middle_square() {
+        for (width, height) in [(300, 100), (100, 300)] {
+            let is_middle =
+                |x: u32, y: u32| (100..200).contains(&if width > height { x } else { y });
+            let picture =
+                RgbaImage::from_fn(width, height, |x, y| Rgba([9, 9, 9, is_middle(x, y).into()]));
+            let mut file = Cursor::new(Vec::new());
+            picture.write_to(&mut file, ImageFormat::Png).unwrap();
+            let thumbnail = shrink(file.get_ref(), Size::Crop(96)).unwrap();
+            assert!(image::load_from_memory(&thumbnail).unwrap().pixels().all(|it| it.2[3] == 1));
+        }
+    }
+
+    #[test]
     fn a_photo_taken_sideways_is_turned() {
-        let mut file = Vec::new();
-        let mut encoder = JpegEncoder::new(&mut file);
+        fn photo(mut encoder: impl ImageEncoder, exif: &[u8]) {
+            encoder.set_exif_metadata(exif.to_vec()).unwrap();
+            encoder.write_image(&[0; 480 * 240 * 3], 480, 240, ExtendedColorType::Rgb8).unwrap();
+        }
         let turned = b"MM\0*\0\0\0\x08\0\x01\x01\x12\0\x03\0\0\0\x01\0\x06\0\0\0\0\0\0";
-        encoder.set_exif_metadata(turned.to_vec()).unwrap();
-        encoder.encode_image(&image::RgbImage::new(480, 240)).unwrap();
-        assert_eq!(shrunk(&file, Size::Scale(320, 240)).1, (120, 240));
+        let mut files = [const { Vec::new() }; 4];
+        photo(JpegEncoder::new(&mut files[0]), turned);
+        photo(PngEncoder::new(&mut files[1]), turned);
+        photo(WebPEncoder::new_lossless(&mut files[2]), turned);
+        photo(WebPEncoder::new_lossless(&mut files[3]), &[b"Exif\0\0", &turned[..]].concat());
+        assert_eq!(files.map(|file| shrunk(&file, Size::Scale(320, 240)).1), [(120, 240); 4]);
     }
 }

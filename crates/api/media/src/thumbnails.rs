@@ -21,7 +21,7 @@ use crate::{
     download::no_such_file,
     file::{File, Label, MediaId},
     permits::{Permits, wait_for},
-    picture::{MOST_PIXELS, TOO_MANY_PIXELS},
+    picture::{MOST_MEMORY_BYTES, MOST_PIXELS, TOO_MANY_PIXELS},
     shelf::{self, Shelf},
 };
 
@@ -67,11 +67,11 @@ impl Thumbnails {
 
 async fn shrink_in_child(mut original: File, size: Size) -> Result<(Label, Bytes)> {
     let unreadable = || {
-        Error::refused(
-            400,
-            "M_UNKNOWN",
-            "Only a whole JPEG, PNG, GIF or WebP picture has thumbnails",
-        )
+        let most = MOST_MEMORY_BYTES / 1_000_000;
+        let message = format!(
+            "Only a whole JPEG, PNG, GIF or WebP picture that decodes in {most} MB has thumbnails"
+        );
+        Error::refused(400, "M_UNKNOWN", message)
     };
     let mut piece = original.pieces.try_next().await?;
     image::guess_format(piece.as_deref().unwrap_or_default()).map_err(|_| unreadable())?;
@@ -81,6 +81,8 @@ async fn shrink_in_child(mut original: File, size: Size) -> Result<(Label, Bytes
     command.args(["thumbnail", &size.to_string()]).kill_on_drop(true);
     // It serves no connections, and needs no thread for each core.
     command.env_clear().env("TOKIO_WORKER_THREADS", "1");
+    // What its allocator reserved in advance would escape its limit on memory.
+    command.env("MIMALLOC_ARENA_RESERVE", "0");
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
     // Starting it copies the table of this node's sockets.
     let started = spawn_blocking(move || command.spawn()).await;

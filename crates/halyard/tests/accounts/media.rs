@@ -66,6 +66,21 @@ fn png(width: u32, height: u32) -> Result<Vec<u8>> {
     Ok(file.into_inner())
 }
 
+/// A progressive JPEG in four colours with one empty scan. Decoding it takes 11 bytes a pixel.
+fn cmyk(side: u16) -> Vec<u8> {
+    let segment = |marker: u8, parts: &[&[u8]]| {
+        let body = parts.concat();
+        [&[0xff, marker], &(body.len() as u16 + 2).to_be_bytes(), &body[..]].concat()
+    };
+    let (side, colours) = (side.to_be_bytes(), [1, 2, 3, 4]);
+    let quantisation = segment(0xdb, &[&[0], &[1; 64]]);
+    let frame =
+        segment(0xc2, &[&[8], &side, &side, &[4], &colours.map(|id| [id, 0x11, 0]).concat()]);
+    let codes = segment(0xc4, &[&[0, 1], &[0; 16]]);
+    let scan = segment(0xda, &[&[4], &colours.map(|id| [id, 0]).concat(), &[0; 3]]);
+    [vec![0xff, 0xd8], quantisation, frame, codes, scan, vec![0; 64], vec![0xff, 0xd9]].concat()
+}
+
 fn noise(length: usize) -> Vec<u8> {
     let mut bytes = vec![0; length];
     blake3::Hasher::new().finalize_xof().fill(&mut bytes);
@@ -157,12 +172,15 @@ async fn pictures_have_thumbnails_and_other_files_a_reason() -> Result<()> {
         assert!(thumbnail.headers()["content-disposition"].to_str()?.starts_with("inline"));
         assert_eq!(image::load_from_memory(&thumbnail.bytes().await?)?.dimensions(), size);
     }
+    let address = stage.upload("image/jpeg", &cmyk(16)).await?;
+    assert_eq!(stage.fetch(&format!("thumbnail/{address}?width=9&height=9")).await?.status(), 200);
     let mut huge = picture.clone();
     huge[16..24].copy_from_slice(&[8000_u32.to_be_bytes(); 2].concat());
     let checksum = crc32fast::hash(&huge[12..29]);
     huge[29..33].copy_from_slice(&checksum.to_be_bytes());
     for (file, expected) in [
         (&huge[..], "413 M_TOO_LARGE"),
+        (&cmyk(7000), "400 M_UNKNOWN"),
         (&picture[..60], "400 M_UNKNOWN"),
         (b"<svg/>", "400 M_UNKNOWN"),
     ] {
