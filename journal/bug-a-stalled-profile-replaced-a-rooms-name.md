@@ -1,4 +1,4 @@
-# A change of profile that was given up on replaces a later name for one room
+# A change of profile that was given up on replaced a later name for one room
 
 Found by the model-run test of recorded requests.
 
@@ -15,7 +15,15 @@ overwritten. So `9abdc2d` gave a name for one room a stamp of its own kind, agai
 
 The model-run test of those fixes broke it twice. On a quiet server both requests have one position, so an abandoned name for a room outlived a
 later profile. And a request that waits 2 s at the gate has a stamp that is not fenced, so an acknowledged profile missed a room with no
-hang-up at all. That is worse than this bug, so it was undone. The job would need the request's whole stamp, and one that is fenced.
+hang-up at all. That is worse than this bug, so it was undone.
+
+## Fix
+The job and the stamps are as they were, and the name waits. Before a user's own `join` is written as state, their partition is told to refuse
+any change of profile that was stamped no later than this request. If the profile has changed since that stamp, the request is handled
+again with a new one. So every earlier change either never lands, or has a position that the name outranks.
+
+It costs that request a commit, a fence and a read, and it gets 503 while the account's partition has no majority. A change of profile
+that races with it is handled again.
 
 ## Test
-`known_issues/storage/abandoned_profile_replaces_room_name.py`, which is expected to fail.
+`a_new_profile_that_stalls` in `crates/halyard/tests/panics.rs`.

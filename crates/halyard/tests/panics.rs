@@ -1,11 +1,12 @@
 //! A panic in each place that contains one costs that piece of work, and nothing else. Nor does
-//! an upgrade that fails halfway leave a room behind.
+//! an upgrade that fails halfway leave a room behind, or a write that stalls undo a later one.
 //!
 //! Failpoints are changed from inside a process, so the server runs in this one.
 
 use std::{
     fs,
     os::unix::fs::PermissionsExt,
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU32, Ordering::SeqCst},
@@ -16,6 +17,7 @@ use std::{
 use anyhow::{Context, Result};
 use axum::{Json, Router, routing::post};
 use clap::Parser;
+use futures::future::try_join_all;
 use halyard::local::{ServeArgs, serve};
 use halyard_check::{
     Setup,
@@ -120,6 +122,7 @@ async fn the_server_goes_on_giving_right_answers() -> Result<()> {
     let stories = async {
         timeout(PATIENCE, story).await??;
         timeout(PATIENCE * 2, upgrades_that_fail(server.register("cara").await?)).await??;
+        timeout(PATIENCE, a_new_profile_that_stalls(server.register("eve").await?)).await??;
         timeout(PATIENCE, an_upgrade_during_bans(server.register("dan").await?)).await?
     };
     // The first word, `serve`, passes for the program's name.
@@ -209,6 +212,48 @@ async fn an_upgrade_during_bans(dan: Device) -> Result<()> {
     let all = halyard_sim::escape(r#"{"room":{"include_leave":true}}"#);
     let rooms = dan.get(&format!("/sync?filter={all}")).await?["rooms"].take();
     assert_eq!(rooms["leave"], Value::Null, "a room was made in vain");
+    Ok(())
+}
+
+/// It has been decided, and is not yet committed, when names are set for single rooms.
+async fn a_new_profile_that_stalls(eve: Device) -> Result<()> {
+    let mut rooms = try_join_all((0..9).map(|_| eve.create_room(json!({})))).await?;
+    let (eve, plain, user) = (&eve, rooms.pop().context("a room")?, &eve.user_id);
+    let own = |room: &str| format!("/rooms/{room}/state/m.room.member/{user}");
+    let rename = async |name: &str, rooms: &[String]| {
+        eve.put(&format!("/profile/{user}/displayname"), json!({ "displayname": name })).await?;
+        for room in rooms {
+            while eve.get(&own(room)).await?["displayname"] != name {
+                sleep(LOOK_EVERY).await;
+            }
+        }
+        anyhow::Ok(())
+    };
+    let (stall, mut stalled) = mpsc::unbounded_channel();
+    let wait = move || {
+        let (release, released) = std::sync::mpsc::channel::<()>();
+        _ = stall.send(release);
+        _ = block_in_place(|| released.recv());
+    };
+    fail::cfg_callback("Command.SetProfile", wait).unwrap();
+    let name = async |room: &String| {
+        eve.put(&own(room), json!({ "membership": "join", "displayname": "later" })).await
+    };
+    let mut naming = pin!(try_join_all(rooms.iter().map(name)));
+    let name_rooms = async {
+        let release = stalled.recv().await;
+        // They may wait for the profile or pass it, but must outlast it.
+        let early = timeout(Duration::from_millis(500), &mut naming).await;
+        drop((release, stalled));
+        if let Ok(named) = early { named } else { naming.await }
+    };
+    tokio::try_join!(rename("earlier", std::slice::from_ref(&plain)), name_rooms)?;
+
+    rename("last", &rooms).await?;
+    for room in &rooms {
+        let newest = eve.get(&format!("/rooms/{room}/messages?dir=b&limit=2")).await?;
+        assert_eq!(newest["chunk"][1]["content"]["displayname"], "later");
+    }
     Ok(())
 }
 

@@ -1,8 +1,13 @@
 //! Sending messages, state and redactions.
 
+use halyard_cluster::{current_stamp, stamped};
 use halyard_http::{ApiResult, Client, Ctx, Repeatable, Routes, Sender};
 use halyard_model::{Error, Json, MEMBER, Membership, Result, StateKey, Transaction};
-use halyard_protocol::rooms::{Draft, SendEvent};
+use halyard_protocol::{
+    Disorder, Stamp,
+    accounts::{Likeness, ReadLikenesses, StampProfile},
+    rooms::{Draft, SendEvent},
+};
 use ruma::{
     UserId,
     api::client::{
@@ -73,7 +78,11 @@ async fn send_state(ctx: Ctx, request: Client<state::Request>) -> ApiResult<stat
         let current = current.as_ref().map(|event| &event.content);
         canonical_alias::check(&ctx, &body.room_id, current, &draft.content).await?;
     }
-    let event = match invitee(&draft)? {
+    let invitee = invitee(&draft)?;
+    if is_own_join(&draft) {
+        follow_profile(&ctx, &draft.sender).await?;
+    }
+    let event = match invitee {
         Some(user) if !ctx.is_local(user) => {
             halyard_federation::invite(&ctx, &body.room_id, draft).await?
         }
@@ -82,17 +91,45 @@ async fn send_state(ctx: Ctx, request: Client<state::Request>) -> ApiResult<stat
     Ok(state::Response::new(event))
 }
 
+fn is_own_join(draft: &Draft) -> bool {
+    draft.kind == MEMBER
+        && draft.state_key.as_deref() == Some(draft.sender.as_str())
+        && draft.content.parse::<MemberContent>().is_ok_and(|it| it.membership == Membership::Join)
+}
+
+/// A profile reaches each room with the stamp of its commit. So a name for one room outlasts every
+/// earlier change of profile only if those have been committed before the name's stamp, or never will be.
+async fn follow_profile(ctx: &Ctx, user: &UserId) -> Result<()> {
+    // The room refuses a request that was given up on.
+    let Some((_, seen)) = current_stamp().and_then(Stamp::seen) else { return Ok(()) };
+    let bar = Stamp::of_job(seen.next(), &ctx.feed.current());
+    match stamped(Some(bar), ctx.cluster.write(StampProfile { user: user.into() })).await {
+        // A later stamp bars as much.
+        Err(error) if Disorder::of(&error).is_some() => {}
+        barred => barred?,
+    }
+    let (frontier, users) = (ctx.feed.fresh().await?, vec![user.to_owned()]);
+    let found = ctx.cluster.read_each(&frontier, users, |users| ReadLikenesses { users }).await?;
+    match &found[..] {
+        [Some(Likeness::Profile(profile))] if profile.position > seen => {
+            Disorder::Overtaken.refuse()
+        }
+        _ => Ok(()),
+    }
+}
+
+#[derive(Deserialize)]
+struct MemberContent {
+    membership: Membership,
+}
+
 /// Refuses a malformed member event, and says whom a well-formed one invites.
 pub fn invitee(draft: &Draft) -> Result<Option<&UserId>> {
-    #[derive(Deserialize)]
-    struct Content {
-        membership: Membership,
-    }
     let Some(target) = draft.state_key.as_deref().filter(|_| draft.kind == MEMBER) else {
         return Ok(None);
     };
     let target = <&UserId>::try_from(target)
         .map_err(|error| Error::invalid_param(format!("A member's state key: {error}")))?;
-    let content: Content = draft.content.parse().map_err(Error::bad_json)?;
+    let content: MemberContent = draft.content.parse().map_err(Error::bad_json)?;
     Ok((content.membership == Membership::Invite).then_some(target))
 }

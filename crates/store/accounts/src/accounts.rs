@@ -7,8 +7,8 @@ use halyard_protocol::{
     accounts::{
         Account, CheckedPassword, CreateAccount, Credentials, Deactivate, DeactivateAsOperator,
         DeviceStatus, Devices, ImportAccount, Likeness, LoadAccounts, Profile, ProfileField,
-        ReadCredentials, ReadLikenesses, ReadProfile, SetPassword, SetProfile, StartSession,
-        name_in_use,
+        ReadCredentials, ReadLikenesses, ReadProfile, SetPassword, SetProfile, StampProfile,
+        StartSession, name_in_use,
     },
 };
 use ruma::{OwnedUserId, UserId};
@@ -21,6 +21,8 @@ use crate::{
     },
 };
 
+const PROFILE_KEY: &str = "profile";
+
 pub fn register(builder: &mut Builder) {
     builder
         .command(create)
@@ -28,6 +30,7 @@ pub fn register(builder: &mut Builder) {
         .command(start_session)
         .command(set_password)
         .command(set_profile)
+        .command(|txn, StampProfile { .. }| txn.in_order(&[PROFILE_KEY]))
         .command(|txn, Deactivate { user, checked }| {
             require_unchanged(txn, &user, Some(checked))?;
             deactivate(txn, user)
@@ -130,7 +133,7 @@ fn set_password(txn: &mut Txn, command: SetPassword) -> Result<()> {
 fn set_profile(txn: &mut Txn, SetProfile { user, field }: SetProfile) -> Result<()> {
     let mut account = active(txn, &user)?;
     let before = account.profile.clone();
-    txn.in_order(&["profile"])?;
+    txn.in_order(&[PROFILE_KEY])?;
     match field {
         ProfileField::DisplayName(name) => account.profile.displayname = name,
         ProfileField::AvatarUrl(url) => account.profile.avatar_url = url,

@@ -164,6 +164,13 @@ pub struct SetProfile {
 }
 request!(Command SetProfile by user -> ());
 
+/// Changes nothing but the profile's stamp, so that no [`SetProfile`] with an earlier one lands after it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StampProfile {
+    pub user: OwnedUserId,
+}
+request!(Command StampProfile by user -> ());
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ProfileField {
     DisplayName(Option<String>),
