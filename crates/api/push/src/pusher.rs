@@ -8,7 +8,8 @@ use futures::{
 };
 use halyard_answer::Viewer;
 use halyard_model::{
-    Cursor, Epoch, Error, Frontier, Hint, Json, Membership, PartitionId, Position, Result, StateKey,
+    Cursor, Effort, Epoch, Error, Frontier, Hint, Json, Membership, PartitionId, Position, Result,
+    StateKey,
 };
 use halyard_protocol::{
     At,
@@ -21,7 +22,6 @@ use serde_json::Value;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{
-    effort::Effort,
     judge::{self, Notification, Rules, Scene},
     registry::{DueRooms, Span, Watcher},
     slots::{RETRY_PAUSE, Shared},

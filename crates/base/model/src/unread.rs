@@ -9,13 +9,24 @@ use std::collections::{BTreeMap, BTreeSet};
 use ruma::{OwnedEventId, OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};
 
-use crate::{RoomCommit, Tally};
+use crate::{Effort, Keywords, RoomCommit, Tally};
 
 /// How many of a member's unread threads are counted one by one.
 pub const THREADS_LISTED: usize = 100;
 
 /// The users whom a member ignores.
 pub type Ignored = BTreeSet<OwnedUserId>;
+
+/// Those of a member's settings that make one event count differently from the next.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Preferences {
+    pub ignored: Ignored,
+    pub keywords: Keywords,
+}
+
+impl Preferences {
+    pub const NONE: Self = Self { ignored: Ignored::new(), keywords: Keywords::NONE };
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Count {
@@ -89,7 +100,7 @@ pub struct UnreadChanges {
     pub withdrawn: Vec<Alert>,
     /// In the order of users.
     pub thread_marks: Vec<ThreadMark>,
-    /// Members from whom the event of one of these alerts is hidden. Encoded by [`crate::Commit`].
+    /// Members from whom the event of one of these alerts may be hidden. Encoded by [`crate::Commit`].
     #[serde(skip)]
     pub hidden_from: BTreeSet<OwnedUserId>,
 }
@@ -121,7 +132,7 @@ impl Backlog {
         }
     }
 
-    fn may_hold(&self, number: u64) -> bool {
+    pub fn may_hold(&self, number: u64) -> bool {
         !self.is_empty() && self.read < number && number <= self.newest
     }
 
@@ -147,7 +158,7 @@ impl Backlog {
     }
 }
 
-/// All that one member has not read in one room, before their push rules.
+/// All that one member has not read in one room, before the push rules that mute it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Unread {
     /// The room's tally when this was true.
@@ -179,13 +190,28 @@ impl Unread {
 
     /// The counts after the room's next commit. `None` if only the store can tell, as when the
     /// member has read part of a mixed backlog.
-    pub fn after(mut self, commit: &RoomCommit, user: &UserId, ignored: &Ignored) -> Option<Self> {
+    pub fn after(
+        mut self,
+        commit: &RoomCommit,
+        user: &UserId,
+        Preferences { ignored, keywords }: &Preferences,
+        effort: &Effort,
+    ) -> Option<Self> {
         let UnreadChanges { raised, withdrawn, thread_marks, hidden_from } = &commit.unread;
         let recounts = raised.iter().any(|alert| alert.number <= self.tally.notifying);
         (!recounts && !hidden_from.contains(user)).then_some(())?;
-        self.add_plain_messages(commit, ignored)?;
+        let mut has_keyword = false;
+        for shown in commit.timeline.iter().filter(|_| !keywords.is_empty()) {
+            has_keyword |= keywords.highlight(&shown.event, effort)?;
+        }
+        // Among several, nothing here says which number an event has.
+        (!has_keyword || commit.timeline.len() == 1).then_some(())?;
+        self.add_plain_messages(commit, ignored, has_keyword)?;
         for alert in raised {
-            let count = alert.count_for(user, ignored);
+            let mut count = alert.count_for(user, ignored);
+            if has_keyword {
+                count.highlights = count.notifications;
+            }
             let backlog = match &alert.thread {
                 _ if count.notifications == 0 => continue,
                 // It may be one of those that are counted together.
@@ -204,6 +230,9 @@ impl Unread {
                 None => Some(&mut self.main),
             };
             if let Some(backlog) = backlog {
+                // What it said is gone.
+                let may_have_keyword = !keywords.is_empty() && backlog.count.highlights > 0;
+                (!(may_have_keyword && backlog.may_hold(alert.number))).then_some(())?;
                 backlog.withdraw(alert.number, alert.count_for(user, ignored))?;
             }
         }
@@ -222,7 +251,12 @@ impl Unread {
     }
 
     /// They are what the tally has gained beyond the commit's alerts.
-    fn add_plain_messages(&mut self, commit: &RoomCommit, ignored: &Ignored) -> Option<()> {
+    fn add_plain_messages(
+        &mut self,
+        commit: &RoomCommit,
+        ignored: &Ignored,
+        has_keyword: bool,
+    ) -> Option<()> {
         let (before, raised) = (self.tally, &commit.unread.raised);
         self.tally = commit.totals.tally;
         let room_mentions = raised.iter().filter(|alert| alert.everyone == Urgency::Highlight);
@@ -233,7 +267,7 @@ impl Unread {
         if plain > 0 && !ignored.is_empty() && senders.clone().any(|one| ignored.contains(one)) {
             return senders.all(|one| ignored.contains(one)).then_some(());
         }
-        let count = Count { notifications: plain, highlights: 0 };
+        let count = Count { notifications: plain, highlights: has_keyword.into() };
         self.main.add(before.notifying + 1, self.tally.notifying, count);
         Some(())
     }

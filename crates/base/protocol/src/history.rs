@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use halyard_model::{
-    Cursor, Delta, Epoch, Event, Ignored, Membership, PartitionId, Position, Receipt, Replaced,
+    Cursor, Delta, Epoch, Event, Membership, PartitionId, Position, Preferences, Receipt, Replaced,
     RoomTotals, Roster, StateKey, TimelineEvent, Unread,
 };
 use halyard_wire::{Lane, Message};
@@ -99,9 +99,13 @@ impl MemberRoom {
 pub struct CountUnread {
     pub room: OwnedRoomId,
     pub user: OwnedUserId,
-    pub ignored: Arc<Ignored>,
+    pub preferences: Arc<Preferences>,
 }
-request!(Query CountUnread by room -> Unread);
+request!(Query CountUnread by room -> Unread {
+    fn is_long(&self) -> bool {
+        !self.preferences.keywords.is_empty()
+    }
+});
 
 /// Current state as it was at `at`.
 #[derive(Clone, Debug, Serialize, Deserialize)]

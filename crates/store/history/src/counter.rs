@@ -121,7 +121,9 @@ impl<'a> Counter<'a> {
         let Some(alert) = self.alert_of(txn, redacted) else { return };
         alerts::withdraw(txn, self.room, &alert);
         self.changes.withdrawn.push(alert);
-        self.changes.hidden_from.extend(redacted.shown.audience.shuts_out().cloned());
+        // Not only those whom it shuts out now: it did not count for a reader who was admitted since.
+        let exceptions = redacted.shown.audience.exceptions.iter();
+        self.changes.hidden_from.extend(exceptions.map(|(user, _)| user.clone()));
     }
 
     /// Counts an event that came pruned as it now reads, under the number that it has. It stays in the
@@ -132,11 +134,10 @@ impl<'a> Counter<'a> {
         let mut named = self.members_among(txn, named);
         stored.shown.audience.shuts_out().for_each(|user| _ = named.remove(user));
         let alert = Alert { everyone, named, ..counted.clone() };
-        if alert != counted {
-            alerts::replace(txn, self.room, &counted, &alert);
-            self.changes.withdrawn.push(counted);
-            self.changes.raised.push(alert);
-        }
+        // Even if they are equal, since it may now have someone's keyword.
+        alerts::replace(txn, self.room, &counted, &alert);
+        self.changes.withdrawn.push(counted);
+        self.changes.raised.push(alert);
     }
 
     /// How a stored event is counted, if it is.
