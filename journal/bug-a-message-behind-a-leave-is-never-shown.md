@@ -1,6 +1,6 @@
-# A message is never shown if its sender's leave came first, across a gap
+# A message was never shown if its sender's leave came first, across a gap
 
-Found by the model-run test of the fixes to federation.
+Found by the model-run test of the fixes to federation, and once in 504 rooms of [random honest use](playing-honest-use.md).
 
 ## How it showed
 
@@ -9,13 +9,18 @@ member could page to it.
 
 ## Cause
 
-By the code, it is soft-failed, since its sender has left. A late message is spared only if it precedes our own join. Once held it closes the gap,
-so backfill never asks for it.
+It was soft-failed, since its sender had left. A late message was spared only if it preceded our own join. Once held it closed the gap,
+so backfill, which would have shown it, never asked for it.
 
-## Why it is still open
+## Fix
 
-No fix has been tried yet. That a shown event descends from it should spare it too.
+A message counts as history if a member's event that descends from it was shown before it came. If the events between the two come later
+still, the soft failure is taken back then. It is listed in that gap, is not synced, and is no tip.
+
+That gives nobody a new power, since a member's server could serve the same message as backfill. A knock does not count, since its server
+could not. Nor does an event that cites the message after it has soft-failed: that is what soft failure is for.
 
 ## Test
 
-`known_issues/federation/message_behind_a_leave_is_never_shown.py`, which is expected to fail.
+`a_message_in_a_gap_is_listed_although_its_sender_has_gone` and `a_banned_users_message_is_not_listed_for_a_knock_or_for_being_cited_afterwards` in
+`crates/store/rooms/tests/rooms/gaps.rs`.

@@ -96,7 +96,7 @@ impl Graph<'_> {
                 marks.precedes = marks.precedes.into_iter().chain(precedes).min();
             });
             if has_changed {
-                cleared.extend(held.clone().filter(|it| self.failed_before_our_join(it)));
+                cleared.extend(held.clone().filter(|it| self.is_failed_history(it)));
                 match (held, batch.and_then(|batch| batch.get(&id))) {
                     (Some(held), _) => pending.extend(self.ancestors_of(&held)),
                     (None, Some(arrival)) => pending.extend(arrival.pdu.references().cloned()),
@@ -112,21 +112,22 @@ impl Graph<'_> {
         missing
     }
 
-    /// Whether it is a soft-failed message from before our join, which passes at its own place.
-    fn failed_before_our_join(&self, event: &Node) -> bool {
+    /// Whether it is a soft-failed message that has turned out to be history, and passes at its own place.
+    fn is_failed_history(&self, event: &Node) -> bool {
         event.verdict == Verdict::SoftFailed
-            && event.is_message()
             && !is_empty_event(event)
-            && self.entry_after(event).is_some()
+            && self.is_history(event)
             && event.states.is_some_and(|states| self.check_against(event, states.before).is_ok())
     }
 
-    /// Takes back a soft failure, which the message would have been spared if its descendant had come first.
+    /// Takes back a soft failure, which the message would have been spared if its way to a shown event had been known.
     fn list_as_history(&mut self, message: &Node) {
         self.store(Node { verdict: Verdict::Accepted, ..message.clone() });
         self.add_caveat(message.id(), |caveats| caveats.is_past = true);
         let gap = !self.missing_parents(message.id()).is_empty();
-        let (event, shown) = (message.no, Shown::Late(None));
+        let descendant = self.marks(message.id()).precedes;
+        let descendant = descendant.filter(|_| self.entry_after(message).is_none());
+        let (event, shown) = (message.no, Shown::Late(descendant));
         self.placed.retain(|placement| placement.event != event);
         self.placed.push(Placement { event, shown, gap, ours: false, transaction: None });
     }

@@ -4,12 +4,12 @@
 //! has done enough of that, it goes by an estimate: the last resolved state, with the events accepted
 //! since laid over it. The estimate may pass an event, but hides none that a resolution would show.
 
-use halyard_model::{Error, Result};
+use halyard_model::{Error, Membership, Result};
 use halyard_protocol::rooms::Source;
 use ruma_state_res::Event;
 
 use super::{Basis, Footing, Intake};
-use crate::{Graph, Node};
+use crate::{EventNo, Graph, Marks, Node};
 
 /// The resolution work of a turn after which the estimate is used.
 const EXACT_WORK: usize = 5_000;
@@ -44,10 +44,21 @@ impl Graph<'_> {
         Ok(fails)
     }
 
-    /// Whether a message from before our join counts as backfill does, whatever has become of its sender,
-    /// because a shown event descends from it. A redaction never does, since it can act on what came later.
-    fn is_history(&self, event: &Node) -> bool {
-        event.is_message() && self.entry_after(event).is_some() && self.marks(event.id()).late
+    /// Whether a message counts as backfill does, whatever has become of its sender, because it lies in
+    /// a gap: before our join, or behind a member's event that was shown before it came. A redaction
+    /// never does, since it can act on what came later.
+    pub(super) fn is_history(&self, event: &Node) -> bool {
+        let Marks { late, precedes, .. } = self.marks(event.id());
+        let came_first = |shown: &EventNo| event.states.is_none() || *shown < event.no;
+        let is_by_member = |shown: EventNo| {
+            let shown = self.node(shown);
+            let mut states = shown.states.into_iter().flat_map(|it| [it.before, it.after]);
+            states
+                .any(|it| self.membership_of(it, shown.sender().as_str()) == Some(Membership::Join))
+        };
+        late && event.is_message()
+            && (self.entry_after(event).is_some()
+                || precedes.filter(came_first).is_some_and(is_by_member))
     }
 
     /// For an event that the estimate fails: whether all that it is judged by is as last resolved.

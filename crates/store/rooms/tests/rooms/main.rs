@@ -2,6 +2,7 @@
 
 mod contested;
 mod dishonest;
+mod gaps;
 mod local;
 mod old_rooms;
 mod originals;

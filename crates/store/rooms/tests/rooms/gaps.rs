@@ -1,0 +1,66 @@
+//! Events that come after a descendant which was shown across a gap.
+
+use halyard_graph::testing::member;
+use halyard_model::Cursor;
+use halyard_protocol::history::ReadTimeline;
+use ruma::RoomVersionId::V11;
+
+use crate::*;
+
+impl Scene {
+    /// What `/messages` has from `first` on.
+    fn listed_from(&self, first: &OwnedEventId) -> Vec<OwnedEventId> {
+        let query = ReadTimeline {
+            room: self.history.room.clone(),
+            after: Cursor::START,
+            before: Cursor::end_of(self.partition.position()),
+            backwards: false,
+            limit: 100,
+        };
+        let ids = self.partition.read(query).unwrap().entries.into_iter();
+        ids.map(|entry| entry.event.event.id.clone()).skip_while(|id| id != first).collect()
+    }
+}
+
+/// `join <- goodbye <- between <- shown <- Bob goes`, where the last two come first.
+#[test]
+fn a_message_in_a_gap_is_listed_although_its_sender_has_gone() {
+    for (by, is_apart) in [(BOB, false), (BOB, true), (ADMIN, false), (ADMIN, true)] {
+        let (mut scene, join) = Scene::joined(V11);
+        let drafts = [
+            message(BOB, "goodbye"),
+            message(ADMIN, "between"),
+            message(ADMIN, "shown"),
+            member(by, BOB, "leave"),
+        ];
+        let events = drafts.map(|draft| scene.history.append(draft));
+        let [goodbye, between, shown, gone] = &events;
+        scene.receive(scene.claiming(shown, shown));
+        scene.push(&[gone]);
+        for some in [goodbye, between].chunks(if is_apart { 1 } else { 2 }) {
+            assert!(scene.push(some).is_none_or(|commit| timeline(&commit).is_empty()));
+        }
+        assert_eq!(scene.listed_from(&join)[1..], events);
+        assert_eq!(scene.tips(), json!([gone]));
+    }
+}
+
+/// `rules <- {ban, spam <- citing}`. Only a member's gap could be filled with it by backfill too.
+#[test]
+fn a_banned_users_message_is_not_listed_for_a_knock_or_for_being_cited_afterwards() {
+    const CARA: &str = "@cara:b.test";
+    for is_knock in [false, true] {
+        let (mut scene, _) = Scene::joined(V11);
+        let rules = scene.remote(setting(ADMIN, "join_rules", json!({"join_rule": "knock"})));
+        let ban = scene.remote(member(ADMIN, BOB, "ban"));
+        let spam = scene.history.add(&[&rules], message(BOB, "spam"));
+        let citing = if is_knock { member(CARA, CARA, "knock") } else { message(ADMIN, "hello") };
+        let citing = scene.history.add(&[&ban, &spam], citing);
+        if is_knock {
+            scene.receive(scene.claiming(&citing, &citing));
+        }
+        scene.push(&[&spam]);
+        scene.push(&[&citing]);
+        assert_eq!(scene.listed_from(&rules), [rules, ban, citing]);
+    }
+}
