@@ -53,10 +53,17 @@ impl Graph<'_> {
                 || self.is_past(&event) && self.was_written_before_our_join(&event, joined_at);
             if built_on.contains(event.id()) || is_live && !is_replay() {
                 built_on.extend(event.pdu.references().cloned());
-            } else if is_live {
+            } else if is_live && !self.erases_earlier_event(&event) {
                 self.placed[index].shown = Shown::Late(None);
             }
         }
+    }
+
+    /// A device may hold the target, and need never page to where this would be listed.
+    fn erases_earlier_event(&self, event: &Node) -> bool {
+        let target = event.pdu.redacts(&self.rules).and_then(|id| self.find(&id));
+        target
+            .is_some_and(|it| it.no <= self.last_event_at_start && it.redacted_by == Some(event.no))
     }
 
     /// What an event references, and what a state claimed for it adds to current state. A state of

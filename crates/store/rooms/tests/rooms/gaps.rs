@@ -64,3 +64,19 @@ fn a_banned_users_message_is_not_listed_for_a_knock_or_for_being_cited_afterward
         assert_eq!(scene.listed_from(&rules), [rules, ban, citing]);
     }
 }
+
+/// `said <- Ann leaves <- {redaction, two messages <- Ann rejoins}`, where the redaction comes last.
+#[test]
+fn a_redaction_that_crosses_our_rejoin_is_synced() {
+    let (mut scene, _) = Scene::joined(V11);
+    let said = scene.remote(message(BOB, "oops"));
+    let leave = scene.remote(member(ANN, ANN, "leave"));
+    let redaction = scene.history.append(redaction(BOB, &said));
+    scene.history.add(&[&leave], message(ADMIN, "one"));
+    scene.history.append(message(ADMIN, "two"));
+    let rejoin = scene.history.append(member(ANN, ANN, "join"));
+    scene.receive(scene.history.join(&rejoin));
+    let commit = scene.push(&[&redaction]).unwrap();
+    assert!(scene.is_redacted(&said));
+    assert_eq!(timeline(&commit), [&redaction]);
+}
