@@ -23,7 +23,7 @@ knows whom it was written for, and can give it to anyone anyway. When a member p
 them, we ask its author for the state at it. If that has the same member event, the event's audience gains the member for good.
 
 An empty message with no known redaction is asked for in the same way. A message from before our join may now be restored: its author
-could as well have sent it whole before anyone sent it pruned. We ask only if its sender has been joined ever since. At first we asked
+could as well have sent it whole before anyone sent it pruned. We ask only [a server that has been in the room ever since](bug-a-leavers-message-stays-empty.md). At first we asked
 any author, and the model-run test of the fixes to federation got a redacted text back from a server that had been banned before the redaction.
 
 | Instead | Why not |

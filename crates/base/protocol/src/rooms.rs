@@ -316,7 +316,8 @@ pub struct Unreadable {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Question {
     pub event: OwnedEventId,
-    pub author: OwnedServerName,
+    /// Its author, or for its content alone another server.
+    pub server: OwnedServerName,
     /// The user's member event in the state that is claimed for it, if only that would admit them.
     pub claimed: Option<(OwnedEventId, Membership)>,
     pub lacks_content: bool,

@@ -1,7 +1,8 @@
 //! Asks the servers that wrote a page's events for what a third server's word cannot settle.
 //!
 //! A claimed state admits no reader whom our own had lost by then, and a message may have been passed
-//! on without its content. Its author knows whom it was written for, and what it says.
+//! on without its content. Its author knows whom it was written for, and what it says. If the sender
+//! has gone, the content is asked of servers that have been in the room ever since.
 
 use std::time::Duration;
 
@@ -45,11 +46,11 @@ pub async fn ask_authors(
 ) -> Result<bool> {
     let questions =
         services.read(ReadQuestions { room: room.into(), user: user.into(), events }).await?;
-    let by_author = questions.into_iter().into_group_map_by(|it| it.author.clone());
-    let answers = stream::iter(by_author.into_values()).map(|questions| {
+    let by_server = questions.into_iter().into_group_map_by(|it| it.server.clone());
+    let answers = stream::iter(by_server.into_values()).map(|questions| {
         let answers = stream::iter(questions).map(|question| ask(services, room, question));
         let answers = answers.buffer_unordered(REQUESTS_AN_AUTHOR).map(unless_refused);
-        // An author that is out of reach is asked again by the next reader.
+        // A server that is out of reach is asked again by the next reader.
         answers.take_while(|answer| ready(answer.is_ok())).boxed()
     });
     let answers = answers.flatten_unordered(AUTHORS_AT_ONCE);
@@ -58,7 +59,7 @@ pub async fn ask_authors(
     let (admissions, originals): (Vec<_>, Vec<_>) =
         answers.map(|it| (it.admission, it.original)).unzip();
     let events = Vec::from_iter(admissions.into_iter().flatten());
-    let outliers = Vec::from_iter(originals.into_iter().flatten());
+    let outliers = Vec::from_iter(originals.into_iter().flatten().unique_by(|it| it.id.clone()));
     let has_news = !(events.is_empty() && outliers.is_empty());
     offer_copies(services, room, outliers).await?;
     if !events.is_empty() {
@@ -71,19 +72,19 @@ pub async fn ask_authors(
 }
 
 async fn ask(services: &Services, room: &RoomId, question: Question) -> Result<Answer> {
-    let Question { event, author, claimed, lacks_content } = question;
-    let (author, mut answer): (&ServerName, _) = (&author, Answer::default());
-    let rules = rules_of(&admit(services, room, author).await?)?;
+    let Question { event, server, claimed, lacks_content } = question;
+    let (server, mut answer): (&ServerName, _) = (&server, Answer::default());
+    let rules = rules_of(&admit(services, room, server).await?)?;
     if let Some((member_event, membership)) = claimed {
         let request = get_room_state_ids::v1::Request::new(event.clone(), room.into());
-        if !services.peers.send(author, request).await?.pdu_ids.contains(&member_event) {
+        if !services.peers.send(server, request).await?.pdu_ids.contains(&member_event) {
             return Ok(answer);
         }
         answer.admission = Some((event.clone(), membership));
     }
     if lacks_content {
         let request = get_event::v1::Request::new(event.clone());
-        let copy = services.peers.send_within(author, request, ONE_EVENT).await?.pdu;
+        let copy = services.peers.send_within(server, request, ONE_EVENT).await?.pdu;
         let checked = services.peers.check_events(room, &rules, vec![copy]).await.passed;
         let whole = checked.into_iter().find(|it| it.signed.id == event && !it.fails_hash);
         answer.original = whole.map(|it| it.signed);

@@ -391,15 +391,70 @@ async fn a_message_that_was_fetched_without_its_content_is_asked_of_its_author()
         for membership in changes {
             page.push(s.near.build(&room, Draft::member(NED, NED, membership)).await?);
         }
-        let mut pdus = Vec::new();
-        for id in &page {
-            pdus.push(json!(s.far.pdu(&room, id).await?.json));
-        }
-        pdus[0]["content"] = json!({});
-        let answer = json!({ "origin": s.far.name(), "origin_server_ts": 0, "pdus": pdus });
-        s.far.answer(&format!("/v1/backfill/{room}"), answer);
+        serve_first_pruned(&s, &room, &page, true).await?;
         s.alice.join_via(&room, s.far.name()).await?;
         assert_eq!(history(&s.alice, &room, 10).await?, read, "{changes:?}");
+    }
+    Ok(())
+}
+
+/// Has the far server give this page of history, and its first event without content.
+async fn serve_first_pruned(
+    s: &Stage,
+    room: &str,
+    page: &[String],
+    singly_too: bool,
+) -> Result<()> {
+    let mut pdus = Vec::new();
+    for id in page {
+        pdus.push(json!(s.far.pdu(room, id).await?.json));
+    }
+    pdus[0]["content"] = json!({});
+    let answer = |pdus| json!({ "origin": s.far.name(), "origin_server_ts": 0, "pdus": pdus });
+    s.far.answer(&format!("/v1/backfill/{room}"), answer(&pdus[..]));
+    if singly_too {
+        s.far.answer(&format!("/v1/event/{}", page[0]), answer(&pdus[..1]));
+    }
+    Ok(())
+}
+
+/// Ned leaves after his event. The far server has been there throughout, and so has his own if
+/// Nia was there and never left. A topic is replaced at once.
+#[tokio::test]
+async fn what_a_leaver_wrote_is_asked_of_a_server_that_has_stayed() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let nia = s.near.user("nia");
+    for (is_topic, far_lacks_it, nia_before, nia_after, read) in [
+        (false, false, &[][..], &[][..], &["hello"][..]),
+        (true, false, &[], &[], &["hello"]),
+        (false, true, &["join"], &[], &["hello"]),
+        (false, true, &[], &["join"], &[]),
+        (false, true, &["join"], &["leave", "join"], &[]),
+    ] {
+        let room = s.far.create_room(FAY, "11", "public")?;
+        let set = |kind, content| s.far.build(&room, Draft::state(FAY, kind, "", content));
+        set("m.room.power_levels", json!({ "users": { FAY: 100, NED: 50 } })).await?;
+        set("m.room.history_visibility", json!({ "history_visibility": "invited" })).await?;
+        s.far.build(&room, Draft::member(FAY, &s.alice.user_id, "invite")).await?;
+        for membership in nia_before {
+            s.near.build(&room, Draft::member(&nia, &nia, membership)).await?;
+        }
+        s.near.build(&room, Draft::join(NED)).await?;
+        let written = match is_topic {
+            true => Draft::state(NED, "m.room.topic", "", json!({ "body": "hello" })),
+            false => Draft::message(NED, "hello"),
+        };
+        let mut page = vec![s.near.build(&room, written).await?];
+        page.push(set("m.room.topic", json!({ "topic": "later" })).await?);
+        page.push(s.near.build(&room, Draft::member(NED, NED, "leave")).await?);
+        for membership in nia_after {
+            page.push(s.near.build(&room, Draft::member(&nia, &nia, membership)).await?);
+        }
+        serve_first_pruned(&s, &room, &page, far_lacks_it).await?;
+        s.near.answer(&format!("/v1/backfill/{room}"), json!({}));
+        s.alice.join_via(&room, s.far.name()).await?;
+        let case = (is_topic, far_lacks_it, nia_before, nia_after);
+        assert_eq!(history(&s.alice, &room, 10).await?, read, "{case:?}");
     }
     Ok(())
 }

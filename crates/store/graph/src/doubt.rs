@@ -8,9 +8,10 @@
 
 use std::sync::Arc;
 
-use halyard_model::{Membership, StateKey};
+use halyard_model::{Membership, StateKey, Visibility};
 use halyard_protocol::rooms::{Question, Unreadable};
-use ruma::{EventId, UserId};
+use itertools::Itertools;
+use ruma::{EventId, OwnedServerName, UserId};
 use ruma_state_res::Event;
 
 use crate::{
@@ -22,6 +23,9 @@ use crate::{
 
 /// How many values of one key are looked back through. A false state can also make them a cycle.
 pub(crate) const MAX_CHANGES_SEARCHED: usize = 64;
+/// The oldest keys have the first slots, so those hold the members who have stayed longest.
+const MAX_SLOTS_SEARCHED: SlotNo = 1_000;
+const MAX_WITNESSES: usize = 3;
 
 impl Graph<'_> {
     /// Records which of this turn's events rest on a claim. Descent from one ends at our own
@@ -64,8 +68,8 @@ impl Graph<'_> {
         }
     }
 
-    /// What only its author can say of an event that `user` cannot read.
-    pub fn question_for_author(&self, unreadable: &Unreadable, user: &UserId) -> Option<Question> {
+    /// What other servers could settle of an event that `user` cannot read.
+    pub fn questions_about(&self, unreadable: &Unreadable, user: &UserId) -> Option<Vec<Question>> {
         let event = self.find(&unreadable.event).filter(|it| !self.is_local(it.sender()))?;
         let mut claimed = None;
         if unreadable.is_hidden {
@@ -74,23 +78,49 @@ impl Graph<'_> {
             let membership = member.pdu.membership.filter(|it| visibility.admits(Some(*it), true));
             claimed = Some((member.id().clone(), membership?));
         }
-        let lacks_content =
-            event.is_message() && event.is_stripped() && self.sender_has_stayed(&event);
-        let (event, author) = (event.id().clone(), event.sender().server_name().to_owned());
-        (claimed.is_some() || lacks_content).then_some(Question {
-            event,
-            author,
+        let is_wanted = event.is_stripped() && self.is_inert(&event);
+        let mut holders = if is_wanted { self.witnesses(&event) } else { Vec::new() };
+        let author = event.sender().server_name();
+        let lacks_content = holders.iter().any(|it| it == author);
+        holders.retain(|it| it != author);
+        let ask = |server, claimed, lacks_content| Question {
+            event: event.id().clone(),
+            server,
             claimed,
             lacks_content,
-        })
+        };
+        let mut questions = Vec::from_iter(holders.into_iter().map(|it| ask(it, None, true)));
+        if claimed.is_some() || lacks_content {
+            questions.push(ask(author.to_owned(), claimed, lacks_content));
+        }
+        Some(questions)
     }
 
-    /// Otherwise its server may have missed a redaction that we have not got either.
-    fn sender_has_stayed(&self, event: &Node) -> bool {
-        let member = self.at_key(self.head.current, &StateKey::member(event.sender()));
-        let changes = member.into_iter().flat_map(|now| self.memberships_up_to(now));
-        let stay = changes.take_while(|it| it.pdu.membership == Some(Membership::Join));
-        stay.take(MAX_CHANGES_SEARCHED).any(|join| event.auth.contains(&join.no))
+    /// Servers with a member who has been joined ever since `event`. Any other may have missed a
+    /// redaction that we have not got either. Its sender's will do. Others are looked for only if
+    /// an honest server may have withheld it: for its visibility, or because we were out of the room.
+    fn witnesses(&self, event: &Node) -> Vec<OwnedServerName> {
+        let server_if_stayed = |join: Arc<Node>| {
+            let user = join.pdu.member().filter(|user| !self.is_local(user))?;
+            let changes = self.memberships_up_to(self.at_slot(self.head.current, join.slot?)?);
+            let stay = changes.take_while(|it| it.pdu.membership == Some(Membership::Join));
+            let has_stayed = stay.take(MAX_CHANGES_SEARCHED).any(|it| it.no == join.no);
+            has_stayed.then(|| user.server_name().to_owned())
+        };
+        let mut cited = event.auth.iter().map(|no| self.node(*no));
+        let own = cited.find(|it| it.pdu.member() == Some(event.sender()));
+        if let Some(author) = own.and_then(server_if_stayed) {
+            return vec![author];
+        }
+        let may_be_withheld = |state: &State| {
+            matches!(self.visibility(*state), Visibility::Invited | Visibility::Joined)
+                || self.entry().is_some_and(|rejoin| event.no < rejoin.no)
+        };
+        let Some(state) = event.states.map(|it| it.before).filter(may_be_withheld) else {
+            return Vec::new();
+        };
+        let members = (0..MAX_SLOTS_SEARCHED).filter_map(|slot| self.at_slot(state, slot));
+        members.filter_map(server_if_stayed).unique().take(MAX_WITNESSES).collect()
     }
 
     /// Goes back from a key's current value to the first that is older than `event`. The claimed

@@ -312,7 +312,7 @@ impl Graph<'_> {
 }
 
 /// Whether an event can be an auth event, which a server needs whole whatever it may see.
-fn authorises(event: &Node) -> bool {
+pub(crate) fn authorises(event: &Node) -> bool {
     event.slot.is_some_and(|slot| {
         matches!(slot, CREATE | POWER_LEVELS | JOIN_RULES)
             || matches!(event.event_type(), RoomMember | RoomThirdPartyInvite)

@@ -61,7 +61,7 @@ pub fn read_questions(
 ) -> Result<Vec<Question>> {
     let questions = read(server, view, &room, |graph| {
         let events = events.iter().take_while(|_| view.has_time());
-        Ok(events.filter_map(|event| graph.question_for_author(event, &user)).collect())
+        Ok(events.filter_map(|event| graph.questions_about(event, &user)).flatten().collect())
     });
     Ok(questions?.unwrap_or_default())
 }

@@ -1,8 +1,8 @@
 //! Gives an event that was passed on without its content that content back, when a whole copy comes.
 //!
 //! The hash proves the copy, whoever brings it. But a pruned event may have been rightly redacted, and
-//! only of those since our join can we be sure that the redaction reaches us. So older state and
-//! redactions stay. An older message does not: its author could as well have sent it whole before anyone else.
+//! only of those since our join can we be sure that the redaction reaches us. So older redactions and
+//! state in force stay. What is only read does not: its author could as well have sent it whole before anyone else.
 
 use std::sync::Arc;
 
@@ -10,7 +10,7 @@ use halyard_model::SignedEvent;
 use ruma::{EventId, events::TimelineEventType};
 
 use super::Intake;
-use crate::{Graph, Node, pdu::Pdu};
+use crate::{Graph, Node, pdu::Pdu, serve::authorises};
 
 impl Graph<'_> {
     pub(super) fn restore_original(&mut self, copy: &SignedEvent, intake: &mut Intake) {
@@ -43,8 +43,16 @@ impl Graph<'_> {
     fn may_be_restored(&self, held: &Node) -> bool {
         let is_since_our_join = || held.no > self.entry.or(self.storage.entry()).unwrap_or(0);
         !held.is_rejected()
-            && (held.is_message() || is_since_our_join() && !self.is_past(held))
+            && (self.is_inert(held) || is_since_our_join() && !self.is_past(held))
             && held.is_stripped()
+    }
+
+    /// Whether it is only read: a message, or replaced state that authorises nothing.
+    pub(crate) fn is_inert(&self, event: &Node) -> bool {
+        event.is_message()
+            || event.is_state()
+                && event.is_established()
+                && !(authorises(event) || self.is_current(event))
     }
 }
 
