@@ -19,8 +19,9 @@ Until then, a read of a gap looks for the latter itself. A new room has its row 
 
 That one turn reads every local member's joins, and a row for each event that was backfilled.
 
-0.1.0 left no such word, so its gaps are still found only by their oldest 20 events.
+0.1.0 left no such word, so its gaps are still found only by their oldest 20 events. That is a known issue. Only the events themselves name what is
+missing, so to find the rest, that one turn would have to read every event of the room, while its writers wait.
 
 ## Test
 
-`crates/store/rooms/tests/rooms/old_rooms.rs`.
+`crates/store/rooms/tests/rooms/old_rooms.rs`, where `a_side_branch_that_the_first_release_did_not_fetch_is_never_asked_for` asserts what is left.

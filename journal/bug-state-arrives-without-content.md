@@ -24,13 +24,17 @@ where the event was rightly redacted. A stripped event that is no longer in that
 The model-run test of the fixes to federation found that an earlier release sends such an event stripped as a tip, which is in
 no state that can be asked for. If its content is empty and it needs a fetch, we refuse it, and fetch it once it is cited.
 
-A room may hold such state from an earlier release. So when a transaction brings it events, a worker looks at its settings, such as
-encryption and the name, at most once an hour. If one came without its content since our join, and we know of no redaction, the sender is asked for
-its state. Other types stay empty, and so does an ACL, which then admits no sender.
+A room may hold such state from an earlier release. So when a transaction brings it events, a worker looks at its state other than
+members, at most once an hour. If a key came without its content since our join, and we know of no redaction, the sender is asked for
+its state. An empty ACL admits no sender, so each member's server whose events we refuse is asked for that, also once an hour.
+
+The sender may lack a redaction that lies in a gap here too. We then show what we would have shown if its copy had come first, and the redaction acts when
+it comes (`what_gets_its_content_back_loses_it_again_to_a_redaction_in_a_gap`).
 
 ## Test
 
-`a_setting_that_we_hold_without_its_content_is_asked_of_a_server_that_speaks` in `crates/halyard/tests/federation/dishonest.rs`,
+`a_setting_that_we_hold_without_its_content_is_asked_of_a_server_that_speaks` and
+`an_acl_that_we_hold_without_its_content_is_asked_of_a_server_that_it_refuses` in `crates/halyard/tests/federation/dishonest.rs`,
 `state_is_served_whole_whatever_the_history_visibility` and `what_began_and_ended_in_a_hidden_time_is_served_pruned` in `crates/store/rooms/tests/rooms/serving.rs`, and
 `state_that_is_fetched_without_its_content_is_fetched_again_as_state` and
 `a_tip_that_is_sent_without_its_content_waits_until_it_is_cited` in `crates/halyard/tests/federation/fetching.rs`.

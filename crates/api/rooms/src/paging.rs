@@ -92,9 +92,7 @@ impl Walk<'_> {
                 let event = &entry.event.event;
                 bytes_scanned += event.bytes();
                 let is_hidden = !reader.viewer().can_see(&entry);
-                let is_empty =
-                    event.content.as_str() == "{}" && event.unsigned.redacted_because.is_none();
-                if (is_hidden || is_empty) && !reader.ctx.is_local(&event.sender) {
+                if (is_hidden || event.is_blank()) && !reader.ctx.is_local(&event.sender) {
                     walked.unreadable.push(Unreadable { event: event.id.clone(), is_hidden });
                 }
                 if !is_hidden && wanted(event) && sieve.allows(&reader.room, event).await {

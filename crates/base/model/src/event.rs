@@ -75,6 +75,11 @@ impl Event {
         300 + parts.chain([&self.content]).map(|json| json.as_str().len()).sum::<usize>()
     }
 
+    /// It has no content and no redaction, so it may have been passed on pruned.
+    pub fn is_blank(&self) -> bool {
+        self.content.as_str() == "{}" && self.unsigned.redacted_because.is_none()
+    }
+
     /// For a reader who may not see what it replaced. What is left is how clients tell a direct chat,
     /// and an invite or a knock that was turned down, of which they may get no timeline.
     pub fn without_prev_content(mut self: Arc<Self>) -> Arc<Self> {

@@ -16,7 +16,10 @@ use futures::{StreamExt, future::ready, stream};
 use halyard_http::{Ctx, Services};
 use halyard_model::{Result, SignedEvent, StateKey};
 use halyard_peers::{Limits, Pdu};
-use halyard_protocol::rooms::{FindStripped, FindUnknown, ReceiveEvents, Source};
+use halyard_protocol::{
+    history::ReadState,
+    rooms::{FindStripped, FindUnknown, ReceiveEvents, Source},
+};
 use itertools::Itertools;
 use quick_cache::sync::Cache;
 use ruma::{
@@ -29,7 +32,7 @@ use serde_json::{Value, json, value::RawValue};
 use crate::{
     branch::Branch,
     fetch::{Fetch, unless_refused},
-    room::current_state,
+    room::{current_state, servers},
 };
 
 pub const ONE_EVENT: Limits = Limits { time: Duration::from_secs(5), response_bytes: 128 << 10 };
@@ -37,20 +40,13 @@ const AUTHORS_AT_ONCE: usize = 4;
 const REQUESTS_AN_AUTHOR: usize = 4;
 const STATES_A_BRANCH: usize = 4;
 const HISTORY_VISIBILITY: &str = "m.room.history_visibility";
-/// What a room is set to, as far as pruning leaves nothing of it.
-const SETTINGS: [&str; 8] = [
-    "m.room.avatar",
-    "m.room.canonical_alias",
-    "m.room.encryption",
-    "m.room.guest_access",
-    "m.room.name",
-    "m.room.pinned_events",
-    "m.room.tombstone",
-    "m.room.topic",
-];
+const SERVER_ACL: &str = "m.room.server_acl";
 const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(3600);
 
-static LOOKED_AT: LazyLock<Cache<OwnedRoomId, Instant>> = LazyLock::new(|| Cache::new(50_000));
+/// A server whose events were refused has a turn of its own, so that it uses up nobody else's.
+type Turn = (OwnedRoomId, Option<OwnedServerName>);
+
+static LOOKED_AT: LazyLock<Cache<Turn, Instant>> = LazyLock::new(|| Cache::new(50_000));
 
 #[derive(Deserialize, PartialEq, Eq, Hash)]
 struct Key {
@@ -137,33 +133,44 @@ pub async fn restore_state(fetch: &Fetch<'_>, branch: &mut Branch) -> Result<()>
 
 /// Now and then, asks `server` for the current state that we hold without its content, as an earlier
 /// release may have left it. It has just sent us `event`, which is the one that it is asked about.
+/// If we refused any of its events, only the ACL is looked at, which denies everyone while it is empty.
 pub fn mend_state(
     ctx: &Ctx,
     server: &ServerName,
     room: &RoomId,
     rules: &RoomVersionRules,
     event: &EventId,
+    was_refused: bool,
 ) {
-    if LOOKED_AT.get(room).is_some_and(|then| then.elapsed() < LOOK_AGAIN_AFTER) {
+    let turn = (room.to_owned(), was_refused.then(|| server.to_owned()));
+    if LOOKED_AT.get(&turn).is_some_and(|then| then.elapsed() < LOOK_AGAIN_AFTER) {
         return;
     }
-    LOOKED_AT.insert(room.into(), Instant::now());
+    LOOKED_AT.insert(turn, Instant::now());
     let (ctx, server, room) = (ctx.clone(), server.to_owned(), room.to_owned());
     let (rules, event) = (rules.clone(), event.to_owned());
     tokio::spawn(async move {
         let fetch = Fetch { services: &ctx, server, room, rules, is_news: false };
-        if let Err(error) = restore_current_state(&fetch, &event).await {
+        if let Err(error) = restore_current_state(&fetch, &event, was_refused).await {
             tracing::debug!(%error, "state that lacks its content was not restored");
         }
     });
 }
 
-async fn restore_current_state(fetch: &Fetch<'_>, event: &EventId) -> Result<()> {
+async fn restore_current_state(fetch: &Fetch<'_>, event: &EventId, only_acl: bool) -> Result<()> {
     let Fetch { services, server, room, .. } = fetch;
-    let keys = SETTINGS.map(|kind| StateKey::new(kind, "")).into();
-    let mut state = current_state(services, room, Some(keys)).await?;
-    state.retain(|it| it.content.as_str() == "{}" && it.unsigned.redacted_because.is_none());
-    if state.is_empty() {
+    let frontier = services.feed.fresh().await?;
+    let query = ReadState {
+        room: room.clone(),
+        at: frontier.position,
+        non_members: !only_acl,
+        members: false,
+        keys: Vec::from_iter(only_acl.then(|| StateKey::new(SERVER_ACL, ""))),
+        deleted: false,
+    };
+    let mut state = services.cluster.read(&frontier, query).await?.events;
+    state.retain(|it| it.is_blank());
+    if state.is_empty() || only_acl && !servers(services, room).await?.contains(server) {
         return Ok(());
     }
     let events = state.iter().map(|it| it.id.clone()).collect();

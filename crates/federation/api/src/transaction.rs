@@ -177,8 +177,8 @@ pub async fn judge(
             }
             Err(error) => return Err(error),
         };
-    if let Some(newest) = newest.filter(|_| rejected.is_empty()) {
-        mend_state(ctx, origin, &room, &rules, &newest);
+    if let Some(newest) = newest {
+        mend_state(ctx, origin, &room, &rules, &newest, !rejected.is_empty());
     }
     for (id, why) in rejected {
         tracing::debug!(%origin, %id, why, "refused an event");

@@ -49,24 +49,60 @@ async fn a_redacted_copy_is_taken_if_its_author_cannot_be_asked() -> Result<()> 
 async fn a_setting_that_we_hold_without_its_content_is_asked_of_a_server_that_speaks() -> Result<()>
 {
     let s = Stage::start(Topology::Serve).await?;
-    let room = s.far.create_room(FAY, "11", "public")?;
-    s.alice.join_via(&room, s.far.name()).await?;
-    let megolm = json!({ "algorithm": "m.megolm.v1.aes-sha2" });
-    let setting = Draft::state(FAY, "m.room.encryption", "", megolm.clone());
-    let setting = s.far.build(&room, setting).await?;
-    let hello = s.far.build(&room, Draft::message(FAY, "hello")).await?;
-    let mut copy = json!(s.far.pdu(&room, &setting).await?.json);
-    copy["content"] = json!({});
-    s.far.transaction(vec![copy, json!(s.far.pdu(&room, &hello).await?.json)], Vec::new()).await?;
+    for (kind, key, content) in [
+        ("m.room.encryption", "", json!({ "algorithm": "m.megolm.v1.aes-sha2" })),
+        ("org.example.widget", "board", json!({ "size": 3 })),
+    ] {
+        let room = s.far.create_room(FAY, "11", "public")?;
+        s.alice.join_via(&room, s.far.name()).await?;
+        let setting = s.far.build(&room, Draft::state(FAY, kind, key, content.clone())).await?;
+        let hello = s.far.build(&room, Draft::message(FAY, "hello")).await?;
+        let mut copy = json!(s.far.pdu(&room, &setting).await?.json);
+        copy["content"] = json!({});
+        let hello = json!(s.far.pdu(&room, &hello).await?.json);
+        s.far.transaction(vec![copy, hello], Vec::new()).await?;
 
-    let path = format!("/rooms/{}/state/m.room.encryption/", escape(&room));
+        let path = format!("/rooms/{}/state/{kind}/{key}", escape(&room));
+        let restored = async {
+            while s.alice.get(&path).await? != content {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+            anyhow::Ok(())
+        };
+        tokio::time::timeout(Duration::from_secs(60), restored).await??;
+    }
+    Ok(())
+}
+
+/// An ACL without its content denies every server, and the first that is asked cannot mend it.
+#[tokio::test]
+async fn an_acl_that_we_hold_without_its_content_is_asked_of_a_server_that_it_refuses() -> Result<()>
+{
+    let s = Stage::start(Topology::Serve).await?;
+    let room = s.far.create_room(FAY, "11", "public")?;
+    s.near.build(&room, Draft::join(NED)).await?;
+    s.alice.join_via(&room, s.far.name()).await?;
+    let open = json!({ "allow": ["*"] });
+    let acl = s.far.build(&room, Draft::state(FAY, "m.room.server_acl", "", open.clone())).await?;
+    let hello = s.far.build(&room, Draft::message(FAY, "hello")).await?;
+    let mut copy = json!(s.far.pdu(&room, &acl).await?.json);
+    copy["content"] = json!({});
+    s.far.answer(&format!("/v1/state/{room}"), json!({ "pdus": [copy], "auth_chain": [] }));
+    s.far.transaction(vec![copy, json!(s.far.pdu(&room, &hello).await?.json)], Vec::new()).await?;
+    let path = format!("/rooms/{}/state/m.room.server_acl/", escape(&room));
+    assert_eq!(s.alice.get(&path).await?, json!({}));
+
+    let refused = s.near.build(&room, Draft::message(NED, "refused")).await?;
+    s.near.transaction(vec![json!(s.near.pdu(&room, &refused).await?.json)], Vec::new()).await?;
     let restored = async {
-        while s.alice.get(&path).await? != megolm {
+        while s.alice.get(&path).await? != open {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
-        Ok(())
+        anyhow::Ok(())
     };
-    tokio::time::timeout(Duration::from_secs(60), restored).await?
+    tokio::time::timeout(Duration::from_secs(60), restored).await??;
+    s.near.send(&room, Draft::message(NED, "heard")).await?;
+    s.alice.get(&format!("/rooms/{}/event/{}", escape(&room), escape(&refused))).await.map(drop)
 }
 
 #[tokio::test]

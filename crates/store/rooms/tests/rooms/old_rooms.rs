@@ -1,11 +1,13 @@
 //! Rooms that were joined before our way in and the missing parents were recorded.
 
+use halyard_graph::Caveats;
 use halyard_partition::Table;
 use halyard_protocol::rooms::{ReadGap, Source};
 use ruma::{OwnedRoomId, RoomVersionId::V11};
 
 use crate::*;
 
+const CAVEATS: Table<(OwnedRoomId, OwnedEventId), Caveats> = Table::new(75);
 const ENTRIES: Table<(OwnedRoomId,), u32> = Table::new(190);
 const MISSING: Table<(OwnedRoomId, OwnedEventId), OwnedEventId> = Table::new(191);
 
@@ -45,8 +47,8 @@ fn a_walk_stops_at_a_join_that_an_earlier_release_made() {
 }
 
 /// `fork <- {aside, 30 messages} <- merge <- join`, where a page of history had all but `aside`.
-#[test]
-fn a_side_branch_that_an_earlier_release_did_not_fetch_is_asked_for() {
+/// Returns the join's position and `aside`.
+fn without_side_branch() -> (Scene, Position, OwnedEventId) {
     let mut scene = Scene::outside(V11);
     let fork = scene.history.last();
     let aside = scene.history.append(message(BOB, "aside"));
@@ -61,10 +63,31 @@ fn a_side_branch_that_an_earlier_release_did_not_fetch_is_asked_for() {
     [&page[0], &merge].into_iter().for_each(|id| scene.history.bridge_gap(&mut request, id));
     scene.receive(ReceiveEvents { source: Source::Backfill(join), ..request });
     scene.drop_newer_rows();
+    (scene, position, aside)
+}
 
+#[test]
+fn a_side_branch_that_an_earlier_release_did_not_fetch_is_asked_for() {
+    let (mut scene, position, aside) = without_side_branch();
     for _ in ["before any new event", "after one"] {
         let open = scene.partition.read(ReadGap { room: scene.history.room.clone(), position });
         assert!(open.unwrap().contains_key(&aside));
         scene.remote(message(BOB, "news"));
     }
+}
+
+/// Disk format 2 left no word with missing parents. This is a known issue, so the test must fail
+/// once they are found.
+#[test]
+fn a_side_branch_that_the_first_release_did_not_fetch_is_never_asked_for() {
+    let (mut scene, position, aside) = without_side_branch();
+    let room = scene.history.room.clone();
+    let dropped = scene.partition.transact(room.as_str(), |txn| {
+        CAVEATS.clear(txn, (&room,));
+        Ok(())
+    });
+    dropped.unwrap();
+    scene.commit();
+    scene.remote(message(BOB, "news"));
+    assert!(!scene.partition.read(ReadGap { room, position }).unwrap().contains_key(&aside));
 }

@@ -76,3 +76,19 @@ fn what_was_or_may_have_been_redacted_stays_so() {
     scene.receive(scene.claiming(&before_us, &before_us));
     assert!(scene.is_redacted(&said) && scene.is_redacted(&before_us));
 }
+
+/// `topic <- redaction <- hello`, where we lack the redaction, and so does whoever has the whole topic.
+#[test]
+fn what_gets_its_content_back_loses_it_again_to_a_redaction_in_a_gap() {
+    let (mut scene, _) = Scene::joined(V11);
+    let topic = scene.push_stripped(setting(ADMIN, "topic", json!({"topic": "abuse"})));
+    let redaction = scene.history.append(redaction(ADMIN, &topic));
+    let hello = scene.history.append(message(BOB, "hello"));
+    scene.receive(scene.claiming(&hello, &hello));
+    scene.push(&[&topic]);
+    assert!(!scene.is_redacted(&topic));
+    let commit = scene.push(&[&redaction]).unwrap();
+    assert_eq!(commit.deltas[0].new.as_ref().unwrap().content, Json::empty_object());
+    scene.push(&[&topic]);
+    assert!(scene.is_redacted(&topic));
+}
