@@ -3,7 +3,7 @@
 use halyard_model::{Error, Hint, Json, Result};
 use halyard_partition::{Builder, Job, Table, Txn, View};
 use halyard_protocol::errands::{
-    AddErrand, Errand, ListErrands, Load, ReadErrand, SettleErrand, runner,
+    AddErrand, Errand, ListErrands, Load, ReadErrand, SettleErrand, Task, runner,
 };
 use ruma::MilliSecondsSinceUnixEpoch;
 use serde::{Deserialize, Serialize};
@@ -46,10 +46,27 @@ fn add_within_limits(txn: &mut Txn, AddErrand { errand, items }: AddErrand) -> R
     if items.len() > 1 {
         txn.need_time()?;
     }
-    if !add(txn, errand, &items).fits() {
+    let mut load = add(txn, errand.clone(), &items);
+    if !load.fits() && errand.task == Task::Refetch {
+        txn.need_time()?;
+        load = drop_middle(txn, &errand, load, &items);
+    }
+    if !load.fits() {
         return Err(Error::too_large("too much is waiting already"));
     }
     Ok(())
+}
+
+/// Keeps the older half, and `newest`. A server's events build on its earlier ones, so the walk back
+/// from those finds the rest.
+fn drop_middle(txn: &mut Txn, errand: &Errand, load: Load, newest: &[Json]) -> Load {
+    let (held, mut bytes) = (ITEMS.scan(txn, key(errand)).map(|row| row.value), 0);
+    let older = Vec::from_iter(held.take(load.items as usize / 2).take_while(|item| {
+        bytes += item.as_str().len() as u64;
+        bytes <= load.bytes / 2
+    }));
+    end(txn, errand);
+    append(txn, errand, Load { items: 0, bytes: 0, ..load }, &[&older, newest].concat())
 }
 
 pub fn add(txn: &mut Txn, errand: Errand, items: &[Json]) -> Load {

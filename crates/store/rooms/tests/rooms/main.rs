@@ -7,6 +7,7 @@ mod local;
 mod old_rooms;
 mod originals;
 mod readers;
+mod refetch;
 mod remote;
 mod serving;
 mod waiting;
