@@ -1,7 +1,8 @@
 """A member who has come back pages through history in its order, although a message crossed their first join.
 
-Ann (a.test) and Cy (c.test) share a room. c.test is cut off, and Cy says something. Bob (b.test) joins, speaks and leaves. The link
-heals, Ann speaks, and Bob rejoins and scrolls back. His `/messages` must begin with the room's creation.
+Ann (a.test) and Cy (c.test) share a room. c.test is cut off, and Cy says something. Ann says more than a page of history holds.
+Bob (b.test) joins, speaks and leaves. The link heals, Ann speaks, and Bob rejoins and scrolls back. His `/messages` must begin with the
+room's creation.
 `--control`: Cy says nothing.
 """
 
@@ -20,6 +21,8 @@ async def case() -> str | None:
         net.cut("b.test", "c.test")
         if not CONTROL:
             await say(cy, room, "aside")
+        for number in range(110):
+            await say(ann, room, str(number))
         await join(bob, room, "a.test")
         await say(bob, room, "first stay")
         await act(bob, room, "leave")
@@ -30,7 +33,7 @@ async def case() -> str | None:
         await join(bob, room, "a.test")
         await history(bob, room)
         listed = [it["content"].get("body") or it["content"].get("membership") or it["type"] for it in await history(bob, room)]
-        return None if listed[0] == "m.room.create" else f"Bob's /messages, oldest first: {listed}"
+        return None if listed[0] == "m.room.create" else f"Bob's /messages, oldest first: {listed[:3]} ... {listed[-15:]}"
 
 
 main(case)

@@ -289,7 +289,16 @@ pub struct ReadGap {
 }
 request!(Query ReadGap by room -> HashMap<OwnedEventId, OwnedEventId>);
 
-/// What the authors of these events, which `user` cannot read, could settle.
+/// The same for the gaps before that one whose commits are deeper than `depth`, oldest first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadEarlierGaps {
+    pub room: OwnedRoomId,
+    pub position: Position,
+    pub depth: u64,
+}
+request!(Query ReadEarlierGaps by room -> Vec<HashMap<OwnedEventId, OwnedEventId>>);
+
+/// What other servers could settle of these events, which `user` cannot read.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadQuestions {
     pub room: OwnedRoomId,

@@ -11,7 +11,7 @@ use halyard_http::Services;
 use halyard_identity::rules_of;
 use halyard_model::{Error, Position, Result};
 use halyard_peers::Pdu;
-use halyard_protocol::rooms::{FindUnknown, ReadGap, Source};
+use halyard_protocol::rooms::{FindUnknown, Moment, ReadEarlierGaps, ReadGap, Source};
 use quick_cache::sync::Cache;
 use ruma::{OwnedEventId, OwnedServerName, RoomId, api::federation::backfill::get_backfill};
 use serde_json::value::RawValue;
@@ -37,6 +37,7 @@ const ASK_ANOTHER_AFTER: Duration = Duration::from_secs(2);
 /// Until then a page with pruned events waits for the servers that were asked before its own. What we
 /// store pruned may stay so. Clients commonly give up after 30 s.
 const TAKE_PRUNED_AFTER: Duration = Duration::from_secs(20);
+const MAX_EARLIER_TIME: Duration = Duration::from_secs(5);
 
 /// The servers that have given no page since they were last asked for one, each with that time.
 static SILENT: LazyLock<Cache<OwnedServerName, Instant>> = LazyLock::new(|| Cache::new(10_000));
@@ -73,12 +74,12 @@ pub async fn backfill(services: &Services, room: &RoomId, gap: Position) -> Resu
         let is_due = |turn: &usize, page: &mut Page| {
             awaited.first().is_none_or(|first| first > turn)
                 || began.elapsed() >= TAKE_PRUNED_AFTER
-                || !page.events.iter().any(|event| Pdu::is_pruned(event))
+                || !has_pruned(&page.events)
         };
         let due = pages.extract_if(.., is_due).next();
         let filled = if let Some((_, page)) = due {
             tried += 1;
-            fill(page, &open).await
+            fill(page, gap, &open).await
         } else {
             if pages.is_empty()
                 && let Some((turn, server)) = servers.next()
@@ -115,24 +116,70 @@ async fn ask<'a>(
 ) -> Result<Page<'a>> {
     let rules = rules_of(&admit(services, room, &server).await?)?;
     let permit = services.peers.fetch_permit(&server).await;
-    let from = open.keys().take(PARENTS_A_REQUEST).cloned().collect();
-    // A full page, however few the client wants, since each page costs a fetch of state.
-    let request = get_backfill::v1::Request::new(room.into(), from, MAX_BACKFILL_EVENTS.into());
-    SILENT.insert(server.clone(), Instant::now());
-    let events = services.peers.send(&server, request).await?.pdus;
-    SILENT.remove(&server);
     let fetch = Fetch { services, server, room: room.into(), rules, is_news: false };
+    SILENT.insert(fetch.server.clone(), Instant::now());
+    let events = page_behind(&fetch, open).await?;
+    SILENT.remove(&fetch.server);
     Ok(Page { fetch, events, _permit: permit })
 }
 
-async fn fill(Page { fetch, events, _permit }: Page<'_>, open: &Open) -> Result<()> {
-    let child = open.values().next().ok_or_else(nothing)?;
+async fn page_behind(fetch: &Fetch<'_>, open: &Open) -> Result<Vec<Box<RawValue>>> {
+    let from = open.keys().take(PARENTS_A_REQUEST).cloned().collect();
+    // A full page, however few the client wants, since each page costs a fetch of state.
+    let request =
+        get_backfill::v1::Request::new(fetch.room.clone(), from, MAX_BACKFILL_EVENTS.into());
+    Ok(fetch.services.peers.send(&fetch.server, request).await?.pdus)
+}
+
+/// A side branch can lead round what we hold into an earlier gap, whose history would then be listed in
+/// this one. So the earlier gaps that the page reaches under get a page first, and its walk ends at that.
+async fn fill(Page { fetch, events, _permit }: Page<'_>, gap: Position, open: &Open) -> Result<()> {
+    let mut branch = gather(&fetch, open, events.clone()).await?;
+    let moments = branch.events().filter_map(|event| event.signed.pdu.parse::<Moment>().ok());
+    let depth = moments.map(|it| it.depth).min().unwrap_or(u64::MAX);
+    let query = ReadEarlierGaps { room: fetch.room.clone(), position: gap, depth };
+    let earlier = fetch.services.read(query).await?;
+    if !earlier.is_empty() {
+        let may_be_pruned = has_pruned(&events);
+        let filling = async {
+            for open in &earlier {
+                if let Err(error) = fill_earlier(&fetch, open, may_be_pruned).await {
+                    tracing::debug!(%error, "an earlier gap got no page");
+                }
+            }
+        };
+        // Only the order is at stake.
+        let _ = timeout(MAX_EARLIER_TIME, filling).await;
+        branch = gather(&fetch, open, events).await?;
+    }
+    commit(&fetch, open, branch).await
+}
+
+/// A page `may_be_pruned` once the servers ahead of this one have had their turn.
+async fn fill_earlier(fetch: &Fetch<'_>, open: &Open, may_be_pruned: bool) -> Result<()> {
+    let page = page_behind(fetch, open).await?;
+    if !may_be_pruned && has_pruned(&page) {
+        return Err(nothing());
+    }
+    commit(fetch, open, gather(fetch, open, page).await?).await
+}
+
+async fn gather(fetch: &Fetch<'_>, open: &Open, page: Vec<Box<RawValue>>) -> Result<Branch> {
     let mut branch = Branch::behind(open.clone());
-    fetch.extend(&mut branch, events).await?;
+    fetch.extend(&mut branch, page).await?;
+    Ok(branch)
+}
+
+async fn commit(fetch: &Fetch<'_>, open: &Open, mut branch: Branch) -> Result<()> {
+    let child = open.values().next().ok_or_else(nothing)?;
     fetch.commit(&mut branch, Source::Backfill(child.clone())).await?;
     let (room, events) = (fetch.room.clone(), open.keys().cloned().collect());
     let left = fetch.services.read(FindUnknown { room, events, as_parents: true }).await?;
     if left.len() == open.len() { Err(nothing()) } else { Ok(()) }
+}
+
+fn has_pruned(page: &[Box<RawValue>]) -> bool {
+    page.iter().any(|event| Pdu::is_pruned(event))
 }
 
 fn nothing() -> Error {

@@ -459,6 +459,29 @@ async fn what_a_leaver_wrote_is_asked_of_a_server_that_has_stayed() -> Result<()
     Ok(())
 }
 
+/// `early <- {aside, just before <- join <- stay <- leave} <- merged <- rejoin`. A long stay fills
+/// the rejoin's first page.
+#[tokio::test]
+async fn history_from_before_a_first_stay_is_not_fetched_into_the_gap_after_it() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    for length in [1, 110] {
+        let room = s.far.create_room(FAY, "12", "public")?;
+        let mut said = chat(&s, &room, "early", 2).await?;
+        let fork = s.far.tips(&room)?;
+        said.extend(chat(&s, &room, "just before", 1).await?);
+        s.alice.join_via(&room, s.far.name()).await?;
+        said.extend(chat(&s, &room, "stay", length).await?);
+        s.far.deliver(&room, &s.far.tips(&room)?).await?;
+        leave(&s, &s.alice, &room).await?;
+        s.far.build(&room, Draft::message(FAY, "aside").after(fork)).await?;
+        s.far.build(&room, Draft::message(FAY, "merged")).await?;
+        s.alice.join_via(&room, s.far.name()).await?;
+        said.extend(["aside".into(), "merged".into()]);
+        assert_eq!(history(&s.alice, &room, 30).await?, said);
+    }
+    Ok(())
+}
+
 /// `question <- {three messages <- join, answer <- thanks}`, where the short side comes last.
 #[tokio::test]
 async fn the_other_side_of_a_split_is_listed_after_its_parent_in_fetched_history() -> Result<()> {

@@ -2,7 +2,7 @@
 
 pub mod survey;
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use halyard_graph::Server;
 use halyard_history::{read_event, read_timeline};
@@ -10,7 +10,7 @@ use halyard_model::{Cursor, Result};
 use halyard_partition::View;
 use halyard_protocol::{
     history::{ReadEvent, ReadTimeline},
-    rooms::{FindStripped, Question, ReadGap, ReadQuestions},
+    rooms::{FindStripped, Question, ReadEarlierGaps, ReadGap, ReadQuestions},
 };
 use ruma::OwnedEventId;
 
@@ -52,6 +52,26 @@ pub fn read_gap(
         Ok(())
     })?;
     Ok(open)
+}
+
+pub fn read_earlier_gaps(
+    server: &Server,
+    view: &View,
+    ReadEarlierGaps { room, position, depth }: ReadEarlierGaps,
+) -> Result<Vec<HashMap<OwnedEventId, OwnedEventId>>> {
+    let mut gaps = BTreeMap::<_, HashMap<_, _>>::new();
+    read(server, view, &room, |graph| {
+        let rows = MISSING.scan(view, (&room,)).take(MAX_ROWS_READ);
+        for row in rows.filter(|row| graph.depth(&row.value) > Some(depth)) {
+            let query = ReadEvent { room: room.clone(), event: row.value.clone() };
+            let listed = read_event(view, query)?.map(|it| it.cursor.position);
+            if let Some(gap) = listed.filter(|gap| *gap < position) {
+                gaps.entry(gap).or_default().insert(row.key.1, row.value);
+            }
+        }
+        Ok(())
+    })?;
+    Ok(gaps.into_values().collect())
 }
 
 pub fn read_questions(

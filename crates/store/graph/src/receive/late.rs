@@ -187,6 +187,10 @@ impl Graph<'_> {
         parent.orphans.iter().find_map(|orphan| Some(listed(held(*orphan)?)?.id().clone()))
     }
 
+    pub fn depth(&self, id: &EventId) -> Option<u64> {
+        Some(self.find(id)?.pdu.fields.depth)
+    }
+
     /// The parents of an event that have no place in the graph.
     pub fn missing_parents(&self, id: &EventId) -> Vec<OwnedEventId> {
         let mut parents =
