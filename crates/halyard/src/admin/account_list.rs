@@ -50,6 +50,10 @@ impl Column {
 
 impl AccountList {
     pub fn parse(text: &str) -> Result<Self> {
+        let doubtful = (1..).zip(lines_of(text)).filter(|(_, line)| is_comment_or_row(line));
+        let advice =
+            "It may be a comment or an account. Put # before a comment, or quotes around the name";
+        let doubtful = doubtful.map(|(number, _)| (number, Err(Error::invalid_param(advice))));
         let text = &without_comments(text);
         if text.trim_start().starts_with(['[', '{']) {
             match json_entries(text) {
@@ -79,15 +83,29 @@ impl AccountList {
             };
             Some((number, entry))
         };
-        Ok(Self { header, entries: lines.iter().filter_map(entry).collect() })
+        let entries = lines.iter().filter_map(entry).merge_by(doubtful, |a, b| a.0 < b.0);
+        Ok(Self { header, entries: entries.collect() })
     }
 }
 
 /// Every line keeps its number. A Markdown fence is taken for a comment.
 fn without_comments(text: &str) -> String {
     let is_comment = |line: &str| ["#", "//", "```"].iter().any(|it| line.trim().starts_with(it));
-    let lines = text.lines().flat_map(|line| line.split('\r'));
-    lines.map(|line| if is_comment(line) { "" } else { line }).join("\n")
+    lines_of(text).map(|line| if is_comment(line) { "" } else { line }).join("\n")
+}
+
+fn lines_of(text: &str) -> impl Iterator<Item = &str> {
+    text.lines().flat_map(|line| line.split('\r'))
+}
+
+fn may_be_name(cell: &str) -> bool {
+    cell.chars().all(|it| it.is_ascii_alphanumeric() || "._=-/+".contains(it))
+}
+
+/// A name may begin with `//`.
+fn is_comment_or_row(line: &str) -> bool {
+    let first = line.trim_start().split_once(DELIMITERS).map(|(cell, _)| cell.trim_end());
+    first.is_some_and(|cell| cell.starts_with("//") && may_be_name(cell))
 }
 
 fn is_json(line: &str) -> bool {
@@ -98,7 +116,16 @@ fn is_json(line: &str) -> bool {
 fn is_decoration(line: &str) -> bool {
     let is_count = line.starts_with('(') && (line.ends_with(" rows)") || line == "(1 row)");
     let is_hint = line.len() == 5 && line.starts_with("sep=");
-    is_count || is_hint || !line.contains(char::is_alphanumeric)
+    is_count || is_hint || !(line.contains(char::is_alphanumeric) || is_name_of_signs(line))
+}
+
+/// Such as `-_-`. What could be a rule is a name only beside an empty cell.
+fn is_name_of_signs(line: &str) -> bool {
+    let cells = line.split(DELIMITERS).map(|cell| cell.trim().trim_matches('"'));
+    cells.filter(|cell| !cell.is_empty()).exactly_one().is_ok_and(|cell| {
+        let is_rule = cell.chars().all_equal() || cell.chars().all(|it| "-=+".contains(it));
+        may_be_name(cell) && (!is_rule || line.contains([',', ';']))
+    })
 }
 
 fn delimiter(line: &str) -> Option<char> {
@@ -300,6 +327,14 @@ mod tests {
         for text in above.iter().map(String::as_str).chain(["Name\nuser\nwim"]) {
             assert!(read(text)[0].starts_with("1 M_INVALID_PARAM"), "{text}");
         }
+    }
+
+    #[test]
+    fn a_name_is_not_taken_for_a_rule_or_a_comment() {
+        assert_eq!(read("name,hash\n-_-,\n---,\n\"//a\",$a"), ["2 -_-  ", "3 ---  ", "4 //a $a "]);
+        assert_eq!(read("=====\n._.\n...\n| --- |\n+--+--+\n//staff"), ["2 ._.  IMPORTED"]);
+        let lines = read("name,hash\n// staff, 2026\n//ann,$a\nzed,");
+        assert!(lines[0].starts_with("3 M_INVALID_PARAM") && lines[1..] == ["4 zed  "]);
     }
 
     #[test]
