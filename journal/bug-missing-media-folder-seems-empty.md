@@ -6,15 +6,22 @@ Found by a model-run test.
 
 With the folder gone from under a running node, downloads got 404, and uploads were acknowledged into a new folder in its place.
 
+The model-run test of operations broke the first fix, which looked only for the folder's path. An empty mount point passed for the folder. A link
+that was pointed elsewhere was still followed to its old end. A link to a disk that was away kept the node from starting. And a missing bucket
+seemed empty.
+
 ## Cause
 
 A missing folder gives the same error as a missing file, and a write creates all the folders above its file.
 
 ## Fix
 
-The folder is looked for before each write, and before a file is called absent. Without it the answer is 503. A node that starts still
-creates it, and an empty mount point cannot be told from a new folder.
+The folder is there if it has `files/`, and is looked up afresh for each read and write. Otherwise the answer is 503, as it is for
+`NoSuchBucket`. A node notes in its data directory that it has created the folder, and does not create it again. A link that leads nowhere
+stops no start.
+
+A node that only serves clients has no data directory. If it starts on an empty mount point, it cannot tell that from a new folder.
 
 ## Test
 
-`a_folder_that_is_missing_fails_until_it_is_back` in `crates/api/media/src/shelf.rs`.
+`a_folder_that_is_missing_fails_until_it_is_back` and the two tests after it, in `crates/api/media/src/shelf.rs`.

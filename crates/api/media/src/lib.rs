@@ -5,6 +5,7 @@
 
 mod download;
 mod file;
+mod folder;
 mod intake;
 mod multipart;
 mod permits;
@@ -14,6 +15,7 @@ mod shelf;
 mod thumbnails;
 mod upload;
 
+pub use folder::create_folder_once;
 use halyard_http::Routes;
 pub use picture::{Size, shrink_standard_input};
 pub use shelf::{Bucket, Place};

@@ -3,16 +3,15 @@
 //! An object is one line of JSON with the file's label, length and checksum, and then the file. So
 //! one write stores it whole, and a copy of the objects needs nothing from the cluster.
 
-use std::{fs, path::PathBuf, sync::Arc, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
-use anyhow::Context;
 use bytes::Bytes;
 use crc32fast::Hasher;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use halyard_model::{Error, Result};
 use object_store::{
     GetOptions, ObjectStore, ObjectStoreExt, PutPayload, RetryConfig, aws::AmazonS3Builder,
-    local::LocalFileSystem, path::Path,
+    path::Path,
 };
 use serde::{Deserialize, Serialize};
 use tokio::{sync::Semaphore, task::spawn_blocking};
@@ -20,6 +19,7 @@ use tokio::{sync::Semaphore, task::spawn_blocking};
 use crate::{
     Size,
     file::{File, Label, MediaId},
+    folder,
     permits::wait_for,
 };
 
@@ -29,6 +29,7 @@ const PIECE_BYTES: u64 = 512 << 10;
 const DISK_RESERVE_BYTES: u64 = 1 << 30;
 /// A folder that hangs holds no more than these of the threads that logins and disks need too.
 const FOLDER_THREADS: usize = 64;
+const NO_BUCKET: &str = "<Code>NoSuchBucket</Code>";
 const RETRY_TIME: Duration = Duration::from_secs(10);
 
 pub enum Place {
@@ -47,9 +48,14 @@ pub struct Bucket {
 
 #[derive(Clone)]
 pub struct Shelf {
-    objects: Arc<dyn ObjectStore>,
-    folder: Option<PathBuf>,
+    home: Home,
     threads: Arc<Semaphore>,
+}
+
+#[derive(Clone)]
+enum Home {
+    Folder(PathBuf),
+    Bucket(Arc<dyn ObjectStore>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -95,15 +101,7 @@ impl Shelf {
     pub fn open(place: Place) -> anyhow::Result<Self> {
         let threads = Arc::new(Semaphore::new(FOLDER_THREADS));
         match place {
-            Place::Folder(folder) => {
-                let create = || {
-                    fs::create_dir_all(&folder)?;
-                    fs::File::open(folder.join(".."))?.sync_all()
-                };
-                create().with_context(|| format!("cannot create {}", folder.display()))?;
-                let objects = LocalFileSystem::new_with_prefix(&folder)?.with_fsync(true);
-                Ok(Self { objects: Arc::new(objects), folder: Some(folder), threads })
-            }
+            Place::Folder(folder) => Ok(Self { home: Home::Folder(folder), threads }),
             Place::Bucket(Bucket { name, region, endpoint, access_key_id, secret_key }) => {
                 let retry =
                     RetryConfig { max_retries: 3, retry_timeout: RETRY_TIME, ..Default::default() };
@@ -121,7 +119,7 @@ impl Shelf {
                         .with_allow_http(endpoint.starts_with("http://"))
                         .with_endpoint(endpoint);
                 }
-                Ok(Self { objects: Arc::new(bucket.build()?), folder: None, threads })
+                Ok(Self { home: Home::Bucket(Arc::new(bucket.build()?)), threads })
             }
         }
     }
@@ -132,21 +130,26 @@ impl Shelf {
         work: impl FnOnce(Self) -> F,
     ) -> Result<T> {
         let work = work(self.clone());
-        if self.folder.is_none() {
+        if self.folder().is_none() {
             return work.await;
         }
         let permit = wait_for(self.threads.clone()).await?;
         tokio::spawn(work.map(|outcome| (outcome, permit).0)).await.map_err(failed)?
     }
 
-    /// Without it every file would seem absent, and a write would begin a second folder.
-    async fn require_folder(&self) -> Result<()> {
-        let Some(folder) = self.folder.clone() else { return Ok(()) };
-        let look = move || match fs::metadata(&folder) {
-            Ok(_) => Ok(()),
-            Err(error) => Err(failed(format!("{}: {error}", folder.display()))),
-        };
-        spawn_blocking(look).await.map_err(failed)?
+    /// Fails while the folder is away. Every file would seem absent, and a write would begin a second folder.
+    async fn objects(&self) -> Result<Arc<dyn ObjectStore>> {
+        match self.home.clone() {
+            Home::Bucket(objects) => Ok(objects),
+            Home::Folder(path) => {
+                let opened = spawn_blocking(move || folder::open(&path)).await.map_err(failed)?;
+                Ok(Arc::new(opened.map_err(failed)?))
+            }
+        }
+    }
+
+    fn folder(&self) -> Option<&PathBuf> {
+        if let Home::Folder(folder) = &self.home { Some(folder) } else { None }
     }
 
     /// Returns once the file would survive a loss of power.
@@ -155,8 +158,8 @@ impl Shelf {
     }
 
     async fn write(self, path: Path, label: Label, bytes: Bytes) -> Result<()> {
-        self.require_folder().await?;
-        let measure = || self.folder.and_then(|it| rustix::fs::statvfs(&it).ok());
+        let folder = self.folder().cloned();
+        let measure = || folder.and_then(|it| rustix::fs::statvfs(&it).ok());
         if let Some(disk) = spawn_blocking(measure).await.map_err(failed)?
             && disk.f_bavail * disk.f_frsize < DISK_RESERVE_BYTES + bytes.len() as u64
         {
@@ -174,7 +177,7 @@ impl Shelf {
         let heading = heading.await.map_err(failed)?;
         let line = serde_json::to_string(&heading).expect("a label is text") + "\n";
         let object = PutPayload::from_iter([line.into(), bytes]);
-        self.objects.put(&path, object).await.map(drop).map_err(failed)
+        self.objects().await?.put(&path, object).await.map(drop).map_err(failed)
     }
 
     /// A file that is damaged gives an error, at the latest in place of its last piece.
@@ -200,12 +203,16 @@ impl Shelf {
 
     async fn read(self, path: Path) -> Result<Stored> {
         let first = GetOptions::new().with_range(Some(0..PIECE_BYTES));
-        let found = match self.objects.get_opts(&path, first).await {
+        let objects = self.objects().await?;
+        let found = match objects.get_opts(&path, first).await {
             Ok(found) => found,
-            Err(object_store::Error::NotFound { .. }) => {
-                return self.require_folder().await.map(|()| Stored::Absent);
+            // The library keeps only the text of a bucket's answer.
+            Err(error @ object_store::Error::NotFound { .. })
+                if !error.to_string().contains(NO_BUCKET) =>
+            {
+                return self.objects().await.map(|_| Stored::Absent);
             }
-            Err(_) if self.is_emptied(&path).await => return Ok(Stored::Damaged),
+            Err(_) if self.is_emptied(&*objects, &path).await => return Ok(Stored::Damaged),
             Err(error) => return Err(failed(error)),
         };
         let end = found.meta.size;
@@ -225,8 +232,9 @@ impl Shelf {
         let starts = stream::iter((PIECE_BYTES..end).step_by(PIECE_BYTES as usize));
         let rest = starts.then(move |start| {
             let (shelf, path, stop) = (self.clone(), path.clone(), start + PIECE_BYTES);
-            let read = move |shelf: Self| async move {
-                let piece = shelf.objects.get_range(&path, start..end.min(stop)).await;
+            let objects = objects.clone();
+            let read = move |_| async move {
+                let piece = objects.get_range(&path, start..end.min(stop)).await;
                 Ok((piece.map_err(failed)?, stop))
             };
             async move { shelf.within_limit(read).await }
@@ -241,8 +249,8 @@ impl Shelf {
     }
 
     /// No range can be read of such a file.
-    async fn is_emptied(&self, path: &Path) -> bool {
-        self.folder.is_some() && self.objects.head(path).await.is_ok_and(|file| file.size == 0)
+    async fn is_emptied(&self, objects: &dyn ObjectStore, path: &Path) -> bool {
+        self.folder().is_some() && objects.head(path).await.is_ok_and(|file| file.size == 0)
     }
 }
 
@@ -258,26 +266,76 @@ fn failed(cause: impl std::fmt::Display) -> Error {
 
 #[cfg(test)]
 mod tests {
+    use std::{fs, os::unix::fs::symlink};
+
+    use axum::{
+        Router,
+        http::{StatusCode, Uri},
+    };
     use rustix::fs::{CWD, FileType, Mode, mknodat};
-    use tokio::{runtime::Builder, time::timeout};
+    use tokio::{net::TcpListener, runtime::Builder, time::timeout};
 
     use super::*;
+    use crate::create_folder_once;
 
     #[tokio::test]
     async fn a_folder_that_is_missing_fails_until_it_is_back() {
         let (dir, id) = (tempfile::tempdir().unwrap(), MediaId::random());
         let (folder, away) = (dir.path().join("media"), dir.path().join("away"));
+        let start = || create_folder_once(&folder, Some(&dir.path().join("note"))).unwrap();
+        start();
         let shelf = Shelf::open(Place::Folder(folder.clone())).unwrap();
         let (path, label) = (path(&id, None), Label::new(None, None));
         shelf.put(&path, &label, "kept".into()).await.unwrap();
 
         fs::rename(&folder, &away).unwrap();
-        assert!(matches!(shelf.file(&id).await, Err(Error::Unavailable(_))));
-        assert!(matches!(shelf.put(&path, &label, "".into()).await, Err(Error::Unavailable(_))));
+        // Nothing, an empty mount point, and that after a restart.
+        for then in [&(|| ()) as &dyn Fn(), &|| fs::create_dir(&folder).unwrap(), &start] {
+            then();
+            assert!(matches!(shelf.file(&id).await, Err(Error::Unavailable(_))));
+            let written = shelf.put(&path, &label, "".into()).await;
+            assert!(matches!(written, Err(Error::Unavailable(_))));
+        }
 
         fs::rename(&away, &folder).unwrap();
         assert_eq!(shelf.file(&id).await.unwrap().unwrap().length, 4);
         assert!(shelf.file(&MediaId::random()).await.unwrap().is_none());
+    }
+
+    #[tokio::test]
+    async fn a_link_is_followed_to_where_it_leads_now_and_may_lead_nowhere_at_a_start() {
+        let (dir, id) = (tempfile::tempdir().unwrap(), MediaId::random());
+        let [link, disk, larger] = ["media", "disk", "larger"].map(|it| dir.path().join(it));
+        fs::create_dir(&disk).unwrap();
+        symlink(&disk, &link).unwrap();
+        create_folder_once(&link, None).unwrap();
+        let shelf = Shelf::open(Place::Folder(link.clone())).unwrap();
+        shelf.put(&path(&id, None), &Label::new(None, None), "kept".into()).await.unwrap();
+
+        fs::rename(&disk, &larger).unwrap();
+        create_folder_once(&link, None).unwrap();
+        assert!(matches!(shelf.file(&id).await, Err(Error::Unavailable(_))));
+        fs::remove_file(&link).and_then(|()| symlink(&larger, &link)).unwrap();
+        assert_eq!(shelf.file(&id).await.unwrap().unwrap().length, 4);
+    }
+
+    #[tokio::test]
+    async fn a_missing_bucket_is_not_a_missing_file() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        let answer = async |uri: Uri| {
+            let lacking = if uri.path().starts_with("/gone/") { "Bucket" } else { "Key" };
+            (StatusCode::NOT_FOUND, format!("<Error><Code>NoSuch{lacking}</Code></Error>"))
+        };
+        tokio::spawn(axum::serve(listener, Router::new().fallback(answer)).into_future());
+        let look_in = async |name: &str| {
+            let [name, region, access_key_id, secret_key] = [name, "r", "a", "s"].map(String::from);
+            let endpoint = Some(endpoint.clone());
+            let bucket = Bucket { name, region, endpoint, access_key_id, secret_key };
+            Shelf::open(Place::Bucket(bucket)).unwrap().file(&MediaId::random()).await
+        };
+        assert!(matches!(look_in("there").await, Ok(None)));
+        assert!(matches!(look_in("gone").await, Err(Error::Unavailable(_))));
     }
 
     /// Opening a pipe hangs until it has a writer.

@@ -1,0 +1,49 @@
+//! Tells the folder for files from whatever stands in its place while its disk is away.
+//!
+//! The folder is there if it has `files/`, which an empty mount point lacks.
+
+use std::{
+    fs,
+    io::{self, Write},
+    os::unix::ffi::OsStrExt,
+    path::Path,
+};
+
+use anyhow::Context;
+use object_store::local::LocalFileSystem;
+
+const FILES: &str = "files";
+
+/// Creates the folder, unless the file `note` says that this was done before. It may then be away.
+pub fn create_folder_once(folder: &Path, note: Option<&Path>) -> anyhow::Result<()> {
+    let name = folder.as_os_str().as_bytes();
+    if note.is_some_and(|note| fs::read(note).is_ok_and(|noted| noted == name)) {
+        return Ok(());
+    }
+    // It was made once, and leads to a disk that is away.
+    if folder.is_symlink() && !folder.exists() {
+        return Ok(());
+    }
+    let create = || {
+        fs::create_dir_all(folder.join(FILES))?;
+        [folder, &folder.join("..")].into_iter().try_for_each(|it| fs::File::open(it)?.sync_all())
+    };
+    create().with_context(|| format!("cannot create {}", folder.display()))?;
+    // A full disk must not stop the start.
+    if let Some(note) = note
+        && let Err(error) = fs::File::create(note).and_then(|mut file| file.write_all(name))
+    {
+        tracing::warn!(%error, "cannot write {}", note.display());
+    }
+    Ok(())
+}
+
+/// The folder where its path leads now, since a link may have been pointed elsewhere.
+pub fn open(folder: &Path) -> io::Result<LocalFileSystem> {
+    let files = folder.join(FILES);
+    fs::metadata(&files).map_err(|error| {
+        let advice = "Bring its disk back, or create it to begin without the files";
+        io::Error::other(format!("{}: {error}. {advice}", files.display()))
+    })?;
+    Ok(LocalFileSystem::new_with_prefix(folder)?.with_fsync(true))
+}
