@@ -16,4 +16,4 @@ When history is lost, forcing too goes by the clock, unless the disks are furthe
 
 ## Test
 
-`a_disk_of_a_restored_cluster_is_set_aside_after_empty_stores_were_forced` in `crates/halyard/tests/operations/lost_history.rs`.
+`a_disk_of_a_restored_cluster_is_set_aside_after_empty_stores_were_forced` in `crates/halyard/tests/operations/lost_history/forcing.rs`.

@@ -20,4 +20,4 @@ Any node of such a group that is down during the command is rebuilt when it retu
 
 ## Test
 
-`a_newer_disk_that_returns_after_forcing_is_set_aside` in `crates/halyard/tests/operations/lost_history.rs`.
+`a_newer_disk_that_returns_after_forcing_is_set_aside` in `crates/halyard/tests/operations/lost_history/forcing.rs`.

@@ -28,6 +28,6 @@ Letting two overrule a rival would do the same for two old copies against the on
 ## Test
 
 `a_disk_that_lags_does_not_return_to_a_group_that_is_known_to_have_lost_history` in `crates/base/replica/src/recovery.rs`, and
-`a_disk_that_lags_stays_out_of_the_old_history_also_when_that_restarts` in `crates/halyard/tests/operations/lost_history.rs`.
+`a_disk_that_lags_stays_out_of_the_old_history_also_when_that_restarts` in `crates/halyard/tests/operations/lost_history/returning.rs`.
 `newer_disks_wait_for_a_right_one_that_lagged_and_started_with_two_old_ones` in `crates/base/replica/tests/groups/rivals.rs` asserts the
 case that is left.

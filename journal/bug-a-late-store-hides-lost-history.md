@@ -21,5 +21,5 @@ while some partition has no copy running, or only one that lags, its writers wai
 
 ## Test
 
-`a_store_that_is_late_does_not_let_the_others_take_writes_on_old_disks` and its neighbour in `crates/halyard/tests/operations/lost_history.rs`, and
+`a_store_that_is_late_does_not_let_the_others_take_writes_on_old_disks` and its neighbour in `crates/halyard/tests/operations/lost_history/doubt.rs`, and
 `a_partition_is_waited_for_until_some_copy_of_it_is_whole` in `crates/log/src/doubts.rs`.

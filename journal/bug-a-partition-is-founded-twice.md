@@ -26,4 +26,4 @@ sync node makes one as it starts.
 
 `an_old_log_has_no_partition_founded_a_second_time`, `a_log_from_before_a_partitions_first_commit_does_not_found_it_again` and
 `stores_that_are_all_empty_found_no_partition_again_unless_they_are_forced` in
-`crates/halyard/tests/operations/lost_history.rs`.
+`crates/halyard/tests/operations/lost_history/noticing.rs`.

@@ -33,5 +33,5 @@ copy, and a restart must keep the keys. The runbook says to back such a copy up 
 ## Test
 
 `a_restore_gives_out_no_key_twice_and_has_the_device_upload_new_ones` in `crates/halyard/tests/operations/backups.rs`, and
-`forcing_gives_out_no_one_time_key_whose_claim_it_gave_up` and `and_keeps_them_if_it_loses_nothing` in `lost_history.rs` beside it.
+`forcing_gives_out_no_one_time_key_whose_claim_it_gave_up` and `and_keeps_them_if_it_loses_nothing` in `lost_history/one_time_keys.rs` beside it.
 `known_issues/operator/rollback_gives_one_time_key_again.py` and `forcing_gives_key_again.py` beside it show what is left.

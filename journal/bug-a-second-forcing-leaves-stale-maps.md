@@ -16,4 +16,4 @@ It first leaps by the clock, as it already did for an empty log.
 
 ## Test
 
-`nodes_that_run_on_follow_the_map_of_a_log_that_went_back_past_a_forcing` in `crates/halyard/tests/operations/lost_history.rs`.
+`nodes_that_run_on_follow_the_map_of_a_log_that_went_back_past_a_forcing` in `crates/halyard/tests/operations/lost_history/forcing.rs`.

@@ -18,4 +18,4 @@ majority without them all. Otherwise the operator must first put the nodes on di
 
 ## Test
 
-`forcing_is_refused_if_the_nodes_that_it_leaves_behind_are_needed_elsewhere` in `crates/halyard/tests/operations/lost_history.rs`.
+`forcing_is_refused_if_the_nodes_that_it_leaves_behind_are_needed_elsewhere` in `crates/halyard/tests/operations/lost_history/forcing.rs`.

@@ -33,5 +33,5 @@ It costs a starting replica one more call to each peer. The calls between nodes 
 ## Test
 
 `newer_disks_that_return_to_the_stores_one_at_a_time_are_kept`, its two neighbours and
-`forcing_between_two_histories_keeps_the_one_that_most_copies_hold` in `crates/halyard/tests/operations/lost_history.rs`, and
+`forcing_between_two_histories_keeps_the_one_that_most_copies_hold` in `crates/halyard/tests/operations/lost_history/`, and
 `crates/base/replica/tests/groups/rivals.rs`.

@@ -23,6 +23,6 @@ member, which would not show it while that is still on its old disk. Following t
 
 ## Test
 
-`two_stores_catch_up_with_a_third_that_runs_on_and_knows_of_a_loss` in `crates/halyard/tests/operations/lost_history.rs`.
+`two_stores_catch_up_with_a_third_that_runs_on_and_knows_of_a_loss` in `crates/halyard/tests/operations/lost_history/returning.rs`.
 `a_disk_that_ends_in_an_unacknowledged_entry_waits_for_a_peer_that_knows_of_a_loss` in `crates/base/replica/tests/groups/rivals.rs` asserts
 the case that is left.

@@ -25,7 +25,7 @@ commit had waited for room and was never acknowledged, so no rule serves both. T
 whose wait would otherwise stop all the others.
 
 **Tests.** `no_read_misses_the_last_commit_that_a_log_lost_and_has_yet_to_order_again` and the three tests after it, in
-`crates/halyard/tests/operations/lost_history.rs`. `a_read_misses_the_last_commit_of_a_log_that_went_back_and_is_full`, in
+`crates/halyard/tests/operations/lost_history/last_commits.rs`. `a_read_misses_the_last_commit_of_a_log_that_went_back_and_is_full`, in
 `full_disks.rs` beside it, asserts what is left.
 
 ## A snapshot of memory

@@ -25,4 +25,4 @@ last that came up. Past those 10 s, [one whole copy](bug-a-late-store-hides-lost
 ## Test
 
 `no_partition_takes_writes_on_stores_that_were_rolled_back` and `no_partition_takes_writes_under_a_log_that_was_rolled_back` in
-`crates/halyard/tests/operations/lost_history.rs`.
+`crates/halyard/tests/operations/lost_history/doubt.rs`.

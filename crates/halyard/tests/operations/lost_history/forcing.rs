@@ -1,0 +1,122 @@
+//! Which of two histories a forced recovery keeps, and what becomes of the other.
+
+use std::fs;
+
+use anyhow::Result;
+use halyard::{config::Config, node::DISK_FAILED};
+use halyard_log::recovery::Suspend;
+
+use super::{FORCE, SYNC, copy_disks, count, swap_disks, until_all_are_ready};
+use crate::{
+    load::Load,
+    site::{LOGS, STORES, Site, assert_refused},
+};
+
+#[tokio::test]
+async fn a_disk_of_a_restored_cluster_is_set_aside_after_empty_stores_were_forced() -> Result<()> {
+    let all = [&LOGS[..1], &STORES, &SYNC].concat();
+    let mut site = Site::of(&all).await?;
+    Load::new(&site.homeserver).await?;
+    site.admin("backup backup").await?;
+    site.kill(&all).await?;
+    fs::remove_dir_all(site.path("data"))?;
+    site.admin("restore backup").await?;
+    site.start(&all)?;
+    site.settle().await?;
+    STORES.iter().try_for_each(|node| fs::create_dir(site.path(node)))?;
+    swap_disks(&mut site, &STORES).await?;
+    site.until("status", "the log has ordered commits that are missing from partition-").await?;
+    site.admin(FORCE).await?;
+    site.settle().await?;
+
+    swap_disks(&mut site, &STORES[..1]).await?;
+    assert_eq!(site.ended(STORES[0]).await?.code(), Some(DISK_FAILED));
+    site.start(&STORES[..1])?;
+    site.settle().await.map(drop)
+}
+
+#[tokio::test]
+async fn a_newer_disk_that_returns_after_forcing_is_set_aside() -> Result<()> {
+    let mut site = Site::of(&[&LOGS[..1], &STORES, &SYNC].concat()).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    copy_disks(&mut site, &STORES).await?;
+    count(&mut load, 2).await?;
+    swap_disks(&mut site, &STORES).await?;
+    site.until("status", "history is lost").await?;
+    site.admin(FORCE).await?;
+    load.take_reset().await?;
+    load.step().await?;
+
+    swap_disks(&mut site, &STORES[..1]).await?;
+    assert_eq!(site.ended(STORES[0]).await?.code(), Some(DISK_FAILED));
+    site.start(&STORES[..1])?;
+    load.during(site.settle()).await?;
+    assert!(site.data(STORES[0]).join("set-aside-1").exists());
+    Ok(())
+}
+
+#[tokio::test]
+async fn forcing_between_two_histories_keeps_the_one_that_most_copies_hold() -> Result<()> {
+    let mut site = Site::of(&[&LOGS[..1], &STORES, &SYNC].concat()).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    copy_disks(&mut site, &STORES).await?;
+    count(&mut load, 2).await?;
+    let said = load.said();
+    swap_disks(&mut site, &STORES).await?;
+    site.until("status", "history is lost").await?;
+    swap_disks(&mut site, &STORES[..2]).await?;
+    for node in &STORES[..2] {
+        site.until("status", &format!("{node} holds another history than store-3 of")).await?;
+    }
+
+    site.admin(FORCE).await?;
+    load.take_reset().await?;
+    assert_eq!(load.said(), said);
+    assert_eq!(site.ended(STORES[2]).await?.code(), Some(DISK_FAILED));
+    load.step().await
+}
+
+/// Each partition has a majority, but each of several stores is left out of one, and would set
+/// its whole database aside.
+#[tokio::test]
+async fn forcing_is_refused_if_the_nodes_that_it_leaves_behind_are_needed_elsewhere() -> Result<()>
+{
+    let stores = [&STORES[..], &["store-4"]].concat();
+    let mut site = Site::of(&[&LOGS[..1], &stores, &SYNC].concat()).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    copy_disks(&mut site, &stores).await?;
+    count(&mut load, 2).await?;
+    swap_disks(&mut site, &stores).await?;
+    site.until("status", "history is lost").await?;
+    until_all_are_ready(&site).await?;
+    swap_disks(&mut site, &stores[..2]).await?;
+    for node in &stores[..2] {
+        site.until("status", &format!("{node} holds another history")).await?;
+    }
+    assert_refused(site.admin(FORCE).await, "would set their databases aside");
+
+    swap_disks(&mut site, &stores[2..]).await?;
+    site.settle().await?;
+    load.step().await
+}
+
+#[tokio::test]
+async fn nodes_that_run_on_follow_the_map_of_a_log_that_went_back_past_a_forcing() -> Result<()> {
+    let mut site = Site::of(&["log-1", "store-1", "sync-1"]).await?;
+    copy_disks(&mut site, &LOGS[..1]).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    let config = Config::load(&site.config("log-1"))?;
+    // The store may not hear of the last, and from a single one the map would soon catch up.
+    for _ in 0..3 {
+        config.network("operator")?.call(&config.log_addresses()[0], Suspend).await?;
+        site.until(FORCE, "new epoch").await?;
+    }
+    swap_disks(&mut site, &LOGS[..1]).await?;
+    site.until(FORCE, "new epoch").await?;
+    load.take_reset().await?;
+
+    site.replan(&STORES[1..], &[]).await?;
+    site.start(&STORES[1..])?;
+    site.admin("drain store-1").await?;
+    site.settle().await.map(drop)
+}
