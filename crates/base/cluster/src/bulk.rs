@@ -11,6 +11,7 @@ impl Cluster {
     /// Gives each command's success or refusal, in order. After an error any of them may have taken
     /// effect, or may yet.
     pub async fn import<C: Import>(&self, commands: Vec<C>) -> Result<Vec<Result<()>>> {
+        self.refuse_after_loss().await?;
         let ask = async |partition, commands| {
             self.links().ask_leader(partition, Imports { partition, commands }).await?.reply
         };

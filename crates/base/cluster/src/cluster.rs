@@ -6,8 +6,8 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use halyard_exchange::{Mark, Partitions};
 use halyard_model::{
-    ClusterMap, Commit, CommitNo, Error, Frontier, Node, Parcel, PartitionId, Record, Result, Seen,
-    TypingRecord,
+    ClusterMap, Commit, CommitNo, Error, Frontier, Node, Parcel, PartitionId, Record, ReignKind,
+    Result, Seen, TypingRecord,
 };
 use halyard_protocol::{Command, Disorder, Owned, Query, Stamp, Write};
 use halyard_wire::Network;
@@ -99,6 +99,7 @@ impl Cluster {
     pub async fn write<C: Command>(&self, command: C) -> Result<C::Reply> {
         let partition = self.0.links.map.borrow().partition_of(command.owner());
         self.0.throttle.check(partition, || command.claim())?;
+        self.refuse_after_loss().await?;
         let (request, stamp) = (halyard_protocol::new_request_id(), stamps::current());
         let attempt = |settles| {
             let write = Write { partition, request, settles, stamp, command: command.clone() };
@@ -117,6 +118,20 @@ impl Cluster {
             return reply;
         }
         attempt(true).await?.reply.map_err(Error::in_doubt)
+    }
+
+    /// A log that has lost history orders nothing. A commit that waited for it would pass for one
+    /// that it has lost, and so stop its partition's reads.
+    pub(crate) async fn refuse_after_loss(&self) -> Result<()> {
+        let is_after_loss = |log: &Frontier| log.reign_kind() == ReignKind::AfterLoss;
+        let seems_so = is_after_loss(&self.0.links.exchange.tail().borrow().frontier);
+        // The feed may have stalled since.
+        if seems_so && is_after_loss(&*Box::pin(self.frontier()).await?) {
+            return Err(Error::unavailable(
+                "history is lost, so the log takes no writes. See \"History is lost\" in the runbook",
+            ));
+        }
+        Ok(())
     }
 
     /// Asks any replica of the owner's partition, as of `frontier`.

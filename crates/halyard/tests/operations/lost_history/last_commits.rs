@@ -76,19 +76,28 @@ async fn nor_does_one_that_a_follower_answers_under_stores_that_run_on() -> Resu
     eventually("the worker listens", is_not_answered).await
 }
 
-#[tokio::test]
-async fn reads_go_on_when_the_log_restarts_while_a_partition_has_no_copy_up() -> Result<()> {
+/// With the stores of a partition that are no majority of Ann's, and a name that belongs to it.
+async fn site_with_a_partition_apart() -> Result<(Site, Vec<&'static str>, String)> {
     let stores = [&STORES[..], &["store-4", "store-5", "store-6"]].concat();
-    let mut site = Site::of(&[&LOGS[..1], &stores, &SYNC].concat()).await?;
+    let site = Site::of(&[&LOGS[..1], &stores, &SYNC].concat()).await?;
     let status = site.settle().await?;
     let holders = |nth: usize| {
         let replicas = &status["groups"][1 + nth]["replicas"];
         Vec::from_iter(stores.iter().copied().filter(|store| !replicas[store].is_null()))
     };
     let map = ClusterMap { partitions: vec![Default::default(); 4], ..Default::default() };
-    let own = holders(usize::from(map.partition_of(&format!("@ann:{SERVER}")).0));
+    let holders_of = |name: &str| holders(map.partition_of(&format!("@{name}:{SERVER}")).0.into());
+    let own = holders_of("ann");
     let spares_her = |dead: &Vec<&str>| own.iter().filter(|store| dead.contains(store)).count() < 2;
-    let dead = (0..4).map(holders).find(spares_her).context("no partition is apart from hers")?;
+    let mut names = (0..1000).map(|number| format!("user{number}"));
+    let name = names.find(|name| spares_her(&holders_of(name)));
+    let name = name.context("no partition is apart from hers")?;
+    Ok((site, holders_of(&name), name))
+}
+
+#[tokio::test]
+async fn reads_go_on_when_the_log_restarts_while_a_partition_has_no_copy_up() -> Result<()> {
+    let (mut site, dead, _) = site_with_a_partition_apart().await?;
     let ann = site.homeserver.register("ann").await?;
     site.kill(&[&dead, &LOGS[..1]].concat()).await?;
     site.start(&LOGS[..1])?;
@@ -105,4 +114,29 @@ async fn nor_does_one_while_a_loss_elsewhere_keeps_it_from_being_ordered() -> Re
         Ok(reply.body.to_string().contains("history is lost"))
     };
     eventually("the refusal names the loss", is_refused).await
+}
+
+#[tokio::test]
+async fn a_write_that_is_refused_for_a_loss_elsewhere_stops_no_read() -> Result<()> {
+    let (mut site, old, name) = site_with_a_partition_apart().await?;
+    let ann = site.homeserver.register("ann").await?;
+    copy_disks(&mut site, &old).await?;
+    site.homeserver.register(&name).await?;
+    let path = format!("/user/{}/account_data/last", ann.user_id);
+    ann.put(&path, json!({ "is_kept": true })).await?;
+    site.kill(&LOGS[..1]).await?;
+    swap_disks(&mut site, &old).await?;
+    site.start(&LOGS[..1])?;
+    site.until("status", "history is lost").await?;
+    timeout(PATIENCE, ann.get(&path)).await??;
+
+    let body = json!({});
+    let write = timeout(Duration::from_secs(5), ann.request_once(Method::PUT, &path, Some(&body)));
+    ensure!(!matches!(write.await, Ok(Ok(reply)) if reply.status != 503), "it was not refused");
+    let read = timeout(PATIENCE, ann.get(&path)).await.context("her reads have stopped")??;
+    assert_eq!(read, json!({ "is_kept": true }));
+
+    swap_disks(&mut site, &old).await?;
+    site.settle().await?;
+    timeout(PATIENCE, ann.put(&path, body)).await?.map(drop)
 }
