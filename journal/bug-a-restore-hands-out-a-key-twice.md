@@ -17,15 +17,19 @@ fallback key serves until then. The cost is that a device without one cannot be 
 
 The fault check's judge used to allow a second claim after a restore, and no longer does.
 
-A later model-run test got a key twice after forcing onto old disks. If forcing finds a partition short of what the log ordered, the log
-now keeps the position at which it went on. A claim then uses up every key from before that position, and gives none of them. The device
-hears that it has none left only then. A forced recovery that loses nothing keeps the keys, and leaves that position as it is. A mark in
-the epoch's number was tried first. It could not say when the loss was, so every later forcing dropped all keys.
+Later model-run tests got a key twice after forcing onto old disks. The log now keeps the position at which it went on from a loss. That is
+when a partition is short of the log, when the log is empty or short of a partition, and when the command has seen any other sign, such as a worker
+that is ahead. An old log cannot vouch for the stores, and may have forgotten an earlier loss. Workers show a count from before that position as
+zero, and the device's next upload or claim uses up the keys behind it. A forced recovery that finds no loss keeps the keys, and leaves that position
+as it is. A mark in the epoch's number was tried first. It could not say when the loss was, so every later forcing dropped all keys.
 
-A key is still given twice if the log is empty or as old as the stores, since nothing then shows that they are short. Two old disks of
-three, with the third gone, are just as they would be had the third been lost on the day of the copy. Dropping the keys at every forcing
-was built and taken back: after the usual one, which loses nothing, each device was told that it had keys, and none could be claimed.
-A rule that also zeroes the counts at once would close this, at the price of every key at every forcing. It has not been built.
+## What is left
+
+A key is still given twice if two equally old disks of three are forced, and the third is gone. Take two clusters whose nodes stop with the same
+disks. In one the third machine dies then. In the other all three run on, a key is claimed, the third dies and the two go back. Forcing gets the
+same disks from both, and so treats that key alike. Keeping it breaks Once in the second. Dropping it breaks Forced recovery in the first, which is
+the usual case, and a device that is offline and has no fallback key could be sent no new session. Dropping the keys at every forcing was built and
+taken back for that reason.
 
 A key was also given twice when the one disk of `serve` went back to a copy, and that has no fix. The disk is just as after a restart on the day of the
 copy, and a restart must keep the keys. The runbook says to back such a copy up and restore it.
@@ -33,5 +37,5 @@ copy, and a restart must keep the keys. The runbook says to back such a copy up 
 ## Test
 
 `a_restore_gives_out_no_key_twice_and_has_the_device_upload_new_ones` in `crates/halyard/tests/operations/backups.rs`, and
-`forcing_gives_out_no_one_time_key_whose_claim_it_gave_up` and `and_keeps_them_if_it_loses_nothing` in `lost_history/one_time_keys.rs` beside it.
+`forcing_gives_out_no_one_time_key_whose_claim_it_gave_up` and the three tests after it in `lost_history/one_time_keys.rs` beside it.
 `known_issues/operator/rollback_gives_one_time_key_again.py` and `forcing_gives_key_again.py` beside it show what is left.

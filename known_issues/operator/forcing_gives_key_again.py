@@ -1,12 +1,10 @@
 """A claimed one-time key is not given out again after a forced recovery.
 
-Ann uploads two one-time keys, and the store's disk is copied. Bob claims one. The store goes back to its copy and the log
-starts without its volume, so the status says that history is lost. The operator forces recovery, and Cat claims a key.
-With `--all-roles` three machines go back instead, of which one is gone for good. With `--control` the log keeps its disks.
+Ann uploads two one-time keys, and the disks of two machines of three are copied. Bob claims one. The two go back to their copies,
+and the third is gone for good. The operator forces recovery, and Cat claims a key. With `--control` the two keep their disks.
 """
 
 import asyncio
-import sys
 
 from ops import CONTROL, patiently, run, sites
 from promises.client import Device
@@ -18,10 +16,9 @@ async def claim(user: Device, of: Device) -> list[str]:
 
 
 async def main() -> list[str]:
-    is_mixed = "--all-roles" in sys.argv
-    names, old = (["node-1", "node-2", "node-3"], ["node-1", "node-2"]) if is_mixed else (["log-1", "store-1", "sync-1"], ["store-1"])
+    old = ["node-1", "node-2"]
     async with sites() as (site,):
-        await site.launch(*names)
+        await site.launch(*old, "node-3")
         ann, bob, cat = [await site.user(name) for name in ("ann", "bob", "cat")]
         await ann.must("POST", "/keys/upload", ann.identity() | {"one_time_keys": {"curve25519:a": "A", "curve25519:b": "B"}})
         await site.stop()
@@ -30,11 +27,9 @@ async def main() -> list[str]:
         await site.in_order()
         first = await claim(bob, ann)
         await site.stop()
-        if not (is_mixed and CONTROL):
+        if not CONTROL:
             site.roll_back(*old)
-        if not is_mixed and not CONTROL:
-            site.wipe("log-1")
-        site.start(*(old if is_mixed else names))
+        site.start(*old)
         await asyncio.sleep(5)
         await site.must("force-recovery", "--accept-lost-writes")
         return [f"{key} was given to Bob and to Cat" for key in await claim(cat, ann) if key in first]

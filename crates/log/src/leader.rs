@@ -27,7 +27,7 @@ use tokio::time::timeout;
 use crate::{
     machine::{Entry, LogMachine, Sealed},
     notices::Notices,
-    recovery::{Progress, version_by_clock},
+    recovery::{Renew, version_by_clock},
 };
 
 const QUORUM_WAIT: Duration = Duration::from_secs(1);
@@ -167,13 +167,14 @@ impl Leader {
         self.frontier().accepts(&record).then_some(record)
     }
 
-    pub async fn renew(&self, partitions: Vec<Progress>) -> Result<(), Declined> {
+    pub async fn renew(&self, Renew { partitions, is_loss_known }: Renew) -> Result<(), Declined> {
         let leadership = self.leadership()?;
         if partitions.len() != self.frontier().partitions.len() {
             return Err(Declined::Failed(Error::invalid_param("a renewal needs every partition")));
         }
         self.propose(leadership, Entry::Leap(version_by_clock())).await?;
-        self.propose(leadership, Entry::Renew(Epoch(rand::random()), partitions)).await.map(drop)
+        let entry = if is_loss_known { Entry::RenewAfterLoss } else { Entry::Renew };
+        self.propose(leadership, entry(Epoch(rand::random()), partitions)).await.map(drop)
     }
 
     /// Entries are ordered as they are given here, whenever their futures run.

@@ -19,7 +19,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::sync::watch;
 
-use crate::recovery::{Progress, renewed};
+use crate::recovery::{Progress, Renew, renewed};
 
 /// The epoch and the position.
 const HEAD_KEY: &[u8] = b"h";
@@ -51,6 +51,8 @@ pub enum Entry {
     Remap(MapChange),
     /// Raises the version of a sealed log's map to at least this.
     Leap(u64),
+    /// Like [`Self::Renew`], when some disks are known to have gone back.
+    RenewAfterLoss(Epoch, Vec<Progress>),
 }
 
 /// An append was refused.
@@ -127,6 +129,7 @@ impl Machine for LogMachine {
 
     fn apply(&mut self, _term: u64, entry: Entry, batch: &mut Batch) -> io::Result<Self::Outcome> {
         let is_sealed = self.is_sealed.load(Ordering::SeqCst);
+        let is_loss_known = matches!(entry, Entry::RenewAfterLoss(..));
         match (entry, &mut self.frontier) {
             (Entry::Append(_), _) if is_sealed => return Ok(Err(Sealed)),
             (Entry::Append(records), Some(frontier)) => {
@@ -144,8 +147,11 @@ impl Machine for LogMachine {
                 self.replace(frontier, batch)?;
             }
             (Entry::Seal(epoch), Some(frontier)) if epoch == frontier.epoch => self.seal(batch),
-            (Entry::Renew(epoch, partitions), Some(frontier)) if is_sealed => {
-                let frontier = renewed(frontier, epoch, partitions);
+            (
+                Entry::Renew(epoch, partitions) | Entry::RenewAfterLoss(epoch, partitions),
+                Some(frontier),
+            ) if is_sealed => {
+                let frontier = renewed(frontier, epoch, Renew { partitions, is_loss_known });
                 self.replace(frontier, batch)?;
                 batch.delete(SEAL_KEY);
                 self.is_sealed.store(false, Ordering::SeqCst);

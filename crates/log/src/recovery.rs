@@ -38,10 +38,15 @@ impl Message for Suspend {
     type Reply = ();
 }
 
-/// Reopens a sealed log in a new epoch. It has one entry for each partition, read from a
-/// leadership that began after the seal, since an earlier one may remember lost positions.
+/// Reopens a sealed log in a new epoch.
 #[derive(Serialize, Deserialize)]
-pub struct Renew(pub Vec<Progress>);
+pub struct Renew {
+    /// One for each, read from a leadership that began after the seal, since an earlier one may
+    /// remember lost positions.
+    pub partitions: Vec<Progress>,
+    /// Some node has shown that disks went back, which those of the log and the partitions may not.
+    pub is_loss_known: bool,
+}
 
 impl Message for Renew {
     const NAME: &'static str = "log.Renew";
@@ -79,8 +84,14 @@ pub(crate) fn replacement(map: &ClusterMap) -> Frontier {
 
 /// Orders exactly the commits that the partitions hold. Each keeps its position if either side
 /// knows it, and otherwise comes after every position that either side knows.
-pub(crate) fn renewed(old: &Frontier, epoch: Epoch, partitions: Vec<Progress>) -> Frontier {
-    let is_short = partitions.iter().zip(&old.partitions).any(|(held, it)| held.commit < it.commit);
+pub(crate) fn renewed(old: &Frontier, epoch: Epoch, renew: Renew) -> Frontier {
+    let Renew { partitions, is_loss_known } = renew;
+    // A log that went back cannot say that the partitions did not.
+    let differs = |(held, logged): (&Progress, &Arc<Ordered>)| {
+        let recorded = held.positions.last().copied().unwrap_or_default().0;
+        !(recorded..=held.commit).contains(&logged.commit)
+    };
+    let may_be_short = is_loss_known || partitions.iter().zip(&old.partitions).any(differs);
     let recorded = partitions.iter().flat_map(|it| &it.positions).map(|(_, position)| *position);
     let mut newest = recorded.fold(old.position, Position::max);
     let order = |(Progress { commit, mut positions }, logged): (Progress, &Arc<Ordered>)| {
@@ -98,7 +109,7 @@ pub(crate) fn renewed(old: &Frontier, epoch: Epoch, partitions: Vec<Progress>) -
     };
     let partitions = partitions.into_iter().zip(&old.partitions).map(order).collect();
     let map = ClusterMap { version: old.map.version + MAP_VERSION_LEAP, ..(*old.map).clone() };
-    let whole_since = if is_short { newest.next() } else { old.whole_since };
+    let whole_since = if may_be_short { newest.next() } else { old.whole_since };
     let (map, reigns) = (Arc::new(map), Arc::default());
     Frontier { epoch, position: newest, partitions, map, reigns, whole_since }
 }
@@ -115,44 +126,52 @@ mod tests {
         Arc::new(Ordered { commit: CommitNo(commit), unrecorded })
     }
 
-    fn assert_renews(at: u64, log: [Side; 2], held: [Side; 2], newest: u64, expected: [Side; 2]) {
+    /// Returns whether anything may have been lost.
+    fn assert_renews(
+        at: u64,
+        log: [Side; 2],
+        held: [Side; 2],
+        newest: u64,
+        expected: [Side; 2],
+    ) -> bool {
         let (position, partitions) = (Position(at), log.map(ordered).into());
         let old = Frontier { position, partitions, ..Frontier::new(Epoch(1), Arc::default()) };
         let held = held
             .map(ordered)
             .map(|it| Progress { commit: it.commit, positions: it.unrecorded.clone() });
-        let new = renewed(&old, Epoch(2), held.into());
+        let new = renewed(&old, Epoch(2), Renew { partitions: held.into(), is_loss_known: false });
         assert_eq!(
-            (new.position, new.partitions),
+            (new.position, new.partitions.clone()),
             (Position(newest), expected.map(ordered).into())
         );
+        new.may_have_lost_after(new.position)
     }
 
     #[test]
     fn when_nothing_was_lost_every_commit_keeps_its_position() {
         let log: [Side; 2] = [(3, &[(2, 2), (3, 4)]), (1, &[(1, 3)])];
         let expected: [Side; 2] = [(3, &[(1, 1), (2, 2), (3, 4)]), (1, &[(1, 3)])];
-        assert_renews(4, log, [(3, &[(1, 1)]), (1, &[])], 4, expected);
+        assert!(!assert_renews(4, log, [(3, &[(1, 1)]), (1, &[])], 4, expected));
     }
 
     #[test]
     fn commits_that_a_partition_lost_are_no_longer_ordered() {
         let log: [Side; 2] = [(9, &[(9, 20)]), (5, &[(5, 19)])];
         let expected: [Side; 2] = [(4, &[(3, 7), (4, 21)]), (0, &[])];
-        assert_renews(20, log, [(4, &[(3, 7)]), (0, &[])], 21, expected);
+        assert!(assert_renews(20, log, [(4, &[(3, 7)]), (0, &[])], 21, expected));
     }
 
     #[test]
     fn positions_that_the_log_lost_are_not_given_twice() {
         let log: [Side; 2] = [(1, &[(1, 1)]), (1, &[(1, 2)])];
         let expected: [Side; 2] = [(2, &[(1, 1), (2, 31)]), (8, &[(7, 30), (8, 32)])];
-        assert_renews(2, log, [(2, &[]), (8, &[(7, 30)])], 32, expected);
+        assert!(assert_renews(2, log, [(2, &[]), (8, &[(7, 30)])], 32, expected));
     }
 
     #[test]
     fn positions_stay_in_the_order_of_their_commits() {
         let log: [Side; 2] = [(3, &[(3, 9)]), (0, &[])];
         let expected: [Side; 2] = [(3, &[(1, 1), (2, 10), (3, 11)]), (0, &[])];
-        assert_renews(9, log, [(3, &[(1, 1)]), (0, &[])], 11, expected);
+        assert!(!assert_renews(9, log, [(3, &[(1, 1)]), (0, &[])], 11, expected));
     }
 }

@@ -23,7 +23,7 @@ pub fn register(network: &Network, leader: &Arc<Leader>, keeper: &Arc<Keeper>) {
         frontier: leader.frontier(),
     });
     serve(network, leader, async |leader, Suspend| leader.suspend());
-    serve(network, leader, async |leader, Renew(partitions)| leader.renew(partitions).await);
+    serve(network, leader, async |leader, renew: Renew| leader.renew(renew).await);
     let audits = Arc::new(Audits::new(network, leader.clone()));
     serve(network, &audits, async |audits, AuditAll| audits.of_all().await);
     serve(network, keeper, async |keeper, heartbeat: Heartbeat| keeper.hear(heartbeat));

@@ -59,7 +59,7 @@ pub struct Frontier {
     pub map: Arc<ClusterMap>,
     /// Where each of the epoch's reigns began, oldest first.
     pub reigns: Arc<[(Position, NonZeroU32)]>,
-    /// The first position after the last forced recovery that gave up ordered commits, or zero.
+    /// The first position after the last forced recovery that found disks gone back, or zero.
     pub whole_since: Position,
 }
 

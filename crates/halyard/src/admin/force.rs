@@ -87,7 +87,7 @@ pub async fn run(remote: &Remote, is_accepted: bool) -> Result<()> {
     let least = (!lost.is_empty() || survey.is_sealed).then(|| Generation::by_clock().next());
     let forcing = Forcing { remote, left_out: &left_out, least, generations: Mutex::default() };
     let ended = persist(async || forcing.seal().await).await.context("cannot seal the log")?;
-    persist(async || forcing.renew(ended).await)
+    persist(async || forcing.renew(ended, !lost.is_empty()).await)
         .await
         .context("the log stays sealed until this is run again, or a backup is restored")?;
     ensure!(
@@ -277,7 +277,7 @@ impl Forcing<'_> {
         bail!("the log has no leader")
     }
 
-    async fn renew(&self, ended: Epoch) -> Result<()> {
+    async fn renew(&self, ended: Epoch, is_loss_known: bool) -> Result<()> {
         let remote = self.remote;
         let survey = &remote.survey().await?;
         let leader = |group| {
@@ -313,8 +313,8 @@ impl Forcing<'_> {
             let stock = remote.call(leader(group)?, TakeStock(group)).await?;
             stock.with_context(|| format!("{group} changed its leader"))
         });
-        let stocks = join_all(stocks).await.into_iter().try_collect()?;
-        let renewed = remote.call(log, Renew(stocks)).await?;
+        let partitions = join_all(stocks).await.into_iter().try_collect()?;
+        let renewed = remote.call(log, Renew { partitions, is_loss_known }).await?;
         renewed.ok().context("the log changed its leader")
     }
 }

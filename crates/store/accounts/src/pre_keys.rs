@@ -48,6 +48,7 @@ pub fn add(
     fallback: Vec<PreKey>,
     counts: &mut KeyCounts,
 ) -> Result<()> {
+    drop_doubtful(txn, (user, device), counts)?;
     for key in one_time {
         let fingerprint = fingerprint(&key)?;
         let PreKey { algorithm, name, key } = key;
@@ -118,17 +119,28 @@ fn claim(txn: &mut Txn, command: ClaimKeys) -> Result<Vec<(OwnedDeviceId, PreKey
     for (device, algorithm) in command.algorithms {
         let owner = (&*command.user, &*device);
         let Some(mut counts) = KEY_COUNTS.get(txn, owner) else { continue };
-        // Their claims may be among the writes that a forced recovery gave up.
-        let stored = ONE_TIME_KEYS.scan(txn, (owner.0, owner.1, &algorithm)).map(|row| row.key);
-        for doubtful in Vec::from_iter(stored.take_while(|key| txn.may_have_lost_after(key.3))) {
-            txn.need_time()?;
-            use_up(txn, &doubtful, &mut counts);
-        }
+        drop_doubtful(txn, owner, &mut counts)?;
         let key = take(txn, owner, algorithm, &mut counts);
         set_counts(txn, owner, counts);
         claimed.extend(key.map(|key| (device, key)));
     }
     Ok(claimed)
+}
+
+/// Uses up the keys whose claims a forced recovery may have given up. Workers show counts from before
+/// it as zero, so this comes before any other change of them, and writes them even if that undoes it.
+fn drop_doubtful(txn: &mut Txn, (user, device): Owner, counts: &mut KeyCounts) -> Result<()> {
+    let mut doubtful = Vec::new();
+    for (algorithm, _) in counts.one_time.iter().filter(|(_, left)| **left > 0) {
+        let stored = ONE_TIME_KEYS.scan(txn, (user, device, algorithm)).map(|row| row.key);
+        doubtful.extend(stored.take_while(|key| txn.may_have_lost_after(key.3)));
+    }
+    if !doubtful.is_empty() {
+        txn.need_time()?;
+        doubtful.iter().for_each(|key| use_up(txn, key, counts));
+        set_counts(txn, (user, device), counts.clone());
+    }
+    Ok(())
 }
 
 fn take(

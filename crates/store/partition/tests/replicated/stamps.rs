@@ -86,7 +86,11 @@ async fn a_stray_of_the_last_epoch_lands_over_no_write_of_this_one() {
     let sealed = until(async || network.call(log, Peek).await.ok().filter(|it| it.is_sealed)).await;
     let held = &sealed.frontier.partitions[0];
     let held = Progress { commit: held.commit, positions: held.unrecorded.clone() };
-    network.call(log, Renew(vec![held])).await.unwrap().unwrap();
+    network
+        .call(log, Renew { partitions: vec![held], is_loss_known: false })
+        .await
+        .unwrap()
+        .unwrap();
 
     let new = frontier(&rig).await;
     assert_ne!(new.epoch, old.epoch);

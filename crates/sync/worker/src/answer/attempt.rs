@@ -231,6 +231,11 @@ impl<B: Backend> Poll<'_, B> {
             let (user, device) = (self.access.user.clone(), (*device.id).to_owned());
             delete_delivered(self.shared, AcknowledgeToDevice { user, device, upto: cursor });
         }
+        let mut key_counts = device.key_counts.clone();
+        if frontier.may_have_lost_after(key_counts.position) {
+            // None of those keys will be given out, so the device must upload more.
+            Arc::make_mut(&mut key_counts.value).one_time.values_mut().for_each(|left| *left = 0);
+        }
         Ok(Own {
             since,
             typing: token.map(|token| token.typing.clone()).unwrap_or_default(),
@@ -240,7 +245,7 @@ impl<B: Backend> Poll<'_, B> {
             acknowledged: device.inbox.acknowledged(),
             owed: device.inbox.owed(frontier.position),
             filter: device.filter_if_named(self.params.filter()).cloned(),
-            key_counts: device.key_counts.clone(),
+            key_counts,
             settings: account.settings.clone(),
             keys_changed: account.keys_changed,
             data: account.data_between(since.position().unwrap_or_default(), frontier.position),
