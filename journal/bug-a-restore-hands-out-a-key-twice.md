@@ -29,7 +29,7 @@ A key is still given twice if two equally old disks of three are forced, and the
 disks. In one the third machine dies then. In the other all three run on, a key is claimed, the third dies and the two go back. Forcing gets the
 same disks from both, and so treats that key alike. Keeping it breaks Once in the second. Dropping it breaks Forced recovery in the first, which is
 the usual case, and a device that is offline and has no fallback key could be sent no new session. Dropping the keys at every forcing was built and
-taken back for that reason.
+taken back: after the usual one, which loses nothing, none could be claimed.
 
 A key was also given twice when the one disk of `serve` went back to a copy, and that has no fix. The disk is just as after a restart on the day of the
 copy, and a restart must keep the keys. The runbook says to back such a copy up and restore it.

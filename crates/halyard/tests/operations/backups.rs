@@ -226,3 +226,24 @@ async fn a_restore_gives_out_no_key_twice_and_has_the_device_upload_new_ones() -
     assert_eq!(claim().await?, json!({ "curve25519:a": "new" }));
     Ok(())
 }
+
+/// The rows of a large commit are stored in another form.
+#[tokio::test]
+async fn keys_that_came_in_one_large_upload_are_dropped_by_a_restore_too() -> Result<()> {
+    let mut site = Site::of(&["node-1"]).await?;
+    let ann = site.homeserver.register("ann").await?;
+    let upload = async |count| {
+        let keys = (0..count).map(|nth| (format!("curve25519:{nth}"), "k".repeat(2000)));
+        let body = json!({ "one_time_keys": Value::from_iter(keys) });
+        anyhow::Ok(
+            ann.post("/keys/upload", body).await?["one_time_key_counts"]["curve25519"].take(),
+        )
+    };
+    assert_eq!([upload(1).await?, upload(200).await?], [1, 200]);
+    site.admin("backup backup").await?;
+
+    restore_single_node(&mut site).await?;
+    assert_eq!(ann.get("/sync").await?["device_one_time_keys_count"]["curve25519"], 0);
+    assert_eq!(upload(201).await?, 1);
+    Ok(())
+}

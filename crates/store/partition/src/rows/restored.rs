@@ -4,6 +4,7 @@ use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 
 use super::{Table, TableId, decode, encode, key::table_of, unstamp};
+use crate::staging;
 
 /// One row of a backup.
 pub struct Restored<'a> {
@@ -26,14 +27,17 @@ impl<'a> Restored<'a> {
 
 impl<K, V: Serialize + DeserializeOwned> Table<K, V> {
     /// Does nothing to a row of another table.
-    pub fn revise(&self, row: &mut Restored, change: impl FnOnce(&mut V)) {
+    pub fn revise(&self, row: &mut Restored, change: impl Fn(&mut V)) {
         if let Some(stamped) = &mut row.stamped
             && table_of(row.key) == Some(self.id().0)
         {
-            let (commit, value) = unstamp(stamped.clone());
-            let mut value = decode(&value);
-            change(&mut value);
-            *stamped = [&commit.0.to_be_bytes()[..], &encode(&value)].concat().into();
+            let (stamp, stored) = unstamp(stamped.clone());
+            let revised = staging::revise((stamp, stored), |value| {
+                let mut value = decode(value);
+                change(&mut value);
+                encode(&value)
+            });
+            *stamped = [&stamp.0.to_be_bytes()[..], &revised].concat().into();
         }
     }
 }

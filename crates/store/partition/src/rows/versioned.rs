@@ -170,7 +170,7 @@ impl<K: Key, V: Serialize + DeserializeOwned> Recent<K, V> {
     /// Like [`Table::revise`], for each value that the key has had.
     pub fn revise(&self, row: &mut Restored, change: impl Fn(&mut V)) {
         self.0.revise(row, |Versions { newest, superseded }| {
-            superseded.iter_mut().flat_map(|(_, value)| value).chain([newest]).for_each(change);
+            superseded.iter_mut().flat_map(|(_, value)| value).chain([newest]).for_each(&change);
         });
     }
 
