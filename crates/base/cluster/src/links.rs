@@ -60,7 +60,8 @@ pub struct Links {
     pub map: watch::Sender<Arc<ClusterMap>>,
     /// Where the log was in the last answer to a heartbeat, and when that came.
     pub last_heard: RwLock<Option<(Mark, Instant)>>,
-    configured_log: Vec<String>,
+    /// Without the addresses that have left the map, where an old copy of the log may yet boot.
+    configured_log: RwLock<Vec<String>>,
     /// These two are worked out once for each map, because that looks at every node.
     upstream: RwLock<Upstream>,
     go_betweens: RwLock<Arc<[String]>>,
@@ -102,7 +103,7 @@ impl Links {
             node,
             map: watch::Sender::default(),
             last_heard: RwLock::default(),
-            configured_log: seeds.log,
+            configured_log: RwLock::new(seeds.log),
             go_betweens: RwLock::default(),
             to_log: Route::default(),
             partitions: OnceLock::new(),
@@ -114,6 +115,9 @@ impl Links {
             let newer = map.version > held.version;
             if newer {
                 self.partitions.get_or_init(|| PartitionRoutes::to_all(map));
+                let lists =
+                    |map: &ClusterMap, at: &str| map.nodes.values().any(|it| it.address == at);
+                self.configured_log.write().retain(|at| lists(map, at) || !lists(held, at));
                 let new = topology::upstream_of(map, &self.name, &self.node);
                 if std::mem::replace(&mut *self.upstream.write(), new.clone()).relays != new.relays
                 {
@@ -145,7 +149,7 @@ impl Links {
 
     fn log_members(&self, map: &ClusterMap) -> Vec<String> {
         let listed = topology::leader_candidates(map, &map.log);
-        listed.into_iter().chain(self.configured_log.iter().cloned()).unique().collect()
+        listed.into_iter().chain(self.configured_log.read().iter().cloned()).unique().collect()
     }
 
     fn ways_to_log(&self) -> Candidates {
@@ -253,5 +257,29 @@ impl Links {
     fn routes(&self, id: PartitionId) -> Result<&PartitionRoutes> {
         let routes = self.partitions.get().and_then(|routes| routes.get(usize::from(id.0)));
         routes.ok_or_else(|| Error::invalid_param(format!("there is no partition {id}")))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn the_log_is_not_looked_for_at_a_configured_address_that_it_has_left() {
+        let [own, earlier, configured, later] =
+            [1, 2, 3, 4].map(|port| format!("127.0.0.1:{port}"));
+        let seeds = Seeds { log: vec![configured.clone()], ..Seeds::default() };
+        let network = Network::new(&[0; 32], &own);
+        network.close();
+        let links = Links::new(network, seeds, "store".into(), Node::new(&own, [Role::Store]));
+        let looks_there = |(version, address)| {
+            let nodes = [("log".into(), Node::new(address, [Role::Log]))].into();
+            let map = Arc::new(ClusterMap { version, nodes, ..ClusterMap::default() });
+            links.adopt(&map);
+            links.log_members(&map).contains(&configured)
+        };
+        // A map may be older than the configuration.
+        let maps = [(1, &earlier), (2, &earlier), (3, &configured), (4, &later), (5, &later)];
+        assert_eq!(maps.map(looks_there), [true, true, true, false, false]);
     }
 }
