@@ -2,7 +2,7 @@
 
 use futures::future::OptionFuture;
 use halyard_http::{ApiResult, Ctx, Open, Routes, Services};
-use halyard_model::{Error, Result};
+use halyard_model::{Error, Membership, Result};
 use halyard_protocol::accounts::{
     CreateAccount, FindRegistrationToken, IsAdmitted, ReadCredentials, RefundRegistrationToken,
     SpendRegistrationToken, name_in_use,
@@ -133,10 +133,20 @@ async fn find_token(services: &Services, token_hash: Option<String>) -> Result<b
 
 async fn free_user_id(services: &Services, name: &str) -> Result<OwnedUserId> {
     let user = new_user_id(name, &services.server_name)?;
-    if services.read(ReadCredentials { user: user.clone() }).await?.is_some() {
+    if services.read(ReadCredentials { user: user.clone() }).await?.is_some()
+        || has_ever_joined(services, &user).await?
+    {
         return Err(name_in_use(&user));
     }
     Ok(user)
+}
+
+/// Rooms outlive an account whose history was lost, and would let in whoever took its name. Only a
+/// join counts, since anyone can invite or ban a name.
+async fn has_ever_joined(services: &Services, user: &UserId) -> Result<bool> {
+    let rooms = services.worker.rooms_of(user).await?;
+    let mut changes = rooms.iter().flat_map(|room| &room.memberships);
+    Ok(changes.any(|change| change.value == Some(Membership::Join)))
 }
 
 #[cfg(test)]

@@ -5,11 +5,16 @@ use std::fs;
 use anyhow::Result;
 use halyard::{config::Config, node::DISK_FAILED};
 use halyard_log::recovery::Suspend;
+use halyard_model::ClusterMap;
+use halyard_sim::Method;
+use serde_json::json;
 
-use super::{FORCE, SYNC, copy_disks, count, swap_disks, until_all_are_ready};
+use super::{
+    FORCE, SYNC, copy_disks, count, site_with_a_partition_apart, swap_disks, until_all_are_ready,
+};
 use crate::{
     load::Load,
-    site::{LOGS, STORES, Site, assert_refused},
+    site::{LOGS, SERVER, STORES, Site, assert_refused},
 };
 
 #[tokio::test]
@@ -119,4 +124,31 @@ async fn nodes_that_run_on_follow_the_map_of_a_log_that_went_back_past_a_forcing
     site.start(&STORES[1..])?;
     site.admin("drain store-1").await?;
     site.settle().await.map(drop)
+}
+
+#[tokio::test]
+async fn the_name_of_a_lost_account_is_not_free_while_a_room_knows_it() -> Result<()> {
+    let (mut site, old, name) = site_with_a_partition_apart().await?;
+    let ann = site.homeserver.register("ann").await?;
+    let map = ClusterMap { partitions: vec![Default::default(); 4], ..Default::default() };
+    let room = loop {
+        let room = ann.create_room(json!({ "preset": "public_chat" })).await?;
+        if map.partition_of(&room) == map.partition_of(&ann.user_id) {
+            break room;
+        }
+    };
+    let ban = json!({ "user_id": format!("@unborn:{SERVER}") });
+    ann.post(&format!("/rooms/{room}/ban"), ban).await?;
+    copy_disks(&mut site, &old).await?;
+    site.homeserver.register(&name).await?.join(&room).await?;
+    swap_disks(&mut site, &old).await?;
+    site.until("status", "history is lost").await?;
+    site.until(FORCE, "new epoch").await?;
+
+    let ask = async |name| {
+        ann.request(Method::GET, &format!("/register/available?username={name}"), None).await
+    };
+    assert_eq!(ask(&*name).await?.body["errcode"], "M_USER_IN_USE");
+    assert_eq!(ask("unborn").await?.status, 200);
+    site.admin_with_input(&format!("accounts create {name}"), "for its owner\n").await.map(drop)
 }

@@ -8,7 +8,7 @@ use halyard_sim::{Device, Method};
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
-use super::{SYNC, copy_disks, exchange_disks, swap_disks};
+use super::{SYNC, copy_disks, exchange_disks, site_with_a_partition_apart, swap_disks};
 use crate::site::{LOGS, PATIENCE, SERVER, STORES, Site, eventually};
 
 /// Every node restarts, the log on a copy that lacks only Ann's last write to a quiet partition.
@@ -74,25 +74,6 @@ async fn nor_does_one_that_a_follower_answers_under_stores_that_run_on() -> Resu
         Ok(true)
     };
     eventually("the worker listens", is_not_answered).await
-}
-
-/// With the stores of a partition that are no majority of Ann's, and a name that belongs to it.
-async fn site_with_a_partition_apart() -> Result<(Site, Vec<&'static str>, String)> {
-    let stores = [&STORES[..], &["store-4", "store-5", "store-6"]].concat();
-    let site = Site::of(&[&LOGS[..1], &stores, &SYNC].concat()).await?;
-    let status = site.settle().await?;
-    let holders = |nth: usize| {
-        let replicas = &status["groups"][1 + nth]["replicas"];
-        Vec::from_iter(stores.iter().copied().filter(|store| !replicas[store].is_null()))
-    };
-    let map = ClusterMap { partitions: vec![Default::default(); 4], ..Default::default() };
-    let holders_of = |name: &str| holders(map.partition_of(&format!("@{name}:{SERVER}")).0.into());
-    let own = holders_of("ann");
-    let spares_her = |dead: &Vec<&str>| own.iter().filter(|store| dead.contains(store)).count() < 2;
-    let mut names = (0..1000).map(|number| format!("user{number}"));
-    let name = names.find(|name| spares_her(&holders_of(name)));
-    let name = name.context("no partition is apart from hers")?;
-    Ok((site, holders_of(&name), name))
 }
 
 #[tokio::test]

@@ -9,14 +9,15 @@ mod returning;
 
 use std::fs;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use halyard_model::ClusterMap;
 use halyard_sim::{Method, escape};
 use serde_json::Value;
 use tokio::time::timeout;
 
 use crate::{
     load::{Counter, Load},
-    site::{PATIENCE, Site, copy_dir, eventually},
+    site::{LOGS, PATIENCE, SERVER, STORES, Site, copy_dir, eventually},
 };
 
 const FORCE: &str = "force-recovery --accept-lost-writes";
@@ -84,4 +85,23 @@ async fn until_all_are_ready(site: &Site) -> Result<()> {
         }
     })
     .await?
+}
+
+/// With the stores of a partition that are no majority of Ann's, and a name that belongs to it.
+async fn site_with_a_partition_apart() -> Result<(Site, Vec<&'static str>, String)> {
+    let stores = [&STORES[..], &["store-4", "store-5", "store-6"]].concat();
+    let site = Site::of(&[&LOGS[..1], &stores, &SYNC].concat()).await?;
+    let status = site.settle().await?;
+    let holders = |nth: usize| {
+        let replicas = &status["groups"][1 + nth]["replicas"];
+        Vec::from_iter(stores.iter().copied().filter(|store| !replicas[store].is_null()))
+    };
+    let map = ClusterMap { partitions: vec![Default::default(); 4], ..Default::default() };
+    let holders_of = |name: &str| holders(map.partition_of(&format!("@{name}:{SERVER}")).0.into());
+    let own = holders_of("ann");
+    let spares_her = |dead: &Vec<&str>| own.iter().filter(|store| dead.contains(store)).count() < 2;
+    let mut names = (0..1000).map(|number| format!("user{number}"));
+    let name = names.find(|name| spares_her(&holders_of(name)));
+    let name = name.context("no partition is apart from hers")?;
+    Ok((site, holders_of(&name), name))
 }
