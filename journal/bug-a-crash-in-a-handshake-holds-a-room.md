@@ -24,4 +24,4 @@ A join that fails after it was sent leaves a mark that has lapsed already. For t
 ## Test
 
 `a_crash_during_a_knock_holds_up_neither_its_undoing_nor_a_withdrawal` and
-`what_comes_between_a_failed_join_and_its_finishing_is_kept` in `crates/halyard/tests/errands.rs`.
+`what_comes_between_a_failed_join_and_its_finishing_is_kept` in `crates/halyard/tests/errands`.

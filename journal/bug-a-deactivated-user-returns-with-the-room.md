@@ -17,4 +17,4 @@ A commit that brings back a local user's old join, invite or knock leaves a job,
 
 ## Test
 
-`a_deactivated_user_whom_a_neighbours_join_brings_back_leaves` in `crates/halyard/tests/errands.rs`.
+`a_deactivated_user_whom_a_neighbours_join_brings_back_leaves` in `crates/halyard/tests/errands`.

@@ -22,4 +22,4 @@ An errand stores a repeated event once.
 
 ## Test
 
-`a_join_that_a_fetch_could_not_check_is_judged_once_it_can_be` in `crates/halyard/tests/errands.rs`.
+`a_join_that_a_fetch_could_not_check_is_judged_once_it_can_be` in `crates/halyard/tests/errands`.

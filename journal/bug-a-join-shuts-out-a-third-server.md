@@ -29,4 +29,4 @@ way have no record of what they lack: all local users must leave, and join again
 ## Test
 
 `members_whose_key_a_join_lacked_return_even_if_the_room_has_closed` and
-`a_join_is_put_off_while_it_would_lose_the_rooms_encryption` in `crates/halyard/tests/errands.rs`.
+`a_join_is_put_off_while_it_would_lose_the_rooms_encryption` in `crates/halyard/tests/errands`.

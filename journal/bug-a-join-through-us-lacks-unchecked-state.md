@@ -26,4 +26,4 @@ asserts the fault.
 
 ## Test
 
-`a_server_that_joins_through_us_gets_the_state_that_we_cannot_check` in `crates/halyard/tests/errands.rs`.
+`a_server_that_joins_through_us_gets_the_state_that_we_cannot_check` in `crates/halyard/tests/errands`.

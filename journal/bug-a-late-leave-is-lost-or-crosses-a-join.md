@@ -34,4 +34,4 @@ replaced. Such a rejoin takes those 10 s.
 ## Test
 
 `a_declined_invite_that_a_neighbours_join_brings_back_ends_again` and `a_decline_that_is_still_owed_ends_no_later_invite` in
-`crates/halyard/tests/errands.rs`. `a_rejoin_follows_the_queued_leave_which_overtakes_no_message` in `crates/halyard/tests/federation/undone.rs`.
+`crates/halyard/tests/errands`. `a_rejoin_follows_the_queued_leave_which_overtakes_no_message` in `crates/halyard/tests/federation/undone.rs`.

@@ -24,4 +24,4 @@ meanwhile. So a join through another server now counts as a change of keys.
 ## Test
 
 The three `a_late_server_*` tests in `crates/halyard/tests/unaware.rs`, and
-`a_server_that_joins_beside_our_join_hears_of_the_keys_that_changed_meanwhile` in `crates/halyard/tests/errands.rs`.
+`a_server_that_joins_beside_our_join_hears_of_the_keys_that_changed_meanwhile` in `crates/halyard/tests/errands`.

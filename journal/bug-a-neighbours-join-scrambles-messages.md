@@ -18,4 +18,4 @@ If we are in the room, the join's missing ancestors are fetched and committed fi
 
 ## Test
 
-`a_neighbours_join_through_the_host_follows_the_messages_before_it` in `crates/halyard/tests/errands.rs`.
+`a_neighbours_join_through_the_host_follows_the_messages_before_it` in `crates/halyard/tests/errands`.

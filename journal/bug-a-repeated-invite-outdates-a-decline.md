@@ -17,4 +17,4 @@ declined invite is tried for an hour even if it is refused.
 
 ## Test
 
-`an_invite_that_is_tried_again_is_the_same_event` in `crates/halyard/tests/errands.rs`.
+`an_invite_that_is_tried_again_is_the_same_event` in `crates/halyard/tests/errands`.

@@ -24,4 +24,4 @@ event does.
 
 ## Test
 
-`a_join_whose_key_comes_after_the_room_has_closed_counts_and_was_not_forked_around` in `crates/halyard/tests/errands.rs`.
+`a_join_whose_key_comes_after_the_room_has_closed_counts_and_was_not_forked_around` in `crates/halyard/tests/errands`.

@@ -29,5 +29,5 @@ a new fork from an older one starts from the state that it had.
 
 ## Test
 
-The three `a_join_that_waits_for_its_key_*` tests in `crates/halyard/tests/errands.rs`, and
+The three `a_join_that_waits_for_its_key_*` tests in `crates/halyard/tests/errands`, and
 `crates/store/rooms/tests/rooms/waiting.rs`.

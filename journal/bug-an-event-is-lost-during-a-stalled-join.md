@@ -20,4 +20,4 @@ Knocks and leaves through another server now take the lease too.
 
 ## Test
 
-`an_event_that_comes_while_the_joining_node_is_paused_is_kept` in `crates/halyard/tests/errands.rs`.
+`an_event_that_comes_while_the_joining_node_is_paused_is_kept` in `crates/halyard/tests/errands`.

@@ -27,4 +27,4 @@ alone would have let one dead signer stop all that an honest server sends.
 
 `an_event_whose_signer_gives_no_key_is_judged_once_it_does`,
 `an_event_that_waits_for_its_key_is_kept_although_five_thousand_wait_already` and
-`the_ban_of_a_user_whose_server_gives_no_key_costs_no_later_event` in `crates/halyard/tests/errands.rs`.
+`the_ban_of_a_user_whose_server_gives_no_key_costs_no_later_event` in `crates/halyard/tests/errands`.

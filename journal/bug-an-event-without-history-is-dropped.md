@@ -25,4 +25,4 @@ one drops further events and puts nobody off. It costs a commit for each such tr
 
 ## Test
 
-`a_join_whose_history_was_refused_counts_once_that_has_come` in `crates/halyard/tests/errands.rs`.
+`a_join_whose_history_was_refused_counts_once_that_has_come` in `crates/halyard/tests/errands`.

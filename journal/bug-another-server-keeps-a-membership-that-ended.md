@@ -28,4 +28,4 @@ An invite of a remote user that is overtaken is [withdrawn](bug-a-crossed-invite
 
 `an_invite_that_was_declined_while_its_server_was_down_ends_there_too`, `an_invited_users_join_that_only_the_host_took_is_finished`,
 `a_join_that_the_host_took_is_finished_after_our_crash` and
-`a_join_is_put_off_while_it_would_lose_the_rooms_encryption` in `crates/halyard/tests/errands.rs`.
+`a_join_is_put_off_while_it_would_lose_the_rooms_encryption` in `crates/halyard/tests/errands`.

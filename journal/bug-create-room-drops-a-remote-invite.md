@@ -17,4 +17,4 @@ is dropped if the invitee gets any membership meanwhile.
 
 ## Test
 
-`a_new_rooms_invite_reaches_a_server_that_was_down_when_it_was_made` in `crates/halyard/tests/errands.rs`.
+`a_new_rooms_invite_reaches_a_server_that_was_down_when_it_was_made` in `crates/halyard/tests/errands`.

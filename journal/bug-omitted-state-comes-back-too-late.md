@@ -23,5 +23,5 @@ Until the key can be had, the ban and the visibility [stand in unchecked](bug-un
 
 ## Test
 
-`bans_and_settings_that_a_join_cannot_check_hold_until_it_can` in `crates/halyard/tests/errands.rs`, and
+`bans_and_settings_that_a_join_cannot_check_hold_until_it_can` in `crates/halyard/tests/errands`, and
 `an_omitted_ban_that_did_not_stand_in_ends_a_join_that_was_made_meanwhile` in `crates/store/rooms/tests/rooms/waiting.rs`.

@@ -36,5 +36,5 @@ that by leaving members out.
 
 ## Test
 
-`bans_and_settings_that_a_join_cannot_check_hold_until_it_can` and `an_unban_that_waited_with_its_omitted_ban_stays` in `crates/halyard/tests/errands.rs`.
+`bans_and_settings_that_a_join_cannot_check_hold_until_it_can` and `an_unban_that_waited_with_its_omitted_ban_stays` in `crates/halyard/tests/errands`.
 `the_host_of_a_rejoin_loosens_no_setting_by_one_that_cannot_be_checked` in `crates/store/rooms/tests/rooms/dishonest/`.
