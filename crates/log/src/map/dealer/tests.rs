@@ -180,6 +180,45 @@ fn workers_that_are_well_again_take_the_most_when_others_are_late() {
     assert!((0..8).map(gained).sum::<usize>() / 8 > 3 * (16..80).map(gained).sum::<usize>() / 64);
 }
 
+/// Delay does not tell these from workers that are well again, so nothing may be given back unasked.
+#[test]
+fn workers_that_stay_slow_start_no_flapping_when_the_load_rises() {
+    for seed in SEEDS {
+        let mut model = Model::new(seed, 80, 0.6);
+        (0..8).for_each(|worker| model.set_speed(worker, 0.5));
+        model.seconds(140);
+        model.load = 0.7;
+        let moved = model.seconds(315);
+        assert!(moved < 400, "{seed}: {moved}");
+    }
+}
+
+#[test]
+fn workers_that_are_well_again_get_their_share_back_once_the_load_needs_them() {
+    for seed in SEEDS {
+        let mut model = Model::new(seed, 80, 0.6);
+        (0..8).for_each(|worker| model.set_speed(worker, 0.5));
+        model.seconds(15);
+        (0..8).for_each(|worker| model.set_speed(worker, 1.0));
+        model.seconds(125);
+        model.load = 0.8;
+        model.seconds(25);
+        assert!((0..8).all(|worker| model.shards(worker).len() >= 45), "{seed}");
+    }
+}
+
+#[test]
+fn the_budget_lasts_for_a_second_tenth_that_slows_twenty_seconds_after_the_first() {
+    for seed in SEEDS {
+        let mut model = Model::new(seed, 80, 0.5);
+        (0..8).for_each(|worker| model.set_speed(worker, 0.5));
+        model.seconds(20);
+        (8..16).for_each(|worker| model.set_speed(worker, 0.5));
+        model.seconds(10);
+        assert!(model.worst_delay() < TOLERABLE, "{seed}: {}", model.worst_delay());
+    }
+}
+
 #[test]
 fn machines_that_differ_twofold_have_room_to_spare_within_twenty_seconds() {
     for (workers, most) in [(2, 0.85), (20, 0.92), (80, 0.92), (500, 0.95)] {
@@ -189,6 +228,9 @@ fn machines_that_differ_twofold_have_room_to_spare_within_twenty_seconds() {
         }
         model.seconds(20);
         assert!(model.most_demand() < most, "{workers}: {}", model.most_demand());
+        // Of 500 workers, each has so few shards that those who took one are still loading it.
+        let worst = model.worst_delay();
+        assert!(worst < TOLERABLE || workers == 500, "{workers}: {worst}");
         let moved = model.seconds(50);
         assert!(moved < 80, "{workers}: {moved}");
     }
@@ -233,8 +275,8 @@ fn only_the_shards_of_a_lost_or_drained_worker_move_and_a_new_one_is_filled() {
     assert_eq!(model.seconds(6), 1024);
     assert!(model.shards(0).is_empty() && model.shards(1).is_empty());
     model.set_speed(8, 1.0);
-    assert_eq!(model.seconds(20), 585);
-    assert_eq!(model.shards(8).len(), 585);
+    assert_eq!(model.seconds(7), 585);
+    assert_eq!((model.shards(8).len(), model.seconds(13)), (585, 0));
 }
 
 #[test]
