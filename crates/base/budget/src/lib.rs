@@ -30,9 +30,9 @@ pub use panics::{abort_on_other_panics, contain, uncontained};
 pub use party::Party;
 pub use requeue::requeue;
 pub use tab::{
-    LARGEST_ANSWER_BYTES, answer_for, charge, charged, give_way, gives_way, has_tab, leave_gate,
-    memory_for, note, on_a_tab, refund, release, reserve, step_aside, take_turns, too_large,
-    with_tab,
+    LARGEST_ANSWER_BYTES, answer_for, charge, charged, give_way, gives_way, has_tab,
+    is_taking_turns, leave_gate, memory_for, note, on_a_tab, refund, release, reserve, step_aside,
+    take_turns, too_large, with_tab,
 };
 pub use throttle::Throttle;
 pub use turns::Turns;

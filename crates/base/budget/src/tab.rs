@@ -82,6 +82,10 @@ pub async fn take_turns(turns: &Turns) {
     }
 }
 
+pub fn is_taking_turns() -> bool {
+    TAB.try_with(|tab| tab.in_line.borrow().is_some()).unwrap_or(false)
+}
+
 /// Runs `work` on the request's tab or, in a background task, on one that ends with it.
 pub async fn on_a_tab<F: Future>(work: F) -> F::Output {
     let work = pin!(work);

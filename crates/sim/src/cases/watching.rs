@@ -94,7 +94,16 @@ impl Stage {
         &self,
         work: impl Future<Output = Result<T>>,
     ) -> Result<(T, Vec<Duration>)> {
-        beside(self.bystander().await?, None, work).await
+        beside(self.bystander(None).await?, None, work).await
+    }
+
+    /// The same, for a device that turns to this worker first.
+    pub async fn with_bystander_at<T>(
+        &self,
+        worker: usize,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<(T, Vec<Duration>)> {
+        beside(self.bystander(Some(worker)).await?, None, work).await
     }
 
     /// The same, in a room that is forked before each message.
@@ -102,13 +111,14 @@ impl Stage {
         &self,
         work: impl Future<Output = Result<T>>,
     ) -> Result<(T, Vec<Duration>)> {
-        let (bystander, user) = (self.bystander().await?, self.remote.user("forker"));
+        let (bystander, user) = (self.bystander(None).await?, self.remote.user("forker"));
         let latest = self.remote.join(&bystander.room, &user).await?;
         beside(bystander, Some(Forker { server: self.remote.clone(), user, latest }), work).await
     }
 
-    async fn bystander(&self) -> Result<Bystander> {
-        Bystander::new(self.account(format!("bystander-{:x}", rand::random::<u32>())).await?).await
+    async fn bystander(&self, worker: Option<usize>) -> Result<Bystander> {
+        let device = self.account(format!("bystander-{:x}", rand::random::<u32>())).await?;
+        Bystander::new(device.via(worker.unwrap_or(device.route))).await
     }
 }
 

@@ -42,13 +42,16 @@ const LULL: Duration = Duration::from_secs(1);
 struct Round {
     is_whole: bool,
     kills: bool,
+    /// So many readers each ask for other `event_fields`.
+    choosy: usize,
 }
 
-const ROUNDS: [(&str, Round); 4] = [
-    ("one commit", Round { is_whole: true, kills: false }),
-    ("many commits", Round { is_whole: false, kills: false }),
-    ("one commit and a kill", Round { is_whole: true, kills: true }),
-    ("many commits and a kill", Round { is_whole: false, kills: true }),
+const ROUNDS: [(&str, Round); 5] = [
+    ("one commit", Round { is_whole: true, kills: false, choosy: 0 }),
+    ("many commits", Round { is_whole: false, kills: false, choosy: 0 }),
+    ("one commit and a kill", Round { is_whole: true, kills: true, choosy: 0 }),
+    ("many commits and a kill", Round { is_whole: false, kills: true, choosy: 0 }),
+    ("one commit and many filters", Round { is_whole: true, kills: false, choosy: 200 }),
 ];
 
 struct Merge<'a> {
@@ -95,7 +98,9 @@ impl Merge<'_> {
         }
         let (answered, (stop, stopped)) = (Arc::new(AtomicUsize::new(0)), watch::channel(()));
         let mut polling = JoinSet::new();
-        for reader in all(devices.len(), |nth| Reader::new(devices[nth].clone(), nth)).await? {
+        let choosy = self.args.scaled(round.choosy);
+        let reader = |nth: usize| Reader::new(devices[nth].clone(), nth, nth < choosy);
+        for reader in all(devices.len(), reader).await? {
             polling.spawn(reader.poll_until(stopped.clone(), answered.clone()));
         }
         sleep(LULL).await;
@@ -125,11 +130,13 @@ impl Merge<'_> {
             Ok(commits)
         };
         let mut figures = Figures::default();
-        let (commits, waits) = stage.with_bystander(merging).await?;
+        let ((commits, at_victim), at_survivor) =
+            stage.with_bystander_at(0, stage.with_bystander_at(1, merging)).await?;
         drop(stop);
         let took = commits[commits.len() - 1].accepted_at - commits[0].sent_at;
         figures.time("accepting the joins", Duration::from_micros(took));
-        figures.waits("a bystander's message", waits);
+        figures.waits("a bystander's message at the first worker", at_survivor);
+        figures.waits("a bystander's message at the second", at_victim);
 
         let readers: Vec<_> = polling.join_all().await.into_iter().try_collect()?;
         let backlog = Arc::new(Backlog::new(room.clone(), joins, commits));

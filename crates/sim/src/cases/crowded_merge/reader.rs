@@ -10,6 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use serde_json::json;
 use tokio::sync::watch;
 
 use crate::{
@@ -37,10 +38,16 @@ pub struct Reader {
 }
 
 impl Reader {
-    /// Makes its first sync.
-    pub async fn new(device: Device, nth: usize) -> Result<Self> {
-        let syncer = device.syncer(DIALECTS[nth / 2 % DIALECTS.len()], true);
-        let syncer = syncer.with_limit(TIMELINE_LIMIT);
+    /// Makes its first sync. A choosy one has `event_fields` of its own, and so cannot slide.
+    pub async fn new(device: Device, nth: usize, is_choosy: bool) -> Result<Self> {
+        let dialects = &DIALECTS[..DIALECTS.len() - usize::from(is_choosy)];
+        let syncer = device.syncer(dialects[nth / 2 % dialects.len()], true);
+        let mut syncer = syncer.with_limit(TIMELINE_LIMIT);
+        if is_choosy {
+            let own = format!("x{nth}");
+            syncer.filter["event_fields"] =
+                json!(["type", "state_key", "event_id", "sender", "content", own]);
+        }
         let mut reader = Self { syncer, answers: Vec::new(), worker: nth % 2, connection: None };
         reader.poll(Duration::ZERO).await?;
         Ok(reader)

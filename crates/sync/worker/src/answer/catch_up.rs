@@ -5,6 +5,7 @@
 //! A device that another worker has just answered is still owed promptness, and waits for none of them.
 
 use std::{
+    future::poll_fn,
     pin::pin,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
@@ -62,16 +63,23 @@ impl<B: Backend> Poll<'_, B> {
         quiet_upto: Position,
     ) -> Result<Outcome, Halt> {
         let lately = Position(self.shared.lately.load(Relaxed));
-        let permit = if matches!(&self.token, Ok(Some(token)) if token.position > lately) {
+        let is_handover = matches!(&self.token, Ok(Some(token)) if token.position > lately);
+        let permit = if is_handover {
             self.shared.handovers.acquire().await
         } else {
             budget::give_way();
             let count = if budget::writes_are_waiting() { PERMITS_IN_OVERLOAD } else { 1 };
             self.shared.catch_ups.acquire_many(count).await
         };
-        let permit = permit.map_err(Error::unavailable)?;
+        let mut permit = Some(permit.map_err(Error::unavailable)?);
         let mut working = pin!(CATCHING_UP.scope((), self.work_out(user, quiet_upto)));
-        if let Ok(outcome) = timeout(LONGEST_WITH_PERMIT, &mut working).await {
+        let with_permit = poll_fn(|cx| {
+            let step = working.as_mut().poll(cx);
+            // It waits in that line now. Devices of other rooms must not wait for it there.
+            permit.take_if(|_| is_handover && budget::is_taking_turns());
+            step
+        });
+        if let Ok(outcome) = timeout(LONGEST_WITH_PERMIT, with_permit).await {
             return outcome;
         }
         drop(permit);

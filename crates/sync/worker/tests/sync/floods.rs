@@ -217,6 +217,33 @@ async fn a_merge_is_rendered_for_each_reader_if_they_ask_for_five_sets_of_fields
     assert!(own > all / 2, "only {own} of {all} bytes were rendered again");
 }
 
+/// They all come at once, and catch up only a few at a time.
+#[tokio::test(start_paused = true)]
+async fn a_device_from_a_dead_worker_does_not_wait_for_those_that_read_a_merge() {
+    const READERS: usize = 600;
+    let world = World::new();
+    let (dead, worker) = (world.worker(), world.worker());
+    let name = |number| format!("reader{number}");
+    let mut readers = Vec::from_iter((0..READERS).map(|number| Client::new(&world, &name(number))));
+    world.send("r", (0..READERS).map(|number| member(&name(number), "join")));
+    let mut bystander = Client::new(&world, "bystander");
+    world.send("other", [member("bystander", "join")]);
+    bystander.sync(&dead).await;
+    readers.iter_mut().for_each(|reader| reader.params = bystander.params.clone());
+    world.send("r", (0..8).flat_map(names).map(|name| member(&name, "join")));
+    world.send("other", [member("friend", "join")]);
+
+    let mut polls = JoinSet::new();
+    for client in readers.into_iter().chain([bystander]) {
+        let worker = worker.clone();
+        polls.spawn(async move { with_tab(pin!(client.ask(&worker))).await });
+    }
+    let answers = polls.join_all().await.into_iter().map(|answer| parse(&answer.unwrap()));
+    let mut rooms = answers.map(|answer| answer["rooms"]["join"].clone());
+    let before = rooms.position(|rooms| rooms.get(room("other").as_str()).is_some()).unwrap();
+    assert!(before < READERS / 4, "{before} readers of the merge were answered first");
+}
+
 /// A known issue: this asserts the fault.
 #[tokio::test(start_paused = true)]
 async fn devices_that_come_from_another_worker_do_not_let_other_tasks_pass() {
