@@ -16,6 +16,9 @@ only held back to the present, so it skipped what had come since.
 A new table has each cursor's epoch. A pusher's task starts again when the epoch changes, and a cursor of another epoch goes back to where
 this one began, so nothing after that is skipped.
 
+A later test of the same kind found a waiting notification skipped. The epoch was taken to begin at its first reign, but forcing gives new positions
+before that, to the commits whose own were lost. The log now keeps the last position that it inherited. Those commits may be pushed a second time.
+
 ## Test
 
-`messages_after_a_forced_recovery_are_pushed` in `crates/halyard/tests/operations/pushing.rs`.
+`messages_after_a_forced_recovery_are_pushed` and the test after it, in `crates/halyard/tests/operations/pushing.rs`.

@@ -26,6 +26,7 @@ const HEAD_KEY: &[u8] = b"h";
 const MAP_KEY: &[u8] = b"m";
 const REIGNS_KEY: &[u8] = b"r";
 const WHOLE_SINCE_KEY: &[u8] = b"w";
+const INHERITED_KEY: &[u8] = b"i";
 /// Present from a seal until the renewal.
 const SEAL_KEY: &[u8] = b"s";
 
@@ -122,7 +123,16 @@ impl Machine for LogMachine {
         let partitions = rows.flatten_ok().try_collect()?;
         let reigns = read(view, REIGNS_KEY)?.unwrap_or_default();
         let whole_since = read(view, WHOLE_SINCE_KEY)?.unwrap_or_default();
-        self.restart_at(Frontier { epoch, position, partitions, map, reigns, whole_since });
+        let inherited = read(view, INHERITED_KEY)?.unwrap_or_default();
+        self.restart_at(Frontier {
+            epoch,
+            position,
+            partitions,
+            map,
+            reigns,
+            whole_since,
+            inherited,
+        });
         self.is_sealed.store(view.get(SEAL_KEY)?.is_some(), Ordering::SeqCst);
         Ok(())
     }
@@ -215,6 +225,7 @@ pub fn rows(
         rows.push((MAP_KEY.into(), encode(&frontier.map)?));
         rows.push((REIGNS_KEY.into(), encode(&frontier.reigns)?));
         rows.push((WHOLE_SINCE_KEY.into(), encode(&frontier.whole_since)?));
+        rows.push((INHERITED_KEY.into(), encode(&frontier.inherited)?));
     }
     Ok(rows)
 }

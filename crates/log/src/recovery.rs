@@ -66,7 +66,7 @@ pub fn restore(disk: &Disk, backup: &Frontier, map: &ClusterMap) -> io::Result<(
     let map =
         Arc::new(ClusterMap { version: backup.map.version + MAP_VERSION_LEAP, ..map.clone() });
     let (epoch, reigns) = (Epoch(rand::random()), Arc::default());
-    let frontier = Frontier { epoch, map, reigns, ..backup.clone() };
+    let frontier = Frontier { epoch, map, reigns, inherited: backup.position, ..backup.clone() };
     disk.import_rows(GroupId::LOG, rows(&frontier, frontier.map.partition_ids(), true)?)
 }
 
@@ -93,7 +93,8 @@ pub(crate) fn renewed(old: &Frontier, epoch: Epoch, renew: Renew) -> Frontier {
     };
     let may_be_short = is_loss_known || partitions.iter().zip(&old.partitions).any(differs);
     let recorded = partitions.iter().flat_map(|it| &it.positions).map(|(_, position)| *position);
-    let mut newest = recorded.fold(old.position, Position::max);
+    let inherited = recorded.fold(old.position, Position::max);
+    let mut newest = inherited;
     let order = |(Progress { commit, mut positions }, logged): (Progress, &Arc<Ordered>)| {
         let mut last = positions.last().copied().unwrap_or_default();
         while last.0 < commit {
@@ -111,7 +112,7 @@ pub(crate) fn renewed(old: &Frontier, epoch: Epoch, renew: Renew) -> Frontier {
     let map = ClusterMap { version: old.map.version + MAP_VERSION_LEAP, ..(*old.map).clone() };
     let whole_since = if may_be_short { newest.next() } else { old.whole_since };
     let (map, reigns) = (Arc::new(map), Arc::default());
-    Frontier { epoch, position: newest, partitions, map, reigns, whole_since }
+    Frontier { epoch, position: newest, partitions, map, reigns, whole_since, inherited }
 }
 
 #[cfg(test)]

@@ -364,10 +364,8 @@ fn count(outcome: &'static str) {
 
 /// A new epoch gives out again the positions after its start, which a cursor may have passed.
 fn resume_at(cursor: Position, epoch: Option<Epoch>, log: &Frontier) -> Position {
-    match log.reigns.first().filter(|_| epoch.is_some_and(|epoch| epoch != log.epoch)) {
-        Some((began, _)) => cursor.min(*began),
-        None => cursor.min(log.position),
-    }
+    let is_of_another = epoch.is_some_and(|epoch| epoch != log.epoch);
+    cursor.min(if is_of_another { log.inherited } else { log.position })
 }
 
 /// The first position from `from` on at which the user is joined.

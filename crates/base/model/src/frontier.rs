@@ -61,6 +61,8 @@ pub struct Frontier {
     pub reigns: Arc<[(Position, NonZeroU32)]>,
     /// The first position after the last forced recovery that found disks gone back, or zero.
     pub whole_since: Position,
+    /// The positions after this one may have meant something else in an earlier epoch.
+    pub inherited: Position,
 }
 
 /// How a frontier is stored when a new epoch is to start from it.
@@ -75,6 +77,8 @@ pub struct WithoutReigns {
     reigns: Arc<[(Position, NonZeroU32)]>,
     #[serde(skip)]
     whole_since: Position,
+    #[serde(skip)]
+    inherited: Position,
 }
 
 /// How far the log has ordered one partition.
@@ -96,8 +100,8 @@ pub struct Horizon {
 impl Frontier {
     pub fn new(epoch: Epoch, map: Arc<ClusterMap>) -> Self {
         let partitions = map.partitions.iter().map(|_| Arc::default()).collect();
-        let (position, whole_since) = (Position(0), Position(0));
-        Self { epoch, position, partitions, map, reigns: Arc::default(), whole_since }
+        let [position, whole_since, inherited] = [Position(0); 3];
+        Self { epoch, position, partitions, map, reigns: Arc::default(), whole_since, inherited }
     }
 
     /// Before the first reign, this is the epoch's own number.
