@@ -20,6 +20,8 @@ users. Notaries are trusted for dead servers, and that trust should not cover ou
 
 The cluster's secret does outlive a restore, and could vouch for a key through its id or its document. That was weighed and not built. It
 would show that the key was ours once, but not until when. A key that was stolen and replaced after the backup would speak for our users again.
+No rule avoids that. In one cluster we signed an event with the later key. In another that key was stolen and replaced, and the thief signed the same
+event afterwards. The backup and the secrets are the same, and the thief's server can give the same answers, so both events are taken or neither is.
 
 So the operator has to supply it. [The docs](../docs/federation.md#keys) say what to keep after a change of key, and how
 `adopt-keys` brings it back.

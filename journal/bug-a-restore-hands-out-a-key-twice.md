@@ -32,7 +32,8 @@ the usual case, and a device that is offline and has no fallback key could be se
 taken back: after the usual one, which loses nothing, none could be claimed.
 
 A key was also given twice when the one disk of `serve` went back to a copy, and that has no fix. The disk is just as after a restart on the day of the
-copy, and a restart must keep the keys. The runbook says to back such a copy up and restore it.
+copy, so a start must treat both alike, and dropping acknowledged keys at every restart breaks Durable. A token from after the copy shows the loss only
+once its device syncs, and a claim may come first. The runbook says to back such a copy up and restore it.
 
 ## Test
 

@@ -9,6 +9,9 @@ The restored server has its last member joined. The room's other servers send it
 
 ## Why there is no fix
 
-The leave is only on other servers. We do not know its id, and no request lists what came after an event. All that we could learn is a 403
-from `make_leave`. A server gives the same answer if it blocks us for a while, or has itself been restored from before the join. Ending an
-invite on that word can be undone. Ending a join cannot, and would let any other server put our users out of a room.
+The leave is only on other servers, and we do not know its id. Synapse refuses a server that has no member in the room every request for its events
+or state, so the leave cannot be fetched. In a room that takes invites only, all that we can learn is a 403 from `make_leave` or `make_join`.
+
+Now take a user who never left, in a room whose other server has itself been restored from before the join. Our backup is the same, and so is every
+answer. There the join is acknowledged and must stay, and her next message brings it back to that server. So a rule that ends the first membership ends
+the second too, and lets any server put our users out of a room by a refusal. Ending an invite on that word can be undone. Ending a join cannot.

@@ -14,6 +14,7 @@ Tokens are derived from the cluster's secret, so that an import whose answer was
 
 The docs promise that a repeat gives the same tokens, and such a request is the same bytes whoever sends it. So no fix can keep that promise: it
 would have to withhold the token from a request to which the promise gives it. Ending the promise is a change of the admin API.
+The fault check holds it too: it uses each imported token, repeats the import, and requires the same token.
 
 | Option | Why not |
 |---|---|

@@ -33,8 +33,13 @@ whose wait would otherwise stop all the others.
 **How it shows.** The log's machines return to a snapshot of their memory too. The leader goes on in its reign, so a token from after the
 snapshot is accepted once the log has passed its position.
 
-**Why it is open.** Every witness but the client has gone back, and no process can tell that it has. So the token would have to name the
-very records up to its position, and the log to keep a hash for every position of its epoch, where it now keeps no record at all. More
-frequent reigns only narrow the gap. No fix was built.
+**Why it is open.** No fix exists in which the log's state stays bounded. Every witness but the client has gone back, and no process can tell that
+it has: its memory, its disk and its peers are as they were, and no promise rests on a clock. So the resumed log does just what one that never
+stopped would do, and a snapshot may have been taken before any position. For each position of the epoch the log must then accept a token that saw
+its own record there, and refuse one that saw another. The two devices can hold the same position and differ in nothing else, so the token must
+carry something of that record, and the log must remember something to compare it with. A tag of k bits a position lets one lost token in 2^k
+through. The partitions cannot supply it, since they keep no typing notices and drop old commits. That is state for every position, for good, on
+the way of every sync, where the log now keeps no record at all. Forgetting old tags would reset honest tokens, against Monotonic, or admit
+lost ones. More frequent reigns only narrow the gap, and need fresh random numbers, which a snapshot of memory repeats. None of this was built.
 
 **Test.** `a_log_that_returns_to_a_snapshot_of_its_memory_admits_a_lost_position` in `crates/base/model/src/frontier.rs` asserts the fault.
