@@ -79,3 +79,22 @@ async fn an_old_knock_tells_a_banned_user_nothing() -> Result<()> {
     assert_eq!(s.stranger.request(Method::PUT, &path, Some(&event)).await?.status, 403);
     Ok(())
 }
+
+/// `shared <- {Sam joins, earlier <- closing}`. Synapse keeps the first copy that it gets.
+#[tokio::test]
+async fn a_server_whose_join_is_undone_gets_whole_what_came_before_that_join() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    s.alice.set_power(&s.room, &[(FAY, 50)]).await?;
+    let shared = s.alice.say(&s.room, "shared").await?;
+    s.stranger.join(&s.room, &s.stranger.user("sam")).await?;
+    let earlier = s.withheld(Draft::message(FAY, "earlier"), &shared).await?;
+    let closing = s.withheld(Draft::join_rule(FAY, "invite"), &earlier).await?;
+    s.far.deliver(&s.room, &[&earlier, &closing]).await?;
+
+    let body = json!({ "earliest_events": [], "latest_events": [closing], "limit": 2 });
+    let path = format!("/v1/get_missing_events/{}", escape(&s.room));
+    let events = s.stranger.request(Method::POST, &path, Some(&body)).await?.ok()?["events"].take();
+    assert_eq!(events[0]["content"]["body"], "shared");
+    assert_eq!(events[1]["content"], json!({}));
+    Ok(())
+}

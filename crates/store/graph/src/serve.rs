@@ -103,7 +103,9 @@ impl Graph<'_> {
             if self.server.identity.is_ours(server) { 0 } else { self.last_sealed(&members) };
         let events = events.iter().filter(|event| event.no <= last_readable);
         let events = events.filter(|event| event.no > last_sealed || event.is_state());
-        let events = events.map(|event| match is_only_placing {
+        let own_side = is_only_placing.then(|| self.side_of(&members, last_readable));
+        let is_foreign = |event: &Node| own_side.as_ref().is_some_and(|it| !it.contains(&event.no));
+        let events = events.map(|event| match is_foreign(event) {
             true => self.as_placed_by(event, &members),
             false => self.as_seen_by(event, &members),
         });
@@ -170,6 +172,20 @@ impl Graph<'_> {
             true => Ok(Reach { last_readable: departure, is_only_placing }),
             false => Err(Error::forbidden(format!("{server} is not in the room"))),
         }
+    }
+
+    /// The newest events at which a server had a member until its `departure`, and their ancestors.
+    fn side_of(&self, members: &[SlotNo], departure: EventNo) -> FxHashSet<EventNo> {
+        let was_in = |event: &Arc<Node>| {
+            let after = event.states.filter(|_| event.is_established()).map(|it| it.after);
+            after.is_some_and(|state| self.has_member(state, members, Visibility::Joined))
+        };
+        let recent = (1..=departure.min(self.head.last_event)).rev().take(MAX_WALK_EVENTS as usize);
+        let own = Vec::from_iter(recent.map(|no| self.node(no)).filter(was_in));
+        let own_ids = Vec::from_iter(own.iter().map(|it| it.id().clone()));
+        let parents = Vec::from_iter(own.iter().flat_map(|it| it.pdu.fields.prev_events.clone()));
+        let earlier = self.ancestors(&parents, &own_ids, MAX_WALK_EVENTS, 0);
+        own.iter().chain(&earlier).map(|event| event.no).collect()
     }
 
     fn served(&self, id: &EventId) -> Result<Arc<Node>> {
@@ -239,9 +255,11 @@ impl Graph<'_> {
     /// place in the graph. Before version 11, what is left of a redaction would not erase its target.
     pub(crate) fn as_placed_by(&self, event: &Node, members: &[SlotNo]) -> SignedEvent {
         let pruned = event.pdu.pruned(&self.rules);
-        let was_in =
-            event.states.is_some_and(|it| self.has_member(it.before, members, Visibility::Joined));
-        match was_in
+        let was_open = |state| {
+            self.has_member(state, members, Visibility::Joined)
+                || self.visibility(state) == Visibility::WorldReadable
+        };
+        match event.states.is_some_and(|it| was_open(it.before))
             || event.is_state()
             || pruned.redacts(&self.rules) != event.pdu.redacts(&self.rules)
         {
