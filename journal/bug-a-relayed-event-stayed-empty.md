@@ -17,7 +17,7 @@ A copy that passes its hash replaces one that does not, in the graph and in hist
 synced again, and a version 10 redaction gets its target back and takes effect. An honest author keeps sending until we have answered, so
 no job asks for the copy.
 
-State or a redaction from before our join stays pruned. It may have been rightly redacted by an event that we never get, and its author could
+State in force or a redaction from before our join stays pruned. It may have been rightly redacted by an event that we never get, and its author could
 undo that. A message from then [is restored](bug-a-message-that-crossed-a-leave-was-hidden.md).
 
 ## What is left
@@ -26,6 +26,15 @@ A device that has synced the empty message is not sent it again: an event comes 
 empty one back would not do. It looks like a rightly redacted one, and once a child is shown it could no longer be synced at all. Whoever
 passes it on can send a child with it. From then on there are three choices: sync it empty, never sync it, or sync it after its descendant, and each
 breaks a promise. `/messages` has the content.
+
+| Instead | Why not |
+|---|---|
+| Hold back its descendants too, until the author answers | Take an author that is gone for good, and a message that was rightly redacted by an event which we have not got. We see the very same, and the room would stop for ever |
+| Hold them for a time | The author can be out of reach for longer. It is asked for 5 s already |
+| Send `limited` with the event again | The event comes twice, and a client that keeps its timeline drops the second |
+| Make up an edit that carries the content | No user sent it, and it is no event of the room |
+
+So sync cannot be mended. `known_issues/sync/synced_message_stays_empty.py` shows it, and is expected to fail.
 
 ## Test
 
