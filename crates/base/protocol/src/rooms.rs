@@ -298,6 +298,18 @@ pub struct ReadEarlierGaps {
 }
 request!(Query ReadEarlierGaps by room -> Vec<HashMap<OwnedEventId, OwnedEventId>>);
 
+/// Lets the gap before the commit of `listed` go on past events that wait for a key.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PassKeyless {
+    pub room: OwnedRoomId,
+    pub listed: OwnedEventId,
+    /// The newest of each run of such events.
+    pub keyless: Vec<OwnedEventId>,
+    /// The parents of the oldest.
+    pub behind: Vec<OwnedEventId>,
+}
+request!(Command PassKeyless by room -> ());
+
 /// What other servers could settle of these events, which `user` cannot read.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadQuestions {

@@ -1,7 +1,7 @@
 //! Fetches the history in a gap of a room's timeline, one page when a client asks for it.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     sync::LazyLock,
     time::Duration,
 };
@@ -11,7 +11,7 @@ use halyard_http::Services;
 use halyard_identity::rules_of;
 use halyard_model::{Error, Position, Result};
 use halyard_peers::Pdu;
-use halyard_protocol::rooms::{FindUnknown, Moment, ReadEarlierGaps, ReadGap, Source};
+use halyard_protocol::rooms::{FindUnknown, Moment, PassKeyless, ReadEarlierGaps, ReadGap, Source};
 use quick_cache::sync::Cache;
 use ruma::{OwnedEventId, OwnedServerName, RoomId, api::federation::backfill::get_backfill};
 use serde_json::value::RawValue;
@@ -152,7 +152,10 @@ async fn fill(Page { fetch, events, _permit }: Page<'_>, gap: Position, open: &O
         let _ = timeout(MAX_EARLIER_TIME, filling).await;
         branch = gather(&fetch, open, events).await?;
     }
-    commit(&fetch, open, branch).await
+    commit(&fetch, open, branch).await?;
+    let left = fetch.services.read(ReadGap { room: fetch.room.clone(), position: gap }).await?;
+    let is_stuck = left.len() == open.len() && left.keys().all(|id| open.contains_key(id));
+    if is_stuck { Err(nothing()) } else { Ok(()) }
 }
 
 /// A page `may_be_pruned` once the servers ahead of this one have had their turn.
@@ -173,9 +176,29 @@ async fn gather(fetch: &Fetch<'_>, open: &Open, page: Vec<Box<RawValue>>) -> Res
 async fn commit(fetch: &Fetch<'_>, open: &Open, mut branch: Branch) -> Result<()> {
     let child = open.values().next().ok_or_else(nothing)?;
     fetch.commit(&mut branch, Source::Backfill(child.clone())).await?;
-    let (room, events) = (fetch.room.clone(), open.keys().cloned().collect());
-    let left = fetch.services.read(FindUnknown { room, events, as_parents: true }).await?;
-    if left.len() == open.len() { Err(nothing()) } else { Ok(()) }
+    pass_keyless(fetch, open, child, branch).await
+}
+
+/// An id is a hash, so even an event that cannot be checked proves its parents. The next page begins
+/// at those.
+async fn pass_keyless(
+    fetch: &Fetch<'_>,
+    open: &Open,
+    listed: &OwnedEventId,
+    mut branch: Branch,
+) -> Result<()> {
+    let cited = branch.events().flat_map(|event| &event.prev_events).chain(open.keys());
+    let keyless = Vec::from_iter(cited.filter(|id| branch.unchecked.contains_key(*id)).cloned());
+    if keyless.is_empty() {
+        return Ok(());
+    }
+    let (room, events) = (fetch.room.clone(), branch.unchecked.keys().cloned().collect());
+    let lacking = fetch.services.read(FindUnknown { room, events, as_parents: true }).await?;
+    let lacking = HashSet::<_>::from_iter(lacking);
+    branch.unchecked.retain(|id, _| lacking.contains(id));
+    let behind = branch.waiting_from(keyless.iter().cloned()).ends.into_keys().collect();
+    let (room, listed) = (fetch.room.clone(), listed.clone());
+    fetch.services.cluster.write(PassKeyless { room, listed, keyless, behind }).await
 }
 
 fn has_pruned(page: &[Box<RawValue>]) -> bool {

@@ -236,12 +236,16 @@ impl Branch {
     }
 
     pub fn waiting(&self) -> Waiting {
+        self.waiting_from(self.events().flat_map(|it| it.prev_events.clone()))
+    }
+
+    /// The same, behind any `parents`.
+    pub fn waiting_from(&self, parents: impl Iterator<Item = OwnedEventId>) -> Waiting {
         #[derive(Deserialize)]
         struct Parents {
             prev_events: Vec<OwnedEventId>,
         }
 
-        let parents = self.events().flat_map(|it| it.prev_events.clone());
         let mut pending = VecDeque::from_iter(parents.filter(|id| self.unchecked.contains_key(id)));
         let (mut waiting, mut seen, mut bytes) = (Waiting::default(), HashSet::new(), 0);
         while let Some(id) = pending.pop_front() {

@@ -573,3 +573,64 @@ async fn an_event_that_comes_after_its_parent_and_child_is_listed_between_them()
     assert_eq!(history(&s.alice, &s.room, 10).await?, ["a", "b", "c", "d", "e"]);
     Ok(())
 }
+
+/// Ned's server gives no key. His messages end a page, or fill two.
+#[tokio::test]
+async fn history_goes_on_behind_events_that_cannot_be_checked() -> Result<()> {
+    let remotes = Remotes::start(&["far.test", "gone.test"]).await?;
+    let server =
+        Launch::new(env!("CARGO_BIN_EXE_halyard"), Topology::Serve).start(&remotes).await?;
+    let [far, gone] = remotes.servers() else { unreachable!() };
+    let (fay, ned) = (far.user("fay"), gone.user("ned"));
+    let alice = server.homeserver.register("alice").await?;
+    gone.withhold_keys(true);
+    for runs in [&[1, 2][..], &[210]] {
+        let (room, mut said) = (far.create_room(&fay, "11", "public")?, Vec::new());
+        for count in runs {
+            said.push(format!("before {count}"));
+            far.build(&room, Draft::message(&fay, &said[said.len() - 1])).await?;
+            gone.build(&room, Draft::join(&ned)).await?;
+            for _ in 0..*count {
+                gone.build(&room, Draft::message(&ned, "unchecked")).await?;
+            }
+        }
+        alice.join_via(&room, far.name()).await?;
+        assert_eq!(history(&alice, &room, 10).await?, said, "while fetching");
+        assert_eq!(history(&alice, &room, 10).await?, said, "once fetched");
+    }
+    Ok(())
+}
+
+/// Cat's join rests on Dan's invite, whose key is missing when Alice first pages back.
+#[tokio::test]
+async fn history_that_waited_for_a_key_is_listed_in_its_place() -> Result<()> {
+    let remotes = Remotes::start(&["far.test", "near.test", "away.test"]).await?;
+    let server =
+        Launch::new(env!("CARGO_BIN_EXE_halyard"), Topology::Serve).start(&remotes).await?;
+    let [far, near, away] = remotes.servers() else { unreachable!() };
+    let (fay, cat, dan) = (far.user("fay"), near.user("cat"), away.user("dan"));
+    let (room, mut said) = (far.create_room(&fay, "11", "public")?, Vec::new());
+    away.build(&room, Draft::join(&dan)).await?;
+    away.build(&room, Draft::member(&dan, &cat, "invite")).await?;
+    near.build(&room, Draft::join(&cat)).await?;
+    for number in 0..3 {
+        for (remote, sender) in [(near, &cat), (far, &fay)] {
+            said.push(format!("{sender} {number}"));
+            remote.build(&room, Draft::message(sender, &said[said.len() - 1])).await?;
+        }
+    }
+    away.withhold_keys(true);
+    let alice = server.homeserver.register("alice").await?;
+    alice.join_via(&room, far.name()).await?;
+    assert_eq!(history(&alice, &room, 10).await?.len(), 3);
+
+    away.withhold_keys(false);
+    let filled = async {
+        while history(&alice, &room, 10).await?.len() < said.len() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        history(&alice, &room, 10).await
+    };
+    assert_eq!(tokio::time::timeout(Duration::from_secs(60), filled).await??, said);
+    Ok(())
+}

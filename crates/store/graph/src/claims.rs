@@ -99,6 +99,23 @@ impl Graph<'_> {
         Ok(self.check_as_news(event, state).is_ok().then_some(state))
     }
 
+    /// The same for history. A claim is stored without what could not be checked then, so the keys that
+    /// it lacks are taken from the event's auth events. Nothing that it holds is replaced.
+    pub(crate) fn state_with_lacking_auth(
+        &mut self,
+        event: &Node,
+        inherited: State,
+    ) -> Option<State> {
+        let cited = event.auth.iter().filter_map(|no| entry(&self.node(*no)));
+        let lacking =
+            Vec::from_iter(cited.filter(|(slot, _)| self.forest.get(inherited, *slot) == 0));
+        if lacking.is_empty() || !self.descends_from_claim(event) {
+            return None;
+        }
+        let state = self.forest.with(inherited, lacking);
+        self.check_against(event, state).is_ok().then_some(state)
+    }
+
     /// The search ends at our own events, which were resolved against our tips.
     fn descends_from_claim(&self, event: &Node) -> bool {
         let mut seen = HashSet::new();

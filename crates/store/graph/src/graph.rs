@@ -84,6 +84,8 @@ pub struct Graph<'a> {
     pub(crate) missing: HashMap<OwnedEventId, Option<OwnedEventId>>,
     /// A live event follows a gap that only hidden events had shown.
     pub(crate) passes_gap: bool,
+    /// This turn's backfill was passed over before, so it goes after its parents, not to its gap's front.
+    pub is_overdue: bool,
     /// How much the audiences of this turn's events may take.
     pub(crate) audience_bytes: usize,
     nodes: RefCell<FxHashMap<EventNo, Arc<Node>>>,
@@ -121,6 +123,7 @@ impl<'a> Graph<'a> {
             entry: None,
             missing: HashMap::new(),
             passes_gap: false,
+            is_overdue: false,
             audience_bytes: MAX_AUDIENCE_BYTES,
             head,
             nodes: RefCell::default(),

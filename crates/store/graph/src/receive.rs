@@ -248,6 +248,13 @@ impl Graph<'_> {
             *footing = Footing { before, basis: Basis::Correction, ..*footing };
             return Ok(None);
         }
+        if matches!(source, Source::Backfill(_))
+            && footing.basis == Basis::Parents
+            && let Some(before) = self.state_with_lacking_auth(event, footing.before)
+        {
+            *footing = Footing { before, basis: Basis::Correction, ..*footing };
+            return Ok(None);
+        }
         Ok(Some(reason))
     }
 
@@ -268,7 +275,7 @@ impl Graph<'_> {
             caveats.is_on_claim = footing.basis == Basis::Claim && !is_join;
             caveats.is_past = footing.is_past;
         });
-        if !orphans.is_empty() {
+        if !orphans.is_empty() || matches!(intake.source, Source::Backfill(_)) {
             self.missing.insert(event.id().clone(), None);
         }
         if footing.basis == Basis::Claim {
@@ -300,6 +307,9 @@ impl Graph<'_> {
             intake.has_upheaval |= key.is_some_and(|key| key != event.pdu.fields.sender);
             if self.apply_redaction(event, intake.present) {
                 shown = match (intake.source, marks.late) {
+                    (Source::Backfill(listed), _) if self.is_overdue => {
+                        Shown::Late(self.number(listed))
+                    }
                     (Source::Backfill(_), _) => Shown::InGap,
                     (_, true) => Shown::Late(marks.precedes),
                     (_, false) => Shown::Live,

@@ -6,15 +6,21 @@ use std::collections::{BTreeMap, HashMap};
 
 use halyard_graph::Server;
 use halyard_history::{read_event, read_timeline};
-use halyard_model::{Cursor, Result};
-use halyard_partition::View;
+use halyard_model::{Cursor, Position, Result};
+use halyard_partition::{Rows, Txn, View};
 use halyard_protocol::{
     history::{ReadEvent, ReadTimeline},
-    rooms::{FindStripped, Question, ReadEarlierGaps, ReadGap, ReadQuestions},
+    rooms::{
+        FindStripped, PassKeyless, Question, ReadEarlierGaps, ReadGap, ReadQuestions, ReceiveEvents,
+    },
 };
-use ruma::OwnedEventId;
+use ruma::{OwnedEventId, RoomId};
 
-use crate::{queries::read, tables::MISSING};
+use crate::{
+    queries::read,
+    tables::{KEYLESS, MISSING},
+    turn::Turn,
+};
 
 const MAX_ROWS_READ: usize = 10_000;
 /// Disk format 2 has no trace of missing parents, so a commit's oldest events are looked at too.
@@ -25,16 +31,10 @@ pub fn read_gap(
     view: &View,
     ReadGap { room, position }: ReadGap,
 ) -> Result<HashMap<OwnedEventId, OwnedEventId>> {
-    let mut open = HashMap::new();
     let recorded = MISSING.scan(view, (&room,)).map(|row| (row.key.1, row.value));
     let unrecorded =
         read(server, view, &room, |graph| Ok(survey::unrecorded_parents(view, &room, graph)))?;
-    for (parent, child) in recorded.chain(unrecorded.unwrap_or_default()).take(MAX_ROWS_READ) {
-        let listed = read_event(view, ReadEvent { room: room.clone(), event: child.clone() })?;
-        if listed.is_some_and(|listed| listed.cursor.position == position) {
-            open.insert(parent, child);
-        }
-    }
+    let mut open = in_gap(view, &room, position, recorded.chain(unrecorded.unwrap_or_default()))?;
     let oldest = ReadTimeline {
         room: room.clone(),
         after: Cursor::start_of(position),
@@ -49,9 +49,58 @@ pub fn read_gap(
             let unrecorded = parents.filter(|parent| !MISSING.contains(view, (&room, parent)));
             open.extend(unrecorded.map(|parent| (parent, id.clone())));
         }
+        open.retain(|id, _| !graph.holds(id, true) && !KEYLESS.contains(view, (&room, id)));
+        // Each page would begin with these, so they are tried again only when all else is there.
+        if open.is_empty() {
+            let keyless = KEYLESS.scan(view, (&room,)).map(|row| (row.key.1, row.value));
+            open = in_gap(view, &room, position, keyless)?;
+            open.retain(|id, _| !graph.holds(id, true));
+        }
         Ok(())
     })?;
     Ok(open)
+}
+
+fn in_gap(
+    view: &View,
+    room: &RoomId,
+    position: Position,
+    missing: impl Iterator<Item = (OwnedEventId, OwnedEventId)>,
+) -> Result<HashMap<OwnedEventId, OwnedEventId>> {
+    let mut open = HashMap::new();
+    for (parent, child) in missing.take(MAX_ROWS_READ) {
+        let listed = read_event(view, ReadEvent { room: room.into(), event: child.clone() })?;
+        if listed.is_some_and(|listed| listed.cursor.position == position) {
+            open.insert(parent, child);
+        }
+    }
+    Ok(open)
+}
+
+pub fn pass_keyless(server: &Server, txn: &mut Txn, command: PassKeyless) -> Result<()> {
+    let PassKeyless { room, listed, mut keyless, mut behind } = command;
+    Turn::new(server, txn, &room).run(|graph| {
+        for ids in [&mut keyless, &mut behind] {
+            ids.retain(|id| id.as_str().len() <= ruma::ID_MAX_BYTES && !graph.holds(id, true));
+        }
+        Ok(())
+    })?;
+    keyless.retain(|id| !KEYLESS.contains(txn, (&room, id)));
+    for id in &keyless {
+        KEYLESS.put(txn, (&room, id), &listed);
+        MISSING.delete(txn, (&room, id));
+    }
+    for id in &behind {
+        if !KEYLESS.contains(txn, (&room, id)) && !MISSING.contains(txn, (&room, id)) {
+            MISSING.put(txn, (&room, id), &listed);
+        }
+    }
+    Ok(())
+}
+
+/// Whether older history has been fetched since backfill first met one of these events.
+pub fn was_passed_over(rows: &Rows, request: &ReceiveEvents) -> bool {
+    request.events.iter().any(|event| KEYLESS.contains(rows, (&request.room, &event.id)))
 }
 
 pub fn read_earlier_gaps(

@@ -47,6 +47,7 @@ pub fn register(builder: &mut Builder, server: Server) {
         .command(command(&server, commands::receive_from))
         .slow_command(command(&server, omitted::join_room))
         .slow_command(command(&server, omitted::pass_over))
+        .slow_command(command(&server, gaps::pass_keyless))
         .slow_command(command(&server, contested::cite))
         .command(command(&server, withdrawal::withdraw))
         .command(command(&server, commands::record_membership))

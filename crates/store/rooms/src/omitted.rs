@@ -14,7 +14,7 @@ use ruma::{EventId, OwnedEventId, OwnedRoomId};
 
 use crate::{
     errands,
-    gaps::survey,
+    gaps::{self, survey},
     order, queries,
     tables::HEADS,
     turn::{Turn, unknown_room},
@@ -126,7 +126,9 @@ impl Returned {
     /// Takes these events first, since the request's others may rest on them.
     pub fn receive(&self, turn: &mut Turn, request: &ReceiveEvents) -> Result<Received> {
         let mut waiting = self.passed_over.clone();
+        let is_overdue = turn.gap_before.is_some() && gaps::was_passed_over(turn.txn, request);
         let (restored, received) = turn.run(|graph| {
+            graph.is_overdue = is_overdue;
             let restored = graph.restore_omitted(request, &self.omitted)?;
             if matches!(request.source, Source::Transaction) && !waiting.is_empty() {
                 graph.take_passed_over(request, &mut waiting)?;

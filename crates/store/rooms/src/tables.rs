@@ -37,6 +37,8 @@ const SEALS: Table<(OwnedRoomId,), Seal> = Table::new(78).undoable();
 pub const ENTRIES: Table<(OwnedRoomId,), EventNo> = Table::new(190);
 /// As in [`Writes::missing`].
 pub const MISSING: Table<(OwnedRoomId, OwnedEventId), OwnedEventId> = Table::new(191);
+/// Those of them that backfill has passed over for want of a key.
+pub const KEYLESS: Table<(OwnedRoomId, OwnedEventId), OwnedEventId> = Table::new(213);
 
 pub struct RoomRows<'a> {
     pub rows: &'a Rows,
@@ -127,7 +129,13 @@ pub fn write(txn: &mut Txn, room: &RoomId, earlier: &Head, writes: &Writes) {
         match listed {
             Some(_) if MISSING.contains(txn, (room, parent)) => {}
             Some(listed) => MISSING.put(txn, (room, parent), listed),
-            None => MISSING.delete(txn, (room, parent)),
+            None => {
+                for table in [MISSING, KEYLESS] {
+                    if table.contains(txn, (room, parent)) {
+                        table.delete(txn, (room, parent));
+                    }
+                }
+            }
         }
     }
     writes.slots.iter().for_each(|(key, slot)| SLOTS.put(txn, slot_key(room, key), slot));
